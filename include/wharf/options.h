@@ -1,0 +1,42 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+
+namespace wharf {
+
+// Sizes inside the engine. The defaults suit every use; tests shrink them to make rare paths common.
+struct Geometry {
+  // Fixed when the database is created. Both are powers of two.
+  uint32_t page_bytes = 4096;        // 512 to 16,384
+  uint32_t segment_bytes = 4 << 20;  // 32 pages to 4 MiB
+  // Fixed by the first opener, until the last one has closed.
+  uint32_t index_buckets = 1 << 19;      // a power of two
+  uint64_t checkpoint_bytes = 32 << 20;  // log growth that starts a checkpoint
+  // For this handle.
+  uint32_t cache_pages = 1024;  // private cache of each concurrent transaction
+
+  // Small enough for a few dozen commits to fill a generation and force a reset.
+  static constexpr Geometry tiny() { return {1024, 32 << 10, 16, 16 << 10, 8}; }
+};
+
+struct Options {
+  bool create = true;      // create the database if the path does not exist
+  bool read_only = false;  // refuse writes; never creates
+
+  // The longest that any one call waits: for an opener's recovery, an exclusive transaction, log space
+  // or a flush.
+  std::chrono::nanoseconds timeout = std::chrono::seconds(10);
+  // If set, asked at least every 100 ms of a wait, on the waiting thread. True ends the wait with
+  // Errc::interrupted, or Errc::outcome_unknown once a commit is ordered.
+  std::function<bool()> interrupted;
+
+  // Fixed by the first opener, until the last one has closed.
+  uint64_t log_bytes_max = uint64_t{512} << 20;      // commits slow down, then wait, to stay below it
+  uint64_t retained_bytes_max = uint64_t{16} << 30;  // old versions kept for snapshots; at most 64 GiB
+
+  Geometry geometry;
+};
+
+}  // namespace wharf

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace wharf {
+
+// A place in the one global commit order. Later commits have larger positions, across all reopenings.
+using Position = uint64_t;
+
+// One open handle.
+struct Attachment {
+  int process_id = 0;  // as that process sees itself, which differs across PID namespaces
+  std::string program;
+  std::vector<std::string> roles;  // any of "committer", "flusher", "checkpointer", "exclusive"
+  uint32_t snapshots = 0;          // open snapshots and transactions
+  Position oldest_snapshot = 0;
+  std::chrono::nanoseconds oldest_snapshot_age{0};
+  uint64_t retained_bytes = 0;  // space that its oldest snapshot keeps from being given back
+};
+
+// The state of the whole database, over all processes. Counts start when the first opener opens it.
+struct Stats {
+  Position ordered = 0;  // end of the log
+  Position durable = 0;
+  Position horizon = 0;  // everything before this is in the main file
+  uint64_t generation = 0;
+
+  uint64_t commits = 0;
+  uint64_t conflicts = 0;
+  uint64_t commit_wait_ns = 0;  // summed over commits, from ordered to durable
+  uint64_t flushes = 0;
+  uint64_t flush_ns = 0;         // summed over flushes
+  uint64_t longest_sync_ns = 0;  // of the log; includes any time that the syncing process was stopped
+  uint64_t log_resets = 0;
+  uint64_t checkpointed_pages = 0;
+  uint64_t carried_pages = 0;  // pages that a checkpoint left in the log to go around a paused process
+  uint64_t commit_takeovers = 0;
+  uint64_t flush_takeovers = 0;
+  uint64_t checkpoint_takeovers = 0;
+
+  uint64_t backlog_bytes = 0;  // log after the horizon
+  uint64_t main_file_bytes = 0;
+  uint64_t log_file_bytes = 0;
+  uint64_t retained_bytes = 0;
+};
+
+}  // namespace wharf

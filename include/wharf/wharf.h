@@ -1,0 +1,210 @@
+// Wharf: an ordered, transactional key-value store in one file, shared by many processes.
+//
+// Every failure is a wharf::Error. A Database may be used by any number of threads at once. A Snapshot
+// or Transaction, with its cursors, may be used by any thread, one at a time, and keeps its Database
+// open. After fork, a Database and its Tables work in the child; snapshots and transactions do not.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "wharf/error.h"
+#include "wharf/limits.h"
+#include "wharf/options.h"
+#include "wharf/stats.h"
+
+namespace wharf {
+
+// Keys and values are any bytes, empty ones included. Keys are ordered as by memcmp.
+using Bytes = std::string_view;
+
+// Names a table, in any transaction of any process on the same database. Once the table is dropped, a
+// call given it fails with Errc::not_found.
+struct Table {
+  uint64_t id = 0;
+  bool operator==(const Table&) const = default;
+};
+
+// The keys from `begin` up to, but not including, `end`. The default is every key.
+struct WHARF_API Range {
+  std::string begin;
+  std::optional<std::string> end;
+
+  static Range prefix(Bytes prefix);
+};
+
+struct Row {
+  Bytes key;
+  Bytes value;
+};
+
+// Walks one range of one table. It starts on no row. Each move returns whether it ended on a row.
+// In a Transaction it sees writes made before each move. Once its transaction ends, moves fail.
+class WHARF_API Cursor {
+ public:
+  Cursor(Cursor&&) noexcept;
+  Cursor& operator=(Cursor&&) noexcept;
+  ~Cursor();
+
+  bool first();
+  bool last();
+  bool seek(Bytes key);         // the first row at or after `key`
+  bool seek_before(Bytes key);  // the last row before `key`
+  bool next();                  // false if it was on no row
+  bool previous();
+
+  // The current row. The bytes last until this cursor moves or the transaction ends.
+  [[nodiscard]] bool valid() const;
+  [[nodiscard]] Bytes key() const;
+  [[nodiscard]] Bytes value();
+
+  // for (auto [key, value] : snapshot.scan(table)) walks forward from the first row.
+  struct Iterator {
+    Cursor* cursor;
+    Row operator*() const { return {cursor->key(), cursor->value()}; }
+    void operator++() const { cursor->next(); }
+    bool operator==(std::default_sentinel_t /*end*/) const { return !cursor->valid(); }
+  };
+  Iterator begin() { return first(), Iterator{this}; }
+  static std::default_sentinel_t end() { return {}; }
+
+  struct State;
+  explicit Cursor(std::unique_ptr<State> state);
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// An unchanging view of the database: a prefix of the commit order that holds every commit which had
+// returned when it began. It holds up no writer, however long it lives.
+class WHARF_API Snapshot {
+ public:
+  Snapshot(Snapshot&&) noexcept;
+  Snapshot& operator=(Snapshot&&) noexcept;
+  ~Snapshot();
+
+  // The value under `key`, or nullopt if there is none.
+  [[nodiscard]] std::optional<std::string> get(Table table, Bytes key);
+  // The same without a copy. The bytes last until the next call on this object.
+  [[nodiscard]] std::optional<Bytes> peek(Table table, Bytes key);
+  [[nodiscard]] Cursor scan(Table table, Range range = {});
+
+  [[nodiscard]] std::optional<Table> find_table(std::string_view name);
+  [[nodiscard]] std::vector<std::string> table_names();  // in order
+
+  // It sees exactly the commits whose positions are at or below this one.
+  [[nodiscard]] Position position() const;
+
+  struct State;
+  explicit Snapshot(std::shared_ptr<State> state);
+
+ protected:
+  std::shared_ptr<State> state_;
+};
+
+struct Savepoint {
+  uint64_t id = 0;
+};
+
+// A commit that has its place in the order and may not be durable yet. See Database::wait.
+struct Ticket {
+  Position position = 0;
+};
+
+// A snapshot plus its own writes, which nobody else sees until it commits. Strictly serializable: it
+// commits only if everything it read, ranges included, is still the same. Destroying it rolls it back.
+class WHARF_API Transaction : public Snapshot {
+ public:
+  using Snapshot::Snapshot;
+
+  void put(Table table, Bytes key, Bytes value);
+  void erase(Table table, Bytes key);  // no error if it is absent
+  void erase(Table table, const Range& range);
+  // Adds to a counter (8 bytes, little-endian, wrapping; absent means 0) without reading it, so adds
+  // never conflict with each other. A value of another size fails the commit with Errc::invalid_argument.
+  void add(Table table, Bytes key, int64_t amount);
+
+  Table create_table(std::string_view name);  // returns the existing table if there is one
+  void drop_table(Table table);
+
+  // rollback_to undoes the writes made since the savepoint, which stays usable; later ones do not.
+  [[nodiscard]] Savepoint savepoint();
+  void rollback_to(Savepoint savepoint);
+
+  // Returns once the commit is durable. The transaction ends, whether or not it succeeds.
+  // One that wrote nothing returns its snapshot's position.
+  Position commit();
+  // Orders the commit and returns without waiting for the disk.
+  [[nodiscard]] Ticket commit_deferred();
+  void rollback() noexcept;
+};
+
+// Fills an empty table from rows in ascending key order, at close to the disk's speed and with no size
+// limit. Nobody sees any of it until commit. Destroying it first abandons the load.
+class WHARF_API BulkLoader {
+ public:
+  BulkLoader(BulkLoader&&) noexcept;
+  BulkLoader& operator=(BulkLoader&&) noexcept;
+  ~BulkLoader();
+
+  void append(Bytes key, Bytes value);
+  Position commit();  // Errc::conflict if the table is no longer empty
+
+  struct State;
+  explicit BulkLoader(std::unique_ptr<State> state);
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// A handle on one database. Copies share it; it closes when the last copy and transaction are gone.
+class WHARF_API Database {
+ public:
+  // Opens `path`, recovering it if need be. Side files are `path` plus "-log", "-shm" and "-old".
+  static Database open(const std::filesystem::path& path, const Options& options = {});
+
+  // The table of that name, created if there is none and the handle can write.
+  Table table(std::string_view name);
+
+  [[nodiscard]] Snapshot snapshot();
+
+  // Runs `body` in a transaction and commits it, again and again until there is no conflict. So `body`
+  // must have no effect outside the transaction that a rerun does not replace, and must not commit.
+  // It may see commits that are not durable yet: update returns, or passes on what `body` throws, only
+  // once they are. After repeated conflicts it gets priority over transactions on the same keys.
+  Position update(const std::function<void(Transaction&)>& body);
+  // The same without the wait for the disk. Trust nothing that `body` read until the ticket is durable.
+  [[nodiscard]] Ticket update_deferred(const std::function<void(Transaction&)>& body);
+
+  // A transaction that the caller commits, and retries on Errc::conflict.
+  [[nodiscard]] Transaction begin();
+  // A transaction that never conflicts, because other commits wait until it ends or its process dies.
+  [[nodiscard]] Transaction begin_exclusive();
+
+  // Returns once the ticket's commit is durable, or throws Errc::outcome_unknown.
+  Position wait(Ticket ticket);
+  // Whether it is durable by now. Deferred commits become durable without anyone waiting for them.
+  [[nodiscard]] bool poll(Ticket ticket);
+
+  [[nodiscard]] BulkLoader bulk_load(Table table);
+
+  // Copies every commit so far into the main file and resets the log. Never needed; it happens by itself.
+  void checkpoint();
+
+  [[nodiscard]] Stats stats();
+  [[nodiscard]] std::vector<Attachment> attachments();
+
+  struct State;
+  explicit Database(std::shared_ptr<State> state);
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace wharf

@@ -1,0 +1,30 @@
+// The two ways to fail: an Error for the caller, and an abort for our own bugs.
+#pragma once
+
+#include <sstream>
+#include <string_view>
+
+#include "wharf/error.h"
+
+namespace wharf {
+
+template <class... Parts>
+std::string concat(const Parts&... parts) {
+  std::ostringstream text;
+  (text << ... << parts);
+  return std::move(text).str();
+}
+
+// Throws "file: message". The message gives the cause, then what to do about it.
+template <class... Parts>
+[[noreturn, gnu::cold, gnu::noinline]] void fail(Errc code, std::string_view file, const Parts&... message) {
+  throw Error(code, concat(file, ": ", message...));
+}
+
+[[noreturn]] void invariant_failed(const char* condition, const char* file, int line);
+
+}  // namespace wharf
+
+// Never for bad input or bad bytes on disk, which are Errors.
+#define INVARIANT(condition) \
+  ((condition) ? void() : ::wharf::invariant_failed(#condition, __FILE__, __LINE__))

@@ -1,0 +1,104 @@
+// Files, mappings and byte locks. Failures are Errors that name the file: Errc::no_space for a full
+// disk, a quota or a file-size limit, Errc::read_only for a refused open for writing, else Errc::io.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace wharf::platform {
+
+enum class Access { read, write, create };  // create: write, creating the file if it does not exist
+enum class LockKind { shared, exclusive };
+
+struct FileStatus {
+  uint64_t size = 0;
+  uint64_t identity = 0;  // the same for every name of one file
+  uint64_t links = 0;     // 0 once it is deleted
+};
+
+// A shared mapping. It may reach past the end of its file, but only bytes in the file may be touched.
+// A forked child does not inherit it.
+class Mapping {
+ public:
+  Mapping() = default;
+  Mapping(char* data, size_t size) : data_(data), size_(size) {}
+  Mapping(Mapping&& other) noexcept { *this = std::move(other); }
+  Mapping& operator=(Mapping&& other) noexcept {
+    std::swap(data_, other.data_);
+    std::swap(size_, other.size_);
+    return *this;
+  }
+  ~Mapping();
+
+  char* data() const { return data_; }
+  size_t size() const { return size_; }
+
+ private:
+  char* data_ = nullptr;
+  size_t size_ = 0;
+};
+
+// One open file description. It is closed on exec, and in the child of a fork.
+class File {
+ public:
+  // nullopt if the file, or with Access::create its directory, does not exist. A file that is created
+  // gets the owner and mode of `like`, if given.
+  static std::optional<File> open(const std::string& path, Access access, const File* like = nullptr);
+  // An empty file in memory, with no name.
+  static File anonymous(const std::string& label);
+
+  File(File&& other) noexcept { *this = std::move(other); }
+  File& operator=(File&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    std::swap(path_, other.path_);
+    return *this;
+  }
+  ~File();
+
+  const std::string& path() const { return path_; }
+  FileStatus status() const;
+  bool on_network_file_system() const;
+
+  // Returns the number of bytes read, which is short only at the end of the file.
+  size_t read(uint64_t offset, MutableBytes into) const;
+  // If it throws, any part of the bytes may have been written.
+  void write(uint64_t offset, ByteSpan bytes) const;
+  // Makes the file's bytes and size durable. It throws if any write-back of the file has failed since
+  // this description's last sync. Those bytes then read as new, and may be old on disk until rewritten.
+  void sync() const;
+
+  void truncate(uint64_t size) const;
+  // Reserves disk space for the range, and grows the file to cover it. Existing bytes are kept.
+  void allocate(uint64_t offset, uint64_t size) const;
+  // Gives the range's disk space back, if the file system can. It then reads as zeros.
+  void discard(uint64_t offset, uint64_t size) const;
+
+  // Hints, which promise nothing and never fail.
+  void start_write_back(uint64_t offset, uint64_t size) const;
+  void await_write_back(uint64_t offset, uint64_t size) const;  // its failure is left for sync to report
+  void start_read(uint64_t offset, uint64_t size) const;
+
+  Mapping map(size_t size, Access access) const;
+
+  // Byte locks, which belong to this description and end with it. They never wait. A new lock replaces
+  // this description's earlier locks on those bytes in one step. An exclusive one needs write access.
+  bool try_lock(uint64_t offset, uint64_t size, LockKind kind) const;
+  void unlock(uint64_t offset, uint64_t size) const;
+  bool locked_by_another(uint64_t offset, uint64_t size) const;
+
+ private:
+  File(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  int descriptor_ = -1;
+  std::string path_;
+};
+
+// The absolute path with every symbolic link resolved. The last part need not exist.
+std::string resolve_path(const std::string& path);
+// Makes the names in the directory that holds `path` durable.
+void sync_directory_of(const std::string& path);
+
+}  // namespace wharf::platform

@@ -1,0 +1,22 @@
+// Control of the instrumented build, which runs real processes on the real platform.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string_view>
+
+#include "base/hooks.h"
+
+namespace wharf::instrumented {
+
+// Calls `handler` at every named step, on the thread that reaches it. To stop or kill the process
+// exactly there, raise a signal from it. Set it while no handle is open in this process.
+void on_step(std::function<void(std::string_view step)> handler);
+
+// Switches one planted bug on, for this process and those forked from it.
+void plant(std::string_view bug);
+
+// Makes each `sometimes` choice true once in `one_in` times; 0 is never.
+void take_unusual_paths(uint32_t one_in);
+
+}  // namespace wharf::instrumented

@@ -1,0 +1,77 @@
+// Time, waiting, threads and randomness. With file.h and atomic.h, this is all that the engine knows of
+// the operating system. The simulator links its own definitions in place of those in linux/.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "platform/atomic.h"
+
+namespace wharf::platform {
+
+using Nanos = int64_t;
+inline constexpr Nanos microsecond = 1000;
+inline constexpr Nanos millisecond = 1000 * microsecond;
+inline constexpr Nanos second = 1000 * millisecond;
+
+// Monotonic. Readings from different processes are compared only for statistics.
+Nanos now();
+void sleep_for(Nanos duration);
+void spin_once();  // one turn of a busy wait
+void yield();
+
+// Sleeps while `word` holds `expected`, for at most `timeout`. It may return early for no reason.
+// A wake reaches only waiters whose `channels` share a bit with its own. It returns how many it woke.
+inline constexpr uint32_t all_channels = ~uint32_t{0};
+inline constexpr int all_waiters = INT32_MAX;
+void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout,
+                uint32_t channels = all_channels);
+int futex_wake(const Atomic<uint32_t>& word, int waiters = all_waiters, uint32_t channels = all_channels);
+
+uint64_t random_u64();  // unpredictable, and different in a forked child
+
+// For reports only: a process id proves nothing across namespaces.
+int process_id();
+std::string program_name();
+
+// Changes in the child of a fork, and only there.
+uint64_t fork_count();
+
+// Runs `body` with all signals blocked. Destruction waits for it to return.
+class Thread {
+ public:
+  explicit Thread(std::function<void()> body);
+  Thread(const Thread&) = delete;
+  Thread& operator=(const Thread&) = delete;
+  ~Thread();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Among the threads of one process. Never placed in shared memory.
+class Mutex {
+ public:
+  void lock() {
+    if (try_lock()) return;
+    while (!state_.compare_exchange(unlocked, contended)) {
+      state_.compare_exchange(locked, contended);
+      futex_wait(state_, contended, second);
+    }
+  }
+  bool try_lock() { return state_.compare_exchange(unlocked, locked); }
+  void unlock() {
+    if (state_.compare_exchange(locked, unlocked)) return;
+    state_.store(unlocked);
+    futex_wake(state_, 1);
+  }
+
+ private:
+  static constexpr uint32_t unlocked = 0, locked = 1, contended = 2;
+  Atomic<uint32_t> state_{};
+};
+
+}  // namespace wharf::platform

@@ -1,0 +1,14 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# Each folder is one test program, linked with the instrumented engine and with support/.
+file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
+foreach(suite pager tree api processes)
+  file(GLOB sources CONFIGURE_DEPENDS ${suite}/*.cpp)
+  if(sources)
+    add_executable(${suite}-tests ${sources} ${support_sources})
+    target_include_directories(${suite}-tests PRIVATE .)
+    target_link_libraries(${suite}-tests PRIVATE wharf_instrumented GTest::gtest_main GTest::gmock)
+    gtest_discover_tests(${suite}-tests TEST_PREFIX ${suite}. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)
+  endif()
+endforeach()
