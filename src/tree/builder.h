@@ -1,0 +1,47 @@
+// Builds a tree bottom-up from sorted rows, in full pages, without the log.
+//
+// A load goes: add_hidden; a Builder whose `reserve` commits reserve_for_hidden and waits until that is
+// durable; add each row; finish; PageSink::sync; and one commit that calls claim_built_tree and gives
+// the root to a table. Until that commit, the hidden entry owns all the pages.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "tree/space.h"
+
+namespace wharf::tree {
+
+struct BuiltTree {
+  PageId root = 0;
+  std::vector<Run> unused;  // reserved and never written
+};
+
+// It holds one node for each level. An Errc::invalid_argument or Errc::limit_exceeded for a row leaves it
+// usable; after any other exception, abandon it.
+class Builder {
+ public:
+  // Returns a newly reserved run of exactly that many pages. Requests grow geometrically.
+  using Reserve = std::function<Run(uint32_t count)>;
+
+  // Of `pages` it uses only the page size and the path.
+  Builder(const PageReader& pages, PageSink& sink, Reserve reserve);
+  Builder(const Builder&) = delete;
+  Builder& operator=(const Builder&) = delete;
+  ~Builder();
+
+  // Errc::invalid_argument unless the key is greater than the last.
+  void add(std::string_view key, std::string_view value, bool flag = false);
+  BuiltTree finish();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// Removes the load's hidden entry and gives back its unused pages. The caller now owns built.root.
+void claim_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built);
+
+}  // namespace wharf::tree

@@ -1,0 +1,46 @@
+// The structural check: walks everything, and accounts for each page exactly once.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "pager/page.h"
+
+namespace wharf::tree {
+
+struct Damage {
+  PageId page = 0;
+  std::string owner;  // such as `table "accounts"` or `free list`
+  std::string cause;
+};
+
+struct TreeSummary {
+  std::string owner;
+  uint64_t table_id = 0;  // 0 for a hidden tree or one of the catalogue's
+  PageId root = 0;
+  uint32_t depth = 0;
+  uint64_t rows = 0;
+  uint64_t key_bytes = 0;
+  uint64_t value_bytes = 0;
+  uint64_t leaf_pages = 0;
+  uint64_t branch_pages = 0;
+  uint64_t value_pages = 0;
+  uint64_t leaf_used_bytes = 0;
+  uint64_t leaf_capacity_bytes = 0;
+};
+
+struct CheckReport {
+  static constexpr size_t damage_max = 1000;  // any more is not listed
+
+  std::vector<Damage> damage;  // empty if all is well
+  std::vector<TreeSummary> trees;
+  uint64_t page_count = 0;
+  uint64_t free_pages = 0;
+  uint64_t reserved_pages = 0;
+};
+
+// Reads every page that holds data. Errc::corrupt becomes an entry in the report, and the walk goes on
+// around it; any other error is passed on. It needs one bit of memory for each page.
+CheckReport check(PageReader& pages);
+
+}  // namespace wharf::tree

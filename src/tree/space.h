@@ -1,0 +1,57 @@
+// Which pages are in use.
+//
+// The space page holds the page count and the free runs that are at hand. More free runs wait in a chain
+// of run pages behind it. Taking or freeing pages edits the space page, and only when it overflows one
+// other. Nothing that a reader needs is on it. A page freed by a commit may be used again at once, since
+// the pager keeps the old version for older snapshots.
+#pragma once
+
+#include <vector>
+
+#include "pager/page.h"
+
+namespace wharf::tree {
+
+struct Run {
+  PageId first = 0;
+  uint32_t count = 0;
+
+  uint64_t end() const { return uint64_t{first} + count; }
+  bool operator==(const Run&) const = default;
+};
+
+inline constexpr PageId root_page = first_user_page;
+inline constexpr PageId space_page = root_page + 1;  // written by the first allocation
+inline constexpr PageId first_allocated_page = space_page + 1;
+
+// The start of root_page. All zeros is an empty database.
+struct RootRecord {
+  uint32_t has_space_page;
+  PageId names_root;  // the catalogue's three trees; 0 until first needed
+  PageId tables_root;
+  PageId hidden_root;
+  uint64_t last_table_id;
+  uint64_t table_count;
+  uint64_t tables_version;
+};
+
+RootRecord read_root_record(PageReader& pages);
+
+// Every page in use, free or reserved is below this.
+uint32_t page_count(PageReader& pages);
+
+// Takes between 1 and `wanted` consecutive pages, free ones if there are any. The caller creates them.
+// Past limits::pages_max it fails with Errc::limit_exceeded.
+Run allocate_run(PageEditor& pages, uint32_t wanted);
+PageId allocate_page(PageEditor& pages);
+// The pages are neither read nor, save perhaps one, edited.
+void free_run(PageEditor& pages, Run run);
+// Frees a chain of run pages and all that they list, editing only the last of them.
+void free_chain(PageEditor& pages, PageId first, PageId last);
+
+// Takes pages that were never used from the end of the file, for a PageSink.
+Run reserve_run(PageEditor& pages, uint32_t count);
+// Gives back reserved pages that were never written.
+void unreserve_run(PageEditor& pages, Run run);
+
+}  // namespace wharf::tree

@@ -1,0 +1,72 @@
+// Changing a tree. After any exception, EditorFull included, the editor's changes must be dropped.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "tree/path.h"
+#include "tree/value.h"
+
+namespace wharf::tree {
+
+// The most pages that create_tree edits.
+inline constexpr uint32_t create_tree_pages_max = 3;
+
+// Makes an empty tree and returns its root.
+PageId create_tree(PageEditor& pages);
+
+// Frees a part of a tree that nothing will read again: at least one node or large value, and at most
+// about `frees_max` or what pages_left() allows. Returns true once all is freed, the root too.
+bool destroy_slice(PageEditor& pages, PageId root, uint32_t frees_max = 256);
+
+// Reads the nodes that a put of that size (or with nullopt, an erase) would, to have them in the cache.
+void warm(PageReader& pages, PageId root, std::string_view key, std::optional<uint64_t> value_bytes);
+
+// Errc::limit_exceeded unless a tree can hold such a row.
+void check_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes);
+
+// What becomes of the pages of an erased row's value. `keep` is for rows that another tree has adopted.
+enum class ValuePages { free, keep };
+
+// Changes one tree within one commit. It remembers its last leaf, so sorted keys seldom cost a descent.
+// Nothing else may change the tree while it exists. Arguments must not point into that tree's pages.
+class Writer {
+ public:
+  Writer(PageEditor& pages, PageId root) : pages_(&pages), path_(pages, root) {}
+
+  // Good until the next call. A change to the same key then needs no second descent.
+  std::optional<Value> find(std::string_view key);
+
+  // Replacing or erasing a value of any size edits a constant number of pages.
+  void put(std::string_view key, std::string_view value, bool flag = false);
+  // Adds to the end of the row's value, keeping its flag. An absent row counts as an empty one.
+  void append(std::string_view key, std::string_view more);
+  // Puts a value, flag included, found in another tree, taking over its pages without copying them.
+  // The same commit must then erase it there with ValuePages::keep.
+  void adopt(std::string_view key, const Value& value);
+  bool erase(std::string_view key, ValuePages value_pages = ValuePages::free);  // whether it was there
+
+  // Erases from `begin` up to, but not including, `end`, as far as pages_left() allows. Returns the key
+  // to go on from, or nullopt once the range is empty. It always takes one step, which costs one erase.
+  std::optional<std::string> erase_range(std::string_view begin, std::optional<std::string_view> end,
+                                         ValuePages value_pages = ValuePages::free);
+
+  // The most pages that the next call may edit. An adopt counts as a put of value.local.size() bytes.
+  // The usual cost is one page, so with a small commit limit and a deep tree, try the first call anyway.
+  uint32_t put_pages_max(uint64_t value_bytes);
+  uint32_t erase_pages_max();
+  // The most bytes that the next put or append can surely take within pages_left(). It may be 0.
+  uint64_t append_bytes_max();
+
+ private:
+  void store_row(std::string_view key, bool exists, const Value& value);
+  void release_value(uint32_t index);
+  uint32_t erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages);
+  uint32_t depth();
+
+  PageEditor* pages_;
+  Path path_;
+};
+
+}  // namespace wharf::tree
