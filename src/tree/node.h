@@ -36,7 +36,8 @@ struct NodeHeader {
   PageKind kind;
   uint8_t level;       // 0 for a leaf
   uint8_t root_flags;  // the two above; 0 except in a root
-  uint8_t reshapes;    // counts changes to the node's key range, so that each one changes its bytes
+  uint8_t unused;
+  // A leaf has no child, and counts here the changes that might otherwise leave its bytes the same.
   PageId first_child;
 
   uint16_t count;

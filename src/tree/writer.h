@@ -52,7 +52,7 @@ class Writer {
   std::optional<std::string> erase_range(std::string_view begin, std::optional<std::string_view> end,
                                          ValuePages value_pages = ValuePages::free);
 
-  // The most pages that the next call may edit. An adopt counts as a put of value.local.size() bytes.
+  // The most pages that the next call may edit. An adopt under the same key counts as a put of no bytes.
   // The usual cost is one page, so with a small commit limit and a deep tree, try the first call anyway.
   uint32_t put_pages_max(uint64_t value_bytes);
   uint32_t erase_pages_max();
@@ -62,8 +62,8 @@ class Writer {
  private:
   void store_row(std::string_view key, bool exists, const Value& value);
   void release_value(uint32_t index);
-  uint32_t erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages);
-  uint32_t depth();
+  void erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages);
+  void mark_large_values();
 
   PageEditor* pages_;
   Path path_;

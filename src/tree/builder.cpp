@@ -1,0 +1,169 @@
+#include "tree/builder.h"
+
+#include <deque>
+
+#include "tree/catalog.h"
+#include "tree/entries.h"
+#include "tree/value_pages.h"
+#include "tree/writer.h"
+
+namespace wharf::tree {
+namespace {
+
+// Hands out the pages of reserved runs in order.
+class PageSupply {
+ public:
+  explicit PageSupply(Builder::Reserve reserve) : reserve_(std::move(reserve)) {}
+
+  // The first of that many consecutive pages.
+  PageId take(uint32_t count) {
+    if (current_.count < count) reserve_more(count);
+    const PageId first = current_.first;
+    current_ = {first + count, current_.count - count};
+    return first;
+  }
+
+  std::vector<Run> give_up() {
+    set_aside();
+    return std::move(unused_);
+  }
+
+ private:
+  // Each run adds half to those before it, which bounds both their number and the unused share.
+  static constexpr uint32_t run_pages_min = 16;
+
+  void reserve_more(uint32_t needed) {
+    const Run run = reserve_(std::max({needed, run_pages_min, reserved_pages_ / 2}));
+    reserved_pages_ += run.count;
+    if (current_.end() == run.first) {
+      current_.count += run.count;
+    } else {
+      set_aside();
+      current_ = run;
+    }
+  }
+
+  void set_aside() {
+    if (current_.count > 0) unused_.push_back(current_);
+    current_ = {};
+  }
+
+  Builder::Reserve reserve_;
+  Run current_;
+  uint32_t reserved_pages_ = 0;
+  std::vector<Run> unused_;
+};
+
+// The node that is being filled at one level.
+struct OpenNode {
+  OpenNode(uint32_t body_bytes, uint32_t level) : entries(body_bytes, level) {}
+
+  // Returns the bytes that the node now needs.
+  uint32_t add(std::string_view key, const Payload& payload) {
+    const uint32_t index = entries.size();
+    entries.insert(index, key, payload);
+    if (index >= entries.unkeyed()) measure.include(entries.all(), index);
+    return measure.bytes();
+  }
+
+  Entries entries;
+  Measure measure;
+  std::string lower_bound;
+};
+
+}  // namespace
+
+class Builder::State {
+ public:
+  State(const PageReader& pages, PageSink& sink, Reserve reserve)
+      : pages_(pages), sink_(sink), supply_(std::move(reserve)), body_(pages.body_bytes()) {
+    open_.emplace_back(pages.body_bytes(), 0);
+  }
+
+  void add_row(std::string_view key, std::string_view bytes, bool flag) {
+    check_row_size(pages_, key.size(), bytes.size());
+    const std::span<const Entry> rows = open_[0].entries.all();
+    if (!rows.empty() && key <= rows.back().key_piece(0)) {
+      fail(Errc::invalid_argument, pages_.path(),
+           "a key of the bulk load is not greater than the one before it; sort the rows and remove "
+           "duplicates");
+    }
+    add(0, key, Payload(write_value(key.size(), bytes, flag)));
+  }
+
+  BuiltTree finish() {
+    for (uint32_t level = 0; level + 1 < open_.size(); ++level) close(level, open_[level].entries.size());
+    const Entries& top = open_.back().entries;
+    const PageId root = write_node(top, top.size(), root_flags_);
+    return {root, supply_.give_up()};
+  }
+
+ private:
+  Value write_value(size_t key_bytes, std::string_view bytes, bool flag) {
+    const uint32_t paged_bytes = paged_bytes_for(body_.size(), key_bytes, bytes.size());
+    Value value{.local = bytes.substr(paged_bytes), .paged_bytes = paged_bytes, .flag = flag};
+    if (!value.is_large()) return value;
+    root_flags_ = NodeHeader::has_large_values;
+    const uint32_t count = pages_for(paged_bytes, body_.size());
+    value.page = supply_.take(count);
+    for (uint32_t i = 0; i < count; ++i)
+      sink_.write(value.page + i, bytes.substr(i * body_.size(), body_.size()));
+    return value;
+  }
+
+  void add(uint32_t level, std::string_view key, const Payload& payload) {
+    if (level == open_.size()) open_.emplace_back(body_.size(), level);
+    OpenNode& node = open_[level];
+    if (node.add(key, payload) <= node_capacity(body_.size())) return;
+
+    // A branch holds its last child back for the next, which thus has two even if no more come.
+    const uint32_t end = node.entries.size() - 1 - node.entries.unkeyed();
+    close(level, end);
+    node.lower_bound = node.entries.separator(end);
+    const PageId held_back = level == 0 ? 0 : load<PageId>(node.entries.all()[end].payload().data());
+    node.entries.reset(level);
+    node.measure = {};
+    if (level > 0) node.add({}, Payload(held_back));
+    node.add(key, payload);
+  }
+
+  void close(uint32_t level, uint32_t end) {
+    add(level + 1, open_[level].lower_bound, Payload(write_node(open_[level].entries, end, 0)));
+  }
+
+  PageId write_node(const Entries& entries, uint32_t end, uint8_t root_flags) {
+    std::ranges::fill(body_, 0);
+    store(body_.data() + offsetof(NodeHeader, root_flags), root_flags);
+    entries.write(0, end, body_.data());
+    const PageId id = supply_.take(1);
+    sink_.write(id, body_);
+    return id;
+  }
+
+  const PageReader& pages_;
+  PageSink& sink_;
+  PageSupply supply_;
+  std::vector<char> body_;
+  std::deque<OpenNode> open_;  // by level; a deque, since they cannot move
+  uint8_t root_flags_ = 0;
+};
+
+Builder::Builder(const PageReader& pages, PageSink& sink, Reserve reserve)
+    : state_(std::make_unique<State>(pages, sink, std::move(reserve))) {}
+
+Builder::~Builder() = default;
+
+void Builder::add(std::string_view key, std::string_view value, bool flag) {
+  state_->add_row(key, value, flag);
+}
+
+BuiltTree Builder::finish() {
+  return state_->finish();
+}
+
+void claim_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built) {
+  for (const Run& run : built.unused) unreserve_run(pages, run);
+  remove_hidden(pages, hidden_id);
+}
+
+}  // namespace wharf::tree

@@ -1,0 +1,92 @@
+#include "tree/node.h"
+
+namespace wharf::tree {
+
+Payload::Payload(const Value& value) : front_bytes_(sizeof(Tag)), back_(value.local) {
+  Tag tag = value.flag ? tag_flag : 0;
+  if (value.is_large()) {
+    tag |= tag_large;
+    store(front_ + sizeof tag,
+          PagedPart{value.paged_bytes | (value.indexed ? PagedPart::indexed : 0), value.page});
+    front_bytes_ += sizeof(PagedPart);
+  }
+  store(front_, static_cast<Tag>(tag | (size() - sizeof tag)));
+}
+
+Payload::Payload(PageId child) : front_bytes_(sizeof child) {
+  store(front_, child);
+}
+
+bool Payload::equals(std::string_view stored) const {
+  return stored.starts_with({front_, front_bytes_}) && stored.substr(front_bytes_) == back_;
+}
+
+// When heads are equal and one suffix ends within its head, it is a prefix of the other.
+int Node::compare_suffix(Slot stored, uint32_t head, std::string_view suffix) const {
+  if (stored.head != head) return stored.head < head ? -1 : 1;
+  if (stored.suffix_bytes <= head_bytes || suffix.size() <= head_bytes) {
+    return static_cast<int>(stored.suffix_bytes > suffix.size()) -
+           static_cast<int>(stored.suffix_bytes < suffix.size());
+  }
+  return rest(stored).compare(suffix.substr(head_bytes));
+}
+
+int Node::compare(uint32_t index, std::string_view key) const {
+  if (const int order = prefix().compare(key.substr(0, prefix_bytes_)); order != 0) return order;
+  key.remove_prefix(prefix_bytes_);
+  return compare_suffix(slot(index), head_of(key), key);
+}
+
+Place Node::search(std::string_view key) const {
+  if (const int order = prefix().compare(key.substr(0, prefix_bytes_)); order != 0 || count_ == 0) {
+    return {order > 0 ? 0 : count_, false};
+  }
+  key.remove_prefix(prefix_bytes_);
+  const uint32_t head = head_of(key);
+
+  // Heads alone, in a loop with no branch to mispredict.
+  uint32_t low = 0;
+  for (uint32_t size = count_; size > 1; size -= size / 2) {
+    low += slot(low + size / 2 - 1).head < head ? size / 2 : 0;
+  }
+  low += slot(low).head < head ? 1 : 0;
+
+  // Few keys share a head as a rule, so gallop from the first that may.
+  uint32_t high = count_;
+  for (uint32_t stride = 0; low < high; stride = stride * 2 + 1) {
+    const uint32_t probe = low + std::min(stride, (high - low) / 2);
+    const int order = compare_suffix(slot(probe), head, key);
+    if (order == 0) return {probe, true};
+    if (order < 0) {
+      low = probe + 1;
+    } else {
+      high = probe;
+    }
+  }
+  return {low, false};
+}
+
+std::string Node::key(uint32_t index) const {
+  std::string key(prefix());
+  key.resize(prefix_bytes_ + head_bytes + slot(index).suffix_bytes);
+  key.resize(prefix_bytes_ + copy_suffix(index, key.data() + prefix_bytes_));
+  return key;
+}
+
+void Node::take_paged_part(Value& value) const {
+  if (value.local.size() < sizeof(PagedPart)) damaged("a large value's reference is cut short");
+  const auto part = load<PagedPart>(value.local.data());
+  value.local.remove_prefix(sizeof part);
+  value.paged_bytes = part.bytes & ~PagedPart::indexed;
+  value.indexed = (part.bytes & PagedPart::indexed) != 0;
+  value.page = part.page;
+  if (!value.is_large() || value.size() > limits::value_bytes_max ||
+      (!value.local.empty() && value.paged_bytes % body_bytes_ != 0)) {
+    damaged("a large value has an impossible size");
+  }
+  if (value.page <= first_user_page || value.page >= limits::pages_max) {
+    damaged("a large value's page is out of range");
+  }
+}
+
+}  // namespace wharf::tree

@@ -1,0 +1,126 @@
+#include "tree/node_editor.h"
+
+namespace wharf::tree {
+
+int16_t streak_after(const NodeHeader& header, uint32_t index) {
+  constexpr int streak_max = 1000;
+  int streak = 0;
+  if (index == header.last_insert + 1U) streak = std::max<int>(header.streak, 0) + 1;
+  if (index == header.last_insert) streak = std::min<int>(header.streak, 0) - 1;
+  return static_cast<int16_t>(std::clamp(streak, -streak_max, streak_max));
+}
+
+NodeEditor::NodeEditor(PageEditor& pages, Node& node, char* body)
+    : Node(pages, node.id(), body), holder_(&node), bytes_(body) {
+  // The holder's slot numbers are used below, so the two views must agree.
+  if (count_ != node.count() || level_ != node.level()) damaged("it is in use twice");
+  *holder_ = *this;
+}
+
+void NodeEditor::publish(const NodeHeader& changed) {
+  store(bytes_, changed);
+  count_ = changed.count;
+  *holder_ = *this;
+}
+
+bool NodeEditor::try_insert(uint32_t index, std::string_view key, const Payload& payload) {
+  if (index > count_) damaged("it is in use twice");
+  if (!key.starts_with(prefix())) return false;
+  const std::string_view suffix = key.substr(prefix_bytes_);
+  const std::string_view rest = suffix.substr(suffix.size() - rest_bytes(suffix.size()));
+  const uint32_t cell_bytes = rest.size() + payload.size();
+
+  NodeHeader changed = header();
+  const bool in_hole = cell_bytes <= changed.hole_bytes;
+  if (slot_offset(count_ + 1) + (in_hole ? 0 : cell_bytes) > changed.cells_start) return false;
+  uint16_t offset = 0;
+  if (in_hole) {
+    if (changed.hole_offset < changed.cells_start || changed.hole_bytes > changed.dead_bytes ||
+        changed.hole_offset + changed.hole_bytes > body_bytes_) {
+      damaged("its free space is recorded wrongly");
+    }
+    changed.hole_bytes -= cell_bytes;
+    changed.dead_bytes -= cell_bytes;
+    offset = changed.hole_offset + changed.hole_bytes;
+  } else {
+    offset = changed.cells_start -= cell_bytes;
+  }
+
+  payload.copy_to(copy_bytes(bytes_ + offset, rest));
+  char* slot = bytes_ + slot_offset(index);
+  std::memmove(slot + sizeof(Slot), slot, (count_ - index) * sizeof(Slot));
+  store(slot, Slot{offset, static_cast<uint16_t>(suffix.size()), head_of(suffix)});
+  changed.streak = streak_after(changed, index);
+  changed.last_insert = index;
+  ++changed.count;
+  publish(changed);
+  return true;
+}
+
+void NodeEditor::release_cell(NodeHeader& changed, uint32_t index) const {
+  const Slot released = slot(index);
+  const uint16_t bytes = rest_bytes(released.suffix_bytes) + payload(index).size();
+  if (released.offset == changed.cells_start) {
+    changed.cells_start += bytes;
+    return;
+  }
+  changed.dead_bytes += bytes;
+  if (changed.hole_bytes != 0 && released.offset == changed.hole_offset + changed.hole_bytes) {
+    changed.hole_bytes += bytes;
+  } else if (released.offset + bytes == changed.hole_offset) {
+    changed.hole_offset = released.offset;
+    changed.hole_bytes += bytes;
+  } else if (bytes >= changed.hole_bytes) {
+    changed.hole_offset = released.offset;
+    changed.hole_bytes = bytes;
+  }
+}
+
+void NodeEditor::remove(uint32_t begin, uint32_t end) {
+  if (begin > end || end > count_) damaged("it is in use twice");
+  NodeHeader changed = header();
+  for (uint32_t index = end; index > begin; --index) release_cell(changed, index - 1);
+  std::memmove(bytes_ + slot_offset(begin), bytes_ + slot_offset(end), (count_ - end) * sizeof(Slot));
+  changed.count -= end - begin;
+  if (changed.last_insert >= end) changed.last_insert -= end - begin;
+  publish(changed);
+}
+
+void NodeEditor::overwrite(uint32_t index, const Payload& replacement) {
+  const std::string_view stored = payload(index);
+  if (stored.size() != replacement.size()) damaged("it is in use twice");
+  replacement.copy_to(bytes_ + (stored.data() - body_));
+}
+
+void NodeEditor::remove_child(uint32_t index) {
+  if (index == 0) {
+    store(bytes_ + offsetof(NodeHeader, first_child), child(1));
+    ++index;
+  }
+  remove(index - 1, index);
+}
+
+void NodeEditor::touch() {
+  NodeHeader changed = header();
+  if (is_leaf()) ++changed.first_child;
+  publish(changed);
+}
+
+void NodeEditor::note_insert(uint32_t index, int16_t streak) {
+  NodeHeader changed = header();
+  changed.last_insert = index;
+  changed.streak = streak;
+  publish(changed);
+}
+
+void NodeEditor::set_root_flag(uint8_t flag) {
+  NodeHeader changed = header();
+  changed.root_flags |= flag;
+  publish(changed);
+}
+
+void NodeEditor::retire() {
+  store(bytes_ + offsetof(NodeHeader, kind), PageKind::retired);
+}
+
+}  // namespace wharf::tree

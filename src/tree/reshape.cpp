@@ -1,0 +1,363 @@
+#include "tree/reshape.h"
+
+#include <optional>
+
+#include "base/hooks.h"
+#include "tree/entries.h"
+#include "tree/node_editor.h"
+#include "tree/space.h"
+
+namespace wharf::tree {
+namespace {
+
+constexpr uint32_t nodes_max = 4;            // that one step reads or writes at one level
+constexpr uint32_t edge_leaves = 3;          // the last leaves of a tree, where late keys of a series land
+constexpr int series_streak = 16;            // inserts in a row that are taken for a sorted series
+constexpr uint32_t share_room_percent = 15;  // a sibling with less room is not worth rewriting
+constexpr uint32_t thin_leaf_percent = 62;
+constexpr uint32_t thin_branch_percent = 33;
+constexpr uint32_t merged_percent = 92;  // a fuller result would soon split again
+
+// Consecutive children of one parent.
+struct Window {
+  uint32_t first;
+  uint32_t count;
+};
+
+// Node i gets the entries from bounds[i] up to bounds[i + 1].
+struct Layout {
+  uint32_t count = 0;
+  std::array<uint32_t, nodes_max + 1> bounds{};
+};
+
+// An entry on its way into the node on the path.
+struct Newcomer {
+  std::string_view key;
+  const Payload* payload;
+  uint32_t slot;
+  int16_t streak;
+};
+
+class Reshaper {
+ public:
+  Reshaper(PageEditor& pages, Path& path)
+      : pages_(pages),
+        path_(path),
+        capacity_(node_capacity(pages.body_bytes())),
+        entries_(pages.body_bytes(), 0) {}
+
+  // Returns whether the node took the entry by itself.
+  bool insert(uint32_t depth, uint32_t slot, std::string_view key, const Payload& payload) {
+    const Newcomer newcomer{key, &payload, slot, streak_after(path_[depth].node.header(), slot)};
+    load(depth, alone(depth), &newcomer);
+    if (entries_.reach_forward(0) == entries_.size()) {
+      path_[depth].node =
+          write(path_[depth].node.id(), pages_.edit(path_[depth].node.id()), 0, entries_.size());
+      return true;
+    }
+    const bool in_series = std::abs(newcomer.streak) >= series_streak;
+    if (entries_.level() == 0 && depth > 0 && !in_series) {
+      if (is_near_right_edge(depth) ? make_room_at_edge(depth, newcomer) : share(depth, newcomer))
+        return false;
+      load(depth, alone(depth), &newcomer);
+    }
+    split(depth, choose_cut(depth, newcomer));
+    return false;
+  }
+
+  // Returns whether any node changed.
+  bool merge_leaf(uint32_t depth) {
+    const Step& parent = parent_of(depth);
+    const uint32_t index = parent.index;
+    if (path_[depth].node.count() == 0) {
+      drop_empty_leaf(depth);
+    } else {
+      const uint32_t own = path_[depth].node.used_bytes();
+      const uint32_t left = index > 0 ? used_bytes(depth, index - 1) : 2 * capacity_;
+      const uint32_t right = index < parent.node.count() ? used_bytes(depth, index + 1) : 2 * capacity_;
+      const Window pair{left <= right ? index - 1 : index, 2};
+      const bool merged =
+          (own + std::min(left, right) <= percent(merged_percent) && spread(depth, pair, 1)) ||
+          (own + left + right <= 2 * percent(merged_percent) && spread(depth, {index - 1, 3}, 2));
+      if (!merged) return false;
+    }
+    reached("tree.leaf_merged");
+    while (--depth > 0 && !parent_split_ && merge_branch(depth)) reached("tree.branch_merged");
+    if (depth == 0 && !parent_split_ && path_[0].node.count() == 0) collapse_root();
+    return true;
+  }
+
+ private:
+  uint32_t percent(uint32_t share) const { return capacity_ * share / 100; }
+  Window alone(uint32_t depth) { return {depth == 0 ? 0 : path_[depth - 1].index, 1}; }
+
+  Step& parent_of(uint32_t depth) {
+    Step& parent = path_[depth - 1];
+    if (parent.node.count() == 0) parent.node.damaged("it is a branch with a single child");
+    return parent;
+  }
+
+  uint32_t used_bytes(uint32_t depth, uint32_t child) {
+    return read_child(pages_, path_[depth - 1].node, child).node.used_bytes();
+  }
+
+  bool is_near_right_edge(uint32_t depth) {
+    const Step& parent = path_[depth - 1];
+    return parent.node.count() - parent.index < edge_leaves && path_.on_right_edge(depth - 1);
+  }
+
+  // Keys that arrive nearly in order need room in the last leaves and none in those before. So the oldest
+  // leaf that has room is filled up, and the room goes to those after it.
+  bool make_room_at_edge(uint32_t depth, const Newcomer& newcomer) {
+    const Step& parent = parent_of(depth);
+    const uint32_t index = parent.index;
+    if (index > 0 && used_bytes(depth, index - 1) + percent(share_room_percent) <= capacity_ &&
+        pack(depth, {index - 1, 2}, 2, newcomer)) {
+      return true;
+    }
+    const Window rest{index, parent.node.count() + 1 - index};
+    return rest.count > 1 &&
+           (pack(depth, rest, rest.count, newcomer) || pack(depth, rest, rest.count + 1, newcomer));
+  }
+
+  bool pack(uint32_t depth, Window window, uint32_t nodes, const Newcomer& newcomer) {
+    load(depth, window, &newcomer);
+    return apply(depth, plan(nodes, entries_.reach_forward(0)));
+  }
+
+  // Evens out a full leaf and its emptier sibling. With splits alone, random keys fill leaves to 69%.
+  bool share(uint32_t depth, const Newcomer& newcomer) {
+    const Step& parent = parent_of(depth);
+    const uint32_t index = parent.index;
+    const uint32_t left = index > 0 ? used_bytes(depth, index - 1) : capacity_;
+    const uint32_t right = index < parent.node.count() ? used_bytes(depth, index + 1) : capacity_;
+    if (std::min(left, right) + percent(share_room_percent) > capacity_) return false;
+    return spread(depth, {left <= right ? index - 1 : index, 2}, 2, &newcomer);
+  }
+
+  bool spread(uint32_t depth, Window window, uint32_t nodes, const Newcomer* newcomer = nullptr) {
+    load(depth, window, newcomer);
+    return apply(depth, plan(nodes, std::nullopt));
+  }
+
+  // A sorted series is cut where it stands, which leaves full nodes behind it.
+  std::optional<uint32_t> choose_cut(uint32_t depth, const Newcomer& newcomer) {
+    if (std::abs(newcomer.streak) >= series_streak) return newcomer_index_ + 1;
+    const uint32_t nearly_all = entries_.size() * 15 / 16;
+    if (entries_.level() > 0 && path_.on_right_edge(depth) && newcomer_index_ >= nearly_all)
+      return nearly_all;
+    return std::nullopt;
+  }
+
+  // Two nodes always do. A key within the node shares its prefix, and no entry is above half a node.
+  // A key without the prefix sorts at one end, where it can be cut off.
+  void split(uint32_t depth, std::optional<uint32_t> cut) {
+    reached(entries_.level() == 0 ? "tree.leaf_split" : "tree.branch_split");
+    const std::optional<Layout> layout = plan(2, cut);
+    if (!layout) path_[depth].node.damaged("its entries are too large");
+    if (depth == 0) {
+      grow_root(layout->bounds[1]);
+    } else {
+      apply(depth, layout);
+    }
+  }
+
+  void grow_root(uint32_t cut) {
+    const uint32_t level = entries_.level() + 1;
+    if (level == depth_max) path_[0].node.damaged("its tree is impossibly deep");
+    const std::string separator = entries_.separator(cut);
+    const PageId left = write_new(0, cut);
+    const PageId right = write_new(cut, entries_.size());
+    entries_.reset(level);
+    entries_.insert(0, {}, Payload(left));
+    entries_.insert(1, separator, Payload(right));
+    if (entries_.reach_forward(0) != 2) path_[0].node.damaged("its entries are too large");
+    entries_.write(0, 2, pages_.edit(path_.root()));
+  }
+
+  void collapse_root() {
+    reached("tree.root_collapsed");
+    HeldNode child = read_child(pages_, path_[0].node, 0);
+    entries_.reset(child.node.level());
+    entries_.add_node(child.node);
+    if (entries_.reach_forward(0) != entries_.size()) child.node.damaged("its cells overlap");
+    entries_.write(0, entries_.size(), pages_.edit(path_.root()));
+    free_node(child.node);
+  }
+
+  void drop_empty_leaf(uint32_t depth) {
+    Step& parent = path_[depth - 1];
+    HeldNode heir = read_child(pages_, parent.node, parent.index == 0 ? 1 : parent.index - 1);
+    NodeEditor(pages_, heir.node).touch();
+    NodeEditor(pages_, parent.node).remove_child(parent.index);
+    free_node(path_[depth].node);
+  }
+
+  // Returns whether the parent lost a child.
+  bool merge_branch(uint32_t depth) {
+    const Node& node = path_[depth].node;
+    const bool has_one_child = node.count() == 0;
+    if (!has_one_child && node.used_bytes() > percent(thin_branch_percent)) return false;
+    const uint32_t index = parent_of(depth).index;
+    const Window pair{index == 0 ? 0 : index - 1, 2};
+    const uint32_t together = node.used_bytes() + used_bytes(depth, index == 0 ? 1 : index - 1);
+    if ((has_one_child || together <= percent(merged_percent)) && spread(depth, pair, 1)) return true;
+    if (has_one_child && !spread(depth, pair, 2)) node.damaged("its entries are too large");
+    return false;
+  }
+
+  void free_node(Node& node) {
+    if (node.is_leaf()) NodeEditor(pages_, node).retire();
+    free_run(pages_, {node.id(), 1});
+  }
+
+  // Copies out the window's entries, with the newcomer among them.
+  void load(uint32_t depth, Window window, const Newcomer* newcomer) {
+    entries_.reset(path_[depth].node.level());
+    window_ = window;
+    newcomer_index_ = no_newcomer;
+    for (uint32_t i = 0; i < window.count; ++i) {
+      const uint32_t child = window.first + i;
+      const bool on_path = child == alone(depth).first;
+      sources_[i] = on_path ? HeldNode(path_[depth]) : read_child(pages_, path_[depth - 1].node, child);
+      const Node& node = sources_[i].node;
+      source_starts_[i] = entries_.size();
+      entries_.add_node(node,
+                        i > 0 && !node.is_leaf() ? path_[depth - 1].node.key(child - 1) : std::string());
+      if (on_path && newcomer != nullptr) {
+        newcomer_index_ = source_starts_[i] + entries_.unkeyed() + newcomer->slot;
+        newcomer_streak_ = newcomer->streak;
+        entries_.insert(newcomer_index_, newcomer->key, *newcomer->payload);
+      }
+    }
+  }
+
+  // Cuts the entries into that many nodes, evenly but for a first cut near the given one, if they fit.
+  std::optional<Layout> plan(uint32_t nodes, std::optional<uint32_t> first_cut) const {
+    const uint32_t size = entries_.size();
+    const uint32_t least = entries_.unkeyed() + 1;
+    if (size < nodes * least) return std::nullopt;
+    Layout layout{nodes};  // at first, the lowest cuts that let the rest fit
+    layout.bounds[nodes] = size;
+    for (uint32_t i = nodes; i-- > 0;) layout.bounds[i] = entries_.reach_backward(layout.bounds[i + 1]);
+    if (layout.bounds[0] != 0) return std::nullopt;
+
+    for (uint32_t i = 1; i < nodes; ++i) {
+      const uint32_t begin = layout.bounds[i - 1];
+      const uint32_t lowest = std::max(layout.bounds[i], begin + least);
+      const uint32_t highest = std::min(entries_.reach_forward(begin), size - least * (nodes - i));
+      if (lowest > highest) return std::nullopt;
+      const uint32_t wanted = i == 1 && first_cut ? *first_cut : entries_.share(begin, nodes - i + 1);
+      layout.bounds[i] = std::clamp(wanted, lowest, highest);
+    }
+    return layout;
+  }
+
+  // Writes the layout over the window. False, with nothing changed, if there is none or it would cost the
+  // parent more than one split.
+  bool apply(uint32_t depth, const std::optional<Layout>& layout) {
+    if (!layout) return false;
+    std::array<std::string, nodes_max> separators;
+    for (uint32_t i = 1; i < layout->count; ++i) separators[i] = entries_.separator(layout->bounds[i]);
+    Node& parent = path_[depth - 1].node;
+    if (layout->count > 2 && !has_room(parent, std::span(separators).subspan(1, layout->count - 1)))
+      return false;
+
+    std::array<PageId, nodes_max> ids{};
+    for (uint32_t i = 0; i < layout->count; ++i) {
+      const uint32_t begin = layout->bounds[i];
+      const uint32_t end = layout->bounds[i + 1];
+      ids[i] = i < window_.count ? rewrite(i, begin, end) : write_new(begin, end);
+    }
+    for (uint32_t i = layout->count; i < window_.count; ++i) free_node(sources_[i].node);
+
+    const Window window = window_;  // an insert below loads another
+    NodeEditor(pages_, parent).remove(window.first, window.first + window.count - 1);
+    for (uint32_t i = 1; i < layout->count; ++i) {
+      if (parent_split_) parent.damaged("its free space is recorded wrongly");
+      const uint32_t slot = window.first + i - 1;
+      const Payload child(ids[i]);
+      if (NodeEditor(pages_, parent).try_insert(slot, separators[i], child)) continue;
+      if (!insert(depth - 1, slot, separators[i], child)) parent_split_ = true;
+    }
+    return true;
+  }
+
+  // Whether the parent can take these separators in place of the window's.
+  bool has_room(const Node& parent, std::span<const std::string> separators) const {
+    constexpr uint32_t fixed_bytes = sizeof(Slot) + sizeof(PageId);
+    uint32_t room = parent.free_bytes();
+    for (uint32_t i = 1; i < window_.count; ++i) {
+      room += fixed_bytes + rest_bytes(parent.slot(window_.first + i - 1).suffix_bytes);
+    }
+    uint32_t needed = 0;
+    for (const std::string& separator : separators) {
+      if (!separator.starts_with(parent.prefix())) return false;
+      needed += fixed_bytes + rest_bytes(separator.size() - parent.prefix().size());
+    }
+    return needed <= room;
+  }
+
+  PageId rewrite(uint32_t source, uint32_t begin, uint32_t end) {
+    Node& node = sources_[source].node;
+    const bool same_entries = begin == source_starts_[source] &&
+                              end - begin == node.count() + entries_.unkeyed() && newcomer_index_ >= end;
+    if (same_entries) {
+      NodeEditor(pages_, node).touch();
+    } else {
+      write(node.id(), pages_.edit(node.id()), begin, end);
+    }
+    return node.id();
+  }
+
+  PageId write_new(uint32_t begin, uint32_t end) {
+    const PageId id = allocate_page(pages_);
+    return write(id, pages_.create(id), begin, end).id();
+  }
+
+  bool has_newcomer(uint32_t begin, uint32_t end) const {
+    return begin <= newcomer_index_ && newcomer_index_ < end;
+  }
+
+  Node write(PageId id, char* body, uint32_t begin, uint32_t end) {
+    entries_.write(begin, end, body);
+    Node node(pages_, id, body);
+    begin += entries_.unkeyed();
+    if (has_newcomer(begin, end))
+      NodeEditor(pages_, node).note_insert(newcomer_index_ - begin, newcomer_streak_);
+    return node;
+  }
+
+  static constexpr uint32_t no_newcomer = UINT32_MAX;
+
+  PageEditor& pages_;
+  Path& path_;
+  uint32_t capacity_;
+  bool parent_split_ = false;  // the path is then out of date
+
+  // What load has copied out.
+  Entries entries_;
+  Window window_{};
+  std::array<HeldNode, nodes_max> sources_{};
+  std::array<uint32_t, nodes_max> source_starts_{};
+  uint32_t newcomer_index_ = no_newcomer;
+  int16_t newcomer_streak_ = 0;
+};
+
+}  // namespace
+
+void insert_with_reshape(PageEditor& pages, Path& path, std::string_view key, const Payload& payload) {
+  if (!Reshaper(pages, path).insert(path.depth() - 1, path.leaf().index, key, payload)) path.clear();
+}
+
+bool is_thin(uint32_t used_bytes, uint32_t capacity) {
+  return used_bytes * 100 < capacity * thin_leaf_percent;
+}
+
+void rebalance(PageEditor& pages, Path& path) {
+  const Node& leaf = path.leaf().node;
+  if (path.depth() == 1 || (leaf.count() > 0 && !is_thin(leaf.used_bytes(), leaf.capacity()))) return;
+  if (Reshaper(pages, path).merge_leaf(path.depth() - 1)) path.clear();
+}
+
+}  // namespace wharf::tree

@@ -1,0 +1,26 @@
+// The changes that move rows between nodes: compaction, splits, sharing with siblings, and merges.
+//
+// All of them copy out a window of neighbouring nodes, cut the entries into one more, as many or one
+// fewer, write those, and replace the window's separators in the parent. A root keeps its page: it splits
+// by moving its entries down into two new children, and takes in its only child when one is left.
+#pragma once
+
+#include "tree/path.h"
+
+namespace wharf::tree {
+
+// The most nodes that one insert or one rebalance edits in a tree of that depth.
+constexpr uint32_t reshape_pages_max(uint32_t depth) {
+  return 2 * depth + 2;
+}
+
+// Inserts a row at the path's place, when NodeEditor::try_insert could not. The path may be cleared.
+void insert_with_reshape(PageEditor& pages, Path& path, std::string_view key, const Payload& payload);
+
+// Whether a leaf holds so little that rebalance looks at its siblings.
+bool is_thin(uint32_t used_bytes, uint32_t capacity);
+
+// Merges the path's leaf away, after it has shrunk, if its siblings have room. The path may be cleared.
+void rebalance(PageEditor& pages, Path& path);
+
+}  // namespace wharf::tree

@@ -1,0 +1,28 @@
+// Placing, walking and freeing the pages of large values.
+#pragma once
+
+#include <functional>
+
+#include "tree/space.h"
+#include "tree/value.h"
+
+namespace wharf::tree {
+
+constexpr uint32_t pages_for(uint64_t bytes, uint32_t body_bytes) {
+  return (bytes + body_bytes - 1) / body_bytes;
+}
+
+// How much of a value goes in pages of its own: none if the row fits in a leaf, and otherwise all but the
+// part page at its end, if that fits. So a value just over a page's size does not take two.
+uint32_t paged_bytes_for(uint32_t body_bytes, uint64_t key_bytes, uint64_t value_bytes);
+
+// Adds `bytes` after the value's pages, in place of its local bytes. The result's point into `bytes`.
+Value extend_value(PageEditor& pages, uint64_t key_bytes, Value value, std::string_view bytes);
+
+void free_value(PageEditor& pages, const Value& value);
+
+// Calls `on_data` for each run of the value's bytes in order, and `on_run_page` for each run page.
+void walk_value(PageReader& pages, const Value& value, const std::function<void(Run)>& on_data,
+                const std::function<void(PageId)>& on_run_page = {});
+
+}  // namespace wharf::tree

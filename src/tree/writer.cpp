@@ -1,0 +1,163 @@
+#include "tree/writer.h"
+
+#include "tree/entries.h"
+#include "tree/node_editor.h"
+#include "tree/reshape.h"
+#include "tree/run_page.h"
+#include "tree/value_pages.h"
+
+namespace wharf::tree {
+namespace {
+
+// The space page, a run page for it to spill into, and the end of a freed value's chain.
+constexpr uint32_t space_pages_max = 3;
+// Beyond a put's: a page for the old part page, and the first and the last run page.
+constexpr uint32_t append_extra_pages = 3;
+
+}  // namespace
+
+PageId create_tree(PageEditor& pages) {
+  const PageId root = allocate_page(pages);
+  Entries(pages.body_bytes(), 0).write(0, 0, pages.create(root));
+  return root;
+}
+
+void warm(PageReader& pages, PageId root, std::string_view key, std::optional<uint64_t> value_bytes) {
+  Path path(pages, root);
+  const bool exists = path.seek(key);
+  if (path.depth() == 1) return;
+  const Step& at = path.leaf();
+  const uint64_t overhead = sizeof(Slot) + key.size() + sizeof(Tag);
+  const uint64_t removed = exists ? overhead + at.node.value(at.index).local.size() : 0;
+  const uint64_t added = value_bytes ? overhead + *value_bytes : 0;
+  const uint64_t used = std::max(at.node.used_bytes() + added, removed) - removed;
+  const bool reshapes = added < removed ? is_thin(used, at.node.capacity()) : used > at.node.capacity();
+  if (!reshapes) return;
+  const Step& parent = path[path.depth() - 2];
+  if (parent.index > 0) read_child(pages, parent.node, parent.index - 1);
+  if (parent.index < parent.node.count()) read_child(pages, parent.node, parent.index + 1);
+}
+
+void check_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes) {
+  if (key_bytes > key_bytes_max(pages.body_bytes())) {
+    fail(Errc::limit_exceeded, pages.path(), "a key of ", key_bytes, " bytes is over the limit of ",
+         key_bytes_max(pages.body_bytes()), "; use a shorter key, or a hash of it");
+  }
+  if (value_bytes > limits::value_bytes_max) {
+    fail(Errc::limit_exceeded, pages.path(), "a value of ", value_bytes, " bytes is over the limit of ",
+         limits::value_bytes_max, "; divide it among several keys");
+  }
+}
+
+std::optional<Value> Writer::find(std::string_view key) {
+  if (!path_.seek(key)) return std::nullopt;
+  return path_.leaf().node.value(path_.leaf().index);
+}
+
+void Writer::put(std::string_view key, std::string_view value, bool flag) {
+  check_row_size(*pages_, key.size(), value.size());
+  const bool exists = path_.seek(key);
+  if (exists) release_value(path_.leaf().index);  // first, so that the new value may take its pages
+  store_row(key, exists, extend_value(*pages_, key.size(), {.flag = flag}, value));
+}
+
+void Writer::append(std::string_view key, std::string_view more) {
+  const std::optional<Value> found = find(key);
+  const Value old = found.value_or(Value{});
+  check_row_size(*pages_, key.size(), old.size() + more.size());
+  if (found && more.empty()) return;
+  std::string joined;
+  if (!old.local.empty()) more = joined.append(old.local).append(more);
+  store_row(key, found.has_value(), extend_value(*pages_, key.size(), old, more));
+}
+
+void Writer::adopt(std::string_view key, const Value& value) {
+  check_row_size(*pages_, key.size(), value.size());
+  const bool exists = path_.seek(key);
+  if (exists) release_value(path_.leaf().index);
+  store_row(key, exists, extend_value(*pages_, key.size(), value, value.local));
+}
+
+void Writer::store_row(std::string_view key, bool exists, const Value& value) {
+  if (value.is_large()) mark_large_values();
+  Step& at = path_.leaf();
+  const Payload payload(value);
+  const std::string_view old = exists ? at.node.payload(at.index) : std::string_view();
+  if (old.size() == payload.size() && !value.is_large() && payload.equals(old)) return;
+
+  NodeEditor leaf(*pages_, at.node);
+  if (value.is_large()) leaf.touch();  // new bytes in the same pages leave the row as it was
+  if (old.size() == payload.size()) return leaf.overwrite(at.index, payload);
+  if (exists) leaf.remove(at.index, at.index + 1);
+  if (!leaf.try_insert(at.index, key, payload)) insert_with_reshape(*pages_, path_, key, payload);
+  if (payload.size() < old.size() && path_.depth() > 0) rebalance(*pages_, path_);
+}
+
+void Writer::mark_large_values() {
+  Node& root = path_[0].node;
+  if ((root.header().root_flags & NodeHeader::has_large_values) != 0) return;
+  NodeEditor(*pages_, root).set_root_flag(NodeHeader::has_large_values);
+}
+
+void Writer::release_value(uint32_t index) {
+  const Value value = path_.leaf().node.value(index);
+  if (value.is_large()) free_value(*pages_, value);
+}
+
+bool Writer::erase(std::string_view key, ValuePages value_pages) {
+  if (!path_.seek(key)) return false;
+  Step& at = path_.leaf();
+  if (value_pages == ValuePages::free) release_value(at.index);
+  NodeEditor(*pages_, at.node).remove(at.index, at.index + 1);
+  rebalance(*pages_, path_);
+  return true;
+}
+
+std::optional<std::string> Writer::erase_range(std::string_view begin, std::optional<std::string_view> end,
+                                               ValuePages value_pages) {
+  for (bool first_step = true;; first_step = false) {
+    path_.seek(begin);
+    if (path_.leaf().index == path_.leaf().node.count() && !path_.step_leaf(Direction::forward)) {
+      return std::nullopt;
+    }
+    const Step& at = path_.leaf();
+    if (end && at.node.compare(at.index, *end) >= 0) return std::nullopt;
+    if (!first_step && pages_->pages_left() < erase_pages_max()) return at.node.key(at.index);
+    erase_in_leaf(end, value_pages);
+  }
+}
+
+// Erases the path's row and as many after it as the range and the commit allow.
+void Writer::erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages) {
+  Step& at = path_.leaf();
+  uint32_t stop = std::max(at.index + 1, end ? at.node.search(*end).index : at.node.count());
+  if (value_pages == ValuePages::free) {
+    const uint32_t pages_needed = erase_pages_max();
+    for (uint32_t index = at.index; index < stop; ++index) {
+      release_value(index);
+      if (pages_->pages_left() < pages_needed) stop = index + 1;
+    }
+  }
+  NodeEditor(*pages_, at.node).remove(at.index, stop);
+  rebalance(*pages_, path_);
+}
+
+uint32_t Writer::erase_pages_max() {
+  const uint32_t depth =
+      path_.depth() > 0 ? path_.depth() : read_node(*pages_, path_.root()).node.level() + 1;
+  return reshape_pages_max(depth) + space_pages_max;
+}
+
+uint32_t Writer::put_pages_max(uint64_t value_bytes) {
+  const uint32_t data_pages = pages_for(value_bytes, pages_->body_bytes());
+  const uint32_t run_pages = data_pages > 1 ? pages_for(data_pages, runs_max(pages_->body_bytes())) : 0;
+  return erase_pages_max() + data_pages + run_pages;
+}
+
+uint64_t Writer::append_bytes_max() {
+  const uint32_t fixed = erase_pages_max() + append_extra_pages;
+  const uint32_t left = std::max(pages_->pages_left(), fixed) - fixed;
+  return uint64_t{left - pages_for(left, runs_max(pages_->body_bytes()))} * pages_->body_bytes();
+}
+
+}  // namespace wharf::tree

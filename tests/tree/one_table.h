@@ -1,0 +1,124 @@
+// A database in memory with one table, and the means to make rows for it.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "memory_pages.h"
+#include "tree/catalog.h"
+#include "tree/check.h"
+#include "tree/cursor.h"
+#include "tree/writer.h"
+
+namespace wharf::tree {
+
+using Rows = std::map<std::string, std::string>;
+
+class Random {
+ public:
+  explicit Random(uint64_t seed) : engine_(seed) {}
+
+  uint64_t below(uint64_t limit) { return engine_() % limit; }
+  bool one_in(uint64_t times) { return below(times) == 0; }
+  std::string bytes(size_t size) {
+    std::string result(round_up(size, sizeof(uint64_t)), '\0');
+    for (size_t at = 0; at < size; at += sizeof(uint64_t)) store(result.data() + at, engine_());
+    result.resize(size);
+    return result;
+  }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+inline std::string number_key(uint64_t number) {
+  const uint64_t big_endian = __builtin_bswap64(number);
+  return {bytes_of(big_endian).data(), sizeof big_endian};
+}
+
+inline std::string container_key(uint64_t number) {
+  const std::string digits = std::to_string(number);
+  return "CNTR" + std::string(12 - digits.size(), '0') + digits;
+}
+
+// The code of the Error that `action` throws.
+template <class Action>
+std::optional<Errc> error_of(const Action& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    return error.code();
+  }
+  return std::nullopt;
+}
+
+inline CheckReport expect_sound(PageReader& pages) {
+  CheckReport report = check(pages);
+  for (const Damage& damage : report.damage) ADD_FAILURE() << damage.owner << ": " << damage.cause;
+  return report;
+}
+
+inline Rows rows_of(PageReader& pages, PageId root) {
+  Rows rows;
+  std::string buffer;
+  Cursor cursor(pages, root);
+  for (cursor.first(); cursor.valid(); cursor.next()) {
+    rows.emplace_hint(rows.end(), cursor.key(), read_value(pages, cursor.value(), buffer));
+  }
+  return rows;
+}
+
+inline uint64_t pages_in_use(PageReader& pages) {
+  const CheckReport report = expect_sound(pages);
+  return report.page_count - report.free_pages;
+}
+
+// Each change is a commit of its own.
+struct OneTable {
+  explicit OneTable(uint32_t page_bytes = 4096, uint32_t commit_pages_max = 512)
+      : pages(page_bytes, commit_pages_max), record(create_table(pages, "rows")) {
+    pages.commit();
+  }
+
+  Writer writer() { return {pages, record.root}; }
+  void put(std::string_view key, std::string_view value) {
+    writer().put(key, value);
+    pages.commit();
+  }
+  void erase(std::string_view key) {
+    writer().erase(key);
+    pages.commit();
+  }
+  void put_in_pieces(std::string_view key, std::string_view value) {
+    while (!value.empty()) {
+      const std::string_view piece = value.substr(0, writer().append_bytes_max());
+      ASSERT_FALSE(piece.empty());
+      writer().append(key, piece);
+      pages.commit();
+      value.remove_prefix(piece.size());
+    }
+  }
+  std::optional<std::string> get(std::string_view key) {
+    const Found found = find(pages, record.root, key);
+    std::string buffer;
+    if (!found.value) return std::nullopt;
+    return std::string(read_value(pages, *found.value, buffer));
+  }
+  Rows rows() { return rows_of(pages, record.root); }
+
+  TreeSummary summary() {
+    const CheckReport report = expect_sound(pages);
+    return *std::ranges::find(report.trees, record.id, &TreeSummary::table_id);
+  }
+  double leaf_fill() {
+    const TreeSummary tree = summary();
+    return static_cast<double>(tree.leaf_used_bytes) / static_cast<double>(tree.leaf_capacity_bytes);
+  }
+
+  MemoryPages pages;
+  TableRecord record;
+};
+
+}  // namespace wharf::tree
