@@ -1,0 +1,62 @@
+#include "api/state.h"
+#include "txn/bulk_load.h"
+
+namespace wharf {
+
+struct BulkLoader::State {
+  State(std::shared_ptr<Database::State> of_database, Table table)
+      : database(std::move(of_database)),
+        engine(database->engine()),
+        load(std::make_unique<txn::BulkLoad>(engine, table)) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() {
+    if (engine.inherited()) std::ignore = load.release();
+  }
+
+  std::shared_ptr<Database::State> database;
+  txn::Engine& engine;
+  std::unique_ptr<txn::BulkLoad> load;
+};
+
+namespace {
+
+txn::BulkLoad& open(const std::unique_ptr<BulkLoader::State>& state) {
+  if (!state) fail_ended("bulk load");
+  if (state->engine.inherited()) fail_inherited("bulk load", state->engine);
+  return *state->load;
+}
+
+}  // namespace
+
+BulkLoader Database::bulk_load(Table table) {
+  if (!state_) fail_ended("database handle");
+  return BulkLoader(std::make_unique<BulkLoader::State>(state_, table));
+}
+
+BulkLoader::BulkLoader(std::unique_ptr<State> state) : state_(std::move(state)) {}
+BulkLoader::BulkLoader(BulkLoader&&) noexcept = default;
+BulkLoader& BulkLoader::operator=(BulkLoader&&) noexcept = default;
+BulkLoader::~BulkLoader() = default;
+
+// A refused row leaves the load as it was. Any other failure may leave a page half-built, and ends it.
+void BulkLoader::append(Bytes key, Bytes value) {
+  txn::BulkLoad& load = open(state_);
+  try {
+    load.append(key, value);
+  } catch (const Error& error) {
+    if (error.code() != Errc::invalid_argument && error.code() != Errc::limit_exceeded) state_.reset();
+    throw;
+  } catch (...) {
+    state_.reset();
+    throw;
+  }
+}
+
+Position BulkLoader::commit() {
+  txn::BulkLoad& load = open(state_);
+  const std::unique_ptr<State> ending = std::move(state_);
+  return load.commit();
+}
+
+}  // namespace wharf

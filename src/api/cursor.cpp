@@ -1,0 +1,90 @@
+#include "api/state.h"
+
+namespace wharf {
+namespace {
+
+txn::SessionCursor& open(const std::unique_ptr<Cursor::State>& state) {
+  if (!state) fail_ended("cursor");
+  return state->open_cursor();
+}
+
+txn::SessionCursor& on_row(const std::unique_ptr<Cursor::State>& state) {
+  txn::SessionCursor& cursor = open(state);
+  if (!cursor.valid()) {
+    fail(Errc::invalid_argument, state->owner->engine->pager().path(),
+         "the cursor is on no row; move it to one first, and check the result");
+  }
+  return cursor;
+}
+
+}  // namespace
+
+Range Range::prefix(Bytes prefix) {
+  return {std::string(prefix), txn::prefix_end(prefix)};
+}
+
+Cursor::State::State(Snapshot::State& of_owner, Table table, Range range)
+    : owner(&of_owner),
+      next(owner->cursors),
+      link(&owner->cursors),
+      cursor(*owner->session, table, std::move(range)) {
+  if (next != nullptr) next->link = &next;
+  *link = this;
+}
+
+txn::SessionCursor& Cursor::State::open_cursor() {
+  if (owner == nullptr) fail_ended("cursor's transaction");
+  if (owner->engine->inherited()) fail_inherited("cursor", *owner->engine);
+  return cursor;
+}
+
+void Cursor::State::detach() noexcept {
+  if (owner == nullptr) return;
+  if (!owner->engine->inherited()) std::destroy_at(&cursor);
+  *link = next;
+  if (next != nullptr) next->link = link;
+  owner = nullptr;
+}
+
+Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Cursor::Cursor(Cursor&&) noexcept = default;
+Cursor& Cursor::operator=(Cursor&&) noexcept = default;
+Cursor::~Cursor() = default;
+
+bool Cursor::first() {
+  return open(state_).seek("");
+}
+
+bool Cursor::last() {
+  return open(state_).seek_before(std::nullopt);
+}
+
+bool Cursor::seek(Bytes key) {
+  return open(state_).seek(key);
+}
+
+bool Cursor::seek_before(Bytes key) {
+  return open(state_).seek_before(key);
+}
+
+bool Cursor::next() {
+  return open(state_).step(tree::Direction::forward);
+}
+
+bool Cursor::previous() {
+  return open(state_).step(tree::Direction::backward);
+}
+
+bool Cursor::valid() const {
+  return state_ && state_->owner != nullptr && state_->cursor.valid();
+}
+
+Bytes Cursor::key() const {
+  return on_row(state_).key();
+}
+
+Bytes Cursor::value() {
+  return on_row(state_).value();
+}
+
+}  // namespace wharf

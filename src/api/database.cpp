@@ -1,0 +1,139 @@
+#include "api/state.h"
+#include "txn/update.h"
+
+namespace wharf {
+namespace {
+
+using DatabasePtr = std::shared_ptr<Database::State>;
+
+txn::Engine& engine_of(const DatabasePtr& database) {
+  if (!database) fail_ended("database handle");
+  return database->engine();
+}
+
+std::shared_ptr<Snapshot::State> begin_with(const DatabasePtr& database,
+                                            txn::Engine::SessionPtr (txn::Engine::*begin)()) {
+  txn::Engine& engine = engine_of(database);
+  return std::make_shared<Snapshot::State>(database, engine, (engine.*begin)());
+}
+
+Position run_update(const DatabasePtr& database, const std::function<void(Transaction&)>& body,
+                    txn::Wait wait) {
+  engine_of(database).check_writable();
+  const auto state = begin_with(database, &txn::Engine::session);
+  state->in_update = true;
+
+  // Even a body that moves its Transaction away cannot use it after its run.
+  struct Closer {
+    Snapshot::State& state;
+    void (Snapshot::State::*close)() noexcept;
+    ~Closer() { (state.*close)(); }
+  };
+  const Closer at_end{*state, &Snapshot::State::end};
+  const auto attempt = [&] {
+    const Closer after_run{*state, &Snapshot::State::close};
+    Transaction transaction(state);
+    state->open = true;
+    body(transaction);
+    if (state->engine->inherited()) fail_inherited("transaction", *state->engine);
+    return state->open;
+  };
+  return txn::update(*state->engine, *state->session, attempt, wait);
+}
+
+void check_ticket(Pager& pager, Ticket ticket) {
+  if (ticket.position <= pager.ordered()) return;
+  fail(Errc::invalid_argument, pager.path(), "no commit has position ", ticket.position,
+       "; use a ticket that this database gave out");
+}
+
+}  // namespace
+
+Database::State::State(const std::string& path, const Options& options) : reopen_options_(options) {
+  auto engine = std::make_unique<txn::Engine>(path, options);
+  path_ = engine->pager().path();
+  reopen_options_.create = false;
+  engine_.store(engine.release());
+}
+
+Database::State::~State() {
+  txn::Engine* engine = engine_.load();
+  if (!engine->inherited()) delete engine;
+}
+
+// It takes no lock, since one might have been held by another thread at the fork.
+txn::Engine& Database::State::engine() {
+  txn::Engine* current = engine_.load();
+  if (!current->inherited()) return *current;
+  auto fresh = std::make_unique<txn::Engine>(path_, reopen_options_);
+  return engine_.compare_exchange(current, fresh.get()) ? *fresh.release() : *engine_.load();
+}
+
+Database::Database(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+Database Database::open(const std::filesystem::path& path, const Options& options) {
+  return Database(std::make_shared<State>(path.string(), options));
+}
+
+Table Database::table(std::string_view name) {
+  if (const auto existing = snapshot().find_table(name)) return *existing;
+  const Pager& pager = engine_of(state_).pager();
+  if (pager.options().read_only) {
+    fail(Errc::not_found, pager.path(), "there is no table \"", name,
+         "\", and a read-only handle cannot create it");
+  }
+  Table table;
+  update([&](Transaction& transaction) { table = transaction.create_table(name); });
+  return table;
+}
+
+Snapshot Database::snapshot() {
+  return Snapshot(begin_with(state_, &txn::Engine::begin_snapshot));
+}
+
+Transaction Database::begin() {
+  return Transaction(begin_with(state_, &txn::Engine::begin_writing));
+}
+
+Transaction Database::begin_exclusive() {
+  return Transaction(begin_with(state_, &txn::Engine::begin_exclusive));
+}
+
+Position Database::update(const std::function<void(Transaction&)>& body) {
+  return run_update(state_, body, txn::Wait::until_durable);
+}
+
+Ticket Database::update_deferred(const std::function<void(Transaction&)>& body) {
+  return {run_update(state_, body, txn::Wait::deferred)};
+}
+
+Position Database::wait(Ticket ticket) {
+  if (poll(ticket)) return ticket.position;
+  txn::Engine& engine = engine_of(state_);
+  engine.session()->lane().await_durable(ticket.position, engine.pager().deadline());
+  return ticket.position;
+}
+
+bool Database::poll(Ticket ticket) {
+  Pager& pager = engine_of(state_).pager();
+  if (ticket.position <= pager.durable()) return true;
+  check_ticket(pager, ticket);
+  return false;
+}
+
+void Database::checkpoint() {
+  txn::Engine& engine = engine_of(state_);
+  engine.check_writable();
+  engine.upkeep().finish(engine.session()->lane());
+  engine.pager().checkpoint(engine.pager().deadline());
+}
+
+Stats Database::stats() {
+  return engine_of(state_).pager().stats();
+}
+
+std::vector<Attachment> Database::attachments() {
+  return engine_of(state_).pager().attachments();
+}
+
+}  // namespace wharf

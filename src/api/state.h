@@ -1,0 +1,72 @@
+// What lies behind the public handles.
+//
+// A forked child has copies of its parent's objects, but not its threads, mappings or locks. So whatever
+// belongs to an inherited engine is left exactly as it is: it is never used, and never destroyed.
+#pragma once
+
+#include "txn/engine.h"
+#include "txn/session_cursor.h"
+#include "wharf/wharf.h"
+
+namespace wharf {
+
+struct Database::State {
+  State(const std::string& path, const Options& options);
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State();
+
+  // This process's engine. The first call after a fork opens it.
+  txn::Engine& engine();
+
+ private:
+  platform::Atomic<txn::Engine*> engine_{};
+  std::string path_;
+  Options reopen_options_;
+};
+
+struct Snapshot::State {
+  State(std::shared_ptr<Database::State> of_database, txn::Engine& of_engine, txn::Engine::SessionPtr owned)
+      : database(std::move(of_database)), engine(&of_engine), session(std::move(owned)) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { end(); }
+
+  // The session, for a transaction that is still open and was begun by this process.
+  txn::Session& open_session() const;
+  // Ends its use through handles and cursors. The session is left as it is.
+  void close() noexcept;
+  // Rolls back and lets go of the session and the database.
+  void end() noexcept;
+
+  std::shared_ptr<Database::State> database;
+  txn::Engine* engine;  // null once ended
+  txn::Engine::SessionPtr session;
+  Cursor::State* cursors = nullptr;  // a list
+  bool open = true;
+  bool in_update = false;  // update() commits it and ends it
+};
+
+struct Cursor::State {
+  State(Snapshot::State& of_owner, Table table, Range range);
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { detach(); }
+
+  txn::SessionCursor& open_cursor();
+  void detach() noexcept;
+
+  Snapshot::State* owner;  // null once its transaction has ended
+  State* next;
+  State** link;  // the pointer to this one in the owner's list
+  // It holds pages of the owner's lane, so it lives exactly as long as there is an owner.
+  union {
+    txn::SessionCursor cursor;
+  };
+};
+
+// `what` is the name of a public class.
+[[noreturn]] void fail_ended(const char* what);
+[[noreturn]] void fail_inherited(const char* what, txn::Engine& engine);
+
+}  // namespace wharf

@@ -1,0 +1,143 @@
+#include "api/state.h"
+#include "txn/commit.h"
+
+namespace wharf {
+namespace {
+
+txn::Session& reading(const std::shared_ptr<Snapshot::State>& state) {
+  if (!state) fail_ended("transaction");
+  return state->open_session();
+}
+
+txn::Session& writing(const std::shared_ptr<Snapshot::State>& state) {
+  txn::Session& session = reading(state);
+  if (session.mode() == txn::Mode::reading) {
+    fail(Errc::read_only, session.pager().path(), "a snapshot cannot write; begin a transaction");
+  }
+  return session;
+}
+
+Position commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait wait) {
+  txn::Session& session = writing(state);
+  if (state->in_update) {
+    fail(Errc::invalid_argument, session.pager().path(),
+         "the body of update must not commit; return from it instead");
+  }
+  state->close();
+  const auto database = state->database;
+  txn::Engine& engine = *state->engine;
+  const txn::Engine::SessionPtr owned = std::move(state->session);
+  state->end();
+  return txn::commit(engine, session, wait);
+}
+
+}  // namespace
+
+void fail_ended(const char* what) {
+  fail(Errc::invalid_argument, "wharf", "this ", what, " has ended, or was moved from; make a new one");
+}
+
+void fail_inherited(const char* what, txn::Engine& engine) {
+  fail(Errc::invalid_argument, engine.pager().path(), "this ", what,
+       " belongs to the parent process and does not survive fork; make a new one in the child");
+}
+
+txn::Session& Snapshot::State::open_session() const {
+  if (!open) fail_ended("transaction");
+  if (engine->inherited()) fail_inherited("transaction", *engine);
+  return *session;
+}
+
+void Snapshot::State::close() noexcept {
+  open = false;
+  while (cursors != nullptr) cursors->detach();
+}
+
+void Snapshot::State::end() noexcept {
+  close();
+  if (engine != nullptr && engine->inherited()) std::ignore = session.release();
+  session.reset();
+  engine = nullptr;
+  database.reset();
+}
+
+Snapshot::Snapshot(std::shared_ptr<State> state) : state_(std::move(state)) {}
+Snapshot::Snapshot(Snapshot&&) noexcept = default;
+Snapshot& Snapshot::operator=(Snapshot&&) noexcept = default;
+Snapshot::~Snapshot() = default;
+
+std::optional<std::string> Snapshot::get(Table table, Bytes key) {
+  return reading(state_).get(table, key);
+}
+
+std::optional<Bytes> Snapshot::peek(Table table, Bytes key) {
+  return reading(state_).peek(table, key);
+}
+
+Cursor Snapshot::scan(Table table, Range range) {
+  reading(state_);
+  return Cursor(std::make_unique<Cursor::State>(*state_, table, std::move(range)));
+}
+
+std::optional<Table> Snapshot::find_table(std::string_view name) {
+  return reading(state_).find_table(name);
+}
+
+std::vector<std::string> Snapshot::table_names() {
+  return reading(state_).table_names();
+}
+
+Position Snapshot::position() const {
+  return reading(state_).position();
+}
+
+void Transaction::put(Table table, Bytes key, Bytes value) {
+  writing(state_).put(table, key, value);
+}
+
+void Transaction::erase(Table table, Bytes key) {
+  writing(state_).erase(table, key);
+}
+
+void Transaction::erase(Table table, const Range& range) {
+  writing(state_).erase(table, range);
+}
+
+void Transaction::add(Table table, Bytes key, int64_t amount) {
+  writing(state_).add(table, key, static_cast<uint64_t>(amount));
+}
+
+Table Transaction::create_table(std::string_view name) {
+  return writing(state_).create_table(name);
+}
+
+void Transaction::drop_table(Table table) {
+  writing(state_).drop_table(table);
+}
+
+Savepoint Transaction::savepoint() {
+  return writing(state_).savepoint();
+}
+
+void Transaction::rollback_to(Savepoint savepoint) {
+  writing(state_).rollback_to(savepoint);
+}
+
+Position Transaction::commit() {
+  return commit_and_end(state_, txn::Wait::until_durable);
+}
+
+Ticket Transaction::commit_deferred() {
+  return {commit_and_end(state_, txn::Wait::deferred)};
+}
+
+void Transaction::rollback() noexcept {
+  if (!state_) return;
+  if (state_->in_update) {
+    state_->close();
+  } else {
+    state_->end();
+  }
+}
+
+}  // namespace wharf

@@ -1,0 +1,137 @@
+#include "txn/apply.h"
+
+#include "base/hooks.h"
+#include "tree/catalog.h"
+#include "tree/writer.h"
+#include "txn/merge.h"
+#include "txn/slices.h"
+
+namespace wharf::txn {
+namespace {
+
+// These keep the serial section to about a millisecond.
+constexpr uint64_t small_rows_max = 2000;
+constexpr uint64_t small_table_changes_max = 64;
+
+template <class Visit>
+void for_each_tree(const Shape& shape, Visit visit) {
+  for (const Layer& layer : shape.newest_first()) visit(layer.rows);
+  visit(shape.base);
+}
+
+PageId tree_to_put_in(PageReader& pages, const Shape& shape, Bytes key) {
+  if (planted("write_under_layers")) return shape.base;
+  for (const Layer& layer : shape.newest_first()) {
+    if (tree::find(pages, layer.rows, key).value || layer_erases(pages, layer, key)) return layer.rows;
+  }
+  return shape.base;
+}
+
+void apply_through_layers(PageEditor& pages, const Shape& shape, Bytes key, const Write& write) {
+  reached("txn.write_through_layer");
+  if (write.kind == Write::Kind::erase) {
+    for_each_tree(shape, [&](PageId root) { tree::Writer(pages, root).erase(key); });
+  } else if (write.kind == Write::Kind::put) {
+    tree::Writer(pages, tree_to_put_in(pages, shape, key)).put(key, write.value);
+  } else {
+    const Sum sum(pages, find_committed(pages, shape, key).value, write.amount);
+    tree::Writer(pages, tree_to_put_in(pages, shape, key)).put(key, sum.bytes());
+  }
+}
+
+void apply_row(PageEditor& pages, tree::Writer& writer, Bytes key, const Write& write) {
+  if (write.kind == Write::Kind::put) {
+    writer.put(key, write.value);
+  } else if (write.kind == Write::Kind::erase) {
+    writer.erase(key);
+  } else {
+    const Sum sum(pages, writer.find(key), write.amount);
+    writer.put(key, sum.bytes());
+  }
+}
+
+void apply_table(PageEditor& pages, const Shape& shape, const TableWrites& table) {
+  for (const auto& range : table.erased) {
+    for_each_tree(shape, [&](PageId root) {
+      if (tree::Writer(pages, root).erase_range(range.first, range.second)) throw EditorFull{};
+    });
+  }
+  if (shape.layer_count != 0) {
+    for (const auto& [key, write] : table.rows) apply_through_layers(pages, shape, key, write);
+    return;
+  }
+  tree::Writer writer(pages, shape.base);
+  for (const auto& [key, write] : table.rows) apply_row(pages, writer, key, write);
+}
+
+void warm_row(PageReader& pages, const Shape& shape, Bytes key, const Write& write) {
+  std::optional<uint64_t> value_bytes;
+  if (write.kind == Write::Kind::put) value_bytes = write.value.size();
+  if (write.kind == Write::Kind::add) value_bytes = counter_bytes;
+  for_each_tree(shape, [&](PageId root) { tree::warm(pages, root, key, value_bytes); });
+}
+
+}  // namespace
+
+void fail_not_a_counter(const PageReader& pages) {
+  fail(Errc::invalid_argument, pages.path(), "add found a value that is not a counter of ", counter_bytes,
+       " bytes; put a counter under that key first, or erase it");
+}
+
+Sum::Sum(PageReader& pages, const std::optional<tree::Value>& value, uint64_t amount) : sum_(amount) {
+  if (!value) return;
+  if (value->size() != counter_bytes) fail_not_a_counter(pages);
+  uint64_t old = 0;
+  tree::copy_value(pages, *value, mutable_bytes_of(old));
+  sum_ += old;
+}
+
+bool warm_small(const View& view, const WriteSet& writes, uint32_t commit_pages_max) {
+  const uint64_t rows = writes.row_count();
+  const uint64_t data_pages = writes.totals().bytes / view.pages.body_bytes();
+  if (rows > small_rows_max || writes.names().size() > small_table_changes_max) return false;
+  if (data_pages > commit_pages_max * 3 / 4) return false;
+
+  const uint64_t leaves_max = commit_pages_max / 2;
+  const bool counts_leaves = rows > leaves_max;
+  uint64_t leaves = 0;
+  for (const auto& [id, table] : writes.tables()) {
+    if (table.created || table.dropped) continue;
+    const Shape& shape = view.shape(id);
+    for (const auto& range : table.erased) {
+      for_each_tree(shape, [&](PageId root) {
+        leaves += warm_range(view.pages, root, {range.first, range.second}, leaves_max + 1);
+      });
+      if (leaves > leaves_max) return false;
+    }
+    PageId last_leaf = 0;
+    for (const auto& [key, write] : table.rows) {
+      warm_row(view.pages, shape, key, write);
+      if (!counts_leaves) continue;
+      const PageId leaf = tree::find(view.pages, shape.base, key).leaf.id();
+      if (std::exchange(last_leaf, leaf) != leaf && ++leaves > leaves_max) return false;
+    }
+  }
+  return true;
+}
+
+bool apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes) {
+  bool left_garbage = false;
+  if (!writes.names().empty()) {
+    for (const auto& [id, table] : writes.tables()) {
+      if (!table.drops_committed_table()) continue;
+      if (tree::discard_tree(pages, tree::drop_table(pages, id).root)) left_garbage = true;
+    }
+  }
+  for (const auto& [id, table] : writes.tables()) {
+    if (!table.has_rows_to_commit()) continue;
+    if (table.created) {
+      apply_table(pages, {.base = tree::create_table(pages, table.name, id).root}, table);
+    } else {
+      apply_table(pages, catalog.shape(pages, id), table);
+    }
+  }
+  return left_garbage;
+}
+
+}  // namespace wharf::txn

@@ -1,0 +1,120 @@
+#include "txn/catalog.h"
+
+#include <ranges>
+#include <set>
+
+#include "tree/catalog.h"
+#include "tree/cursor.h"
+
+namespace wharf::txn {
+namespace {
+
+[[noreturn]] void fail_batch_damaged(const PageReader& pages) {
+  fail(Errc::corrupt, pages.path(),
+       "the directory of a large transaction is damaged; restore the file from a backup");
+}
+
+std::optional<std::string> find_copy(PageReader& pages, PageId root, Bytes key) {
+  const tree::Found found = tree::find(pages, root, key);
+  if (!found.value) return std::nullopt;
+  std::string buffer;
+  return std::string(tree::read_value(pages, *found.value, buffer));
+}
+
+std::optional<std::string> find_entry(PageReader& pages, const Batch& batch, DirectoryKey::Kind kind,
+                                      uint64_t table) {
+  return find_copy(pages, batch.directory.root, DirectoryKey(kind, table).bytes());
+}
+
+uint64_t parse_table_id(const PageReader& pages, Bytes stored) {
+  if (stored.size() != sizeof(uint64_t)) fail_batch_damaged(pages);
+  return load<uint64_t>(stored.data());
+}
+
+Shape resolve(PageReader& pages, const PublishedBatches& published, uint64_t table) {
+  Shape shape;
+  if (const auto record = tree::find_table(pages, table)) shape.base = record->root;
+  for (const Batch& batch : std::views::reverse(published.oldest_first())) {
+    if (find_entry(pages, batch, DirectoryKey::Kind::dropped, table)) return {};
+    const auto stored = find_entry(pages, batch, DirectoryKey::Kind::layer, table);
+    if (!stored) continue;
+    const LayerEntry entry = LayerEntry::parse(pages, *stored);
+    if (entry.created != 0) {
+      shape.base = entry.rows.root;
+    } else {
+      shape.layers[shape.layer_count++] = {entry.rows.root, entry.erased.root};
+    }
+  }
+  return shape;
+}
+
+}  // namespace
+
+DirectoryKey DirectoryKey::parse(const PageReader& pages, Bytes stored) {
+  DirectoryKey key(Kind::layer, 0);
+  if (stored.size() != key.bytes_.size()) fail_batch_damaged(pages);
+  stored.copy(key.bytes_.data(), stored.size());
+  return key;
+}
+
+LayerEntry LayerEntry::parse(const PageReader& pages, Bytes stored) {
+  if (stored.size() < sizeof(LayerEntry)) fail_batch_damaged(pages);
+  return load<LayerEntry>(stored.data());
+}
+
+void Catalog::refresh(PageReader& pages) {
+  const Position stamp = pages.read(tree::root_page).stamp();
+  if (stamp == stamp_ && shapes_.size() <= limits::tables_max) return;
+  published_ = PublishedBatches::read(pages);
+  shapes_.clear();
+  recent_ = {};
+  stamp_ = stamp;
+}
+
+const Shape& Catalog::look_up(PageReader& pages, uint64_t table) {
+  const auto found = shapes_.find(table);
+  if (found != shapes_.end()) return found->second;
+  return shapes_.emplace(table, resolve(pages, published_, table)).first->second;
+}
+
+uint64_t Catalog::table_named(PageReader& pages, Bytes name) const {
+  for (const Batch& batch : std::views::reverse(published_.oldest_first())) {
+    if (batch.names_root == 0) continue;
+    if (const auto stored = find_copy(pages, batch.names_root, name)) return parse_table_id(pages, *stored);
+  }
+  return tree::find_table_id(pages, name).value_or(0);
+}
+
+std::string Catalog::name_of(PageReader& pages, uint64_t table) const {
+  if (auto record = tree::find_table(pages, table)) return std::move(record->name);
+  for (const Batch& batch : published_.oldest_first()) {
+    const auto stored = find_entry(pages, batch, DirectoryKey::Kind::layer, table);
+    if (stored && LayerEntry::parse(pages, *stored).created != 0) return stored->substr(sizeof(LayerEntry));
+  }
+  fail_batch_damaged(pages);
+}
+
+std::vector<std::string> Catalog::names(PageReader& pages) const {
+  std::set<std::string> names;
+  for (tree::TableRecord& table : tree::list_tables(pages)) names.insert(names.end(), std::move(table.name));
+  for (const Batch& batch : published_.oldest_first()) {
+    if (batch.names_root == 0) continue;
+    tree::Cursor cursor(pages, batch.names_root);
+    std::string buffer;
+    for (cursor.first(); cursor.valid(); cursor.next()) {
+      if (parse_table_id(pages, tree::read_value(pages, cursor.value(), buffer)) != 0) {
+        names.emplace(cursor.key());
+      } else {
+        names.erase(std::string(cursor.key()));
+      }
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+uint64_t Catalog::table_count(PageReader& pages) const {
+  if (has_batches()) return published_.oldest_first().back().table_count;
+  return tree::read_root_record(pages).table_count;
+}
+
+}  // namespace wharf::txn

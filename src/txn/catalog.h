@@ -1,0 +1,66 @@
+// The tables as transactions see them: the tree's catalogue with the published batches over it.
+#pragma once
+
+#include <unordered_map>
+
+#include "txn/batch.h"
+
+namespace wharf::txn {
+
+struct Layer {
+  PageId rows = 0;
+  PageId erased = 0;  // 0 if it erases no range
+  bool operator==(const Layer&) const = default;
+};
+
+// The trees that make up one table.
+struct Shape {
+  PageId base = 0;  // 0 if there is no such table
+  uint32_t layer_count = 0;
+  std::array<Layer, batches_max> layers;
+
+  bool exists() const { return base != 0; }
+  std::span<const Layer> newest_first() const { return {layers.data(), layer_count}; }
+  bool operator==(const Shape&) const = default;
+};
+
+// It keeps shapes for as long as the root page is the same. Each call takes pages that have the root
+// page last given to `refresh`.
+class Catalog {
+ public:
+  void refresh(PageReader& pages);
+  Position stamp() const { return stamp_; }  // of the root page
+  bool has_batches() const { return published_.count != 0; }
+
+  const Shape& shape(PageReader& pages, uint64_t table) {
+    Recent& recent = recent_[table % recent_.size()];
+    if (recent.table != table || recent.shape == nullptr) recent = {table, &look_up(pages, table)};
+    return *recent.shape;
+  }
+  uint64_t table_named(PageReader& pages, Bytes name) const;  // 0 if there is none
+  std::string name_of(PageReader& pages, uint64_t table) const;
+  std::vector<std::string> names(PageReader& pages) const;  // in order
+  uint64_t table_count(PageReader& pages) const;
+
+ private:
+  struct Recent {
+    uint64_t table = 0;
+    const Shape* shape = nullptr;
+  };
+  const Shape& look_up(PageReader& pages, uint64_t table);
+
+  Position stamp_ = ~Position{0};
+  PublishedBatches published_;
+  std::unordered_map<uint64_t, Shape> shapes_;
+  std::array<Recent, 64> recent_;
+};
+
+// The whole database at one position.
+struct View {
+  PageReader& pages;
+  Catalog& catalog;
+
+  const Shape& shape(uint64_t table) const { return catalog.shape(pages, table); }
+};
+
+}  // namespace wharf::txn

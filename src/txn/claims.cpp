@@ -1,0 +1,175 @@
+#include "txn/claims.h"
+
+#include <bit>
+
+#include "base/hooks.h"
+
+namespace wharf::txn {
+namespace {
+
+constexpr uint32_t large_slots = 2;  // the first ones
+constexpr size_t small_keys_bytes = 1024;
+constexpr size_t large_keys_bytes = 92 << 10;
+constexpr size_t small_spans_each = 3;
+constexpr size_t small_reads_max = 64;
+
+constexpr platform::Nanos unready_duration = 500 * platform::millisecond;
+constexpr platform::Nanos liveness_interval = 5 * platform::millisecond;
+
+bool is_ready(uint32_t state) {
+  return state % 2 == 1;
+}
+
+}  // namespace
+
+struct Claims::Shared {
+  struct alignas(64) Slot {
+    // Odd while the claim counts. It only grows, and waiters sleep on it.
+    platform::Atomic<uint32_t> state;
+    platform::Counter has_waiters;
+    platform::Counter began_at;
+    platform::Counter duration;
+    platform::Counter summary;
+    platform::Counter owner;
+  };
+
+  // A bit for each slot that is taken. One whose holder stops half-way is timed out like any other.
+  platform::Atomic<uint64_t> taken;
+  platform::Atomic<uint64_t> long_claims_made;
+  Slot slots[slot_count];
+  char large_keys[large_slots][large_keys_bytes];
+  char small_keys[slot_count - large_slots][small_keys_bytes];
+};
+
+Claims::Claims(Pager& pager, char* shared) : pager_(pager), shared_(*reinterpret_cast<Shared*>(shared)) {
+  static_assert(sizeof(Shared) <= shared_bytes);
+}
+
+ClaimKeys Claims::keys_in(uint32_t slot) const {
+  if (slot < large_slots) return {shared_.large_keys[slot], large_keys_bytes, ClaimKeys::spans_max};
+  return {shared_.small_keys[slot - large_slots], small_keys_bytes, small_spans_each};
+}
+
+std::optional<uint32_t> Claims::take_slot(bool large) {
+  const uint64_t allowed = ~uint64_t{0} << (large ? 0 : large_slots);
+  for (;;) {
+    const uint64_t taken = shared_.taken.load();
+    const auto slot = static_cast<uint32_t>(std::countr_zero(~taken & allowed));
+    if (slot == slot_count) return std::nullopt;
+    if (shared_.taken.compare_exchange(taken, taken | uint64_t{1} << slot)) return slot;
+  }
+}
+
+std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
+                                          std::optional<Held> earlier) {
+  const auto index =
+      earlier && holds(*earlier) ? earlier->slot : take_slot(reads.keys.size() > small_reads_max);
+  if (!index) return std::nullopt;
+  Shared::Slot& slot = shared_.slots[*index];
+  slot.summary.set(keys_in(*index).describe(reads));
+  slot.began_at.set(began_at);
+  slot.duration.set(duration);
+  slot.owner.set(pager_.incarnation());
+  const uint32_t state = (slot.state.load() + 1) | 1;
+  slot.state.store(state);
+  reached("txn.claimed");
+  if (duration > duration_min) shared_.long_claims_made.fetch_add(1);
+  return Held{*index, state};
+}
+
+bool Claims::holds(Held claim) const {
+  return shared_.slots[claim.slot].state.load() == claim.state &&
+         (shared_.taken.load() >> claim.slot & 1) != 0;
+}
+
+std::optional<Claims::Held> Claims::renew(Held claim) {
+  if (!holds(claim) || !shared_.slots[claim.slot].state.compare_exchange(claim.state, claim.state + 2)) {
+    return std::nullopt;
+  }
+  return Held{claim.slot, claim.state + 2};
+}
+
+void Claims::release(Held claim) {
+  Shared::Slot& slot = shared_.slots[claim.slot];
+  if (!slot.state.compare_exchange(claim.state, (claim.state | 1) + 1)) return;
+  const bool has_waiters = slot.has_waiters.get() != 0;
+  slot.has_waiters.set(0);
+  for (uint64_t taken = shared_.taken.load();
+       !shared_.taken.compare_exchange(taken, taken & ~(uint64_t{1} << claim.slot));) {
+    taken = shared_.taken.load();
+  }
+  if (has_waiters) platform::futex_wake(slot.state);
+}
+
+uint64_t Claims::long_claims_made() const {
+  return shared_.long_claims_made.load();
+}
+
+// Ends the claim if it has none left.
+platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
+  Sighting& sighting = sightings_[claim.slot];
+  const uint64_t seen = uint64_t{claim.state} + 1;  // never the 0 of no sighting
+  if (sighting.state.get() != seen) {
+    sighting.at.set(now);
+    sighting.state.set(seen);
+  }
+  const auto stated = static_cast<platform::Nanos>(shared_.slots[claim.slot].duration.get());
+  const auto duration =
+      is_ready(claim.state) ? std::clamp(stated, duration_min, duration_max) : unready_duration;
+  const platform::Nanos left = static_cast<platform::Nanos>(sighting.at.get()) + duration - now;
+  if (left > 0) return left;
+  if (planted("claims_never_expire")) return duration;
+  reached("txn.claim_expired");
+  release(claim);
+  return 0;
+}
+
+// Waiting for the youngest of the elders makes a queue in which each release wakes one transaction.
+std::optional<Claims::Held> Claims::nearest_elder(const WriteSet& writes, Rank rank) {
+  uint64_t taken = shared_.taken.load();
+  if (taken == 0) return std::nullopt;
+  const platform::Nanos now = platform::now();
+  const uint64_t summary = summary_of(writes);
+  std::optional<Held> nearest;
+  Rank nearest_rank;
+  for (; taken != 0; taken &= taken - 1) {
+    const auto index = static_cast<uint32_t>(std::countr_zero(taken));
+    const Shared::Slot& slot = shared_.slots[index];
+    const Held claim{index, slot.state.load()};
+    if (index == rank.slot || time_left(claim, now) == 0 || !is_ready(claim.state)) continue;
+    const Rank other{slot.began_at.get(), index};
+    if (rank < other || (nearest && other < nearest_rank)) continue;
+    if ((slot.summary.get() & summary) == 0 || !keys_in(index).overlaps(writes)) continue;
+    nearest = claim;
+    nearest_rank = other;
+  }
+  return nearest;
+}
+
+void Claims::await_end(Held claim, const Deadline& deadline) {
+  Shared::Slot& slot = shared_.slots[claim.slot];
+  const platform::Nanos began = platform::now();
+  for (platform::Nanos now = began; holds(claim); now = platform::now()) {
+    const platform::Nanos left = time_left(claim, now);
+    if (left == 0) return;
+    if (now - began >= liveness_interval && !pager_.alive(slot.owner.get())) {
+      reached("txn.claim_of_dead_holder");
+      return release(claim);
+    }
+    deadline.check(pager_.path(), "a transaction that has priority on the same keys");
+    slot.has_waiters.set(1);
+    platform::futex_wait(slot.state, claim.state, deadline.nap(std::min(left, liveness_interval)));
+  }
+}
+
+bool Claims::await_elders(const WriteSet& writes, Rank rank, const Deadline& deadline) {
+  bool waited = false;
+  while (const auto elder = nearest_elder(writes, rank)) {
+    reached("txn.gave_way");
+    await_end(*elder, deadline);
+    waited = true;
+  }
+  return waited;
+}
+
+}  // namespace wharf::txn

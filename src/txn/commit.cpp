@@ -1,0 +1,192 @@
+#include "txn/commit.h"
+
+#include "base/hooks.h"
+#include "txn/staging.h"
+
+namespace wharf::txn {
+namespace {
+
+// Leaves to compare inside the serial section. It doubles each time that it is too few, so a commit ends.
+constexpr uint64_t first_budget_leaves = 64;
+// A snapshot this far behind the log is a poor guide to the pages that the commit will need.
+constexpr Position stale_log_bytes = 64 << 10;
+// A caller who retries at once would not see a winner that is not durable yet, and would lose again.
+constexpr platform::Nanos winner_wait = 10 * platform::millisecond;
+
+enum class Outcome { ordered, conflict, again, too_large };
+
+class Commit {
+ public:
+  Commit(Engine& engine, Session& session, Claims::Rank rank)
+      : engine_(engine), session_(session), rank_(rank) {}
+
+  std::optional<Ordered> run() {
+    Outcome outcome = Outcome::again;
+    while (outcome == Outcome::again) outcome = try_small();
+    if (outcome == Outcome::too_large) outcome = run_large();
+    if (outcome == Outcome::ordered) return ordered_;
+    session_.lane().count_conflict();
+    return std::nullopt;
+  }
+
+ private:
+  bool exclusive() const { return session_.mode() == Mode::exclusive; }
+
+  void give_way(const Deadline& deadline) {
+    long_claims_seen_ = engine_.claims().long_claims_made();
+    if (!exclusive()) engine_.claims().await_elders(session_.writes(), rank_, deadline);
+  }
+
+  bool worth_advancing() {
+    if (sometimes("txn.validate_inside")) return false;
+    return engine_.pager().ordered() - session_.position() > stale_log_bytes ||
+           !untouched(session_.reads(), session_.lane(), session_.position());
+  }
+
+  Outcome try_small() {
+    const Deadline deadline = engine_.pager().deadline();
+    give_way(deadline);
+    if (worth_advancing() && !session_.advance(changed_counters_)) return Outcome::conflict;
+    if (!warm_small(session_.view(), session_.writes(), engine_.pager().commit_pages_max()) ||
+        sometimes("txn.force_layers")) {
+      return Outcome::too_large;
+    }
+    return enter(deadline);
+  }
+
+  Outcome run_large() {
+    reached("txn.large");
+    Staging staging(session_);
+    staging_ = &staging;
+    Outcome outcome = Outcome::conflict;
+    std::exception_ptr failure;
+    try {
+      if (staging.build()) outcome = Outcome::again;
+      while (outcome == Outcome::again || outcome == Outcome::too_large) outcome = try_publish();
+    } catch (...) {
+      failure = std::current_exception();
+    }
+    staging_ = nullptr;
+    if (outcome == Outcome::ordered) return outcome;
+
+    engine_.upkeep().abandon(staging.hidden_ids());
+    reached("txn.abandoned_batch");
+    // A failure would most likely recur, and keep the caller waiting twice. Later commits see to those.
+    if (failure) std::rethrow_exception(failure);
+    engine_.upkeep().try_to_finish(session_.lane());
+    return outcome;
+  }
+
+  Outcome try_publish() {
+    if (std::exchange(needs_drain_, false)) {
+      reached("txn.too_many_batches");
+      // The session's own lane must keep its snapshot, and an exclusive one is alone in being able to commit.
+      if (exclusive()) {
+        engine_.upkeep().finish(session_.lane());
+      } else {
+        engine_.upkeep().finish(*engine_.pager().lane());
+      }
+    }
+    give_way(engine_.pager().deadline());
+    if (!staging_->catch_up()) return Outcome::conflict;
+    reached("txn.before_publish");
+    const Outcome outcome = enter(engine_.pager().deadline());
+    if (outcome == Outcome::ordered) reached("txn.published");
+    return outcome;
+  }
+
+  Outcome enter(const Deadline& deadline) {
+    try {
+      const auto position = session_.lane().commit(
+          [this](PageEditor& pages) { return (outcome_ = build(pages)) == Outcome::ordered; }, deadline);
+      if (position) ordered_.position = *position;
+      return outcome_;
+    } catch (const EditorFull&) {
+      return Outcome::too_large;
+    }
+  }
+
+  // The serial section.
+  Outcome build(PageEditor& pages) {
+    if (!exclusive() && engine_.claims().long_claims_made() != long_claims_seen_) return Outcome::again;
+    const View now{pages, session_.catalog_for(pages)};
+    changed_counters_.clear();
+    Validation validation{.lane = session_.lane(),
+                          .snapshot = session_.position(),
+                          .before = session_.view(),
+                          .after = now,
+                          .budget = budget_leaves_,
+                          .changed_counters = changed_counters_};
+    const Verdict verdict = validation.run(session_.reads());
+    if (verdict == Verdict::conflict) return Outcome::conflict;
+    if (verdict == Verdict::over_budget) {
+      reached("txn.validation_over_budget");
+      budget_leaves_ *= 2;
+      return Outcome::again;
+    }
+    return staging_ == nullptr ? write_small(pages, now) : write_large(pages, now);
+  }
+
+  Outcome write_small(PageEditor& pages, const View& now) {
+    // The tree's catalogue lies under the batches, so changes to it must queue behind them.
+    if (now.catalog.has_batches() && !session_.writes().names().empty()) return Outcome::too_large;
+    ordered_.leaves_work = apply(pages, now.catalog, session_.writes());
+    return Outcome::ordered;
+  }
+
+  Outcome write_large(PageEditor& pages, const View& now) {
+    needs_drain_ = PublishedBatches::read(pages).count >= batches_max;
+    if (needs_drain_) return Outcome::again;
+    staging_->publish(pages, now, changed_counters_);
+    ordered_.leaves_work = true;
+    return Outcome::ordered;
+  }
+
+  Engine& engine_;
+  Session& session_;
+  Claims::Rank rank_;
+  Staging* staging_ = nullptr;
+  uint64_t budget_leaves_ = first_budget_leaves;
+  uint64_t long_claims_seen_ = 0;
+  bool needs_drain_ = false;
+  std::vector<size_t> changed_counters_;
+  Outcome outcome_ = Outcome::again;
+  Ordered ordered_{.wrote = true};
+};
+
+}  // namespace
+
+std::optional<Ordered> order(Engine& engine, Session& session, Claims::Rank rank) {
+  if (session.writes().row_count() == 0) return Ordered{.position = session.position()};
+  return Commit(engine, session, rank).run();
+}
+
+Position complete(Engine& engine, Session& session, const Ordered& ordered, Wait wait) {
+  session.end();
+  if (ordered.leaves_work) {
+    engine.upkeep().try_to_finish(session.lane());
+  } else if (ordered.wrote) {
+    engine.upkeep().help(session.lane());
+  }
+
+  if (wait == Wait::deferred) {
+    engine.defer(ordered.position);
+  } else if (ordered.wrote) {
+    session.lane().await_durable(ordered.position, engine.pager().deadline());
+  } else {
+    engine.await_read_durable(session.lane(), ordered.position);
+  }
+  return ordered.position;
+}
+
+Position commit(Engine& engine, Session& session, Wait wait) {
+  if (const auto ordered = order(engine, session, {.began_at = session.position()})) {
+    return complete(engine, session, *ordered, wait);
+  }
+  session.end();
+  succeeds([&] { session.lane().await_durable(engine.pager().ordered(), Deadline(winner_wait)); });
+  fail(Errc::conflict, engine.pager().path(),
+       "another commit changed what this transaction read; nothing was committed, so run it again");
+}
+
+}  // namespace wharf::txn

@@ -1,0 +1,30 @@
+// Giving a transaction its place in the order.
+//
+// A commit validates and writes inside Lane::commit, the database's one serial section. All else comes
+// before it: giving way to claims, validating up to the end of the log if anything read has changed, and
+// loading the pages to be written. Whatever would make the section long sends the commit back out.
+#pragma once
+
+#include "txn/engine.h"
+
+namespace wharf::txn {
+
+struct Ordered {
+  Position position = 0;
+  bool wrote = false;        // if not, the position is the snapshot's
+  bool leaves_work = false;  // a batch to drain, or trees to free
+};
+
+// Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
+// The session keeps its reads and writes.
+std::optional<Ordered> order(Engine& engine, Session& session, Claims::Rank rank);
+
+enum class Wait { until_durable, deferred };
+
+// Ends the session's transaction, sees to upkeep, and waits as asked.
+Position complete(Engine& engine, Session& session, const Ordered& ordered, Wait wait);
+
+// Both steps, for a transaction that the caller began and would retry. A conflict is an Error.
+Position commit(Engine& engine, Session& session, Wait wait);
+
+}  // namespace wharf::txn

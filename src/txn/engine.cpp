@@ -1,0 +1,89 @@
+#include "txn/engine.h"
+
+#include <mutex>
+
+#include "base/hooks.h"
+
+namespace wharf::txn {
+namespace {
+
+constexpr size_t idle_sessions_max = 256;
+
+}  // namespace
+
+// The shared area holds the claims, and after them the count of upkeep's slices.
+Engine::Engine(const std::string& path, const Options& options)
+    : pager_(path, options),
+      claims_(pager_, pager_.shared_area()),
+      upkeep_(pager_, *reinterpret_cast<platform::Counter*>(pager_.shared_area() + Claims::shared_bytes)) {
+  idle_.reserve(idle_sessions_max);
+}
+
+void Engine::ReturnSession::operator()(Session* session) const noexcept {
+  std::unique_ptr<Session> owned(session);
+  owned->end();
+  const std::lock_guard lock(engine->mutex_);
+  if (engine->idle_.size() < idle_sessions_max) engine->idle_.push_back(std::move(owned));
+}
+
+Engine::SessionPtr Engine::session() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!idle_.empty()) {
+      SessionPtr session(idle_.back().release(), {this});
+      idle_.pop_back();
+      return session;
+    }
+  }
+  return {std::make_unique<Session>(pager_).release(), {this}};
+}
+
+void Engine::check_writable() const {
+  if (!pager_.options().read_only) return;
+  fail(Errc::read_only, pager_.path(), "this handle is read-only; open one without Options::read_only");
+}
+
+Engine::SessionPtr Engine::begin_snapshot() {
+  SessionPtr result = session();
+  result->begin(Mode::reading, Start::durable);
+  return result;
+}
+
+Engine::SessionPtr Engine::begin_writing() {
+  check_writable();
+  SessionPtr result = session();
+  const bool has_deferred = last_deferred_.load() > pager_.durable() && !planted("miss_own_deferred_commit");
+  result->begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
+  return result;
+}
+
+Engine::SessionPtr Engine::begin_exclusive() {
+  check_writable();
+  SessionPtr result = session();
+  result->lane().begin_exclusive(pager_.deadline());
+  result->begin(Mode::exclusive, Start::ordered);
+  await_read_durable(result->lane(), result->position());
+  return result;
+}
+
+Ticket Engine::defer(Position position) {
+  last_deferred_.raise(position);
+  if (position > pager_.durable()) pager_.flush_in_background(position);
+  return {position};
+}
+
+void Engine::await_read_durable(Lane& lane, Position position) {
+  if (position <= pager_.durable() || planted("ack_read_before_durable")) return;
+  reached("txn.await_read_durable");
+  const Deadline deadline = pager_.deadline();
+  try {
+    lane.await_durable(position, deadline);
+  } catch (const Error& error) {
+    if (error.code() != Errc::outcome_unknown) throw;
+    deadline.check(pager_.path(), "the commits that this transaction read to become durable");
+    fail(Errc::io, pager_.path(), "this transaction committed nothing, and the commits that it read could ",
+         "not be made durable: ", error.what());
+  }
+}
+
+}  // namespace wharf::txn

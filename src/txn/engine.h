@@ -1,0 +1,51 @@
+// One process's attachment to a database, as transactions use it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "txn/claims.h"
+#include "txn/session.h"
+#include "txn/upkeep.h"
+
+namespace wharf::txn {
+
+// Thread-safe. Like its Pager, it must be neither used nor destroyed in a forked child.
+class Engine {
+ public:
+  // Ends the session's transaction, and keeps it for the next caller.
+  struct ReturnSession {
+    Engine* engine;
+    void operator()(Session* session) const noexcept;
+  };
+  using SessionPtr = std::unique_ptr<Session, ReturnSession>;
+
+  Engine(const std::string& path, const Options& options);
+
+  SessionPtr session();  // with no transaction begun
+  SessionPtr begin_snapshot();
+  SessionPtr begin_writing();
+  SessionPtr begin_exclusive();
+  void check_writable() const;
+
+  // Has the position made durable with nobody waiting, and shows it to this handle's later writers.
+  Ticket defer(Position position);
+  // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
+  void await_read_durable(Lane& lane, Position position);
+
+  Pager& pager() { return pager_; }
+  Claims& claims() { return claims_; }
+  Upkeep& upkeep() { return upkeep_; }
+  bool inherited() const { return platform::fork_count() != fork_count_; }
+
+ private:
+  uint64_t fork_count_ = platform::fork_count();
+  Pager pager_;
+  Claims claims_;
+  Upkeep upkeep_;
+  platform::Atomic<Position> last_deferred_{};
+  platform::Mutex mutex_;
+  std::vector<std::unique_ptr<Session>> idle_;  // under mutex_
+};
+
+}  // namespace wharf::txn

@@ -1,0 +1,240 @@
+#include "txn/session.h"
+
+#include <set>
+
+#include "base/hooks.h"
+#include "tree/catalog.h"
+#include "tree/writer.h"
+
+namespace wharf::txn {
+namespace {
+
+constexpr size_t kept_buffer_bytes = 2 << 20;
+
+}  // namespace
+
+void fail_no_such_table(std::string_view path, Table table) {
+  fail(Errc::not_found, path, "there is no table with id ", table.id,
+       "; it was dropped, or created after this transaction began, so look it up by name again");
+}
+
+void check_table_count(std::string_view path, uint64_t count) {
+  if (count <= limits::tables_max) return;
+  fail(Errc::limit_exceeded, path, "a database holds at most ", limits::tables_max,
+       " tables (limits::tables_max); drop some first");
+}
+
+Session::Session(Pager& pager)
+    : pager_(pager),
+      lane_(pager.lane()),
+      key_bytes_max_(tree::key_bytes_max(pager.body_bytes())),
+      // Far from other sessions' ids, so that another transaction's savepoint is refused.
+      last_savepoint_(platform::random_u64() >> 1) {}
+
+void Session::begin(Mode mode, Start start) {
+  forget();
+  mode_ = mode;
+  position_ = lane_->pin(start);
+  catalog_->refresh(*lane_);
+}
+
+void Session::forget() noexcept {
+  found_leaf_ = {};
+  if (found_bytes_.capacity() > kept_buffer_bytes) std::string().swap(found_bytes_);
+  if (mode_ == Mode::reading) return;
+  writes_.clear();
+  reads_.clear();
+}
+
+void Session::end() noexcept {
+  forget();
+  if (mode_ == Mode::exclusive) lane_->end_exclusive();
+  mode_ = Mode::reading;
+  lane_->unpin();
+}
+
+const Shape& Session::open(Table table) {
+  static constexpr Shape uncommitted;
+  if (const TableWrites* written = writes_.find(table.id)) {
+    if (written->dropped) fail_no_such_table(pager_.path(), table);
+    if (written->created) return uncommitted;
+  }
+  const Shape& shape = catalog_->shape(*lane_, table.id);
+  if (notes_reads()) reads_.tables.try_emplace(table.id, shape.exists());
+  if (!shape.exists()) fail_no_such_table(pager_.path(), table);
+  return shape;
+}
+
+void Session::check_key(Bytes key) const {
+  if (key.size() > key_bytes_max_) tree::check_row_size(*lane_, key.size(), 0);
+}
+
+void Session::check_room(uint64_t more_bytes) const {
+  if (writes_.totals().bytes + more_bytes <= limits::transaction_bytes_max) return;
+  fail(Errc::limit_exceeded, pager_.path(), "a transaction writes at most ", limits::transaction_bytes_max,
+       " bytes (limits::transaction_bytes_max); split it, or use a bulk load");
+}
+
+tree::Found Session::find_noted(uint64_t table, const Shape& shape, Bytes key, Read::Kind kind) {
+  return find_committed(*lane_, shape, key, notes_reads() ? &reads_.add(table, kind, key) : nullptr);
+}
+
+Sum Session::sum(uint64_t table, Bytes key, uint64_t amount, std::optional<Read::Kind> noted_as) {
+  const Shape& shape = view().shape(table);
+  const tree::Found found =
+      noted_as ? find_noted(table, shape, key, *noted_as) : find_committed(*lane_, shape, key);
+  return {*lane_, found.value, amount};
+}
+
+std::optional<tree::Value> Session::find(Table table, Bytes key) {
+  check_key(key);
+  const Shape& shape = open(table);
+  if (const TableWrites* written = writes_.find(table.id)) {
+    if (const auto row = written->rows.find(key); row != written->rows.end()) {
+      const Write& write = row->second;
+      if (write.kind == Write::Kind::erase) return std::nullopt;
+      if (write.kind == Write::Kind::put) return tree::Value{.local = write.value};
+      found_bytes_ = sum(table.id, key, write.amount, Read::Kind::point).bytes();
+      return tree::Value{.local = found_bytes_};
+    }
+    if (written->created || written->erased_around(key)) return std::nullopt;
+  }
+  tree::Found found = find_noted(table.id, shape, key, Read::Kind::point);
+  found_leaf_ = std::move(found.leaf);
+  return found.value;
+}
+
+std::optional<std::string> Session::get(Table table, Bytes key) {
+  const auto value = find(table, key);
+  if (!value) return std::nullopt;
+  if (!value->is_large()) return std::string(value->local);
+  std::string bytes;
+  tree::read_value(*lane_, *value, bytes);
+  return bytes;
+}
+
+std::optional<Bytes> Session::peek(Table table, Bytes key) {
+  const auto value = find(table, key);
+  if (!value) return std::nullopt;
+  return tree::read_value(*lane_, *value, found_bytes_);
+}
+
+std::optional<Table> Session::find_table(Bytes name) {
+  tree::check_table_name(*lane_, name);
+  uint64_t table = 0;
+  if (const auto written = writes_.names().find(name); written != writes_.names().end()) {
+    table = written->second;
+  } else {
+    table = catalog_->table_named(*lane_, name);
+    if (notes_reads()) reads_.add_name(name, table);
+  }
+  return table == 0 ? std::nullopt : std::optional(Table{table});
+}
+
+std::vector<std::string> Session::table_names() {
+  std::vector<std::string> committed = catalog_->names(*lane_);
+  if (notes_reads()) reads_.listing = committed;
+  std::set<Bytes> names(committed.begin(), committed.end());
+  for (const auto& [name, table] : writes_.names()) {
+    if (table != 0) {
+      names.insert(name);
+    } else {
+      names.erase(name);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+void Session::put(Table table, Bytes key, Bytes value) {
+  tree::check_row_size(*lane_, key.size(), value.size());
+  check_room(key.size() + value.size());
+  open(table);
+  writes_.put(table.id, key, value);
+}
+
+void Session::erase(Table table, Bytes key) {
+  check_key(key);
+  check_room(key.size());
+  open(table);
+  writes_.erase(table.id, key);
+}
+
+// A bound that is no longer than a key and has the same keys on each side, unless all are before it.
+std::optional<std::string> Session::storable_bound(Bytes bound) const {
+  if (bound.size() <= key_bytes_max_) return std::string(bound);
+  return prefix_end(bound.substr(0, key_bytes_max_));
+}
+
+void Session::erase(Table table, const Range& range) {
+  open(table);
+  const auto begin = storable_bound(range.begin);
+  const auto end = range.end ? storable_bound(*range.end) : std::nullopt;
+  if (!begin || (end && *end <= *begin)) return;
+  check_room(begin->size() + (end ? end->size() : 0));
+  writes_.erase(table.id, KeyRange{*begin, end});
+}
+
+void Session::add(Table table, Bytes key, uint64_t amount) {
+  check_key(key);
+  check_room(key.size() + counter_bytes);
+  open(table);
+  if (!writes_.add(table.id, key, amount)) fail_not_a_counter(*lane_);
+}
+
+// The id is needed before the commit, and a counter would make creations conflict. Hence a random one.
+Table Session::create_table(Bytes name) {
+  if (const auto existing = find_table(name)) return *existing;
+  check_table_count(pager_.path(), catalog_->table_count(*lane_) + writes_.totals().tables_added + 1);
+  Table table;
+  while (table.id == 0) table.id = platform::random_u64() >> 1;
+  writes_.create_table(table.id, name);
+  return table;
+}
+
+void Session::drop_table(Table table) {
+  if (open(table).exists()) {
+    writes_.drop_table(table.id, catalog_->name_of(*lane_, table.id));
+  } else {
+    writes_.drop_table(table.id, writes_.find(table.id)->name);
+  }
+}
+
+Savepoint Session::savepoint() {
+  writes_.savepoint(++last_savepoint_);
+  return {last_savepoint_};
+}
+
+void Session::rollback_to(Savepoint savepoint) {
+  if (writes_.rollback_to(savepoint.id)) return;
+  fail(Errc::invalid_argument, pager_.path(),
+       "the savepoint is not this transaction's, or was undone by a rollback to an earlier one");
+}
+
+bool Session::advance(std::vector<size_t>& changed_counters) {
+  found_leaf_ = {};
+  // Comparing keys takes both snapshots at once, and so a second lane.
+  Pager::LanePtr second = reads_.keys.empty() ? Pager::LanePtr(nullptr, {&pager_}) : pager_.lane();
+  Lane& later = second ? *second : *lane_;
+  const Position position = later.pin(Start::ordered);
+  later_catalog_->refresh(later);
+
+  Validation validation{.lane = later,
+                        .snapshot = position_,
+                        .before = view(),
+                        .after = {later, *later_catalog_},
+                        .adopt = true,
+                        .changed_counters = changed_counters};
+  if (validation.run(reads_) != Verdict::holds) return false;
+  if (second) lane_.swap(second);
+  catalog_.swap(later_catalog_);
+  position_ = position;
+  return true;
+}
+
+Catalog& Session::catalog_for(PageEditor& pages) {
+  if (lane_->unchanged_since(tree::root_page, position_)) return *catalog_;
+  later_catalog_->refresh(pages);
+  return *later_catalog_;
+}
+
+}  // namespace wharf::txn

@@ -1,0 +1,88 @@
+// One transaction at a time: its snapshot, its writes, and a note of what it has read.
+#pragma once
+
+#include "txn/apply.h"
+#include "txn/merge.h"
+#include "txn/validation.h"
+
+namespace wharf::txn {
+
+enum class Mode {
+  reading,
+  writing,
+  exclusive,  // nobody else commits, so reads need no notes
+};
+
+// It is used again and again, so that its lane, its cached shapes and its memory stay warm. Its methods
+// check their arguments; those named like Transaction's do what they do.
+class Session {
+ public:
+  explicit Session(Pager& pager);
+
+  // Starts a transaction, in place of any earlier one.
+  void begin(Mode mode, Start start);
+  void end() noexcept;
+  // Lets go of the writes and the notes, but not of the snapshot.
+  void forget() noexcept;
+
+  std::optional<std::string> get(Table table, Bytes key);
+  std::optional<Bytes> peek(Table table, Bytes key);
+  std::optional<Table> find_table(Bytes name);
+  std::vector<std::string> table_names();
+
+  void put(Table table, Bytes key, Bytes value);
+  void erase(Table table, Bytes key);
+  void erase(Table table, const Range& range);
+  void add(Table table, Bytes key, uint64_t amount);
+  Table create_table(Bytes name);
+  void drop_table(Table table);
+  Savepoint savepoint();
+  void rollback_to(Savepoint savepoint);
+
+  // The table's committed shape, which does not exist if this transaction created it. Errc::not_found if
+  // this transaction does not see the table.
+  const Shape& open(Table table);
+  // What an add makes of the value at the snapshot. `noted_as` is how to note that read, if at all.
+  Sum sum(uint64_t table, Bytes key, uint64_t amount, std::optional<Read::Kind> noted_as);
+
+  // Moves the snapshot to the end of the log. False if a read does not hold there: then it may have
+  // stayed, and the transaction must not commit. Counters that changed are added to `changed_counters`.
+  bool advance(std::vector<size_t>& changed_counters);
+  // The catalogue to go with the pages that a commit is being built on, before any edit.
+  Catalog& catalog_for(PageEditor& pages);
+
+  Pager& pager() const { return pager_; }
+  Lane& lane() const { return *lane_; }  // a different one after `advance`
+  View view() const { return {*lane_, *catalog_}; }
+  Mode mode() const { return mode_; }
+  Position position() const { return position_; }
+  const WriteSet& writes() const { return writes_; }
+  ReadSet& reads() { return reads_; }
+  bool notes_reads() const { return mode_ == Mode::writing; }
+
+ private:
+  std::optional<tree::Value> find(Table table, Bytes key);
+  tree::Found find_noted(uint64_t table, const Shape& shape, Bytes key, Read::Kind kind);
+  void check_key(Bytes key) const;
+  void check_room(uint64_t more_bytes) const;
+  std::optional<std::string> storable_bound(Bytes bound) const;
+
+  Pager& pager_;
+  Pager::LanePtr lane_;
+  uint32_t key_bytes_max_;
+  Mode mode_ = Mode::reading;
+  Position position_ = 0;
+  std::unique_ptr<Catalog> catalog_ = std::make_unique<Catalog>();
+  std::unique_ptr<Catalog> later_catalog_ = std::make_unique<Catalog>();
+  WriteSet writes_;
+  ReadSet reads_;
+  uint64_t last_savepoint_;
+  // What the last lookup's bytes lie in.
+  PageRef found_leaf_;
+  std::string found_bytes_;
+};
+
+[[noreturn]] void fail_no_such_table(std::string_view path, Table table);
+void check_table_count(std::string_view path, uint64_t count);
+
+}  // namespace wharf::txn

@@ -1,0 +1,84 @@
+#include "txn/session_cursor.h"
+
+namespace wharf::txn {
+namespace {
+
+// A walk is noted in stretches of about this many leaves, so that a change to one leaf costs only its
+// stretch to compare. Each starts with a seek, which lists every leaf that the stretch depends on.
+constexpr size_t stretch_leaves = 4;
+
+}  // namespace
+
+SessionCursor::SessionCursor(Session& session, Table table, Range range)
+    : session_(session),
+      table_(table),
+      range_(std::move(range)),
+      shape_(session.open(table)),
+      writable_(session.mode() != Mode::reading),
+      notes_(session.notes_reads() && shape_.exists()),
+      merged_(session.lane(), shape_, view_of(range_), notes_ ? this : nullptr) {}
+
+void SessionCursor::entered(const PageRef& leaf) {
+  read().served_by(leaf.id());
+}
+
+bool SessionCursor::seek(Bytes key) {
+  start_ = std::max<Bytes>(key, range_.begin);  // a copy, since `key` may be the current row's
+  return start_at(start_, Direction::forward, false);
+}
+
+bool SessionCursor::seek_before(std::optional<Bytes> key) {
+  if (range_.end && (!key || *key > *range_.end)) key = *range_.end;
+  if (key) key = start_ = *key;
+  return start_at(key, Direction::backward, false);
+}
+
+bool SessionCursor::step_with_care(Direction direction) {
+  const bool leaves_enough = notes_ && read().leaves.size() >= stretch_leaves + 2 * shape_.layer_count;
+  const bool same_read = direction == merged_.direction() && !leaves_enough;
+  if (same_read && writes_version_ == session_.writes().version()) {
+    valid_ = false;
+    return arrive(merged_.step());
+  }
+  start_ = merged_.key();
+  if (direction == Direction::forward) start_.push_back('\0');
+  return start_at(start_, direction, same_read);
+}
+
+bool SessionCursor::start_at(std::optional<Bytes> key, Direction direction, bool same_read) {
+  valid_ = false;
+  if (writable_) session_.open(table_);
+  writes_version_ = session_.writes().version();
+  if (notes_ && !same_read) {
+    read_index_ = session_.reads().keys.size();
+    session_.reads().add(table_.id, key ? Read::Kind::bounded : Read::Kind::unbounded, key.value_or(""));
+    read().end = read().begin;
+  }
+  return arrive(merged_.seek(key, direction, session_.writes().find(table_.id)));
+}
+
+// Stretches the read to the row reached, or to the edge of the range if there was none.
+bool SessionCursor::arrive(bool on_row) {
+  if (!notes_) return valid_ = on_row;
+  Read& covered = read();
+  if (merged_.direction() == Direction::backward) {
+    covered.begin = on_row ? merged_.key() : range_.begin;
+  } else if (on_row) {
+    covered.end.assign(merged_.key()).push_back('\0');
+  } else if (range_.end) {
+    covered.end = *range_.end;
+  } else {
+    covered.kind = Read::Kind::unbounded;
+  }
+  return valid_ = on_row;
+}
+
+Bytes SessionCursor::value() {
+  const Write* write = merged_.buffered();
+  if (write == nullptr) return tree::read_value(session_.lane(), merged_.stored(), value_bytes_);
+  if (write->kind == Write::Kind::put) return write->value;
+  value_bytes_ = session_.sum(table_.id, key(), write->amount, std::nullopt).bytes();
+  return value_bytes_;
+}
+
+}  // namespace wharf::txn

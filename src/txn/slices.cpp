@@ -1,0 +1,63 @@
+#include "txn/slices.h"
+
+#include "base/hooks.h"
+#include "tree/writer.h"
+
+namespace wharf::txn {
+namespace {
+
+constexpr platform::Nanos room_max = platform::millisecond;
+
+}  // namespace
+
+// If others are committing, they get at least as long as the last slice took. Alone, there is no pause.
+void Slicer::leave_room() const {
+  if (!last_position_ || pager_.ordered() == *last_position_) return;
+  const platform::Nanos owed = std::min(last_duration_, room_max) - (platform::now() - last_ended_at_);
+  if (owed > 0) platform::sleep_for(owed);
+}
+
+Position Slicer::commit(Lane& lane, const std::function<void(Slice&)>& work) {
+  leave_room();
+  const Deadline deadline(patience_, &pager_.options().interrupted);
+  if (deadline.interrupted()) deadline.check(pager_.path(), "a large transaction to be written");
+
+  for (uint32_t budget = sometimes("txn.tiny_slice") ? 1 : budget_pages();; budget /= 2) {
+    platform::Nanos started_at = 0;
+    try {
+      last_position_ = lane.commit(
+          [&](PageEditor& pages) {
+            started_at = platform::now();
+            Slice slice(pages, budget);
+            work(slice);
+            return true;
+          },
+          deadline);
+      last_ended_at_ = platform::now();
+      last_duration_ = last_ended_at_ - started_at;
+      INVARIANT(last_position_);
+      return last_position_.value();
+    } catch (const EditorFull&) {
+      if (budget == 0) {
+        fail(Errc::limit_exceeded, pager_.path(), "one row needs more than the ", pager_.commit_pages_max(),
+             " pages that a commit can hold; use shorter keys, or a larger Geometry::segment_bytes");
+      }
+    }
+    reached("txn.slice_overflowed");
+  }
+}
+
+uint64_t warm_range(PageReader& pages, PageId root, KeyRange range, uint64_t leaves_max) {
+  tree::warm(pages, root, range.begin, std::nullopt);
+  tree::Path path(pages, root);
+  path.seek(range.begin);
+  uint64_t leaves = 1;
+  for (; leaves < leaves_max; ++leaves) {
+    const tree::Node& leaf = path.leaf().node;
+    if (range.end && leaf.count() != 0 && leaf.compare(leaf.count() - 1, *range.end) >= 0) break;
+    if (!path.step_leaf(tree::Direction::forward)) break;
+  }
+  return leaves;
+}
+
+}  // namespace wharf::txn

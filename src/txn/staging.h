@@ -1,0 +1,62 @@
+// Building a large transaction's batch (batch.h) out of sight, and publishing it.
+#pragma once
+
+#include <map>
+
+#include "txn/session.h"
+#include "txn/slices.h"
+
+namespace wharf::txn {
+
+// An add is staged as a put of its sum at the session's snapshot, and noted as a counter read. Whoever
+// validates those reads has each changed one staged again, so adds do not conflict.
+class Staging {
+ public:
+  explicit Staging(Session& session) : session_(session), slicer_(session.pager()) {}
+
+  // Writes the batch. Returns false if the transaction turned out on the way to have a conflict.
+  bool build();
+  // Moves the session's snapshot forward, with the counters. Returns false on a conflict.
+  bool catch_up();
+
+  // Makes the batch visible, within the commit that has validated the transaction at `now`.
+  void publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters);
+
+  // The hidden trees made so far. Unless the batch is published, the caller has them freed.
+  const std::vector<uint64_t>& hidden_ids() const { return hidden_ids_; }
+
+ private:
+  // The next thing to write. A slice works on a copy, which counts once the slice is ordered.
+  struct Progress {
+    Batch batch;
+    WriteSet::Names::const_iterator name;
+    WriteSet::Tables::const_iterator table;
+    LayerEntry layer;  // of `table`, once it has one
+    TableWrites::Ranges::const_iterator range;
+    TableWrites::Rows::const_iterator row;
+    size_t value_offset = 0;  // bytes of the row's value that are written
+    size_t sums_used = 0;
+    uint32_t steps = 0;                                   // in this slice
+    std::vector<uint64_t> new_ids;                        // in this slice
+    std::vector<std::pair<uint64_t, PageId>> rows_roots;  // in this slice
+  };
+
+  void prepare_sums();
+  void write_slice(Slice& pages, Progress& at) const;
+  void write_table(Slice& pages, Progress& at) const;
+  void start_layer(Slice& pages, Progress& at) const;
+  void write_rows(Slice& pages, Progress& at) const;
+  Hidden new_tree(Slice& pages, Progress& at) const;
+  uint64_t amount_of(const Read& counter) const;
+  void put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const;
+
+  Session& session_;
+  Slicer slicer_;
+  Batch batch_;
+  std::vector<Sum> sums_;  // of every add, in order
+  std::vector<size_t> stale_counters_;
+  std::map<uint64_t, PageId> rows_roots_;
+  std::vector<uint64_t> hidden_ids_;
+};
+
+}  // namespace wharf::txn

@@ -1,0 +1,121 @@
+#include "txn/update.h"
+
+#include "base/hooks.h"
+
+namespace wharf::txn {
+namespace {
+
+using platform::Nanos;
+
+// Running a small transaction again is cheaper for everyone than a queue, until it has lost this often
+// and for this long. One that is dear to run again asks after its first conflict.
+constexpr uint32_t conflicts_before_priority = 2;
+constexpr Nanos lost_time_before_priority = platform::millisecond;
+constexpr Nanos dear_work = 10 * platform::millisecond;
+
+// A generous guess at what committing takes.
+Nanos commit_allowance(Session& session) {
+  constexpr Nanos per_row = 20 * platform::microsecond;
+  constexpr Nanos per_read = 2 * platform::microsecond;
+  constexpr Nanos per_byte = 20;
+  return static_cast<Nanos>(session.writes().row_count() * per_row + session.reads().keys.size() * per_read +
+                            session.writes().totals().bytes * per_byte);
+}
+
+// One transaction's standing against others, over all its attempts.
+class Contender {
+ public:
+  Contender(Engine& engine, Position began_at) : engine_(engine), began_at_(began_at) {}
+  Contender(const Contender&) = delete;
+  Contender& operator=(const Contender&) = delete;
+  ~Contender() { withdraw(); }
+
+  Claims::Rank rank() const { return {began_at_, claim_ ? claim_->slot : Claims::slot_count}; }
+
+  void withdraw() {
+    if (claim_ && !engine_.inherited()) engine_.claims().release(*claim_);
+    claim_.reset();
+  }
+
+  // Returns when it is time for the next attempt.
+  void lost(Session& session, Nanos started_at, Nanos body_time) {
+    if (conflicts_++ == 0) first_started_at_ = started_at;
+    // The shortest run, because a longer one may have been paused.
+    body_time_ = std::min(body_time_, body_time);
+    if (claim_ && !engine_.claims().holds(*claim_)) ++expiries_;
+
+    const Nanos allowance = commit_allowance(session);
+    const bool starving = conflicts_ >= conflicts_before_priority &&
+                          platform::now() - first_started_at_ >= lost_time_before_priority;
+    if (planted("no_priority")) return;
+    if (starving || allowance >= dear_work || sometimes("txn.early_priority")) {
+      take_priority(session, duration(allowance));
+    }
+  }
+
+ private:
+  Nanos duration(Nanos allowance) const {
+    Nanos result = std::max(Claims::duration_min, 3 * body_time_ + allowance);
+    for (uint32_t i = 0; i < expiries_ && result < Claims::duration_max; ++i) result *= 2;
+    return std::min(result, Claims::duration_max);
+  }
+
+  void take_priority(Session& session, Nanos duration) {
+    Claims& claims = engine_.claims();
+    const Deadline deadline = engine_.pager().deadline();
+    session.lane().unpin();
+    claim_ = claims.claim(session.reads(), began_at_, duration, claim_);
+    if (claims.await_elders(session.writes(), rank(), deadline)) {
+      if (claim_) claim_ = claims.renew(*claim_);
+      if (!claim_) claim_ = claims.claim(session.reads(), began_at_, duration, std::nullopt);
+    }
+    // An empty commit waits out one that entered the serial section before the claim was there to see.
+    if (claim_ && duration > Claims::duration_min) {
+      session.lane().commit([](PageEditor& /*pages*/) { return true; }, engine_.pager().deadline());
+    }
+    reached("txn.has_priority");
+  }
+
+  Engine& engine_;
+  Position began_at_;
+  std::optional<Claims::Held> claim_;
+  uint32_t conflicts_ = 0;
+  uint32_t expiries_ = 0;
+  Nanos first_started_at_ = 0;
+  Nanos body_time_ = Claims::duration_max;
+};
+
+}  // namespace
+
+Position update(Engine& engine, Session& session, const std::function<bool()>& body, Wait wait) {
+  session.begin(Mode::writing, Start::ordered);
+  Contender contender(engine, session.position());
+  for (;; session.begin(Mode::writing, Start::ordered)) {
+    const Nanos started_at = platform::now();
+    std::exception_ptr thrown;
+    try {
+      if (!body()) session.forget();
+    } catch (...) {
+      if (engine.inherited()) throw;
+      thrown = std::current_exception();
+    }
+    if (thrown) {
+      contender.withdraw();
+      complete(engine, session, {.position = session.position()}, Wait::until_durable);
+      std::rethrow_exception(thrown);
+    }
+
+    const Nanos body_time = platform::now() - started_at;
+    if (const auto ordered = order(engine, session, contender.rank())) {
+      contender.withdraw();
+      return complete(engine, session, *ordered, wait);
+    }
+    const Deadline deadline = engine.pager().deadline();
+    if (deadline.interrupted()) {
+      fail(Errc::interrupted, engine.pager().path(), "interrupted between attempts; nothing was committed");
+    }
+    contender.lost(session, started_at, body_time);
+  }
+}
+
+}  // namespace wharf::txn

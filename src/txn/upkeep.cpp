@@ -1,0 +1,138 @@
+#include "txn/upkeep.h"
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/hooks.h"
+#include "tree/catalog.h"
+#include "txn/batch.h"
+#include "txn/drain.h"
+
+namespace wharf::txn {
+namespace {
+
+constexpr platform::Nanos idle_look_interval = 100 * platform::millisecond;
+constexpr platform::Nanos busy_look_interval = 2 * platform::millisecond;
+constexpr platform::Nanos help_patience = platform::millisecond;
+constexpr size_t trees_per_slice_max = 32;
+
+}  // namespace
+
+// Returns false if there was nothing to do.
+bool Upkeep::drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t>* only_batches) {
+  lane.pin(Start::ordered);
+  const PublishedBatches published = PublishedBatches::read(lane);
+  if (published.count == 0) return false;
+  if (only_batches != nullptr && std::ranges::count(*only_batches, published.batches[0].directory.id) == 0) {
+    return false;
+  }
+  beats_.add();
+  const uint32_t rows_warmed = warm_drain(lane, published.batches[0], slicer.budget_pages());
+  lane.unpin();
+  slicer.commit(lane, [&](Slice& pages) { drain(pages, rows_warmed); });
+  reached("txn.drained_slice");
+  return true;
+}
+
+// Owners are asked about before the snapshot that decides. One that was dead by then publishes nothing
+// later, so its trees are garbage unless that snapshot has a batch of its own.
+std::vector<uint64_t> Upkeep::find_garbage(Lane& lane) {
+  lane.pin(Start::ordered);
+  const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane);
+  std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
+  for (const tree::HiddenTree& hidden : trees) {
+    if (done.contains(hidden.owner)) continue;
+    done[hidden.owner] = !pager_.alive(hidden.owner) || planted("free_live_hidden_trees");
+  }
+  lane.pin(Start::ordered);
+  const PublishedBatches published = PublishedBatches::read(lane);
+  for (const Batch& batch : published.oldest_first()) done[batch.owner] = false;
+
+  std::set<uint64_t> abandoned;
+  {
+    const std::lock_guard lock(mutex_);
+    abandoned.insert(abandoned_.begin(), abandoned_.end());
+  }
+  std::vector<uint64_t> garbage;
+  for (const tree::HiddenTree& hidden : trees) {
+    if (!done[hidden.owner] && !abandoned.contains(hidden.id)) continue;
+    if (hidden.owner != tree::HiddenTree::garbage) reached("txn.found_orphan");
+    garbage.push_back(hidden.id);
+  }
+  lane.unpin();
+  return garbage;
+}
+
+// Works from the back of `garbage`, and takes off it the trees that are gone.
+void Upkeep::free_slice(Lane& lane, Slicer& slicer, std::vector<uint64_t>& garbage) {
+  beats_.add();
+  size_t gone = 0;
+  slicer.commit(lane, [&](Slice& pages) {
+    gone = 0;
+    do {
+      const uint64_t id = garbage[garbage.size() - 1 - gone];
+      if (tree::find_hidden(pages, id) && !tree::free_hidden_slice(pages, id)) return;
+    } while (++gone < std::min(garbage.size(), trees_per_slice_max) && pages.pages_left() > 0);
+  });
+  reached("txn.freed_slice");
+
+  const std::lock_guard lock(mutex_);
+  for (; gone > 0; --gone) {
+    if (!abandoned_.empty() && abandoned_.back() == garbage.back()) abandoned_.pop_back();
+    garbage.pop_back();
+  }
+}
+
+void Upkeep::finish(Lane& lane) {
+  lane.pin(Start::ordered);
+  const PublishedBatches published = PublishedBatches::read(lane);
+  std::vector<uint64_t> batches;
+  for (const Batch& batch : published.oldest_first()) batches.push_back(batch.directory.id);
+
+  Slicer slicer(pager_);
+  while (drain_slice(lane, slicer, &batches)) {
+  }
+  for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
+    free_slice(lane, slicer, garbage);
+  }
+}
+
+void Upkeep::try_to_finish(Lane& lane) {
+  if (sometimes("txn.leave_upkeep_to_others")) return;
+  if (!succeeds([&] { finish(lane); })) reached("txn.upkeep_left");
+  lane.unpin();
+}
+
+void Upkeep::help(Lane& lane) {
+  const platform::Nanos now = platform::now();
+  const auto look_at = static_cast<platform::Nanos>(next_look_at_.get());
+  if (now < look_at && !sometimes("txn.help_early")) return;
+
+  // A new handle has seen no beat, and may be the only one that there will be.
+  const bool others_at_work = look_at != 0 && beats_.get() != beats_seen_.get();
+  bool worked = false;
+  next_look_at_.set(now + busy_look_interval);
+  if (!others_at_work) {
+    succeeds([&] {
+      Slicer slicer(pager_, help_patience);
+      worked = drain_slice(lane, slicer, nullptr);
+      if (worked) return;
+      std::vector<uint64_t> garbage = find_garbage(lane);
+      worked = !garbage.empty();
+      if (worked) free_slice(lane, slicer, garbage);
+    });
+    lane.unpin();
+  }
+  if (worked) reached("txn.helped");
+  beats_seen_.set(beats_.get());
+  next_look_at_.set(platform::now() + (worked || others_at_work ? busy_look_interval : idle_look_interval));
+}
+
+void Upkeep::abandon(const std::vector<uint64_t>& hidden_ids) {
+  const std::lock_guard lock(mutex_);
+  abandoned_.insert(abandoned_.end(), hidden_ids.begin(), hidden_ids.end());
+  std::ranges::sort(abandoned_);
+}
+
+}  // namespace wharf::txn

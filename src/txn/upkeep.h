@@ -1,0 +1,54 @@
+// Work that commits leave behind: draining published batches into their tables, and freeing hidden trees.
+//
+// Every slice reads what is left to do from the pages that it edits, and changes no table's contents. So
+// anyone may do any slice at any time, and nobody has to finish.
+#pragma once
+
+#include <vector>
+
+#include "platform/process.h"
+#include "txn/slices.h"
+
+namespace wharf::txn {
+
+// Thread-safe. The lanes given to it lose their snapshots.
+class Upkeep {
+ public:
+  // `beats` is shared by all processes, and counts slices.
+  Upkeep(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
+
+  // Does everything that is outstanding at the time of the call.
+  void finish(Lane& lane);
+  // The same, for a caller whose outcome is settled: after an Error the rest is left to others.
+  void try_to_finish(Lane& lane);
+  // Does one slice, if there is work that nobody else is getting on with. As a rule it reads only a clock.
+  void help(Lane& lane);
+
+  // Gives up hidden trees of this handle's, which nobody else would free while it lives.
+  void abandon(const std::vector<uint64_t>& hidden_ids);
+
+ private:
+  bool drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t>* only_batches);
+  std::vector<uint64_t> find_garbage(Lane& lane);
+  void free_slice(Lane& lane, Slicer& slicer, std::vector<uint64_t>& garbage);
+
+  Pager& pager_;
+  platform::Counter& beats_;
+  platform::Counter next_look_at_{};
+  platform::Counter beats_seen_{};
+  platform::Mutex mutex_;
+  std::vector<uint64_t> abandoned_;  // under mutex_
+};
+
+// Runs `work`, and says whether it ended without an Error.
+template <class Work>
+bool succeeds(Work work) {
+  try {
+    work();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace wharf::txn

@@ -1,0 +1,94 @@
+#include "txn/validation.h"
+
+#include "base/hooks.h"
+#include "txn/merge.h"
+
+namespace wharf::txn {
+namespace {
+
+bool leaves_unchanged(const Read& read, const Lane& lane, Position snapshot) {
+  return std::ranges::all_of(read.leaves, [&](PageId leaf) { return lane.unchanged_since(leaf, snapshot); });
+}
+
+// A large value is never changed in place, so it is the same if it starts at the same version of the
+// same page. One that was written again with equal bytes counts as changed.
+bool same_value(PageReader& before, const tree::Value& old, PageReader& after, const tree::Value& now) {
+  if (old.local != now.local || old.paged_bytes != now.paged_bytes) return false;
+  if (!old.is_large()) return true;
+  return old.page == now.page && before.read(old.page).stamp() == after.read(now.page).stamp();
+}
+
+bool same_point(const View& before, const View& after, const Read& read, Read* notes) {
+  const tree::Found old = find_committed(before.pages, before.shape(read.table), read.begin);
+  const tree::Found now = find_committed(after.pages, after.shape(read.table), read.begin, notes);
+  if (!old.value || !now.value) return old.value.has_value() == now.value.has_value();
+  return same_value(before.pages, *old.value, after.pages, *now.value);
+}
+
+bool same_range(const View& before, const View& after, const Read& read, Read* notes) {
+  LeafNotes observer(notes);
+  MergeCursor old(before.pages, before.shape(read.table), read.range(), nullptr);
+  MergeCursor now(after.pages, after.shape(read.table), read.range(), &observer);
+  bool had_row = old.seek(read.begin, Direction::forward);
+  bool has_row = now.seek(read.begin, Direction::forward);
+  for (; had_row && has_row; had_row = old.step(), has_row = now.step()) {
+    if (old.key() != now.key()) return false;
+    if (!same_value(before.pages, old.stored(), after.pages, now.stored())) return false;
+  }
+  return had_row == has_row;
+}
+
+bool same_catalog(const ReadSet& reads, const View& after) {
+  if (planted("skip_catalog_validation")) return true;
+  for (const auto& [table, existed] : reads.tables) {
+    if (after.shape(table).exists() != existed) return false;
+  }
+  for (const auto& [name, table] : reads.names) {
+    if (after.catalog.table_named(after.pages, name) != table) return false;
+  }
+  return !reads.listing || *reads.listing == after.catalog.names(after.pages);
+}
+
+}  // namespace
+
+bool untouched(const ReadSet& reads, const Lane& lane, Position snapshot) {
+  return lane.unchanged_since(tree::root_page, snapshot) &&
+         std::ranges::all_of(reads.keys,
+                             [&](const Read& read) { return leaves_unchanged(read, lane, snapshot); });
+}
+
+Verdict Validation::run(ReadSet& reads) {
+  const auto spend = [this](uint64_t leaves) {
+    if (leaves > budget) return false;
+    budget -= leaves;
+    return true;
+  };
+
+  const bool catalog_changed = before.catalog.stamp() != after.catalog.stamp();
+  if (catalog_changed) {
+    reached("txn.validate_catalog");
+    if (!spend(reads.tables.size() + reads.names.size() + (reads.listing ? reads.listing->size() : 0))) {
+      return Verdict::over_budget;
+    }
+    if (!same_catalog(reads, after)) return Verdict::conflict;
+  }
+
+  for (size_t index = 0; index < reads.keys.size(); ++index) {
+    Read& read = reads.keys[index];
+    const bool reshaped = catalog_changed && before.shape(read.table) != after.shape(read.table) &&
+                          !planted("ignore_new_layers");
+    if (!reshaped && leaves_unchanged(read, lane, snapshot)) continue;
+    if (read.is_point() ? planted("skip_point_validation") : planted("skip_range_validation")) continue;
+    if (!spend(read.leaves.size())) return Verdict::over_budget;
+
+    reached("txn.validate_by_value");
+    if (adopt) read.leaves.clear();
+    const auto same = read.is_point() ? same_point : same_range;
+    if (same(before, after, read, adopt ? &read : nullptr)) continue;
+    if (read.kind != Read::Kind::counter) return Verdict::conflict;
+    changed_counters.push_back(index);
+  }
+  return Verdict::holds;
+}
+
+}  // namespace wharf::txn

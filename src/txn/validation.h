@@ -1,0 +1,33 @@
+// Whether what a transaction read at its snapshot is still the same at a later position.
+//
+// A read is a function of its table's shape and of the leaves listed in it, because the tree changes a
+// leaf whenever its rows or its range of keys change. So a read whose shape and leaves are unchanged
+// holds. Any other is done again at both positions and compared, so sharing a page is no conflict.
+#pragma once
+
+#include "txn/catalog.h"
+#include "txn/read_set.h"
+
+namespace wharf::txn {
+
+enum class Verdict { holds, conflict, over_budget };
+
+// Whether the index alone shows that every read holds at the end of the log.
+bool untouched(const ReadSet& reads, const Lane& lane, Position snapshot);
+
+struct Validation {
+  static constexpr uint64_t no_budget = UINT64_MAX;
+
+  const Lane& lane;
+  Position snapshot;
+  View before;
+  View after;
+  uint64_t budget = no_budget;  // of leaves to compare
+  bool adopt = false;           // list the leaves of `after` in the reads, for it to become the snapshot
+  std::vector<size_t>& changed_counters;  // gains the indices of such reads, which do not conflict
+
+  // `before.pages` is used only for reads of keys.
+  Verdict run(ReadSet& reads);
+};
+
+}  // namespace wharf::txn

@@ -1,0 +1,146 @@
+#include "txn/write_set.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace wharf::txn {
+
+std::optional<KeyRange> TableWrites::erased_around(Bytes key) const {
+  auto range = erased.upper_bound(key);
+  if (range == erased.begin()) return std::nullopt;
+  --range;
+  const KeyRange found{range->first, range->second};
+  return found.ends_after(key) ? std::optional(found) : std::nullopt;
+}
+
+template <class Map>
+void WriteSet::assign(Map& map, Bytes key, const typename Map::mapped_type& value) {
+  const bool ascending = map.empty() || map.rbegin()->first < key;
+  const auto place = ascending ? map.end() : map.lower_bound(key);
+  if (place != map.end() && place->first == key) {
+    to_undo([&map, old = *place] { map[old.first] = old.second; });
+    place->second = value;
+    return;
+  }
+  const Bytes kept = arena_.copy(key);
+  to_undo([&map, kept] { map.erase(kept); });
+  map.emplace_hint(place, kept, value);
+}
+
+template <class Map>
+typename Map::iterator WriteSet::remove(Map& map, typename Map::iterator entry) {
+  to_undo([&map, old = *entry] { map.insert(old); });
+  return map.erase(entry);
+}
+
+TableWrites& WriteSet::writes_to(uint64_t table) {
+  ++version_;
+  return tables_.try_emplace(table, arena_.memory()).first->second;
+}
+
+void WriteSet::set_row(TableWrites& table, Bytes key, const Write& write) {
+  assign(table.rows, key, write);
+  totals_.bytes += key.size() + write.value.size();
+}
+
+void WriteSet::put(uint64_t table, Bytes key, Bytes value) {
+  set_row(writes_to(table), key, {.kind = Write::Kind::put, .value = arena_.copy(value)});
+}
+
+void WriteSet::erase(uint64_t table, Bytes key) {
+  set_row(writes_to(table), key, {.kind = Write::Kind::erase});
+}
+
+void WriteSet::erase(uint64_t table, KeyRange range) {
+  TableWrites& writes = writes_to(table);
+  for (auto row = writes.rows.lower_bound(range.begin);
+       row != writes.rows.end() && range.ends_after(row->first);) {
+    row = remove(writes.rows, row);
+  }
+  totals_.bytes += range.begin.size() + range.end.value_or("").size();
+  if (writes.created) return;
+
+  if (range.end) range.end = arena_.copy(*range.end);
+  auto other = writes.erased.upper_bound(range.begin);
+  if (other != writes.erased.begin()) {
+    const auto before = std::prev(other);
+    if (!before->second || *before->second >= range.begin) other = before;
+  }
+  while (other != writes.erased.end() && (!range.end || other->first <= *range.end)) {
+    range.begin = std::min(range.begin, other->first);
+    if (range.end && (!other->second || *other->second > *range.end)) range.end = other->second;
+    other = remove(writes.erased, other);
+  }
+  assign(writes.erased, range.begin, range.end);
+}
+
+bool WriteSet::add(uint64_t table, Bytes key, uint64_t amount) {
+  TableWrites& writes = writes_to(table);
+  const auto row = writes.rows.find(key);
+  Write earlier{.kind = writes.created || writes.erased_around(key) ? Write::Kind::erase : Write::Kind::add};
+  if (row != writes.rows.end()) earlier = row->second;
+
+  if (earlier.kind == Write::Kind::add) {
+    set_row(writes, key, {.kind = Write::Kind::add, .amount = earlier.amount + amount});
+    return true;
+  }
+  if (earlier.kind == Write::Kind::put) {
+    if (earlier.value.size() != counter_bytes) return false;
+    amount += load<uint64_t>(earlier.value.data());
+  }
+  put(table, key, {bytes_of(amount).data(), counter_bytes});
+  return true;
+}
+
+void WriteSet::create_table(uint64_t table, Bytes name) {
+  TableWrites& writes = writes_to(table);
+  to_undo([&writes] { writes.created = false; });
+  writes.name = arena_.copy(name);
+  writes.created = true;
+  assign(names_, name, table);
+  ++totals_.tables_added;
+}
+
+void WriteSet::drop_table(uint64_t table, Bytes name) {
+  TableWrites& writes = writes_to(table);
+  to_undo([&writes] { writes.dropped = false; });
+  writes.name = arena_.copy(name);
+  writes.dropped = true;
+  assign(names_, name, 0);
+  --totals_.tables_added;
+}
+
+void WriteSet::savepoint(uint64_t id) {
+  marks_.push_back({id, undo_.size(), totals_});
+}
+
+bool WriteSet::rollback_to(uint64_t id) {
+  const auto mark = std::ranges::lower_bound(marks_, id, {}, &Mark::id);
+  if (mark == marks_.end() || mark->id != id) return false;
+  for (; undo_.size() > mark->undo_count; undo_.pop_back()) undo_.back()();
+  totals_ = mark->totals;
+  marks_.erase(mark + 1, marks_.end());
+  ++version_;
+  return true;
+}
+
+void WriteSet::clear() {
+  marks_ = std::vector<Mark>();
+  undo_ = std::vector<std::function<void()>>();
+  tables_.clear();
+  names_.clear();
+  arena_.reset();
+  totals_ = {};
+}
+
+uint64_t WriteSet::row_count() const {
+  uint64_t count = 0;
+  for (const auto& [id, table] : tables_) {
+    if (table.drops_committed_table()) ++count;
+    if (!table.dropped) count += table.rows.size() + table.erased.size() + (table.created ? 1 : 0);
+  }
+  return count;
+}
+
+}  // namespace wharf::txn

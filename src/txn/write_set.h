@@ -1,0 +1,100 @@
+// A transaction's writes, held in its own memory until it commits.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "txn/arena.h"
+#include "txn/key_range.h"
+
+namespace wharf::txn {
+
+inline constexpr size_t counter_bytes = sizeof(uint64_t);
+
+struct Write {
+  enum class Kind : uint8_t { put, erase, add };
+  Kind kind = Kind::put;
+  Bytes value;          // of a put
+  uint64_t amount = 0;  // of an add, to whatever is committed
+};
+
+// The ranges are erased first and the rows written after, so a row wins over a range that holds it.
+struct TableWrites {
+  using Rows = std::pmr::map<Bytes, Write>;
+  using Ranges = std::pmr::map<Bytes, std::optional<Bytes>>;  // begin to end; they never touch
+
+  explicit TableWrites(std::pmr::memory_resource* memory) : rows(memory), erased(memory) {}
+  std::optional<KeyRange> erased_around(Bytes key) const;
+  bool has_rows_to_commit() const { return !dropped && (created || !rows.empty() || !erased.empty()); }
+  bool drops_committed_table() const { return dropped && !created; }
+
+  Rows rows;
+  Ranges erased;
+  Bytes name;  // if created or dropped
+  bool created = false;
+  bool dropped = false;
+};
+
+// It copies the bytes that it is given, and they stay where they are until `clear`.
+class WriteSet {
+ public:
+  using Tables = std::pmr::map<uint64_t, TableWrites>;
+  using Names = std::pmr::map<Bytes, uint64_t>;  // to the table that now has the name, or to 0
+
+  struct Totals {
+    uint64_t bytes = 0;  // of the keys and values given, overwritten ones included
+    int64_t tables_added = 0;
+  };
+
+  void put(uint64_t table, Bytes key, Bytes value);
+  void erase(uint64_t table, Bytes key);
+  void erase(uint64_t table, KeyRange range);
+  // False, with nothing changed, if this transaction put a value there that is not a counter.
+  bool add(uint64_t table, Bytes key, uint64_t amount);
+  void create_table(uint64_t table, Bytes name);
+  void drop_table(uint64_t table, Bytes name);
+
+  // `id` must be greater than that of every earlier savepoint.
+  void savepoint(uint64_t id);
+  bool rollback_to(uint64_t id);  // false if there is no such savepoint
+  void clear();
+
+  const TableWrites* find(uint64_t table) const {
+    const auto found = tables_.find(table);
+    return found == tables_.end() ? nullptr : &found->second;
+  }
+  const Tables& tables() const { return tables_; }
+  const Names& names() const { return names_; }
+  const Totals& totals() const { return totals_; }
+  uint64_t row_count() const;  // an erased range or a table created or dropped counts as one
+  uint64_t version() const { return version_; }  // changes with every write and rollback
+
+ private:
+  struct Mark {
+    uint64_t id;
+    size_t undo_count;
+    Totals totals;
+  };
+
+  TableWrites& writes_to(uint64_t table);
+  void set_row(TableWrites& table, Bytes key, const Write& write);
+  template <class Map>
+  void assign(Map& map, Bytes key, const typename Map::mapped_type& value);
+  template <class Map>
+  typename Map::iterator remove(Map& map, typename Map::iterator entry);
+  template <class Step>
+  void to_undo(Step step) {
+    if (!marks_.empty()) undo_.emplace_back(step);
+  }
+
+  Arena arena_;
+  Tables tables_{arena_.memory()};
+  Names names_{arena_.memory()};
+  Totals totals_;
+  uint64_t version_ = 0;
+  std::vector<Mark> marks_;
+  std::vector<std::function<void()>> undo_;
+};
+
+}  // namespace wharf::txn
