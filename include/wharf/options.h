@@ -18,7 +18,7 @@ struct Geometry {
   uint32_t cache_pages = 1024;  // private cache of each concurrent transaction
 
   // Small enough for a few dozen commits to fill a generation and force a reset.
-  static constexpr Geometry tiny() { return {1024, 32 << 10, 16, 16 << 10, 8}; }
+  static constexpr Geometry tiny() { return {1024, 64 << 10, 16, 16 << 10, 8}; }
 };
 
 struct Options {

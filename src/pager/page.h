@@ -18,10 +18,10 @@ inline constexpr PageId first_user_page = 2;
 
 // The start of every page. The pager fills it in; the rest of the page is the body.
 struct PageHeader {
-  uint64_t checksum;  // of the page from `id` on
-  uint32_t older;     // in the main file, where the version before this one is retained, or 0
+  uint32_t older;  // in the main file, where the version before this one is retained, or 0
   PageId id;
-  Position stamp;  // of the last change. Equal id and stamp mean equal bytes
+  uint64_t checksum;  // of the page from `stamp` on, seeded with `id`
+  Position stamp;     // of the last change. Equal id and stamp mean equal bytes
 };
 static_assert(sizeof(PageHeader) == 24);
 

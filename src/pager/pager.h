@@ -48,7 +48,7 @@ class Lane : public PageReader {
   virtual void await_durable(Position position, const Deadline& deadline) = 0;
 
   // Once this returns, and until end_exclusive or this process's death, no other lane orders a commit.
-  // Callers are served in turn. Errc::busy names the holder.
+  // No caller starves. Errc::busy names the holder.
   virtual void begin_exclusive(const Deadline& deadline) = 0;
   virtual void end_exclusive() noexcept = 0;
 

@@ -79,7 +79,7 @@ class File {
 
   // Hints, which promise nothing and never fail.
   void start_write_back(uint64_t offset, uint64_t size) const;
-  void await_write_back(uint64_t offset, uint64_t size) const;  // its failure is left for sync to report
+  void await_write_back(uint64_t offset, uint64_t size) const;  // may use up a failure that sync would report
   void start_read(uint64_t offset, uint64_t size) const;
 
   Mapping map(size_t size, Access access) const;

@@ -1,0 +1,100 @@
+#include "log/appender.h"
+
+#include "base/hooks.h"
+
+namespace wharf {
+
+Appender::Appender(const Log& log, const OwnSlot& slot)
+    : log_(log), region_(log.region()), staging_(region_, *slot), flusher_(log, slot) {}
+
+// A recovered generation is never appended to: what lies past its end has another salt, and is unknown.
+bool Appender::fits(Position position, size_t bytes) const {
+  return generation_of(position) >= region_.header().first_generation &&
+         offset_of(position) + bytes < region_.header().segment_bytes;
+}
+
+Appender::Outcome Appender::try_append(Head& head, RecordKind kind, Room room, const RecordEncoder& encode) {
+  for (uint32_t bytes = sizeof(RecordHeader);;) {
+    if (!fits(head.end(), bytes) || sometimes("log.early_generation")) {
+      const Outcome outcome = try_open_generation(head, room);
+      if (outcome != Outcome::ordered) return outcome;
+    }
+    const std::optional<StagedAt> staged = staging_.find_room(bytes);
+    if (!staged) return Outcome::staging_full;
+
+    record_.clear();
+    record_.extend(sizeof(RecordHeader));
+    encode(record_, head.end(), *staged);
+    if (opening_record_bytes + record_.size() >= region_.header().segment_bytes) return Outcome::too_large;
+    bytes = record_.size();
+    if (fits(head.end(), bytes) && staging_.find_room(bytes) == staged) {
+      return order(head, kind, head.end(), *staged);
+    }
+  }
+}
+
+Appender::Outcome Appender::try_open_generation(Head& head, Room room) {
+  const Generation generation = std::max(generation_of(head.end()) + 1, region_.header().first_generation);
+  const std::optional<StagedAt> staged = staging_.find_room(opening_record_bytes);
+  if (!staged) return Outcome::staging_full;
+  if (!log_.segments().assign(generation, room)) return Outcome::log_full;
+
+  const Pair horizon = region_->horizon.load();
+  record_.clear();
+  record_.extend(sizeof(RecordHeader));
+  record_.append(
+      bytes_of(Opening{region_.header().database_id, region_.header().salt, horizon.key, horizon.value}));
+  reached("log.before_new_generation");
+  return order(head, RecordKind::opening, start_of(generation), *staged);
+}
+
+Appender::Outcome Appender::order(Head& head, RecordKind kind, Position position, StagedAt staged) {
+  const RecordHeader header{.position = position,
+                            .previous_end = head.end(),
+                            .durable = region_->durable.load(),
+                            .bytes = static_cast<uint32_t>(record_.size()),
+                            .kind = kind,
+                            .previous_staged = head.last_record()};
+  store(record_.data(), header);
+  seal(record_.span(), region_.header().salt);
+  platform::copy_shared(region_.staging(staged), record_.data(), record_.size());
+
+  const Head next{{header.end(), staged}};
+  if (kind == RecordKind::commit) reached("commit.before_order");
+  if (!region_->head.compare_exchange(head.word, next.word)) {
+    reached("log.displaced");
+    return Outcome::displaced;
+  }
+  if (kind == RecordKind::commit) reached("commit.after_order");
+  head = next;
+  staging_.keep(staged, header.bytes, header.end());
+  index_record(region_, record_.span(), staged);
+  region_->indexed.raise(header.end());
+  return Outcome::ordered;
+}
+
+Position Appender::append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline) {
+  for (;;) {
+    Head head = settled_head();
+    const Outcome outcome = try_append(head, kind, Room::reserve, encode);
+    if (outcome == Outcome::ordered) return head.end();
+    if (outcome == Outcome::staging_full) {
+      await_staging(deadline);
+    } else if (outcome != Outcome::displaced) {
+      fail(Errc::no_space, log_.file().path(),
+           "has no room for a checkpoint; resume or end stopped processes");
+    }
+  }
+}
+
+void Appender::leave_generation(Generation current, Room room, const Deadline& deadline) {
+  for (;;) {
+    Head head = settled_head();
+    if (generation_of(head.end()) > current) return await_durable(head.end(), deadline);
+    const Outcome outcome = try_open_generation(head, room);
+    if (outcome == Outcome::log_full) return;
+    if (outcome == Outcome::staging_full) await_staging(deadline);
+  }
+}
+
+}  // namespace wharf

@@ -1,0 +1,71 @@
+#include "log/delta.h"
+
+#include <array>
+
+namespace wharf {
+namespace {
+
+struct Run {
+  uint16_t first_word;
+  uint16_t words;
+};
+
+constexpr size_t word_bytes = 8;
+constexpr size_t block_bytes = 64;
+alignas(64) constexpr std::array<char, 16384> zeros{};
+
+bool same_block(const char* left, const char* right) {
+  using Words [[gnu::vector_size(16)]] = uint64_t;
+  Words difference{};
+#pragma GCC unroll 4
+  for (size_t at = 0; at < block_bytes; at += sizeof(Words)) {
+    Words one;
+    Words other;
+    std::memcpy(&one, left + at, sizeof one);
+    std::memcpy(&other, right + at, sizeof other);
+    difference |= one ^ other;
+  }
+  return (difference[0] | difference[1]) == 0;
+}
+
+char* put_run(ByteSpan after, size_t begin, size_t end, char* out) {
+  store(out,
+        Run{static_cast<uint16_t>(begin / word_bytes), static_cast<uint16_t>((end - begin) / word_bytes)});
+  std::memcpy(out + sizeof(Run), after.data() + begin, end - begin);
+  return out + sizeof(Run) + (end - begin);
+}
+
+}  // namespace
+
+size_t encode_delta(const char* before, ByteSpan after, char* out) {
+  if (before == nullptr) before = zeros.data();
+  const size_t size = after.size();
+  const auto same_word = [&](size_t at) { return load<uint64_t>(before + at) == load<uint64_t>(&after[at]); };
+  char* end = out;
+  for (size_t at = 0;;) {
+    while (at + block_bytes <= size && same_block(before + at, &after[at])) at += block_bytes;
+    while (at < size && same_word(at)) at += word_bytes;
+    if (at == size) return end - out;
+    const size_t begin = at;
+    while (at < size && !same_word(at)) at += word_bytes;
+    end = put_run(after, begin, at, end);
+  }
+}
+
+size_t encode_whole(ByteSpan after, char* out) {
+  return put_run(after, 0, after.size(), out) - out;
+}
+
+bool apply_delta(ByteSpan delta, MutableBytes onto) {
+  while (delta.size() >= sizeof(Run)) {
+    const auto run = load<Run>(delta.data());
+    const size_t begin = run.first_word * word_bytes;
+    const size_t size = run.words * word_bytes;
+    if (size > delta.size() - sizeof(Run) || begin + size > onto.size()) return false;
+    std::memcpy(onto.data() + begin, delta.data() + sizeof(Run), size);
+    delta = delta.subspan(sizeof(Run) + size);
+  }
+  return delta.empty();
+}
+
+}  // namespace wharf

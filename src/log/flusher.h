@@ -1,0 +1,46 @@
+// Group commit. Whoever waits for durability while nobody is flushing writes and syncs every ordered
+// record, its own and the others'.
+//
+// A flusher may be displaced and write late. That is harmless: it writes the very bytes that the others
+// write at those offsets, and it has announced the segment, which is therefore not reused.
+#pragma once
+
+#include "log/log.h"
+#include "shared/deadline.h"
+
+namespace wharf {
+
+class Flusher {
+ public:
+  Flusher(const Log& log, const OwnSlot& slot);
+
+  // Returns once `position` is durable. Throws Errc::busy or Errc::interrupted at the deadline, and
+  // passes on the error of a flush of its own.
+  void await(Position position, const Deadline& deadline);
+
+ private:
+  struct Piece {
+    RecordHeader header;
+    StagedAt staged;
+  };
+
+  bool try_flush(platform::Nanos patience);
+  void flush();
+  bool list_records(Position from, Head head);
+  bool write_generation(Position from, std::span<const Piece> pieces);
+  void sync();
+  void wake_waiters(uint32_t round, bool everyone);
+
+  const Log& log_;
+  const Region& region_;
+  Slot& slot_;
+  Lease turn_;
+  std::vector<Piece> pieces_;
+  Buffer buffer_;
+  Position named_horizon_ = 0;  // the highest in the segment headers of this flush
+};
+
+// Sleeps until the durable position is above `position`, or for at most `longest`.
+void await_flush_past(const Region& region, Position position, platform::Nanos longest);
+
+}  // namespace wharf

@@ -1,0 +1,77 @@
+// Reading the live log.
+//
+// A record lives in its committer's staging buffer until it is durable, and in the log file until the
+// horizon passes it. Either place may be reused while we copy from it, so every read copies first and
+// then checks that the bytes were still current. Readers block nothing.
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "log/record.h"
+#include "log/segments.h"
+
+namespace wharf {
+
+// Thrown when the horizon has passed what was being read. Start again from the new horizon.
+struct Overtaken {};
+
+// The end of the log, as read for a compare-and-swap.
+struct Head {
+  Pair word;
+  Position end() const { return word.key; }
+  StagedAt last_record() const { return static_cast<StagedAt>(word.value); }
+};
+
+// A private, verified copy of one entry, at `offset` in some Buffer.
+struct Entry {
+  Position position;
+  EntryHeader header;
+  size_t offset;
+
+  Link neighbour(const Buffer& buffer, size_t index) const {
+    return load<Link>(buffer.data() + offset + sizeof header + index * sizeof(Link));
+  }
+  ByteSpan delta(const Buffer& buffer) const {
+    return {buffer.data() + offset + header.delta_offset(), header.delta_bytes};
+  }
+};
+
+// Thread-safe.
+class Log {
+ public:
+  Log(const Region& region, const platform::File& file, const platform::File& reader);
+
+  const Region& region() const { return region_; }
+  const platform::File& file() const { return file_; }
+  const Segments& segments() const { return segments_; }
+
+  // The head, with every record before it in the index.
+  Head settled_head(Buffer& scratch) const;
+
+  // Appends a copy of the entry to `buffer`.
+  Entry read_entry(const Link& link, Buffer& buffer) const;
+
+  // Calls `visit(record)` for each record from `begin` to `end`, which is durable.
+  void scan(Position begin, Position end, const std::function<void(ByteSpan)>& visit) const;
+
+  // Roughly the bytes of log between two positions.
+  uint64_t distance(Position begin, Position end) const;
+
+  // Held by the one thread that flushes through this description of the file: a failed write-back is
+  // reported to only one sync on it.
+  platform::Mutex& flush_mutex() const { return flush_mutex_; }
+
+ private:
+  void copy(const Link& link, uint32_t offset, MutableBytes into) const;
+  void copy_durable(Position position, MutableBytes into) const;
+  [[noreturn]] void fail_damaged(Position position) const;
+
+  const Region& region_;
+  const platform::File& file_;
+  platform::Mapping mapping_;
+  Segments segments_;
+  mutable platform::Mutex flush_mutex_;
+};
+
+}  // namespace wharf

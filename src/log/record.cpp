@@ -1,0 +1,30 @@
+#include "log/record.h"
+
+#include "base/hooks.h"
+
+namespace wharf {
+
+std::optional<RecordHeader> parse_record(ByteSpan bytes, Position position, uint64_t salt) {
+  if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;
+  auto header = load<RecordHeader>(bytes.data());
+  if (planted("position_without_generation") && offset_of(header.position) == offset_of(position)) {
+    header.position = header.previous_end = position;
+  }
+  if (header.position != position || header.bytes < sizeof header || header.bytes % 8 != 0 ||
+      header.bytes >= bytes.size()) {  // no record reaches its segment's last byte
+    return std::nullopt;
+  }
+  if (!is_sealed(bytes.first(header.bytes), salt)) return std::nullopt;
+  return header;
+}
+
+void index_record(const Region& region, ByteSpan record, StagedAt staged) {
+  const auto header = load<RecordHeader>(record.data());
+  if (header.kind != RecordKind::commit) return;
+  for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
+    install_bucket(region,
+                   {{header.position + offset, staged + offset / 8, entry.page()}, entry.neighbours != 0});
+  });
+}
+
+}  // namespace wharf

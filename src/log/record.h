@@ -1,0 +1,83 @@
+// The log's records, as they lie in the log file and in staging buffers. docs/format.md has the tables.
+#pragma once
+
+#include <optional>
+
+#include "base/checksum.h"
+#include "shared/page_index.h"
+
+namespace wharf {
+
+enum class RecordKind : uint32_t {
+  opening = 1,  // a segment's header, and the first record of its generation: an Opening
+  commit,       // one entry for each page that it changes
+  carry,        // entries that hold whole images of pages that a checkpoint had to skip
+  carry_list,   // one entry, whose delta is the Links to those
+};
+
+struct RecordHeader {
+  uint64_t checksum;  // of the rest of the record, seeded with the salt in its segment's Opening
+  Position position;
+  Position previous_end;  // equals `position`, except in an opening
+  Position durable;       // at the time: if the log ends before this, it is damaged rather than torn
+  uint32_t bytes;         // of the whole record; a multiple of 8
+  RecordKind kind;
+  StagedAt previous_staged;  // lets a flusher walk back from the head; means nothing in the file
+  uint32_t unused;
+
+  Position end() const { return position + bytes; }
+};
+static_assert(sizeof(RecordHeader) == 48);
+
+struct Opening {
+  uint64_t database_id;
+  uint64_t salt;
+  Position horizon;  // was already durable, as were the pages carried with it
+  Position carry_list;
+};
+
+inline constexpr uint32_t opening_record_bytes = sizeof(RecordHeader) + sizeof(Opening);
+
+// One change to one page. Its position is the page's new stamp. The neighbours' Links follow, then the
+// delta of the page's body, then zeros to a multiple of 8 bytes.
+struct EntryHeader {
+  uint64_t checksum;  // of the rest of the entry, seeded with its position
+  Link previous;      // this page's entry before this one; its `page` is set even if there is none
+  Position base;      // this page's newest whole entry before this one, or 0: a short cut to old versions
+  uint64_t page_checksum;  // of the result
+  uint32_t delta_bytes;
+  uint16_t neighbours;
+  uint16_t depth;  // entries to apply since the last whole one; 0 if this is whole, a delta from zeros
+
+  uint32_t page() const { return previous.page; }
+  bool whole() const { return depth == 0; }
+  uint64_t delta_offset() const { return sizeof(EntryHeader) + neighbours * sizeof(Link); }
+  uint64_t bytes() const { return round_up(delta_offset() + delta_bytes, 8); }
+};
+static_assert(sizeof(EntryHeader) == 48);
+
+// Records and entries both start with a checksum of the rest of themselves.
+inline void seal(MutableBytes bytes, uint64_t seed) {
+  store(bytes.data(), checksum(bytes.subspan(8), seed));
+}
+inline bool is_sealed(ByteSpan bytes, uint64_t seed) {
+  return load<uint64_t>(bytes.data()) == checksum(bytes.subspan(8), seed);
+}
+
+// The header of the intact record that `bytes` start with, if they do and it was written for `position`.
+std::optional<RecordHeader> parse_record(ByteSpan bytes, Position position, uint64_t salt);
+
+// Calls `visit(offset in the record, header)` for each entry of an intact record.
+template <class Visit>
+void for_each_entry(ByteSpan record, Visit visit) {
+  for (size_t at = sizeof(RecordHeader); at + sizeof(EntryHeader) <= record.size();) {
+    const auto entry = load<EntryHeader>(&record[at]);
+    visit(static_cast<uint32_t>(at), entry);
+    at += entry.bytes();
+  }
+}
+
+// Puts a commit's entries in the index. `staged` is where the record is staged.
+void index_record(const Region& region, ByteSpan record, StagedAt staged);
+
+}  // namespace wharf

@@ -1,0 +1,194 @@
+#include "log/recovery.h"
+
+#include "base/fail.h"
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+std::optional<SegmentHeader> read_header(const platform::File& file, uint32_t segment,
+                                         uint32_t segment_bytes) {
+  std::array<char, opening_record_bytes + 1> bytes{};
+  file.read(uint64_t{segment} * segment_bytes, bytes);
+  const SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
+                             load<Opening>(&bytes[sizeof(RecordHeader)])};
+  const bool intact =
+      header.record.kind == RecordKind::opening && header.record.bytes == opening_record_bytes &&
+      header.record.previous_end < header.record.position &&
+      parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt);
+  return intact ? std::optional(header) : std::nullopt;
+}
+
+class Recovery {
+ public:
+  Recovery(const Log& log, const LogSurvey& survey)
+      : log_(log), region_(log.region()), survey_(survey), end_(survey.horizon.key), durable_(end_) {}
+
+  void replay();
+  void check_for_damage();
+  void rewrite_tail();
+  void publish() const;
+
+ private:
+  struct Adopted {
+    const SegmentHeader* header;
+    Position end;
+  };
+
+  const SegmentHeader* successor_of(Generation generation) const;
+  void replay_generation(const SegmentHeader& header, Position stop);
+  void check_segment(uint32_t segment, uint64_t salt, uint32_t from_offset);
+  ByteSpan read_segment(uint32_t segment);
+
+  const Log& log_;
+  const Region& region_;
+  const LogSurvey& survey_;
+  Position end_;
+  Position durable_;  // as far as the adopted records prove
+  std::vector<Adopted> adopted_;
+  Buffer buffer_;
+};
+
+ByteSpan Recovery::read_segment(uint32_t segment) {
+  buffer_.clear();
+  const MutableBytes bytes = buffer_.extend(region_.header().segment_bytes);
+  const size_t read = log_.file().read(log_.segments().file_offset(segment), bytes);
+  std::ranges::fill(bytes.subspan(read), 0);
+  return bytes;
+}
+
+const SegmentHeader* Recovery::successor_of(Generation generation) const {
+  const SegmentHeader* successor = nullptr;
+  for (const auto& [number, header] : survey_.headers) {
+    if (generation_of(header.record.previous_end) != generation) continue;
+    if (successor != nullptr) reached("recovery.passed_over_orphan");
+    if (successor == nullptr || !planted("recovery_follows_orphan")) successor = &header;
+  }
+  return successor;
+}
+
+void Recovery::replay_generation(const SegmentHeader& header, Position stop) {
+  const ByteSpan bytes = read_segment(header.segment);
+  log_.segments().adopt(generation_of(end_), header.segment);
+  while (end_ < stop) {
+    const ByteSpan rest = bytes.subspan(std::min<size_t>(offset_of(end_), bytes.size()));
+    const std::optional<RecordHeader> record = parse_record(rest, end_, header.opening.salt);
+    if (!record) break;
+    index_record(region_, rest.first(record->bytes), 0);
+    durable_ = std::max(durable_, record->durable);
+    end_ = record->end();
+  }
+  adopted_.push_back({&header, end_});
+}
+
+void Recovery::replay() {
+  for (;;) {
+    const auto current = survey_.headers.find(generation_of(end_));
+    const SegmentHeader* next = successor_of(generation_of(end_));
+    if (current != survey_.headers.end()) {
+      replay_generation(current->second, next != nullptr ? next->record.previous_end : UINT64_MAX);
+    }
+    if (next == nullptr || planted("replay_stops_early")) return;
+    if (next->record.previous_end != end_ && !planted("recovery_ignores_links")) {
+      reached("recovery.torn_before_next_generation");
+      return;
+    }
+    end_ = next->record.position;
+  }
+}
+
+// Looks for an intact record anywhere in the segment, since the sizes before it may be lost.
+void Recovery::check_segment(uint32_t segment, uint64_t salt, uint32_t from_offset) {
+  const ByteSpan bytes = read_segment(segment);
+  for (uint32_t offset = from_offset; offset + sizeof(RecordHeader) <= bytes.size(); offset += 8) {
+    const auto position = load<Position>(&bytes[offset + offsetof(RecordHeader, position)]);
+    if (offset_of(position) != offset || position <= end_) continue;
+    const std::optional<RecordHeader> record = parse_record(bytes.subspan(offset), position, salt);
+    if (record && record->durable > end_) {
+      fail(Errc::corrupt, log_.file().path(), "is damaged at offset ", offset_of(end_), " of generation ",
+           generation_of(end_),
+           ", before commits that were durable; salvage the database or restore a backup");
+    }
+  }
+}
+
+void Recovery::check_for_damage() {
+  if (survey_.headers.empty()) return;
+  for (auto at = survey_.headers.lower_bound(generation_of(end_)); at != survey_.headers.end(); ++at) {
+    check_segment(at->second.segment, at->second.opening.salt,
+                  at->first == generation_of(end_) ? offset_of(end_) : 0);
+  }
+  // The next segment's own header may be what was damaged. Its salt is then known only if one session
+  // wrote both segments.
+  const uint64_t salt = survey_.headers.rbegin()->second.opening.salt;
+  for (const uint32_t segment : survey_.headerless) check_segment(segment, salt, 0);
+}
+
+// What we read may be only in the page cache, and marked clean there if a sync failed.
+void Recovery::rewrite_tail() {
+  if (end_ == durable_ || planted("recovery_skips_sync")) return;
+  reached("recovery.before_rewrite");
+  for (const auto& [header, end] : adopted_) {
+    if (end <= durable_ || planted("recovery_skips_rewrite")) continue;
+    const uint32_t begin = offset_of(std::max(durable_, header->record.position));
+    log_.file().write(log_.segments().file_offset(header->segment) + begin,
+                      read_segment(header->segment).subspan(begin, offset_of(end) - begin));
+  }
+  log_.file().sync();
+}
+
+void Recovery::publish() const {
+  region_->segment_count.raise(survey_.segment_count);
+  region_->horizon.raise(survey_.horizon);
+  // An interrupted checkpoint may have written pages as new as any durable position.
+  region_->target.store(end_);
+  region_->durable.store(end_);
+  region_->indexed.store(end_);
+  region_->head.raise({end_, 0});
+
+  // The highest horizon may be named only by an orphan, which is about to be overwritten. So segments
+  // are kept from the highest that an adopted header names.
+  log_.segments().release_below(region_.header().floor);
+  for (const Adopted& adopted : adopted_) log_.segments().release_below(adopted.header->opening.horizon);
+  for (const auto& [generation, header] : survey_.headers) {
+    if (generation < generation_of(survey_.horizon.key)) log_.segments().adopt(generation, header.segment);
+  }
+}
+
+}  // namespace
+
+LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_bytes, uint64_t database_id, Position floor)
+    : highest_generation(generation_of(floor)), horizon{floor, 0} {
+  const uint64_t count = round_up(file.status().size, segment_bytes) / segment_bytes;
+  if (count > segments_max) fail(Errc::incompatible, file.path(), "is too large to be this database's log");
+  segment_count = count;
+  for (uint32_t segment = 0; segment < segment_count; ++segment) {
+    const std::optional<SegmentHeader> header = read_header(file, segment, segment_bytes);
+    if (!header) {
+      headerless.push_back(segment);
+      continue;
+    }
+    if (header->opening.database_id != database_id) {
+      fail(Errc::incompatible, file.path(), "is the log of another database; put back the main file that ",
+           "belongs with it, or delete it if the main file was replaced on purpose");
+    }
+    highest_generation = std::max(highest_generation, generation_of(header->record.position));
+    if (header->opening.horizon < floor) continue;
+    headers.emplace(generation_of(header->record.position), *header);
+    if (header->opening.horizon > horizon.key)
+      horizon = {header->opening.horizon, header->opening.carry_list};
+  }
+  if (planted("recovery_starts_at_oldest") && !headers.empty()) {
+    horizon = {headers.begin()->second.opening.horizon, headers.begin()->second.opening.carry_list};
+  }
+}
+
+void recover(const Log& log, const LogSurvey& survey, bool writable) {
+  Recovery recovery(log, survey);
+  recovery.replay();
+  recovery.check_for_damage();
+  if (writable) recovery.rewrite_tail();
+  recovery.publish();
+}
+
+}  // namespace wharf

@@ -1,0 +1,127 @@
+#include "log/segments.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint32_t reserve_segments = 2;
+constexpr uint32_t filled_ahead = 2;
+constexpr uint32_t fill_step_bytes = 128 << 10;
+// Large writes would leave large folios in the page cache, and every flush would pay for a whole one.
+constexpr uint32_t fill_write_bytes = 4096;
+
+}  // namespace
+
+Segments::Segments(const Region& region, const platform::File& file)
+    : region_(region),
+      file_(file),
+      segment_bytes_(region.header().segment_bytes),
+      pool_(region, region->segments, region->segment_count, &Slot::segment) {}
+
+std::optional<uint32_t> Segments::find(Generation generation) const {
+  const Pair entry = region_->segment_of[generation % segments_max].load();
+  return entry.key == generation ? std::optional<uint32_t>(entry.value) : std::nullopt;
+}
+
+void Segments::allocate(uint32_t segment) const {
+  if (pool_[segment].space.load() != Block::none) return;
+  file_.allocate(file_offset(segment), segment_bytes_);
+  pool_[segment].space.compare_exchange(Block::none, Block::allocated);
+}
+
+// Claims that lost the race for a generation are not counted.
+uint32_t Segments::count_in_use() const {
+  const Generation free_below = region_->reusable_below.load();
+  uint32_t in_use = 0;
+  for (uint32_t segment = 0, count = pool_.count(); segment < count; ++segment) {
+    const Generation generation = pool_[segment].tag.load();
+    if (generation >= free_below && find(generation) == segment) ++in_use;
+  }
+  return in_use;
+}
+
+bool Segments::assign(Generation generation, Room room) const {
+  AtomicPair& entry = region_->segment_of[generation % segments_max];
+  const size_t wanted = room == Room::for_commits ? 2 : 1;
+  while (entry.key() < generation) {
+    const Generation free_below = region_->reusable_below.load();
+    const uint32_t in_use = count_in_use();
+    if (room == Room::for_commits && in_use + reserve_segments >= region_.header().segments_cap) return false;
+    if (entry.key() >= free_below) return entry.key() >= generation;  // the table has come full circle
+    const std::vector<uint32_t> free = pool_.free_blocks(free_below);
+    if (free.size() < wanted) {
+      if (!pool_.grow(segments_max)) return false;
+      continue;
+    }
+    for (size_t index = 0; index < wanted; ++index) allocate(free[index]);
+    if (!pool_.claim(free[0], free_below, generation)) continue;
+    allocate(free[0]);  // it may have been trimmed just before the claim
+    entry.raise({generation, free[0]});
+    if (free.size() <= filled_ahead || pool_[free[filled_ahead]].space.load() != Block::filled) {
+      region_->upkeep_wanted.set(1);
+    }
+  }
+  return true;
+}
+
+void Segments::adopt(Generation generation, uint32_t segment) const {
+  region_->segment_count.raise(segment + 1);
+  pool_[segment].tag.store(generation);
+  pool_[segment].space.store(Block::allocated);
+  region_->segment_of[generation % segments_max].raise({generation, segment});
+}
+
+void Segments::release_below(Position horizon) const {
+  region_->reusable_below.raise(generation_of(horizon));
+}
+
+bool Segments::trim(Slot& slot, uint32_t keep) const {
+  const uint32_t keep_free = keep - std::min(keep - 1, count_in_use());
+  return pool_.trim(slot, region_->reusable_below.load(), keep_free, file_, segment_bytes_);
+}
+
+bool SegmentFiller::choose() {
+  const BlockPool& pool = segments_.pool_;
+  const Region& region = segments_.region_;
+  const Generation free_below = region->reusable_below.load();
+  const std::vector<uint32_t> free = pool.free_blocks(free_below);
+  const auto unfilled = std::ranges::find_if(
+      free, [&](uint32_t segment) { return pool[segment].space.load() != Block::filled; });
+  if (unfilled - free.begin() >= filled_ahead) return false;
+  if (unfilled == free.end()) return pool.grow(region.header().segments_cap);
+  segment_ = *unfilled;
+  done_bytes_ = 0;
+  held_.emplace(slot_.segment, segment_ + 1);
+  if (!planted("fill_without_recheck") && !pool.holds_free(segment_, free_below)) abandon();
+  return true;
+}
+
+bool SegmentFiller::step() {
+  if (!held_) return choose();
+  static constexpr std::array<char, fill_write_bytes> zeros{};
+  const uint64_t begin = segments_.file_offset(segment_) + done_bytes_;
+  const uint32_t bytes = std::min(fill_step_bytes, segments_.segment_bytes_ - done_bytes_);
+  reached("segments.before_fill");
+  segments_.allocate(segment_);
+  for (uint32_t at = 0; at < bytes; at += fill_write_bytes) segments_.file_.write(begin + at, zeros);
+  segments_.file_.start_write_back(begin, bytes);
+  done_bytes_ += bytes;
+  if (done_bytes_ == segments_.segment_bytes_) {
+    segments_.pool_[segment_].space.store(Block::filled);
+    abandon();
+  }
+  return true;
+}
+
+bool SegmentFiller::better_than(Generation generation) const {
+  const BlockPool& pool = segments_.pool_;
+  const std::optional<uint32_t> current = segments_.find(generation);
+  if (!current || pool[*current].space.load() == Block::filled) return false;
+  const std::vector<uint32_t> free = pool.free_blocks(segments_.region_->reusable_below.load());
+  return !free.empty() && pool[free[0]].space.load() == Block::filled;
+}
+
+}  // namespace wharf

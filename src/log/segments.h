@@ -1,0 +1,63 @@
+// The log file as a pool of recycled segments, each holding one generation at a time.
+#pragma once
+
+#include "shared/block_pool.h"
+
+namespace wharf {
+
+// Commits leave some room under the cap, and one spare segment on the disk, for the records that a
+// checkpoint needs in order to free the rest.
+enum class Room { for_commits, reserve };
+
+class Segments {
+ public:
+  Segments(const Region& region, const platform::File& file);
+
+  // The segment that holds `generation`, or nullopt once the table has forgotten it.
+  std::optional<uint32_t> find(Generation generation) const;
+  uint64_t file_offset(uint32_t segment) const { return uint64_t{segment} * segment_bytes_; }
+
+  // Makes sure that `generation` has a segment. False if that would pass the cap. Throws Errc::no_space.
+  bool assign(Generation generation, Room room) const;
+  void adopt(Generation generation, uint32_t segment) const;  // for recovery
+
+  // Lets segments below a durable horizon be reused.
+  void release_below(Position horizon) const;
+
+  // Gives the disk space of one free segment back, if more than `keep` segments have some.
+  bool trim(Slot& slot, uint32_t keep) const;
+
+ private:
+  friend class SegmentFiller;
+  void allocate(uint32_t segment) const;
+  uint32_t count_in_use() const;
+
+  const Region& region_;
+  const platform::File& file_;
+  uint32_t segment_bytes_;
+  BlockPool pool_;
+};
+
+// Writes zeros over free segments before they are needed, a piece at a time. A sync then has no file
+// metadata to write, which makes it two or three times quicker.
+class SegmentFiller {
+ public:
+  SegmentFiller(const Segments& segments, Slot& slot) : segments_(segments), slot_(slot) {}
+
+  // False if there is nothing to fill.
+  bool step();
+  void abandon() { held_.reset(); }
+  // Whether the log would do better to leave the segment of `generation` for a filled one.
+  bool better_than(Generation generation) const;
+
+ private:
+  bool choose();
+
+  const Segments& segments_;
+  Slot& slot_;
+  std::optional<Announcement> held_;
+  uint32_t segment_ = 0;
+  uint32_t done_bytes_ = 0;
+};
+
+}  // namespace wharf

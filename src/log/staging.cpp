@@ -1,0 +1,52 @@
+#include "log/staging.h"
+
+#include <bit>
+
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint64_t size_bits_mask = 63;
+constexpr uint32_t smallest_pages = 8;
+
+}  // namespace
+
+Staging::Staging(const Region& region, Slot& slot) : region_(region), slot_(slot) {
+  const uint64_t word = slot.staging.load();
+  if (word == 0) return;
+  begin_ = word & ~size_bits_mask;
+  end_ = begin_ + (uint64_t{1} << (word & size_bits_mask));
+  // The slot's last owner may have left ordered records anywhere in it.
+  if (!planted("reuse_dead_staging")) pending_.push_back({begin_, end_, region->head.key()});
+}
+
+void Staging::grow(uint32_t bytes) {
+  reached("staging.grow");
+  const uint64_t size = std::bit_ceil(std::max(bytes, smallest_pages * region_.header().page_bytes));
+  begin_ = region_.allocate_staging(size);
+  end_ = begin_ + size;
+  slot_.staging.store(begin_ | std::countr_zero(size));
+  pending_.clear();  // the old buffer is never used again
+}
+
+std::optional<StagedAt> Staging::find_room(uint32_t bytes) {
+  if (bytes > end_ - begin_) grow(bytes);
+  const Position durable = region_->durable.load();
+  while (!pending_.empty() && pending_.front().end <= durable) pending_.pop_front();
+  if (pending_.empty() || planted("reuse_staging_before_durable")) return begin_ / 8;
+
+  const uint64_t oldest = pending_.front().begin_offset;
+  const uint64_t next = pending_.back().end_offset;
+  const bool wrapped = next <= oldest;
+  if (next + bytes <= (wrapped ? oldest : end_)) return next / 8;
+  if (!wrapped && begin_ + bytes <= oldest) return begin_ / 8;
+  reached("staging.full");
+  return std::nullopt;
+}
+
+void Staging::keep(StagedAt at, uint32_t bytes, Position end) {
+  pending_.push_back({uint64_t{at} * 8, uint64_t{at} * 8 + bytes, end});
+}
+
+}  // namespace wharf

@@ -1,0 +1,39 @@
+// A slot's own buffer in shared memory, where its records wait to become durable. It is a ring that only
+// the slot's owner writes. Were it shared, a displaced committer could overwrite the winner's record.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "shared/region.h"
+
+namespace wharf {
+
+class Staging {
+ public:
+  Staging(const Region& region, Slot& slot);
+
+  // Where a record of `bytes` can go, or nullopt until blocking() is durable. Grows if it is too small.
+  std::optional<StagedAt> find_room(uint32_t bytes);
+  Position blocking() const { return pending_.front().end; }
+
+  // Keeps the bytes from being reused until `end` is durable.
+  void keep(StagedAt at, uint32_t bytes, Position end);
+
+ private:
+  struct Pending {
+    uint64_t begin_offset;
+    uint64_t end_offset;
+    Position end;
+  };
+
+  void grow(uint32_t bytes);
+
+  const Region& region_;
+  Slot& slot_;
+  uint64_t begin_ = 0;
+  uint64_t end_ = 0;
+  std::deque<Pending> pending_;
+};
+
+}  // namespace wharf

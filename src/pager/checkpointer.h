@@ -1,0 +1,80 @@
+// Copies the log's pages into the main file, a small batch at a time, and then resets the log.
+//
+//  1. Fix the target: the durable position. All checkpointers of one horizon share it, so they write the
+//     same images, and any of them may finish.
+//  2. Note the open snapshots before the target, and the pages that others have announced.
+//  3. For each changed page, in file order: retain what those snapshots see; announce the page, recheck
+//     the horizon, write it. A page that another has announced is not written, since that other may be
+//     paused just before writing an older image. Its image is carried in the log instead.
+//  4. Sync the main file and the carried images, and raise the horizon. That is the reset. The next segment
+//     header makes it durable, and only then are the segments below it reused.
+#pragma once
+
+#include "log/appender.h"
+#include "pager/checkpoint_page.h"
+
+namespace wharf {
+
+// Whether a checkpoint is unfinished, or the log has grown enough for one.
+bool checkpoint_due(const Log& log);
+
+inline constexpr platform::Nanos checkpoint_patience = 100 * platform::millisecond;
+
+class Checkpointer {
+ public:
+  // Paced checkpoints keep step with the commits. Urgent ones go at full speed, start however short the
+  // log is, and are quicker to take over.
+  enum class Pace { paced, urgent };
+  struct Step {
+    enum { idle, working, waiting_for_another } state;
+    platform::Nanos nap = 0;
+  };
+
+  Checkpointer(const Session& session, const OwnSlot& slot, Appender& appender);
+
+  // One bounded piece of work. After an error the checkpoint starts again from the last synced page.
+  Step step(Pace pace, const Deadline& deadline);
+  void abandon() noexcept;
+
+  RetainedWriter& retained() { return retained_; }
+
+ private:
+  struct PageRun {
+    PageId first = 0;
+    uint32_t count = 0;
+  };
+
+  bool begin();
+  void list_pages();
+  size_t pages_owed() const;
+  void copy_batch(size_t count, const Deadline& deadline);
+  bool blocked(PageId id) const;
+  void write_run(PageRun run, ByteSpan images);
+  void write_back(PageRun batch);
+  void carry(PageId id, ByteSpan image, const Deadline& deadline);
+  Position append_entry(RecordKind kind, PageId id, ByteSpan payload, const Deadline& deadline);
+  void sync_main();
+  void finish(const Deadline& deadline);
+
+  const Session& session_;
+  const Region& region_;
+  Slot& slot_;
+  Appender& appender_;
+  platform::File main_file_;
+  Lease turn_;
+  RetainedWriter retained_;
+  PageCheckpointer builder_;
+  Buffer images_;
+
+  // The checkpoint in progress, if target_ is not 0.
+  Pair horizon_;
+  Position target_ = 0;
+  std::vector<Link> pages_;  // each page's last entry before the target, in page order
+  size_t done_ = 0;
+  size_t synced_ = 0;
+  std::vector<PageRun> announced_;
+  std::vector<Link> carried_;
+  PageRun writing_back_;
+};
+
+}  // namespace wharf

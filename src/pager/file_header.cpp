@@ -1,0 +1,124 @@
+#include "pager/file_header.h"
+
+#include <algorithm>
+#include <bit>
+#include <vector>
+
+#include "base/fail.h"
+#include "base/hooks.h"
+#include "log/record.h"
+#include "pager/page_image.h"
+
+namespace wharf {
+namespace {
+
+constexpr std::array<char, 8> magic = {'\x89', 'W', 'h', 'a', 'r', 'f', '\r', '\n'};
+constexpr size_t sector_bytes = 512;
+constexpr uint32_t initial_pages = first_user_page + 1;
+using Sector = std::array<char, sector_bytes>;
+
+uint64_t checksum_of(const Identity& identity) {
+  return checksum(bytes_of(identity).first(offsetof(Identity, checksum)));
+}
+
+bool all_zeros(ByteSpan bytes) {
+  return std::ranges::all_of(bytes, [](char byte) { return byte == 0; });
+}
+
+bool valid_sizes(uint32_t page_bytes, uint32_t segment_bytes) {
+  return std::has_single_bit(page_bytes) && page_bytes >= 512 && page_bytes <= 16384 &&
+         std::has_single_bit(segment_bytes) && segment_bytes >= 32 * page_bytes &&
+         segment_bytes <= 1U << offset_bits;
+}
+
+[[noreturn]] void fail_damaged(const platform::File& file) {
+  fail(Errc::corrupt, file.path(), "its header is damaged; salvage the database or restore a backup");
+}
+
+std::optional<Identity> parse_identity(const platform::File& file, const Sector& sector) {
+  if (all_zeros(sector) && file.status().size <= sector_bytes) return std::nullopt;
+  const auto identity = load<Identity>(sector.data());
+  if (identity.magic != magic) {
+    fail(Errc::incompatible, file.path(), "is not a Wharf database, and was left untouched; check the path");
+  }
+  if (identity.version != format_version) {
+    fail(Errc::incompatible, file.path(), "has format version ", identity.version,
+         ", but this Wharf reads version ", format_version, "; upgrade Wharf");
+  }
+  if (identity.checksum != checksum_of(identity) ||
+      !valid_sizes(identity.page_bytes, identity.segment_bytes)) {
+    fail_damaged(file);
+  }
+  return identity;
+}
+
+Mark parse_mark(const platform::File& file, const Sector& sector, MarkKind kind, const Identity& identity) {
+  const ByteSpan bytes = ByteSpan(sector).subspan(static_cast<size_t>(kind), sizeof(Mark));
+  if (!all_zeros(bytes) && !is_sealed(bytes, identity.database_id)) fail_damaged(file);
+  return load<Mark>(bytes.data());
+}
+
+Sector read_sector(const platform::File& file) {
+  Sector sector{};
+  file.read(0, sector);
+  return sector;
+}
+
+}  // namespace
+
+void check_is_database(const platform::File& file) {
+  parse_identity(file, read_sector(file));
+}
+
+std::optional<FileHeader> read_file_header(const platform::File& file) {
+  const Sector sector = read_sector(file);
+  const std::optional<Identity> identity = parse_identity(file, sector);
+  if (!identity) return std::nullopt;
+  const FileHeader header{*identity, parse_mark(file, sector, MarkKind::closed, *identity),
+                          parse_mark(file, sector, MarkKind::in_use, *identity)};
+  if (header.closed.number != 0) return header;
+  if (header.in_use.number != 0 || file.status().size > initial_pages * identity->page_bytes)
+    fail_damaged(file);
+  return std::nullopt;
+}
+
+// Three synced steps, so that whatever a crash leaves is recognisably ours and unfinished.
+FileHeader create_database(const platform::File& file, const Geometry& geometry) {
+  file.truncate(0);
+  file.sync();
+  Identity identity{
+      magic, format_version, geometry.page_bytes, geometry.segment_bytes, 0, platform::random_u64(), 0};
+  identity.checksum = checksum_of(identity);
+  Sector sector{};
+  store(sector.data(), identity);
+  file.write(0, sector);
+  file.sync();
+
+  reached("open.creating");
+  std::vector<char> page(geometry.page_bytes);
+  for (PageId id = checkpoint_page; id < initial_pages; ++id) {
+    stamp_page(page, id, 0);
+    file.write(uint64_t{id} * page.size(), page);
+  }
+  file.sync();
+  write_mark(file, MarkKind::closed, 1, start_of(1));
+  return {identity, {0, 1, start_of(1)}, {}};
+}
+
+void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor) {
+  Mark mark{0, number, floor};
+  seal(mutable_bytes_of(mark), load<Identity>(read_sector(file).data()).database_id);
+  file.write(static_cast<uint64_t>(kind), bytes_of(mark));
+  file.sync();
+}
+
+void check_geometry(const Geometry& geometry, const std::string& path) {
+  if (!valid_sizes(geometry.page_bytes, geometry.segment_bytes) ||
+      !std::has_single_bit(geometry.index_buckets) || geometry.checkpoint_bytes == 0) {
+    fail(Errc::invalid_argument, path,
+         "the geometry is not valid: pages are 512 to 16,384 bytes and segments ",
+         "32 pages to 4 MiB; both, and the index's buckets, are powers of two; checkpoint_bytes is above 0");
+  }
+}
+
+}  // namespace wharf

@@ -1,0 +1,173 @@
+#include "pager/lane.h"
+
+#include "base/hooks.h"
+#include "base/scope_exit.h"
+#include "pager/session.h"
+
+namespace wharf {
+namespace {
+
+using platform::microsecond;
+using platform::Nanos;
+
+constexpr Nanos turn_patience = 200 * microsecond;
+constexpr Nanos turn_spin = 10 * microsecond;  // without progress, before giving the processor away
+
+}  // namespace
+
+SlotLane::SlotLane(Session& session, Upkeep& upkeep)
+    : Lane(session.page_bytes() - sizeof(PageHeader), session.path()),
+      session_(session),
+      region_(session.region()),
+      upkeep_(upkeep),
+      slot_(region_),
+      turn_(region_->commit_turn, slot_.index()),
+      checkpoint_watch_(region_->checkpoint_turn, slot_.index()),
+      gate_(region_, slot_.index()),
+      appender_(session.log(), slot_),
+      cache_(session),
+      editor_(session, cache_, turn_) {}
+
+PageRef SlotLane::read(PageId id) {
+  INVARIANT(pinned_ != 0);
+  return PageRef(cache_.read(id, pinned_, true));
+}
+
+void SlotLane::read_into(PageId id, MutableBytes body) {
+  INVARIANT(pinned_ != 0);
+  cache_.read_into(id, pinned_, true, body);
+}
+
+void SlotLane::prefetch(PageId /*first*/, uint32_t /*count*/) {}
+
+// Register, then recheck: a checkpointer publishes its target and then scans the snapshots, so either it
+// sees ours or we see its target.
+Position SlotLane::pin(Start start) {
+  const bool ordered = start == Start::ordered || planted("snapshot_not_durable");
+  do {
+    pinned_ = ordered ? region_->indexed.load() : region_->durable.load();
+    slot_->snapshot.store(pinned_);
+  } while (region_->target.load() > pinned_ && !planted("snapshot_without_recheck"));
+  slot_->snapshot_since.set(platform::now());
+  return pinned_;
+}
+
+void SlotLane::unpin() noexcept {
+  if (std::exchange(pinned_, 0) != 0) slot_->snapshot.store(0);
+}
+
+void SlotLane::check_writable() const {
+  if (session_.options().read_only)
+    fail(Errc::read_only, path(), "this handle is read-only; open another to write");
+}
+
+void SlotLane::begin_exclusive(const Deadline& deadline) {
+  check_writable();
+  gate_.acquire(deadline);
+  appender_.settled_head();  // so that a snapshot at Start::ordered is the newest there will be
+}
+
+// One who has been displaced asks for more patience, so a slow commit is not starved.
+void SlotLane::take_turn(uint32_t displacements) {
+  for (;;) {
+    const Lease::Attempt attempt = turn_.try_take(turn_patience, displacements, false);
+    if (attempt == Lease::Attempt::taken_over) {
+      reached("commit.takeover");
+      region_->counters.commit_takeovers.add();
+    }
+    if (attempt != Lease::Attempt::refused) return;
+    if (turn_.stalled_for() < turn_spin) {
+      platform::spin_once();
+    } else {
+      platform::yield();
+    }
+  }
+}
+
+SlotLane::Obstacle SlotLane::try_commit(const std::function<bool(PageEditor&)>& build, uint32_t displacements,
+                                        Position& end) {
+  if (gate_.closed_to_me()) return Obstacle::exclusive;
+  take_turn(displacements);
+  std::optional<Position> ordered;
+  const ScopeExit finish([&]() noexcept {
+    turn_.release();
+    editor_.end(ordered);
+  });
+  try {
+    Head head = appender_.settled_head();
+    if (gate_.closed_to_me()) return Obstacle::exclusive;
+    end = head.end();
+    editor_.begin(end);
+    if (!build(editor_)) return Obstacle::declined;
+    if (editor_.empty()) return Obstacle::none;
+
+    const auto encode = [this](Buffer& record, Position position, StagedAt staged) {
+      editor_.encode(record, position, staged);
+      last_record_bytes_ = record.size();
+    };
+    switch (appender_.try_append(head, RecordKind::commit, Room::for_commits, encode)) {
+      case Appender::Outcome::ordered:
+        ordered = end = head.end();
+        return Obstacle::none;
+      case Appender::Outcome::displaced:
+        return Obstacle::displaced;
+      case Appender::Outcome::staging_full:
+        return Obstacle::staging_full;
+      default:  // a record is too large only for its links to neighbours, which a checkpoint ends
+        return Obstacle::log_full;
+    }
+  } catch (const Overtaken&) {
+    return Obstacle::displaced;
+  }
+}
+
+std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>& build,
+                                         const Deadline& deadline) {
+  check_writable();
+  session_.mark_in_use(appender_, deadline);
+  upkeep_.throttle(last_record_bytes_);
+  const ScopeExit stop_waiting([&]() noexcept { gate_.stop_waiting(); });
+  Position end = 0;
+  for (uint32_t displacements = 0;;) {
+    switch (try_commit(build, displacements, end)) {
+      case Obstacle::none:
+        slot_->commits.add();
+        upkeep_.nudge_if_needed(checkpoint_watch_);
+        return end;
+      case Obstacle::declined:
+        return std::nullopt;
+      case Obstacle::displaced:
+        if (++displacements > Lease::doublings_max) deadline.check(path(), "a turn to commit");
+        break;
+      case Obstacle::exclusive:
+        gate_.wait_until_open(deadline);
+        break;
+      case Obstacle::staging_full:
+        appender_.await_staging(deadline);
+        break;
+      case Obstacle::log_full:
+        deadline.check(path(), "room in the log, which is at Options::log_bytes_max");
+        upkeep_.make_room(deadline);
+        break;
+    }
+  }
+}
+
+void SlotLane::await_durable(Position position, const Deadline& deadline) {
+  if (position <= region_->durable.load()) return;
+  if (position > region_->head.key())
+    fail(Errc::invalid_argument, path(), "no commit has position ", position);
+  const Nanos start = platform::now();
+  try {
+    appender_.await_durable(position, deadline);
+  } catch (const Error& error) {
+    if (position <= region_->durable.load()) return;
+    const bool failed = error.code() != Errc::busy && error.code() != Errc::interrupted;
+    fail(Errc::outcome_unknown, path(), "the commit was ordered, but ",
+         failed ? concat("its flush failed (", error.what(), ")") : "the wait for its flush was cut short",
+         "; it may yet take effect, so read the data to find out");
+  }
+  slot_->commit_wait_ns.add(platform::now() - start);
+}
+
+}  // namespace wharf

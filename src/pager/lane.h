@@ -1,0 +1,57 @@
+// Snapshots and the commit path.
+//
+// A commit takes the turn, reads the head, builds its changes on the newest pages, and orders them with
+// one compare-and-swap. If the head has moved, because somebody lost patience with us, it starts again.
+// So a committer that stops anywhere holds nothing that the others need.
+#pragma once
+
+#include "pager/editor.h"
+#include "pager/pager.h"
+#include "pager/upkeep.h"
+#include "shared/exclusive_gate.h"
+
+namespace wharf {
+
+class SlotLane final : public Lane {
+ public:
+  SlotLane(Session& session, Upkeep& upkeep);
+
+  PageRef read(PageId id) override;
+  void read_into(PageId id, MutableBytes body) override;
+  void prefetch(PageId first, uint32_t count) override;
+
+  Position pin(Start start) override;
+  void unpin() noexcept override;
+  std::optional<Position> commit(const std::function<bool(PageEditor&)>& build,
+                                 const Deadline& deadline) override;
+  void await_durable(Position position, const Deadline& deadline) override;
+  void begin_exclusive(const Deadline& deadline) override;
+  void end_exclusive() noexcept override { gate_.release(); }
+  bool unchanged_since(PageId id, Position position) const override {
+    return region_.bucket(id).key() < position;
+  }
+  uint32_t slot() const override { return slot_.index(); }
+  void count_conflict() override { slot_->conflicts.add(); }
+
+ private:
+  enum class Obstacle { none, declined, displaced, exclusive, staging_full, log_full };
+
+  void check_writable() const;
+  void take_turn(uint32_t displacements);
+  Obstacle try_commit(const std::function<bool(PageEditor&)>& build, uint32_t displacements, Position& end);
+
+  Session& session_;
+  const Region& region_;
+  Upkeep& upkeep_;
+  OwnSlot slot_;
+  Lease turn_;
+  Lease checkpoint_watch_;
+  ExclusiveGate gate_;
+  Appender appender_;
+  PageCache cache_;
+  Editor editor_;
+  Position pinned_ = 0;
+  uint64_t last_record_bytes_ = 0;
+};
+
+}  // namespace wharf

@@ -1,0 +1,84 @@
+#include "pager/membership.h"
+
+#include "base/fail.h"
+#include "base/hooks.h"
+#include "shared/region.h"
+
+namespace wharf {
+namespace {
+
+using platform::LockKind;
+
+constexpr uint64_t presence_byte = uint64_t{1} << 61;
+constexpr uint64_t frozen_byte = presence_byte + 1;
+constexpr uint64_t user_byte = presence_byte + 3;
+
+uint64_t vouching_byte(uint32_t session) {
+  return Region::lock_byte(Incarnation{session} << 32);
+}
+
+}  // namespace
+
+std::optional<SessionHeader> read_session_header(const platform::File& shared_file) {
+  SessionHeader header{};
+  if (shared_file.read(0, mutable_bytes_of(header)) < sizeof header || header.magic != shared_magic) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+bool Membership::try_be_first() const {
+  return locks_.try_lock(presence_byte, 2, LockKind::exclusive);
+}
+
+std::optional<SessionHeader> Membership::try_join(const platform::File& shared_file) const {
+  const std::optional<SessionHeader> seen = read_session_header(shared_file);
+  if (!seen || seen->session >> 29 != 0) return std::nullopt;
+  const uint64_t byte = vouching_byte(seen->session);
+  if (!locks_.locked_by_another(byte, uint64_t{1} << 32) && !planted("trust_stale_shared_file"))
+    return std::nullopt;
+
+  // The members may all die now, which leaves the session as good as before unless a first opener has
+  // begun to replace it. We vouch for it ourselves, so that a pause here holds up no other joiner.
+  reached("open.joining");
+  if (locks_.try_lock(byte, 1, LockKind::shared) && locks_.try_lock(presence_byte, 1, LockKind::shared)) {
+    const std::optional<SessionHeader> header = read_session_header(shared_file);
+    if (header && header->session == seen->session && !frozen()) return header;
+  }
+  withdraw();
+  return std::nullopt;
+}
+
+bool Membership::try_freeze() const {
+  if (!locks_.try_lock(frozen_byte, 1, LockKind::shared)) return false;
+  if (!locks_.locked_by_another(presence_byte, 1)) return true;
+  withdraw();
+  return false;
+}
+
+void Membership::enter(uint32_t session) const {
+  locks_.unlock(frozen_byte, 1);
+  if (!locks_.try_lock(presence_byte, 1, LockKind::shared) ||
+      !locks_.try_lock(user_byte, 1, LockKind::shared)) {
+    fail(Errc::busy, locks_.path(), "another program has locked the file");
+  }
+  locks_.unlock(vouching_byte(session), 1);
+}
+
+void Membership::leave() const {
+  locks_.unlock(user_byte, 1);
+}
+
+void Membership::withdraw() const {
+  locks_.unlock(presence_byte, INT64_MAX - presence_byte);
+}
+
+bool Membership::other_users() const {
+  return locks_.locked_by_another(user_byte, 1);
+}
+
+bool Membership::frozen() const {
+  return locks_.locked_by_another(frozen_byte, 1);
+}
+
+}  // namespace wharf

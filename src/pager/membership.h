@@ -1,0 +1,42 @@
+// Who has the database open, as told by byte locks on the main file. The kernel drops them when their
+// process dies, whatever namespace it ran in.
+//
+//   presence     shared by everyone attached; exclusive while a first opener rebuilds the shared state
+//   frozen       shared by read-only handles that cannot write the side files, and so work alone
+//   user         shared by every handle that has not begun to close
+//   incarnations one byte for each handle, in a range chosen by the session's random number
+//
+// A "-shm" file is trusted only while some live process vouches for its session, by a lock in that
+// range. So one left by a power cut, a copy or another name of the main file is never used.
+#pragma once
+
+#include "platform/file.h"
+#include "shared/layout.h"
+
+namespace wharf {
+
+class Membership {
+ public:
+  explicit Membership(const platform::File& locks) : locks_(locks) {}
+
+  // True if nobody else is attached. Nobody can attach until enter is called.
+  bool try_be_first() const;
+  // Attaches to the live session that `shared_file` describes, if there is one.
+  std::optional<SessionHeader> try_join(const platform::File& shared_file) const;
+  // Keeps writers out. False if any is attached.
+  bool try_freeze() const;
+
+  void enter(uint32_t session) const;  // once this handle's incarnation is locked
+  void leave() const;                  // stays attached, to tidy up
+  void withdraw() const;               // drops every lock
+
+  bool other_users() const;
+  bool frozen() const;
+
+ private:
+  const platform::File& locks_;
+};
+
+std::optional<SessionHeader> read_session_header(const platform::File& shared_file);
+
+}  // namespace wharf

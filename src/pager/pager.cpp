@@ -1,0 +1,146 @@
+#include "pager/pager.h"
+
+#include <mutex>
+
+#include "pager/lane.h"
+#include "pager/report.h"
+#include "pager/sink.h"
+
+namespace wharf {
+namespace {
+
+constexpr size_t idle_lanes_max = 64;
+
+}  // namespace
+
+static_assert(Pager::shared_area_bytes == upper_area_bytes);
+
+struct Pager::State {
+  State(const std::string& path, const Options& options)
+      : session(path, options), upkeep(session), deferred_flusher([this] { return flush_deferred(); }) {}
+
+  std::unique_ptr<Lane> take_lane() {
+    std::unique_lock lock(mutex);
+    if (idle_lanes.empty()) {
+      lock.unlock();
+      return std::make_unique<SlotLane>(session, upkeep);
+    }
+    std::unique_ptr<Lane> lane = std::move(idle_lanes.back());
+    idle_lanes.pop_back();
+    return lane;
+  }
+
+  std::optional<platform::Nanos> flush_deferred() {
+    const Position wanted = deferred.load();
+    if (wanted <= session.region()->durable.load()) return std::nullopt;
+    if (!flush_lane) flush_lane = std::make_unique<SlotLane>(session, upkeep);
+    flush_lane->await_durable(wanted, Deadline(session.options().timeout.count()));
+    return 0;
+  }
+
+  Session session;
+  Upkeep upkeep;
+  platform::Mutex mutex;
+  std::vector<std::unique_ptr<Lane>> idle_lanes;
+  Atomic<Position> deferred{};
+  std::unique_ptr<Lane> flush_lane;
+  Worker deferred_flusher;
+};
+
+Pager::Pager(const std::string& path, const Options& options)
+    : state_(std::make_unique<State>(path, options)) {
+  state_->idle_lanes.reserve(idle_lanes_max);
+  lane();  // a handle always has a slot, so that it counts against the limit and shows in reports
+}
+
+Pager::~Pager() {
+  state_->deferred_flusher.stop();
+  try {
+    state_->flush_deferred();
+    state_->idle_lanes.clear();
+    state_->upkeep.close();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // Nothing is lost: the main file stays marked in use, and the next opener recovers from the log.
+  }
+}
+
+void Pager::ReturnLane::operator()(Lane* lane) const noexcept {
+  std::unique_ptr<Lane> owned(lane);
+  lane->unpin();
+  lane->end_exclusive();
+  State& state = *pager->state_;
+  const std::lock_guard lock(state.mutex);
+  if (state.idle_lanes.size() < idle_lanes_max) state.idle_lanes.push_back(std::move(owned));
+}
+
+Pager::LanePtr Pager::lane() {
+  return {state_->take_lane().release(), ReturnLane{this}};
+}
+
+std::unique_ptr<PageSink> Pager::sink(Position reserved_at) {
+  return std::make_unique<MainFileSink>(state_->session, reserved_at);
+}
+
+const std::string& Pager::path() const {
+  return state_->session.path();
+}
+
+const Options& Pager::options() const {
+  return state_->session.options();
+}
+
+uint32_t Pager::body_bytes() const {
+  return state_->session.page_bytes() - sizeof(PageHeader);
+}
+
+uint32_t Pager::commit_pages_max() const {
+  return state_->session.commit_pages_max();
+}
+
+Deadline Pager::deadline() const {
+  return state_->session.deadline();
+}
+
+Position Pager::ordered() const {
+  return state_->session.region()->indexed.load();
+}
+
+Position Pager::durable() const {
+  return state_->session.region()->durable.load();
+}
+
+void Pager::flush_in_background(Position position) {
+  if (state_->deferred.raise(position)) state_->deferred_flusher.nudge();
+}
+
+void Pager::await_commit_after(Position position, platform::Nanos longest) {
+  await_flush_past(state_->session.region(), position, longest);
+}
+
+void Pager::checkpoint(const Deadline& deadline) {
+  if (options().read_only)
+    fail(Errc::read_only, path(), "this handle is read-only; open another to checkpoint");
+  state_->upkeep.checkpoint(deadline);
+}
+
+Incarnation Pager::incarnation() const {
+  return state_->session.region().incarnation();
+}
+
+bool Pager::alive(Incarnation incarnation) const {
+  return state_->session.region().alive(incarnation);
+}
+
+char* Pager::shared_area() const {
+  return state_->session.region()->upper_area.data();
+}
+
+Stats Pager::stats() const {
+  return report_stats(state_->session);
+}
+
+std::vector<Attachment> Pager::attachments() const {
+  return report_attachments(state_->session);
+}
+
+}  // namespace wharf

@@ -1,0 +1,72 @@
+// One handle's files, and its part in the session: the time from a first opener's recovery until the last
+// handle is gone.
+//
+// The main file's header says whether the file is whole without its log. A session marks it in use before
+// its first commit, and a last user marks it closed after a final checkpoint. Neither excludes anyone.
+// The closer bumps `closing` and then checks that there is no other user; a newcomer becomes a user and
+// then reads `closing`, and overrides that number with a higher one before it commits.
+#pragma once
+
+#include "log/appender.h"
+#include "pager/file_header.h"
+#include "pager/membership.h"
+
+namespace wharf {
+
+class Session {
+ public:
+  // Joins the live session, or recovers the database and starts one.
+  Session(const std::string& path, const Options& options);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+
+  const std::string& path() const { return path_; }
+  const Options& options() const { return options_; }
+  Deadline deadline() const { return Deadline(options_.timeout.count(), &options_.interrupted); }
+
+  const Region& region() const { return *region_; }
+  const Log& log() const { return *log_; }
+  const platform::File& main_file() const { return *main_reader_; }
+  const platform::File& retained_file() const { return *retained_file_; }
+  // A new description of the main file, whose sync answers for exactly the writes made through it.
+  platform::File open_main_writer() const;
+
+  uint32_t page_bytes() const { return region_->header().page_bytes; }
+  uint32_t commit_pages_max() const;
+  bool frozen() const { return frozen_; }  // it has no write access, and shares nothing
+
+  // Call before ordering a commit.
+  void mark_in_use(Appender& appender, const Deadline& deadline);
+
+  // Stops being a user. True if the main file should now be made whole.
+  bool leave() const;
+  bool other_users() const { return membership_.other_users(); }
+  // After a checkpoint of everything. False if there is more to checkpoint and no other user to do it.
+  bool mark_closed();
+
+ private:
+  platform::File open_locks();
+  platform::File reopen(const platform::File& file, platform::Access access) const;
+  void open_side_files();
+  void attach();
+  bool try_attach();
+  bool try_own_side_files() const;
+  void join(const SessionHeader& header);
+  void attach_frozen();
+  void start_session();
+  FileHeader read_or_create_header();
+  void map_files(const SessionHeader& header);
+  void check_main_matches_log() const;
+
+  std::string path_;
+  Options options_;
+  bool frozen_ = false;
+  platform::File locks_;  // first, so that the locks go last
+  Membership membership_;
+  std::optional<platform::File> main_reader_, log_file_, shared_file_, retained_file_;
+  std::optional<Region> region_;
+  std::optional<Log> log_;
+  platform::Mutex mark_mutex_;
+};
+
+}  // namespace wharf

@@ -1,0 +1,181 @@
+#include "pager/upkeep.h"
+
+#include <mutex>
+
+#include "base/hooks.h"
+#include "pager/session.h"
+
+namespace wharf {
+namespace {
+
+using platform::millisecond;
+using platform::Nanos;
+
+constexpr Nanos fill_interval = millisecond / 2;
+constexpr Nanos trim_interval = 10 * millisecond;
+constexpr Nanos throttle_max = 8 * millisecond;
+constexpr uint64_t throttle_unit_bytes = 64 << 10;
+constexpr uint32_t extents_kept = 4;
+constexpr uint32_t segments_kept_when_closed = 2;
+constexpr int closing_rounds_max = 4;
+
+}  // namespace
+
+struct Upkeep::Tools {
+  explicit Tools(const Session& session)
+      : slot(session.region()),
+        appender(session.log(), slot),
+        checkpointer(session, slot, appender),
+        filler_slot(session.region()),
+        filler(session.log().segments(), *filler_slot),
+        trim_turn(session.region()->trim_turn, slot.index()) {}
+  ~Tools() {
+    checkpointer.abandon();
+    trim_turn.release();
+  }
+
+  OwnSlot slot;
+  Appender appender;
+  Checkpointer checkpointer;
+  OwnSlot filler_slot;  // its announcement stays up while the other slot flushes
+  SegmentFiller filler;
+  Lease trim_turn;
+};
+
+Upkeep::Upkeep(Session& session)
+    : session_(session), region_(session.region()), worker_([this] { return background_step(); }) {}
+
+Upkeep::~Upkeep() = default;
+
+Upkeep::Tools& Upkeep::tools() {
+  if (!tools_) tools_ = std::make_unique<Tools>(session_);
+  return *tools_;
+}
+
+void Upkeep::nudge_if_needed(Lease& watch) noexcept {
+  // A handle that commits once and closes is better off without any of it.
+  if (region_->upkeep_wanted.get() != 0 &&
+      region_->durable.load() >
+          start_of(region_.header().first_generation) + region_.header().segment_bytes / 64) {
+    region_->upkeep_wanted.set(0);
+    filling_.store(1);
+    worker_.nudge();
+  }
+  if (checkpoint_due(session_.log()) && watch.wait_left(checkpoint_patience) == 0) worker_.nudge();
+}
+
+void Upkeep::throttle(uint64_t record_bytes) const {
+  const uint64_t half = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes / 2;
+  const uint64_t backlog = session_.log().distance(region_->horizon.key(), region_->durable.load());
+  if (backlog <= half) return;
+  reached("commit.throttled");
+  const double excess = std::min(1.0, static_cast<double>(backlog - half) / static_cast<double>(half));
+  const uint64_t weight = 1 + record_bytes / throttle_unit_bytes;
+  platform::sleep_for(static_cast<Nanos>(excess * excess * static_cast<double>(throttle_max * weight)));
+}
+
+std::optional<Nanos> Upkeep::background_step() {
+  const std::lock_guard lock(mutex_);
+  Tools& with = tools();
+  const Deadline deadline(session_.options().timeout.count());
+  const Checkpointer::Step step = with.checkpointer.step(Checkpointer::Pace::paced, deadline);
+  std::optional<Nanos> nap;
+  const auto want = [&](Nanos longest) { nap = std::min(nap.value_or(longest), longest); };
+  if (step.state == Checkpointer::Step::working) want(step.nap);
+  // Look once more to see whether the holder is making progress; after that, committers keep watch.
+  was_refused_ = step.state == Checkpointer::Step::waiting_for_another && !was_refused_;
+  if (was_refused_) want(step.nap);
+  if (fill_step(with, deadline)) want(fill_interval);
+  if (!nap && trim_step(with, step.state == Checkpointer::Step::idle)) want(trim_interval);
+  return nap;
+}
+
+bool Upkeep::fill_step(Tools& tools, const Deadline& deadline) {
+  if (!filling_.compare_exchange(1, 0)) return false;
+  try {
+    if (tools.filler.step()) {
+      filling_.store(1);
+      return true;
+    }
+  } catch (const Error&) {  // unfilled segments work too
+    tools.filler.abandon();
+    return false;
+  }
+  const Generation current = generation_of(region_->head.key());
+  if (tools.filler.better_than(current))
+    tools.appender.leave_generation(current, Room::for_commits, deadline);
+  return false;
+}
+
+bool Upkeep::trim_step(Tools& tools, bool log_too) {
+  if (!tools.trim_turn.renew() &&
+      tools.trim_turn.try_take(checkpoint_patience, 0, false) == Lease::Attempt::refused) {
+    return false;
+  }
+  const SessionHeader& header = region_.header();
+  const uint32_t working_set =
+      std::min<uint64_t>(4 * header.checkpoint_bytes / header.segment_bytes + 4, header.segments_cap);
+  const bool over_cap = region_->segment_count.load() > header.segments_cap;
+  if (tools.checkpointer.retained().trim(extents_kept)) return true;
+  tools.trim_turn.release();
+  // At most one a second, since they are costly to fill again.
+  if (log_too || over_cap)
+    session_.log().segments().trim(*tools.slot, log_too ? working_set : header.segments_cap);
+  return false;
+}
+
+void Upkeep::checkpoint(const Deadline& deadline) {
+  const Position wanted = region_->head.key();
+  while (region_->horizon.key() < wanted) {
+    std::unique_lock lock(mutex_);
+    tools().appender.await_durable(wanted, deadline);
+    const Checkpointer::Step step = tools().checkpointer.step(Checkpointer::Pace::urgent, deadline);
+    lock.unlock();
+    if (region_->horizon.key() >= wanted) return;
+    deadline.check(session_.path(), "a checkpoint");
+    if (step.state == Checkpointer::Step::waiting_for_another)
+      platform::sleep_for(deadline.nap(std::min(step.nap, millisecond)));
+  }
+}
+
+// Segments below the horizon become free once a durable segment header names it. False if there are none.
+bool Upkeep::release_segments(const Deadline& deadline) {
+  const std::lock_guard lock(mutex_);
+  const auto waiting = [&] { return generation_of(region_->horizon.key()) > region_->reusable_below.load(); };
+  if (!waiting()) return false;
+  const Position head = region_->head.key();
+  tools().appender.await_durable(head, deadline);
+  if (waiting()) tools().appender.leave_generation(generation_of(head), Room::reserve, deadline);
+  return true;
+}
+
+void Upkeep::make_room(const Deadline& deadline) {
+  reached("commit.log_full");
+  if (release_segments(deadline)) return;
+  checkpoint(deadline);
+  release_segments(deadline);
+}
+
+void Upkeep::close() {
+  worker_.stop();
+  tools_.reset();
+  if (!session_.leave()) return;
+  const Deadline deadline(Deadline::forever);
+  reached("close.last");
+  checkpoint(deadline);
+  if (region_->segment_count.load() > segments_kept_when_closed + 1 && !session_.other_users()) {
+    release_segments(deadline);
+    while (!session_.other_users() &&
+           session_.log().segments().trim(*tools().slot, segments_kept_when_closed)) {
+    }
+  }
+  while (region_->extent_count.load() != 0 && !session_.other_users() &&
+         tools().checkpointer.retained().trim(0)) {
+  }
+  for (int round = 0; round < closing_rounds_max && !session_.other_users(); ++round) {
+    checkpoint(deadline);
+    if (session_.mark_closed()) return;
+  }
+}
+
+}  // namespace wharf

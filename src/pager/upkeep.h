@@ -1,0 +1,46 @@
+// The work that keeps the log short and the side files small: checkpoints, zero-filling segments, and
+// giving space back. Any handle's background thread may do it, and so does a committer that finds the log
+// full. Thread-safe.
+#pragma once
+
+#include "pager/checkpointer.h"
+#include "pager/worker.h"
+
+namespace wharf {
+
+class Upkeep {
+ public:
+  explicit Upkeep(Session& session);
+  ~Upkeep();
+
+  // After each commit. `watch` is the caller's own view of the checkpoint turn.
+  void nudge_if_needed(Lease& watch) noexcept;
+  // Slows the caller down, more and more, once the log is half full.
+  void throttle(uint64_t record_bytes) const;
+
+  // Returns once everything ordered so far is in the main file, or carried.
+  void checkpoint(const Deadline& deadline);
+  // Does one thing that frees log segments.
+  void make_room(const Deadline& deadline);
+
+  // Stops the background thread. If no other user is left, makes the main file whole and shrinks the rest.
+  void close();
+
+ private:
+  struct Tools;
+  Tools& tools();  // under mutex_
+  std::optional<platform::Nanos> background_step();
+  bool fill_step(Tools& tools, const Deadline& deadline);
+  bool trim_step(Tools& tools, bool log_too);
+  bool release_segments(const Deadline& deadline);
+
+  Session& session_;
+  const Region& region_;
+  platform::Mutex mutex_;
+  std::unique_ptr<Tools> tools_;
+  platform::Atomic<uint32_t> filling_{};
+  bool was_refused_ = false;
+  Worker worker_;
+};
+
+}  // namespace wharf

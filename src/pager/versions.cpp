@@ -1,0 +1,168 @@
+#include "pager/versions.h"
+
+#include "base/hooks.h"
+#include "log/delta.h"
+#include "pager/session.h"
+
+namespace wharf {
+
+Versions::Versions(const Session& session)
+    : region_(session.region()),
+      log_(session.log()),
+      main_file_(session.main_file()),
+      retained_(session.retained_file()) {}
+
+Link Versions::newest_entry(PageId id, Position floor) {
+  const Bucket bucket = load_bucket(region_, id);
+  if (bucket.newest.page == id) return bucket.newest;
+  if (bucket.newest.position < floor || !bucket.has_neighbours) return {};
+  entries_.clear();
+  const Entry entry = log_.read_entry(bucket.newest, entries_);
+  for (size_t index = 0; index < entry.header.neighbours; ++index) {
+    if (const Link link = entry.neighbour(entries_, index); link.page == id) return link;
+  }
+  return {};
+}
+
+void Versions::find_chain(Link newest, Position floor, Position at) {
+  chain_.clear();
+  entries_.clear();
+  for (Link link = newest; link.position >= floor && floor < at;) {
+    const Entry entry = log_.read_entry(link, entries_);
+    link = entry.header.previous;
+    if (entry.position < at) {
+      chain_.push_back(entry);
+      if (entry.header.whole()) return;
+      continue;
+    }
+    entries_.clear();
+    if (entry.header.base >= at && entry.header.base < region_->durable.load()) {
+      reached("versions.short_cut");
+      link.position = entry.header.base;
+    }
+  }
+}
+
+void Versions::apply_chain(PageId id, MutableBytes page) const {
+  if (chain_.empty()) return;
+  if (!needs_base()) std::ranges::fill(page, 0);
+  for (auto entry = chain_.rbegin(); entry != chain_.rend(); ++entry) {
+    if (!apply_delta(entry->delta(entries_), body_of(page))) {
+      fail(Errc::corrupt, log_.file().path(), "an entry for page ", id, " is malformed; restore a backup");
+    }
+  }
+  store(page.data(), PageHeader{0, id, chain_.front().header.page_checksum, chain_.front().position});
+}
+
+const std::unordered_map<PageId, Position>& Versions::carried(Pair horizon) {
+  if (horizon.value == carry_list_) return carried_;
+  carried_.clear();
+  carry_list_ = 0;
+  if (horizon.value == 0) return carried_;
+  Buffer buffer;
+  const ByteSpan links = log_.read_entry({horizon.value, 0, file_header_page}, buffer).delta(buffer);
+  for (size_t at = 0; at + sizeof(Link) <= links.size(); at += sizeof(Link)) {
+    const auto link = load<Link>(&links[at]);
+    carried_.emplace(link.page, link.position);
+  }
+  carry_list_ = horizon.value;
+  return carried_;
+}
+
+void Versions::read_base(PageId id, Pair horizon, MutableBytes page) {
+  if (horizon.value != 0 && !planted("carried_image_ignored")) {
+    if (const auto& images = carried(horizon); images.contains(id)) {
+      reached("versions.carried_base");
+      Buffer buffer;
+      const ByteSpan image = log_.read_entry({images.at(id), 0, id}, buffer).delta(buffer);
+      std::ranges::copy(image.first(std::min(image.size(), page.size())), page.begin());
+      return;
+    }
+  }
+  const size_t read = main_file_.read(uint64_t{id} * page.size(), page);
+  std::ranges::fill(page.subspan(read), 0);
+}
+
+bool Versions::try_read(PageId id, Position at, Pair horizon, MutableBytes page) {
+  find_chain(at > horizon.key ? newest_entry(id, horizon.key) : Link{}, horizon.key, at);
+  reached("read.mid_copy");
+  if (needs_base()) read_base(id, horizon, page);
+  if (planted("verify_before_replay") && needs_base() && !is_intact(page, id)) return false;
+  apply_chain(id, page);
+  return is_intact(page, id) && header_of(page).stamp < at;
+}
+
+bool Versions::try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page) {
+  read_base(id, horizon, page);
+  base_checksum_ = checksum(page);
+  if (!is_intact(page, id)) {  // half written: its header is the new one, so finish the job
+    reached("versions.mended_for_snapshot");
+    const RetainedAt older = header_of(page).older;
+    find_chain(newest_entry(id, horizon.key), horizon.key, region_->target.load());
+    apply_chain(id, page);
+    store(page.data() + offsetof(PageHeader, older), older);
+  }
+  while (const std::optional<RetainedHeader> version = retained_.step_back(id, page)) {
+    if (version->stamp >= at) continue;
+    reached("versions.retained");
+    return (at <= version->seen_until || planted("retained_unbounded")) && is_intact(page, id);
+  }
+  return false;
+}
+
+void Versions::read(PageId id, Position at, bool registered, MutableBytes page) {
+  for (std::optional<uint64_t> failed_base;;) {
+    const Pair horizon = region_->horizon.load();
+    const auto current = [&] {
+      return region_->horizon.key() == horizon.key || planted("read_without_recheck");
+    };
+    try {
+      if (try_read(id, at, horizon, page)) {
+        if (current()) return;
+        continue;
+      }
+      const bool passed = region_->target.load() > at;
+      if (passed && registered && try_read_retained(id, at, horizon, page)) return;
+      if (!current()) continue;
+      if (passed && !registered) break;
+      // A base that a checkpoint was writing as we read it gets another try.
+      if (!passed || failed_base == base_checksum_) fail_unreadable(id, at, horizon, page);
+      failed_base = base_checksum_;
+    } catch (const Overtaken&) {
+      reached("versions.restarted");
+    }
+  }
+  throw Overtaken{};
+}
+
+void Versions::fail_unreadable(PageId id, Position at, Pair horizon, MutableBytes page) {
+  const Position target = region_->target.load();
+  const bool sound = target > at && try_read(id, target, horizon, page);
+  if (region_->horizon.key() != horizon.key) throw Overtaken{};
+  if (sound) {
+    fail(Errc::snapshot_expired, region_.path(), "this snapshot's version of page ", id,
+         " is gone: old versions outgrew Options::retained_bytes_max, or the disk was full or failed; ",
+         "take a new snapshot");
+  }
+  fail(Errc::corrupt, region_.path(), "page ", id,
+       " is damaged or missing; check the database, then salvage ", "it or restore a backup");
+}
+
+bool Versions::find_changes(PageId id, Position since, Position at) {
+  chain_.clear();
+  if (region_.bucket(id).key() < since) return true;
+  if (since < region_->horizon.key() && !planted("cache_survives_reset")) return false;
+  try {
+    find_chain(newest_entry(id, since), since, at);
+  } catch (const Overtaken&) {
+    return false;
+  }
+  return since >= region_->horizon.key() || planted("cache_survives_reset");
+}
+
+bool Versions::apply_changes(PageId id, MutableBytes page) const {
+  apply_chain(id, page);
+  return is_intact(page, id);
+}
+
+}  // namespace wharf

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "platform/process.h"
+
+namespace wharf {
+
+// A background thread that starts when it is first needed, and looks for work once a second or when nudged.
+class Worker {
+ public:
+  // `step` returns how long to sleep before it is called again, or nullopt if there is nothing to do.
+  // What it throws is dropped: whoever depends on its work meets the same error when doing it themselves.
+  explicit Worker(std::function<std::optional<platform::Nanos>()> step) : step_(std::move(step)) {}
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker() { stop(); }
+
+  void nudge() noexcept;
+  void stop() noexcept;  // for good
+
+ private:
+  enum State : uint32_t { unstarted, idle, busy, nudged, stopping };
+  void run();
+
+  std::function<std::optional<platform::Nanos>()> step_;
+  platform::Atomic<uint32_t> state_{};
+  std::optional<platform::Thread> thread_;
+};
+
+}  // namespace wharf

@@ -1,0 +1,113 @@
+#include "platform/process.h"
+
+#include <linux/futex.h>
+#include <pthread.h>
+#include <sched.h>
+#include <sys/random.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <ctime>
+#include <system_error>
+#include <thread>
+
+#include "base/fail.h"
+
+namespace wharf::platform {
+namespace {
+
+timespec to_timespec(Nanos time) {
+  return {time / second, time % second};
+}
+
+std::atomic<uint64_t> forks;
+[[maybe_unused]] const int fork_handler = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+
+// Blocks every signal on this thread for a while. New threads inherit the mask.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
+}  // namespace
+
+Nanos now() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * second + time.tv_nsec;
+}
+
+void sleep_for(Nanos duration) {
+  const timespec time = to_timespec(duration);
+  nanosleep(&time, nullptr);  // a signal cuts it short, and every caller rechecks
+}
+
+void spin_once() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
+
+void yield() {
+  sched_yield();
+}
+
+void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {
+  const timespec until = to_timespec(now() + timeout);
+  syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, expected, &until, nullptr, channels);
+}
+
+int futex_wake(const Atomic<uint32_t>& word, int waiters, uint32_t channels) {
+  return static_cast<int>(syscall(SYS_futex, &word, FUTEX_WAKE_BITSET, waiters, nullptr, nullptr, channels));
+}
+
+uint64_t random_u64() {
+  uint64_t value = 0;
+  if (getentropy(&value, sizeof value) != 0) {
+    fail(Errc::io, "getentropy", std::generic_category().message(errno));
+  }
+  return value;
+}
+
+int process_id() {
+  return getpid();
+}
+
+std::string program_name() {
+  return program_invocation_short_name;
+}
+
+uint64_t fork_count() {
+  return forks.load(std::memory_order_relaxed);
+}
+
+struct Thread::State {
+  std::thread thread;
+};
+
+Thread::Thread(std::function<void()> body) : state_(std::make_unique<State>()) {
+  const SignalsBlocked blocked;
+  try {
+    state_->thread = std::thread(std::move(body));
+  } catch (const std::system_error& error) {
+    fail(Errc::io, "wharf", "cannot start a thread: ", error.what(), "; raise the limit on processes");
+  }
+}
+
+Thread::~Thread() {
+  state_->thread.join();
+}
+
+}  // namespace wharf::platform

@@ -1,0 +1,153 @@
+// Everything that processes share, as laid out in the "-shm" file. It is never synced: the first opener
+// builds it from the log.
+//
+// Each field changes in one atomic step, so a death or a pause between any two steps leaves nothing to
+// repair. Positions only grow, and always
+//
+//   horizon <= target <= durable <= indexed <= head
+#pragma once
+
+#include <array>
+
+#include "platform/atomic.h"
+#include "shared/lease.h"
+#include "shared/position.h"
+#include "wharf/limits.h"
+
+namespace wharf {
+
+using platform::Atomic;
+using platform::AtomicPair;
+using platform::Counter;
+using platform::Pair;
+
+using Incarnation = uint64_t;
+
+inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
+inline constexpr uint32_t shared_layout_version = 1;
+inline constexpr uint32_t segments_max = 2048;
+inline constexpr uint32_t extents_max = 65'536;
+inline constexpr size_t upper_area_bytes = 256 << 10;
+
+// The start of the file. The first opener writes it last of all, and nobody changes it.
+struct SessionHeader {
+  uint64_t magic;
+  uint32_t layout_version;
+  uint32_t session;  // random; the high half of every incarnation
+  uint64_t database_id;
+  uint64_t log_file_identity;
+  uint64_t salt;                // seeds the checksums of this session's log records
+  Generation first_generation;  // above every generation that the log file held at recovery
+  Position floor;               // the main file was whole up to here when this run of the log began
+  uint32_t page_bytes;
+  uint32_t segment_bytes;
+  uint32_t index_buckets;
+  uint32_t segments_cap;
+  uint64_t checkpoint_bytes;
+  uint64_t retained_bytes_max;
+};
+
+// One transaction's, or one background thread's, notice board. Only its owner writes it. A dead owner's
+// words are ignored, not cleared, since a cleaner might pause and later clear a new owner's.
+struct alignas(128) Slot {
+  Atomic<Incarnation> owner;  // 0 if free
+  Atomic<Position> snapshot;  // 0 if none. Checkpoints retain the versions that it sees
+
+  // Announcements, each 0 if none: where the owner may be about to write. It announces, then rechecks
+  // its right to write, then writes. Nobody reuses the target until it is withdrawn or the owner is dead.
+  Atomic<uint64_t> segment;  // a log segment, plus one
+  Atomic<uint64_t> extent;   // an extent of the "-old" file, plus one
+  Atomic<uint64_t> pages;    // main-file pages: first << 32 | count
+
+  Atomic<uint64_t> staging;  // this slot's staging buffer, which outlives owners: offset | log2(size)
+
+  Counter snapshot_since;
+  Counter commits;
+  Counter conflicts;
+  Counter commit_wait_ns;
+  Counter process_id;
+  std::array<Counter, 2> program;
+};
+
+// A recycled part of a file: a log segment, or an extent of retained versions. See block_pool.h.
+struct Block {
+  enum Space : uint64_t { none, allocated, filled };
+  Atomic<uint64_t> tag;  // what it was last claimed for. Only grows
+  Atomic<Space> space;   // written by its claimer, or by one who holds it while free
+};
+
+struct Counters {
+  Counter flushes, flush_ns, log_resets, checkpointed_pages, carried_pages;
+  Counter commit_takeovers, flush_takeovers, checkpoint_takeovers;
+  Atomic<uint64_t> longest_sync_ns;
+};
+
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): fields that change together share a cache line
+struct SharedState {
+  SessionHeader header;
+
+  alignas(128) LeaseWord commit_turn;
+
+  // The end of the log, which names its generation. The compare-and-swap that moves it orders a record.
+  // The value's low half is where the last record is staged; its high half is bumped to make every
+  // committer that read the head before fail.
+  alignas(128) AtomicPair head;
+  // Every record before this is in the index. Only the last record can be missing from it, and whoever
+  // builds on that record or flushes it installs it first.
+  Atomic<Position> indexed;
+
+  // Raised by a flusher, to the end of what it wrote and synced itself. Below it, records are read from
+  // the log file and their staging buffers may be reused.
+  alignas(128) Atomic<Position> durable;
+
+  alignas(128) LeaseWord flush_turn;
+  Atomic<uint32_t> flush_signal;  // bumped after each flush; waiters sleep on it
+  Atomic<uint32_t> flush_round;   // bumped before each flush
+  Counter flushing_to;            // the end of the flush in progress
+  Counter typical_flush_ns;
+
+  // Key: everything before it is durable in the main file, or among the carried pages. Value: the record
+  // that lists those, or 0. Raising it resets the log: older entries are dead, and nothing is cleared.
+  alignas(128) AtomicPair horizon;
+  // What the main file is being brought up to. It moves only when the horizon has reached it, so all
+  // checkpointers of one horizon write the same images. No new snapshot starts below it.
+  Atomic<Position> target;
+  // Segments of generations below this may be reused: a durable segment header names a horizon past them.
+  Atomic<Generation> reusable_below;
+  Atomic<Position> expired_below;  // versions are no longer retained for snapshots below this
+  Atomic<uint32_t> segment_count;
+  Atomic<uint32_t> extent_count;
+  Counter upkeep_wanted;  // nonzero if the log is short of zero-filled segments
+
+  // See exclusive_gate.h.
+  alignas(128) Atomic<uint64_t> exclusive;
+  Atomic<uint64_t> exclusive_heir;
+  Atomic<uint32_t> exclusive_signal;
+
+  alignas(128) LeaseWord checkpoint_turn;
+  LeaseWord trim_turn;
+  // A target, and how many of its pages, in order, are written and synced: where a successor resumes.
+  AtomicPair checkpoint_progress;
+
+  // Numbers the marks in the main file's header; see pager/session.h.
+  alignas(128) Atomic<uint64_t> closing;  // bumped by a last user before it marks the file closed
+  Atomic<uint64_t> reopened;              // the newest such mark that an in-use mark is known to override
+
+  Atomic<uint32_t> incarnations;
+  Atomic<uint32_t> slot_count;  // slots ever used
+  Atomic<uint32_t> next_slot_to_probe;
+  Atomic<uint64_t> staging_bytes;  // handed out so far; never taken back
+
+  alignas(128) Counters counters;
+
+  // Entry (generation % segments_max): the generation, and the segment that holds it. Set once for each
+  // generation, before its first record is ordered.
+  alignas(128) std::array<AtomicPair, segments_max> segment_of;
+  std::array<Block, segments_max> segments;
+  std::array<char, upper_area_bytes> upper_area;
+  std::array<Slot, limits::slots_max> slots;
+  std::array<Block, extents_max> extents;
+  // The page index follows, and then the staging buffers.
+};
+
+}  // namespace wharf

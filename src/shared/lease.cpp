@@ -1,0 +1,63 @@
+#include "shared/lease.h"
+
+#include <algorithm>
+
+namespace wharf {
+namespace {
+
+constexpr uint64_t holder_mask = 0xFFFF;
+constexpr int doublings_shift = 16;
+constexpr int count_shift = 20;
+
+uint32_t doublings_of(uint64_t word) {
+  return word >> doublings_shift & 0xF;
+}
+
+uint64_t freed(uint64_t word) {
+  return ((word >> count_shift) + 1) << count_shift;
+}
+
+}  // namespace
+
+uint64_t Lease::successor(uint64_t word, uint32_t doublings) const {
+  return freed(word) | std::min(doublings, doublings_max) << doublings_shift | (slot_ + 1);
+}
+
+platform::Nanos Lease::wait_left(platform::Nanos patience) {
+  const uint64_t word = word_.load();
+  const bool changed = word != seen_;
+  seen_ = word;
+  if ((word & holder_mask) == 0) return 0;
+  looked_at_ = platform::now();
+  if (changed) seen_at_ = looked_at_;
+  return std::max<platform::Nanos>(0, seen_at_ + (patience << doublings_of(word)) - looked_at_);
+}
+
+Lease::Attempt Lease::try_take(platform::Nanos patience, uint32_t doublings, bool back_off) {
+  if (wait_left(patience) > 0) return Attempt::refused;
+  const bool takeover = (seen_ & holder_mask) != 0;
+  doublings_ = takeover && back_off ? std::max(doublings, doublings_of(seen_) + 1) : doublings;
+  const uint64_t word = successor(seen_, doublings_);
+  if (!word_.compare_exchange(seen_, word)) return Attempt::refused;
+  mine_ = word;
+  return takeover ? Attempt::taken_over : Attempt::taken;
+}
+
+bool Lease::renew(uint32_t extra_doublings) {
+  if (mine_ == 0) return false;
+  const uint64_t word = successor(mine_, doublings_ + extra_doublings);
+  mine_ = word_.compare_exchange(mine_, word) ? word : 0;
+  return held();
+}
+
+void Lease::release() noexcept {
+  if (mine_ != 0) word_.compare_exchange(mine_, freed(mine_));
+  mine_ = 0;
+}
+
+std::optional<uint32_t> Lease::holder(const LeaseWord& word) {
+  const uint32_t holder = word.load() & holder_mask;
+  return holder == 0 ? std::nullopt : std::optional(holder - 1);
+}
+
+}  // namespace wharf

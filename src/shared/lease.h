@@ -1,0 +1,53 @@
+// The turn to commit, flush or checkpoint. It only spares wasted work: nothing's safety rests on it, and
+// two may believe that they hold it. A waiter takes it from a holder that shows no progress, without
+// asking whether that holder is dead, paused or slow.
+#pragma once
+
+#include <optional>
+
+#include "platform/process.h"
+
+namespace wharf {
+
+// Bits 0-15: the holder's slot plus one, or 0. Bits 16-19: the holder asks waiters to multiply their
+// patience by 2 to this power. The rest counts changes, so that waiters see progress.
+using LeaseWord = platform::Atomic<uint64_t>;
+
+// One slot's dealings with one lease.
+class Lease {
+ public:
+  enum class Attempt { refused, taken, taken_over };
+
+  static constexpr uint32_t doublings_max = 7;
+
+  Lease(LeaseWord& word, uint32_t slot) : word_(word), slot_(slot) {}
+
+  // Takes the lease if it is free, or if this object has seen it unchanged for `patience`.
+  // `doublings` is what to ask of later waiters. With `back_off`, a takeover asks for more than its
+  // victim did, so that a chain of takeovers from holders that are merely slow comes to an end.
+  Attempt try_take(platform::Nanos patience, uint32_t doublings, bool back_off);
+  // How long until try_take would succeed if nothing changes; 0 if it would now.
+  platform::Nanos wait_left(platform::Nanos patience);
+  // How long the holder had shown no progress at the last look.
+  platform::Nanos stalled_for() const { return looked_at_ - seen_at_; }
+
+  // Shows progress, and asks for `extra_doublings` more until the next call. False if the lease is lost.
+  bool renew(uint32_t extra_doublings = 0);
+  void release() noexcept;
+  bool held() const { return mine_ != 0; }  // as far as this object knows
+
+  static std::optional<uint32_t> holder(const LeaseWord& word);
+
+ private:
+  uint64_t successor(uint64_t word, uint32_t doublings) const;
+
+  LeaseWord& word_;
+  uint32_t slot_;
+  uint64_t mine_ = 0;  // the word as we last wrote it, while we hold the lease
+  uint32_t doublings_ = 0;
+  uint64_t seen_ = 0;
+  platform::Nanos seen_at_ = 0;
+  platform::Nanos looked_at_ = 0;
+};
+
+}  // namespace wharf

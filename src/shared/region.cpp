@@ -1,0 +1,112 @@
+#include "shared/region.h"
+
+#include "base/fail.h"
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint32_t probes_per_claim = 8;  // so about one slot in eight may stay with a dead owner
+
+uint64_t staging_bytes_max(const SessionHeader& header) {
+  return uint64_t{4096} * header.segment_bytes;
+}
+
+bool claim_if_dead(const Region& region, uint32_t index) {
+  Slot& slot = region->slots[index];
+  const Incarnation owner = slot.owner.load();
+  return !region.alive(owner) && slot.owner.compare_exchange(owner, region.incarnation());
+}
+
+uint32_t claim_slot(const Region& region) {
+  for (;;) {
+    const uint32_t count = region->slot_count.load();
+    for (uint32_t index = 0; index < count; ++index) {
+      Atomic<Incarnation>& owner = region->slots[index].owner;
+      if (owner.load() == 0 && owner.compare_exchange(0, region.incarnation())) return index;
+    }
+    const bool full = count == limits::slots_max;
+    const uint32_t probes = full ? count : std::min(count, probes_per_claim);
+    const uint32_t first = region->next_slot_to_probe.fetch_add(probes);
+    for (uint32_t probe = 0; probe < probes; ++probe) {
+      if (claim_if_dead(region, (first + probe) % count)) {
+        reached("slot.taken_from_dead");
+        return (first + probe) % count;
+      }
+    }
+    if (full) {
+      fail(Errc::limit_exceeded, region.path(), "more than ", limits::slots_max,
+           " handles, snapshots and transactions are open (limits::slots_max); close some");
+    }
+    region->slot_count.compare_exchange(count, count + 1);
+  }
+}
+
+void clear_notices(Slot& slot) {
+  for (Atomic<uint64_t>* word : {&slot.snapshot, &slot.segment, &slot.extent, &slot.pages}) word->store(0);
+}
+
+}  // namespace
+
+Region::Region(const platform::File& file, const platform::File& locks, const SessionHeader& header)
+    : file_(file),
+      locks_(locks),
+      header_(header),
+      mapping_(file.map(fixed_bytes(header) + staging_bytes_max(header), platform::Access::write)),
+      buckets_(reinterpret_cast<AtomicPair*>(mapping_.data() + sizeof(SharedState))),
+      staging_(mapping_.data() + fixed_bytes(header)) {}
+
+uint64_t Region::fixed_bytes(const SessionHeader& header) {
+  return round_up(sizeof(SharedState) + uint64_t{header.index_buckets} * sizeof(AtomicPair), 4096);
+}
+
+void Region::incarnate() {
+  const uint32_t serial = state().incarnations.fetch_add(1) + 1;
+  if (serial > INT32_MAX) {
+    state().incarnations.store(INT32_MAX);
+    fail(Errc::limit_exceeded, path(), "was opened 2^31 times without a break; close every handle once");
+  }
+  incarnation_ = Incarnation{header_.session} << 32 | serial;
+  if (!locks_.try_lock(lock_byte(incarnation_), 1, platform::LockKind::shared)) {
+    fail(Errc::busy, path(), "another program has locked the file");
+  }
+}
+
+bool Region::alive(Incarnation incarnation) const {
+  if (incarnation >> 32 != header_.session) return false;
+  return incarnation == incarnation_ || locks_.locked_by_another(lock_byte(incarnation), 1);
+}
+
+uint64_t Region::allocate_staging(uint64_t bytes) const {
+  for (;;) {
+    const uint64_t offset = state().staging_bytes.load();
+    if (offset + bytes > staging_bytes_max(header_)) {
+      fail(Errc::limit_exceeded, path(), "too many handles have made large commits; close every handle once");
+    }
+    file_.allocate(fixed_bytes(header_) + offset, bytes);  // or a full disk would be a SIGBUS
+    if (state().staging_bytes.compare_exchange(offset, offset + bytes)) return offset;
+  }
+}
+
+OwnSlot::OwnSlot(const Region& region) : index_(claim_slot(region)), slot_(region->slots[index_]) {
+  clear_notices(slot_);
+  slot_.process_id.set(platform::process_id());
+  std::string program = platform::program_name();
+  program.resize(sizeof slot_.program);
+  for (size_t word = 0; word < slot_.program.size(); ++word) {
+    slot_.program[word].set(load<uint64_t>(program.data() + word * 8));
+  }
+}
+
+OwnSlot::~OwnSlot() {
+  clear_notices(slot_);
+  slot_.owner.store(0);
+}
+
+std::string program_of(const Slot& slot) {
+  std::array<char, sizeof slot.program + 1> name{};
+  for (size_t word = 0; word < slot.program.size(); ++word) store(&name[word * 8], slot.program[word].get());
+  return name.data();
+}
+
+}  // namespace wharf

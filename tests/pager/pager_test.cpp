@@ -1,0 +1,185 @@
+#include "pager/pager.h"
+
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "support/temp_dir.h"
+
+namespace wharf {
+namespace {
+
+using Pages = std::map<PageId, std::string>;
+
+Options tiny_options() {
+  Options options;
+  options.geometry = Geometry::tiny();
+  options.log_bytes_max = 512 << 10;
+  return options;
+}
+
+// Changes a few random pages, in the database and in `model`.
+void commit_random(Pager& pager, Pages& model, std::mt19937& random) {
+  Pages changed;
+  for (uint32_t count = 1 + random() % 6; count > 0; --count) {
+    const PageId id = first_user_page + 1 + random() % (random() % 2 == 0 ? 4 : 200);
+    std::string body = model.contains(id) ? model[id] : std::string(pager.body_bytes(), 0);
+    const size_t size = 1 + random() % (random() % 8 == 0 ? body.size() : 20);
+    std::generate_n(&body[random() % (body.size() - size + 1)], size,
+                    [&] { return static_cast<char>(random()); });
+    changed[id] = body;
+  }
+  const Pager::LanePtr lane = pager.lane();
+  const std::optional<Position> end = lane->commit(
+      [&](PageEditor& editor) {
+        for (const auto& [id, body] : changed) {
+          std::ranges::copy(body, model.contains(id) ? editor.edit(id) : editor.create(id));
+        }
+        return true;
+      },
+      pager.deadline());
+  lane->await_durable(end.value(), pager.deadline());
+  for (const auto& [id, body] : changed) model[id] = body;
+}
+
+void expect_pages(Lane& lane, const Pages& model) {
+  for (const auto& [id, body] : model) {
+    ASSERT_TRUE(std::string_view(lane.read(id).body(), body.size()) == body) << "page " << id;
+  }
+}
+
+void expect_newest_pages(Pager& pager, const Pages& model) {
+  const Pager::LanePtr lane = pager.lane();
+  lane->pin(Start::durable);
+  expect_pages(*lane, model);
+}
+
+Errc error_of(const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    return error.code();
+  }
+  return Errc{};
+}
+
+class PagerTest : public testing::Test {
+ protected:
+  void commit_many(Pager& pager, int count) {
+    for (int index = 0; index < count; ++index) commit_random(pager, model_, random_);
+  }
+
+  // Commits in a child that exits without closing.
+  void commit_and_crash(int count) {
+    if (const pid_t child = fork(); child != 0) {
+      ASSERT_EQ(waitpid(child, nullptr, 0), child);
+    } else {
+      Pager pager(path_, tiny_options());
+      commit_many(pager, count);
+      _exit(0);
+    }
+    Pager twin(dir_.file("twin.db"), tiny_options());  // the same commits, to bring the model along
+    commit_many(twin, count);
+  }
+
+  test::TempDir dir_;
+  std::string path_ = dir_.file();
+  Pages model_;
+  std::mt19937 random_{1};
+};
+
+TEST_F(PagerTest, SnapshotsKeepTheirPagesAcrossManyResets) {
+  Pager writer(path_, tiny_options());
+  Pager reader(path_, tiny_options());
+  std::vector<std::pair<Pager::LanePtr, Pages>> snapshots;
+  for (int round = 0; round < 120; ++round) {
+    commit_many(round % 2 == 0 ? writer : reader, static_cast<int>(random_() % 40));
+    if (snapshots.size() > 5) snapshots.erase(snapshots.begin() + 1 + static_cast<int>(random_() % 4));
+    snapshots.emplace_back(reader.lane(), model_).first->pin(Start::durable);
+    if (round % 3 == 0) writer.checkpoint(writer.deadline());
+    for (auto& [lane, pages] : snapshots) ASSERT_NO_FATAL_FAILURE(expect_pages(*lane, pages));
+  }
+  EXPECT_GE(writer.stats().log_resets, 40U);
+  EXPECT_LE(writer.stats().log_file_bytes, tiny_options().log_bytes_max);
+}
+
+TEST_F(PagerTest, ASnapshotPastTheCapExpiresAndIsNeverWrong) {
+  Options options = tiny_options();
+  options.retained_bytes_max = 16 << 10;
+  Pager pager(path_, options);
+  commit_many(pager, 500);
+  const Pages old = model_;
+  const Pager::LanePtr lane = pager.lane();
+  lane->pin(Start::durable);
+  commit_many(pager, 1000);
+  pager.checkpoint(pager.deadline());
+  EXPECT_EQ(error_of([&] { expect_pages(*lane, old); }), Errc::snapshot_expired);
+  expect_newest_pages(pager, model_);
+}
+
+TEST_F(PagerTest, AfterTheLastCloseTheMainFileAloneIsWhole) {
+  for (int round = 0; round < 4; ++round) {
+    Pager pager(path_, tiny_options());
+    expect_newest_pages(pager, model_);
+    commit_many(pager, round % 2 == 0 ? 400 : 1);
+  }
+  std::filesystem::copy_file(path_, dir_.file("copy.db"));
+  Pager copy(dir_.file("copy.db"), tiny_options());
+  expect_newest_pages(copy, model_);
+}
+
+TEST_F(PagerTest, EveryAcknowledgedCommitSurvivesRepeatedCrashes) {
+  for (const int count : {1, 300, 3, 700}) commit_and_crash(count);
+  Pager pager(path_, tiny_options());
+  expect_newest_pages(pager, model_);
+}
+
+TEST_F(PagerTest, ACrashedDatabaseWithoutItsLogIsRefused) {
+  commit_and_crash(5);
+  std::filesystem::remove(path_ + "-log");
+  EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
+}
+
+TEST_F(PagerTest, AnOlderMainFileBesideTheCurrentLogIsRefused) {
+  for (int round = 0; round < 3; ++round) {
+    if (round == 1) std::filesystem::copy_file(path_, dir_.file("older.db"));
+    Pager pager(path_, tiny_options());
+    commit_many(pager, 20);
+  }
+  std::filesystem::copy_file(dir_.file("older.db"), path_, std::filesystem::copy_options::overwrite_existing);
+  EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
+}
+
+TEST_F(PagerTest, ConcurrentCommitsLoseNoUpdate) {
+  constexpr uint64_t threads = 8;
+  constexpr uint64_t each = 1000;
+  const auto count = [&] {
+    Pager pager(path_, tiny_options());
+    const Pager::LanePtr lane = pager.lane();
+    const auto increment = [](PageEditor& editor) {
+      char* body = editor.edit(first_user_page);
+      store(body, load<uint64_t>(body) + 1);
+      return true;
+    };
+    for (uint64_t index = 0; index < each; ++index) {
+      const Position end = lane->commit(increment, pager.deadline()).value();
+      if (index % 4 == 3) lane->await_durable(end, pager.deadline());
+    }
+  };
+  std::vector<std::jthread> workers(threads);
+  for (std::jthread& worker : workers) worker = std::jthread(count);
+  workers.clear();
+
+  Pager pager(path_, tiny_options());
+  const Pager::LanePtr lane = pager.lane();
+  lane->pin(Start::durable);
+  EXPECT_EQ(load<uint64_t>(lane->read(first_user_page).body()), threads * each);
+}
+
+}  // namespace
+}  // namespace wharf
