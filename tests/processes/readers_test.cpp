@@ -1,0 +1,102 @@
+// Snapshots that outlive many log resets.
+#include <filesystem>
+
+#include "processes/bank.h"
+
+namespace wharf::test {
+namespace {
+
+class LongReader : public Bank {
+ protected:
+  Database start() {
+    hire(2);
+    for (int turn = 0; turn < 40; ++turn) EXPECT_TRUE(commits_more(turn % 2));
+    return open();
+  }
+};
+
+TEST_F(LongReader, KeepsItsSnapshotWhileTheLogResetsUnderItsCap) {
+  Database database = start();
+  const Table table = database.table("accounts");
+  std::vector<std::pair<Snapshot, Contents>> readers;
+  for (int reader = 0; reader < 4; ++reader) {
+    Snapshot snapshot = database.snapshot();
+    Contents contents = read_all(snapshot, table);
+    readers.emplace_back(std::move(snapshot), std::move(contents));
+    ASSERT_TRUE(log_resets(database, 30));
+  }
+  EXPECT_LE(std::filesystem::file_size(path_ + "-log"), log_bytes_max);
+
+  Snapshot fresh = database.snapshot();
+  for (auto& [snapshot, contents] : readers) {
+    EXPECT_EQ(read_all(snapshot, table), contents);
+    EXPECT_NE(read_all(fresh, table), contents);
+    EXPECT_NO_THROW(audit(std::move(snapshot)));
+  }
+  dismiss_all();
+}
+
+TEST_F(LongReader, WakesFromAStopToTheSameSnapshot) {
+  hire(2);
+  ASSERT_TRUE(commits_more(0));
+  Child reader([&] {
+    Database database = open();
+    const Table table = database.table("accounts");
+    Snapshot snapshot = database.snapshot();
+    const Contents before = read_all(snapshot, table);
+    raise(SIGSTOP);
+    if (read_all(snapshot, table) != before) throw std::runtime_error("the snapshot changed");
+    audit(std::move(snapshot));
+  });
+  ASSERT_TRUE(reader.stops());
+  Database database = open();
+  EXPECT_TRUE(log_resets(database, 100));
+  reader.signal(SIGCONT);
+  EXPECT_TRUE(reader.succeeds());
+  dismiss_all();
+}
+
+TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
+  hire(2);
+  for (int turn = 0; turn < 40; ++turn) ASSERT_TRUE(commits_more(turn % 2));
+  Child reader([&] {
+    const Snapshot snapshot = open().snapshot();
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(reader.stops());
+  Database database = open();
+  ASSERT_TRUE(eventually([&] { return database.stats().retained_bytes > 0; }));
+  reader.kill();
+  EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes == 0; }));
+  dismiss_all();
+}
+
+TEST_F(LongReader, ExpiresAtTheCapInsteadOfHoldingUpWritersOrReadingWrong) {
+  options_.retained_bytes_max = 1 << 20;
+  Database database = open();
+  const Table table = database.table("bulky");
+  const auto overwrite_all = [&](char fill) {
+    for (int batch = 0; batch < 200; ++batch) {
+      database.update([&](Transaction& transaction) {
+        for (int row = 0; row < 100; ++row) {
+          transaction.put(table, std::to_string(batch * 100 + row), std::string(200, fill));
+        }
+      });
+    }
+    database.checkpoint();
+  };
+  overwrite_all('a');
+  Snapshot snapshot = database.snapshot();
+  Child writer([&] { overwrite_all('b'); });  // four times the cap, through the inherited handle
+  ASSERT_TRUE(writer.succeeds());
+
+  EXPECT_LE(database.stats().retained_bytes, options_.retained_bytes_max);
+  const auto read_old_values = [&] {
+    for (const auto [key, value] : snapshot.scan(table)) ASSERT_EQ(value, std::string(200, 'a'));
+  };
+  EXPECT_EQ(error_of(read_old_values), Errc::snapshot_expired);
+  EXPECT_EQ(database.snapshot().get(table, "0"), std::string(200, 'b'));
+}
+
+}  // namespace
+}  // namespace wharf::test

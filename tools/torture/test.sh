@@ -1,0 +1,87 @@
+#!/bin/bash
+# Quick checks of the engine under torture, and of the checker: test.sh BIN_DIR CASE
+set -euo pipefail
+bin=$1
+dir=$(mktemp -d)
+trap 'rm -rf "$dir"' EXIT
+
+# The machine may be busy with other tests, so only a lasting stall counts here.
+torture() { "$bin/wharf-torture" --dir "$dir/db" --record "$dir/record" --processes 6 --stall-seconds 10 "$@"; }
+
+# expect_broken PROMISE_PATTERN COMMAND...
+expect_broken() {
+  local pattern=$1 status=0
+  shift
+  "$@" >"$dir/output" || status=$?
+  if [[ $status != 1 ]] || ! grep -E "^BROKEN +($pattern)" "$dir/output"; then
+    cat "$dir/output"
+    echo "expected a broken promise matching $pattern, and exit status 1 (got $status)"
+    return 1
+  fi
+}
+
+# doctor PROMISE_PATTERN FILE_GLOB AWK_PROGRAM: a passing record must fail once it is edited.
+doctor() {
+  rm -rf "$dir/doctored"
+  cp -r "$dir/record" "$dir/doctored"
+  for file in "$dir"/doctored/$2; do
+    awk "$3" "$file" >"$dir/edited"
+    mv "$dir/edited" "$file"
+  done
+  expect_broken "$1" "$bin/wharf-torture-check" judge "$dir/doctored" --round 0
+}
+
+# shellcheck disable=SC2016  # the single quotes hold awk programs
+case $2 in
+  default_geometry | tiny_geometry)
+    torture --geometry "${2%_geometry}" --seconds 2 --round-seconds 1 --faults-per-second 50
+    ;;
+  resumes_and_merges)
+    # Killing the supervisor leaves a record like that of a power cut.
+    "$bin/wharf-torture" --dir "$dir/db" --record "$dir/record" --processes 4 --seconds 60 --round-seconds 60 &
+    until grep -qs durable "$dir"/record/round-0/client-*; do
+      kill -0 $!
+      sleep 0.1
+    done
+    kill -KILL $!
+    torture --seconds 0.2
+    "$bin/wharf-torture-check" merge "$dir/record/results.jsonl" "$dir/record/results.jsonl" |
+      grep -E ' cuts=2 .* rounds_default=4 runs=2 '
+    ;;
+  catches_stale_cache)
+    expect_broken 'reads-see-a-prefix|serializable|long-readers' torture --plant stale_private_cache --seconds 20 \
+      --round-seconds 1
+    ;;
+  catches_lost_writes)
+    torture --geometry tiny --seconds 0.5
+    cp -r "$dir/db" "$dir/older"
+    torture --geometry tiny --seconds 0.5
+    rm -r "$dir/db"
+    mv "$dir/older" "$dir/db"
+    expect_broken 'reads-are-never-stale' torture --geometry tiny --seconds 0.5
+    ;;
+  catches_doctored_records)
+    torture --seconds 1 --faults-per-second 0 --keep
+    doctor acknowledged-commits-survive dump-1 '$1 != "receipt" || ++n % 2'
+    doctor reopening-yields dump-1 '$1 != "row" || ++n != 5'
+    doctor refused-means-never 'round-0/client-*' '$1 != "sent" && $1 != "durable"'
+    doctor reads-see-a-prefix 'round-0/client-*' '$1 == "read" && NF == 5 { $5 = 7 } 1'
+    doctor reads-are-never-stale 'round-0/client-*' '$1 == "attempt" { $3 = 1 } 1'
+    doctor one-commit-order 'round-0/client-*' '$1 == "ordered" { $2 = "9000000000000000000" } 1'
+    doctor transactions-see-their-own 'round-0/client-*' '$1 == "echo" { $3 = 7 } 1'
+    doctor 'only-overlap-conflicts' 'round-0/client-*' '$1 == "return" { $1 = "fail"; $3 = "conflict" } 1'
+    doctor exclusive-runs-alone 'round-0/client-*' '$3 == "begin" { $3 = "exclusive" } 1'
+    doctor errors-have-a-cause 'round-0/client-*' '$1 == "return" { $1 = "fail"; $3 = "busy" } 1'
+    doctor log-stays-under 'round-0/client-*' '1; END { print "log 2 1 0 0" }'
+    # One more call that never comes back, in a round that goes on for a long time after it.
+    hang='1; $1 == "call" { last = $2 } END { print "call", last, "update"; print "return", last "0" }'
+    doctor dead-holders 'round-0/client-0-1' "$hang"
+    doctor nobody-starves 'round-0/client-0-1' "$hang"
+    printf 'stop 1 5 somewhere\n' >>"$dir/record/round-0/faults"
+    doctor nobody-waits-for-the-paused 'round-0/client-0-1' "$hang"
+    ;;
+  *)
+    echo "no such case: $2" >&2
+    exit 2
+    ;;
+esac
