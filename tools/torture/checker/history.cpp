@@ -157,7 +157,8 @@ class ClientReader {
 // A process's nth death ends its nth life.
 void end_at_death(History& history, Call& call, uint32_t life) {
   for (const Fault& kill : history.kills) {
-    if (kill.process == call.process() && --life == 0) call.time.end = std::max(kill.time.end, call.time.begin);
+    if (kill.process == call.process() && --life == 0)
+      call.time.end = std::max(kill.time.end, call.time.begin);
   }
 }
 
@@ -175,8 +176,8 @@ bool History::reads_count(const Attempt& attempt) const {
 }
 
 std::string History::describe(const Attempt& attempt) const {
-  return fmt::format("attempt {} (client {}, {}, snapshot {}, position {})", attempt.id, client_of(attempt.id),
-                     call_of(attempt).kind, attempt.snapshot, attempt.position);
+  return fmt::format("attempt {} (client {}, {}, snapshot {}, position {})", attempt.id,
+                     client_of(attempt.id), call_of(attempt).kind, attempt.snapshot, attempt.position);
 }
 
 History read_history(const fs::path& record, uint32_t round) {

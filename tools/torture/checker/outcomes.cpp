@@ -38,7 +38,8 @@ Commits check_positions(const History& history, Verdict& verdict) {
     const bool in_order = commits.emplace(attempt.position, &attempt).second &&
                           attempt.position > std::max({latest, attempt.snapshot, history.before.position});
     verdict.expect(promise::order, in_order, [&] {
-      return history.describe(attempt) + " shares its position, or is not after its snapshot or its client's last";
+      return history.describe(attempt) +
+             " shares its position, or is not after its snapshot or its client's last";
     });
     latest = attempt.position;
   }
@@ -50,9 +51,10 @@ void check_no_holes(const History& history, const Commits& commits, Verdict& ver
   for (const auto& entry : history.attempts) {
     const Attempt& lost = entry.second;
     if (lost.position == 0 || history.committed(lost)) continue;
-    const auto witness = std::find_if(commits.upper_bound(lost.position), commits.end(), [&](const auto& later) {
-      return history.call_of(*later.second).handle_opened < history.call_of(lost).time.begin;
-    });
+    const auto witness =
+        std::find_if(commits.upper_bound(lost.position), commits.end(), [&](const auto& later) {
+          return history.call_of(*later.second).handle_opened < history.call_of(lost).time.begin;
+        });
     verdict.expect(promise::recovery, witness == commits.end(), [&] {
       return fmt::format("{} is gone, but the later {} is there", history.describe(lost),
                          history.describe(*witness->second));
@@ -92,7 +94,8 @@ void check_exclusives(const History& history, const Commits& commits, Verdict& v
     const Call& call = history.call_of(attempt);
     if (call.kind != "exclusive") continue;
     const auto next = commits.upper_bound(attempt.snapshot);
-    const bool overtaken = history.committed(attempt) && next != commits.end() && next->first < attempt.position;
+    const bool overtaken =
+        history.committed(attempt) && next != commits.end() && next->first < attempt.position;
     verdict.expect(promise::exclusive, !overtaken && call.error != "conflict",
                    [&] { return history.describe(attempt) + " met another commit"; });
   }
@@ -107,15 +110,19 @@ void check_conflicts(const History& history, Verdict& verdict) {
     const auto is_own = [&](const auto& access) {
       return access.first >= owned_key(client, 0) && access.last < owned_key(client + 1, 0);
     };
-    const auto is_own_or_add = [&](const Write& write) { return is_own(write) || write.kind == Write::Kind::add; };
+    const auto is_own_or_add = [&](const Write& write) {
+      return is_own(write) || write.kind == Write::Kind::add;
+    };
     const Call& call = history.call_of(attempt);
     Position& latest = latest_of_client[client];
     if (call.kind == "begin" && attempt.sent && latest <= attempt.snapshot &&
         std::ranges::all_of(attempt.reads, is_own) && std::ranges::all_of(attempt.writes, is_own_or_add)) {
-      verdict.expect(promise::overlap, call.error != "conflict",
-                     [&] { return history.describe(attempt) + " was refused, though nobody wrote what it read"; });
+      verdict.expect(promise::overlap, call.error != "conflict", [&] {
+        return history.describe(attempt) + " was refused, though nobody wrote what it read";
+      });
     }
-    if (attempt.sent && !history.refused(attempt)) latest = attempt.position != 0 ? attempt.position : UINT64_MAX;
+    if (attempt.sent && !history.refused(attempt))
+      latest = attempt.position != 0 ? attempt.position : UINT64_MAX;
   }
 }
 
@@ -144,7 +151,8 @@ void check_errors(const History& history, Verdict& verdict) {
     });
   }
   for (const std::string& crash : history.crashes) {
-    verdict.expect(promise::errors, false, [&] { return "a process died by itself (process, status): " + crash; });
+    verdict.expect(promise::errors, false,
+                   [&] { return "a process died by itself (process, status): " + crash; });
   }
 }
 

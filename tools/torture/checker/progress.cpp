@@ -1,9 +1,9 @@
 // Whether anybody waited for a paused or dead process.
 //
 // On a machine with many more processes than cores any one call may be slow, so a stall is a stretch in which
-// a running client was trying to commit and nobody's commit was acknowledged. Time is excused while the caller
-// itself was stopped, while the supervisor could not run either, and for the two documented exceptions: a
-// stopped holder of an exclusive transaction, and a stopped opener, who may be recovering.
+// a running client was trying to commit and nobody's commit was acknowledged. Time is excused while the
+// caller itself was stopped, while the supervisor could not run either, and for the two documented
+// exceptions: a stopped holder of an exclusive transaction, and a stopped opener, who may be recovering.
 #include <fmt/format.h>
 
 #include "checker/verdict.h"
@@ -90,7 +90,8 @@ class Progress {
       sleepers += fmt::format("; process {} was stopped at {}", stop.process, stop.step);
     }
     verdict_.expect(sleepers.empty() ? promise::dead : promise::paused, false, [&] {
-      return fmt::format("{} and nobody committed, from {}{}", describe(call, stall), silence.begin, sleepers);
+      return fmt::format("{} and nobody committed, from {}{}", describe(call, stall), silence.begin,
+                         sleepers);
     });
   }
 

@@ -2,9 +2,9 @@
 // snapshot's position, and again at its transaction's. The dump after the round is the last read.
 //
 // A commit whose client died before learning its position is "unplaced": its receipt proves that it happened,
-// some time after its snapshot. It is applied when a read first shows its effect, or its client commits again.
-// From then on every read must show all of it. The clients' habits (record_format.h) make sure that a read
-// which differs from the map points to one unplaced commit at most, so there is no search.
+// some time after its snapshot. It is applied when a read first shows its effect, or its client commits
+// again. From then on every read must show all of it. The clients' habits (record_format.h) make sure that a
+// read which differs from the map points to one unplaced commit at most, so there is no search.
 #include <fmt/format.h>
 
 #include <optional>
@@ -65,7 +65,8 @@ std::vector<Read> overwritten_rows(const Attempt& attempt) {
   std::vector<Read> reads;
   for (const Write& write : attempt.writes) {
     if (write.before == unread) continue;
-    reads.push_back({write.first, write.last, write.before == absent ? Rows{} : Rows{{write.first, write.before}}});
+    reads.push_back(
+        {write.first, write.last, write.before == absent ? Rows{} : Rows{{write.first, write.before}}});
   }
   return reads;
 }
@@ -111,7 +112,8 @@ class Replay {
         events.push_back({attempt.snapshot, Event::may_commit, &attempt});
       }
     }
-    std::ranges::stable_sort(events, {}, [](const Event& event) { return std::pair(event.position, event.kind); });
+    std::ranges::stable_sort(events, {},
+                             [](const Event& event) { return std::pair(event.position, event.kind); });
     return events;
   }
 
@@ -144,8 +146,8 @@ class Replay {
     for (size_t index = 0; index < reads.size();) {
       const std::optional<Difference> difference = model_.compare(reads[index++]);
       if (!difference) continue;
-      const auto cause =
-          std::ranges::find_if(unplaced_, [&](const auto& entry) { return accounts_for(*entry.second, *difference); });
+      const auto cause = std::ranges::find_if(
+          unplaced_, [&](const auto& entry) { return accounts_for(*entry.second, *difference); });
       if (cause == unplaced_.end()) return difference;
       place(*cause->second);
       index = 0;

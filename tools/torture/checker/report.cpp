@@ -96,7 +96,8 @@ Verdict merge_results(const std::vector<std::filesystem::path>& paths) {
       add(sum.steps, verdict.steps);
       for (const auto& [name, value] : verdict.peaks) sum.peak(name, value);
       for (const std::string& example : verdict.examples) {
-        sum.examples.push_back(fmt::format("{} round {}: {}", result.at("run").get<std::string>(), round, example));
+        sum.examples.push_back(
+            fmt::format("{} round {}: {}", result.at("run").get<std::string>(), round, example));
       }
     }
     ++sum.totals["runs"];

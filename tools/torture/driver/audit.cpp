@@ -78,7 +78,8 @@ void write_dump(const Settings& settings, uint32_t round) {
   });
   int status = 0;
   waitpid(auditor, &status, 0);
-  if (status != 0) dump.write("unreadable", "the reopening process crashed or hung, with wait status", status);
+  if (status != 0)
+    dump.write("unreadable", "the reopening process crashed or hung, with wait status", status);
   fs::rename(unfinished, settings.dump(round));
 }
 

@@ -22,8 +22,9 @@ class Client {
   Client(const Settings& settings, Identity identity)
       : settings_(settings),
         identity_(identity),
-        recorder_(settings.round_dir(identity.round) / fmt::format("client-{}-{}", identity.client, identity.life),
-                  settings.sync_record),
+        recorder_(
+            settings.round_dir(identity.round) / fmt::format("client-{}-{}", identity.client, identity.life),
+            settings.sync_record),
         attempt_id_(first_attempt_id(identity.client, identity.life)),
         random_({settings.seed, settings.shard, identity.round, attempt_id_}) {}
 
@@ -43,7 +44,9 @@ class Client {
     return false;
   }
 
-  void expect_handle(const wharf::Options& options) { recorder_.write("handle", now(), options.timeout.count()); }
+  void expect_handle(const wharf::Options& options) {
+    recorder_.write("handle", now(), options.timeout.count());
+  }
 
   void work(wharf::Database& database, const wharf::Options& options, uint32_t steps) {
     expect_handle(options);
@@ -224,7 +227,8 @@ void run_clients(const Settings& settings, uint32_t round, uint32_t process, uin
     }
     {
       std::jthread companion;
-      if (random.one_in(4)) companion = std::jthread(&Client::work, &helper, std::ref(*database), options, steps);
+      if (random.one_in(4))
+        companion = std::jthread(&Client::work, &helper, std::ref(*database), options, steps);
       main.work(*database, options, steps);
     }
     main.call("close", [&] { database.reset(); });

@@ -22,18 +22,21 @@ namespace fs = std::filesystem;
 void add_options(CLI::App& app, Settings& settings) {
   app.option_defaults()->always_capture_default();
   app.add_option("--dir", settings.dir, "Folder for the database")->required();
-  app.add_option("--record", settings.record, "Folder for the record, which a power cut must not touch [DIR/record]");
+  app.add_option("--record", settings.record,
+                 "Folder for the record, which a power cut must not touch [DIR/record]");
   app.add_option("--processes", settings.processes)->check(CLI::Range(2U, processes_max));
   app.add_option("--seconds", settings.seconds, "Time under load; 0 only judges an interrupted run")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--round-seconds", settings.round_seconds, "Time between judgements")->check(CLI::PositiveNumber);
+  app.add_option("--round-seconds", settings.round_seconds, "Time between judgements")
+      ->check(CLI::PositiveNumber);
   app.add_option("--faults-per-second", settings.faults_per_second)->check(CLI::NonNegativeNumber);
   app.add_option("--stall-seconds", settings.stall_seconds, "Longest allowed time with no commit")
       ->check(CLI::PositiveNumber);
   app.add_option("--seed", settings.seed);
   app.add_option("--shard", settings.shard, "This machine's number, when several run one seed");
   app.add_option("--geometry", settings.geometry)->check(CLI::IsMember({"default", "tiny"}));
-  app.add_option("--plant", settings.plant, "A bug to switch on, such as skip_log_sync or stale_private_cache");
+  app.add_option("--plant", settings.plant,
+                 "A bug to switch on, such as skip_log_sync or stale_private_cache");
   app.add_flag("--sync-record", settings.sync_record, "Write the record through, for a remote file system");
   app.add_flag("--keep", settings.keep, "Keep the records of rounds that passed");
 }
@@ -50,16 +53,19 @@ std::optional<uint32_t> newest_dump(const Settings& settings) {
   std::optional<uint32_t> newest;
   for (const fs::directory_entry& entry : fs::directory_iterator(settings.record)) {
     const std::string name = entry.path().filename();
-    if (name.starts_with("dump-")) newest = std::max<uint32_t>(newest.value_or(0), std::stoul(name.substr(5)));
+    if (name.starts_with("dump-"))
+      newest = std::max<uint32_t>(newest.value_or(0), std::stoul(name.substr(5)));
   }
   return newest;
 }
 
 bool run_checker(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe").parent_path() / "wharf-torture-check");
+  arguments.insert(arguments.begin(),
+                   fs::read_symlink("/proc/self/exe").parent_path() / "wharf-torture-check");
   const pid_t checker = spawn([&] {
     std::vector<char*> pointers(arguments.size() + 1);
-    std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+    std::ranges::transform(arguments, pointers.begin(),
+                           [](std::string& argument) { return argument.data(); });
     execv(pointers[0], pointers.data());
     throw std::system_error(errno, std::generic_category(), "cannot run " + arguments[0]);
   });

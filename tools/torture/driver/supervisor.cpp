@@ -29,8 +29,8 @@ class Supervisor {
         processes_(settings.processes) {}
 
   void run(Nanos duration) {
-    faults_.write("setup", fmt::format("seed-{}-shard-{}", settings_.seed, settings_.shard), settings_.geometry,
-                  settings_.processes);
+    faults_.write("setup", fmt::format("seed-{}-shard-{}", settings_.seed, settings_.shard),
+                  settings_.geometry, settings_.processes);
     const Nanos start = now();
     uint64_t injected = 0;
     for (Nanos last = start, time = start; time < start + duration && !crashed_; time = now()) {
@@ -102,7 +102,8 @@ class Supervisor {
 
   // Long pauses outlast the stall limit, so that whoever waits for the sleeper is caught.
   Nanos pick_pause() {
-    const size_t stopped = std::ranges::count_if(processes_, [](auto& other) { return other.resume_time != 0; });
+    const size_t stopped =
+        std::ranges::count_if(processes_, [](auto& other) { return other.resume_time != 0; });
     if (stopped < processes_.size() / 2 && random_.one_in(8)) {
       return static_cast<Nanos>(settings_.stall_seconds * second) + random_.between(500, 2000) * millisecond;
     }

@@ -156,7 +156,8 @@ void Writer::modify_shared_keys() {
     if (value && random_.one_in(5)) {
       value.reset();
     } else if (value && random_.one_in(2)) {
-      value->replace(random_.below(value->size() - unique_bytes + 1), unique_bytes, fresh_value(unique_bytes));
+      value->replace(random_.below(value->size() - unique_bytes + 1), unique_bytes,
+                     fresh_value(unique_bytes));
     } else {
       value = fresh_value(unique_bytes + pick_value_bytes());
     }
@@ -182,7 +183,8 @@ void Writer::modify_shared_range(uint32_t keys) {
 void Writer::modify_owned_keys() {
   const uint32_t index = random_.below(owned_keys_per_client);
   const Key first = owned_key(identity_.client, index);
-  const Key last = owned_key(identity_.client, std::min(index + random_.below(100), owned_keys_per_client - 1));
+  const Key last =
+      owned_key(identity_.client, std::min(index + random_.below(100), owned_keys_per_client - 1));
   if (random_.one_in(2)) get(first);
   if (random_.one_in(4)) scan(first, last, 10);
   if (random_.one_in(16)) {
@@ -214,7 +216,8 @@ void Writer::sign() {
   const uint64_t amount = uint64_t{1} << (identity_.client % clients_per_counter * 8);
   transaction_.add(table(counter), encode_key(counter), static_cast<int64_t>(amount));
   recorder_.note("add", counter, amount);
-  transaction_.put(transaction_.create_table(receipts_name), encode_receipt(identity_.round, attempt_id_), "");
+  transaction_.put(transaction_.create_table(receipts_name), encode_receipt(identity_.round, attempt_id_),
+                   "");
   wharf::reached("client.in_transaction");
 }
 
