@@ -1,0 +1,123 @@
+#include "check/history.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+
+namespace wharf::sim {
+namespace {
+
+std::string value_text(Digest value) {
+  if (value == not_fetched) return "(not fetched)";
+  return value >= zero_counter ? concat(value - zero_counter) : concat("#", std::hex, value);
+}
+
+// The keys on which the operation's result or effect depends.
+std::pair<Key, Key> extent(const Operation& operation) {
+  if (operation.found == no_key) return {operation.begin, operation.end};
+  if (operation.kind == Operation::read_first) return {operation.begin, operation.found + 1};
+  return {operation.found, operation.end};
+}
+
+bool disturbs(const Operation& write, const Operation& operation) {
+  if (write.table != operation.table) return false;
+  if (write.changes_tables()) return true;
+  if (!write.changes_rows()) return false;
+  const auto [begin, end] = extent(operation);
+  return operation.is_read() && write.begin < end && begin < write.end;
+}
+
+}  // namespace
+
+std::string position_text(Position position) {
+  constexpr int offset_bits = 22;
+  return concat(position >> offset_bits, ":", position % (1 << offset_bits));
+}
+
+std::string to_string(const Operation& operation) {
+  const std::string table = concat("t", operation.table);
+  const std::string range = concat(table, "[", operation.begin, ",", operation.end, ")");
+  const std::string row = operation.found == no_key
+                              ? "nothing"
+                              : concat("key ", operation.found, " = ", value_text(operation.value));
+  switch (operation.kind) {
+    case Operation::read_first:
+      return concat("first in ", range, " is ", row);
+    case Operation::read_last:
+      return concat("last in ", range, " is ", row);
+    case Operation::put:
+      return concat("put ", table, " key ", operation.begin, " = ", value_text(operation.value));
+    case Operation::erase:
+      return concat("erase ", range);
+    case Operation::add:
+      return concat("add ", operation.value, " to ", table, " key ", operation.begin);
+    case Operation::find_table:
+      return concat("find ", table, " gives id ", operation.table_id);
+    case Operation::create_table:
+      return concat("create ", table, " gives id ", operation.table_id);
+    case Operation::drop_table:
+      return concat("drop ", table, " with id ", operation.table_id);
+    case Operation::savepoint:
+      return "savepoint";
+    case Operation::rollback:
+      return concat("roll back to savepoint ", operation.begin);
+  }
+  return {};
+}
+
+Record& History::begin(int process, std::optional<Position> snapshot) {
+  highest_known_ = std::max(highest_known_, snapshot.value_or(0));
+  return records_.emplace_back(Record{.id = records_.size(),
+                                      .process = process,
+                                      .epoch = durable_by_epoch_.size() - 1,
+                                      .snapshot = snapshot, .changes_since = snapshot.value_or(0),
+                                      .began = ++clock_});
+}
+
+void History::call_commit(Record& record) {
+  record.outcome = Record::undetermined;
+  record.position_floor = highest_known_;
+  record.commit_called = ++clock_;
+}
+
+void History::end_commit(Record& record, Record::Outcome outcome, Position position) {
+  record.outcome = outcome;
+  record.position = position;
+  record.commit_ended = ++clock_;
+  highest_known_ = std::max(highest_known_, position);
+}
+
+void History::acknowledge(Position position) {
+  durable_by_epoch_.back() = std::max(durable(), position);
+}
+
+void History::process_died(int process) {
+  for (Record& record : records_) {
+    if (record.process == process && record.commit_ended == never) record.commit_ended = ++clock_;
+  }
+}
+
+void History::begin_epoch() {
+  highest_known_ = durable();
+  durable_by_epoch_.push_back(highest_known_);
+}
+
+bool History::overlapped(const Record& record) const {
+  return std::ranges::any_of(records_, [&](const Record& other) {
+    if (&other == &record || other.epoch != record.epoch || other.outcome == Record::uncommitted) return false;
+    if (other.outcome == Record::ordered && other.position <= record.changes_since) return false;
+    return std::ranges::any_of(other.operations, [&](const Operation& write) {
+      return std::ranges::any_of(record.operations, [&](const Operation& own) { return disturbs(write, own); });
+    });
+  });
+}
+
+bool History::drop_attempted(uint64_t table_id) const {
+  return std::ranges::any_of(records_, [&](const Record& record) {
+    return std::ranges::any_of(record.operations, [&](const Operation& operation) {
+      return operation.kind == Operation::drop_table && operation.table_id == table_id;
+    });
+  });
+}
+
+}  // namespace wharf::sim

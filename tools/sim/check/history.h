@@ -1,0 +1,113 @@
+// What the clients asked for and what they were told. It knows nothing of the engine's insides.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "wharf/stats.h"
+
+namespace wharf::sim {
+
+// Keys are known by their rank, and values by a digest.
+using Key = int32_t;
+inline constexpr Key no_key = -1;
+using Digest = uint64_t;
+inline constexpr Digest absent = 0;
+inline constexpr Digest not_fetched = 1;
+// A counter's digest is this plus its value, so the model can add to it.
+inline constexpr Digest zero_counter = uint64_t{1} << 63;
+
+struct Operation {
+  enum Kind {
+    read_first,  // the first row in [begin, end) was `found`, holding `value`
+    read_last,
+    put,    // `value` under `begin`
+    erase,  // [begin, end)
+    add,    // `value` to the counter under `begin`
+    find_table,
+    create_table,
+    drop_table,
+    savepoint,
+    rollback,  // to this transaction's savepoint number `begin`
+  };
+
+  Kind kind = read_first;
+  int table = 0;          // which name
+  uint64_t table_id = 0;  // what the engine called it, or 0 for none
+  Key begin = 0;
+  Key end = 0;
+  Key found = no_key;
+  Digest value = absent;
+
+  bool is_read() const { return kind == read_first || kind == read_last; }
+  bool changes_rows() const { return kind == put || kind == erase || kind == add; }
+  bool changes_tables() const { return kind == create_table || kind == drop_table; }
+};
+
+std::string to_string(const Operation& operation);
+std::string position_text(Position position);
+
+// Orders the events of one run.
+using Tick = uint64_t;
+inline constexpr Tick never = UINT64_MAX;
+
+// One snapshot, bulk load, or attempt at a transaction.
+struct Record {
+  enum Outcome {
+    uncommitted,   // it only read, rolled back or was refused
+    undetermined,  // its commit has not returned, or never will, or gave outcome_unknown
+    ordered,       // at `position`
+  };
+
+  size_t id = 0;
+  int process = 0;
+  size_t epoch = 0;
+  std::optional<Position> snapshot;
+  Position changes_since = 0;  // only later commits can conflict with it
+  Tick began = 0;  // when the snapshot was known
+  std::vector<Operation> operations;
+
+  Outcome outcome = uncommitted;
+  Position position = 0;
+  Position position_floor = 0;  // the highest position that anyone knew of when its commit was called
+  Tick commit_called = never;
+  Tick commit_ended = never;
+};
+
+// An epoch lasts from one recovery to the next. Commits that are ordered but not durable may be lost
+// between epochs, and nowhere else.
+class History {
+ public:
+  History(int tables, Key keys) : tables_(tables), keys_(keys) {}
+
+  int tables() const { return tables_; }
+  Key keys() const { return keys_; }
+  const std::deque<Record>& records() const { return records_; }
+  const std::vector<Position>& durable_by_epoch() const { return durable_by_epoch_; }
+  // The highest position that a client has been told is durable.
+  Position durable() const { return durable_by_epoch_.back(); }
+
+  Record& begin(int process, std::optional<Position> snapshot);
+  void call_commit(Record& record);
+  void end_commit(Record& record, Record::Outcome outcome, Position position = 0);
+  void acknowledge(Position position);
+  void process_died(int process);
+  void begin_epoch();
+
+  // Whether another transaction may have changed, after the record's snapshot, anything that it touched.
+  bool overlapped(const Record& record) const;
+  bool drop_attempted(uint64_t table_id) const;
+
+ private:
+  int tables_;
+  Key keys_;
+  std::deque<Record> records_;
+  std::vector<Position> durable_by_epoch_{0};
+  Position highest_known_ = 0;
+  Tick clock_ = 0;
+};
+
+}  // namespace wharf::sim

@@ -1,0 +1,209 @@
+#include "injector.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "world.h"
+
+namespace wharf::sim {
+namespace {
+
+// Longer than any timeout, so whoever waits for the paused process fails.
+constexpr Nanos pause_max = 2 * patient_timeout;
+constexpr Nanos stall_max = 30 * millisecond;
+constexpr int64_t sweep_pause_commits = 40;
+
+}  // namespace
+
+Injector::Injector(World& world, uint64_t seed)
+    : world_(world), plan_(world.plan), random_(seed), distance_(draw_distance()) {}
+
+int64_t Injector::draw_distance() {
+  return plan_.fault_steps == 0 ? INT64_MAX : static_cast<int64_t>(random_.between(1, 8 * plan_.fault_steps));
+}
+
+void Injector::at_step(Step step) {
+  if (plan_.strike && plan_.strike->step == world_.steps && enabled_) strike(plan_.strike->fault);
+  uint32_t& aimed = world_.scheduler.thread().steps_until_fault;
+  if (aimed != 0 && --aimed == 0) strike_at_random();
+  // Loads are most of the steps, and the least interesting places to stop.
+  distance_ -= step == Step::load ? 1 : 6;
+  if (distance_ <= 0) {
+    distance_ = draw_distance();
+    strike_at_random();
+  }
+}
+
+void Injector::at_named_step(const char* name) {
+  end_due_pauses();
+  if (last_io_error_ != 0 && plan_.seed % 2 == 0 && random_.one_in(16)) evict();
+  const std::string_view text = name;
+  const uint32_t visits = ++visits_[text];
+  const bool favourite = Random(checksum(text) ^ plan_.seed).one_in(plan_.favourite_one_in);
+  if (random_.one_in(favourite ? 2 + visits / 4 : plan_.aim_one_in * (2 + visits))) {
+    world_.scheduler.thread().steps_until_fault = random_.one_in(2) ? 1 : random_.scaled(1, 60);
+  }
+}
+
+void Injector::at_commit() {
+  for (Pause& pause : pauses_) --pause.commits_left;
+}
+
+void Injector::stop() {
+  enabled_ = false;
+  heal();
+}
+
+void Injector::heal() {
+  for (Pause& pause : pauses_) end_pause(pause);
+  disk_full_until_ = std::min(disk_full_until_, world_.now());
+  failing_process_ = nullptr;
+}
+
+void Injector::strike_at_random() {
+  if (!enabled_ || faults_ >= plan_.faults_max || !plan_.faults.any()) return;
+  ++faults_;
+  strike(plan_.faults.draw(random_));
+}
+
+void Injector::strike(Fault fault) {
+  Process& process = world_.scheduler.process();
+  const std::string_view name = fault_names[static_cast<size_t>(fault)];
+  world_.count("fault.", name);
+  world_.trace("FAULT ", name);
+  switch (fault) {
+    case Fault::kill:
+      kill(process);
+      break;
+    case Fault::kill_all:
+      kill_all();
+      break;
+    case Fault::cut_power:
+      cut_power();
+      break;
+    case Fault::pause:
+      pause(process);
+      break;
+    case Fault::stall_thread:
+      return world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(5 * microsecond, stall_max)));
+    case Fault::fail_call:
+      failing_process_ = &process;
+      only_sync_fails_ = !plan_.strike && random_.one_in(2);
+      return;
+    case Fault::fill_disk:
+      disk_full_until_ = world_.now() + static_cast<Nanos>(random_.scaled(100 * microsecond, 50 * millisecond));
+      return;
+    case Fault::fail_write_back:
+    case Fault::count:
+      return fail_write_back();
+  }
+  world_.scheduler.yield();
+}
+
+void Injector::kill(Process& process) {
+  if (!process.alive) return;
+  process.alive = false;
+  last_kill_ = world_.now();
+  for (Pause& pause : pauses_) {
+    if (pause.process == &process) end_pause(pause);
+  }
+  world_.files.close_all(process);
+  world_.history.process_died(process.id);
+}
+
+void Injector::kill_all() {
+  for (Process& process : world_.scheduler.processes()) {
+    if (&process != &world_.director) kill(process);
+  }
+}
+
+void Injector::cut_power() {
+  kill_all();
+  world_.files.cut_power(random_);
+  world_.history.begin_epoch();
+}
+
+void Injector::pause(Process& process) {
+  // With everyone paused nothing would happen, so one of them goes on.
+  const bool others_run = std::ranges::any_of(world_.scheduler.processes(), [&](const Process& other) {
+    return other.alive && other.paused_until <= world_.now() && &other != &process && &other != &world_.director;
+  });
+  std::vector<Pause*> paused;
+  for (Pause& pause : pauses_) {
+    if (pause.end > world_.now()) paused.push_back(&pause);
+  }
+  if (!others_run && !paused.empty()) end_pause(*paused[random_.below(paused.size())]);
+
+  const bool brief = (!others_run && paused.empty()) || (!plan_.strike && random_.one_in(5));
+  const Nanos length = brief ? static_cast<Nanos>(random_.scaled(10 * microsecond, 60 * millisecond)) : pause_max;
+  const int64_t commits = plan_.strike ? sweep_pause_commits : static_cast<int64_t>(random_.scaled(1, 127));
+  if (plan_.strike) world_.actions_left += sweep_pause_commits;
+  process.paused_until = world_.now() + length;
+  const bool first_opener = process.opening && std::ranges::none_of(world_.scheduler.processes(), [](const Process& other) {
+    return other.alive && other.attached;
+  });
+  pauses_.push_back({&process, process.paused_until, commits, process.exclusive_transactions > 0, first_opener});
+}
+
+void Injector::end_pause(Pause& pause) {
+  if (pause.end <= world_.now()) return;
+  pause.end = pause.process->paused_until = world_.now();
+  if (pause.process->alive) world_.trace("p", pause.process->id, " resumes");
+}
+
+// A sleeper wakes in the middle of someone else's work, and often runs a while before that goes on.
+// It may soon be stopped again, one step further into its plan.
+void Injector::end_due_pauses() {
+  for (Pause& pause : pauses_) {
+    if (pause.end <= world_.now() || pause.commits_left > 0 || !random_.one_in(6)) continue;
+    end_pause(pause);
+    world_.scheduler.resume_first(*pause.process, static_cast<int64_t>(random_.scaled(1, 500)));
+  }
+}
+
+bool Injector::take_call_failure(bool is_sync) {
+  if (failing_process_ != &world_.scheduler.process() || (only_sync_fails_ && !is_sync)) return false;
+  failing_process_ = nullptr;
+  return true;
+}
+
+bool Injector::disk_full() const {
+  return disk_full_until_ > world_.now();
+}
+
+void Injector::note_io_error() {
+  last_io_error_ = world_.now();
+}
+
+void Injector::fail_write_back() {
+  for (Inode& inode : world_.files.inodes()) {
+    // A file that is never synced has no way to learn of it.
+    if (inode.file.name().ends_with("-old") || !inode.file.dirty() || random_.one_in(3)) continue;
+    world_.trace("write-back of ", inode.file.name(), " fails");
+    inode.file.fail_write_back(random_);
+    ++inode.write_back_errors;
+    note_io_error();
+  }
+}
+
+void Injector::evict() {
+  for (Inode& inode : world_.files.inodes()) {
+    if (!inode.file.evict(random_)) continue;
+    world_.count("fault.", "evict");
+    world_.trace("FAULT pages of ", inode.file.name(), " whose write-back failed are evicted");
+  }
+}
+
+bool Injector::paused_since(Nanos time) const {
+  return std::ranges::any_of(pauses_, [&](const Pause& pause) { return pause.end >= time; });
+}
+
+bool Injector::exclusive_paused_since(Nanos time) const {
+  return std::ranges::any_of(pauses_, [&](const Pause& pause) { return pause.in_exclusive && pause.end >= time; });
+}
+
+bool Injector::recovery_paused_since(Nanos time) const {
+  return std::ranges::any_of(pauses_, [&](const Pause& pause) { return pause.in_recovery && pause.end >= time; });
+}
+
+}  // namespace wharf::sim

@@ -1,0 +1,75 @@
+// Decides when faults strike, carries them out, and remembers which errors they excuse.
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "plan.h"
+
+namespace wharf::sim {
+
+class World;
+
+enum class Step { load, store, call };
+
+class Injector {
+ public:
+  Injector(World& world, uint64_t seed);
+
+  void at_step(Step step);
+  void at_named_step(const char* name);
+  void at_commit();
+
+  void heal();  // ends every pause and disk fault
+  void stop();  // and brings no more
+  void kill_all();
+  void cut_power();
+
+  // Whether the calling process's system call is to fail. A fault waits for the next call that can.
+  bool take_call_failure(bool is_sync);
+  bool disk_full() const;
+  void note_io_error();
+
+  // What has happened since a given time, or is still going on.
+  bool disk_full_since(Nanos time) const { return disk_full_until_ >= time; }
+  bool io_error_since(Nanos time) const { return last_io_error_ >= time; }
+  bool killed_since(Nanos time) const { return last_kill_ >= time; }
+  bool paused_since(Nanos time) const;
+  bool exclusive_paused_since(Nanos time) const;
+  bool recovery_paused_since(Nanos time) const;
+
+ private:
+  struct Pause {
+    Process* process;
+    Nanos end;
+    int64_t commits_left;  // by others, after which it ends at one of their named steps
+    bool in_exclusive;
+    bool in_recovery;
+  };
+
+  void strike_at_random();
+  void strike(Fault fault);
+  void kill(Process& process);
+  void pause(Process& process);
+  void end_pause(Pause& pause);
+  void end_due_pauses();
+  void fail_write_back();
+  void evict();
+  int64_t draw_distance();
+
+  World& world_;
+  const Plan& plan_;
+  Random random_;
+  bool enabled_ = true;
+  uint32_t faults_ = 0;
+  int64_t distance_;
+  std::unordered_map<std::string_view, uint32_t> visits_;
+  std::vector<Pause> pauses_;
+  const Process* failing_process_ = nullptr;
+  bool only_sync_fails_ = false;
+  Nanos disk_full_until_ = 0;
+  Nanos last_io_error_ = 0;
+  Nanos last_kill_ = 0;
+};
+
+}  // namespace wharf::sim

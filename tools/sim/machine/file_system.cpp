@@ -1,0 +1,104 @@
+#include "machine/file_system.h"
+
+#include <algorithm>
+
+#include "base/fail.h"
+
+namespace wharf::sim {
+
+using platform::Access;
+using platform::LockKind;
+
+Inode* FileSystem::find(const std::string& path) {
+  const auto found =
+      std::ranges::find_if(inodes_, [&](const Inode& inode) { return inode.linked && inode.file.name() == path; });
+  return found == inodes_.end() ? nullptr : &*found;
+}
+
+Inode& FileSystem::create(const std::string& name, bool mapped_for_writing) {
+  Inode& inode = inodes_.emplace_back(name, mapped_for_writing);
+  inode.identity = ++identities_used_;
+  return inode;
+}
+
+int FileSystem::describe(Inode& inode, Process& owner, bool writable) {
+  descriptions_[descriptors_used_] = {&inode, &owner, writable, inode.errors_reported};
+  return descriptors_used_++;
+}
+
+int FileSystem::open(const std::string& path, Access access, Process& owner) {
+  Inode* inode = find(path);
+  if (inode == nullptr) {
+    if (access != Access::create) return -1;
+    inode = &create(path, path.ends_with("-shm"));
+    inode->linked = true;
+  }
+  return describe(*inode, owner, access != Access::read);
+}
+
+int FileSystem::open_anonymous(const std::string& label, Process& owner) {
+  return describe(create(label, true), owner, true);
+}
+
+void FileSystem::close(int descriptor) {
+  std::erase_if(locks_, [&](const Lock& lock) { return lock.descriptor == descriptor; });
+  descriptions_.erase(descriptor);
+}
+
+void FileSystem::close_all(const Process& owner) {
+  std::erase_if(locks_, [&](const Lock& lock) { return description(lock.descriptor).owner == &owner; });
+  std::erase_if(descriptions_, [&](const auto& entry) { return entry.second.owner == &owner; });
+}
+
+bool FileSystem::blocked(int descriptor, uint64_t offset, uint64_t size, LockKind kind) {
+  const Inode* inode = description(descriptor).inode;
+  return std::ranges::any_of(locks_, [&](const Lock& lock) {
+    return lock.inode == inode && lock.descriptor != descriptor && lock.begin < offset + size &&
+           offset < lock.end && (kind == LockKind::exclusive || lock.kind == LockKind::exclusive);
+  });
+}
+
+bool FileSystem::try_lock(int descriptor, uint64_t offset, uint64_t size, LockKind kind) {
+  if (blocked(descriptor, offset, size, kind)) return false;
+  unlock(descriptor, offset, size);
+  locks_.push_back({descriptor, description(descriptor).inode, offset, offset + size, kind});
+  return true;
+}
+
+void FileSystem::unlock(int descriptor, uint64_t offset, uint64_t size) {
+  std::vector<Lock> remaining;
+  for (const Lock& lock : locks_) {
+    if (lock.descriptor != descriptor) {
+      remaining.push_back(lock);
+      continue;
+    }
+    Lock before = lock;
+    Lock after = lock;
+    before.end = std::min(lock.end, offset);
+    after.begin = std::max(lock.begin, offset + size);
+    if (before.begin < before.end) remaining.push_back(before);
+    if (after.begin < after.end) remaining.push_back(after);
+  }
+  locks_ = std::move(remaining);
+}
+
+void FileSystem::sync_directory() {
+  for (Inode& inode : inodes_) inode.name_durable = inode.linked;
+}
+
+void FileSystem::remove(const std::string& path) {
+  INVARIANT(!in_use());
+  inodes_.remove_if([&](const Inode& inode) { return inode.file.name() == path; });
+}
+
+void FileSystem::cut_power(Random& random) {
+  INVARIANT(!in_use());
+  inodes_.remove_if([&](const Inode& inode) { return !inode.linked || (!inode.name_durable && random.one_in(2)); });
+  for (Inode& inode : inodes_) {
+    inode.file.cut_power(random);
+    inode.name_durable = true;
+    inode.errors_reported = inode.write_back_errors;
+  }
+}
+
+}  // namespace wharf::sim

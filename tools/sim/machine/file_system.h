@@ -1,0 +1,80 @@
+// One directory, its open file descriptions and their byte locks, by Linux's rules.
+#pragma once
+
+#include <list>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "machine/scheduler.h"
+#include "machine/stored_file.h"
+#include "platform/file.h"
+
+namespace wharf::sim {
+
+struct Inode {
+  Inode(const std::string& name, bool mapped_for_writing) : file(name, mapped_for_writing) {}
+
+  StoredFile file;
+  uint64_t identity = 0;
+  bool linked = false;
+  bool name_durable = false;
+  uint64_t write_back_errors = 0;
+  uint64_t errors_reported = 0;  // to anyone. A new description is told of the rest
+};
+
+struct Description {
+  Inode* inode = nullptr;
+  Process* owner = nullptr;
+  bool writable = false;
+  uint64_t errors_reported = 0;
+};
+
+class FileSystem {
+ public:
+  // A descriptor, or -1 if there is no such file.
+  int open(const std::string& path, platform::Access access, Process& owner);
+  int open_anonymous(const std::string& label, Process& owner);
+  void close(int descriptor);
+  void close_all(const Process& owner);
+  Description& description(int descriptor) { return descriptions_.at(descriptor); }
+  bool in_use() const { return !descriptions_.empty(); }
+
+  bool try_lock(int descriptor, uint64_t offset, uint64_t size, platform::LockKind kind);
+  void unlock(int descriptor, uint64_t offset, uint64_t size);
+  bool blocked(int descriptor, uint64_t offset, uint64_t size, platform::LockKind kind);
+
+  void sync_directory();
+  void remove(const std::string& path);  // durably; it must not be open
+  void cut_power(Random& random);        // nothing may be open
+
+  std::list<Inode>& inodes() { return inodes_; }
+  Inode* find(const std::string& path);
+  // The file whose mappings cover this address, if any.
+  const StoredFile* mapped_at(const void* address) const {
+    for (const Inode& inode : inodes_) {
+      const auto offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(inode.file.data());
+      if (offset < StoredFile::bytes_max) return &inode.file;
+    }
+    return nullptr;
+  }
+
+ private:
+  struct Lock {
+    int descriptor;
+    const Inode* inode;
+    uint64_t begin, end;
+    platform::LockKind kind;
+  };
+
+  Inode& create(const std::string& name, bool mapped_for_writing);
+  int describe(Inode& inode, Process& owner, bool writable);
+
+  std::list<Inode> inodes_;
+  std::map<int, Description> descriptions_;
+  std::vector<Lock> locks_;
+  int descriptors_used_ = 0;
+  uint64_t identities_used_ = 0;
+};
+
+}  // namespace wharf::sim

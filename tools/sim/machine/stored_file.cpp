@@ -1,0 +1,191 @@
+#include "machine/stored_file.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "base/fail.h"
+
+namespace wharf::sim {
+namespace {
+
+// Address ranges are used again, all zeros, because fresh memory is most of the cost of a short run.
+std::vector<char*> spare_ranges;
+
+char* take_range() {
+  if (!spare_ranges.empty()) {
+    char* range = spare_ranges.back();
+    spare_ranges.pop_back();
+    return range;
+  }
+  void* range = mmap(nullptr, StoredFile::bytes_max, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  INVARIANT(range != MAP_FAILED);
+  return static_cast<char*>(range);
+}
+
+void zero(char* range, uint64_t begin, uint64_t end) {
+  constexpr uint64_t by_hand_bytes_max = 2 << 20;
+  constexpr uint64_t system_page_bytes_max = 64 << 10;
+  const uint64_t middle = std::min(end, round_up(begin + by_hand_bytes_max, system_page_bytes_max));
+  std::memset(range + begin, 0, middle - begin);
+  if (middle < end) INVARIANT(madvise(range + middle, end - middle, MADV_DONTNEED) == 0);
+}
+
+}  // namespace
+
+StoredFile::StoredFile(std::string name, bool mapped_for_writing)
+    : name_(std::move(name)), mapped_for_writing_(mapped_for_writing), data_(take_range()) {}
+
+StoredFile::~StoredFile() {
+  resize(0);
+  spare_ranges.push_back(data_);
+}
+
+StoredFile::Ranges::interval_type StoredFile::blocks(uint64_t offset, uint64_t size) {
+  return Ranges::interval_type::right_open(offset / block_bytes * block_bytes,
+                                           round_up(offset + size, block_bytes));
+}
+
+bool StoredFile::has_space(uint64_t offset, uint64_t size) const {
+  return boost::icl::contains(allocated_, blocks(offset, size));
+}
+
+Position& StoredFile::stamp_of(uint64_t sector) {
+  if (sector >= stamps_.size()) stamps_.resize(sector + 1);
+  return stamps_[sector];
+}
+
+Position StoredFile::newest_stamp(uint64_t offset) const {
+  const uint64_t sector = offset / sector_bytes;
+  Position newest = sector < stamps_.size() ? stamps_[sector] : 0;
+  if (const auto found = unsynced_.find(sector); found != unsynced_.end()) {
+    for (const Version& version : found->second.earlier) newest = std::max(newest, version.stamp);
+  }
+  return newest;
+}
+
+void StoredFile::before_change(uint64_t offset, uint64_t size, Position stamp) {
+  if (mapped_for_writing_) return;
+  for (uint64_t sector = offset / sector_bytes; sector * sector_bytes < offset + size; ++sector) {
+    Unsynced& unsynced = unsynced_[sector];
+    unsynced.dirty = true;
+    Version& version = unsynced.earlier.emplace_back();
+    std::memcpy(version.bytes.data(), data_ + sector * sector_bytes, sector_bytes);
+    version.stamp = std::exchange(stamp_of(sector), stamp);
+  }
+}
+
+void StoredFile::restore(uint64_t sector, const Version& version) {
+  std::memcpy(data_ + sector * sector_bytes, version.bytes.data(), sector_bytes);
+  stamp_of(sector) = version.stamp;
+}
+
+void StoredFile::resize(uint64_t size) {
+  INVARIANT(size <= bytes_max);
+  if (size < size_) {
+    zero(data_, size, size_);
+    allocated_ -= blocks(round_up(size, block_bytes), bytes_max);
+    stamps_.resize(std::min<uint64_t>(stamps_.size(), round_up(size, sector_bytes) / sector_bytes));
+  }
+  size_ = size;
+}
+
+void StoredFile::write(uint64_t offset, ByteSpan bytes, Position stamp) {
+  allocate(offset, bytes.size());
+  before_change(offset, bytes.size(), stamp);
+  std::memcpy(data_ + offset, bytes.data(), bytes.size());
+}
+
+void StoredFile::truncate(uint64_t size) {
+  if (size < size_ && !mapped_for_writing_) discard(size, size_ - size);
+  resize(size);
+}
+
+void StoredFile::allocate(uint64_t offset, uint64_t size) {
+  if (!has_space(offset, size)) allocated_ += blocks(offset, size);
+  resize(std::max(size_, offset + size));
+}
+
+void StoredFile::discard(uint64_t offset, uint64_t size) {
+  const uint64_t end = std::min(size_, offset + size);
+  if (offset >= end) return;
+  for (const auto& range : allocated_ & Ranges::interval_type::right_open(offset, end)) {
+    before_change(range.lower(), range.upper() - range.lower(), 0);
+    std::memset(data_ + range.lower(), 0, range.upper() - range.lower());
+  }
+  allocated_ -=
+      Ranges::interval_type::right_open(round_up(offset, block_bytes), end / block_bytes * block_bytes);
+}
+
+void StoredFile::sync() {
+  std::erase_if(unsynced_, [](const auto& entry) { return entry.second.dirty; });
+  durable_size_ = size_;
+}
+
+bool StoredFile::dirty() const {
+  return std::ranges::any_of(unsynced_, [](const auto& entry) { return entry.second.dirty; });
+}
+
+void StoredFile::fail_write_back(Random& random) {
+  const uint64_t written_one_in = random.pick({0, 2, 8});
+  std::erase_if(unsynced_, [&](const auto& entry) { return entry.second.dirty && random.one_in(written_one_in); });
+  for (auto& [sector, unsynced] : unsynced_) unsynced.dirty = false;
+}
+
+bool StoredFile::evict(Random& random) {
+  const uint64_t kept_one_in = random.pick({0, 2});
+  return 0 != std::erase_if(unsynced_, [&](const auto& entry) {
+    const auto& [sector, unsynced] = entry;
+    if (unsynced.dirty || (sector + 1) * sector_bytes > size_ || random.one_in(kept_one_in)) return false;
+    restore(sector, unsynced.earlier.front());
+    return true;
+  });
+}
+
+void StoredFile::write_back_mapping() {
+  if (!mapped_for_writing_) return;
+  for (const auto& range : allocated_) {
+    for (uint64_t offset = range.lower(); offset < range.upper(); offset += block_bytes) {
+      const char* block = data_ + offset;
+      const bool blank = block[0] == 0 && std::memcmp(block, block + 1, block_bytes - 1) == 0;
+      if (!blank) written_back_blocks_[offset].assign(block, block_bytes);
+    }
+  }
+}
+
+void StoredFile::mix_mapping(Random& random) {
+  const uint64_t stale_one_in = random.pick({0, 1, 2, 8});
+  for (const auto& range : allocated_) {
+    for (uint64_t offset = range.lower(); offset < range.upper(); offset += block_bytes) {
+      if (!random.one_in(stale_one_in)) continue;
+      std::string& stale = written_back_blocks_[offset];
+      stale.resize(block_bytes);
+      std::memcpy(data_ + offset, stale.data(), std::min(block_bytes, size_ - offset));
+    }
+  }
+  if (random.one_in(4)) resize(random.below(size_ / block_bytes + 1) * block_bytes);
+}
+
+void StoredFile::cut_power(Random& random) {
+  if (mapped_for_writing_) return mix_mapping(random);
+  // From all sectors lost, through a few holes in what was written, to none.
+  const uint64_t lost_one_in = random.pick({1, 1, 2, 4, 16, 0});
+  const bool only_oldest = random.one_in(2);
+  const uint64_t low = std::min(size_, durable_size_);
+  const uint64_t high = std::max(size_, durable_size_);
+  const uint64_t between = std::max(low, random.between(low, high) / sector_bytes * sector_bytes);
+  const uint64_t surviving_size = random.pick({size_, size_, durable_size_, between});
+  size_ = high;
+  for (const auto& [sector, unsynced] : unsynced_) {
+    if (!random.one_in(lost_one_in) && (unsynced.dirty || random.one_in(4))) continue;
+    const uint64_t chosen = only_oldest ? 0 : random.below(unsynced.earlier.size());
+    allocate(sector * sector_bytes, sector_bytes);
+    restore(sector, unsynced.earlier[chosen]);
+  }
+  unsynced_.clear();
+  resize(surviving_size);
+  durable_size_ = size_;
+}
+
+}  // namespace wharf::sim

@@ -1,0 +1,85 @@
+// One file: its bytes in the page cache, and what the disk may hold instead.
+//
+// The cache is one flat range of memory, which every mapping points into. For each sector that is not
+// known to be on disk, the versions it has had since its last good sync are kept; a power cut picks any
+// one of them. A failed write-back leaves sectors clean and yet not on disk: no later sync writes them,
+// and an eviction brings their old bytes back.
+#pragma once
+
+#include <array>
+#include <boost/icl/interval_set.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "machine/random.h"
+#include "wharf/stats.h"
+
+namespace wharf::sim {
+
+inline constexpr uint64_t sector_bytes = 512;
+inline constexpr uint64_t block_bytes = 4096;  // the unit of disk space
+
+class StoredFile {
+ public:
+  static constexpr uint64_t bytes_max = uint64_t{1} << 38;
+
+  // A `mapped_for_writing` file changes with no calls to write(), so its sectors are not followed.
+  StoredFile(std::string name, bool mapped_for_writing);
+  StoredFile(const StoredFile&) = delete;
+  StoredFile& operator=(const StoredFile&) = delete;
+  ~StoredFile();
+
+  const std::string& name() const { return name_; }
+  char* data() const { return data_; }
+  uint64_t size() const { return size_; }
+  bool has_space(uint64_t offset, uint64_t size) const;
+
+  // `stamp` labels the sectors with the version of the page that they belong to.
+  void write(uint64_t offset, ByteSpan bytes, Position stamp);
+  // The highest label that the sector has in the cache or may have on disk.
+  Position newest_stamp(uint64_t offset) const;
+  void truncate(uint64_t size);
+  void allocate(uint64_t offset, uint64_t size);
+  void discard(uint64_t offset, uint64_t size);
+
+  void sync();
+  bool dirty() const;
+  void fail_write_back(Random& random);
+  bool evict(Random& random);  // whether anything was evicted
+
+  // Notes the bytes of a file that is mapped for writing, as if the kernel wrote them back now.
+  void write_back_mapping();
+  void cut_power(Random& random);
+
+ private:
+  struct Version {
+    std::array<char, sector_bytes> bytes;
+    Position stamp;
+  };
+  struct Unsynced {
+    std::vector<Version> earlier;  // the first is the last one known to be on disk
+    bool dirty = true;
+  };
+  using Ranges = boost::icl::interval_set<uint64_t>;
+
+  static Ranges::interval_type blocks(uint64_t offset, uint64_t size);
+  Position& stamp_of(uint64_t sector);
+  void before_change(uint64_t offset, uint64_t size, Position stamp);
+  void restore(uint64_t sector, const Version& version);
+  void resize(uint64_t size);
+  void mix_mapping(Random& random);
+
+  std::string name_;
+  bool mapped_for_writing_;
+  char* data_;
+  uint64_t size_ = 0;
+  uint64_t durable_size_ = 0;
+  Ranges allocated_;
+  std::vector<Position> stamps_;
+  std::map<uint64_t, Unsynced> unsynced_;
+  std::map<uint64_t, std::string> written_back_blocks_;
+};
+
+}  // namespace wharf::sim

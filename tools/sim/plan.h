@@ -1,0 +1,98 @@
+// Everything that varies from run to run. Each seed switches most features off and leans on the rest,
+// which finds more than running them all at once in equal measure.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "check/history.h"
+#include "machine/scheduler.h"
+#include "wharf/options.h"
+
+namespace wharf::sim {
+
+// A whole number for each enumerator below `count`.
+template <class Enum>
+struct Weights {
+  std::array<uint32_t, static_cast<size_t>(Enum::count)> values{};
+
+  uint32_t& operator[](Enum which) { return values[static_cast<size_t>(which)]; }
+  uint32_t operator[](Enum which) const { return values[static_cast<size_t>(which)]; }
+  bool any() const { return values != decltype(values){}; }
+  Enum draw(Random& random) const { return static_cast<Enum>(random.weighted(values)); }
+};
+
+enum class Action {
+  update,
+  update_deferred,
+  begin_and_commit,
+  exclusive,
+  blind_write,
+  large_transaction,
+  bulk_load,
+  change_tables,
+  read,
+  read_everything,
+  hold_snapshot,
+  checkpoint,
+  reopen,
+  inspect,
+  count
+};
+
+enum class Fault { kill, pause, cut_power, fail_call, stall_thread, kill_all, fill_disk, fail_write_back, count };
+inline constexpr std::array<std::string_view, static_cast<size_t>(Fault::count)> fault_names{
+    "kill", "pause", "cut_power", "fail_call", "stall_thread", "kill_all", "fill_disk", "fail_write_back"};
+
+enum class Ending { close, close_and_keep_main_file, kill_all, cut_power, count };
+
+// The bound on recovering from a dead process. With it as the timeout, a longer wait shows as an error.
+inline constexpr Nanos patient_timeout = 2 * second;
+
+struct Plan {
+  uint64_t seed = 0;
+  Options options;
+  Schedule schedule;
+  Nanos sync_time = 100 * microsecond;  // the longest; also scales the time that clients think
+  uint32_t unusual_one_in = 0;          // for the engine's `sometimes`
+  uint32_t split_one_in = 4;            // copies and writes that are interrupted part-way
+
+  int processes = 3;
+  int threads_max = 1;  // clients on each handle
+  uint32_t read_only_one_in = 0;
+  int rounds = 1;
+  int actions_per_round = 100;
+  Weights<Action> actions;
+  Weights<Ending> endings;
+
+  int tables = 1;
+  Key keys = 32;
+  uint32_t key_bytes_max = 8;
+  uint32_t value_bytes_max = 200;
+  uint32_t huge_value_one_in = 0;
+  uint32_t operations_max = 4;  // in an ordinary transaction
+
+  // Random faults come at this many steps' distance on average, or are aimed at named steps.
+  Weights<Fault> faults;
+  uint32_t fault_steps = 0;
+  uint32_t aim_one_in = 0;        // at a name's first visit; later visits are less likely
+  uint32_t favourite_one_in = 0;  // the share of names at which every few visits bring a fault
+  uint32_t faults_max = 0;
+
+  // A sweep's one fault.
+  struct Strike {
+    uint64_t step;
+    Fault fault;
+  };
+  std::optional<Strike> strike;
+
+  bool impatient() const { return options.timeout.count() < patient_timeout; }
+  bool retention_is_tight() const { return options.retained_bytes_max < Options().retained_bytes_max; }
+};
+
+Plan random_plan(uint64_t seed);
+std::string to_string(const Plan& plan);
+
+}  // namespace wharf::sim

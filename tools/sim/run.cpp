@@ -1,0 +1,160 @@
+// A run is a few rounds. In each, processes open the database, act and close it, and those that are killed
+// are replaced. A round ends with everyone closing, with everyone killed, or with a power cut. Last, with
+// no more faults, one process must be able to read everything and to commit.
+#include "run.h"
+
+#include <algorithm>
+#include <iostream>
+
+#include "check/checker.h"
+#include "workload/client.h"
+
+namespace wharf::sim {
+namespace {
+
+constexpr Nanos run_time_max = 1000 * second;
+constexpr int final_attempts_max = 8;
+
+class Director {
+ public:
+  explicit Director(World& world) : world_(world), plan_(world.plan), keys_(plan_) {}
+
+  void direct() {
+    for (int round = 0; round < plan_.rounds; ++round) {
+      world_.trace("round ", round + 1);
+      world_.actions_left = plan_.actions_per_round;
+      while (world_.actions_left > 0) {
+        if (running() < plan_.processes) start([this] { serve(); });
+        wait();
+      }
+      end_round(plan_.endings.draw(world_.random));
+    }
+    world_.injector.stop();
+    start([this] { check_last_state(); });
+    while (running() > 0) wait();
+    world_.scheduler.stop();
+  }
+
+ private:
+  int64_t running() const { return std::ranges::count(world_.scheduler.processes(), true, &Process::alive) - 1; }
+
+  void wait() {
+    world_.scheduler.sleep(static_cast<Nanos>(world_.random.scaled(microsecond, 8 * plan_.sync_time + millisecond)));
+    if (world_.now() > run_time_max) world_.violate("no end after ", run_time_max / second, " s");
+    if (plan_.faults[Fault::cut_power] != 0 && world_.random.one_in(100)) {
+      for (Inode& inode : world_.files.inodes()) inode.file.write_back_mapping();
+    }
+  }
+
+  void start(const std::function<void()>& main) {
+    Process& process = world_.scheduler.add_process();
+    world_.scheduler.add_thread(process, [this, &process, main] {
+      main();
+      process.alive = false;
+    });
+  }
+
+  void end_round(Ending ending) {
+    world_.injector.heal();
+    if (ending == Ending::kill_all) {
+      world_.trace("all processes are killed");
+      return world_.injector.kill_all();
+    }
+    if (ending == Ending::cut_power) {
+      world_.trace("the power is cut");
+      return world_.injector.cut_power();
+    }
+    while (running() > 0) wait();
+    if (ending == Ending::close_and_keep_main_file && main_file_is_whole_) {
+      world_.trace("the side files are deleted");
+      world_.count("", "main_file_alone");
+      for (const char* suffix : {"-log", "-shm", "-old"}) world_.files.remove(database_path + suffix);
+    }
+  }
+
+  std::optional<Database> open(bool read_only, bool patient) {
+    Options options = plan_.options;
+    options.read_only = read_only;
+    if (patient) options.timeout = std::chrono::nanoseconds(patient_timeout);
+    const Attempt attempt{.start = world_.now(), .opening = true};
+    world_.trace(read_only ? "opens, read-only" : "opens");
+    main_file_is_whole_ = false;
+    std::optional<Database> database;
+    Process& process = world_.scheduler.process();
+    process.opening = true;
+    try {
+      database = Database::open(database_path, options);
+      created_ = true;
+    } catch (const Error& error) {
+      require_excuse(world_, error, attempt);
+    }
+    process.opening = false;
+    process.attached = database.has_value();
+    return database;
+  }
+
+  void close(std::optional<Database>& database) {
+    const Nanos start = world_.now();
+    world_.trace("closes");
+    world_.scheduler.process().attached = false;
+    database.reset();
+    const Injector& injector = world_.injector;
+    main_file_is_whole_ = !world_.files.in_use() && plan_.read_only_one_in == 0 && !plan_.impatient() &&
+                          !injector.killed_since(start) && !injector.io_error_since(start) &&
+                          !injector.disk_full_since(start) && !injector.paused_since(start);
+  }
+
+  void serve() {
+    while (world_.actions_left > 0) {
+      const bool read_only = created_ && world_.random.one_in(plan_.read_only_one_in);
+      std::optional<Database> database = open(read_only, false);
+      if (!database) {
+        world_.scheduler.sleep(millisecond);
+        continue;
+      }
+      const auto act = [&] { Client(world_, keys_, *database, read_only).run(); };
+      std::list<platform::Thread> threads;
+      for (uint64_t more = world_.random.below(plan_.threads_max); more > 0; --more) threads.emplace_back(act);
+      act();
+      threads.clear();
+      close(database);
+    }
+  }
+
+  // An error from before the faults stopped may still be waiting to be reported, so it tries again.
+  void check_last_state() {
+    for (int attempt = 0; attempt < final_attempts_max; ++attempt) {
+      std::optional<Database> database = open(false, true);
+      if (!database) continue;
+      Client client(world_, keys_, *database, false);
+      if (client.perform(Action::read_everything) && client.perform(Action::update) &&
+          client.perform(Action::checkpoint) && client.perform(Action::read_everything)) {
+        return;
+      }
+    }
+    world_.violate("the database does not work again once the faults have stopped");
+  }
+
+  World& world_;
+  const Plan& plan_;
+  KeySpace keys_;
+  bool created_ = false;
+  bool main_file_is_whole_ = false;  // the last close was undisturbed
+};
+
+}  // namespace
+
+Outcome run(const Plan& plan, const Settings& settings, Counters& counters) {
+  if (settings.trace) std::cout << to_string(plan) << '\n';
+  World world(plan, settings, counters);
+  Director director(world);
+  world.scheduler.add_thread(world.director, [&] { director.direct(); });
+  world.scheduler.run();
+  world.count("", "steps", world.steps);
+  if (!world.violation.empty()) return {world.violation, world.steps};
+  const Verdict verdict = judge(world.history);
+  if (!verdict.complete) world.count("", "histories_too_ambiguous");
+  return {verdict.violation, world.steps};
+}
+
+}  // namespace wharf::sim

@@ -1,0 +1,219 @@
+// The simulator's definitions of platform/file.h. Each call is a step, and may be made to fail.
+#include "platform/file.h"
+
+#include "pager/page.h"
+#include "world.h"
+
+namespace wharf::platform {
+
+using sim::Step;
+using sim::StoredFile;
+using sim::World;
+
+namespace {
+
+// Takes the step that starts a system call.
+template <class... Parts>
+World& enter(const Parts&... call) {
+  World& world = World::current();
+  world.step(Step::call);
+  if constexpr (sizeof...(call) > 0) world.trace("    ", call...);
+  return world;
+}
+
+StoredFile& stored(int descriptor) {
+  return World::current().files.description(descriptor).inode->file;
+}
+
+StoredFile& writable(int descriptor) {
+  World& world = World::current();
+  if (!world.files.description(descriptor).writable) {
+    world.violate("changed or locked ", stored(descriptor).name(), " through a read-only descriptor");
+  }
+  return stored(descriptor);
+}
+
+[[noreturn]] void fail_call(World& world, Errc code, const std::string& path, const char* call) {
+  world.trace("    ", call, " of ", path, " fails with ", to_string(code));
+  if (code == Errc::io) world.injector.note_io_error();
+  fail(code, path, "simulated failure of ", call);
+}
+
+void maybe_fail(World& world, const std::string& path, const char* call) {
+  if (world.injector.take_call_failure(false)) fail_call(world, Errc::io, path, call);
+}
+
+void need_space(World& world, const StoredFile& file, uint64_t offset, uint64_t size, const char* call) {
+  if (world.injector.disk_full() && !file.has_space(offset, size)) fail_call(world, Errc::no_space, file.name(), call);
+}
+
+void take_disk_time(World& world) {
+  world.scheduler.sleep(static_cast<Nanos>(world.random.between(1, world.plan.sync_time / 2)));
+  world.step(Step::call);
+}
+
+// The stamp of the page that the sector at `at` belongs to, in a write of whole pages to the main file.
+// This is where the promise that no older page image is written over a newer one is checked.
+Position checked_stamp(World& world, const StoredFile& file, uint64_t offset, ByteSpan bytes, uint64_t at) {
+  const uint64_t page_bytes = world.plan.options.geometry.page_bytes;
+  const uint64_t page = at / page_bytes;
+  if (file.name() != sim::database_path || page == 0) return 0;
+  if (offset % page_bytes != 0 || bytes.size() % page_bytes != 0) world.violate("wrote part of page ", page);
+  const auto header = load<PageHeader>(&bytes[page * page_bytes - offset]);
+  if (header.id != page) world.violate("wrote an image of page ", header.id, " over page ", page);
+  if (const Position newest = file.newest_stamp(at); header.stamp < newest) {
+    world.violate("wrote page ", page, " as of ", sim::position_text(header.stamp), " over its image as of ",
+                  sim::position_text(newest));
+  }
+  if (world.settings.trace && at % page_bytes == 0) {
+    world.trace("      page ", page, " as of ", sim::position_text(header.stamp));
+  }
+  return header.stamp;
+}
+
+}  // namespace
+
+Mapping::~Mapping() = default;
+
+std::optional<File> File::open(const std::string& path, Access access, const File* /*like*/) {
+  World& world = enter("open ", path);
+  maybe_fail(world, path, "open");
+  if (access == Access::create && world.injector.disk_full() && world.files.find(path) == nullptr) {
+    fail_call(world, Errc::no_space, path, "open");
+  }
+  const int descriptor = world.files.open(path, access, world.scheduler.process());
+  if (descriptor < 0) return std::nullopt;
+  return File(descriptor, path);
+}
+
+File File::anonymous(const std::string& label) {
+  World& world = enter();
+  return {world.files.open_anonymous(label, world.scheduler.process()), label};
+}
+
+File::~File() {
+  if (descriptor_ >= 0) enter("close ", path_).files.close(descriptor_);
+}
+
+FileStatus File::status() const {
+  const sim::Inode& inode = *enter().files.description(descriptor_).inode;
+  return {.size = inode.file.size(), .identity = inode.identity, .links = inode.linked ? 1U : 0U};
+}
+
+bool File::on_network_file_system() const {
+  return false;
+}
+
+size_t File::read(uint64_t offset, MutableBytes into) const {
+  maybe_fail(enter(), path_, "read");
+  const StoredFile& file = stored(descriptor_);
+  size_t done = 0;
+  while (done < into.size() && offset + done < file.size()) {
+    World& world = World::current();
+    size_t part = std::min<uint64_t>(into.size() - done, file.size() - offset - done);
+    const bool split = done == 0 && world.random.one_in(world.plan.split_one_in);
+    if (split) part = world.random.between(1, part);
+    std::memcpy(&into[done], file.data() + offset + done, part);
+    done += part;
+    if (split) world.step(Step::load);
+  }
+  return done;
+}
+
+// It goes sector by sector, and may be interrupted or fail between any two.
+void File::write(uint64_t offset, ByteSpan bytes) const {
+  World& world = enter("write ", bytes.size(), " bytes to ", path_, " at ", offset);
+  StoredFile& file = writable(descriptor_);
+  const uint64_t end = offset + bytes.size();
+  const uint64_t split = world.random.one_in(world.plan.split_one_in) ? world.random.between(offset, end) : end;
+  const uint64_t failure = world.injector.take_call_failure(false) ? world.random.between(offset, end) : UINT64_MAX;
+  for (uint64_t at = offset; at < end;) {
+    const uint64_t next = std::min(end, round_up(at + 1, sim::sector_bytes));
+    if (at > offset && at <= split && split < next) world.step(Step::call);
+    if (failure <= next) fail_call(world, Errc::io, path_, "write");
+    need_space(world, file, at, next - at, "write");
+    file.write(at, bytes.subspan(at - offset, next - at), checked_stamp(world, file, offset, bytes, at));
+    at = next;
+  }
+}
+
+void File::sync() const {
+  World& world = enter();
+  take_disk_time(world);
+  world.trace("    sync ", path_);
+  sim::Description& description = world.files.description(descriptor_);
+  sim::Inode& inode = *description.inode;
+  if (world.injector.take_call_failure(true)) {
+    inode.file.fail_write_back(world.random);
+    ++inode.write_back_errors;
+    world.injector.note_io_error();
+  } else {
+    inode.file.sync();
+  }
+  take_disk_time(world);
+  if (description.errors_reported == inode.write_back_errors) return;
+  description.errors_reported = inode.errors_reported = inode.write_back_errors;
+  fail_call(world, Errc::io, path_, "sync");
+}
+
+void File::truncate(uint64_t size) const {
+  maybe_fail(enter("truncate ", path_, " to ", size), path_, "truncate");
+  writable(descriptor_).truncate(size);
+}
+
+void File::allocate(uint64_t offset, uint64_t size) const {
+  World& world = enter("allocate ", size, " bytes of ", path_, " at ", offset);
+  maybe_fail(world, path_, "allocate");
+  need_space(world, stored(descriptor_), offset, size, "allocate");
+  writable(descriptor_).allocate(offset, size);
+}
+
+void File::discard(uint64_t offset, uint64_t size) const {
+  enter("discard ", size, " bytes of ", path_, " at ", offset);
+  writable(descriptor_).discard(offset, size);
+}
+
+void File::start_write_back(uint64_t /*offset*/, uint64_t /*size*/) const {
+  enter();
+}
+
+void File::await_write_back(uint64_t /*offset*/, uint64_t /*size*/) const {
+  take_disk_time(enter());
+}
+
+void File::start_read(uint64_t /*offset*/, uint64_t /*size*/) const {}
+
+Mapping File::map(size_t size, Access access) const {
+  enter();
+  return {(access == Access::read ? stored(descriptor_) : writable(descriptor_)).data(), size};
+}
+
+bool File::try_lock(uint64_t offset, uint64_t size, LockKind kind) const {
+  World& world = enter();
+  if (kind == LockKind::exclusive) writable(descriptor_);
+  const bool taken = world.files.try_lock(descriptor_, offset, size, kind);
+  world.trace("    ", taken ? "lock " : "cannot lock ", path_, " at ", offset,
+              kind == LockKind::shared ? ", shared" : ", exclusively");
+  return taken;
+}
+
+void File::unlock(uint64_t offset, uint64_t size) const {
+  enter("unlock ", path_, " at ", offset).files.unlock(descriptor_, offset, size);
+}
+
+bool File::locked_by_another(uint64_t offset, uint64_t size) const {
+  return enter().files.blocked(descriptor_, offset, size, LockKind::exclusive);
+}
+
+std::string resolve_path(const std::string& path) {
+  return path;
+}
+
+void sync_directory_of(const std::string& path) {
+  World& world = enter("sync the directory");
+  take_disk_time(world);
+  maybe_fail(world, path, "directory sync");
+  world.files.sync_directory();
+}
+
+}  // namespace wharf::platform

@@ -1,0 +1,146 @@
+// The simulator's definitions of platform/atomic.h, platform/process.h and base/hooks.h.
+#include "platform/process.h"
+
+#include "base/hooks.h"
+#include "world.h"
+
+namespace wharf {
+
+using sim::Step;
+using sim::World;
+
+namespace {
+
+// The engine reaches this once it alone has the files and is about to rebuild the shared state.
+constexpr std::string_view recovery_step = "open.recover";
+
+// On Linux, either fault would be a SIGBUS.
+void check_mapped(World& world, const void* address, size_t size) {
+  const sim::StoredFile* file = world.files.mapped_at(address);
+  if (file == nullptr || size == 0) return;
+  const auto offset = static_cast<uint64_t>(static_cast<const char*>(address) - file->data());
+  if (offset + size > file->size()) {
+    world.violate("touched a mapping of ", file->name(), " at ", offset, ", past its end at ", file->size());
+  }
+  if (world.injector.disk_full() && file->name().ends_with("-shm") && !file->has_space(offset, size)) {
+    world.violate("touched a hole in ", file->name(), " at ", offset, " while the disk is full");
+  }
+}
+
+void copy_part(World& world, char* to, const char* from, size_t size) {
+  world.step(world.files.mapped_at(to) == nullptr ? Step::load : Step::store);
+  check_mapped(world, to, size);
+  check_mapped(world, from, size);
+  if (size > 0) std::memcpy(to, from, size);
+}
+
+}  // namespace
+
+void reached(const char* step) {
+  World& world = World::current();
+  world.count("step.", step);
+  world.trace("  ", step);
+  if (step == recovery_step) world.history.begin_epoch();
+  world.injector.at_named_step(step);
+  world.step(Step::store);
+}
+
+bool planted(const char* bug) {
+  const std::string& chosen = World::current().settings.planted_bug;
+  return !chosen.empty() && chosen == bug;
+}
+
+bool sometimes(const char* choice) {
+  World& world = World::current();
+  if (!world.random.one_in(world.plan.unusual_one_in)) return false;
+  world.count("step.", choice);
+  world.trace("  ", choice, " (by choice)");
+  return true;
+}
+
+namespace platform {
+
+void before_shared_access(const void* address, bool is_write) {
+  World& world = World::current();
+  world.step(is_write ? Step::store : Step::load);
+  check_mapped(world, address, 1);
+}
+
+// The two parts are copied in either order, as memcpy promises none.
+void copy_shared(void* to, const void* from, size_t size) {
+  World& world = World::current();
+  char* target = static_cast<char*>(to);
+  const char* source = static_cast<const char*>(from);
+  if (size < 2 || !world.random.one_in(world.plan.split_one_in)) return copy_part(world, target, source, size);
+  const size_t split = world.random.between(1, size - 1);
+  const bool forwards = world.random.one_in(2);
+  if (forwards) copy_part(world, target, source, split);
+  copy_part(world, target + split, source + split, size - split);
+  if (!forwards) copy_part(world, target, source, split);
+}
+
+Nanos now() {
+  World& world = World::current();
+  world.scheduler.spend(25);
+  return world.now();
+}
+
+void sleep_for(Nanos duration) {
+  World& world = World::current();
+  world.step(Step::load);
+  world.scheduler.sleep(std::max(duration, microsecond));
+}
+
+void spin_once() {
+  sleep_for(microsecond);
+}
+
+void yield() {
+  sleep_for(5 * microsecond);
+}
+
+void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {
+  World& world = World::current();
+  world.step(Step::call);
+  if (word.load() != expected || world.random.one_in(50)) return;
+  world.scheduler.wait(&word, std::max(timeout, microsecond), channels);
+  world.step(Step::load);
+}
+
+int futex_wake(const Atomic<uint32_t>& word, int waiters, uint32_t channels) {
+  World& world = World::current();
+  world.step(Step::call);
+  return world.scheduler.wake(&word, waiters, channels);
+}
+
+uint64_t random_u64() {
+  return World::current().random.next();
+}
+
+int process_id() {
+  return World::current().scheduler.process().id;
+}
+
+std::string program_name() {
+  return "wharf-sim";
+}
+
+uint64_t fork_count() {
+  return 0;
+}
+
+struct Thread::State {
+  const sim::Thread& thread;
+};
+
+Thread::Thread(std::function<void()> body) {
+  sim::Scheduler& scheduler = World::current().scheduler;
+  state_ = std::make_unique<State>(State{scheduler.add_thread(scheduler.process(), std::move(body))});
+}
+
+Thread::~Thread() {
+  World::current().scheduler.join(state_->thread);
+}
+
+}  // namespace platform
+}  // namespace wharf

@@ -1,0 +1,257 @@
+#include "workload/client.h"
+
+namespace wharf::sim {
+namespace {
+
+constexpr size_t held_snapshots_max = 3;
+
+struct ChangeOfMind {};  // thrown from the body of an update
+
+bool only_reads(Action action) {
+  return action == Action::read || action == Action::read_everything || action == Action::hold_snapshot ||
+         action == Action::inspect;
+}
+
+// Marks the process as one that others may have to wait for.
+class ExclusiveScope {
+ public:
+  ExclusiveScope(Process& process, bool exclusive) : process_(process), count_(exclusive ? 1 : 0) {
+    process_.exclusive_transactions += count_;
+  }
+  ~ExclusiveScope() { process_.exclusive_transactions -= count_; }
+
+ private:
+  Process& process_;
+  int count_;
+};
+
+}  // namespace
+
+void Client::run() {
+  Random& random = world_.random;
+  // An early look at everything keeps the checker's candidates few.
+  bool in_doubt = !random.one_in(4);
+  while (world_.actions_left > 0) {
+    Action action = in_doubt ? Action::read_everything : world_.plan.actions.draw(random);
+    if (!in_doubt) --world_.actions_left;
+    if (action == Action::reopen) break;
+    if (read_only_ && !only_reads(action)) action = Action::read;
+    const bool succeeded = perform(action);
+    in_doubt = !succeeded && attempt_.record != nullptr && attempt_.record->outcome == Record::undetermined;
+    if (!succeeded || read_only_) world_.scheduler.sleep(world_.plan.sync_time);
+    bodies_.maybe_think();
+  }
+  while (!held_.empty()) perform(Action::hold_snapshot);
+}
+
+bool Client::perform(Action action) {
+  attempt_ = {.start = world_.now(), .may_wait_for_exclusive = !only_reads(action)};
+  try {
+    dispatch(action);
+    if (ticket_ && world_.random.one_in(3)) await_ticket();
+    return true;
+  } catch (const Error& error) {
+    Record* record = attempt_.record;
+    if (record != nullptr && record->outcome == Record::undetermined) {
+      const bool unknown = error.code() == Errc::outcome_unknown;
+      world_.history.end_commit(*record, unknown ? Record::undetermined : Record::uncommitted);
+    }
+    require_excuse(world_, error, attempt_);
+    if (error.code() == Errc::not_found) remembered_table_.reset();
+    return false;
+  }
+}
+
+void Client::dispatch(Action action) {
+  const auto either_way = [&](const Body& body) {
+    world_.random.one_in(2) ? update(body, false) : transact(body, false);
+  };
+  const Body ordinary = [&](Writer& writer) { bodies_.read_and_write(writer); };
+  const Body large = [&](Writer& writer) { bodies_.write_much(writer); };
+  switch (action) {
+    case Action::update:
+    case Action::update_deferred:
+      return update(ordinary, action == Action::update_deferred);
+    case Action::begin_and_commit:
+      return transact(ordinary, false);
+    case Action::exclusive:
+      return transact(world_.random.one_in(8) ? large : ordinary, true);
+    case Action::blind_write:
+      return write_blindly();
+    case Action::large_transaction:
+      return either_way(large);
+    case Action::change_tables:
+      return either_way([&](Writer& writer) { bodies_.change_tables(writer); });
+    case Action::bulk_load:
+      return bulk_load();
+    case Action::read:
+    case Action::read_everything:
+      return read(action == Action::read_everything);
+    case Action::hold_snapshot:
+      return use_held_snapshot();
+    case Action::checkpoint:
+      world_.trace("asks for a checkpoint");
+      return database_.checkpoint();
+    case Action::inspect:
+      if (database_.attachments().empty()) world_.violate("an open handle is not among the attachments");
+      if (const Position known = world_.history.durable(); database_.stats().durable < known) {
+        world_.violate("stats has a durable position below ", position_text(known));
+      }
+      return;
+    case Action::reopen:
+    case Action::count:
+      return;
+  }
+}
+
+Record& Client::begin_record(const Snapshot& snapshot, Position durable_before, bool is_durable) {
+  const Position position = snapshot.position();
+  Record& record = world_.history.begin(world_.scheduler.process().id, position);
+  attempt_.record = &record;
+  if (world_.settings.trace) world_.trace("T", record.id, " begins at ", position_text(position));
+  if (position < durable_before) {
+    world_.violate("transaction ", record.id, " began at ", position_text(position), ", after ",
+                   position_text(durable_before), " had been acknowledged");
+  }
+  if (is_durable) world_.history.acknowledge(position);
+  return record;
+}
+
+void Client::commit_record(Position position, bool is_durable) {
+  Record& record = *attempt_.record;
+  if (world_.settings.trace) {
+    world_.trace("T", record.id, is_durable ? " is committed at " : " is ordered at ", position_text(position));
+  }
+  if (position != record.snapshot && position < record.position_floor) {
+    world_.violate("transaction ", record.id, " was ordered at ", position_text(position), ", before ",
+                   position_text(record.position_floor), " which came earlier in time");
+  }
+  world_.history.end_commit(record, Record::ordered, position);
+  if (is_durable) {
+    world_.history.acknowledge(position);
+  } else {
+    ticket_ = {position};
+  }
+  world_.count("", "commits");
+  world_.injector.at_commit();
+}
+
+void Client::update(const Body& body, bool deferred) {
+  History& history = world_.history;
+  const Position durable_before = history.durable();
+  const auto run_body = [&](Transaction& transaction) {
+    if (attempt_.record != nullptr) history.end_commit(*attempt_.record, Record::uncommitted);
+    Record& record = begin_record(transaction, durable_before, false);
+    Writer writer(world_, keys_, transaction, record);
+    body(writer);
+    if (!deferred && world_.random.one_in(30)) throw ChangeOfMind();
+    history.call_commit(record);
+  };
+  try {
+    commit_record(deferred ? database_.update_deferred(run_body).position : database_.update(run_body), !deferred);
+  } catch (const ChangeOfMind&) {
+    history.acknowledge(attempt_.record->snapshot.value_or(0));
+  }
+}
+
+void Client::transact(const Body& body, bool exclusive) {
+  const ExclusiveScope scope(world_.scheduler.process(), exclusive);
+  const Position durable_before = world_.history.durable();
+  attempt_.may_conflict = !exclusive;
+  if (exclusive) world_.trace("asks for an exclusive transaction");
+  Transaction transaction = exclusive ? database_.begin_exclusive() : database_.begin();
+  Record& record = begin_record(transaction, durable_before, true);
+  Writer writer(world_, keys_, transaction, record);
+  body(writer);
+  if (world_.random.one_in(30)) return transaction.rollback();
+  const bool deferred = world_.plan.actions[Action::update_deferred] != 0 && world_.random.one_in(4);
+  world_.history.call_commit(record);
+  commit_record(deferred ? transaction.commit_deferred().position : transaction.commit(), !deferred);
+}
+
+// Through a Table from an earlier transaction, which someone may have dropped since.
+void Client::write_blindly() {
+  if (!remembered_table_ || world_.random.one_in(20)) {
+    const Position durable_before = world_.history.durable();
+    Snapshot snapshot = database_.snapshot();
+    Reader reader(world_, keys_, snapshot, begin_record(snapshot, durable_before, true));
+    remembered_table_ = reader.find_table(bodies_.any_table_name());
+    attempt_.record = nullptr;
+  }
+  if (!remembered_table_) return dispatch(Action::update);
+  const NamedTable table = *remembered_table_;
+  attempt_.remembered_table = table.table.id;
+  const Body body = [&](Writer& writer) { bodies_.write_only(writer, table); };
+  world_.random.one_in(2) ? update(body, false) : transact(body, false);
+}
+
+void Client::bulk_load() {
+  NamedTable table;
+  update(
+      [&](Writer& writer) {
+        table = writer.create_table(bodies_.any_table_name());
+        writer.erase(table, 0, keys_.size());
+      },
+      false);
+  const Record& emptying = *attempt_.record;
+  if (emptying.outcome != Record::ordered) return;
+
+  Record& record = world_.history.begin(world_.scheduler.process().id, std::nullopt);
+  record.changes_since = emptying.position;
+  attempt_.record = &record;
+  attempt_.may_conflict = true;
+  attempt_.remembered_table = table.table.id;
+  world_.trace("T", record.id, " is a bulk load");
+  note(world_, record, table, {.kind = Operation::read_first, .end = keys_.size()});
+  BulkLoader loader = database_.bulk_load(table.table);
+  for (Key key = 0; key < keys_.size(); ++key) {
+    if (key > 0 && world_.random.one_in(4)) continue;
+    const std::string value = bodies_.value_for(key);
+    loader.append(keys_.bytes(key), value);
+    note(world_, record, table, {.kind = Operation::put, .begin = key, .end = key + 1, .value = digest(value)});
+  }
+  if (world_.random.one_in(8)) return;
+  world_.history.call_commit(record);
+  commit_record(loader.commit(), true);
+}
+
+void Client::read(bool everything) {
+  const Position durable_before = world_.history.durable();
+  Snapshot snapshot = database_.snapshot();
+  Reader reader(world_, keys_, snapshot, begin_record(snapshot, durable_before, true));
+  everything ? reader.read_everything() : bodies_.read(reader);
+}
+
+// Takes a snapshot and keeps it unread, or reads one that was kept.
+void Client::use_held_snapshot() {
+  Random& random = world_.random;
+  if (held_.empty() || (world_.actions_left > 0 && held_.size() < held_snapshots_max && random.one_in(3))) {
+    const Position durable_before = world_.history.durable();
+    Snapshot snapshot = database_.snapshot();
+    begin_record(snapshot, durable_before, true);
+    held_.push_back({std::move(snapshot), attempt_});
+    return;
+  }
+  std::list<HeldSnapshot> taken;
+  taken.splice(taken.end(), held_, std::next(held_.begin(), static_cast<int>(random.below(held_.size()))));
+  attempt_ = taken.front().attempt;
+  Reader reader(world_, keys_, taken.front().snapshot, *attempt_.record);
+  if (random.one_in(3)) return reader.read_everything();
+  bodies_.read(reader);
+  held_.splice(held_.end(), taken);
+}
+
+void Client::await_ticket() {
+  if (!ticket_) return;
+  const Ticket ticket = *ticket_;
+  if (world_.random.one_in(2)) {
+    database_.wait(ticket);
+  } else if (!database_.poll(ticket)) {
+    return;
+  }
+  world_.trace(position_text(ticket.position), " is durable");
+  world_.history.acknowledge(ticket.position);
+  ticket_.reset();
+}
+
+}  // namespace wharf::sim

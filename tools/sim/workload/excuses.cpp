@@ -1,0 +1,48 @@
+#include "workload/excuses.h"
+
+namespace wharf::sim {
+namespace {
+
+bool disk_trouble(const World& world, const Attempt& attempt) {
+  return world.injector.io_error_since(attempt.start) || world.injector.disk_full_since(attempt.start);
+}
+
+bool may_time_out(const World& world, const Attempt& attempt) {
+  return world.plan.impatient() || world.scheduler.process().paused_until >= attempt.start ||
+         disk_trouble(world, attempt);
+}
+
+bool excused(const World& world, Errc code, const Attempt& attempt) {
+  const Injector& injector = world.injector;
+  switch (code) {
+    case Errc::busy:
+      return may_time_out(world, attempt) || (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
+             (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start));
+    case Errc::outcome_unknown:
+      return may_time_out(world, attempt);
+    case Errc::conflict:
+      return attempt.may_conflict && attempt.record != nullptr && world.history.overlapped(*attempt.record);
+    case Errc::no_space:
+      return injector.disk_full_since(attempt.start);
+    case Errc::io:
+      return injector.io_error_since(attempt.start);
+    case Errc::snapshot_expired:
+      return world.plan.retention_is_tight() || disk_trouble(world, attempt);
+    case Errc::not_found:
+      return attempt.remembered_table != 0 && world.history.drop_attempted(attempt.remembered_table);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void require_excuse(World& world, const Error& error, const Attempt& attempt) {
+  world.count("error.", to_string(error.code()));
+  world.trace("fails with ", to_string(error.code()), ": ", error.what());
+  if (!excused(world, error.code(), attempt)) {
+    world.violate("no fault justifies ", to_string(error.code()), ": ", error.what());
+  }
+}
+
+}  // namespace wharf::sim

@@ -1,0 +1,23 @@
+// Which errors the faults of a run justify. Any other is a violation: this is how waiting for a paused or
+// dead process, a false conflict or a report of corruption shows.
+#pragma once
+
+#include "wharf/error.h"
+#include "world.h"
+
+namespace wharf::sim {
+
+// What a client was doing when a call failed.
+struct Attempt {
+  Nanos start = 0;
+  Record* record = nullptr;
+  bool opening = false;
+  bool may_conflict = false;
+  bool may_wait_for_exclusive = false;
+  uint64_t remembered_table = 0;  // an id from an earlier transaction
+};
+
+// Returns only if the error is justified.
+void require_excuse(World& world, const Error& error, const Attempt& attempt);
+
+}  // namespace wharf::sim

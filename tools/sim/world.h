@@ -1,0 +1,71 @@
+// One run: a simulated machine, the faults that strike it, and the record of what its clients saw.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/fail.h"
+#include "check/history.h"
+#include "injector.h"
+#include "machine/file_system.h"
+#include "machine/scheduler.h"
+#include "plan.h"
+
+namespace wharf::sim {
+
+inline const std::string database_path = "/db";
+
+using Counters = std::map<std::string, uint64_t, std::less<>>;
+
+// The same for every run of a search.
+struct Settings {
+  std::string planted_bug;
+  bool trace = false;
+};
+
+class World {
+ public:
+  World(const Plan& chosen_plan, const Settings& chosen_settings, Counters& counters);
+
+  // The platform layer has no argument through which to pass it.
+  static World& current() { return *current_; }
+
+  Nanos now() const { return scheduler.now(); }
+  // A place where the calling thread may be switched, paused or killed.
+  void step(Step kind);
+  // Ends the run. Call it from a simulated thread.
+  template <class... Parts>
+  [[noreturn]] void violate(const Parts&... what) {
+    violation = concat(what...);
+    trace("VIOLATION ", violation);
+    scheduler.stop();
+  }
+
+  void count(std::string_view prefix, std::string_view name, uint64_t amount = 1);
+  template <class... Parts>
+  void trace(const Parts&... parts) {
+    if (settings.trace) print(concat(parts...));
+  }
+
+  const Plan& plan;
+  const Settings& settings;
+  Random random;
+  Scheduler scheduler;
+  FileSystem files;
+  History history;
+  Injector injector;
+  Process& director;  // starts the clients' processes; no fault touches it
+
+  uint64_t steps = 0;
+  int64_t actions_left = 0;  // in this round
+  std::string violation;
+
+ private:
+  void print(const std::string& line) const;
+
+  static inline World* current_ = nullptr;
+  Counters& counters_;
+  std::string counter_name_;
+};
+
+}  // namespace wharf::sim
