@@ -91,7 +91,8 @@ void Injector::strike(Fault fault) {
       only_sync_fails_ = !plan_.strike && random_.one_in(2);
       return;
     case Fault::fill_disk:
-      disk_full_until_ = world_.now() + static_cast<Nanos>(random_.scaled(100 * microsecond, 50 * millisecond));
+      disk_full_until_ =
+          world_.now() + static_cast<Nanos>(random_.scaled(100 * microsecond, 50 * millisecond));
       return;
     case Fault::fail_write_back:
     case Fault::count:
@@ -126,7 +127,8 @@ void Injector::cut_power() {
 void Injector::pause(Process& process) {
   // With everyone paused nothing would happen, so one of them goes on.
   const bool others_run = std::ranges::any_of(world_.scheduler.processes(), [&](const Process& other) {
-    return other.alive && other.paused_until <= world_.now() && &other != &process && &other != &world_.director;
+    return other.alive && other.paused_until <= world_.now() && &other != &process &&
+           &other != &world_.director;
   });
   std::vector<Pause*> paused;
   for (Pause& pause : pauses_) {
@@ -135,14 +137,17 @@ void Injector::pause(Process& process) {
   if (!others_run && !paused.empty()) end_pause(*paused[random_.below(paused.size())]);
 
   const bool brief = (!others_run && paused.empty()) || (!plan_.strike && random_.one_in(5));
-  const Nanos length = brief ? static_cast<Nanos>(random_.scaled(10 * microsecond, 60 * millisecond)) : pause_max;
+  const Nanos length =
+      brief ? static_cast<Nanos>(random_.scaled(10 * microsecond, 60 * millisecond)) : pause_max;
   const int64_t commits = plan_.strike ? sweep_pause_commits : static_cast<int64_t>(random_.scaled(1, 127));
   if (plan_.strike) world_.actions_left += sweep_pause_commits;
   process.paused_until = world_.now() + length;
-  const bool first_opener = process.opening && std::ranges::none_of(world_.scheduler.processes(), [](const Process& other) {
-    return other.alive && other.attached;
-  });
-  pauses_.push_back({&process, process.paused_until, commits, process.exclusive_transactions > 0, first_opener});
+  const bool first_opener =
+      process.opening && std::ranges::none_of(world_.scheduler.processes(), [](const Process& other) {
+        return other.alive && other.attached;
+      });
+  pauses_.push_back(
+      {&process, process.paused_until, commits, process.exclusive_transactions > 0, first_opener});
 }
 
 void Injector::end_pause(Pause& pause) {
@@ -199,11 +204,13 @@ bool Injector::paused_since(Nanos time) const {
 }
 
 bool Injector::exclusive_paused_since(Nanos time) const {
-  return std::ranges::any_of(pauses_, [&](const Pause& pause) { return pause.in_exclusive && pause.end >= time; });
+  return std::ranges::any_of(pauses_,
+                             [&](const Pause& pause) { return pause.in_exclusive && pause.end >= time; });
 }
 
 bool Injector::recovery_paused_since(Nanos time) const {
-  return std::ranges::any_of(pauses_, [&](const Pause& pause) { return pause.in_recovery && pause.end >= time; });
+  return std::ranges::any_of(pauses_,
+                             [&](const Pause& pause) { return pause.in_recovery && pause.end >= time; });
 }
 
 }  // namespace wharf::sim

@@ -26,16 +26,20 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--seeds,--cases", arguments.numbers, "A, A..B (both included) or A..");
   app.add_option("--sweep", arguments.sweep, "Try each fault at every step of a scenario")
       ->check(CLI::IsMember(Sweep::scenario_names()));
-  app.add_option("--shard", arguments.shard, "I/N: take every Nth seed or case, from the Ith (counting from 0)");
+  app.add_option("--shard", arguments.shard,
+                 "I/N: take every Nth seed or case, from the Ith (counting from 0)");
   app.add_option("--jobs", search.jobs, "Worker processes")->check(CLI::Range(1, 4096));
   app.add_option("--seconds", search.seconds, "Start no run after this long")->check(CLI::PositiveNumber);
-  app.add_option("--violations", search.violations_max, "Stop after this many (default 1)")->check(CLI::PositiveNumber);
-  app.add_option("--plant", search.settings.planted_bug, "Switch a bug on")->check(CLI::IsMember(bug_names).description("NAME"));
+  app.add_option("--violations", search.violations_max, "Stop after this many (default 1)")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--plant", search.settings.planted_bug, "Switch a bug on")
+      ->check(CLI::IsMember(bug_names).description("NAME"));
   app.add_flag("--list-bugs", arguments.list_bugs, "List the bugs that can be planted");
   app.add_flag("--trace", search.settings.trace, "Tell what happens, step by step");
   app.add_flag("--counters", arguments.counters, "Print how often each step, fault and error came up");
   app.add_option("--report", arguments.report, "Write the result to this JSON file");
-  app.add_option("--merge", arguments.merge, "Add these reports up instead of searching")->check(CLI::ExistingFile);
+  app.add_option("--merge", arguments.merge, "Add these reports up instead of searching")
+      ->check(CLI::ExistingFile);
 }
 
 void choose_numbers(const Arguments& arguments, Search& search) {
@@ -95,8 +99,9 @@ int execute(const Arguments& arguments) {
 }  // namespace wharf::sim
 
 int main(int argc, char** argv) {
-  CLI::App app("Runs Wharf's engine under simulated kills, pauses, power cuts and disk faults, and checks its "
-               "promises.\nExits with 1 if one is broken, and with 2 if it could not search.");
+  CLI::App app(
+      "Runs Wharf's engine under simulated kills, pauses, power cuts and disk faults, and checks its "
+      "promises.\nExits with 1 if one is broken, and with 2 if it could not search.");
   wharf::sim::Arguments arguments;
   declare(app, arguments);
   try {

@@ -89,7 +89,8 @@ Plan random_plan(uint64_t seed) {
   choose_options(plan, random);
   choose_workload(plan, random);
   choose_faults(plan, random);
-  plan.schedule = {.by_priority = random.one_in(2), .turn_steps = static_cast<uint32_t>(random.scaled(2, 1000))};
+  plan.schedule = {.by_priority = random.one_in(2),
+                   .turn_steps = static_cast<uint32_t>(random.scaled(2, 1000))};
   plan.sync_time = random.pick({10, 100, 100, 2000}) * microsecond;
   plan.unusual_one_in = random.pick({0, 3, 10, 50});
   plan.split_one_in = random.pick({0, 2, 8});

@@ -42,7 +42,17 @@ enum class Action {
   count
 };
 
-enum class Fault { kill, pause, cut_power, fail_call, stall_thread, kill_all, fill_disk, fail_write_back, count };
+enum class Fault {
+  kill,
+  pause,
+  cut_power,
+  fail_call,
+  stall_thread,
+  kill_all,
+  fill_disk,
+  fail_write_back,
+  count
+};
 inline constexpr std::array<std::string_view, static_cast<size_t>(Fault::count)> fault_names{
     "kill", "pause", "cut_power", "fail_call", "stall_thread", "kill_all", "fill_disk", "fail_write_back"};
 

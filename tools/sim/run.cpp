@@ -36,10 +36,13 @@ class Director {
   }
 
  private:
-  int64_t running() const { return std::ranges::count(world_.scheduler.processes(), true, &Process::alive) - 1; }
+  int64_t running() const {
+    return std::ranges::count(world_.scheduler.processes(), true, &Process::alive) - 1;
+  }
 
   void wait() {
-    world_.scheduler.sleep(static_cast<Nanos>(world_.random.scaled(microsecond, 8 * plan_.sync_time + millisecond)));
+    world_.scheduler.sleep(
+        static_cast<Nanos>(world_.random.scaled(microsecond, 8 * plan_.sync_time + millisecond)));
     if (world_.now() > run_time_max) world_.violate("no end after ", run_time_max / second, " s");
     if (plan_.faults[Fault::cut_power] != 0 && world_.random.one_in(100)) {
       for (Inode& inode : world_.files.inodes()) inode.file.write_back_mapping();
@@ -114,7 +117,8 @@ class Director {
       }
       const auto act = [&] { Client(world_, keys_, *database, read_only).run(); };
       std::list<platform::Thread> threads;
-      for (uint64_t more = world_.random.below(plan_.threads_max); more > 0; --more) threads.emplace_back(act);
+      for (uint64_t more = world_.random.below(plan_.threads_max); more > 0; --more)
+        threads.emplace_back(act);
       act();
       threads.clear();
       close(database);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/fail.h"
 #include "check/model.h"
@@ -89,12 +90,14 @@ class EpochChecker {
       pending.pop_back();
       for (size_t index = 0; index < undetermined_.size(); ++index) {
         const Record& record = *undetermined_[index];
-        if (from.settled[index] || record.position_floor >= position || record.commit_called > first_known) continue;
+        if (from.settled[index] || record.position_floor >= position || record.commit_called > first_known)
+          continue;
         Candidate next = from;
         if (next.model.commit(record)) continue;
         next.settled[index] = true;
         settle_before(record.commit_called, next);
-        if (const auto [added, is_new] = candidates_.insert(std::move(next)); is_new) pending.push_back(&*added);
+        if (const auto [added, is_new] = candidates_.insert(std::move(next)); is_new)
+          pending.push_back(&*added);
       }
     }
     return pending.empty();
@@ -140,8 +143,8 @@ class EpochChecker {
   bool agrees(const Record& record, const std::optional<Model::Mismatch>& mismatch, const char* fault) {
     if (!mismatch) return ++progress_, true;
     if (progress_ > best_progress_) {
-      complain(record, concat(fault, ": ", to_string(mismatch->recorded), ", where the model has: ",
-                              to_string(mismatch->expected)));
+      complain(record, concat(fault, ": ", to_string(mismatch->recorded),
+                              ", where the model has: ", to_string(mismatch->expected)));
     }
     return false;
   }

@@ -70,7 +70,8 @@ Record& History::begin(int process, std::optional<Position> snapshot) {
   return records_.emplace_back(Record{.id = records_.size(),
                                       .process = process,
                                       .epoch = durable_by_epoch_.size() - 1,
-                                      .snapshot = snapshot, .changes_since = snapshot.value_or(0),
+                                      .snapshot = snapshot,
+                                      .changes_since = snapshot.value_or(0),
                                       .began = ++clock_});
 }
 
@@ -104,10 +105,12 @@ void History::begin_epoch() {
 
 bool History::overlapped(const Record& record) const {
   return std::ranges::any_of(records_, [&](const Record& other) {
-    if (&other == &record || other.epoch != record.epoch || other.outcome == Record::uncommitted) return false;
+    if (&other == &record || other.epoch != record.epoch || other.outcome == Record::uncommitted)
+      return false;
     if (other.outcome == Record::ordered && other.position <= record.changes_since) return false;
     return std::ranges::any_of(other.operations, [&](const Operation& write) {
-      return std::ranges::any_of(record.operations, [&](const Operation& own) { return disturbs(write, own); });
+      return std::ranges::any_of(record.operations,
+                                 [&](const Operation& own) { return disturbs(write, own); });
     });
   });
 }

@@ -67,7 +67,7 @@ struct Record {
   size_t epoch = 0;
   std::optional<Position> snapshot;
   Position changes_since = 0;  // only later commits can conflict with it
-  Tick began = 0;  // when the snapshot was known
+  Tick began = 0;              // when the snapshot was known
   std::vector<Operation> operations;
 
   Outcome outcome = uncommitted;

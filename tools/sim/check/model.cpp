@@ -34,10 +34,12 @@ Operation Model::apply(Operation operation) {
   if (operation.is_read()) {
     operation.found = no_key;
     for (Key step = 0; step < operation.end - operation.begin && operation.found == no_key; ++step) {
-      const Key key = operation.kind == Operation::read_first ? operation.begin + step : operation.end - 1 - step;
+      const Key key =
+          operation.kind == Operation::read_first ? operation.begin + step : operation.end - 1 - step;
       if (row[key] != absent) operation.found = key;
     }
-    if (operation.value != not_fetched) operation.value = operation.found == no_key ? absent : row[operation.found];
+    if (operation.value != not_fetched)
+      operation.value = operation.found == no_key ? absent : row[operation.found];
   } else if (operation.kind == Operation::put) {
     row[operation.begin] = operation.value;
   } else if (operation.kind == Operation::add) {

@@ -10,8 +10,8 @@ using platform::Access;
 using platform::LockKind;
 
 Inode* FileSystem::find(const std::string& path) {
-  const auto found =
-      std::ranges::find_if(inodes_, [&](const Inode& inode) { return inode.linked && inode.file.name() == path; });
+  const auto found = std::ranges::find_if(
+      inodes_, [&](const Inode& inode) { return inode.linked && inode.file.name() == path; });
   return found == inodes_.end() ? nullptr : &*found;
 }
 
@@ -93,7 +93,8 @@ void FileSystem::remove(const std::string& path) {
 
 void FileSystem::cut_power(Random& random) {
   INVARIANT(!in_use());
-  inodes_.remove_if([&](const Inode& inode) { return !inode.linked || (!inode.name_durable && random.one_in(2)); });
+  inodes_.remove_if(
+      [&](const Inode& inode) { return !inode.linked || (!inode.name_durable && random.one_in(2)); });
   for (Inode& inode : inodes_) {
     inode.file.cut_power(random);
     inode.name_durable = true;

@@ -53,7 +53,8 @@ class FileSystem {
   // The file whose mappings cover this address, if any.
   const StoredFile* mapped_at(const void* address) const {
     for (const Inode& inode : inodes_) {
-      const auto offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(inode.file.data());
+      const auto offset =
+          reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(inode.file.data());
       if (offset < StoredFile::bytes_max) return &inode.file;
     }
     return nullptr;

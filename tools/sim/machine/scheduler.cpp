@@ -58,7 +58,8 @@ void Scheduler::collect_runnable() {
 Thread* Scheduler::choose() {
   collect_runnable();
   if (const Process* favoured = std::exchange(favoured_, nullptr)) {
-    const auto others = std::ranges::remove_if(runnable_, [&](Thread* one) { return one->process != favoured; });
+    const auto others =
+        std::ranges::remove_if(runnable_, [&](Thread* one) { return one->process != favoured; });
     if (others.size() == runnable_.size()) return choose();
     runnable_.erase(others.begin(), others.end());
     turn_steps_left_ = favoured_steps_;

@@ -31,7 +31,7 @@ struct Process {
 
 struct Thread {
   Process* process = nullptr;
-  int id = 0;  // within its process
+  int id = 0;                  // within its process
   std::optional<Fiber> fiber;  // empty once it has ended
   Nanos asleep_until = 0;
   const void* awaited = nullptr;

@@ -110,7 +110,7 @@ void StoredFile::allocate(uint64_t offset, uint64_t size) {
 void StoredFile::discard(uint64_t offset, uint64_t size) {
   const uint64_t end = std::min(size_, offset + size);
   if (offset >= end) return;
-  for (const auto& range : allocated_ & Ranges::interval_type::right_open(offset, end)) {
+  for (const auto& range : allocated_& Ranges::interval_type::right_open(offset, end)) {
     before_change(range.lower(), range.upper() - range.lower(), 0);
     std::memset(data_ + range.lower(), 0, range.upper() - range.lower());
   }
@@ -129,18 +129,20 @@ bool StoredFile::dirty() const {
 
 void StoredFile::fail_write_back(Random& random) {
   const uint64_t written_one_in = random.pick({0, 2, 8});
-  std::erase_if(unsynced_, [&](const auto& entry) { return entry.second.dirty && random.one_in(written_one_in); });
+  std::erase_if(unsynced_,
+                [&](const auto& entry) { return entry.second.dirty && random.one_in(written_one_in); });
   for (auto& [sector, unsynced] : unsynced_) unsynced.dirty = false;
 }
 
 bool StoredFile::evict(Random& random) {
   const uint64_t kept_one_in = random.pick({0, 2});
   return 0 != std::erase_if(unsynced_, [&](const auto& entry) {
-    const auto& [sector, unsynced] = entry;
-    if (unsynced.dirty || (sector + 1) * sector_bytes > size_ || random.one_in(kept_one_in)) return false;
-    restore(sector, unsynced.earlier.front());
-    return true;
-  });
+           const auto& [sector, unsynced] = entry;
+           if (unsynced.dirty || (sector + 1) * sector_bytes > size_ || random.one_in(kept_one_in))
+             return false;
+           restore(sector, unsynced.earlier.front());
+           return true;
+         });
 }
 
 void StoredFile::write_back_mapping() {

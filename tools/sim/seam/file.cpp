@@ -44,7 +44,8 @@ void maybe_fail(World& world, const std::string& path, const char* call) {
 }
 
 void need_space(World& world, const StoredFile& file, uint64_t offset, uint64_t size, const char* call) {
-  if (world.injector.disk_full() && !file.has_space(offset, size)) fail_call(world, Errc::no_space, file.name(), call);
+  if (world.injector.disk_full() && !file.has_space(offset, size))
+    fail_call(world, Errc::no_space, file.name(), call);
 }
 
 void take_disk_time(World& world) {
@@ -125,8 +126,10 @@ void File::write(uint64_t offset, ByteSpan bytes) const {
   World& world = enter("write ", bytes.size(), " bytes to ", path_, " at ", offset);
   StoredFile& file = writable(descriptor_);
   const uint64_t end = offset + bytes.size();
-  const uint64_t split = world.random.one_in(world.plan.split_one_in) ? world.random.between(offset, end) : end;
-  const uint64_t failure = world.injector.take_call_failure(false) ? world.random.between(offset, end) : UINT64_MAX;
+  const uint64_t split =
+      world.random.one_in(world.plan.split_one_in) ? world.random.between(offset, end) : end;
+  const uint64_t failure =
+      world.injector.take_call_failure(false) ? world.random.between(offset, end) : UINT64_MAX;
   for (uint64_t at = offset; at < end;) {
     const uint64_t next = std::min(end, round_up(at + 1, sim::sector_bytes));
     if (at > offset && at <= split && split < next) world.step(Step::call);

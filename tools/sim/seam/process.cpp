@@ -71,7 +71,8 @@ void copy_shared(void* to, const void* from, size_t size) {
   World& world = World::current();
   char* target = static_cast<char*>(to);
   const char* source = static_cast<const char*>(from);
-  if (size < 2 || !world.random.one_in(world.plan.split_one_in)) return copy_part(world, target, source, size);
+  if (size < 2 || !world.random.one_in(world.plan.split_one_in))
+    return copy_part(world, target, source, size);
   const size_t split = world.random.between(1, size - 1);
   const bool forwards = world.random.one_in(2);
   if (forwards) copy_part(world, target, source, split);

@@ -25,7 +25,8 @@ std::vector<std::string_view> Report::steps_never_reached() const {
 void Report::print(std::ostream& out, bool with_counters) const {
   if (with_counters) {
     for (const auto& [name, count] : counters) out << std::setw(16) << count << "  " << name << '\n';
-    for (const std::string_view name : steps_never_reached()) out << "   never reached  step." << name << '\n';
+    for (const std::string_view name : steps_never_reached())
+      out << "   never reached  step." << name << '\n';
   }
   for (const Violation& violation : violations) {
     out << "VIOLATION: " << violation.what << "\n  replay: " << violation.replay << '\n';

@@ -7,9 +7,19 @@ namespace {
 
 constexpr std::array swept_faults{Fault::kill, Fault::pause, Fault::cut_power, Fault::fail_call};
 
-Plan short_plan(std::initializer_list<std::pair<Action, uint32_t>> actions, Ending ending, int rounds, int actions_per_round) {
-  Plan plan{.seed = 1, .split_one_in = 1, .processes = 2, .rounds = rounds, .actions_per_round = actions_per_round, .keys = 12};
-  plan.options.geometry = {.page_bytes = 512, .segment_bytes = 16 << 10, .index_buckets = 4, .checkpoint_bytes = 4 << 10, .cache_pages = 8};
+Plan short_plan(std::initializer_list<std::pair<Action, uint32_t>> actions, Ending ending, int rounds,
+                int actions_per_round) {
+  Plan plan{.seed = 1,
+            .split_one_in = 1,
+            .processes = 2,
+            .rounds = rounds,
+            .actions_per_round = actions_per_round,
+            .keys = 12};
+  plan.options.geometry = {.page_bytes = 512,
+                           .segment_bytes = 16 << 10,
+                           .index_buckets = 4,
+                           .checkpoint_bytes = 4 << 10,
+                           .cache_pages = 8};
   plan.options.timeout = std::chrono::nanoseconds(patient_timeout);
   for (const auto& [action, weight] : actions) plan.actions[action] = weight;
   plan.endings[ending] = 1;

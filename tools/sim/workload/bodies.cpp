@@ -10,11 +10,13 @@ std::string Bodies::value_for(Key key) {
   if (KeySpace::is_counter(key)) return random_value(random_, sizeof(uint64_t));
   const uint64_t page_bytes = plan_.options.geometry.page_bytes;
   const bool huge = random_.one_in(plan_.huge_value_one_in);
-  return random_value(random_, huge ? random_.scaled(page_bytes, 48 * page_bytes) : random_.below(plan_.value_bytes_max));
+  return random_value(
+      random_, huge ? random_.scaled(page_bytes, 48 * page_bytes) : random_.below(plan_.value_bytes_max));
 }
 
 void Bodies::maybe_think() {
-  if (random_.one_in(6)) world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(microsecond, 4 * plan_.sync_time)));
+  if (random_.one_in(6))
+    world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(microsecond, 4 * plan_.sync_time)));
 }
 
 NamedTable Bodies::open_table(Writer& writer) {
@@ -47,10 +49,10 @@ void Bodies::read(Reader& reader) {
 void Bodies::read_and_write(Writer& writer) {
   // Both are opened before any savepoint, which could otherwise take a new table away again.
   const NamedTable first = open_table(writer);
-  const NamedTable second = random_.one_in(3) ? open_table(writer) : first;
+  const NamedTable other = random_.one_in(3) ? open_table(writer) : first;
   const bool with_savepoints = random_.one_in(8);
   for (uint64_t left = random_.between(1, plan_.operations_max); left > 0; --left) {
-    const NamedTable table = random_.pick({first, second});
+    const NamedTable table = random_.pick({first, other});
     if (with_savepoints && random_.one_in(2)) writer.savepoint();
     if (random_.one_in(2)) {
       read_once(writer, table, [&] {
@@ -69,11 +71,11 @@ void Bodies::write_only(Writer& writer, NamedTable table) {
 
 void Bodies::write_much(Writer& writer) {
   const NamedTable first = open_table(writer);
-  const NamedTable second = random_.one_in(3) ? open_table(writer) : first;
+  const NamedTable other = random_.one_in(3) ? open_table(writer) : first;
   const uint64_t writes = random_.scaled(8, 100);
   const uint64_t value_bytes_max = 80 * plan_.options.geometry.page_bytes / writes;
   for (uint64_t left = writes; left > 0; --left) {
-    const NamedTable table = random_.pick({first, second});
+    const NamedTable table = random_.pick({first, other});
     const Key key = any_key();
     if (random_.one_in(writes)) read_once(writer, table);
     if (KeySpace::is_counter(key) || random_.one_in(8)) {

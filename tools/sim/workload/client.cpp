@@ -120,7 +120,8 @@ Record& Client::begin_record(const Snapshot& snapshot, Position durable_before, 
 void Client::commit_record(Position position, bool is_durable) {
   Record& record = *attempt_.record;
   if (world_.settings.trace) {
-    world_.trace("T", record.id, is_durable ? " is committed at " : " is ordered at ", position_text(position));
+    world_.trace("T", record.id, is_durable ? " is committed at " : " is ordered at ",
+                 position_text(position));
   }
   if (position != record.snapshot && position < record.position_floor) {
     world_.violate("transaction ", record.id, " was ordered at ", position_text(position), ", before ",
@@ -148,7 +149,8 @@ void Client::update(const Body& body, bool deferred) {
     history.call_commit(record);
   };
   try {
-    commit_record(deferred ? database_.update_deferred(run_body).position : database_.update(run_body), !deferred);
+    commit_record(deferred ? database_.update_deferred(run_body).position : database_.update(run_body),
+                  !deferred);
   } catch (const ChangeOfMind&) {
     history.acknowledge(attempt_.record->snapshot.value_or(0));
   }
@@ -208,7 +210,8 @@ void Client::bulk_load() {
     if (key > 0 && world_.random.one_in(4)) continue;
     const std::string value = bodies_.value_for(key);
     loader.append(keys_.bytes(key), value);
-    note(world_, record, table, {.kind = Operation::put, .begin = key, .end = key + 1, .value = digest(value)});
+    note(world_, record, table,
+         {.kind = Operation::put, .begin = key, .end = key + 1, .value = digest(value)});
   }
   if (world_.random.one_in(8)) return;
   world_.history.call_commit(record);

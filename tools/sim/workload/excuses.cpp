@@ -16,7 +16,8 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
   const Injector& injector = world.injector;
   switch (code) {
     case Errc::busy:
-      return may_time_out(world, attempt) || (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
+      return may_time_out(world, attempt) ||
+             (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start));
     case Errc::outcome_unknown:
       return may_time_out(world, attempt);

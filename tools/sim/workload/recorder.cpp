@@ -22,7 +22,10 @@ std::optional<NamedTable> Reader::find_table(int name) {
 
 void Reader::get(NamedTable table, Key key) {
   const auto note_value = [&](const auto& value) {
-    note(table, {.begin = key, .end = key + 1, .found = value ? key : no_key, .value = value ? digest(*value) : absent});
+    note(table, {.begin = key,
+                 .end = key + 1,
+                 .found = value ? key : no_key,
+                 .value = value ? digest(*value) : absent});
   };
   if (world_.random.one_in(2)) return note_value(snapshot_.get(table.table, keys_.bytes(key)));
   note_value(snapshot_.peek(table.table, keys_.bytes(key)));
@@ -39,7 +42,8 @@ Key Reader::note_row(NamedTable table, Cursor& cursor, Operation::Kind kind, Key
   return read.found;
 }
 
-void Reader::wander(NamedTable table, Key begin, Key end, uint64_t moves, const std::function<void()>& between) {
+void Reader::wander(NamedTable table, Key begin, Key end, uint64_t moves,
+                    const std::function<void()>& between) {
   Random& random = world_.random;
   Cursor cursor = snapshot_.scan(table.table, keys_.range(begin, end));
   bool forwards = random.one_in(2);
@@ -75,7 +79,8 @@ void Reader::read_everything() {
       if (at == no_key) break;
     }
   }
-  if (snapshot_.table_names() != names) world_.violate("transaction ", record_.id, " listed the wrong tables");
+  if (snapshot_.table_names() != names)
+    world_.violate("transaction ", record_.id, " listed the wrong tables");
 }
 
 NamedTable Writer::create_table(int name) {

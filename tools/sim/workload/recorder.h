@@ -19,7 +19,8 @@ class Reader {
   std::optional<NamedTable> find_table(int name);
   void get(NamedTable table, Key key);
   // Up to `moves` random cursor moves, calling `between` after each.
-  void wander(NamedTable table, Key begin, Key end, uint64_t moves, const std::function<void()>& between = {});
+  void wander(NamedTable table, Key begin, Key end, uint64_t moves,
+              const std::function<void()>& between = {});
   void read_everything();
 
  protected:
