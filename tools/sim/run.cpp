@@ -75,32 +75,32 @@ class Director {
     }
   }
 
-  std::optional<Database> open(bool read_only, bool patient) {
+  std::optional<Handle> open(bool read_only, bool patient) {
     Options options = plan_.options;
     options.read_only = read_only;
     if (patient) options.timeout = std::chrono::nanoseconds(patient_timeout);
     const Attempt attempt{.start = world_.now(), .opening = true};
     world_.trace(read_only ? "opens, read-only" : "opens");
     main_file_is_whole_ = false;
-    std::optional<Database> database;
+    std::optional<Handle> handle;
     Process& process = world_.scheduler.process();
     process.opening = true;
     try {
-      database = Database::open(database_path, options);
+      handle = {Database::open(database_path, options), read_only};
       created_ = true;
     } catch (const Error& error) {
       require_excuse(world_, error, attempt);
     }
     process.opening = false;
-    process.attached = database.has_value();
-    return database;
+    process.attached = handle.has_value();
+    return handle;
   }
 
-  void close(std::optional<Database>& database) {
+  void close(std::optional<Handle>& handle) {
     const Nanos start = world_.now();
     world_.trace("closes");
     world_.scheduler.process().attached = false;
-    database.reset();
+    handle.reset();
     const Injector& injector = world_.injector;
     main_file_is_whole_ = !world_.files.in_use() && plan_.read_only_one_in == 0 && !plan_.impatient() &&
                           !injector.killed_since(start) && !injector.io_error_since(start) &&
@@ -110,27 +110,27 @@ class Director {
   void serve() {
     while (world_.actions_left > 0) {
       const bool read_only = created_ && world_.random.one_in(plan_.read_only_one_in);
-      std::optional<Database> database = open(read_only, false);
-      if (!database) {
+      std::optional<Handle> handle = open(read_only, false);
+      if (!handle) {
         world_.scheduler.sleep(millisecond);
         continue;
       }
-      const auto act = [&] { Client(world_, keys_, *database, read_only).run(); };
+      const auto act = [&] { Client(world_, keys_, *handle).run(); };
       std::list<platform::Thread> threads;
       for (uint64_t more = world_.random.below(plan_.threads_max); more > 0; --more)
         threads.emplace_back(act);
       act();
       threads.clear();
-      close(database);
+      close(handle);
     }
   }
 
   // An error from before the faults stopped may still be waiting to be reported, so it tries again.
   void check_last_state() {
     for (int attempt = 0; attempt < final_attempts_max; ++attempt) {
-      std::optional<Database> database = open(false, true);
-      if (!database) continue;
-      Client client(world_, keys_, *database, false);
+      std::optional<Handle> handle = open(false, true);
+      if (!handle) continue;
+      Client client(world_, keys_, *handle);
       if (client.perform(Action::read_everything) && client.perform(Action::update) &&
           client.perform(Action::checkpoint) && client.perform(Action::read_everything)) {
         return;

@@ -12,7 +12,7 @@ using sim::World;
 namespace {
 
 // The engine reaches this once it alone has the files and is about to rebuild the shared state.
-constexpr std::string_view recovery_step = "open.recover";
+constexpr std::string_view recovery_step = "open.recovering";
 
 // On Linux, either fault would be a SIGBUS.
 void check_mapped(World& world, const void* address, size_t size) {

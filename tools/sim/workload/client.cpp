@@ -35,10 +35,10 @@ void Client::run() {
     Action action = in_doubt ? Action::read_everything : world_.plan.actions.draw(random);
     if (!in_doubt) --world_.actions_left;
     if (action == Action::reopen) break;
-    if (read_only_ && !only_reads(action)) action = Action::read;
+    if (handle_.read_only && !only_reads(action)) action = Action::read;
     const bool succeeded = perform(action);
     in_doubt = !succeeded && attempt_.record != nullptr && attempt_.record->outcome == Record::undetermined;
-    if (!succeeded || read_only_) world_.scheduler.sleep(world_.plan.sync_time);
+    if (!succeeded || handle_.read_only) world_.scheduler.sleep(world_.plan.sync_time);
     bodies_.maybe_think();
   }
   while (!held_.empty()) perform(Action::hold_snapshot);
@@ -104,14 +104,18 @@ void Client::dispatch(Action action) {
   }
 }
 
-Record& Client::begin_record(const Snapshot& snapshot, Position durable_before, bool is_durable) {
+Position Client::floor_for_writing() const {
+  return std::max(world_.history.durable(), ticket_.value_or(Ticket{}).position);
+}
+
+Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_durable) {
   const Position position = snapshot.position();
   Record& record = world_.history.begin(world_.scheduler.process().id, position);
   attempt_.record = &record;
   if (world_.settings.trace) world_.trace("T", record.id, " begins at ", position_text(position));
-  if (position < durable_before) {
+  if (position < floor) {
     world_.violate("transaction ", record.id, " began at ", position_text(position), ", after ",
-                   position_text(durable_before), " had been acknowledged");
+                   position_text(floor), " had returned");
   }
   if (is_durable) world_.history.acknowledge(position);
   return record;
@@ -139,10 +143,11 @@ void Client::commit_record(Position position, bool is_durable) {
 
 void Client::update(const Body& body, bool deferred) {
   History& history = world_.history;
-  const Position durable_before = history.durable();
+  const Position floor = floor_for_writing();
+ handle_.has_deferred |= deferred;
   const auto run_body = [&](Transaction& transaction) {
     if (attempt_.record != nullptr) history.end_commit(*attempt_.record, Record::uncommitted);
-    Record& record = begin_record(transaction, durable_before, false);
+    Record& record = begin_record(transaction, floor, false);
     Writer writer(world_, keys_, transaction, record);
     body(writer);
     if (!deferred && world_.random.one_in(30)) throw ChangeOfMind();
@@ -158,17 +163,17 @@ void Client::update(const Body& body, bool deferred) {
 
 void Client::transact(const Body& body, bool exclusive) {
   const ExclusiveScope scope(world_.scheduler.process(), exclusive);
-  const Position durable_before = world_.history.durable();
-  attempt_.may_conflict = !exclusive;
+  const Position floor = floor_for_writing();
+ attempt_.may_conflict = !exclusive;
   if (exclusive) world_.trace("asks for an exclusive transaction");
   Transaction transaction = exclusive ? database_.begin_exclusive() : database_.begin();
-  Record& record = begin_record(transaction, durable_before, true);
+  Record& record = begin_record(transaction, floor, exclusive || !handle_.has_deferred);
   Writer writer(world_, keys_, transaction, record);
   body(writer);
   if (world_.random.one_in(30)) return transaction.rollback();
   const bool deferred = world_.plan.actions[Action::update_deferred] != 0 && world_.random.one_in(4);
-  world_.history.call_commit(record);
-  commit_record(deferred ? transaction.commit_deferred().position : transaction.commit(), !deferred);
+  handle_.has_deferred |= deferred;
+ world_.history.call_commit(record); commit_record(deferred ? transaction.commit_deferred().position : transaction.commit(), !deferred);
 }
 
 // Through a Table from an earlier transaction, which someone may have dropped since.
@@ -205,7 +210,9 @@ void Client::bulk_load() {
   attempt_.remembered_table = table.table.id;
   world_.trace("T", record.id, " is a bulk load");
   note(world_, record, table, {.kind = Operation::read_first, .end = keys_.size()});
-  BulkLoader loader = database_.bulk_load(table.table);
+  attempt_.starting_bulk_load = true;
+BulkLoader loader = database_.bulk_load(table.table);
+attempt_.starting_bulk_load = false;
   for (Key key = 0; key < keys_.size(); ++key) {
     if (key > 0 && world_.random.one_in(4)) continue;
     const std::string value = bodies_.value_for(key);

@@ -8,10 +8,16 @@
 
 namespace wharf::sim {
 
+// Shared by the clients of one process.
+struct Handle {
+  Database database;
+  bool read_only = false;
+  bool has_deferred = false;  // from then on, begin may see commits that are not durable
+};
+
 class Client {
  public:
-  Client(World& world, const KeySpace& keys, Database& database, bool read_only)
-      : world_(world), keys_(keys), database_(database), read_only_(read_only), bodies_(world) {}
+  Client(World& world, const KeySpace& keys, Handle& handle) : world_(world), keys_(keys), handle_(handle), database_(handle.database), bodies_(world) {}
 
   // Takes actions until the round has none left, or until it draws a reopening.
   void run();
@@ -34,13 +40,15 @@ class Client {
   void use_held_snapshot();
   void await_ticket();
 
-  Record& begin_record(const Snapshot& snapshot, Position durable_before, bool is_durable);
+  // What a write transaction that begins now must see: this client's own deferred commit too.
+  Position floor_for_writing() const;
+  Record& begin_record(const Snapshot& snapshot, Position floor, bool is_durable);
   void commit_record(Position position, bool is_durable);
 
   World& world_;
   const KeySpace& keys_;
-  Database& database_;
-  bool read_only_;
+  Handle& handle_;
+ Database& database_;
   Bodies bodies_;
   Attempt attempt_;
   std::optional<NamedTable> remembered_table_;

@@ -23,7 +23,9 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
       return may_time_out(world, attempt);
     case Errc::conflict:
       return attempt.may_conflict && attempt.record != nullptr && world.history.overlapped(*attempt.record);
-    case Errc::no_space:
+    case Errc::invalid_argument:  // the table has rows again
+return attempt.starting_bulk_load && world.history.overlapped(*attempt.record);
+case Errc::no_space:
       return injector.disk_full_since(attempt.start);
     case Errc::io:
       return injector.io_error_since(attempt.start);
