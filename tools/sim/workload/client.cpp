@@ -144,7 +144,7 @@ void Client::commit_record(Position position, bool is_durable) {
 void Client::update(const Body& body, bool deferred) {
   History& history = world_.history;
   const Position floor = floor_for_writing();
- handle_.has_deferred |= deferred;
+  handle_.has_deferred |= deferred;
   const auto run_body = [&](Transaction& transaction) {
     if (attempt_.record != nullptr) history.end_commit(*attempt_.record, Record::uncommitted);
     Record& record = begin_record(transaction, floor, false);
@@ -164,7 +164,7 @@ void Client::update(const Body& body, bool deferred) {
 void Client::transact(const Body& body, bool exclusive) {
   const ExclusiveScope scope(world_.scheduler.process(), exclusive);
   const Position floor = floor_for_writing();
- attempt_.may_conflict = !exclusive;
+  attempt_.may_conflict = !exclusive;
   if (exclusive) world_.trace("asks for an exclusive transaction");
   Transaction transaction = exclusive ? database_.begin_exclusive() : database_.begin();
   Record& record = begin_record(transaction, floor, exclusive || !handle_.has_deferred);
@@ -173,7 +173,8 @@ void Client::transact(const Body& body, bool exclusive) {
   if (world_.random.one_in(30)) return transaction.rollback();
   const bool deferred = world_.plan.actions[Action::update_deferred] != 0 && world_.random.one_in(4);
   handle_.has_deferred |= deferred;
- world_.history.call_commit(record); commit_record(deferred ? transaction.commit_deferred().position : transaction.commit(), !deferred);
+  world_.history.call_commit(record);
+  commit_record(deferred ? transaction.commit_deferred().position : transaction.commit(), !deferred);
 }
 
 // Through a Table from an earlier transaction, which someone may have dropped since.
@@ -211,8 +212,8 @@ void Client::bulk_load() {
   world_.trace("T", record.id, " is a bulk load");
   note(world_, record, table, {.kind = Operation::read_first, .end = keys_.size()});
   attempt_.starting_bulk_load = true;
-BulkLoader loader = database_.bulk_load(table.table);
-attempt_.starting_bulk_load = false;
+  BulkLoader loader = database_.bulk_load(table.table);
+  attempt_.starting_bulk_load = false;
   for (Key key = 0; key < keys_.size(); ++key) {
     if (key > 0 && world_.random.one_in(4)) continue;
     const std::string value = bodies_.value_for(key);

@@ -17,7 +17,8 @@ struct Handle {
 
 class Client {
  public:
-  Client(World& world, const KeySpace& keys, Handle& handle) : world_(world), keys_(keys), handle_(handle), database_(handle.database), bodies_(world) {}
+  Client(World& world, const KeySpace& keys, Handle& handle)
+      : world_(world), keys_(keys), handle_(handle), database_(handle.database), bodies_(world) {}
 
   // Takes actions until the round has none left, or until it draws a reopening.
   void run();
@@ -48,7 +49,7 @@ class Client {
   World& world_;
   const KeySpace& keys_;
   Handle& handle_;
- Database& database_;
+  Database& database_;
   Bodies bodies_;
   Attempt attempt_;
   std::optional<NamedTable> remembered_table_;

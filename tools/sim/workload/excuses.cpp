@@ -24,8 +24,8 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
     case Errc::conflict:
       return attempt.may_conflict && attempt.record != nullptr && world.history.overlapped(*attempt.record);
     case Errc::invalid_argument:  // the table has rows again
-return attempt.starting_bulk_load && world.history.overlapped(*attempt.record);
-case Errc::no_space:
+      return attempt.starting_bulk_load && world.history.overlapped(*attempt.record);
+    case Errc::no_space:
       return injector.disk_full_since(attempt.start);
     case Errc::io:
       return injector.io_error_since(attempt.start);

@@ -13,7 +13,7 @@ struct Attempt {
   Record* record = nullptr;
   bool opening = false;
   bool starting_bulk_load = false;
-bool may_conflict = false;
+  bool may_conflict = false;
   bool may_wait_for_exclusive = false;
   uint64_t remembered_table = 0;  // an id from an earlier transaction
 };
