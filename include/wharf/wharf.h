@@ -127,7 +127,8 @@ class WHARF_API Transaction : public Snapshot {
   void erase(Table table, Bytes key);  // no error if it is absent
   void erase(Table table, const Range& range);
   // Adds to a counter (8 bytes, little-endian, wrapping; absent means 0) without reading it, so adds
-  // never conflict with each other. A value of another size fails the commit with Errc::invalid_argument.
+  // never conflict with each other. A value of another size fails the commit with Errc::invalid_argument,
+  // or this call if the transaction itself put it there.
   void add(Table table, Bytes key, int64_t amount);
 
   Table create_table(std::string_view name);  // returns the existing table if there is one
@@ -182,7 +183,8 @@ class WHARF_API Database {
   // The same without the wait for the disk. Trust nothing that `body` read until the ticket is durable.
   [[nodiscard]] Ticket update_deferred(const std::function<void(Transaction&)>& body);
 
-  // A transaction that the caller commits, and retries on Errc::conflict.
+  // A transaction that the caller commits, and retries on Errc::conflict. It sees only durable commits,
+  // unless this handle has deferred ones pending: then it sees all that are ordered.
   [[nodiscard]] Transaction begin();
   // A transaction that never conflicts, because other commits wait until it ends or its process dies.
   [[nodiscard]] Transaction begin_exclusive();
@@ -194,7 +196,8 @@ class WHARF_API Database {
 
   [[nodiscard]] BulkLoader bulk_load(Table table);
 
-  // Copies every commit so far into the main file and resets the log. Never needed; it happens by itself.
+  // Finishes what large transactions and dead processes left to do, copies every commit so far into the
+  // main file and resets the log. Never needed; it happens by itself.
   void checkpoint();
 
   [[nodiscard]] Stats stats();

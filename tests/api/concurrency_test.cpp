@@ -1,0 +1,145 @@
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "api/fixture.h"
+#include "base/bytes.h"
+
+namespace wharf::test {
+namespace {
+
+void in_threads(int count, const std::function<void(int)>& body) {
+  std::vector<std::jthread> threads;
+  threads.reserve(count);
+  for (int i = 0; i < count; ++i) threads.emplace_back([&body, i] { EXPECT_NO_THROW(body(i)); });
+}
+
+class Concurrency : public Api {
+ protected:
+  using Api::Api;
+  void increment(const std::string& key) {
+    db().update(
+        [&](Transaction& writer) { writer.put(table_, key, counter(counter_in(writer, table_, key) + 1)); });
+  }
+  int64_t value_of(const std::string& key) {
+    Snapshot snapshot = db().snapshot();
+    return counter_in(snapshot, table_, key);
+  }
+
+  // An update of "hot" that loses to a rival until it has priority.
+  void lose_until_priority(std::chrono::milliseconds work) {
+    const uint64_t before = times_reached("txn.has_priority");
+    db().update([&](Transaction& writer) {
+      writer.put(table_, "hot", counter(counter_in(writer, table_, "hot") + 1000));
+      if (times_reached("txn.has_priority") != before) return;
+      std::this_thread::sleep_for(work);
+      increment("hot");
+    });
+  }
+};
+
+TEST_F(Concurrency, NoIncrementOfOneKeyIsLost) {
+  in_threads(8, [&](int /*thread*/) {
+    for (int i = 0; i < 200; ++i) increment("hot");
+  });
+  EXPECT_EQ(value_of("hot"), 1600);
+}
+
+TEST_F(Concurrency, ATransactionMovesBetweenThreads) {
+  Transaction transaction = db().begin();
+  std::jthread([&] { transaction.put(table_, "a", "1"); }).join();
+  std::jthread([&] { transaction.commit(); }).join();
+  EXPECT_EQ(rows(), (Rows{{"a", "1"}}));
+}
+
+TEST_F(Concurrency, ALargeTransactionIsNotStarvedBySmallOnes) {
+  constexpr uint64_t keys = 10'000;
+  std::atomic<bool> done = false;
+  std::atomic<int64_t> small_commits = 0;
+  in_threads(4, [&](int thread) {
+    if (thread == 0) {
+      db().update([&](Transaction& writer) {
+        const int64_t seen = small_commits;
+        for (uint64_t i = 0; i < keys; ++i) {
+          writer.put(table_, key_of(i), counter(counter_in(writer, table_, key_of(i)) + 1));
+        }
+        // Without priority, it is sure to lose.
+        while (times_reached("txn.has_priority") == 0 && small_commits < seen + 4) std::this_thread::yield();
+      });
+      done = true;
+    }
+    for (std::mt19937 random(thread); !done; ++small_commits) increment(key_of(random() % keys));
+  });
+  int64_t total = 0;
+  for (uint64_t i = 0; i < keys; ++i) total += value_of(key_of(i));
+  EXPECT_EQ(total, keys + small_commits);
+  EXPECT_GT(times_reached("txn.claimed"), 0);
+}
+
+TEST_F(Concurrency, APausedHolderOfPriorityDelaysOnlyItsKeysAndThenLosesIt) {
+  const auto child =
+      stopped_at("txn.has_priority", [&] { lose_until_priority(std::chrono::milliseconds(100)); });
+  increment("cold");
+  EXPECT_EQ(times_reached("txn.gave_way"), 0);
+  increment("hot");
+  EXPECT_EQ(times_reached("txn.claim_expired"), 1);
+  const int64_t before = value_of("hot");
+  child->resume();
+  EXPECT_TRUE(child->succeeded());
+  EXPECT_EQ(value_of("hot"), before + 1000);
+}
+
+TEST_F(Concurrency, ADeadHoldersPriorityEndsEarly) {
+  stopped_at("txn.has_priority", [&] { lose_until_priority(std::chrono::milliseconds(300)); })->kill();
+  increment("hot");
+  EXPECT_EQ(times_reached("txn.claim_of_dead_holder"), 1);
+}
+
+TEST_F(Concurrency, AHandleWorksInAForkedChildAndTransactionsDoNot) {
+  put("a", "1");
+  std::optional<Transaction> transaction = db().begin();
+  transaction->put(table_, "parent", "1");
+  Cursor cursor = transaction->scan(table_);
+  Child child([&] {
+    const auto refused = FailsWith(Errc::invalid_argument, "fork");
+    EXPECT_THAT([&] { transaction->commit(); }, refused);
+    EXPECT_THAT([&] { cursor.first(); }, refused);
+    transaction.reset();
+    in_threads(2, [&](int /*thread*/) { increment("child"); });
+    reopen();
+  });
+  EXPECT_TRUE(child.succeeded());
+  EXPECT_TRUE(cursor.first());
+  transaction->commit();
+  EXPECT_EQ(rows(), (Rows{{"a", "1"}, {"child", counter(2)}, {"parent", "1"}}));
+}
+
+class TinyConcurrency : public Concurrency {
+ protected:
+  TinyConcurrency() : Concurrency(tiny_options()) {}
+};
+
+TEST_F(TinyConcurrency, TransfersOfEverySizeKeepTheSumAtZero) {
+  instrumented::take_unusual_paths(10);
+  in_threads(4, [&](int thread) {
+    std::mt19937 random(thread);
+    for (int round = 0; round < 100; ++round) {
+      const uint64_t transfers = random() % 10 == 0 ? 1200 : 1;
+      db().update([&](Transaction& writer) {
+        for (uint64_t i = 0; i < transfers; ++i) {
+          const std::string from = key_of(random() % 3000);
+          const int64_t balance = counter_in(writer, table_, from);
+          writer.put(table_, from, counter(-7));
+          writer.add(table_, key_of(random() % 3000), balance + 7);
+        }
+      });
+      uint64_t sum = 0;
+      Snapshot snapshot = db().snapshot();
+      for (auto [key, value] : snapshot.scan(table_)) sum += wharf::load<uint64_t>(value.data());
+      ASSERT_EQ(sum, 0);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,167 @@
+#include "api/fixture.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "pager/pager.h"
+#include "tree/catalog.h"
+#include "tree/check.h"
+
+namespace wharf::test {
+
+std::string key_of(uint64_t number) {
+  const std::string digits = std::to_string(number);
+  return "key" + std::string(8 - digits.size(), '0') + digits;
+}
+
+std::string counter(int64_t value) {
+  return {bytes_of(value).data(), sizeof value};
+}
+
+int64_t counter_in(Snapshot& snapshot, Table table, Bytes key) {
+  const auto value = snapshot.peek(table, key);
+  return value ? wharf::load<int64_t>(value->data()) : 0;
+}
+
+std::string patterned(size_t size, uint64_t seed) {
+  std::string bytes(round_up(size, sizeof seed), '\0');
+  for (size_t i = 0; i < bytes.size(); i += sizeof seed)
+    store(&bytes[i], (seed * 1000003 + i + 1) * 0x9E3779B97F4A7C15);
+  bytes.resize(size);
+  return bytes;
+}
+
+Rows numbered_rows(uint64_t count, size_t value_bytes, uint64_t seed) {
+  Rows rows;
+  for (uint64_t i = 0; i < count; ++i)
+    rows.emplace_hint(rows.end(), key_of(i), patterned(value_bytes, seed + i));
+  return rows;
+}
+
+Rows rows_of(Snapshot& snapshot, Table table, const Range& range) {
+  Rows rows;
+  for (auto [key, value] : snapshot.scan(table, range)) rows.emplace_hint(rows.end(), key, value);
+  return rows;
+}
+
+void put_all(Transaction& transaction, Table table, const Rows& rows) {
+  for (const auto& [key, value] : rows) transaction.put(table, key, value);
+}
+
+Options tiny_options() {
+  return {.geometry = Geometry::tiny()};
+}
+
+Child::Child(const std::function<void()>& body) : pid_((std::fflush(nullptr), fork())) {
+  if (pid_ < 0) throw std::runtime_error("cannot fork");
+  if (pid_ > 0) return;
+  EXPECT_NO_THROW(body());
+  std::fflush(nullptr);
+  _exit(testing::Test::HasFailure() ? 1 : 0);
+}
+
+Child::~Child() {
+  kill();
+}
+
+bool Child::succeeded() {
+  int status = -1;
+  waitpid(std::exchange(pid_, 0), &status, 0);
+  return status == 0;
+}
+
+bool Child::stopped() {
+  int status = 0;
+  waitpid(pid_, &status, WUNTRACED);
+  if (!WIFSTOPPED(status)) pid_ = 0;
+  return pid_ != 0;
+}
+
+void Child::resume() const {
+  if (pid_ != 0) ::kill(pid_, SIGCONT);
+}
+
+void Child::kill() {
+  if (pid_ == 0) return;
+  ::kill(pid_, SIGKILL);
+  succeeded();
+}
+
+Api::Api(Options options) : options_(std::move(options)) {
+  instrumented::on_step([this](std::string_view step) { on_step(step); });
+  reopen();
+  table_ = db().table("main");
+}
+
+Api::~Api() {
+  database_.reset();
+  instrumented::on_step(nullptr);
+  instrumented::take_unusual_paths(0);
+}
+
+void Api::TearDown() {
+  if (HasFailure()) return;
+  db().checkpoint();
+  EXPECT_EQ(hidden_trees(), 0);
+}
+
+void Api::reopen() {
+  database_.reset();
+  database_ = Database::open(path(), options_);
+}
+
+void Api::load(const Rows& rows) {
+  db().update([&](Transaction& transaction) { put_all(transaction, table_, rows); });
+}
+
+void Api::put(Bytes key, Bytes value) {
+  db().update([&](Transaction& transaction) { transaction.put(table_, key, value); });
+}
+
+Rows Api::rows() {
+  Snapshot snapshot = db().snapshot();
+  return rows_of(snapshot, table_);
+}
+
+size_t Api::hidden_trees() {
+  Pager pager(path(), options_);
+  const Pager::LanePtr lane = pager.lane();
+  lane->pin(Start::ordered);
+  for (const tree::Damage& damage : tree::check(*lane).damage) {
+    ADD_FAILURE() << "page " << damage.page << " of " << damage.owner << ": " << damage.cause;
+  }
+  return tree::list_hidden(*lane).size();
+}
+
+// Only this layer's steps count. The pager's own threads reach others, and may hold the mutex at a fork.
+void Api::on_step(std::string_view step) {
+  if (!step.starts_with("txn.")) return;
+  std::unique_lock lock(mutex_);
+  ++reached_[std::string(step)];
+  const auto found = actions_.find(step);
+  if (found == actions_.end()) return;
+  const auto action = actions_.extract(found);
+  lock.unlock();
+  action.mapped()();
+}
+
+uint64_t Api::times_reached(const std::string& step) {
+  const std::lock_guard lock(mutex_);
+  return reached_[step];
+}
+
+void Api::at_step(const std::string& step, std::function<void()> action) {
+  const std::lock_guard lock(mutex_);
+  actions_[step] = std::move(action);
+}
+
+std::unique_ptr<Child> Api::stopped_at(const std::string& step, const std::function<void()>& body) {
+  auto child = std::make_unique<Child>([&] {
+    at_step(step, [] { raise(SIGSTOP); });
+    body();
+  });
+  if (!child->stopped()) throw std::runtime_error("the child never reached " + step);
+  return child;
+}
+
+}  // namespace wharf::test

@@ -1,0 +1,172 @@
+#include "api/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+class Large : public TinyApi {
+ protected:
+  Large() { load(before_); }
+
+  // It erases a range and some single rows, rewrites the rest, and adds a table.
+  void change(Transaction& transaction) {
+    transaction.erase(table_, Range{key_of(500), key_of(1500)});
+    for (uint64_t i = 0; i < 100; ++i) transaction.erase(table_, key_of(i));
+    put_all(transaction, table_, after());
+    put_all(transaction, transaction.create_table("second"), numbered_rows(200, 50));
+  }
+  void commit_change() {
+    db().update([&](Transaction& transaction) { change(transaction); });
+  }
+  static Rows after() {
+    Rows rows = numbered_rows(2000, 40, 99);
+    rows.erase(rows.begin(), rows.find(key_of(100)));
+    rows.erase(rows.find(key_of(500)), rows.find(key_of(1500)));
+    rows[key_of(1000)] = patterned(100'000, 1);
+    return rows;
+  }
+  bool has_second() { return db().snapshot().find_table("second").has_value(); }
+
+  const Rows before_ = numbered_rows(2000, 60);
+};
+
+TEST_F(Large, ItsCommitterLeavesNothingBehind) {
+  commit_change();
+  EXPECT_EQ(hidden_trees(), 0);
+  EXPECT_EQ(rows(), after());
+}
+
+TEST_F(Large, KilledBeforePublishingItLeavesNoTrace) {
+  const auto child = stopped_at("txn.before_publish", [&] { commit_change(); });
+  db().checkpoint();
+  EXPECT_GT(hidden_trees(), 0) << "a live owner's trees must stay";
+  child->kill();
+  EXPECT_EQ(rows(), before_);
+  EXPECT_FALSE(has_second());
+}
+
+TEST_F(Large, KilledAfterPublishingItIsFinishedByOrdinaryCommits) {
+  stopped_at("txn.published", [&] { commit_change(); })->kill();
+  Rows expected = after();
+  for (uint64_t i = 0; i % 500 != 0 || hidden_trees() != 0; ++i) {
+    put(key_of(i * 7 % 2000), expected[key_of(i * 7 % 2000)] = counter(static_cast<int64_t>(i)));
+    ASSERT_TRUE(i % 100 != 0 || rows() == expected) << i;
+  }
+  EXPECT_EQ(rows(), expected);
+  EXPECT_TRUE(has_second());
+  EXPECT_GT(times_reached("txn.write_through_layer"), 0);
+}
+
+TEST_F(Large, PausedWhileDrainingItWakesAndDoesNoHarm) {
+  const auto child = stopped_at("txn.drained_slice", [&] { commit_change(); });
+  Rows expected = after();
+  put(key_of(700), expected[key_of(700)] = "inside the erased range");
+  put(key_of(1900), expected[key_of(1900)] = "over a new row");
+  db().checkpoint();
+  child->resume();
+  EXPECT_TRUE(child->succeeded());
+  EXPECT_EQ(rows(), expected);
+}
+
+TEST_F(Large, APublishedLayerConflictsWithEarlierReadsOfItsKeys) {
+  Transaction reader = db().begin();
+  reader.put(table_, "copy", reader.get(table_, key_of(1900)).value_or(""));
+  const auto child = stopped_at("txn.published", [&] { commit_change(); });
+  EXPECT_THAT([&] { reader.commit(); }, FailsWith(Errc::conflict));
+}
+
+TEST_F(Large, DrainingIsNoConflict) {
+  stopped_at("txn.published", [&] { commit_change(); })->kill();
+  put("wait", "until the layer is durable");
+  Transaction reader = db().begin();
+  reader.put(table_, "count", std::to_string(rows_of(reader, table_).size()));
+  db().checkpoint();
+  EXPECT_NO_THROW(reader.commit());
+}
+
+TEST_F(Large, AConflictFoundAfterStagingCommitsNothing) {
+  Transaction transaction = db().begin();
+  EXPECT_EQ(transaction.get(table_, "flag"), std::nullopt);
+  change(transaction);
+  at_step("txn.before_publish", [&] { put("flag", "set"); });
+  EXPECT_THAT([&] { transaction.commit(); }, FailsWith(Errc::conflict));
+  EXPECT_EQ(hidden_trees(), 0);
+  EXPECT_EQ(rows().size(), before_.size() + 1);
+  EXPECT_FALSE(has_second());
+}
+
+TEST_F(Large, ItsAddsDoNotConflictWithOthersMadeMeanwhile) {
+  const auto adds = [&](const char* key) {
+    return [this, key] { db().update([&](Transaction& other) { other.add(table_, key, 10); }); };
+  };
+  Transaction transaction = db().begin();
+  change(transaction);
+  for (const char* key : {"early", "late", "alone"}) transaction.add(table_, key, 1);
+  at_step("txn.staged_slice", adds("early"));
+  at_step("txn.before_publish", adds("late"));
+  transaction.commit();
+  Snapshot snapshot = db().snapshot();
+  EXPECT_EQ(counter_in(snapshot, table_, "early"), 11);
+  EXPECT_EQ(counter_in(snapshot, table_, "late"), 11);
+  EXPECT_EQ(counter_in(snapshot, table_, "alone"), 1);
+}
+
+TEST_F(Large, MoreUndrainedBatchesThanFitAreServedInOrder) {
+  std::vector<std::unique_ptr<Child>> sleepers;
+  Rows expected = before_;
+  for (uint64_t round = 0; round < 8; ++round) {
+    const Rows changed = numbered_rows(1800 - round * 100, 30, round);
+    for (const auto& [key, value] : changed) expected[key] = value;
+    sleepers.push_back(stopped_at("txn.published", [&] { load(changed); }));
+    db().update([&](Transaction& reader) { EXPECT_EQ(rows_of(reader, table_), expected); });
+  }
+}
+
+TEST_F(Large, AnExclusiveTransactionMayBeLarge) {
+  Transaction transaction = db().begin_exclusive();
+  change(transaction);
+  transaction.commit();
+  EXPECT_EQ(rows(), after());
+}
+
+TEST_F(Large, ADeadBulkLoadersPagesAreFreed) {
+  const Table empty = db().table("empty");
+  const auto child = stopped_at("txn.bulk_synced", [&] {
+    BulkLoader loader = db().bulk_load(empty);
+    for (const auto& [key, value] : before_) loader.append(key, value);
+    loader.commit();
+  });
+  EXPECT_EQ(hidden_trees(), 1);
+  child->kill();
+  EXPECT_EQ(db().snapshot().get(empty, key_of(0)), std::nullopt);
+}
+
+using LargeByDefault = Api;
+
+TEST_F(LargeByDefault, AMegabyteValueTakesOneCommit) {
+  const std::string value = patterned(1 << 20, 1);
+  put("a", value);
+  put("a", value);
+  EXPECT_EQ(times_reached("txn.large"), 0);
+  put("b", patterned(10 << 20, 2));
+  EXPECT_TRUE(rows() == (Rows{{"a", value}, {"b", patterned(10 << 20, 2)}}));
+}
+
+TEST_F(LargeByDefault, ThousandsOfTablesComeAndGoAtomically) {
+  constexpr uint64_t count = 3000;
+  const auto create_all = [&](Transaction& transaction) {
+    for (uint64_t i = 0; i < count; ++i) transaction.put(transaction.create_table(key_of(i)), "i", key_of(i));
+  };
+  stopped_at("txn.published", [&] { db().update(create_all); })->kill();
+  db().update([&](Transaction& transaction) {
+    ASSERT_EQ(transaction.table_names().size(), count + 1);
+    for (uint64_t i = 0; i < count; ++i) {
+      const Table table = transaction.create_table(key_of(i));
+      ASSERT_EQ(transaction.get(table, "i"), key_of(i));
+      transaction.drop_table(table);
+    }
+  });
+  EXPECT_THAT(db().snapshot().table_names(), testing::ElementsAre("main"));
+}
+
+}  // namespace
+}  // namespace wharf::test
