@@ -17,14 +17,14 @@ TEST_F(Errors, PastALimitOnlyThatCallFails) {
 
   Transaction transaction = db().begin();
   transaction.put(table_, longest, "fits");
-  const auto key_limit = FailsWith(Errc::limit_exceeded, "key_bytes_max");
+  const auto key_limit = FailsWith(Errc::limit_exceeded, std::to_string(limits::key_bytes_max));
   EXPECT_THAT([&] { transaction.put(table_, longest + "k", ""); }, key_limit);
   EXPECT_THAT([&] { transaction.erase(table_, longest + "k"); }, key_limit);
   EXPECT_THAT([&] { return transaction.get(table_, longest + "k"); }, key_limit);
   EXPECT_THAT([&] { transaction.put(table_, "v", Bytes(static_cast<char*>(zeros), too_many)); },
-              FailsWith(Errc::limit_exceeded, "value_bytes_max"));
+              FailsWith(Errc::limit_exceeded, std::to_string(limits::value_bytes_max)));
   EXPECT_THAT([&] { transaction.create_table(std::string(limits::table_name_bytes_max + 1, 'n')); },
-              FailsWith(Errc::limit_exceeded, "table_name_bytes_max"));
+              FailsWith(Errc::limit_exceeded, std::to_string(limits::table_name_bytes_max)));
   transaction.commit();
   munmap(zeros, too_many);
   EXPECT_EQ(rows(), (Rows{{longest, "fits"}}));

@@ -147,6 +147,8 @@ struct Setting {
   bool tiny;
   uint32_t unusual_one_in;  // forces layers, and leaves them undrained
   uint64_t seed;
+
+  friend std::ostream& operator<<(std::ostream& out, const Setting& setting) { return out << setting.seed; }
 };
 
 class AgainstAMap : public Api, public testing::WithParamInterface<Setting> {
@@ -208,8 +210,7 @@ TEST_P(AgainstAMap, EveryCallAndEveryCommitAgrees) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AgainstAMap,
                          testing::Values(Setting{false, 0, 1}, Setting{false, 3, 2}, Setting{true, 0, 3},
-                                         Setting{true, 2, 4}, Setting{true, 3, 5}, Setting{true, 8, 6}),
-                         [](const auto& test) { return std::to_string(test.param.seed); });
+                                         Setting{true, 2, 4}, Setting{true, 3, 5}, Setting{true, 8, 6}));
 
 }  // namespace
 }  // namespace wharf::test
