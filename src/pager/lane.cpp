@@ -38,7 +38,9 @@ void SlotLane::read_into(PageId id, MutableBytes body) {
   cache_.read_into(id, pinned_, true, body);
 }
 
-void SlotLane::prefetch(PageId /*first*/, uint32_t /*count*/) {}
+void SlotLane::prefetch(PageId first, uint32_t count) {
+  cache_.prefetch(first, count);
+}
 
 // Register, then recheck: a checkpointer publishes its target and then scans the snapshots, so either it
 // sees ours or we see its target.

@@ -8,6 +8,7 @@
 namespace wharf {
 namespace {
 
+constexpr uint32_t busy_growth = 8;  // of the cache, for a lane that reads at a high rate
 constexpr size_t cache_line_bytes = 64;
 constexpr size_t frame_slack_bytes = 32;  // promised by Frame
 
@@ -27,7 +28,8 @@ PageCache::PageCache(const Session& session)
     : versions_(session),
       page_bytes_(session.page_bytes()),
       capacity_(session.options().geometry.cache_pages),
-      table_(capacity_) {}
+      table_(capacity_ * busy_growth),
+      lately_dropped_(std::bit_ceil(std::clamp(capacity_, 2U, 1U << 20) * busy_growth)) {}
 
 CachedFrame& PageCache::read(PageId id, Position at, bool registered) {
   CachedFrame* frame = table_.find(id);
@@ -39,7 +41,18 @@ CachedFrame& PageCache::read(PageId id, Position at, bool registered) {
   CachedFrame& loaded = blank_frame();
   versions_.read(id, at, registered, bytes(loaded));
   adopt(loaded, at);
+  if (frame == nullptr && lately_dropped_[id & (lately_dropped_.size() - 1)] != id) put_on_probation(loaded);
   return loaded;
+}
+
+void PageCache::put_on_probation(CachedFrame& frame) {
+  frame.on_probation = true;
+  CachedFrame* oldest = std::exchange(probation_[next_on_probation_++ % probation_.size()], &frame);
+  if (oldest == nullptr || oldest == &frame || !oldest->on_probation || !oldest->listed || oldest->pins > 0)
+    return;
+  lately_dropped_[oldest->id & (lately_dropped_.size() - 1)] = oldest->id;
+  unlist(*oldest);
+  recycle(*oldest);
 }
 
 CachedFrame* PageCache::try_refresh(CachedFrame& frame, Position at) {
@@ -71,7 +84,7 @@ void PageCache::read_into(PageId id, Position at, bool registered, MutableBytes 
 
 void PageCache::adopt(CachedFrame& frame, Position checked) {
   const PageHeader header = header_of(bytes(frame));
-  frame.used = false;
+  frame.used = frame.on_probation = false;
   if (CachedFrame* superseded = table_.find(header.id)) {
     frame.used = superseded->used;
     unlist(*superseded);
@@ -95,7 +108,7 @@ CachedFrame& PageCache::blank_frame() {
     spare_.pop_back();
     if (frame.pins == 0 && !frame.listed) return frame;
   }
-  if (frames_.size() < capacity_) return add_frame();
+  if (frames_.size() < size_t{capacity_} * (versions_.main().busy() ? busy_growth : 1)) return add_frame();
   for (size_t step = 0; step < 2 * frames_.size(); ++step) {
     hand_ = hand_ + 1 < frames_.size() ? hand_ + 1 : 0;
     CachedFrame& frame = frames_[hand_];
@@ -103,7 +116,7 @@ CachedFrame& PageCache::blank_frame() {
     if (frame.listed) unlist(frame);
     return frame;
   }
-  capacity_ = frames_.size() + frames_.size() / 4 + 1;  // all are pinned
+  capacity_ += capacity_ / 4 + 1;  // all are pinned
   return add_frame();
 }
 

@@ -14,7 +14,8 @@ struct CachedFrame : Frame {
   PageId id = 0;
   bool listed = false;  // in the cache's table
   bool used = false;    // since the clock hand last passed
-  Position stamp = 0;   // right for snapshots after `stamp`, up to and including `checked`
+  bool on_probation = false;
+  Position stamp = 0;  // right for snapshots after `stamp`, up to and including `checked`
   Position checked = 0;
   CachedFrame* next = nullptr;  // in its table's bucket
   std::unique_ptr<char[]> storage;
@@ -49,6 +50,8 @@ class PageCache {
   // The same into `body`, without caching it.
   void read_into(PageId id, Position at, bool registered, MutableBytes body);
 
+  void prefetch(PageId first, uint32_t count) const { versions_.main().prefetch(first, count, page_bytes_); }
+
   // A frame to build a page in. Pin it before the next call.
   CachedFrame& blank_frame();
   // Makes a finished page the cached version, right up to `checked`.
@@ -62,6 +65,7 @@ class PageCache {
   CachedFrame* try_refresh(CachedFrame& frame, Position at);
   void unlist(CachedFrame& frame);
   CachedFrame& add_frame();
+  void put_on_probation(CachedFrame& frame);
 
   Versions versions_;
   uint32_t page_bytes_;
@@ -70,6 +74,11 @@ class PageCache {
   std::deque<CachedFrame> frames_;
   std::vector<CachedFrame*> spare_;
   size_t hand_ = 0;
+  // Most pages are read once. They pass through a few frames that stay in the processor's cache, and only
+  // one that is read again soon after it has left them gets a lasting place.
+  std::array<CachedFrame*, 32> probation_{};
+  size_t next_on_probation_ = 0;
+  std::vector<PageId> lately_dropped_;
 };
 
 }  // namespace wharf

@@ -9,6 +9,7 @@
 
 #include "log/appender.h"
 #include "pager/file_header.h"
+#include "pager/main_reader.h"
 #include "pager/membership.h"
 
 namespace wharf {
@@ -27,6 +28,7 @@ class Session {
   const Region& region() const { return *region_; }
   const Log& log() const { return *log_; }
   const platform::File& main_file() const { return *main_reader_; }
+  const MainMapping& main_mapping() const { return main_mapping_; }
   const platform::File& retained_file() const { return *retained_file_; }
   // A new description of the main file, whose sync answers for exactly the writes made through it.
   platform::File open_main_writer() const;
@@ -66,6 +68,7 @@ class Session {
   std::optional<platform::File> main_reader_, log_file_, shared_file_, retained_file_;
   std::optional<Region> region_;
   std::optional<Log> log_;
+  MainMapping main_mapping_;
   platform::Mutex mark_mutex_;
 };
 

@@ -9,7 +9,7 @@ namespace wharf {
 Versions::Versions(const Session& session)
     : region_(session.region()),
       log_(session.log()),
-      main_file_(session.main_file()),
+      main_(session.main_file(), session.main_mapping()),
       retained_(session.retained_file()) {}
 
 Link Versions::newest_entry(PageId id, Position floor) {
@@ -69,24 +69,27 @@ const std::unordered_map<PageId, Position>& Versions::carried(Pair horizon) {
   return carried_;
 }
 
-void Versions::read_base(PageId id, Pair horizon, MutableBytes page) {
-  if (horizon.value != 0 && !planted("carried_image_ignored")) {
-    if (const auto& images = carried(horizon); images.contains(id)) {
-      reached("versions.carried_base");
-      Buffer buffer;
-      const ByteSpan image = log_.read_entry({images.at(id), 0, id}, buffer).delta(buffer);
-      std::ranges::copy(image.first(std::min(image.size(), page.size())), page.begin());
-      return;
-    }
-  }
-  const size_t read = main_file_.read(uint64_t{id} * page.size(), page);
-  std::ranges::fill(page.subspan(read), 0);
+bool Versions::read_carried(PageId id, Pair horizon, MutableBytes page) {
+  if (horizon.value == 0 || planted("carried_image_ignored")) return false;
+  const auto found = carried(horizon).find(id);
+  if (found == carried_.end()) return false;
+  reached("versions.carried_base");
+  Buffer buffer;
+  const ByteSpan image = log_.read_entry({found->second, 0, id}, buffer).delta(buffer);
+  std::ranges::copy(image.first(std::min(image.size(), page.size())), page.begin());
+  return true;
 }
 
-bool Versions::try_read(PageId id, Position at, Pair horizon, MutableBytes page) {
+void Versions::read_base(PageId id, Pair horizon, MutableBytes page) {
+  if (!read_carried(id, horizon, page)) main_.read(id, page);
+}
+
+bool Versions::try_read(PageId id, Position at, Pair horizon, MutableBytes page, bool quickly) {
   find_chain(at > horizon.key ? newest_entry(id, horizon.key) : Link{}, horizon.key, at);
   reached("read.mid_copy");
-  if (needs_base()) read_base(id, horizon, page);
+  if (needs_base() && !read_carried(id, horizon, page)) {
+    quickly ? main_.read_quickly(id, page) : main_.read(id, page);
+  }
   if (planted("verify_before_replay") && needs_base() && !is_intact(page, id)) return false;
   apply_chain(id, page);
   return is_intact(page, id) && header_of(page).stamp < at;
@@ -94,8 +97,9 @@ bool Versions::try_read(PageId id, Position at, Pair horizon, MutableBytes page)
 
 bool Versions::try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page) {
   read_base(id, horizon, page);
-  base_checksum_ = checksum(page);
-  if (!is_intact(page, id)) {  // half written: its header is the new one, so finish the job
+  const bool intact = is_intact(page, id);
+  base_checksum_ = checksum(intact ? page.first(sizeof(PageHeader)) : page);
+  if (!intact) {  // half written: its header is the new one, so finish the job
     reached("versions.mended_for_snapshot");
     const RetainedAt older = header_of(page).older;
     find_chain(newest_entry(id, horizon.key), horizon.key, region_->target.load());
@@ -111,19 +115,20 @@ bool Versions::try_read_retained(PageId id, Position at, Pair horizon, MutableBy
 }
 
 void Versions::read(PageId id, Position at, bool registered, MutableBytes page) {
-  for (std::optional<uint64_t> failed_base;;) {
+  std::optional<uint64_t> failed_base;
+  for (bool first = true;; first = false) {
     const Pair horizon = region_->horizon.load();
     const auto current = [&] {
       return region_->horizon.key() == horizon.key || planted("read_without_recheck");
     };
     try {
-      if (try_read(id, at, horizon, page)) {
+      if (try_read(id, at, horizon, page, first)) {
         if (current()) return;
         continue;
       }
       const bool passed = region_->target.load() > at;
       if (passed && registered && try_read_retained(id, at, horizon, page)) return;
-      if (!current()) continue;
+      if (first || !current()) continue;
       if (passed && !registered) break;
       // A base that a checkpoint was writing as we read it gets another try.
       if (!passed || failed_base == base_checksum_) fail_unreadable(id, at, horizon, page);

@@ -10,6 +10,7 @@
 #include <unordered_map>
 
 #include "log/log.h"
+#include "pager/main_reader.h"
 #include "pager/retained.h"
 
 namespace wharf {
@@ -43,16 +44,18 @@ class Versions {
   const std::unordered_map<PageId, Position>& carried(Pair horizon);
 
   RetainedReader& retained() { return retained_; }
+  const MainReader& main() const { return main_; }
 
  private:
   Link newest_entry(PageId id, Position floor);
-  bool try_read(PageId id, Position at, Pair horizon, MutableBytes page);
+  bool read_carried(PageId id, Pair horizon, MutableBytes page);
+  bool try_read(PageId id, Position at, Pair horizon, MutableBytes page, bool quickly = false);
   bool try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page);
   [[noreturn]] void fail_unreadable(PageId id, Position at, Pair horizon, MutableBytes page);
 
   const Region& region_;
   const Log& log_;
-  const platform::File& main_file_;
+  MainReader main_;
   RetainedReader retained_;
   Buffer entries_;
   std::vector<Entry> chain_;  // newest first

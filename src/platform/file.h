@@ -20,8 +20,9 @@ struct FileStatus {
   uint64_t links = 0;     // 0 once it is deleted
 };
 
-// A shared mapping. It may reach past the end of its file, but only bytes in the file may be touched.
-// A forked child does not inherit it.
+// A shared mapping, which may reach past the end of its file. A forked child does not inherit it.
+// If it is writable, only bytes in the file may be touched. If it is not, bytes that are missing or
+// unreadable read as zeros, perhaps for good.
 class Mapping {
  public:
   Mapping() = default;

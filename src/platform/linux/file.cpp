@@ -18,6 +18,7 @@
 #include <system_error>
 
 #include "base/fail.h"
+#include "platform/linux/bus_guard.h"
 
 namespace wharf::platform {
 namespace {
@@ -109,7 +110,9 @@ off_t as_offset(uint64_t value) {
 }  // namespace
 
 Mapping::~Mapping() {
-  if (data_ != nullptr) munmap(data_, size_);
+  if (data_ == nullptr) return;
+  unguard_range(data_);
+  munmap(data_, size_);
 }
 
 std::optional<File> File::open(const std::string& path, Access access, const File* like) {
@@ -226,12 +229,14 @@ void File::start_read(uint64_t offset, uint64_t size) const {
 
 Mapping File::map(size_t size, Access access) const {
   const int protection = access == Access::read ? PROT_READ : PROT_READ | PROT_WRITE;
-  const std::lock_guard no_fork_meanwhile(descriptors().mutex);
+  std::unique_lock no_fork_meanwhile(descriptors().mutex);
   void* data = mmap(nullptr, size, protection, MAP_SHARED | MAP_NORESERVE, descriptor_, 0);
   if (data == MAP_FAILED) fail_with(errno, path_, "map");
   madvise(data, size, MADV_DONTFORK);
+  no_fork_meanwhile.unlock();
   madvise(data, size, MADV_DONTDUMP);
   madvise(data, size, MADV_RANDOM);
+  if (access == Access::read) guard_range(data, size);
   return {static_cast<char*>(data), size};
 }
 
