@@ -1,0 +1,44 @@
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+# Everything but the engine, which each program adds: plain or instrumented.
+file(GLOB sources CONFIGURE_DEPENDS gateway/*.cpp harness/*.cpp measures/*.cpp shapes/*.cpp situations/*.cpp)
+add_library(bench_core OBJECT ${sources} engines/engine.cpp engines/wharf.cpp)
+target_include_directories(bench_core PUBLIC . ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(bench_core PUBLIC fmt::fmt nlohmann_json::nlohmann_json)
+target_compile_definitions(bench_core PRIVATE BENCH_WHARF_VERSION="${PROJECT_VERSION}")
+
+# A peer is built if its library is found. CMAKE_PREFIX_PATH can point at newer ones.
+function(add_peer name header library)
+  find_path(${name}_include_directory ${header})
+  find_library(${name}_library ${library})
+  if(${name}_include_directory AND ${name}_library)
+    string(TOUPPER BENCH_${name} definition)
+    target_sources(bench_core PRIVATE engines/${name}.cpp)
+    target_compile_definitions(bench_core PRIVATE ${definition})
+    target_link_libraries(bench_core PUBLIC ${${name}_library})
+    target_include_directories(bench_core SYSTEM PRIVATE ${${name}_include_directory})
+  endif()
+endfunction()
+add_peer(sqlite sqlite3.h sqlite3)
+add_peer(lmdb lmdb.h lmdb)
+add_peer(bdb db.h db-5.3)
+add_peer(rocksdb rocksdb/db.h rocksdb)
+
+add_library(bench_main OBJECT main.cpp output.cpp)
+target_link_libraries(bench_main PUBLIC bench_core CLI11::CLI11)
+
+add_executable(wharf-bench steps_plain.cpp)
+target_link_libraries(wharf-bench PRIVATE bench_main bench_core wharf)
+add_executable(wharf-bench-instrumented steps_instrumented.cpp)
+target_link_libraries(wharf-bench-instrumented PRIVATE bench_main bench_core wharf_instrumented)
+
+add_executable(wharf-ceiling ceiling/ceiling.cpp)
+
+find_package(GTest REQUIRED)
+file(GLOB test_sources CONFIGURE_DEPENDS tests/*.cpp)
+add_executable(bench-tests ${test_sources} steps_plain.cpp)
+target_include_directories(bench-tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(bench-tests PRIVATE bench_core wharf GTest::gtest_main GTest::gmock)
+gtest_discover_tests(bench-tests TEST_PREFIX bench. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)

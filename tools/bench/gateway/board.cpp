@@ -1,0 +1,64 @@
+#include "gateway/board.h"
+
+namespace bench::gateway {
+
+bool Activity::any_commit_in(uint64_t tick) const {
+  for (size_t word = tick / 64; word < words_.size(); word += words_per_worker_) {
+    if ((words_[word] >> tick % 64 & 1) != 0) return true;
+  }
+  return false;
+}
+
+uint64_t Activity::longest_gap_ns(uint64_t begin_ns, uint64_t end_ns) const {
+  uint64_t longest = 0;
+  uint64_t current = 0;
+  for (uint64_t tick = begin_ns / tick_ns; tick < end_ns / tick_ns; ++tick) {
+    current = any_commit_in(tick) ? 0 : current + 1;
+    longest = std::max(longest, current);
+  }
+  return (longest + 2) * tick_ns;
+}
+
+uint64_t Activity::first_gap_ns(uint64_t begin_ns, uint64_t end_ns) const {
+  uint64_t tick = begin_ns / tick_ns;
+  while (tick < end_ns / tick_ns && !any_commit_in(tick)) ++tick;
+  return (tick + 1) * tick_ns - begin_ns;
+}
+
+Board::Board(const Settings& run_settings, std::vector<Role> member_roles, uint64_t containers_loaded)
+    : settings(run_settings),
+      roles(std::move(member_roles)),
+      writer_count(std::ranges::count_if(roles, [](Role role) { return role < Role::report; })),
+      container_count(containers_loaded),
+      duration_ns(from_seconds(settings.seconds)),
+      slots(roles.size(), settings.record.empty() ? "" : settings.record / slots_file_name),
+      sightings(std::ranges::count(roles, Role::report)),
+      activity(settings.situation.empty() ? 0 : writer_count, duration_ns) {}
+
+uint64_t Board::next_arrival_ns(size_t worker, uint64_t due_ns) const {
+  Random random(mix(mix(settings.seed, worker), due_ns - start_ns));
+  const double mean_gap_seconds = static_cast<double>(writer_count) / settings.rate;
+  return due_ns + 1 + from_seconds(-std::log1p(-random.fraction()) * mean_gap_seconds);
+}
+
+uint64_t Board::oldest_unserved_ns(size_t worker) const {
+  const uint64_t due_ns = slots[worker].due_ns.get();
+  if (due_ns != 0) return due_ns;
+  return settings.rate == 0 ? start_ns : next_arrival_ns(worker, start_ns);
+}
+
+Sightings& Board::sightings_of(size_t member) const {
+  return sightings[std::ranges::count(std::span(roles).first(member), Role::report)];
+}
+
+std::vector<Role> standard_roles(size_t processes, bool with_report) {
+  const size_t writers = processes - 1;
+  const auto share = [&](size_t of_47) { return (writers * of_47 + 23) / 47; };
+  std::vector<Role> roles(writers - share(11) - share(7), Role::scanner);
+  roles.insert(roles.end(), share(11), Role::billing);
+  roles.insert(roles.end(), share(7), Role::customs);
+  if (with_report) roles.push_back(Role::report);
+  return roles;
+}
+
+}  // namespace bench::gateway

@@ -1,0 +1,202 @@
+#include "gateway/run.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "gateway/check.h"
+#include "gateway/faults.h"
+#include "gateway/record.h"
+#include "gateway/tally.h"
+#include "gateway/workers.h"
+#include "harness/syncs.h"
+#include "harness/system.h"
+
+namespace bench::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t tick_ns = millisecond_ns;
+constexpr uint64_t monitor_period_ns = 50 * millisecond_ns;
+
+std::vector<Role> roles_for(const Settings& settings, Situation& situation) {
+  std::vector<Role> roles = standard_roles(settings.processes, settings.report_seconds > 0);
+  situation.adjust_roles(roles);
+  roles.push_back(Role::monitor);
+  return roles;
+}
+
+// Of the workers that use the most.
+Json memory_figures(const std::vector<pid_t>& processes) {
+  uint64_t private_bytes = 0;
+  uint64_t page_table_bytes = 0;
+  for (const pid_t process : processes) {
+    private_bytes = std::max(private_bytes, process_private_bytes(process));
+    page_table_bytes = std::max(page_table_bytes, process_page_table_bytes(process));
+  }
+  return {{"worker_private_mb", to_mb(private_bytes)}, {"worker_page_tables_mb", to_mb(page_table_bytes)}};
+}
+
+Json device_figures(std::optional<DeviceCounters> before, std::optional<DeviceCounters> after,
+                    uint64_t commits) {
+  if (!before || !after) return {{"device_bytes_per_commit", nullptr}};
+  return {
+      {"device_bytes_per_commit", std::round(ratio(after->written_bytes - before->written_bytes, commits))},
+      {"device_reads", after->reads - before->reads},
+      {"device_read_mb", to_mb(after->read_bytes - before->read_bytes)}};
+}
+
+}  // namespace
+
+void Situation::run_member(Run& run, size_t member) {
+  Board& board = run.board();
+  const auto connection = run.store().connect(Access::shared);
+  run.await_start();
+  if (board.is_writer(member)) run_writer(board, member, *connection);
+  while (true) run_report(board, member, *connection, from_seconds(board.settings.report_seconds));
+}
+
+Run::Run(const Settings& settings, Dataset& dataset, Situation& situation)
+    : settings_(settings),
+      dataset_(dataset),
+      situation_(situation),
+      board_(settings, roles_for(settings, situation), dataset.container_count()),
+      timeline_(board_, dataset.store()),
+      crew_(board_.roles.size(), dataset.store().needs_threads(),
+            [this](size_t member) { run_member(member); }) {}
+
+Json Run::execute() {
+  board_.first_clock_ns = run_in_child([&] { return next_free_clock_ns(*store().connect(Access::alone)); });
+  if (!settings_.record.empty()) write_record(board_, dataset_.checked_rows());
+  if (settings_.memory_gb > 0) {
+    memory_group_.emplace(Cgroup::Purpose::memory, settings_.cgroup_parent);
+    memory_group_->limit_memory(static_cast<uint64_t>(settings_.memory_gb * 1e9));
+    evict_from_page_cache(settings_.directory);
+  }
+  Json figures = {
+      {"rate", settings_.rate}, {"processes", settings_.processes}, {"seconds", settings_.seconds}};
+  try {
+    measure(figures);
+    fmt::print(stderr, "Killed every worker. Reopening, then checking every row.\n");
+    figures.update(reopen_and_check(dataset_, board_, dataset_.checked_rows()));
+    figures["correct"] = true;
+  } catch (const std::runtime_error& failure) {
+    figures.update({{"failure", failure.what()}, {"correct", false}});
+  }
+  return figures;
+}
+
+void Run::measure(Json& figures) {
+  board_.start_ns = crew_.start();
+  const uint64_t cpu_before_ns = crew_.cpu_ns();
+  const auto device_before = device_counters(settings_.directory);
+  drive();
+  const auto device_after = device_counters(settings_.directory);
+  const uint64_t cpu_ns = crew_.cpu_ns() - cpu_before_ns;
+  const Json memory = memory_figures(crew_.process_ids());
+  crew_.kill_all();
+
+  figures.update(tally_writers(board_, [](size_t /*worker*/) { return true; }));
+  const uint64_t commits = figures["committed"];
+  figures.update(tally_endurance(board_, timeline_.backlog_grew()));
+  figures.update(tally_engine(board_));
+  figures.update(timeline_.figures());
+  figures["cpu_us_per_commit"] = ratio(cpu_ns / 1000, commits);
+  figures.update(device_figures(device_before, device_after, commits));
+  figures.update(memory);
+  if (settings_.situation.empty()) return;
+  figures["bystanders"] =
+      tally_writers(board_, [&](size_t worker) { return situation_.is_bystander(board_, worker); });
+  figures["situation"] = {{"name", settings_.situation}};
+  figures["situation"].update(situation_.figures(board_));
+}
+
+void Run::drive() {
+  Faults faults(*this);
+  const uint64_t begin_ns = board_.start_ns + from_seconds(settings_.situation_at);
+  const uint64_t end_ns = begin_ns + from_seconds(settings_.situation_seconds);
+  const bool has_situation = !settings_.situation.empty();
+  for (uint64_t previous_ns = 0, time_ns = 0; time_ns < board_.end_ns(); previous_ns = time_ns) {
+    sleep_until(std::min(now_ns() + tick_ns, board_.end_ns()));
+    time_ns = now_ns();
+    restart_killed();
+    if (settings_.faults && time_ns < board_.end_ns()) faults.tick(time_ns);
+    if (has_situation && time_ns >= begin_ns) {
+      if (previous_ns < begin_ns) situation_.begin(*this);
+      situation_.tick(*this);
+      if (previous_ns < end_ns && time_ns >= end_ns) situation_.end(*this);
+    }
+    timeline_.tick(time_ns);
+  }
+}
+
+void Run::stop(size_t member, const std::string& mark) {
+  board_.slots[member].absences.begin(now_ns());
+  crew_.send(member, SIGSTOP);
+  timeline_.mark(mark);
+}
+
+void Run::resume(size_t member) {
+  board_.slots[member].absences.end(now_ns());
+  crew_.send(member, SIGCONT);
+}
+
+void Run::kill(size_t member) {
+  board_.slots[member].absences.begin(now_ns());
+  crew_.send(member, SIGKILL);
+  timeline_.mark("kill");
+}
+
+// The absence ends at the restart, so the time that a worker takes to open the store counts as waiting.
+void Run::restart_killed() {
+  for (const size_t member : crew_.reap()) {
+    if (board_.roles[member] == Role::guest) continue;
+    Slot& slot = board_.slots[member];
+    slot.sequences.in_flight_at_kills.append(
+        {slot.sequences.acknowledged_end.get(), slot.sequences.begun_end.get()});
+    crew_.restart(member);
+    slot.absences.end(now_ns());
+  }
+}
+
+void Run::await_start() {
+  const uint64_t start_ns = crew_.await_start();
+  std::atomic_ref(board_.start_ns).store(start_ns);  // members that are threads share this copy
+}
+
+void Run::run_member(size_t member) {
+  if (memory_group_) memory_group_->add(getpid());
+  if (!store().needs_threads()) watch_log_syncs(member);
+  if (board_.roles[member] == Role::monitor) return monitor();
+  situation_.run_member(*this, member);
+}
+
+void Run::watch_log_syncs(size_t member) {
+  observe_syncs([&slot = board_.slots[member], log = store().log_path().string()](int file, uint64_t begin_ns,
+                                                                                  uint64_t end_ns) {
+    if (end_ns - begin_ns <= slot.longest_sync_ns.get() || slot.absences.any_since(begin_ns)) return;
+    std::error_code closed;
+    if (fs::read_symlink(fmt::format("/proc/self/fd/{}", file), closed).string().starts_with(log)) {
+      slot.longest_sync_ns.raise_to(end_ns - begin_ns);
+    }
+  });
+}
+
+void Run::monitor() {
+  const auto connection = store().connect(Access::observe);
+  await_start();
+  for (;; sleep_for(monitor_period_ns)) {
+    *board_.stats = connection->stats();
+    connection->maintain();
+  }
+}
+
+Json run_gateway(const Settings& settings) {
+  const auto situation = make_situation(settings);
+  Dataset dataset(settings.directory, settings.store, settings.gb);
+  if (!settings.record.empty()) clear_record(settings.record);
+  return Run(settings, dataset, *situation).execute();
+}
+
+}  // namespace bench::gateway

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <fstream>
+#include <map>
+
+#include "gateway/board.h"
+
+namespace bench::gateway {
+
+// Follows a run from the driver: samples the files ten times a second, and each second prints a line of
+// progress and writes a row of the --timeline file.
+class Timeline {
+ public:
+  Timeline(const Board& board, const Store& store);
+
+  void tick(uint64_t time_ns);
+  void mark(const std::string& text);
+
+  // Peak sizes, the backlog in the run's middle and at its end, and how often each mark was made.
+  Json figures() const;
+  // The backlog rises and falls with each checkpoint, so single readings cannot be compared. This asks
+  // whether its mean over the last fifth of the run is above its peak in the middle fifth.
+  bool backlog_grew() const { return final_backlog_bytes() > middle_backlog_bytes(); }
+
+ private:
+  void sample();
+  void write_row(uint64_t second);
+  uint64_t middle_backlog_bytes() const;
+  uint64_t final_backlog_bytes() const;
+
+  const Board& board_;
+  const Store& store_;
+  std::ofstream file_;
+  uint64_t samples_due_ = 0;
+
+  uint64_t log_bytes_ = 0;
+  uint64_t side_bytes_ = 0;
+  uint64_t log_peak_bytes_ = 0;
+  uint64_t side_peak_bytes_ = 0;
+  uint64_t retained_peak_bytes_ = 0;
+  std::vector<uint64_t> backlogs_;
+
+  Histogram waits_before_;
+  uint64_t committed_before_ = 0;
+  std::map<std::string, uint64_t> recent_marks_;
+  std::map<std::string, uint64_t> all_marks_;
+};
+
+}  // namespace bench::gateway

@@ -1,0 +1,71 @@
+// The processes of a benchmark. The driver itself never opens a database and has one thread, so it can
+// always fork, and killing the crew leaves nobody attached.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "harness/figures.h"
+#include "harness/shared_memory.h"
+
+namespace bench {
+
+// Members die with the driver, and when the Crew is destroyed.
+class Crew {
+ public:
+  using Body = std::function<void(size_t member)>;
+
+  // With `as_threads`, one process holds every member, and members cannot be signalled.
+  Crew(size_t size, bool as_threads, Body body);
+  ~Crew();
+
+  // Starts every member, and returns the common starting time once all have called await_start.
+  uint64_t start();
+  uint64_t await_start();
+
+  void restart(size_t member);
+  void send(size_t member, int signal);
+  // The members that send(SIGKILL) has ended since the last call. Throws if any member has failed.
+  std::vector<size_t> reap();
+  // Waits until every member has returned. Throws if any has failed.
+  void join();
+  void kill_all();
+
+  pid_t process_id(size_t member) const { return processes_.at(member).id; }
+  std::vector<pid_t> process_ids() const;
+  // CPU time used so far, by ended processes too.
+  uint64_t cpu_ns() const;
+
+ private:
+  struct Process {
+    pid_t id = 0;  // 0 once it has ended
+    bool killed = false;
+  };
+  struct Signals {
+    std::atomic<size_t> ready;
+    Cell<> start_ns;
+    FirstMessage failure;
+  };
+
+  void run_member(size_t member);
+  [[noreturn]] void run_process(size_t index);
+
+  size_t size_;
+  bool as_threads_;
+  Body body_;
+  std::vector<Process> processes_;
+  uint64_t ended_cpu_ns_ = 0;
+  Shared<Signals> signals_;
+};
+
+// Runs `body` in a process of its own. What it throws is thrown here, as a std::runtime_error.
+Json run_in_child(const std::function<Json()>& body);
+
+// Calls `work` for each of `parts`, from one thread per core. Each thread calls `make_work` once.
+void run_in_parallel(size_t parts, const std::function<std::function<void(size_t part)>()>& make_work);
+
+}  // namespace bench

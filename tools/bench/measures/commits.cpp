@@ -1,0 +1,142 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "gateway/dataset.h"
+#include "harness/clock.h"
+#include "harness/store_crew.h"
+#include "harness/system.h"
+#include "measures/measures.h"
+
+namespace bench {
+namespace {
+
+using gateway::Dataset;
+
+// The cheapest durable write: one block of a file that is already written and synced.
+class BareSync {
+ public:
+  explicit BareSync(const std::filesystem::path& directory)
+      : file_(checked(open(directory.c_str(), O_RDWR | O_TMPFILE, 0600),
+                      "make a file in " + directory.string())) {
+    for (size_t block = 0; block < block_count; ++block) write_block();
+    checked(fsync(file_), "sync a file");
+  }
+  BareSync(const BareSync&) = delete;
+  BareSync& operator=(const BareSync&) = delete;
+  ~BareSync() { close(file_); }
+
+  void write_and_sync() {
+    write_block();
+    checked(fdatasync(file_), "sync a file");
+  }
+
+ private:
+  static constexpr size_t block_count = 4096;
+
+  void write_block() {
+    const auto offset = static_cast<off_t>(writes_++ % block_count * block_.size());
+    checked(pwrite(file_, block_.data(), block_.size(), offset), "write a file");
+  }
+
+  int file_;
+  uint64_t writes_ = 0;
+  std::array<char, 4096> block_{};
+};
+
+// Returns the time that it took.
+uint64_t repeat_timed(uint64_t end_ns, Histogram& waits, const std::function<void()>& action) {
+  const uint64_t first_ns = now_ns();
+  uint64_t time_ns = first_ns;
+  while (time_ns < end_ns) {
+    action();
+    const uint64_t begin_ns = std::exchange(time_ns, now_ns());
+    waits.record(time_ns - begin_ns);
+  }
+  return time_ns - first_ns;
+}
+
+struct Usage {
+  uint64_t cpu_ns;
+  uint64_t wake_ups;
+};
+
+std::vector<Usage> usage_of(const std::vector<pid_t>& processes) {
+  std::vector<Usage> usages(processes.size());
+  std::ranges::transform(processes, usages.begin(), [](pid_t process) {
+    return Usage{process_cpu_ns(process), process_wake_ups(process)};
+  });
+  return usages;
+}
+
+}  // namespace
+
+// Commits and bare syncs take turns, so that both meet the same moods of the disk.
+Json measure_single_writer(const CommonSettings& settings) {
+  constexpr uint64_t turn_ns = 100 * millisecond_ns;
+  const Dataset dataset(settings.directory, settings.store, settings.gb);
+  return run_in_child([&] {
+    const auto connection = dataset.store().connect(Access::alone);
+    BareSync bare(settings.directory);
+    Counter counter("single-writer");
+    Histogram commits;
+    Histogram syncs;
+    uint64_t commit_ns = 0;
+    uint64_t sync_ns = 0;
+    while (commit_ns + sync_ns < from_seconds(settings.seconds)) {
+      commit_ns += repeat_timed(now_ns() + turn_ns, commits, [&] { counter.commit_increment(*connection); });
+      sync_ns += repeat_timed(now_ns() + turn_ns, syncs, [&] { bare.write_and_sync(); });
+    }
+    Json figures = {{"commits_per_s", per_second(commits.count(), commit_ns)}};
+    figures.update(commits.figures());
+    figures.update(
+        {{"bare_syncs_per_s", per_second(syncs.count(), sync_ns)},
+         {"bare_sync", syncs.figures()},
+         {"commit_to_sync_ratio", ratio(ratio(commit_ns, commits.count()), ratio(sync_ns, syncs.count()))}});
+    return figures;
+  });
+}
+
+void visit_briefly(const Store& store, Access access, uint64_t end_ns, Histogram& waits) {
+  Counter counter("visits");
+  repeat_timed(end_ns, waits, [&] { counter.commit_increment(*store.connect(access)); });
+}
+
+Json measure_open_commit_close(const CommonSettings& settings) {
+  const Dataset dataset(settings.directory, settings.store, settings.gb);
+  return run_in_child([&] {
+    Histogram waits;
+    visit_briefly(dataset.store(), Access::alone, now_ns() + from_seconds(settings.seconds), waits);
+    Json figures = {{"commits", waits.count()}};
+    figures.update(waits.figures());
+    return figures;
+  });
+}
+
+// Every worker commits once, so that whatever a commit sets going is there, and then holds its handle.
+Json measure_idle(const CommonSettings& settings) {
+  constexpr uint64_t settle_ns = second_ns;
+  const Dataset dataset(settings.directory, settings.store, settings.gb);
+  const uint64_t duration_ns = from_seconds(settings.seconds);
+  Usage most{};
+  const auto rest = [&](Crew& crew, size_t worker, Connection& connection) {
+    Counter counter(fmt::format("idle-{}", worker));
+    counter.commit_increment(connection);
+    sleep_until(crew.await_start() + duration_ns + 2 * settle_ns);
+    counter.commit_increment(connection);
+  };
+  run_on_store(dataset.store(), settings.processes, rest, [&](Crew& crew) {
+    sleep_for(settle_ns);
+    const std::vector<Usage> before = usage_of(crew.process_ids());
+    sleep_for(duration_ns);
+    const std::vector<Usage> after = usage_of(crew.process_ids());
+    for (size_t index = 0; index < before.size(); ++index) {
+      most.cpu_ns = std::max(most.cpu_ns, after[index].cpu_ns - before[index].cpu_ns);
+      most.wake_ups = std::max(most.wake_ups, after[index].wake_ups - before[index].wake_ups);
+    }
+  });
+  return {{"processes", settings.processes},
+          {"most_cpu_percent", ratio(most.cpu_ns * 100, duration_ns)},
+          {"most_wake_ups_per_s", ratio(most.wake_ups, settings.seconds)}};
+}
+
+}  // namespace bench

@@ -1,0 +1,92 @@
+// Many workers held up at once.
+#include "situations/situations.h"
+
+namespace bench::gateway {
+namespace {
+
+constexpr double throttled_cores = 0.1;
+
+class Group : public Situation {
+ public:
+  explicit Group(size_t one_in) : one_in_(one_in) {}
+  bool is_bystander(const Board& /*board*/, size_t worker) const override { return worker % one_in_ != 0; }
+
+ protected:
+  void for_each_victim(Run& run, const std::function<void(size_t worker)>& action) const {
+    for (size_t worker = 0; worker < run.board().writer_count; worker += one_in_) action(worker);
+  }
+
+ private:
+  size_t one_in_;
+};
+
+class HalfStopped final : public Group {
+ public:
+  HalfStopped() : Group(2) {}
+  void begin(Run& run) override {
+    for_each_victim(run, [&](size_t worker) { run.stop(worker, "long-stop"); });
+  }
+  void end(Run& run) override {
+    for_each_victim(run, [&](size_t worker) { run.resume(worker); });
+  }
+};
+
+class InCgroup : public Group {
+ public:
+  InCgroup(Cgroup::Purpose purpose, const Settings& settings)
+      : Group(4), group_(purpose, settings.cgroup_parent) {}
+  void run_member(Run& run, size_t member) override {
+    if (run.store().needs_threads())
+      throw std::runtime_error("a cgroup cannot single out this engine's threads");
+    if (run.board().is_writer(member) && !is_bystander(run.board(), member))
+      group_.add(0);  // 0 is the caller
+    Situation::run_member(run, member);
+  }
+
+ protected:
+  Cgroup group_;
+};
+
+class Frozen final : public InCgroup {
+ public:
+  explicit Frozen(const Settings& settings) : InCgroup(Cgroup::Purpose::freeze, settings) {}
+  void begin(Run& run) override {
+    for_each_victim(run, [&](size_t worker) { run.board().slots[worker].absences.begin(now_ns()); });
+    group_.set_frozen(true);
+    run.mark("freeze");
+  }
+  void end(Run& run) override {
+    for_each_victim(run, [&](size_t worker) { run.board().slots[worker].absences.end(now_ns()); });
+    group_.set_frozen(false);
+    run.mark("thaw");
+  }
+};
+
+class Throttled final : public InCgroup {
+ public:
+  explicit Throttled(const Settings& settings) : InCgroup(Cgroup::Purpose::cpu, settings) {}
+  void begin(Run& run) override {
+    group_.limit_cpu(throttled_cores);
+    run.mark("throttle");
+  }
+  void end(Run& run) override {
+    group_.unlimit_cpu();
+    run.mark("unthrottle");
+  }
+};
+
+}  // namespace
+
+SituationPointer half_stopped() {
+  return std::make_unique<HalfStopped>();
+}
+
+SituationPointer frozen_group(const Settings& settings) {
+  return std::make_unique<Frozen>(settings);
+}
+
+SituationPointer throttled_group(const Settings& settings) {
+  return std::make_unique<Throttled>(settings);
+}
+
+}  // namespace bench::gateway
