@@ -115,6 +115,8 @@ class ClientReader {
     } else if (event == "durable") {
       Attempt& attempt = history_.attempts.at(fields.number());
       attempt.acknowledged = seen(fields.time());
+      Position& durable = history_.durable_by_handle[{blank_.client, blank_.handle_opened}];
+      durable = std::max(durable, attempt.position);
     } else if (event == "log") {
       history_.log_samples.push_back({fields.number(), fields.number(), fields.number(), fields.number()});
     } else if (attempt_ != nullptr) {
@@ -172,7 +174,9 @@ bool History::refused(const Attempt& attempt) const {
 bool History::reads_count(const Attempt& attempt) const {
   const Call& call = call_of(attempt);
   if (call.kind == "bulk_load") return false;
-  return !call.retries() || committed(attempt) || (call.kind == "update" && call.succeeded());
+  if (committed(attempt) || call.reads_durable()) return true;
+  const auto handle = durable_by_handle.find({call.client, call.handle_opened});
+  return handle != durable_by_handle.end() && attempt.snapshot <= handle->second;
 }
 
 std::string History::describe(const Attempt& attempt) const {

@@ -31,8 +31,11 @@ struct Call {
 
   uint32_t process() const { return client / clients_per_process; }
   bool succeeded() const { return came_back && error.empty(); }
-  bool retries() const { return kind.starts_with("update"); }
-  bool commits() const { return retries() || kind == "begin" || kind == "exclusive" || kind == "bulk_load"; }
+  // The body of update, and a transaction begun after a deferred commit, may see commits that a crash undoes.
+  bool reads_durable() const {
+    return kind == "snapshot" || kind == "reread" || kind == "exclusive" || (kind == "update" && succeeded());
+  }
+  bool commits() const { return kind.starts_with("update") || kind == "begin" || kind == "exclusive" || kind == "bulk_load"; }
 };
 
 struct Read {
@@ -99,6 +102,8 @@ struct History {
   Dump after;
   std::vector<Call> calls;
   std::map<uint64_t, Attempt> attempts;
+  // The highest position acknowledged to each client through each handle, by the time it was opened.
+  std::map<std::pair<uint32_t, Nanos>, Position> durable_by_handle;
   std::vector<Fault> stops;
   std::vector<Fault> kills;  // in order of time, for each process
   std::vector<Interval> lags;

@@ -69,7 +69,7 @@ void check_freshness(const History& history, Verdict& verdict) {
   for (const auto& [id, attempt] : history.attempts) {
     const Call& call = history.call_of(attempt);
     if (attempt.acknowledged != 0) learn(attempt.acknowledged, attempt.position);
-    if (call.succeeded() && call.kind != "update_deferred") learn(call.time.end, attempt.snapshot);
+    if (call.succeeded() && call.reads_durable()) learn(call.time.end, attempt.snapshot);
   }
   Position highest = 0;
   for (auto& [time, position] : known) position = highest = std::max(highest, position);
