@@ -77,7 +77,7 @@ case $2 in
     hang='1; $1 == "call" { last = $2 } END { print "call", last, "update"; print "return", last "0" }'
     doctor dead-holders 'round-0/client-0-1' "$hang"
     doctor nobody-starves 'round-0/client-0-1' "$hang"
-    printf 'stop 1 5 somewhere\n' >>"$dir/record/round-0/faults"
+    printf 'stop 1 99 somewhere\n' >>"$dir/record/round-0/faults"
     doctor nobody-waits-for-the-paused 'round-0/client-0-1' "$hang"
     ;;
   *)
