@@ -37,6 +37,28 @@ int Node::compare(uint32_t index, std::string_view key) const {
   return compare_suffix(slot(index), head_of(key), key);
 }
 
+// An eight-way search. Its probes do not wait for each other's cache misses, and no branch depends on them.
+uint32_t Node::count_heads_below(uint32_t head) const {
+  constexpr size_t ways = 8;
+  const char* heads = body_ + slot_offset(0) + offsetof(Slot, head);
+  const auto is_below = [&](size_t index) -> size_t {
+    return load<uint32_t>(heads + index * sizeof(Slot)) < head;
+  };
+  size_t low = 0;
+  size_t size = count_;
+  while (size >= ways) {
+    const size_t part = size / ways;
+    size_t parts_below = 0;
+#pragma GCC unroll 8
+    for (size_t way = 1; way < ways; ++way) parts_below += is_below(low + way * part - 1);
+    low += parts_below * part;
+    size -= (ways - 1) * part;
+  }
+  size_t below = low;
+  for (size_t index = low; index < low + size; ++index) below += is_below(index);
+  return below;
+}
+
 Place Node::search(std::string_view key) const {
   if (const int order = prefix().compare(key.substr(0, prefix_bytes_)); order != 0 || count_ == 0) {
     return {order > 0 ? 0 : count_, false};
@@ -44,12 +66,7 @@ Place Node::search(std::string_view key) const {
   key.remove_prefix(prefix_bytes_);
   const uint32_t head = head_of(key);
 
-  // Heads alone, in a loop with no branch to mispredict.
-  uint32_t low = 0;
-  for (uint32_t size = count_; size > 1; size -= size / 2) {
-    low += slot(low + size / 2 - 1).head < head ? size / 2 : 0;
-  }
-  low += slot(low).head < head ? 1 : 0;
+  uint32_t low = count_heads_below(head);
 
   // Few keys share a head as a rule, so gallop from the first that may.
   uint32_t high = count_;

@@ -129,14 +129,21 @@ struct Place {
 class Node {
  public:
   Node() = default;
-  Node(const PageReader& pages, PageId id, const char* body)
-      : pages_(&pages), body_(body), id_(id), body_bytes_(pages.body_bytes()) {
-    const NodeHeader stored = header();
-    if (stored.kind != PageKind::node || stored.level >= depth_max) damaged("it is not part of a tree");
-    count_ = stored.count;
-    prefix_bytes_ = stored.prefix_bytes;
-    level_ = stored.level;
-    if (slot_offset(count_) > stored.cells_start || stored.cells_start + stored.dead_bytes > body_bytes_) {
+  Node(const PageReader& pages, PageId id, const char* body) { look_at(pages, id, body); }
+
+  void look_at(const PageReader& pages, PageId id, const char* body) {
+    pages_ = &pages;
+    body_ = body;
+    id_ = id;
+    body_bytes_ = pages.body_bytes();
+    count_ = load<uint16_t>(body + offsetof(NodeHeader, count));
+    prefix_bytes_ = load<uint16_t>(body + offsetof(NodeHeader, prefix_bytes));
+    level_ = load<uint8_t>(body + offsetof(NodeHeader, level));
+    if (load<PageKind>(body + offsetof(NodeHeader, kind)) != PageKind::node || level_ >= depth_max)
+      damaged("it is not part of a tree");
+    const uint32_t cells_start = load<uint16_t>(body + offsetof(NodeHeader, cells_start));
+    if (slot_offset(count_) > cells_start ||
+        cells_start + load<uint16_t>(body + offsetof(NodeHeader, dead_bytes)) > body_bytes_) {
       damaged("its slots and cells do not fit in it");
     }
   }
@@ -206,6 +213,7 @@ class Node {
     return {body_ + offset, size};
   }
   std::string_view rest(Slot of) const { return bytes_at(of.offset, rest_bytes(of.suffix_bytes)); }
+  uint32_t count_heads_below(uint32_t head) const;
   int compare_suffix(Slot stored, uint32_t head, std::string_view suffix) const;
   void take_paged_part(Value& value) const;
 
@@ -218,23 +226,35 @@ class Node {
   uint32_t level_;
 };
 
-// A node with the reference that keeps it in memory.
+// A node with the reference that keeps it in memory. A descent moves one from page to page in place, since
+// copying a Node that was only just written stalls the processor.
 struct HeldNode {
+  void read(PageReader& pages, PageId id) {
+    page = pages.read(id);
+    node.look_at(pages, id, page.body());
+  }
+
+  // Levels fall by one at each step, so no descent can loop. `parent` may be this node.
+  void read_child(PageReader& pages, const Node& parent, uint32_t index) {
+    const uint32_t parent_level = parent.level();
+    read(pages, parent.child(index));
+    if (node.level() + 1 != parent_level) node.damaged("its level does not follow its parent's");
+  }
+
   PageRef page;
   Node node;
 };
 
 inline HeldNode read_node(PageReader& pages, PageId id) {
-  PageRef page = pages.read(id);
-  const Node node(pages, id, page.body());
-  return {std::move(page), node};
+  HeldNode held;
+  held.read(pages, id);
+  return held;
 }
 
-// Levels fall by one at each step, so no descent can loop.
 inline HeldNode read_child(PageReader& pages, const Node& parent, uint32_t index) {
-  HeldNode child = read_node(pages, parent.child(index));
-  if (child.node.level() + 1 != parent.level()) child.node.damaged("its level does not follow its parent's");
-  return child;
+  HeldNode held;
+  held.read_child(pages, parent, index);
+  return held;
 }
 
 }  // namespace wharf::tree

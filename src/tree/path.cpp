@@ -70,7 +70,7 @@ bool Path::leaf_covers(std::string_view key) const {
 void Path::hold_root() {
   depth_ = 0;
   if (held_ > 0) return;
-  static_cast<HeldNode&>(steps_[0]) = read_node(*pages_, root_);
+  steps_[0].read(*pages_, root_);
   held_ = 1;
 }
 
@@ -78,8 +78,9 @@ void Path::hold_child_of(uint32_t depth) {
   const Step& parent = steps_[depth];
   Step& child = steps_[depth + 1];
   if (held_ > depth + 1 && child.node.id() == parent.node.child(parent.index)) return;
-  static_cast<HeldNode&>(child) = read_child(*pages_, parent.node, parent.index);
-  held_ = std::max(held_, depth + 2);
+  const uint32_t held = std::exchange(held_, depth + 1);  // a step whose read fails is not held
+  child.read_child(*pages_, parent.node, parent.index);
+  held_ = std::max(held, depth + 2);
 }
 
 void Path::descend_to_start(uint32_t depth, Direction direction) {

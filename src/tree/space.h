@@ -34,6 +34,9 @@ struct RootRecord {
   uint64_t table_count;
   uint64_t tables_version;
 };
+// The rest of root_page, from here on, belongs to the layer above.
+inline constexpr uint32_t root_record_bytes_max = 128;
+static_assert(sizeof(RootRecord) <= root_record_bytes_max);
 
 RootRecord read_root_record(PageReader& pages);
 

@@ -1,5 +1,5 @@
 // The pager's interfaces over memory. It is as strict as they allow: an edit copies its page, so that old
-// references go stale, and a page's stamp moves only if its bytes do.
+// references go stale, and a page's stamp moves only if it is created or its bytes change.
 #pragma once
 
 #include <memory>
@@ -44,9 +44,9 @@ class MemoryPages final : public PageEditor, public PageSink {
     return body;
   }
   char* create(PageId id) override {
-    if (id >= pages_.size() || !pages_[id] || !pages_[id]->edited) return replace(id);
-    std::memset(pages_[id]->body(), 0, body_bytes());
-    return pages_[id]->body();
+    char* body = is_written(id) && pages_[id]->edited ? pages_[id]->body() : replace(id);
+    pages_[id]->created = true;
+    return static_cast<char*>(std::memset(body, 0, body_bytes()));
   }
   uint32_t pages_left() const override { return commit_pages_max_ - replaced_.size(); }
   uint32_t pages_edited() const { return replaced_.size(); }
@@ -62,9 +62,9 @@ class MemoryPages final : public PageEditor, public PageSink {
     for (auto& [id, old] : replaced_) {
       Page& page = *pages_[id];
       const uint64_t changed = changed_bytes(page, old ? *old : *blank(id));
-      const Position stamp = changed == 0 && old ? PageRef(old->frame).stamp() : position_;
+      const Position stamp = changed == 0 && !page.created ? PageRef(old->frame).stamp() : position_;
       store(page.frame.bytes + offsetof(PageHeader, stamp), stamp);
-      page.edited = false;
+      page.edited = page.created = false;
       ++counts.edited;
       counts.edited_in_vain += changed == 0 ? 1 : 0;
       counts.changed_bytes += changed;
@@ -86,6 +86,7 @@ class MemoryPages final : public PageEditor, public PageSink {
     std::vector<char> bytes;
     Frame frame;
     bool edited = false;
+    bool created = false;
 
     char* body() { return bytes.data() + sizeof(PageHeader); }
   };
