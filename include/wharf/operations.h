@@ -1,0 +1,171 @@
+// Operating a database: backup, restore, check, salvage, compact, and waiting for a change.
+//
+// Calls that take a Database work beside live writers. Every failure is a wharf::Error, or whatever one
+// of the caller's own functions threw. Options::interrupted ends any of them.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "wharf/wharf.h"
+
+namespace wharf {
+
+struct Progress {
+  std::string_view phase;  // such as "copying"
+  uint64_t done_bytes = 0;
+  uint64_t total_bytes = 0;  // 0 if unknown
+};
+
+// Called on the caller's thread, after about every megabyte. Throwing from it abandons the work.
+using OnProgress = std::function<void(const Progress&)>;
+
+// How fast long work goes.
+struct Pace {
+  uint64_t bytes_per_second = 256 << 20;  // of the database's pages; 0 for no limit
+  OnProgress on_progress;
+};
+
+// ---- Backup and restore
+
+using WriteBytes = std::function<void(Bytes)>;             // takes all the bytes, or throws
+using ReadBytes = std::function<size_t(std::span<char>)>;  // fills some of the span; 0 at the end
+
+struct BackupInfo {
+  uint64_t database_id = 0;
+  Position position = 0;    // it holds exactly the commits up to here
+  Position since = 0;       // 0 for a full backup
+  Position next_since = 0;  // BackupOptions::since for an increment on top of this backup
+  uint64_t pages = 0;       // stored in it
+  uint64_t bytes = 0;       // its size
+};
+
+struct BackupOptions {
+  Position since = 0;  // an earlier backup's next_since, to store only what has changed
+  Pace pace;
+};
+
+// Writes one snapshot. A stream that was cut short is refused by verify_backup and restore.
+WHARF_API BackupInfo backup(Database& database, const WriteBytes& output, const BackupOptions& options = {});
+// The same to a file, which appears, or is replaced, only once it is whole and durable.
+WHARF_API BackupInfo backup(Database& database, const std::filesystem::path& file,
+                            const BackupOptions& options = {});
+
+// Reads a backup to its end and checks every byte. Errc::corrupt if it is damaged or incomplete.
+WHARF_API BackupInfo verify_backup(const ReadBytes& input, const OnProgress& on_progress = {});
+WHARF_API BackupInfo verify_backup(const std::filesystem::path& file, const OnProgress& on_progress = {});
+
+struct RestoreOptions {
+  bool replace = false;  // even if the target holds data that the backups do not
+  OnProgress on_progress;
+};
+
+// Makes `target` the database that the last backup holds, atomically, and describes that backup. The input
+// is a full backup and then its increments in order, or only increments if `target` came from a restore
+// and has not been written since.
+//
+// Errc::busy while the target is open anywhere. Errc::invalid_argument for backups that are out of
+// order, and for a target with other or newer data unless it is to be replaced.
+WHARF_API BackupInfo restore(const std::vector<std::filesystem::path>& files,
+                             const std::filesystem::path& target, const RestoreOptions& options = {});
+// The same from backups that follow one another in one stream.
+WHARF_API BackupInfo restore(const ReadBytes& input, const std::filesystem::path& target,
+                             const RestoreOptions& options = {});
+
+// ---- Check and salvage
+
+struct Damage {
+  uint64_t page = 0;
+  uint64_t file_offset = 0;
+  std::string owner;  // such as `table "accounts"`
+  std::string cause;
+};
+
+struct CheckReport {
+  Position position = 0;
+  std::vector<Damage> damage;  // empty if all is well; at most the first 1,000
+  uint64_t tables = 0;
+  uint64_t rows = 0;  // may be off while a large transaction is being merged into its tables
+  uint64_t page_bytes = 0;
+  uint64_t pages = 0;
+  uint64_t free_pages = 0;
+};
+
+// Verifies every page in use and the whole structure, in one snapshot. Damage is reported, not thrown.
+WHARF_API CheckReport check(Database& database, const Pace& pace = {});
+
+struct Loss {
+  std::optional<std::string> table;  // none if the loss is not confined to one
+  Range keys;                        // rows may be missing only here
+  std::string cause;
+};
+
+struct SalvageReport {
+  uint64_t tables = 0;
+  uint64_t rows = 0;
+  uint64_t stray_rows = 0;   // of those, in "lost+found" tables because their own table is unknown
+  std::vector<Loss> losses;  // empty if the copy is complete
+};
+
+// Copies every readable row of `source`, which need not open, to a new database at `target`.
+// The source is not changed.
+WHARF_API SalvageReport salvage(const std::filesystem::path& source, const std::filesystem::path& target,
+                                const OnProgress& on_progress = {});
+
+// ---- Compaction
+
+struct CompactOptions {
+  // Snapshots from before the pages were moved still read the old ones. If one outlasts this, the call
+  // fails with Errc::busy; the moves are kept, so the next try is quick.
+  std::chrono::nanoseconds snapshot_wait = std::chrono::minutes(2);
+  // Shortening the file takes an exclusive transaction for an instant. Without that the disk space is
+  // still given back, as a hole, and no writer ever waits for this process.
+  bool shorten_file = true;
+  Pace pace = {.bytes_per_second = 32 << 20};  // of pages moved
+};
+
+struct CompactReport {
+  uint64_t moved_pages = 0;
+  uint64_t released_bytes = 0;
+  uint64_t file_bytes_before = 0;
+  uint64_t file_bytes_after = 0;
+};
+
+// Moves pages towards the start of the file, by small commits, and gives the rest back to the file system.
+WHARF_API CompactReport compact(Database& database, const CompactOptions& options = {});
+
+// ---- Waiting for a change
+
+struct Change {
+  enum class Kind {
+    none,      // the timeout passed
+    certain,   // the commit at `position` is the first such change
+    possible,  // the log no longer says what happened up to `position`, so look at the data
+  };
+
+  Kind kind = Kind::none;
+  Position position = 0;  // durable. Pass it to the next call, and no change is missed
+
+  explicit operator bool() const { return kind != Kind::none; }
+};
+
+inline constexpr std::chrono::nanoseconds no_timeout = std::chrono::nanoseconds::max();
+
+// Sleeps until there is a durable commit, by any process, after `after`: a position that this database
+// gave out, such as a snapshot's.
+WHARF_API Change wait_for_commit(Database& database, Position after,
+                                 std::chrono::nanoseconds timeout = no_timeout);
+
+// The same for a commit that adds, changes or erases a row in `keys`, or drops the table. It counts even if
+// a later commit has undone it. For one key, use {key, key + '\0'}.
+WHARF_API Change wait_for_change(Database& database, Table table, const Range& keys, Position after,
+                                 std::chrono::nanoseconds timeout = no_timeout);
+
+}  // namespace wharf
