@@ -27,10 +27,24 @@ Appender::Outcome Appender::try_append(Head& head, RecordKind kind, Room room, c
     encode(record_, head.end(), *staged);
     if (opening_record_bytes + record_.size() >= region_.header().segment_bytes) return Outcome::too_large;
     bytes = record_.size();
-    if (fits(head.end(), bytes) && staging_.find_room(bytes) == staged) {
+    if (!fits(head.end(), bytes) || staging_.find_room(bytes) != staged) continue;
+    const bool reset_unlogged = region_->horizon.key() > region_->logged_horizon.load();
+    if (kind != RecordKind::commit || !reset_unlogged || planted("reset_not_logged")) {
       return order(head, kind, head.end(), *staged);
     }
+    if (const Outcome outcome = try_log_reset(head, *staged); outcome != Outcome::ordered) return outcome;
   }
+}
+
+// A commit's entries link only to entries above the horizon, and rest on that horizon's carried pages. So
+// a recovery that adopts the commit must adopt the horizon too. It takes the room found for the commit.
+Appender::Outcome Appender::try_log_reset(Head& head, StagedAt staged) {
+  const Pair horizon = region_->horizon.load();
+  record_.shrink_to(sizeof(RecordHeader));
+  record_.append(bytes_of(horizon));
+  const Outcome outcome = order(head, RecordKind::reset, head.end(), staged);
+  if (outcome == Outcome::ordered) region_->logged_horizon.raise(horizon.key);
+  return outcome;
 }
 
 Appender::Outcome Appender::try_open_generation(Head& head, Room room) {

@@ -40,6 +40,7 @@ class Appender {
 
  private:
   Outcome try_open_generation(Head& head, Room room);
+  Outcome try_log_reset(Head& head, StagedAt staged);
   Outcome order(Head& head, RecordKind kind, Position position, StagedAt staged);
   bool fits(Position position, size_t bytes) const;
 

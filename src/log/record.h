@@ -13,6 +13,7 @@ enum class RecordKind : uint32_t {
   commit,       // one entry for each page that it changes
   carry,        // entries that hold whole images of pages that a checkpoint had to skip
   carry_list,   // one entry, whose delta is the Links to those
+  reset,        // the horizon and its carry list, before the first commit whose links stop at that horizon
 };
 
 struct RecordHeader {

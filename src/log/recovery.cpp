@@ -1,5 +1,7 @@
 #include "log/recovery.h"
 
+#include <deque>
+
 #include "base/fail.h"
 #include "base/hooks.h"
 
@@ -30,12 +32,14 @@ class Recovery {
   void publish() const;
 
  private:
-  struct Adopted {
-    const SegmentHeader* header;
+  struct TailRecord {
     Position end;
+    uint64_t file_offset;
+    std::vector<char> bytes;
   };
 
   const SegmentHeader* successor_of(Generation generation) const;
+  void adopt(const RecordHeader& header, ByteSpan record, uint32_t segment);
   void replay_generation(const SegmentHeader& header, Position stop);
   void check_segment(uint32_t segment, uint64_t salt, uint32_t from_offset);
   ByteSpan read_segment(uint32_t segment);
@@ -45,7 +49,8 @@ class Recovery {
   const LogSurvey& survey_;
   Position end_;
   Position durable_;  // as far as the adopted records prove
-  std::vector<Adopted> adopted_;
+  std::vector<const SegmentHeader*> adopted_;
+  std::deque<TailRecord> tail_;  // the records past durable_
   Buffer buffer_;
 };
 
@@ -67,6 +72,19 @@ const SegmentHeader* Recovery::successor_of(Generation generation) const {
   return successor;
 }
 
+void Recovery::adopt(const RecordHeader& header, ByteSpan record, uint32_t segment) {
+  index_record(region_, record, 0);
+  if (header.kind == RecordKind::reset && record.size() == sizeof header + sizeof(Pair)) {
+    region_->horizon.raise(load<Pair>(&record[sizeof header]));
+  }
+  durable_ = std::max(durable_, header.durable);
+  end_ = header.end();
+  tail_.push_back({end_,
+                   log_.segments().file_offset(segment) + offset_of(header.position),
+                   {record.begin(), record.end()}});
+  while (!tail_.empty() && tail_.front().end <= durable_) tail_.pop_front();
+}
+
 void Recovery::replay_generation(const SegmentHeader& header, Position stop) {
   const ByteSpan bytes = read_segment(header.segment);
   log_.segments().adopt(generation_of(end_), header.segment);
@@ -74,11 +92,9 @@ void Recovery::replay_generation(const SegmentHeader& header, Position stop) {
     const ByteSpan rest = bytes.subspan(std::min<size_t>(offset_of(end_), bytes.size()));
     const std::optional<RecordHeader> record = parse_record(rest, end_, header.opening.salt);
     if (!record) break;
-    index_record(region_, rest.first(record->bytes), 0);
-    durable_ = std::max(durable_, record->durable);
-    end_ = record->end();
+    adopt(*record, rest.first(record->bytes), header.segment);
   }
-  adopted_.push_back({&header, end_});
+  if (end_ != header.record.position) adopted_.push_back(&header);
 }
 
 void Recovery::replay() {
@@ -87,6 +103,10 @@ void Recovery::replay() {
     const SegmentHeader* next = successor_of(generation_of(end_));
     if (current != survey_.headers.end()) {
       replay_generation(current->second, next != nullptr ? next->record.previous_end : UINT64_MAX);
+      if (end_ == current->second.record.position) {  // its header was evicted since the survey read it
+        end_ = current->second.record.previous_end;
+        return;
+      }
     }
     if (next == nullptr || planted("replay_stops_early")) return;
     if (next->record.previous_end != end_ && !planted("recovery_ignores_links")) {
@@ -124,15 +144,14 @@ void Recovery::check_for_damage() {
   for (const uint32_t segment : survey_.headerless) check_segment(segment, salt, 0);
 }
 
-// What we read may be only in the page cache, and marked clean there if a sync failed.
+// What we read may be only in the page cache, and marked clean there if a sync failed. Such bytes can
+// be evicted at any time, so we write the copy that we verified.
 void Recovery::rewrite_tail() {
   if (end_ == durable_ || planted("recovery_skips_sync")) return;
   reached("recovery.before_rewrite");
-  for (const auto& [header, end] : adopted_) {
-    if (end <= durable_ || planted("recovery_skips_rewrite")) continue;
-    const uint32_t begin = offset_of(std::max(durable_, header->record.position));
-    log_.file().write(log_.segments().file_offset(header->segment) + begin,
-                      read_segment(header->segment).subspan(begin, offset_of(end) - begin));
+  for (TailRecord& record : tail_) {
+    if (planted("recovery_rereads_tail")) log_.file().read(record.file_offset, record.bytes);
+    if (!planted("recovery_skips_rewrite")) log_.file().write(record.file_offset, record.bytes);
   }
   log_.file().sync();
 }
@@ -149,7 +168,7 @@ void Recovery::publish() const {
   // The highest horizon may be named only by an orphan, which is about to be overwritten. So segments
   // are kept from the highest that an adopted header names.
   log_.segments().release_below(region_.header().floor);
-  for (const Adopted& adopted : adopted_) log_.segments().release_below(adopted.header->opening.horizon);
+  for (const SegmentHeader* header : adopted_) log_.segments().release_below(header->opening.horizon);
   for (const auto& [generation, header] : survey_.headers) {
     if (generation < generation_of(survey_.horizon.key)) log_.segments().adopt(generation, header.segment);
   }

@@ -35,8 +35,9 @@ bool valid_sizes(uint32_t page_bytes, uint32_t segment_bytes) {
   fail(Errc::corrupt, file.path(), "its header is damaged; salvage the database or restore a backup");
 }
 
-std::optional<Identity> parse_identity(const platform::File& file, const Sector& sector) {
-  if (all_zeros(sector) && file.status().size <= sector_bytes) return std::nullopt;
+std::optional<Identity> parse_identity(const platform::File& file, const Sector& sector,
+                                       uint64_t file_bytes) {
+  if (all_zeros(sector) && file_bytes <= sector_bytes) return std::nullopt;
   const auto identity = load<Identity>(sector.data());
   if (identity.magic != magic) {
     fail(Errc::incompatible, file.path(), "is not a Wharf database, and was left untouched; check the path");
@@ -66,13 +67,19 @@ Sector read_sector(const platform::File& file) {
 
 }  // namespace
 
+// A creator may be at work. It writes the identity before it makes the file any longer, so the size is
+// taken first; and a read that races with that write differs from the next one.
 void check_is_database(const platform::File& file) {
-  parse_identity(file, read_sector(file));
+  const uint64_t file_bytes = file.status().size;
+  const Sector sector = read_sector(file);
+  if (planted("header_checked_during_creation")) parse_identity(file, sector, file.status().size);
+  if (std::memcmp(sector.data(), read_sector(file).data(), sizeof(Identity)) == 0)
+    parse_identity(file, sector, file_bytes);
 }
 
 std::optional<FileHeader> read_file_header(const platform::File& file) {
   const Sector sector = read_sector(file);
-  const std::optional<Identity> identity = parse_identity(file, sector);
+  const std::optional<Identity> identity = parse_identity(file, sector, file.status().size);
   if (!identity) return std::nullopt;
   const FileHeader header{*identity, parse_mark(file, sector, MarkKind::closed, *identity),
                           parse_mark(file, sector, MarkKind::in_use, *identity)};
@@ -84,7 +91,7 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
 
 // Three synced steps, so that whatever a crash leaves is recognisably ours and unfinished.
 FileHeader create_database(const platform::File& file, const Geometry& geometry) {
-  file.truncate(0);
+  file.truncate(sector_bytes);
   file.sync();
   Identity identity{
       magic, format_version, geometry.page_bytes, geometry.segment_bytes, 0, platform::random_u64(), 0};
@@ -101,6 +108,7 @@ FileHeader create_database(const platform::File& file, const Geometry& geometry)
     file.write(uint64_t{id} * page.size(), page);
   }
   file.sync();
+  if (!planted("creation_not_durable")) platform::sync_directory_of(file.path());
   write_mark(file, MarkKind::closed, 1, start_of(1));
   return {identity, {0, 1, start_of(1)}, {}};
 }

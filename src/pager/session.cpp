@@ -232,7 +232,7 @@ uint32_t Session::commit_pages_max() const {
   return std::min(commit_pages_limit, region_->header().segment_bytes / page_bytes() / 2);
 }
 
-void Session::mark_in_use(Appender& appender, const Deadline& deadline) {
+void Session::mark_in_use(Appender& appender, const Deadline& deadline) const {
   const Region& region = *region_;
   if (region->reopened.load() >= region->closing.load()) return;
   const std::lock_guard lock(mark_mutex_);

@@ -37,8 +37,8 @@ class Session {
   uint32_t commit_pages_max() const;
   bool frozen() const { return frozen_; }  // it has no write access, and shares nothing
 
-  // Call before ordering a commit.
-  void mark_in_use(Appender& appender, const Deadline& deadline);
+  // Call before ordering a commit or writing a page.
+  void mark_in_use(Appender& appender, const Deadline& deadline) const;
 
   // Stops being a user. True if the main file should now be made whole.
   bool leave() const;
@@ -69,7 +69,7 @@ class Session {
   std::optional<Region> region_;
   std::optional<Log> log_;
   MainMapping main_mapping_;
-  platform::Mutex mark_mutex_;
+  mutable platform::Mutex mark_mutex_;
 };
 
 }  // namespace wharf

@@ -114,7 +114,8 @@ struct SharedState {
   Atomic<Position> target;
   // Segments of generations below this may be reused: a durable segment header names a horizon past them.
   Atomic<Generation> reusable_below;
-  Atomic<Position> expired_below;  // versions are no longer retained for snapshots below this
+  Atomic<Position> logged_horizon;  // the highest that an ordered reset record names
+  Atomic<Position> expired_below;   // versions are no longer retained for snapshots below this
   Atomic<uint32_t> segment_count;
   Atomic<uint32_t> extent_count;
   Counter upkeep_wanted;  // nonzero if the log is short of zero-filled segments

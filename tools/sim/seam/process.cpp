@@ -14,15 +14,15 @@ namespace {
 // The engine reaches this once it alone has the files and is about to rebuild the shared state.
 constexpr std::string_view recovery_step = "open.recovering";
 
-// On Linux, either fault would be a SIGBUS.
+// On Linux, either fault would be a SIGBUS. Read-only mappings are guarded against it, and give zeros.
 void check_mapped(World& world, const void* address, size_t size) {
   const sim::StoredFile* file = world.files.mapped_at(address);
-  if (file == nullptr || size == 0) return;
+  if (file == nullptr || !file->mapped_for_writing() || size == 0) return;
   const auto offset = static_cast<uint64_t>(static_cast<const char*>(address) - file->data());
   if (offset + size > file->size()) {
     world.violate("touched a mapping of ", file->name(), " at ", offset, ", past its end at ", file->size());
   }
-  if (world.injector.disk_full() && file->name().ends_with("-shm") && !file->has_space(offset, size)) {
+  if (world.injector.disk_full() && !file->has_space(offset, size)) {
     world.violate("touched a hole in ", file->name(), " at ", offset, " while the disk is full");
   }
 }
