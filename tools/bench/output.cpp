@@ -62,9 +62,11 @@ void print_gateway_summary(const Json& figures) {
   if (!figures["correct"]) return;
   print_line(figures, "Reopening", "{reopen_ms} ms to the first commit, after every process was killed");
   fmt::print("\n");
-  print_line(figures, "ok",
-             "each report's snapshot was balanced, in order and a prefix of the commits "
-             "({reports_finished} ran to their end)");
+  if (figures["samples_checked"] > 0) {
+    print_line(
+        figures, "ok",
+        "each snapshot was balanced and in order, and {samples_checked} sampled rows match its events");
+  }
   print_line(figures, "ok",
              "the moves of {containers_checked} containers match {events_checked} events one to one");
   print_line(figures, "ok", "replaying {ledger_rows_checked} ledger rows gives every balance");

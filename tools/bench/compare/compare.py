@@ -8,16 +8,15 @@ import argparse
 import json
 import re
 import shutil
-import statistics
 import subprocess
 import sys
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Optional
+from typing import Optional
 
+import operations
 import plots
-
-Figures = dict[str, Any]
+from results import Figures, Results, lead, markdown, run_bench, summary
 
 CEILING_PAGES_PER_100_COMMITS = 35
 CEILING_PAGES_PER_COMMIT_MIN = 0.34
@@ -88,36 +87,12 @@ def run_ceiling(options: argparse.Namespace, load: Load) -> Figures:
 
 
 def run_gateway(options: argparse.Namespace, contender: Contender, load: Load) -> Figures:
-    directory = options.dir / contender.engine
     if contender.engine == "rocksdb":  # it may replay stale records from recycled logs
-        shutil.rmtree(directory, ignore_errors=True)
-    command = [options.programs / "wharf-bench", "gateway", "--json", "--dir", directory,
-               "--engine", contender.engine, "--gb", options.gb, "--processes", options.processes,
-               "--seconds", options.seconds, "--report-seconds", options.report_seconds, "--rate", load.rate]
-    command += [f"--tune={tuning}" for tuning in contender.tuning] + ["--faults"] * load.faults
-    with (options.out / "progress.log").open("a") as progress:
-        done = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE, stderr=progress)
-    if not done.stdout:
-        sys.exit(f"wharf-bench gave no figures; see {progress.name}")
-    return json.loads(done.stdout.splitlines()[-1])
-
-
-class Results:
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        self.all = [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
-
-    def add(self, contender: Contender, load: Load, figures: Figures) -> None:
-        self.all.append({"contender": contender.name, "load": load.name, **figures})
-        with self.path.open("a") as file:
-            print(json.dumps(self.all[-1]), file=file)
-
-    def runs(self, contender: Contender, load: Load) -> list[Figures]:
-        return [run for run in self.all if (run["contender"], run["load"]) == (contender.name, load.name)]
-
-    def values(self, contender: Contender, load: Load, figure: str) -> list[float]:
-        return [run[figure] for run in self.runs(contender, load)
-                if "failure" not in run and run.get(figure) is not None]
+        shutil.rmtree(options.dir / contender.engine, ignore_errors=True)
+    arguments = ["gateway", "--processes", options.processes, "--seconds", options.seconds,
+                 "--report-seconds", options.report_seconds, "--rate", load.rate]
+    arguments += [f"--tune={tuning}" for tuning in contender.tuning] + ["--faults"] * load.faults
+    return run_bench(options, contender.engine, arguments)
 
 
 def run_missing(options: argparse.Namespace, results: Results, contenders: list[Contender]) -> None:
@@ -127,19 +102,13 @@ def run_missing(options: argparse.Namespace, results: Results, contenders: list[
             for contender in contenders:
                 if load.faults and contender.engine not in SURVIVE_FAULTS:
                     continue
-                if len(results.runs(contender, load)) > repeat:
+                if len(results.runs(contender.name, load.name)) > repeat:
                     continue
                 figures = (run_ceiling(options, load) if contender.engine == "ceiling"
                            else run_gateway(options, contender, load))
-                results.add(contender, load, figures)
+                results.add(contender.name, load.name, figures)
                 outcome = figures.get("failure") or "{commits_per_s}/s, p99 {p99_ms} ms".format(**figures)
                 print(f"run {repeat + 1}, {load.name}, {contender.name}: {outcome}", flush=True)
-
-
-def summary(values: list[float]) -> str:
-    if len(values) < 2:
-        return plots.number(values[0]) if values else ""
-    return "{} ({} to {})".format(*map(plots.number, (statistics.median(values), min(values), max(values))))
 
 
 def remarks(runs: list[Figures]) -> str:
@@ -153,31 +122,29 @@ def table(results: Results, load: Load) -> Optional[str]:
     columns = {"commits_per_s": "commits/s", "p99_ms": "p99, ms", "max_ms": "longest wait, ms",
                "fewest_commits": "fewest commits by a worker", "cpu_us_per_commit": "CPU µs a commit",
                "device_bytes_per_commit": "device bytes a commit"}
-    wharf_rates = results.values(CONTENDERS[0], load, "commits_per_s") if load.rate == 0 else []
+    wharf_rates = results.values("Wharf", load.name, "commits_per_s") if load.rate == 0 else []
     rows = []
-    for contender in (contender for contender in CONTENDERS if results.runs(contender, load)):
-        row = [contender.name] + [summary(results.values(contender, load, figure)) for figure in columns]
-        rates = results.values(contender, load, "commits_per_s")
+    for name in (contender.name for contender in CONTENDERS if results.runs(contender.name, load.name)):
+        row = [name] + [summary(results.values(name, load.name, figure)) for figure in columns]
         if wharf_rates:
-            rate = statistics.median(rates or [0])
-            row.append(f"{statistics.median(wharf_rates) / rate:.1f}x" if rate else "")
-        rows.append(row + [remarks(results.runs(contender, load))])
+            row.append(lead(wharf_rates, results.values(name, load.name, "commits_per_s")))
+        rows.append(row + [remarks(results.runs(name, load.name))])
     if not rows:
         return None
     header = [load.name, *columns.values()] + ["Wharf's lead"] * bool(wharf_rates) + ["remarks"]
-    return "\n".join(f"| {' | '.join(row)} |" for row in [header, ["---"] * len(header), *rows])
+    return markdown(header, rows)
 
 
 def write_report(options: argparse.Namespace, results: Results, versions: dict[str, str]) -> None:
     parts = [f"The gateway at {options.gb:g} GB with {options.processes} processes, in runs of "
              f"{options.seconds} s. Each cell is the median, with the range in brackets.",
              "Versions: " + ", ".join(f"{engine} {version}" for engine, version in versions.items()) + "."]
-    parts += filter(None, (table(results, load) for load in LOADS.values()))
+    parts += filter(None, [*(table(results, load) for load in LOADS.values()), operations.table(results)])
     (options.out / "comparison.md").write_text("\n\n".join(parts) + "\n")
     for name, load in LOADS.items():
         figure, title = ("p99_ms", "p99 wait in ms") if load.rate else ("commits_per_s", "Durable commits/s")
         runs = {contender.name: values for contender in CONTENDERS
-                if (values := results.values(contender, load, figure))}
+                if (values := results.values(contender.name, load.name, figure))}
         if runs:
             plots.plot_bars(options.out / f"{name}.svg", f"{title}, {load.name}", runs, load.rate > 0)
     print(f"Wrote comparison.md and the plots into {options.out}")
@@ -196,7 +163,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--report-seconds", type=float, default=60, help="life of a report's snapshot")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each")
     parser.add_argument("--engines", nargs="+", choices=ENGINES, default=ENGINES, help="what to run")
-    parser.add_argument("--loads", nargs="+", choices=LOADS, default=list(LOADS), help="under which loads")
+    parser.add_argument("--loads", nargs="*", choices=LOADS, default=list(LOADS), help="under which loads")
+    parser.add_argument("--operations", nargs="*", choices=operations.OPERATIONS,
+                        help="also set Wharf beside LMDB on these; all of them if none is named")
     return parser.parse_args()
 
 
@@ -222,9 +191,11 @@ def main() -> None:
     results = Results(options.out / "results.jsonl")
     present = set(options.engines) - absent
     run_missing(options, results, [contender for contender in CONTENDERS if contender.engine in present])
+    if options.operations is not None:
+        operations.run_missing(options, results, present)
     write_report(options, results, versions)
     if any(run.get("correct") is False for run in results.all):
-        sys.exit("Some runs failed or gave a wrong answer; the table names them.")
+        sys.exit("Some runs failed or gave a wrong answer; results.jsonl has the reasons.")
 
 
 if __name__ == "__main__":

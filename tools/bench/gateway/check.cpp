@@ -113,6 +113,12 @@ class Checker {
     }
   }
 
+  uint64_t sample_count() const {
+    uint64_t count = 0;
+    for (const Sightings& sightings : board_.sightings) count += sightings.samples.size();
+    return count;
+  }
+
  private:
   struct Sample {
     uint64_t moves;
@@ -223,11 +229,10 @@ Json reopen_and_check(Dataset& dataset, const Board& board, CheckedRows earlier)
     const uint64_t event_rows = checker.check_events(earlier.events);
     const uint64_t ledger_rows = checker.check_ledger(earlier.ledger);
     checker.check_acknowledged();
-    return {{"reopen_ms", to_ms(reopened_ns - begin_ns)},
-            {"containers_checked", board.container_count},
-            {"events_checked", event_rows},
-            {"ledger_rows_checked", ledger_rows},
-            {"check_seconds", to_seconds(now_ns() - reopened_ns)}};
+    return {
+        {"reopen_ms", to_ms(reopened_ns - begin_ns)},  {"samples_checked", checker.sample_count()},
+        {"containers_checked", board.container_count}, {"events_checked", event_rows},
+        {"ledger_rows_checked", ledger_rows},          {"check_seconds", to_seconds(now_ns() - reopened_ns)}};
   });
   dataset.set_checked_rows({figures["events_checked"], figures["ledger_rows_checked"]});
   return figures;

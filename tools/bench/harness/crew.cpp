@@ -30,7 +30,8 @@ Crew::Crew(size_t size, bool as_threads, Body body)
     : size_(size), as_threads_(as_threads), body_(std::move(body)), processes_(as_threads ? 1 : size) {}
 
 Crew::~Crew() {
-  kill_all();
+  for (const pid_t id : process_ids()) kill(id, SIGKILL);
+  for (const pid_t id : process_ids()) waitpid(id, nullptr, 0);
 }
 
 uint64_t Crew::start() {
@@ -83,7 +84,10 @@ void Crew::run_member(size_t member) {
 
 void Crew::send(size_t member, int signal) {
   if (as_threads_) throw std::runtime_error("this engine runs as threads, which cannot be stopped or killed");
-  Process& process = processes_.at(member);
+  signal_process(processes_.at(member), signal);
+}
+
+void Crew::signal_process(Process& process, int signal) {
   if (process.id == 0) return;
   process.killed |= signal == SIGKILL;
   kill(process.id, signal);
@@ -120,10 +124,11 @@ void Crew::join() {
 }
 
 void Crew::kill_all() {
-  for (const pid_t id : process_ids()) kill(id, SIGKILL);
-  for (Process& process : processes_) {
-    if (process.id != 0) waitpid(std::exchange(process.id, 0), nullptr, 0);
-  }
+  for (Process& process : processes_) signal_process(process, SIGKILL);
+  join();
+  // A member may have been killed between noting its failure and exiting.
+  if (const std::string failure = signals_->failure.get(); !failure.empty())
+    throw std::runtime_error(failure);
 }
 
 std::vector<pid_t> Crew::process_ids() const {

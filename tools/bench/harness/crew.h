@@ -31,7 +31,7 @@ class Crew {
   void send(size_t member, int signal);
   // The members that send(SIGKILL) has ended since the last call. Throws if any member has failed.
   std::vector<size_t> reap();
-  // Waits until every member has returned. Throws if any has failed.
+  // Both return once every member has ended, and throw if any has failed.
   void join();
   void kill_all();
 
@@ -51,6 +51,7 @@ class Crew {
     FirstMessage failure;
   };
 
+  static void signal_process(Process& process, int signal);
   void run_member(size_t member);
   [[noreturn]] void run_process(size_t index);
 

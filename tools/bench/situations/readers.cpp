@@ -50,7 +50,8 @@ class PointReads final : public WithGuests {
  private:
   void run_guest(Run& run, size_t member) override {
     Board& board = run.board();
-    read_points(*arrive(run), board.settings.reads, board.container_count, mix(board.settings.seed, member),
+    const auto connection = arrive(run);
+    read_points(*connection, board.settings.reads, board.container_count, mix(board.settings.seed, member),
                 situation_end_ns(board), board.slots[member].waits);
   }
 };

@@ -18,6 +18,8 @@ class AtStep final : public Situation {
     on_engine_step([this](std::string_view step) { spring_trap(step); });
   }
 
+  ~AtStep() override { on_engine_step({}); }
+
   void run_member(Run& run, size_t member) override {
     member_ = member;
     Situation::run_member(run, member);

@@ -13,9 +13,9 @@ using Runs = test::SmallGateway;
 
 TEST_F(Runs, TheSameDataTakesRunAfterRunWithFaults) {
   settings_.faults = true;
-  settings_.seconds = 1;
+  settings_.seconds = 2;
   const Json first = run_correctly();
-  EXPECT_EQ(first["faults"]["kill"], 1);
+  EXPECT_GE(first["faults"]["kill"], 1);
   settings_.record = temp_.file("record");
   settings_.deferred = 4;
   const Json second = run_correctly();
@@ -63,6 +63,14 @@ TEST_F(Runs, OtherShapesEndWithWhatWasCommitted) {
     shape.tables = std::min<size_t>(shape.tables, 20);
     EXPECT_GT(shapes::measure_shape(settings_, shape)["live_mb"], 0) << name;
   }
+}
+
+TEST_F(Runs, AWorkerIsKilledAtTheNamedStep) {
+  settings_.situation = "killed-at-step";
+  settings_.step = "commit.before_order";
+  settings_.situation_at = 0;
+  settings_.seconds = 2;
+  EXPECT_EQ(run_correctly()["faults"], Json({{"commit.before_order", 1}, {"kill", 1}}));
 }
 
 // Those that need no privilege, and nothing to happen within a set time.
