@@ -82,7 +82,8 @@ class WHARF_API Cursor {
 };
 
 // An unchanging view of the database: a prefix of the commit order that holds every commit which had
-// returned when it began. It holds up no writer, however long it lives.
+// returned when it began, deferred ones once they were durable. It holds up no writer, however long it
+// lives.
 class WHARF_API Snapshot {
  public:
   Snapshot(Snapshot&&) noexcept;
@@ -184,7 +185,8 @@ class WHARF_API Database {
   [[nodiscard]] Ticket update_deferred(const std::function<void(Transaction&)>& body);
 
   // A transaction that the caller commits, and retries on Errc::conflict. It sees only durable commits,
-  // unless this handle has deferred ones pending: then it sees all that are ordered.
+  // unless this handle has deferred ones pending: then it sees all that are ordered, and what it read
+  // can be trusted only once its commit has returned.
   [[nodiscard]] Transaction begin();
   // A transaction that never conflicts, because other commits wait until it ends or its process dies.
   [[nodiscard]] Transaction begin_exclusive();

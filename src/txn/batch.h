@@ -13,6 +13,7 @@
 
 #include <array>
 #include <span>
+#include <vector>
 
 #include "pager/pager.h"
 #include "tree/space.h"
@@ -47,6 +48,7 @@ struct PublishedBatches {
     store(pages.edit(tree::root_page) + offset, *this);
   }
   std::span<const Batch> oldest_first() const { return {batches.data(), std::min(count, batches_max)}; }
+  std::vector<Batch> newest_first() const { return {oldest_first().rbegin(), oldest_first().rend()}; }
 
   uint64_t changes = 0;
   uint32_t count = 0;

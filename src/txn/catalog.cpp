@@ -1,6 +1,5 @@
 #include "txn/catalog.h"
 
-#include <ranges>
 #include <set>
 
 #include "tree/catalog.h"
@@ -34,7 +33,7 @@ uint64_t parse_table_id(const PageReader& pages, Bytes stored) {
 Shape resolve(PageReader& pages, const PublishedBatches& published, uint64_t table) {
   Shape shape;
   if (const auto record = tree::find_table(pages, table)) shape.base = record->root;
-  for (const Batch& batch : std::views::reverse(published.oldest_first())) {
+  for (const Batch& batch : published.newest_first()) {
     if (find_entry(pages, batch, DirectoryKey::Kind::dropped, table)) return {};
     const auto stored = find_entry(pages, batch, DirectoryKey::Kind::layer, table);
     if (!stored) continue;
@@ -78,7 +77,7 @@ const Shape& Catalog::look_up(PageReader& pages, uint64_t table) {
 }
 
 uint64_t Catalog::table_named(PageReader& pages, Bytes name) const {
-  for (const Batch& batch : std::views::reverse(published_.oldest_first())) {
+  for (const Batch& batch : published_.newest_first()) {
     if (batch.names_root == 0) continue;
     if (const auto stored = find_copy(pages, batch.names_root, name)) return parse_table_id(pages, *stored);
   }

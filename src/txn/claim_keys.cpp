@@ -6,7 +6,10 @@
 namespace wharf::txn {
 namespace {
 
-constexpr uint32_t filter_probes = 3;
+// Wrong about one key in five million, where there is room for it.
+constexpr size_t filter_bytes_per_key = 4;
+constexpr size_t filter_probes_max = 16;
+constexpr uint64_t multiplier = 0x9E3779B97F4A7C15;
 constexpr uint64_t every_bit = ~uint64_t{0};
 constexpr uint64_t summarized_rows_max = 64;
 constexpr Span no_span{{1}, {0}};
@@ -33,7 +36,7 @@ bool any_overlaps(std::span<const Span> spans, const Span& other) {
 
 // The multiplication spreads keys that differ in a few bits, which a CRC alone maps linearly.
 uint64_t hash_of(uint64_t table, Bytes key) {
-  const uint64_t hash = checksum(key, table) * 0x9E3779B97F4A7C15;
+  const uint64_t hash = checksum(key, table) * multiplier;
   return hash ^ (hash >> 32);
 }
 
@@ -41,9 +44,28 @@ uint64_t summary_bit(uint64_t hash) {
   return uint64_t{1} << (hash >> 58);
 }
 
-size_t filter_bit(uint64_t hash, uint32_t probe, size_t filter_bytes) {
-  return ((hash & UINT32_MAX) + probe * (hash >> 32)) % (filter_bytes * 8);
-}
+// A Bloom filter's size, stored just before its bits.
+struct FilterShape {
+  uint32_t bytes;
+  uint32_t probes;
+
+  static FilterShape for_keys(size_t count, size_t bytes_max) {
+    const size_t bytes = std::min((count + 8) * filter_bytes_per_key, bytes_max);
+    const size_t best_probes = bytes * 11 / 2 / (count + 1);  // ln 2 times the bits for each key
+    return {static_cast<uint32_t>(bytes),
+            static_cast<uint32_t>(std::clamp<size_t>(best_probes, 1, filter_probes_max))};
+  }
+
+  // Whether `test` holds for the byte index and bit mask of each of the key's probes.
+  template <class Test>
+  bool all_probes(uint64_t hash, Test test) const {
+    for (uint32_t probe = 0; probe < probes; ++probe, hash = hash * multiplier + 1) {
+      const uint64_t bit = (hash >> 32) * (uint64_t{bytes} * 8) >> 32;
+      if (!test(bit / 8, 1U << (bit % 8))) return false;
+    }
+    return true;
+  }
+};
 
 // Larger for keys that are further apart.
 size_t gap_between(const Span::Key& low, const Span::Key& high) {
@@ -80,19 +102,19 @@ std::vector<Span> coalesce(std::vector<Span> spans, size_t count) {
 
 uint64_t ClaimKeys::describe(const ReadSet& reads) const {
   const size_t spans_bytes = spans_each * sizeof(Span);
-  std::vector<unsigned char> filter(size - 2 * spans_bytes);
+  char* const filter_at = bytes + 2 * spans_bytes + sizeof(FilterShape);
+  const auto shape = FilterShape::for_keys(reads.keys.size(), bytes + size - filter_at);
+  std::vector<unsigned char> filter(shape.bytes);
   std::vector<Span> ranges;
   std::vector<Span> points;
+  points.reserve(reads.keys.size());
   uint64_t summary = 0;
   for (const Read& read : reads.keys) {
     if (read.kind == Read::Kind::point) {
       points.push_back(span_of(read.table, {read.begin, read.begin}));
       const uint64_t hash = hash_of(read.table, read.begin);
       summary |= summary_bit(hash);
-      for (uint32_t probe = 0; probe < filter_probes; ++probe) {
-        const size_t bit = filter_bit(hash, probe, filter.size());
-        filter[bit / 8] |= 1U << (bit % 8);
-      }
+      shape.all_probes(hash, [&](size_t index, unsigned mask) { return (filter[index] |= mask) != 0; });
     } else if (!read.is_point() && !read.range().empty()) {
       ranges.push_back(span_of(read.table, read.range()));
       summary = every_bit;
@@ -100,7 +122,8 @@ uint64_t ClaimKeys::describe(const ReadSet& reads) const {
   }
   platform::copy_shared(bytes, coalesce(std::move(ranges), spans_each).data(), spans_bytes);
   platform::copy_shared(bytes + spans_bytes, coalesce(std::move(points), spans_each).data(), spans_bytes);
-  platform::copy_shared(bytes + 2 * spans_bytes, filter.data(), filter.size());
+  platform::copy_shared(filter_at - sizeof shape, &shape, sizeof shape);
+  platform::copy_shared(filter_at, filter.data(), filter.size());
   return summary;
 }
 
@@ -110,14 +133,17 @@ bool ClaimKeys::overlaps(const WriteSet& writes) const {
   platform::copy_shared(copy.data(), bytes, spans_bytes);
   const std::span<const Span> all(copy.data(), 2 * spans_each);
 
+  FilterShape shape{};
+  const char* const filter_at = bytes + spans_bytes + sizeof shape;
+  platform::copy_shared(&shape, filter_at - sizeof shape, sizeof shape);
+  shape.bytes = std::min<size_t>(shape.bytes, bytes + size - filter_at);
+  shape.probes = std::min<size_t>(shape.probes, filter_probes_max);
   const auto in_filter = [&](uint64_t hash) {
-    for (uint32_t probe = 0; probe < filter_probes; ++probe) {
-      const size_t bit = filter_bit(hash, probe, size - spans_bytes);
+    return shape.all_probes(hash, [&](size_t index, unsigned mask) {
       unsigned char byte = 0;
-      platform::copy_shared(&byte, bytes + spans_bytes + bit / 8, 1);
-      if ((byte >> (bit % 8) & 1) == 0) return false;
-    }
-    return true;
+      platform::copy_shared(&byte, filter_at + index, 1);
+      return (byte & mask) != 0;
+    });
   };
   for (const auto& [id, table] : writes.tables()) {
     if (table.dropped && any_overlaps(all, span_of(id, {}))) return true;

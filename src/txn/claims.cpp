@@ -9,11 +9,11 @@ namespace {
 
 constexpr uint32_t large_slots = 2;  // the first ones
 constexpr size_t small_keys_bytes = 1024;
-constexpr size_t large_keys_bytes = 92 << 10;
 constexpr size_t small_spans_each = 3;
 constexpr size_t small_reads_max = 64;
 
-constexpr platform::Nanos unready_duration = 500 * platform::millisecond;
+// A slot that is being filled delays nobody, and a million keys take a while to describe.
+constexpr platform::Nanos unready_duration = 10 * platform::second;
 constexpr platform::Nanos liveness_interval = 5 * platform::millisecond;
 
 bool is_ready(uint32_t state) {
@@ -37,16 +37,19 @@ struct Claims::Shared {
   platform::Atomic<uint64_t> taken;
   platform::Atomic<uint64_t> long_claims_made;
   Slot slots[slot_count];
-  char large_keys[large_slots][large_keys_bytes];
   char small_keys[slot_count - large_slots][small_keys_bytes];
 };
 
-Claims::Claims(Pager& pager, char* shared) : pager_(pager), shared_(*reinterpret_cast<Shared*>(shared)) {
-  static_assert(sizeof(Shared) <= shared_bytes);
+Claims::Claims(Pager& pager, MutableBytes shared)
+    : pager_(pager),
+      shared_(*reinterpret_cast<Shared*>(shared.data())),
+      large_keys_(shared.subspan(sizeof(Shared))) {
+  INVARIANT(shared.size() >= 2 * sizeof(Shared));
 }
 
 ClaimKeys Claims::keys_in(uint32_t slot) const {
-  if (slot < large_slots) return {shared_.large_keys[slot], large_keys_bytes, ClaimKeys::spans_max};
+  const size_t large_bytes = large_keys_.size() / large_slots;
+  if (slot < large_slots) return {&large_keys_[slot * large_bytes], large_bytes, ClaimKeys::spans_max};
   return {shared_.small_keys[slot - large_slots], small_keys_bytes, small_spans_each};
 }
 

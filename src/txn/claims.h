@@ -19,7 +19,6 @@ namespace wharf::txn {
 class Claims {
  public:
   static constexpr uint32_t slot_count = 64;
-  static constexpr size_t shared_bytes = Pager::shared_area_bytes - 64;
   static constexpr platform::Nanos duration_min = 2 * platform::millisecond;
   static constexpr platform::Nanos duration_max = 60 * platform::second;
 
@@ -34,7 +33,8 @@ class Claims {
     auto operator<=>(const Rank&) const = default;
   };
 
-  Claims(Pager& pager, char* shared);
+  // Whatever `shared` has beyond about 70 KB goes to two slots for large claims.
+  Claims(Pager& pager, MutableBytes shared);
 
   // Claims `reads` in place of `earlier`. There may be no room.
   std::optional<Held> claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
@@ -66,6 +66,7 @@ class Claims {
 
   Pager& pager_;
   Shared& shared_;
+  MutableBytes large_keys_;
   std::array<Sighting, slot_count> sightings_{};
 };
 

@@ -39,7 +39,8 @@ class Commit {
 
   bool worth_advancing() {
     if (sometimes("txn.validate_inside")) return false;
-    return engine_.pager().ordered() - session_.position() > stale_log_bytes ||
+    return session_.reads().keys.size() > Session::unindexed_reads_max ||
+           engine_.pager().ordered() - session_.position() > stale_log_bytes ||
            !untouched(session_.reads(), session_.lane(), session_.position());
   }
 

@@ -8,25 +8,33 @@ namespace wharf::txn {
 namespace {
 
 constexpr size_t idle_sessions_max = 256;
+constexpr size_t beats_bytes = 64;
 
 }  // namespace
 
-// The shared area holds the claims, and after them the count of upkeep's slices.
+// The shared area holds the count of upkeep's slices, in a cache line of its own, and then the claims.
 Engine::Engine(const std::string& path, const Options& options)
     : pager_(path, options),
-      claims_(pager_, pager_.shared_area()),
-      upkeep_(pager_, *reinterpret_cast<platform::Counter*>(pager_.shared_area() + Claims::shared_bytes)) {
+      claims_(pager_, MutableBytes(pager_.shared_area(), Pager::shared_area_bytes).subspan(beats_bytes)),
+      upkeep_(pager_, *reinterpret_cast<platform::Counter*>(pager_.shared_area())) {
   idle_.reserve(idle_sessions_max);
 }
 
+Engine::~Engine() {
+  delete spare_.load();
+}
+
 void Engine::ReturnSession::operator()(Session* session) const noexcept {
+  session->end();
+  if (engine->spare_.compare_exchange(nullptr, session)) return;
   std::unique_ptr<Session> owned(session);
-  owned->end();
   const std::lock_guard lock(engine->mutex_);
   if (engine->idle_.size() < idle_sessions_max) engine->idle_.push_back(std::move(owned));
 }
 
 Engine::SessionPtr Engine::session() {
+  Session* spare = spare_.load();
+  if (spare != nullptr && spare_.compare_exchange(spare, nullptr)) return {spare, {this}};
   {
     const std::lock_guard lock(mutex_);
     if (!idle_.empty()) {

@@ -21,6 +21,7 @@ class Engine {
   using SessionPtr = std::unique_ptr<Session, ReturnSession>;
 
   Engine(const std::string& path, const Options& options);
+  ~Engine();
 
   SessionPtr session();  // with no transaction begun
   SessionPtr begin_snapshot();
@@ -44,6 +45,7 @@ class Engine {
   Claims claims_;
   Upkeep upkeep_;
   platform::Atomic<Position> last_deferred_{};
+  platform::Atomic<Session*> spare_{};  // an idle session, which one thread gets without the mutex
   platform::Mutex mutex_;
   std::vector<std::unique_ptr<Session>> idle_;  // under mutex_
 };

@@ -9,6 +9,7 @@
 #include "pager/page.h"
 #include "txn/arena.h"
 #include "txn/key_range.h"
+#include "txn/leaf_index.h"
 
 namespace wharf::txn {
 
@@ -46,15 +47,27 @@ class ReadSet {
 
  public:
   Read& add(uint64_t table, Read::Kind kind, Bytes begin) {
+    by_leaf.reset();
     return keys.emplace_back(table, kind, begin, arena_.memory());
   }
   void add_name(Bytes name, uint64_t table) {
     if (!names.contains(name)) names.emplace(arena_.copy(name), table);
   }
+  // For when the cursors have stopped, since they add leaves to their reads.
+  void index_by_leaf() {
+    std::vector<std::pair<PageId, uint32_t>> uses;
+    for (uint32_t read = 0; read < keys.size(); ++read) {
+      for (const PageId leaf : keys[read].leaves) uses.emplace_back(leaf, read);
+    }
+    if (!std::ranges::is_sorted(uses)) std::ranges::sort(uses);
+    LeafIndex& index = by_leaf.emplace();
+    for (const auto& [leaf, read] : uses) index.add(leaf, read);
+  }
   void clear() {
     constexpr size_t kept_reads = 256;
     keys.clear();
     if (keys.capacity() > kept_reads) keys.shrink_to_fit();
+    by_leaf.reset();
     tables.clear();
     names.clear();
     listing.reset();
@@ -62,6 +75,7 @@ class ReadSet {
   }
 
   std::vector<Read> keys;
+  std::optional<LeafIndex> by_leaf;                       // of `keys`
   std::pmr::map<uint64_t, bool> tables{arena_.memory()};  // to whether it existed
   std::pmr::map<Bytes, uint64_t> names{arena_.memory()};  // to the table found, or to 0
   std::optional<std::vector<std::string>> listing;        // every table's name, if that was asked for

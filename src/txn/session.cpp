@@ -212,6 +212,9 @@ void Session::rollback_to(Savepoint savepoint) {
 
 bool Session::advance(std::vector<size_t>& changed_counters) {
   found_leaf_ = {};
+  if (!reads_.by_leaf && (reads_.keys.size() > unindexed_reads_max || sometimes("txn.index_reads"))) {
+    reads_.index_by_leaf();
+  }
   // Comparing keys takes both snapshots at once, and so a second lane.
   Pager::LanePtr second = reads_.keys.empty() ? Pager::LanePtr(nullptr, {&pager_}) : pager_.lane();
   Lane& later = second ? *second : *lane_;

@@ -17,6 +17,9 @@ enum class Mode {
 // check their arguments; those named like Transaction's do what they do.
 class Session {
  public:
+  // With more reads, `advance` indexes them by leaf.
+  static constexpr size_t unindexed_reads_max = 1000;
+
   explicit Session(Pager& pager);
 
   // Starts a transaction, in place of any earlier one.

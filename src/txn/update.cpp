@@ -10,7 +10,7 @@ using platform::Nanos;
 // Running a small transaction again is cheaper for everyone than a queue, until it has lost this often
 // and for this long. One that is dear to run again asks after its first conflict.
 constexpr uint32_t conflicts_before_priority = 2;
-constexpr Nanos lost_time_before_priority = platform::millisecond;
+constexpr Nanos lost_time_before_priority = 5 * platform::millisecond;
 constexpr Nanos dear_work = 10 * platform::millisecond;
 
 // A generous guess at what committing takes.

@@ -49,8 +49,9 @@ std::vector<uint64_t> Upkeep::find_garbage(Lane& lane) {
   const PublishedBatches published = PublishedBatches::read(lane);
   for (const Batch& batch : published.oldest_first()) done[batch.owner] = false;
 
+  // Should a publishing commit have failed after it was ordered, its trees are not garbage yet.
   std::set<uint64_t> abandoned;
-  {
+  if (std::ranges::count(published.oldest_first(), pager_.incarnation(), &Batch::owner) == 0) {
     const std::lock_guard lock(mutex_);
     abandoned.insert(abandoned_.begin(), abandoned_.end());
   }

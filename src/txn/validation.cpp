@@ -57,36 +57,58 @@ bool untouched(const ReadSet& reads, const Lane& lane, Position snapshot) {
                              [&](const Read& read) { return leaves_unchanged(read, lane, snapshot); });
 }
 
-Verdict Validation::run(ReadSet& reads) {
-  const auto spend = [this](uint64_t leaves) {
-    if (leaves > budget) return false;
-    budget -= leaves;
-    return true;
-  };
+bool Validation::spend(uint64_t leaves) {
+  if (leaves > budget) return false;
+  budget -= leaves;
+  return true;
+}
 
-  const bool catalog_changed = before.catalog.stamp() != after.catalog.stamp();
-  if (catalog_changed) {
+bool Validation::reshaped(uint64_t table) const {
+  return before.catalog.stamp() != after.catalog.stamp() && before.shape(table) != after.shape(table) &&
+         !planted("ignore_new_layers");
+}
+
+Verdict Validation::check(ReadSet& reads, uint32_t index) {
+  Read& read = reads.keys[index];
+  if (!reshaped(read.table) && leaves_unchanged(read, lane, snapshot)) return Verdict::holds;
+  if (read.is_point() ? planted("skip_point_validation") : planted("skip_range_validation"))
+    return Verdict::holds;
+  if (!spend(read.leaves.size())) return Verdict::over_budget;
+
+  reached("txn.validate_by_value");
+  const auto same = read.is_point() ? same_point : same_range;
+  Read again(read.table, read.kind, {}, std::pmr::new_delete_resource());
+  if (!same(before, after, read, adopt ? &again : nullptr)) {
+    if (read.kind != Read::Kind::counter) return Verdict::conflict;
+    changed_counters.push_back(index);
+  }
+  if (adopt && again.leaves != read.leaves) {
+    read.leaves = again.leaves;
+    if (reads.by_leaf) {
+      for (const PageId leaf : read.leaves) reads.by_leaf->add(leaf, index);
+    }
+  }
+  return Verdict::holds;
+}
+
+Verdict Validation::run(ReadSet& reads) {
+  bool any_reshaped = false;
+  if (before.catalog.stamp() != after.catalog.stamp()) {
     reached("txn.validate_catalog");
     if (!spend(reads.tables.size() + reads.names.size() + (reads.listing ? reads.listing->size() : 0))) {
       return Verdict::over_budget;
     }
     if (!same_catalog(reads, after)) return Verdict::conflict;
+    any_reshaped =
+        reads.by_leaf && !reads.keys.empty() &&
+        std::ranges::any_of(reads.tables, [&](const auto& table) { return reshaped(table.first); });
   }
 
-  for (size_t index = 0; index < reads.keys.size(); ++index) {
-    Read& read = reads.keys[index];
-    const bool reshaped = catalog_changed && before.shape(read.table) != after.shape(read.table) &&
-                          !planted("ignore_new_layers");
-    if (!reshaped && leaves_unchanged(read, lane, snapshot)) continue;
-    if (read.is_point() ? planted("skip_point_validation") : planted("skip_range_validation")) continue;
-    if (!spend(read.leaves.size())) return Verdict::over_budget;
-
-    reached("txn.validate_by_value");
-    if (adopt) read.leaves.clear();
-    const auto same = read.is_point() ? same_point : same_range;
-    if (same(before, after, read, adopt ? &read : nullptr)) continue;
-    if (read.kind != Read::Kind::counter) return Verdict::conflict;
-    changed_counters.push_back(index);
+  std::optional<std::vector<uint32_t>> suspects;
+  if (reads.by_leaf && !any_reshaped) suspects = reads.by_leaf->reads_of_changed_leaves(lane, snapshot);
+  for (uint32_t i = 0; i < (suspects ? suspects->size() : reads.keys.size()); ++i) {
+    const Verdict verdict = check(reads, suspects ? (*suspects)[i] : i);
+    if (verdict != Verdict::holds) return verdict;
   }
   return Verdict::holds;
 }

@@ -28,6 +28,11 @@ struct Validation {
 
   // `before.pages` is used only for reads of keys.
   Verdict run(ReadSet& reads);
+
+ private:
+  bool spend(uint64_t leaves);
+  bool reshaped(uint64_t table) const;
+  Verdict check(ReadSet& reads, uint32_t index);
 };
 
 }  // namespace wharf::txn

@@ -89,6 +89,31 @@ TEST_F(Concurrency, APausedHolderOfPriorityDelaysOnlyItsKeysAndThenLosesIt) {
   EXPECT_EQ(value_of("hot"), before + 1000);
 }
 
+TEST_F(Concurrency, ALargeClaimCoversItsKeysAndNotThoseBetween) {
+  const auto child = stopped_at("txn.has_priority", [&] {
+    db().update([&](Transaction& writer) {
+      for (uint64_t i = 0; i < 20'000; i += 2)
+        writer.put(table_, key_of(i), counter(counter_in(writer, table_, key_of(i))));
+      rows_of(writer, table_, Range::prefix("range"));
+      increment(key_of(0));
+    });
+  });
+  Database impatient = Database::open(path(), {.interrupted = [] { return true; }});
+  const auto gives_way = [&](const std::string& key) {
+    const uint64_t before = times_reached("txn.gave_way");
+    try {
+      std::ignore =
+          impatient.update_deferred([&](Transaction& writer) { writer.put(table_, key, counter(1)); });
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), Errc::interrupted);
+    }
+    return times_reached("txn.gave_way") != before;
+  };
+  EXPECT_TRUE(gives_way("range of keys"));
+  for (uint64_t i = 0; i < 20'000; i += 1001) EXPECT_EQ(gives_way(key_of(i)), i % 2 == 0) << i;
+  EXPECT_FALSE(gives_way("rangf"));
+}
+
 TEST_F(Concurrency, ADeadHoldersPriorityEndsEarly) {
   stopped_at("txn.has_priority", [&] { lose_until_priority(std::chrono::milliseconds(300)); })->kill();
   increment("hot");

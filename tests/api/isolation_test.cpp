@@ -114,6 +114,31 @@ TEST_F(Isolation, ALargeTransactionConflictsOnlyWhereItOverlaps) {
   EXPECT_EQ(times_reached("txn.published"), 2);
 }
 
+TEST_F(Isolation, ManyReadsAreValidatedUpToTheCommitItself) {
+  for (const bool overlaps : {false, true}) {
+    Transaction transaction = db().begin();
+    for (uint64_t i = 0; i < 4000; i += 2) gets(i)(transaction);
+    put_all(transaction, marks_, numbered_rows(3000, 10));
+    // The first rival splits every leaf, and the second comes after the last advance.
+    const auto fill_gaps = [&](uint64_t step, size_t bytes) {
+      db().update([&](Transaction& rival) {
+        for (uint64_t i = 1; i < 4000; i += step) puts(i, bytes)(rival);
+      });
+    };
+    fill_gaps(4, overlaps ? 600 : 200);
+    at_step("txn.before_publish", [&] {
+      fill_gaps(40, 20);
+      if (overlaps) db().update(puts(3990));
+    });
+    if (overlaps) {
+      EXPECT_THAT([&] { transaction.commit(); }, FailsWith(Errc::conflict));
+    } else {
+      EXPECT_NO_THROW(transaction.commit());
+    }
+  }
+  EXPECT_EQ(times_reached("txn.validation_over_budget"), 2);
+}
+
 TEST_F(Isolation, BlindWritesAndAddsNeverConflict) {
   EXPECT_TRUE(survives(puts(10), puts(10)));
   EXPECT_TRUE(survives(erases(0, 100), puts(51)));
