@@ -111,7 +111,7 @@ TEST_F(Concurrency, ALargeClaimCoversItsKeysAndNotThoseBetween) {
   };
   EXPECT_TRUE(gives_way("range of keys"));
   for (uint64_t i = 0; i < 20'000; i += 1001) EXPECT_EQ(gives_way(key_of(i)), i % 2 == 0) << i;
-  EXPECT_FALSE(gives_way("rangf"));
+  EXPECT_FALSE(gives_way("ranks"));
 }
 
 TEST_F(Concurrency, ADeadHoldersPriorityEndsEarly) {
