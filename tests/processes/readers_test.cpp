@@ -6,6 +6,20 @@
 namespace wharf::test {
 namespace {
 
+constexpr uint64_t bulky_bytes = 4'000'000;
+
+void overwrite_all(Database& database, char fill) {
+  const Table table = database.table("bulky");
+  for (int batch = 0; batch < 200; ++batch) {
+    database.update([&](Transaction& transaction) {
+      for (int row = 0; row < 100; ++row) {
+        transaction.put(table, std::to_string(batch * 100 + row), std::string(200, fill));
+      }
+    });
+  }
+  database.checkpoint();
+}
+
 class LongReader : public Bank {
  protected:
   Database start() {
@@ -57,37 +71,29 @@ TEST_F(LongReader, WakesFromAStopToTheSameSnapshot) {
 }
 
 TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
-  hire(2);
-  for (int turn = 0; turn < 40; ++turn) ASSERT_TRUE(commits_more(turn % 2));
+  hire(1);
+  Database database = open();
+  overwrite_all(database, 'a');
   Child reader([&] {
-    const Snapshot snapshot = open().snapshot();
+    const Snapshot snapshot = database.snapshot();
     raise(SIGSTOP);
   });
   ASSERT_TRUE(reader.stops());
-  Database database = open();
-  ASSERT_TRUE(eventually([&] { return database.stats().retained_bytes > 0; }));
+  overwrite_all(database, 'b');
+  ASSERT_GE(database.stats().retained_bytes, bulky_bytes);
   reader.kill();
-  EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes == 0; }));
+  // A small reserve stays, for the next reader.
+  EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes < bulky_bytes / 10; }));
   dismiss_all();
 }
 
 TEST_F(LongReader, ExpiresAtTheCapInsteadOfHoldingUpWritersOrReadingWrong) {
-  options_.retained_bytes_max = 1 << 20;
+  options_.retained_bytes_max = bulky_bytes / 4;
   Database database = open();
   const Table table = database.table("bulky");
-  const auto overwrite_all = [&](char fill) {
-    for (int batch = 0; batch < 200; ++batch) {
-      database.update([&](Transaction& transaction) {
-        for (int row = 0; row < 100; ++row) {
-          transaction.put(table, std::to_string(batch * 100 + row), std::string(200, fill));
-        }
-      });
-    }
-    database.checkpoint();
-  };
-  overwrite_all('a');
+  overwrite_all(database, 'a');
   Snapshot snapshot = database.snapshot();
-  Child writer([&] { overwrite_all('b'); });  // four times the cap, through the inherited handle
+  Child writer([&] { overwrite_all(database, 'b'); });  // through the inherited handle
   ASSERT_TRUE(writer.succeeds());
 
   EXPECT_LE(database.stats().retained_bytes, options_.retained_bytes_max);
