@@ -1,0 +1,44 @@
+# The libraries that users link: the engine and the C API, with only the public headers and symbols.
+file(GLOB c_sources CONFIGURE_DEPENDS c/*.cpp)
+add_library(wharf_c_objects OBJECT ${c_sources})
+target_include_directories(wharf_c_objects PRIVATE . ${PROJECT_SOURCE_DIR}/include)
+target_compile_definitions(wharf_c_objects PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
+set_target_properties(wharf_c_objects PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden
+                                                 VISIBILITY_INLINES_HIDDEN ON)
+set(objects $<TARGET_OBJECTS:wharf_objects> $<TARGET_OBJECTS:wharf_c_objects>)
+
+add_library(wharf_shared SHARED ${objects})
+set_target_properties(wharf_shared PROPERTIES EXPORT_NAME shared VERSION ${PROJECT_VERSION} SOVERSION 0
+                                              LINK_DEPENDS ${PROJECT_SOURCE_DIR}/cmake/exports.map)
+target_link_options(wharf_shared PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map)
+add_library(wharf::shared ALIAS wharf_shared)
+
+add_library(wharf_static STATIC ${objects})
+set_target_properties(wharf_static PROPERTIES EXPORT_NAME wharf)
+add_library(wharf::wharf ALIAS wharf_static)
+
+find_package(Threads REQUIRED)
+foreach(library wharf_shared wharf_static)
+  set_target_properties(${library} PROPERTIES OUTPUT_NAME wharf LINKER_LANGUAGE CXX
+                        ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
+                        LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+  target_include_directories(${library} INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                                  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+  target_compile_features(${library} INTERFACE cxx_std_20)
+  target_link_libraries(${library} PRIVATE PkgConfig::isal Threads::Threads)
+endforeach()
+
+# A loadable library with its own copy of the engine, none of whose symbols it exports.
+function(embed_engine name)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/bindings)
+  target_link_libraries(${name} PRIVATE wharf::wharf)
+  set_target_properties(${name} PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+  target_link_options(${name} PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+endfunction()
+
+if(WHARF_BUILD_PYTHON)
+  add_subdirectory(python)
+endif()
+if(WHARF_BUILD_LMDB)
+  add_subdirectory(lmdb)
+endif()

@@ -1,0 +1,85 @@
+// What lies behind the C handles, and the one place where exceptions become statuses.
+#pragma once
+
+#include "common/fields.h"
+#include "wharf/wharf.h"
+#include "wharf/wharf_c.h"
+
+struct wharf_options : wharf::Options {};
+struct wharf_db : wharf::Database {};
+struct wharf_cursor : wharf::Cursor {};
+struct wharf_loader : wharf::BulkLoader {};
+
+struct wharf_txn {
+  wharf::Snapshot* reader = nullptr;
+  wharf::Transaction* writer = nullptr;
+  // At most one of these is set. Neither is in the body of an update, whose transaction is borrowed.
+  std::optional<wharf::Snapshot> snapshot;
+  std::optional<wharf::Transaction> transaction;
+};
+
+namespace wharf::c {
+
+// Thrown to carry a callback's own status through the engine.
+struct Stopped {
+  wharf_status status;
+};
+
+// For use in a catch block. Keeps the message for wharf_error_message.
+wharf_status status_of_current_exception() noexcept;
+
+// `call` returns nothing, or whether it found what it looked for.
+template <class Call>
+wharf_status guarded(const Call& call) noexcept {
+  try {
+    if constexpr (std::is_void_v<std::invoke_result_t<Call>>) {
+      call();
+      return WHARF_OK;
+    } else {
+      return call() ? WHARF_OK : WHARF_ABSENT;
+    }
+  } catch (...) {
+    return status_of_current_exception();
+  }
+}
+
+inline Bytes from_c(wharf_bytes bytes) {
+  return {static_cast<const char*>(bytes.data), bytes.size};
+}
+
+inline wharf_bytes to_c(Bytes bytes) {
+  return {bytes.data(), bytes.size()};
+}
+
+inline Range range_of(const wharf_bytes* begin, const wharf_bytes* end) {
+  Range range;
+  if (begin != nullptr) range.begin = from_c(*begin);
+  if (end != nullptr) range.end = from_c(*end);
+  return range;
+}
+
+inline void deliver(Position position, wharf_position* out) {
+  if (out != nullptr) *out = position;
+}
+
+// Flattens reports into calls of a wharf_field_visitor. A null visitor is not called.
+struct Reporter {
+  template <class Field>
+  void operator()(const char* name, const Field& field) const {
+    if (visit == nullptr) return;
+    if constexpr (std::is_integral_v<Field>) {
+      visit(context, name, field, nullptr);
+    } else if constexpr (std::is_same_v<Field, std::string>) {
+      visit(context, name, 0, field.c_str());
+    } else if constexpr (std::ranges::range<Field>) {
+      for (const auto& item : field) (*this)(name, item);
+    } else {
+      bindings::for_each_field(field, *this);
+    }
+  }
+
+  wharf_field_visitor visit;
+  void* context;
+};
+
+}  // namespace wharf::c

@@ -1,0 +1,79 @@
+// The engine's settings and reports as named fields, so that each binding lists them by the same names.
+#pragma once
+
+#include <string_view>
+
+#include "wharf/wharf.h"
+
+namespace wharf::bindings {
+
+// `visit(name, member)` for each setting.
+void for_each_setting(Options& options, auto&& visit) {
+  visit("create", options.create);
+  visit("read_only", options.read_only);
+  visit("timeout_ns", options.timeout);
+  visit("log_bytes_max", options.log_bytes_max);
+  visit("retained_bytes_max", options.retained_bytes_max);
+  visit("page_bytes", options.geometry.page_bytes);
+  visit("segment_bytes", options.geometry.segment_bytes);
+  visit("index_buckets", options.geometry.index_buckets);
+  visit("checkpoint_bytes", options.geometry.checkpoint_bytes);
+  visit("cache_pages", options.geometry.cache_pages);
+}
+
+inline std::chrono::nanoseconds to_duration(uint64_t nanoseconds) {
+  return std::chrono::nanoseconds(std::min<uint64_t>(nanoseconds, INT64_MAX));
+}
+
+inline void set_option(Options& options, std::string_view name, uint64_t value) {
+  bool known = false;
+  for_each_setting(options, [&]<class Member>(std::string_view candidate, Member& member) {
+    if (candidate != name) return;
+    known = true;
+    if constexpr (std::is_integral_v<Member>) {
+      member = static_cast<Member>(value);
+      if (member != value) throw Error(Errc::invalid_argument, std::string(name) + " is too large");
+    } else {
+      member = to_duration(value);
+    }
+  });
+  if (!known) throw Error(Errc::invalid_argument, "there is no option named " + std::string(name));
+}
+
+// Each overload calls `visit(name, member)` for a report's members, which are numbers, strings, other
+// reports, or vectors of these.
+
+void for_each_field(const Stats& stats, auto&& visit) {
+  visit("ordered", stats.ordered);
+  visit("durable", stats.durable);
+  visit("horizon", stats.horizon);
+  visit("generation", stats.generation);
+  visit("commits", stats.commits);
+  visit("conflicts", stats.conflicts);
+  visit("commit_wait_ns", stats.commit_wait_ns);
+  visit("flushes", stats.flushes);
+  visit("flush_ns", stats.flush_ns);
+  visit("longest_sync_ns", stats.longest_sync_ns);
+  visit("log_resets", stats.log_resets);
+  visit("checkpointed_pages", stats.checkpointed_pages);
+  visit("carried_pages", stats.carried_pages);
+  visit("commit_takeovers", stats.commit_takeovers);
+  visit("flush_takeovers", stats.flush_takeovers);
+  visit("checkpoint_takeovers", stats.checkpoint_takeovers);
+  visit("backlog_bytes", stats.backlog_bytes);
+  visit("main_file_bytes", stats.main_file_bytes);
+  visit("log_file_bytes", stats.log_file_bytes);
+  visit("retained_bytes", stats.retained_bytes);
+}
+
+void for_each_field(const Attachment& attachment, auto&& visit) {
+  visit("process_id", attachment.process_id);
+  visit("program", attachment.program);
+  visit("roles", attachment.roles);
+  visit("snapshots", attachment.snapshots);
+  visit("oldest_snapshot", attachment.oldest_snapshot);
+  visit("oldest_snapshot_age_ns", attachment.oldest_snapshot_age.count());
+  visit("retained_bytes", attachment.retained_bytes);
+}
+
+}  // namespace wharf::bindings

@@ -1,0 +1,145 @@
+/* Wharf's C API. Each function does what its namesake in wharf.h or operations.h does, under the same
+ * rules for threads and fork; the comments here give only what differs.
+ *
+ * The ABI only grows. Handles are opaque, numbers keep their meaning, and settings and figures go by
+ * name, so no structure ever changes size. Pointers must not be NULL unless a comment allows it.
+ */
+#ifndef WHARF_C_H
+#define WHARF_C_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+/* Results. Failures are above zero, and are described in error.h. */
+typedef int wharf_status;
+enum {
+  WHARF_ABSENT = -1, /* not a failure: no such key, row or table, or nothing yet */
+  WHARF_OK = 0,
+  WHARF_CONFLICT = 1,
+  WHARF_BUSY = 2,
+  WHARF_NO_SPACE = 3,
+  WHARF_OUTCOME_UNKNOWN = 4,
+  WHARF_SNAPSHOT_EXPIRED = 5,
+  WHARF_CORRUPT = 6,
+  WHARF_LIMIT_EXCEEDED = 7,
+  WHARF_INVALID_ARGUMENT = 8,
+  WHARF_NOT_FOUND = 9,
+  WHARF_READ_ONLY = 10,
+  WHARF_INCOMPATIBLE = 11,
+  WHARF_INTERRUPTED = 12,
+  WHARF_IO = 13,
+  WHARF_NO_MEMORY = 100
+};
+
+const char* wharf_version(void);
+const char* wharf_status_name(wharf_status status);
+/* Describes this thread's last failure, and lasts until its next one. */
+const char* wharf_error_message(void);
+
+typedef struct wharf_options wharf_options;
+typedef struct wharf_db wharf_db;
+typedef struct wharf_txn wharf_txn; /* a snapshot or a transaction */
+typedef struct wharf_cursor wharf_cursor;
+typedef struct wharf_loader wharf_loader;
+typedef uint64_t wharf_table;
+typedef uint64_t wharf_position; /* serves as a ticket too */
+
+typedef struct wharf_bytes {
+  const void* data; /* may be NULL if size is 0 */
+  size_t size;
+} wharf_bytes;
+
+/* One field of a report. `text` is NULL for a number. Both strings last only during the call. A list is
+ * reported one item after another, each with the same fields. Later versions may add fields. */
+typedef void (*wharf_field_visitor)(void* context, const char* name, uint64_t number, const char* text);
+
+/* Opening. */
+wharf_status wharf_options_create(wharf_options** options);
+/* `name` is one of create, read_only, timeout_ns, log_bytes_max, retained_bytes_max and the members of
+ * Geometry. */
+wharf_status wharf_options_set(wharf_options* options, const char* name, uint64_t value);
+/* `interrupted` returns nonzero to end a wait. */
+wharf_status wharf_options_set_interrupted(wharf_options* options, int (*interrupted)(void* context),
+                                           void* context);
+void wharf_options_destroy(wharf_options* options); /* accepts NULL */
+
+/* `options` may be NULL, and may be destroyed afterwards. */
+wharf_status wharf_open(const char* path, const wharf_options* options, wharf_db** db);
+/* Accepts NULL. Transactions and loaders that are still open go on working. */
+void wharf_close(wharf_db* db);
+wharf_status wharf_open_table(wharf_db* db, const char* name, wharf_table* table);
+
+/* Beginning and ending. Each handle is freed by exactly one call of a commit function or wharf_end,
+ * whatever that call returns. Any `position` or `ticket` to be filled in may be NULL. */
+wharf_status wharf_snapshot(wharf_db* db, wharf_txn** txn);
+wharf_status wharf_begin(wharf_db* db, wharf_txn** txn);
+wharf_status wharf_begin_exclusive(wharf_db* db, wharf_txn** txn);
+wharf_status wharf_commit(wharf_txn* txn, wharf_position* position);
+wharf_status wharf_commit_deferred(wharf_txn* txn, wharf_position* ticket);
+void wharf_end(wharf_txn* txn); /* rolls back; accepts NULL */
+
+/* The body returns WHARF_OK to commit. Any other value rolls back, and is returned to the caller. It must
+ * not commit, end or keep `txn`. */
+typedef wharf_status (*wharf_update_body)(void* context, wharf_txn* txn);
+wharf_status wharf_update(wharf_db* db, wharf_update_body body, void* context, wharf_position* position);
+wharf_status wharf_update_deferred(wharf_db* db, wharf_update_body body, void* context,
+                                   wharf_position* ticket);
+wharf_status wharf_wait(wharf_db* db, wharf_position ticket);
+wharf_status wharf_poll(wharf_db* db, wharf_position ticket); /* WHARF_ABSENT if it is not durable yet */
+
+/* Reading. The bytes of `value` last until the next call on `txn`. */
+wharf_status wharf_get(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes* value);
+wharf_status wharf_find_table(wharf_txn* txn, const char* name, wharf_table* table);
+wharf_status wharf_list_tables(wharf_txn* txn, wharf_field_visitor visit, void* context); /* name, id */
+wharf_status wharf_txn_position(wharf_txn* txn, wharf_position* position);
+
+/* Writing. A range runs from `begin` up to `end`, either of which may be NULL for no bound. */
+wharf_status wharf_put(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes value);
+wharf_status wharf_erase(wharf_txn* txn, wharf_table table, wharf_bytes key);
+wharf_status wharf_erase_range(wharf_txn* txn, wharf_table table, const wharf_bytes* begin,
+                               const wharf_bytes* end);
+wharf_status wharf_erase_prefix(wharf_txn* txn, wharf_table table, wharf_bytes prefix);
+wharf_status wharf_add(wharf_txn* txn, wharf_table table, wharf_bytes key, int64_t amount);
+wharf_status wharf_create_table(wharf_txn* txn, const char* name, wharf_table* table);
+wharf_status wharf_drop_table(wharf_txn* txn, wharf_table table);
+wharf_status wharf_savepoint(wharf_txn* txn, uint64_t* savepoint);
+wharf_status wharf_rollback_to(wharf_txn* txn, uint64_t savepoint);
+
+/* Cursors. Close each one, before or after its transaction ends. A move fills in `key` and `value`,
+ * unless they are NULL, with bytes that last until the next move. It returns WHARF_ABSENT on no row. */
+wharf_status wharf_scan(wharf_txn* txn, wharf_table table, const wharf_bytes* begin, const wharf_bytes* end,
+                        wharf_cursor** cursor);
+wharf_status wharf_scan_prefix(wharf_txn* txn, wharf_table table, wharf_bytes prefix, wharf_cursor** cursor);
+wharf_status wharf_cursor_first(wharf_cursor* cursor, wharf_bytes* key, wharf_bytes* value);
+wharf_status wharf_cursor_last(wharf_cursor* cursor, wharf_bytes* key, wharf_bytes* value);
+wharf_status wharf_cursor_seek(wharf_cursor* cursor, wharf_bytes target, wharf_bytes* key,
+                               wharf_bytes* value);
+wharf_status wharf_cursor_seek_before(wharf_cursor* cursor, wharf_bytes target, wharf_bytes* key,
+                                      wharf_bytes* value);
+wharf_status wharf_cursor_next(wharf_cursor* cursor, wharf_bytes* key, wharf_bytes* value);
+wharf_status wharf_cursor_previous(wharf_cursor* cursor, wharf_bytes* key, wharf_bytes* value);
+wharf_status wharf_cursor_current(wharf_cursor* cursor, wharf_bytes* key, wharf_bytes* value);
+void wharf_cursor_close(wharf_cursor* cursor); /* accepts NULL */
+
+/* Bulk loads. A loader is freed by committing it, whatever the result, or by abandoning it. */
+wharf_status wharf_bulk_load(wharf_db* db, wharf_table table, wharf_loader** loader);
+wharf_status wharf_loader_append(wharf_loader* loader, wharf_bytes key, wharf_bytes value);
+wharf_status wharf_loader_commit(wharf_loader* loader, wharf_position* position);
+void wharf_loader_abandon(wharf_loader* loader); /* accepts NULL */
+
+/* Operations. Fields are named after the members of the C++ structures; durations end in _ns. */
+wharf_status wharf_checkpoint(wharf_db* db);
+wharf_status wharf_stats(wharf_db* db, wharf_field_visitor visit, void* context);
+wharf_status wharf_attachments(wharf_db* db, wharf_field_visitor visit, void* context);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+
+#endif
