@@ -128,9 +128,13 @@ bool Flusher::write_generation(Position from, std::span<const Piece> pieces) {
                           piece.header.bytes);
   }
 
+  reached("flush.before_announce");
   // While the records are not durable, our copy is right and their segment is still theirs.
   const Announcement announcement(slot_.segment, planted("flush_unannounced") ? 0 : *segment + 1);
-  if (region_->durable.load() != from && !planted("flush_without_recheck")) {
+  const Position durable = region_->durable.load();
+  const bool overtaken =
+      planted("position_without_generation") ? offset_of(durable) != offset_of(from) : durable != from;
+  if (overtaken && !planted("flush_without_recheck")) {
     reached("flush.overtaken");
     return false;
   }

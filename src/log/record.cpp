@@ -1,15 +1,10 @@
 #include "log/record.h"
 
-#include "base/hooks.h"
-
 namespace wharf {
 
 std::optional<RecordHeader> parse_record(ByteSpan bytes, Position position, uint64_t salt) {
   if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;
-  auto header = load<RecordHeader>(bytes.data());
-  if (planted("position_without_generation") && offset_of(header.position) == offset_of(position)) {
-    header.position = header.previous_end = position;
-  }
+  const auto header = load<RecordHeader>(bytes.data());
   if (header.position != position || header.bytes < sizeof header || header.bytes % 8 != 0 ||
       header.bytes >= bytes.size()) {  // no record reaches its segment's last byte
     return std::nullopt;

@@ -45,7 +45,8 @@ void SlotLane::prefetch(PageId first, uint32_t count) {
 // Register, then recheck: a checkpointer publishes its target and then scans the snapshots, so either it
 // sees ours or we see its target.
 Position SlotLane::pin(Start start) {
-  const bool ordered = start == Start::ordered || planted("snapshot_not_durable");
+  if (start == Start::settled) appender_.settled_head();
+  const bool ordered = start != Start::durable || planted("snapshot_not_durable");
   do {
     pinned_ = ordered ? region_->indexed.load() : region_->durable.load();
     slot_->snapshot.store(pinned_);

@@ -23,7 +23,8 @@ using Incarnation = uint64_t;
 // Where a snapshot starts.
 enum class Start {
   durable,  // sees every commit that has returned, and only durable ones
-  ordered,  // sees every ordered commit. Act on what was read only once its position is durable
+  ordered,  // sees commits that are not durable too. Act on what was read only once its position is
+  settled,  // the same, with even a commit whose process stopped in the instant after ordering it
 };
 
 // The means for one transaction at a time: a slot in shared memory and a private page cache. Any thread

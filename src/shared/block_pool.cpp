@@ -56,6 +56,7 @@ bool BlockPool::trim(Slot& slot, uint64_t free_below, uint32_t keep, const platf
   std::erase_if(spare, [&](uint32_t index) { return blocks_[index].space.load() == Block::none; });
   if (spare.size() <= keep) return false;
   const uint32_t index = spare.back();
+  reached("pool.chose_block_to_trim");
   const Announcement announcement(slot.*announcement_, index + 1);
   if (!holds_free(index, free_below) && !planted("trim_without_recheck")) return false;
   reached("pool.before_trim");

@@ -40,8 +40,12 @@ void ExclusiveGate::acquire(const Deadline& deadline) {
   held_ = true;
   stop_waiting();
   if (planted("exclusive_without_fence")) return;
-  const Pair head = region_->head.load();  // if this fails the head has moved, which serves as well
-  region_->head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)});
+  // A head that has moved is no fence: the mover may go on from its own record to a commit.
+  for (Pair head = region_->head.load();
+       !region_->head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)}) &&
+       !planted("exclusive_fence_tried_once");) {
+    head = region_->head.load();
+  }
 }
 
 void ExclusiveGate::release() noexcept {

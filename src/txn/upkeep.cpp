@@ -45,7 +45,7 @@ std::vector<uint64_t> Upkeep::find_garbage(Lane& lane) {
     if (done.contains(hidden.owner)) continue;
     done[hidden.owner] = !pager_.alive(hidden.owner) || planted("free_live_hidden_trees");
   }
-  lane.pin(Start::ordered);
+  lane.pin(planted("garbage_misses_last_commit") ? Start::ordered : Start::settled);
   const PublishedBatches published = PublishedBatches::read(lane);
   for (const Batch& batch : published.oldest_first()) done[batch.owner] = false;
 

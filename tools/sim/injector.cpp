@@ -38,11 +38,20 @@ void Injector::at_named_step(const char* name) {
   end_due_pauses();
   if (last_io_error_ != 0 && plan_.seed % 2 == 0 && random_.one_in(16)) evict();
   const std::string_view text = name;
-  const uint32_t visits = ++visits_[text];
-  const bool favourite = Random(checksum(text) ^ plan_.seed).one_in(plan_.favourite_one_in);
+  auto& [visits, favourite] = named_steps_[text];
+  if (visits++ == 0) {
+    Random by_name(checksum(text) ^ plan_.seed);
+    const bool target =
+        std::ranges::any_of(plan_.targets, [&](std::string_view start) { return text.starts_with(start); });
+    favourite = by_name.one_in(plan_.favourite_one_in) || (target && by_name.one_in(2));
+  }
   if (random_.one_in(favourite ? 2 + visits / 4 : plan_.aim_one_in * (2 + visits))) {
     world_.scheduler.thread().steps_until_fault = random_.one_in(2) ? 1 : random_.scaled(1, 60);
   }
+}
+
+void Injector::count_named_steps() const {
+  for (const auto& [name, step] : named_steps_) world_.count("step.", name, step.visits);
 }
 
 void Injector::at_commit() {

@@ -19,6 +19,7 @@ class Injector {
   void at_step(Step step);
   void at_named_step(const char* name);
   void at_commit();
+  void count_named_steps() const;  // once, at the end of the run
 
   void heal();  // ends every pause and disk fault
   void stop();  // and brings no more
@@ -39,6 +40,10 @@ class Injector {
   bool recovery_paused_since(Nanos time) const;
 
  private:
+  struct NamedStep {
+    uint32_t visits = 0;
+    bool favourite = false;
+  };
   struct Pause {
     Process* process;
     Nanos end;
@@ -63,7 +68,7 @@ class Injector {
   bool enabled_ = true;
   uint32_t faults_ = 0;
   int64_t distance_;
-  std::unordered_map<std::string_view, uint32_t> visits_;
+  std::unordered_map<std::string_view, NamedStep> named_steps_;
   std::vector<Pause> pauses_;
   const Process* failing_process_ = nullptr;
   bool only_sync_fails_ = false;

@@ -3,6 +3,7 @@
 #include <iostream>
 #include <regex>
 
+#include "focus.h"
 #include "hook_names.h"
 #include "search/search.h"
 #include "search/sweep.h"
@@ -12,6 +13,7 @@ namespace {
 
 struct Arguments {
   std::string numbers;
+  std::string focus;
   std::string sweep;
   std::string shard = "0/1";
   std::string report;
@@ -24,6 +26,8 @@ struct Arguments {
 void declare(CLI::App& app, Arguments& arguments) {
   Search& search = arguments.search;
   app.add_option("--seeds,--cases", arguments.numbers, "A, A..B (both included) or A..");
+  app.add_option("--focus", arguments.focus, "Aim every seed at one part of the engine")
+      ->check(CLI::IsMember(focus_names()));
   app.add_option("--sweep", arguments.sweep, "Try each fault at every step of a scenario")
       ->check(CLI::IsMember(Sweep::scenario_names()));
   app.add_option("--shard", arguments.shard,
@@ -66,8 +70,8 @@ Report run_search(const Arguments& arguments) {
   search.replay = "wharf-sim --trace" + (bug.empty() ? "" : " --plant " + bug);
   if (arguments.sweep.empty()) {
     if (arguments.numbers.empty()) throw std::runtime_error("give --seeds, --sweep or --merge; see --help");
-    search.plan = random_plan;
-    search.replay += " --seeds ";
+    search.plan = [&](uint64_t seed) { return random_plan(seed, arguments.focus); };
+    search.replay += (arguments.focus.empty() ? "" : " --focus " + arguments.focus) + " --seeds ";
   } else {
     const Sweep sweep(arguments.sweep);
     search.plan = [sweep](uint64_t number) { return sweep.plan(number); };

@@ -1,6 +1,7 @@
 #include "plan.h"
 
 #include "base/fail.h"
+#include "focus.h"
 
 namespace wharf::sim {
 namespace {
@@ -83,7 +84,7 @@ std::string weights_text(const Weights<Enum>& weights) {
 
 }  // namespace
 
-Plan random_plan(uint64_t seed) {
+Plan random_plan(uint64_t seed, const std::string& focus) {
   Random random(seed);
   Plan plan{.seed = random.next()};
   choose_options(plan, random);
@@ -94,6 +95,10 @@ Plan random_plan(uint64_t seed) {
   plan.sync_time = random.pick({10, 100, 100, 2000}) * microsecond;
   plan.unusual_one_in = random.pick({0, 3, 10, 50});
   plan.split_one_in = random.pick({0, 2, 8});
+  const std::vector<std::string> names = focus_names();
+  const uint64_t drawn = random.below(2 * names.size());
+  plan.focus = focus.empty() && drawn < names.size() ? names[drawn] : focus;
+  if (!plan.focus.empty()) apply_focus(plan, random);
   return plan;
 }
 
@@ -107,7 +112,7 @@ std::string to_string(const Plan& plan) {
                 plan.actions_per_round, " actions, ", plan.tables, " tables of ", plan.keys, " keys, ",
                 plan.schedule.by_priority ? "priority" : "uniform", " turns of ", plan.schedule.turn_steps,
                 " steps\naction weights", weights_text(plan.actions), ", fault weights",
-                weights_text(plan.faults));
+                weights_text(plan.faults), plan.focus.empty() ? "" : ", focus on ", plan.focus);
 }
 
 }  // namespace wharf::sim

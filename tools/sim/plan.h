@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "check/history.h"
 #include "machine/scheduler.h"
@@ -20,6 +21,10 @@ struct Weights {
 
   uint32_t& operator[](Enum which) { return values[static_cast<size_t>(which)]; }
   uint32_t operator[](Enum which) const { return values[static_cast<size_t>(which)]; }
+  void set(std::initializer_list<std::pair<Enum, uint32_t>> weights) {
+    values = {};
+    for (const auto& [which, weight] : weights) (*this)[which] = weight;
+  }
   bool any() const { return values != decltype(values){}; }
   Enum draw(Random& random) const { return static_cast<Enum>(random.weighted(values)); }
 };
@@ -63,6 +68,7 @@ inline constexpr Nanos patient_timeout = 2 * second;
 
 struct Plan {
   uint64_t seed = 0;
+  std::string focus;  // see focus.h
   Options options;
   Schedule schedule;
   Nanos sync_time = 100 * microsecond;  // the longest; also scales the time that clients think
@@ -83,12 +89,14 @@ struct Plan {
   uint32_t value_bytes_max = 200;
   uint32_t huge_value_one_in = 0;
   uint32_t operations_max = 4;  // in an ordinary transaction
+  uint32_t slow_one_in = 0;     // updates whose every attempt takes many commits' time
 
   // Random faults come at this many steps' distance on average, or are aimed at named steps.
   Weights<Fault> faults;
   uint32_t fault_steps = 0;
-  uint32_t aim_one_in = 0;        // at a name's first visit; later visits are less likely
-  uint32_t favourite_one_in = 0;  // the share of names at which every few visits bring a fault
+  uint32_t aim_one_in = 0;                // at a name's first visit; later visits are less likely
+  uint32_t favourite_one_in = 0;          // the share of names at which every few visits bring a fault
+  std::vector<std::string_view> targets;  // names that start with one of these are favourites too
   uint32_t faults_max = 0;
 
   // A sweep's one fault.
@@ -102,7 +110,8 @@ struct Plan {
   bool retention_is_tight() const { return options.retained_bytes_max < Options().retained_bytes_max; }
 };
 
-Plan random_plan(uint64_t seed);
+// With no `focus`, the seed chooses one or none.
+Plan random_plan(uint64_t seed, const std::string& focus);
 std::string to_string(const Plan& plan);
 
 }  // namespace wharf::sim

@@ -7,6 +7,9 @@
 #include <iostream>
 
 #include "check/checker.h"
+#include "pager/pager.h"
+#include "tree/catalog.h"
+#include "tree/check.h"
 #include "workload/client.h"
 
 namespace wharf::sim {
@@ -30,7 +33,10 @@ class Director {
       end_round(plan_.endings.draw(world_.random));
     }
     world_.injector.stop();
-    start([this] { check_last_state(); });
+    start([this] {
+      check_last_state();
+      check_pages();
+    });
     while (running() > 0) wait();
     world_.scheduler.stop();
   }
@@ -44,7 +50,7 @@ class Director {
     world_.scheduler.sleep(
         static_cast<Nanos>(world_.random.scaled(microsecond, 8 * plan_.sync_time + millisecond)));
     if (world_.now() > run_time_max) world_.violate("no end after ", run_time_max / second, " s");
-    if (plan_.faults[Fault::cut_power] != 0 && world_.random.one_in(100)) {
+    if (plan_.faults[Fault::cut_power] != 0 && world_.random.one_in(100 + 4 * waits_++)) {
       for (Inode& inode : world_.files.inodes()) inode.file.write_back_mapping();
     }
   }
@@ -52,7 +58,11 @@ class Director {
   void start(const std::function<void()>& main) {
     Process& process = world_.scheduler.add_process();
     world_.scheduler.add_thread(process, [this, &process, main] {
-      main();
+      try {
+        main();
+      } catch (const std::exception& error) {
+        world_.violate("unexpected exception: ", error.what());
+      }
       process.alive = false;
     });
   }
@@ -139,9 +149,21 @@ class Director {
     world_.violate("the database does not work again once the faults have stopped");
   }
 
+  // Each page has exactly one owner, and nothing that dead processes were building is left.
+  void check_pages() {
+    Pager pager(database_path, plan_.options);
+    const Pager::LanePtr lane = pager.lane();
+    lane->pin(Start::durable);
+    for (const tree::Damage& damage : tree::check(*lane).damage) {
+      world_.violate("page ", damage.page, " of ", damage.owner, ": ", damage.cause);
+    }
+    if (!tree::list_hidden(*lane).empty()) world_.violate("a checkpoint left hidden trees behind");
+  }
+
   World& world_;
   const Plan& plan_;
   KeySpace keys_;
+  uint64_t waits_ = 0;
   bool created_ = false;
   bool main_file_is_whole_ = false;  // the last close was undisturbed
 };
@@ -155,6 +177,7 @@ Outcome run(const Plan& plan, const Settings& settings, Counters& counters) {
   world.scheduler.add_thread(world.director, [&] { director.direct(); });
   world.scheduler.run();
   world.count("", "steps", world.steps);
+  world.injector.count_named_steps();
   if (!world.violation.empty()) return {world.violation, world.steps};
   const Verdict verdict = judge(world.history);
   if (!verdict.complete) world.count("", "histories_too_ambiguous");

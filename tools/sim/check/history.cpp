@@ -99,8 +99,14 @@ void History::process_died(int process) {
 }
 
 void History::begin_epoch() {
-  highest_known_ = durable();
-  durable_by_epoch_.push_back(highest_known_);
+  const size_t epoch = durable_by_epoch_.size() - 1;
+  for (const Record& record : records_) {
+    const bool wrote = record.outcome == Record::ordered && record.position != record.snapshot;
+    if (record.epoch == epoch && wrote && record.position <= durable())
+      last_durable_commit_ = std::max(last_durable_commit_, record.position);
+  }
+  highest_known_ = highest_durable_ = std::max(highest_durable_, durable());
+  durable_by_epoch_.push_back(last_durable_commit_);
 }
 
 bool History::overlapped(const Record& record) const {

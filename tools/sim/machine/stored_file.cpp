@@ -161,9 +161,12 @@ void StoredFile::mix_mapping(Random& random) {
   for (const auto& range : allocated_) {
     for (uint64_t offset = range.lower(); offset < range.upper(); offset += block_bytes) {
       if (!random.one_in(stale_one_in)) continue;
-      std::string& stale = written_back_blocks_[offset];
-      stale.resize(block_bytes);
-      std::memcpy(data_ + offset, stale.data(), std::min(block_bytes, size_ - offset));
+      const uint64_t bytes = std::min(block_bytes, size_ - offset);
+      if (const auto stale = written_back_blocks_.find(offset); stale != written_back_blocks_.end()) {
+        std::memcpy(data_ + offset, stale->second.data(), bytes);
+      } else {
+        std::memset(data_ + offset, 0, bytes);
+      }
     }
   }
   if (random.one_in(4)) resize(random.below(size_ / block_bytes + 1) * block_bytes);

@@ -38,7 +38,6 @@ void copy_part(World& world, char* to, const char* from, size_t size) {
 
 void reached(const char* step) {
   World& world = World::current();
-  world.count("step.", step);
   world.trace("  ", step);
   if (step == recovery_step) world.history.begin_epoch();
   world.injector.at_named_step(step);

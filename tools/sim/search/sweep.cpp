@@ -21,7 +21,7 @@ Plan short_plan(std::initializer_list<std::pair<Action, uint32_t>> actions, Endi
                            .checkpoint_bytes = 4 << 10,
                            .cache_pages = 8};
   plan.options.timeout = std::chrono::nanoseconds(patient_timeout);
-  for (const auto& [action, weight] : actions) plan.actions[action] = weight;
+  plan.actions.set(actions);
   plan.endings[ending] = 1;
   return plan;
 }

@@ -4,6 +4,8 @@ namespace wharf::sim {
 namespace {
 
 constexpr size_t held_snapshots_max = 3;
+// Priority lasts longer each time that it runs out, and soon outlasts any stall.
+constexpr uint32_t slow_attempts_max = 24;
 
 struct ChangeOfMind {};  // thrown from the body of an update
 
@@ -141,16 +143,29 @@ void Client::commit_record(Position position, bool is_durable) {
   world_.injector.at_commit();
 }
 
+// Makes an attempt one that any commit in the meantime defeats, unless it has priority.
+void Client::dawdle(Writer& writer, uint32_t attempts) {
+  if (attempts > slow_attempts_max && world_.scheduler.process().paused_until < attempt_.start) {
+    world_.violate("an update is starving: this is its attempt number ", attempts);
+  }
+  writer.read_everything();
+  writer.put(writer.create_table(0), 0, bodies_.value_for(0));
+  world_.scheduler.sleep(millisecond);
+}
+
 void Client::update(const Body& body, bool deferred) {
   History& history = world_.history;
   const Position floor = floor_for_writing();
   handle_.has_deferred |= deferred;
+  const bool slow = world_.random.one_in(world_.plan.slow_one_in);
+  uint32_t slow_attempts = 0;
   const auto run_body = [&](Transaction& transaction) {
     if (attempt_.record != nullptr) history.end_commit(*attempt_.record, Record::uncommitted);
     Record& record = begin_record(transaction, floor, false);
     Writer writer(world_, keys_, transaction, record);
     body(writer);
-    if (!deferred && world_.random.one_in(30)) throw ChangeOfMind();
+    if (slow) dawdle(writer, ++slow_attempts);
+    if (!deferred && !slow && world_.random.one_in(30)) throw ChangeOfMind();
     history.call_commit(record);
   };
   try {

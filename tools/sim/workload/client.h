@@ -34,6 +34,7 @@ class Client {
 
   void dispatch(Action action);
   void update(const Body& body, bool deferred);
+  void dawdle(Writer& writer, uint32_t attempts);
   void transact(const Body& body, bool exclusive);
   void write_blindly();
   void bulk_load();

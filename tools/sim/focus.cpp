@@ -1,0 +1,131 @@
+#include "focus.h"
+
+#include <map>
+
+namespace wharf::sim {
+namespace {
+
+using enum Action;
+
+// Many short rounds of small commits.
+void shorten(Plan& plan, Random& random) {
+  plan.rounds = static_cast<int>(random.between(3, 10));
+  plan.actions_per_round = static_cast<int>(random.scaled(2, 15));
+  plan.keys = std::min(plan.keys, 16);
+  plan.huge_value_one_in = 0;
+}
+
+void opening(Plan& plan, Random& random) {
+  shorten(plan, random);
+  plan.processes = random.pick({2, 3, 5});
+  plan.actions.set({{update, 4}, {read, 1}, {checkpoint, 1}, {reopen, random.pick({1, 6})}});
+  plan.faults.set({{Fault::kill, 6},
+                   {Fault::stall_thread, 6},
+                   {Fault::pause, 2},
+                   {Fault::cut_power, 1},
+                   {Fault::kill_all, 1}});
+  plan.fault_steps = random.pick({0, 60, 200});
+  plan.targets = {"open.", "close."};
+}
+
+void closing(Plan& plan, Random& random) {
+  opening(plan, random);
+  plan.actions_per_round += 20;
+  plan.actions[reopen] = 1;
+  plan.unusual_one_in = 3;
+  plan.endings.set({{Ending::close, 1}, {Ending::close_and_keep_main_file, 1}});
+  plan.fault_steps = 0;
+  plan.targets = {"close.", "checkpoint.before_reset"};
+}
+
+void recovery(Plan& plan, Random& random) {
+  shorten(plan, random);
+  plan.actions_per_round *= 3;
+  plan.actions[update_deferred] += 20;
+  plan.faults.set({{Fault::cut_power, 4}, {Fault::kill_all, 2}, {Fault::stall_thread, 2}, {Fault::pause, 2}});
+  plan.targets = {"flush.", "recovery.", "log.before_new", "checkpoint.before_reset"};
+}
+
+void failing_disk(Plan& plan, Random& random) {
+  recovery(plan, random);
+  plan.faults[Fault::fail_call] = 6;
+  plan.faults[Fault::fail_write_back] = 4;
+  plan.faults[Fault::fill_disk] = random.pick({0, 3});
+  plan.faults[Fault::kill_all] = 4;
+}
+
+// Processes that sleep through many resets, and now and then a power cut to show what they did on waking.
+void sleepers(Plan& plan, Random& random) {
+  plan.processes = random.pick({3, 4, 5});
+  plan.rounds = 2;
+  plan.actions_per_round = 150;
+  plan.actions.set({{update, 10}, {checkpoint, random.pick({2, 6})}, {read, 2}});
+  plan.unusual_one_in = random.pick({2, 3, 10});
+  plan.faults.set({{Fault::pause, 12}, {Fault::cut_power, random.pick({0, 1})}});
+  plan.fault_steps = 0;
+  plan.targets = {
+      random.pick({"flush.before_a", "flush.before_w", "checkpoint.", "pool.", "segments.", "read."})};
+}
+
+void long_readers(Plan& plan, Random& random) {
+  sleepers(plan, random);
+  plan.actions[hold_snapshot] = 12;
+  plan.actions[checkpoint] = 8;
+  plan.faults[Fault::cut_power] = 0;
+  plan.targets = {"retained.", "pool.", "versions.mended"};
+  if (random.one_in(2)) {
+    plan.options.retained_bytes_max = plan.options.geometry.segment_bytes / 4 * random.between(1, 6);
+    plan.faults[Fault::fill_disk] = random.pick({0, 4});
+  }
+}
+
+void contention(Plan& plan, Random& random) {
+  plan.processes = random.pick({3, 4});
+  plan.rounds = 1;
+  plan.actions_per_round = 400;
+  plan.tables = 1;
+  plan.keys = 6;
+  plan.huge_value_one_in = 0;
+  plan.actions.set(
+      {{update, 10}, {begin_and_commit, 4}, {blind_write, 10}, {exclusive, random.pick({0, 10})}});
+  plan.slow_one_in = random.pick({0, 100});
+  plan.sync_time = 10 * microsecond;
+  plan.schedule.turn_steps = static_cast<uint32_t>(random.scaled(1, 30));
+  plan.unusual_one_in = random.pick({0, 3});
+  plan.faults.set({{Fault::pause, 1}, {Fault::kill, 1}});
+  plan.faults_max = random.pick({0, 4});
+}
+
+void large(Plan& plan, Random& random) {
+  plan.processes = random.pick({2, 3});
+  plan.actions_per_round = 60 / plan.rounds;
+  plan.actions.set(
+      {{large_transaction, 2}, {update, 6}, {bulk_load, 1}, {change_tables, 1}, {checkpoint, 3}, {read, 2}});
+  plan.unusual_one_in = random.pick({0, 3, 3});
+  plan.faults.set({{Fault::kill, 6}, {Fault::pause, 2}, {Fault::cut_power, 1}});
+  plan.targets = {"txn.before_publish", "txn.bulk", "txn.published", "commit.after_order"};
+}
+
+const std::map<std::string, void (*)(Plan&, Random&)> focuses{
+    {"opening", opening},           {"closing", closing},   {"recovery", recovery},
+    {"failing-disk", failing_disk}, {"sleepers", sleepers}, {"long-readers", long_readers},
+    {"contention", contention},     {"large", large}};
+
+}  // namespace
+
+std::vector<std::string> focus_names() {
+  std::vector<std::string> names;
+  names.reserve(focuses.size());
+  for (const auto& [name, bend] : focuses) names.push_back(name);
+  return names;
+}
+
+void apply_focus(Plan& plan, Random& random) {
+  plan.favourite_one_in = 0;
+  plan.aim_one_in = random.pick({0, 0, 30});
+  plan.fault_steps = random.pick({0, 3000});
+  plan.faults_max = 64;
+  focuses.at(plan.focus)(plan, random);
+}
+
+}  // namespace wharf::sim
