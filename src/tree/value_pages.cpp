@@ -97,12 +97,19 @@ Value extend_value(PageEditor& pages, uint64_t key_bytes, Value value, std::stri
   return value;
 }
 
+// Runs that are freed one by one join their free neighbours. Those of a linked chain do not, so only a
+// long list, which would take too long or too many edits, is linked.
 void free_value(PageEditor& pages, const Value& value) {
-  if (value.indexed) {
-    free_chain(pages, value.page, last_run_page(pages, value));
-  } else {
-    free_run(pages, only_run(pages, value));
+  if (!value.indexed) return free_run(pages, only_run(pages, value));
+  const PageId last = last_run_page(pages, value);
+  const PageRef held = pages.read(value.page);
+  const RunPage list(pages, value.page, held.body());
+  if (last != value.page || list.count() > runs_max(pages.body_bytes()) / 8) {
+    reached("tree.value_chain_freed");
+    return free_chain(pages, value.page, last);
   }
+  for (uint32_t index = 0; index < list.count(); ++index) free_run(pages, list.run(index));
+  free_run(pages, {value.page, 1});
 }
 
 void walk_value(PageReader& pages, const Value& value, const std::function<void(Run)>& on_data,

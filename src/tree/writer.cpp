@@ -9,7 +9,7 @@
 namespace wharf::tree {
 namespace {
 
-// The space page, a run page for it to spill into, and the end of a freed value's chain.
+// The space page, a run page for it to spill into, and one page for freeing a value.
 constexpr uint32_t space_pages_max = 3;
 // Beyond a put's: a page for the old part page, and the first and the last run page.
 constexpr uint32_t append_extra_pages = 3;
