@@ -1,0 +1,65 @@
+# Free space and large values
+
+## The problem
+
+One commit may edit 512 pages, and a process may die between any two. Yet a 1 GiB value must be overwritten in one
+commit, a dead bulk load's gigabytes must be freed, and no page may ever be without an owner. Allocation happens inside
+the commit turn, so it should change few words, on a page that readers do not need.
+
+One problem that other engines have is absent. The pager keeps old versions for old snapshots, so a freed page can be
+used again at once, and the free list needs no notion of time.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| a bitmap | freeing a scattered value edits a bitmap page for each 128 MB that it touches, without bound |
+| a B+tree of free runs | it joins all neighbours and finds the lowest page, but it allocates from itself while it changes, and freeing costs a step for each run |
+| a chain of single pages | freeing edits every page |
+| **a chain of pages that list runs** | it joins only the runs at hand |
+
+A scattered value lists its runs in pages of the same layout as the free list's. So any value can be freed by linking
+its chain in, with two edits. A value of 1 GiB, built by 1,024 appends, lay in consecutive pages and needed no list at all;
+erasing it edited 2 pages and changed 24 bytes.
+
+## A wrong guess: always link
+
+Linking is constant work, so at first every scattered value was freed that way. But runs in the chain are out of sight:
+they join no neighbours, and the allocator cuts up what is at hand before it looks further. Scattered values thus bred more.
+After three turnovers in the in-memory pager, in runs for each large value:
+
+| | 10,000 values up to 128 KB, most of them small | 300 values up to 1 MB |
+|---|---|---|
+| always link | 1.92 | 3.31 |
+| never link (unbounded work) | 1.10 | 1.24 |
+| **link only a list of over 63 runs** | 1.11 | 1.27 |
+| the same, without joining neighbours | 1.21 | 1.81 |
+| the same, taking the last run and not the best fit | 2.92 | 3.22 |
+
+The file's size hardly moved (1.10 to 1.17, and 1.08, times the live bytes), since the allocator fills every hole before it
+grows the file. What these choices buy is consecutive reads. Best fit matters more than joining: it keeps single nodes from
+nibbling at long runs.
+
+## The part page
+
+A body is 4,072 bytes, so the common value of 4,096 would take two pages. The part page at a value's end therefore stays in the
+leaf when it fits. File size over live bytes, after turnover:
+
+| value | whole pages only | part page in the leaf |
+|---|---|---|
+| 4,096 bytes | 2.00 | 1.01 |
+| 5,000 bytes | 1.64 | 1.07 |
+
+## Dropping a table
+
+A root records whether its tree ever held a large value. If not, the tree is freed from its branches alone, and its leaves
+are neither read nor edited. With over 300 children a branch, that is a three-hundredth of the pages.
+
+## What is left open
+
+Nothing moves pages down or shrinks the file yet. The format allows it: a page is named only by its parent, its row or its
+table's record, so moving one edits one other, and a run at the end of the file can be cut from the page count. But the free
+list is in no order, so compaction will have to sort it first. It must also settle how pages that were cut off may be reserved
+again, since a bulk load writes around the log and needs numbers that were never used.
