@@ -136,7 +136,7 @@ def table(results: Results, load: Load) -> Optional[str]:
 
 
 def write_report(options: argparse.Namespace, results: Results, versions: dict[str, str]) -> None:
-    parts = [f"The gateway at {options.gb:g} GB with {options.processes} processes, in runs of "
+    parts = [f"The data is {options.gb:g} GB. The gateway has {options.processes} processes and runs for "
              f"{options.seconds} s. Each cell is the median, with the range in brackets.",
              "Versions: " + ", ".join(f"{engine} {version}" for engine, version in versions.items()) + "."]
     parts += filter(None, [*(table(results, load) for load in LOADS.values()), operations.table(results)])

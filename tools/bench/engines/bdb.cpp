@@ -38,7 +38,7 @@ DBT to_entry(Bytes bytes) {
 
 // Memory that the library fills and grows.
 struct Result : DBT {
-  Result() : DBT{.flags = DB_DBT_REALLOC} {}
+  Result() : DBT() { flags = DB_DBT_REALLOC; }
   Result(const Result&) = delete;
   Result& operator=(const Result&) = delete;
   ~Result() { std::free(data); }
