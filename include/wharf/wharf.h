@@ -44,6 +44,14 @@ struct Row {
   Bytes value;
 };
 
+// Supplies the memory for a value, so that a large one is copied only once.
+class ValueSink {
+ public:
+  virtual ~ValueSink() = default;
+  // Room for exactly that many bytes, which may be 0. It may throw, and must not use the transaction.
+  virtual char* allocate(size_t bytes) = 0;
+};
+
 // Walks one range of one table. It starts on no row. Each move returns whether it ended on a row.
 // In a Transaction it sees writes made before each move. Once its transaction ends, moves fail.
 class WHARF_API Cursor {
@@ -63,6 +71,7 @@ class WHARF_API Cursor {
   [[nodiscard]] bool valid() const;
   [[nodiscard]] Bytes key() const;
   [[nodiscard]] Bytes value();
+  void value_into(ValueSink& sink);
 
   // for (auto [key, value] : snapshot.scan(table)) walks forward from the first row.
   struct Iterator {
@@ -94,6 +103,8 @@ class WHARF_API Snapshot {
   [[nodiscard]] std::optional<std::string> get(Table table, Bytes key);
   // The same without a copy. The bytes last until the next call on this object.
   [[nodiscard]] std::optional<Bytes> peek(Table table, Bytes key);
+  // The same into the caller's memory. Returns whether there was a value.
+  [[nodiscard]] bool get_into(Table table, Bytes key, ValueSink& sink);
   [[nodiscard]] Cursor scan(Table table, Range range = {});
 
   [[nodiscard]] std::optional<Table> find_table(std::string_view name);
@@ -165,6 +176,12 @@ class WHARF_API BulkLoader {
   std::unique_ptr<State> state_;
 };
 
+// Which commits an exclusive transaction may see before they are durable.
+enum class Sees {
+  durable,  // none: it waits for them as it begins
+  ordered,  // all, so that such transactions can share a flush. Trust its reads once its commit returns
+};
+
 // A handle on one database. Copies share it; it closes when the last copy and transaction are gone.
 class WHARF_API Database {
  public:
@@ -189,7 +206,7 @@ class WHARF_API Database {
   // can be trusted only once its commit has returned.
   [[nodiscard]] Transaction begin();
   // A transaction that never conflicts, because other commits wait until it ends or its process dies.
-  [[nodiscard]] Transaction begin_exclusive();
+  [[nodiscard]] Transaction begin_exclusive(Sees sees = Sees::durable);
 
   // Returns once the ticket's commit is durable, or throws Errc::outcome_unknown.
   Position wait(Ticket ticket);

@@ -87,4 +87,8 @@ Bytes Cursor::value() {
   return on_row(state_).value();
 }
 
+void Cursor::value_into(ValueSink& sink) {
+  on_row(state_).value_into(sink);
+}
+
 }  // namespace wharf

@@ -11,10 +11,11 @@ txn::Engine& engine_of(const DatabasePtr& database) {
   return database->engine();
 }
 
-std::shared_ptr<Snapshot::State> begin_with(const DatabasePtr& database,
-                                            txn::Engine::SessionPtr (txn::Engine::*begin)()) {
+template <class Begin, class... Arguments>
+std::shared_ptr<Snapshot::State> begin_with(const DatabasePtr& database, Begin begin,
+                                            Arguments... arguments) {
   txn::Engine& engine = engine_of(database);
-  return std::make_shared<Snapshot::State>(database, engine, (engine.*begin)());
+  return std::make_shared<Snapshot::State>(database, engine, (engine.*begin)(arguments...));
 }
 
 Position run_update(const DatabasePtr& database, const std::function<void(Transaction&)>& body,
@@ -95,8 +96,8 @@ Transaction Database::begin() {
   return Transaction(begin_with(state_, &txn::Engine::begin_writing));
 }
 
-Transaction Database::begin_exclusive() {
-  return Transaction(begin_with(state_, &txn::Engine::begin_exclusive));
+Transaction Database::begin_exclusive(Sees sees) {
+  return Transaction(begin_with(state_, &txn::Engine::begin_exclusive, sees));
 }
 
 Position Database::update(const std::function<void(Transaction&)>& body) {

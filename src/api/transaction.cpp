@@ -74,6 +74,10 @@ std::optional<Bytes> Snapshot::peek(Table table, Bytes key) {
   return reading(state_).peek(table, key);
 }
 
+bool Snapshot::get_into(Table table, Bytes key, ValueSink& sink) {
+  return reading(state_).get_into(table, key, sink);
+}
+
 Cursor Snapshot::scan(Table table, Range range) {
   reading(state_);
   return Cursor(std::make_unique<Cursor::State>(*state_, table, std::move(range)));

@@ -13,7 +13,7 @@ namespace wharf::txn {
 class Arena {
  public:
   Bytes copy(Bytes bytes) {
-    if (bytes.empty()) return {"", 0};
+    if (bytes.empty()) return "";
     char* to = static_cast<char*>(memory_.allocate(bytes.size(), 1));
     std::memcpy(to, bytes.data(), bytes.size());
     return {to, bytes.size()};

@@ -34,8 +34,10 @@ class Catalog {
 
   const Shape& shape(PageReader& pages, uint64_t table) {
     Recent& recent = recent_[table % recent_.size()];
-    if (recent.table != table || recent.shape == nullptr) recent = {table, &look_up(pages, table)};
-    return *recent.shape;
+    if (recent.table == table && recent.shape != nullptr) return *recent.shape;
+    const Shape& found = look_up(pages, table);
+    recent = {table, &found};
+    return found;
   }
   uint64_t table_named(PageReader& pages, Bytes name) const;  // 0 if there is none
   std::string name_of(PageReader& pages, uint64_t table) const;

@@ -91,6 +91,7 @@ std::vector<Span> coalesce(std::vector<Span> spans, size_t count) {
   std::ranges::sort(cuts);
 
   std::vector<Span> joined;
+  joined.reserve(count);
   size_t from = 0;
   for (const size_t cut : cuts)
     joined.push_back({spans[std::exchange(from, cut)].first, spans[cut - 1].last});

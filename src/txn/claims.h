@@ -30,7 +30,9 @@ class Claims {
   struct Rank {
     Position began_at = 0;       // its first snapshot
     uint32_t slot = slot_count;  // of its claim
-    auto operator<=>(const Rank&) const = default;
+    bool operator<(const Rank& other) const {
+      return std::pair(began_at, slot) < std::pair(other.began_at, other.slot);
+    }
   };
 
   // Whatever `shared` has beyond about 70 KB goes to two slots for large claims.

@@ -65,12 +65,12 @@ Engine::SessionPtr Engine::begin_writing() {
   return result;
 }
 
-Engine::SessionPtr Engine::begin_exclusive() {
+Engine::SessionPtr Engine::begin_exclusive(Sees sees) {
   check_writable();
   SessionPtr result = session();
   result->lane().begin_exclusive(pager_.deadline());
   result->begin(Mode::exclusive, Start::ordered);
-  await_read_durable(result->lane(), result->position());
+  if (sees == Sees::durable) await_read_durable(result->lane(), result->position());
   return result;
 }
 

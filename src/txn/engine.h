@@ -26,7 +26,7 @@ class Engine {
   SessionPtr session();  // with no transaction begun
   SessionPtr begin_snapshot();
   SessionPtr begin_writing();
-  SessionPtr begin_exclusive();
+  SessionPtr begin_exclusive(Sees sees);
   void check_writable() const;
 
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers.

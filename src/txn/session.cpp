@@ -119,6 +119,17 @@ std::optional<Bytes> Session::peek(Table table, Bytes key) {
   return tree::read_value(*lane_, *value, found_bytes_);
 }
 
+void Session::copy_into(const tree::Value& value, ValueSink& sink) {
+  char* const bytes = sink.allocate(value.size());
+  if (value.size() != 0) tree::copy_value(*lane_, value, {bytes, value.size()});
+}
+
+bool Session::get_into(Table table, Bytes key, ValueSink& sink) {
+  const auto value = find(table, key);
+  if (value) copy_into(*value, sink);
+  return value.has_value();
+}
+
 std::optional<Table> Session::find_table(Bytes name) {
   tree::check_table_name(*lane_, name);
   uint64_t table = 0;

@@ -30,6 +30,7 @@ class Session {
 
   std::optional<std::string> get(Table table, Bytes key);
   std::optional<Bytes> peek(Table table, Bytes key);
+  bool get_into(Table table, Bytes key, ValueSink& sink);
   std::optional<Table> find_table(Bytes name);
   std::vector<std::string> table_names();
 
@@ -45,6 +46,7 @@ class Session {
   // The table's committed shape, which does not exist if this transaction created it. Errc::not_found if
   // this transaction does not see the table.
   const Shape& open(Table table);
+  void copy_into(const tree::Value& value, ValueSink& sink);
   // What an add makes of the value at the snapshot. `noted_as` is how to note that read, if at all.
   Sum sum(uint64_t table, Bytes key, uint64_t amount, std::optional<Read::Kind> noted_as);
 

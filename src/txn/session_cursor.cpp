@@ -81,4 +81,8 @@ Bytes SessionCursor::value() {
   return value_bytes_;
 }
 
+void SessionCursor::value_into(ValueSink& sink) {
+  session_.copy_into(merged_.buffered() == nullptr ? merged_.stored() : tree::Value{.local = value()}, sink);
+}
+
 }  // namespace wharf::txn

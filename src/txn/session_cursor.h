@@ -22,6 +22,7 @@ class SessionCursor final : private tree::LeafObserver {
   bool valid() const { return valid_; }
   Bytes key() const { return merged_.key(); }
   Bytes value();
+  void value_into(ValueSink& sink);
 
  private:
   void entered(const PageRef& leaf) override;

@@ -122,6 +122,41 @@ TEST_F(Basics, UpdateHoldsBackWhatItReadUntilThatIsDurable) {
   }
 }
 
+TEST_F(Basics, AnExclusiveTransactionAnswersOnlyForDurableCommits) {
+  const auto deferred_add = [&] {
+    return db().update_deferred([&](Transaction& writer) { writer.add(table_, "n", 1); });
+  };
+  Ticket ticket = deferred_add();
+  EXPECT_GE(db().begin_exclusive().position(), ticket.position);
+  EXPECT_TRUE(db().poll(ticket));
+
+  ticket = deferred_add();
+  Transaction eager = db().begin_exclusive(Sees::ordered);
+  EXPECT_EQ(counter_in(eager, table_, "n"), 2);
+  eager.commit();
+  EXPECT_TRUE(db().poll(ticket));
+}
+
+TEST_F(Basics, ValuesCanGoStraightIntoTheCallersMemory) {
+  struct : ValueSink {
+    char* allocate(size_t size) override { return bytes.assign(size, '?').data(); }
+    std::string bytes;
+  } sink;
+  Rows expected{{"empty", ""}, {"large", patterned(50'000, 1)}, {"small", "1"}};
+  load(expected);
+  Transaction transaction = db().begin();
+  transaction.put(table_, "own", expected["own"] = "not committed");
+  Cursor cursor = transaction.scan(table_);
+  for (const auto& [key, value] : expected) {
+    EXPECT_TRUE(transaction.get_into(table_, key, sink) && sink.bytes == value) << key;
+    sink.bytes = "stale";
+    ASSERT_TRUE(cursor.seek(key));
+    cursor.value_into(sink);
+    EXPECT_TRUE(sink.bytes == value) << key;
+  }
+  EXPECT_FALSE(transaction.get_into(table_, "absent", sink));
+}
+
 TEST_F(Basics, ABodyThatRollsBackCommitsNothing) {
   db().update([&](Transaction& transaction) {
     transaction.put(table_, "a", "1");
