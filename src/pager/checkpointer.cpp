@@ -49,7 +49,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
     }
   }
   try {
-    if (target_ == 0 && !begin(deadline)) {
+    if (target_ == 0 && !begin()) {
       abandon();
       return {Step::idle};
     }
@@ -79,7 +79,7 @@ void Checkpointer::abandon() noexcept {
   turn_.release();
 }
 
-bool Checkpointer::begin(const Deadline& deadline) {
+bool Checkpointer::begin() {
   horizon_ = region_->horizon.load();
   const Position durable = planted("target_not_durable") ? region_->indexed.load() : region_->durable.load();
   region_->target.compare_exchange(horizon_.key, durable);
@@ -87,8 +87,6 @@ bool Checkpointer::begin(const Deadline& deadline) {
   target_ = region_->target.load();
   if (region_->horizon.key() != horizon_.key) throw Overtaken{};
   if (target_ == horizon_.key) return false;
-  // Even with no commit to copy it stamps a page, which a file that is marked closed must not have.
-  if (!planted("checkpoint_while_marked_closed")) session_.mark_in_use(appender_, deadline);
 
   // Whoever announces or registers after these two scans fails its recheck.
   retained_.begin(target_);

@@ -44,7 +44,7 @@ class Checkpointer {
     uint32_t count = 0;
   };
 
-  bool begin(const Deadline& deadline);
+  bool begin();
   void list_pages();
   size_t pages_owed() const;
   void copy_batch(size_t count, const Deadline& deadline);

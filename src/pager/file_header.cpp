@@ -65,6 +65,13 @@ Sector read_sector(const platform::File& file) {
   return sector;
 }
 
+// A checkpoint with no commit to copy may run while the file is marked closed, and still stamps its page.
+Position floor_above_checkpoint(const platform::File& file, const Identity& identity) {
+  std::vector<char> page(identity.page_bytes);
+  file.read(checkpoint_page * page.size(), page);
+  return is_intact(page, checkpoint_page) ? start_of(generation_of(header_of(page).stamp) + 1) : 0;
+}
+
 }  // namespace
 
 // A creator may be at work. It writes the identity before it makes the file any longer, so the size is
@@ -81,9 +88,14 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
   const Sector sector = read_sector(file);
   const std::optional<Identity> identity = parse_identity(file, sector, file.status().size);
   if (!identity) return std::nullopt;
-  const FileHeader header{*identity, parse_mark(file, sector, MarkKind::closed, *identity),
-                          parse_mark(file, sector, MarkKind::in_use, *identity)};
-  if (header.closed.number != 0) return header;
+  FileHeader header{*identity, parse_mark(file, sector, MarkKind::closed, *identity),
+                    parse_mark(file, sector, MarkKind::in_use, *identity)};
+  if (header.closed.number != 0) {
+    if (!header.needs_log() && !planted("floor_ignores_late_checkpoint")) {
+      header.closed.floor = std::max(header.closed.floor, floor_above_checkpoint(file, *identity));
+    }
+    return header;
+  }
   if (header.in_use.number != 0 || file.status().size > initial_pages * identity->page_bytes)
     fail_damaged(file);
   return std::nullopt;

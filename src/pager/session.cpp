@@ -164,7 +164,13 @@ void Session::attach_frozen() {
 }
 
 FileHeader Session::read_or_create_header() {
-  if (const std::optional<FileHeader> header = read_file_header(locks_)) return *header;
+  if (const std::optional<FileHeader> header = read_file_header(locks_)) {
+    // If it has never been used, its creator may have died before syncing the mark that makes it exist.
+    if (header->in_use.number == 0 && !frozen_ && !planted("dead_creators_mark_trusted")) {
+      write_mark(locks_, MarkKind::closed, header->closed.number, header->closed.floor);
+    }
+    return *header;
+  }
   if (!options_.create || options_.read_only) fail_missing(path_);
   log_file_->truncate(0);  // left by a database that was deleted
   log_file_->sync();
@@ -232,7 +238,7 @@ uint32_t Session::commit_pages_max() const {
   return std::min(commit_pages_limit, region_->header().segment_bytes / page_bytes() / 2);
 }
 
-void Session::mark_in_use(Appender& appender, const Deadline& deadline) const {
+void Session::mark_in_use(Appender& appender, const Deadline& deadline) {
   const Region& region = *region_;
   if (region->reopened.load() >= region->closing.load()) return;
   const std::lock_guard lock(mark_mutex_);

@@ -37,8 +37,8 @@ class Session {
   uint32_t commit_pages_max() const;
   bool frozen() const { return frozen_; }  // it has no write access, and shares nothing
 
-  // Call before ordering a commit or writing a page.
-  void mark_in_use(Appender& appender, const Deadline& deadline) const;
+  // Call before ordering a commit, and only as a user: a late mark from anyone else could undo a newer one.
+  void mark_in_use(Appender& appender, const Deadline& deadline);
 
   // Stops being a user. True if the main file should now be made whole.
   bool leave() const;
@@ -69,7 +69,7 @@ class Session {
   std::optional<Region> region_;
   std::optional<Log> log_;
   MainMapping main_mapping_;
-  mutable platform::Mutex mark_mutex_;
+  platform::Mutex mark_mutex_;
 };
 
 }  // namespace wharf

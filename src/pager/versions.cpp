@@ -143,7 +143,8 @@ void Versions::read(PageId id, Position at, bool registered, MutableBytes page) 
 void Versions::fail_unreadable(PageId id, Position at, Pair horizon, MutableBytes page) {
   const Position target = region_->target.load();
   const bool sound = target > at && try_read(id, target, horizon, page);
-  if (region_->horizon.key() != horizon.key) throw Overtaken{};
+  const bool target_moved = region_->target.load() != target && !planted("expiry_reported_as_damage");
+  if (region_->horizon.key() != horizon.key || target_moved) throw Overtaken{};
   if (sound) {
     fail(Errc::snapshot_expired, region_.path(), "this snapshot's version of page ", id,
          " is gone: old versions outgrew Options::retained_bytes_max, or the disk was full or failed; ",
