@@ -1,0 +1,55 @@
+# Large transactions: stage, publish, drain
+
+## The problem
+
+A transaction may write 2 GiB, and must be atomic, while small ones on other keys keep a p99 within 10 ms. Writing a million
+100-byte rows takes over a second here. Done inside the serial section that stalls everybody, and a committer that is
+displaced starts again, so it might never end.
+
+## Options
+
+Only the last was built.
+
+| option | what is wrong with it |
+|---|---|
+| one huge record, spilled to the log | its pages are computed against the newest ones, so any commit that splits one of those leaves or allocates a page invalidates it |
+| lock the key ranges and write in place | a paused holder blocks others, and a dead one needs an undo log |
+| copy the table, then swap its root | costs the table's size, and loses the small commits made meanwhile |
+| **hidden layers, published by one commit and drained later** | every row is written twice, and readers merge for a while |
+
+Layers need nothing new from the pager. Every step is an ordinary short commit, so recovery, takeover and checkpoints
+need no special case, and a death at any point leaves a valid database with some work to do.
+
+## Choices within it
+
+- **One list in the root page, not a field in each table.** Publishing must be one small commit even for 10,000 tables,
+  which cannot edit 10,000 catalogue rows. A batch has a directory tree instead, and creations and drops are entries
+  in it. Readers cache each table's shape until the root page changes, so an ordinary read pays nothing for this.
+- **A directory, not one tree keyed by table and key.** The prefix would push a 2,000-byte key past what a node holds.
+- **Random table ids.** `create_table` returns an id before the commit. A counter would make any two creations conflict, or
+  hand a rolled-back id to another table.
+- **Small erases go through every layer.** Then only staging makes tombstones, and a layer that has none can become an empty table's
+  tree without being copied.
+- **Adds are staged as sums and repaired.** A third kind of row would have to be resolved by every reader, and checked for size
+  at publishing anyway. Treating them as reads would make them conflict. So validation reports a changed counter instead of
+  failing, and its sum is staged again.
+
+## Figures
+
+One process, tmpfs, on a 32-core guest busy with other builds; the range of three runs, the slowest under `perf`. Times include the drain.
+
+| | seconds |
+|---|---|
+| 1,000,000 rows of 100 bytes, a fifth of them replacing rows | 1.21 to 1.95 |
+| one value of 100 MB | 0.23 to 0.35 |
+| erasing all of that as one range | 0.07 to 0.11 |
+
+Beside a 100 MB transaction of 100,000 keys on ext4, eight closed-loop processes on the keys between its own had a p99 of 2.3 ms in one
+run and 4.4 ms in another. The slice size of 96 pages was estimated from the cost of a page, and not tuned.
+
+## A bug that the simulator found
+
+A hidden tree is garbage if its owner is dead and has no published batch. We asked in that order, so that the answer could not go stale,
+but read the batches at the newest *indexed* position. A process that dies between ordering its publishing commit and
+indexing it has published, and that snapshot does not show it. Its layers were freed under the table. The decision is now made
+at `Start::settled`, which first finishes the last commit.
