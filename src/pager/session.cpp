@@ -252,9 +252,10 @@ void Session::mark_in_use(Appender& appender, const Deadline& deadline) {
     locks_.read(static_cast<uint64_t>(MarkKind::closed), mutable_bytes_of(closed));
     write_mark(locks_, MarkKind::closed, closed.number, closed.floor);
   }
+  // The log's name first, or a position that snapshots have seen could be lost with it and used again.
+  if (!planted("log_name_not_durable")) platform::sync_directory_of(path_);
   // A file marked in use always has a log with a segment header, so a missing log is noticed.
   appender.leave_generation(header.first_generation - 1, Room::reserve, deadline);
-  platform::sync_directory_of(path_);
   reached("open.before_in_use_mark");
   if (!planted("skip_in_use_mark")) write_mark(locks_, MarkKind::in_use, closing + 1, header.floor);
   region->reopened.raise(closing);

@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t holder_mask = 0xFFFF;
 constexpr int doublings_shift = 16;
 constexpr int count_shift = 20;
+// However much a holder asked for, a dead one is replaced well within the promised 2 seconds.
+constexpr platform::Nanos patience_max = platform::second;
 
 uint32_t doublings_of(uint64_t word) {
   return word >> doublings_shift & 0xF;
@@ -30,7 +32,8 @@ platform::Nanos Lease::wait_left(platform::Nanos patience) {
   if ((word & holder_mask) == 0) return 0;
   looked_at_ = platform::now();
   if (changed) seen_at_ = looked_at_;
-  return std::max<platform::Nanos>(0, seen_at_ + (patience << doublings_of(word)) - looked_at_);
+  const platform::Nanos wait = std::min(patience << doublings_of(word), patience_max);
+  return std::max<platform::Nanos>(0, seen_at_ + wait - looked_at_);
 }
 
 Lease::Attempt Lease::try_take(platform::Nanos patience, uint32_t doublings, bool back_off) {

@@ -19,7 +19,8 @@ void opening(Plan& plan, Random& random) {
   shorten(plan, random);
   plan.processes = random.pick({2, 3, 5});
   plan.actions.set({{update, 4}, {read, 1}, {checkpoint, 1}, {reopen, random.pick({1, 6})}});
-  plan.faults.set({{Fault::kill, 6},
+  plan.faults.set({{Fault::kill, 4},
+                   {Fault::kill_another, 4},
                    {Fault::stall_thread, 6},
                    {Fault::pause, 2},
                    {Fault::cut_power, 1},
@@ -61,7 +62,9 @@ void sleepers(Plan& plan, Random& random) {
   plan.actions_per_round = 150;
   plan.actions.set({{update, 10}, {checkpoint, random.pick({2, 6})}, {read, 2}});
   plan.unusual_one_in = random.pick({2, 3, 10});
-  plan.faults.set({{Fault::pause, 12}, {Fault::cut_power, random.pick({0, 1})}});
+  plan.faults.set({{Fault::pause, 12},
+                   {Fault::kill_another, random.pick({0, 2})},
+                   {Fault::cut_power, random.pick({0, 1})}});
   plan.fault_steps = 0;
   plan.targets = {
       random.pick({"flush.before_a", "flush.before_w", "checkpoint.", "pool.", "segments.", "read."})};
@@ -76,6 +79,13 @@ void long_readers(Plan& plan, Random& random) {
   if (random.one_in(2)) {
     plan.options.retained_bytes_max = plan.options.geometry.segment_bytes / 4 * random.between(1, 6);
     plan.faults[Fault::fill_disk] = random.pick({0, 4});
+  } else if (random.one_in(
+                 2)) {  // a failed write leaves an old record of the same page where a new one should be
+    plan.keys = 4;
+    plan.tables = 1;
+    plan.value_bytes_max = 16;
+    plan.faults.set({{Fault::fail_call, 1}});
+    plan.targets = {"retained.before_write"};
   }
 }
 

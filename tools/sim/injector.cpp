@@ -84,6 +84,8 @@ void Injector::strike(Fault fault) {
     case Fault::kill:
       kill(process);
       break;
+    case Fault::kill_another:
+      return kill_another(process);
     case Fault::kill_all:
       kill_all();
       break;
@@ -113,12 +115,24 @@ void Injector::strike(Fault fault) {
 void Injector::kill(Process& process) {
   if (!process.alive) return;
   process.alive = false;
-  last_kill_ = world_.now();
+  stops_.push_back(last_kill_ = world_.now());
   for (Pause& pause : pauses_) {
     if (pause.process == &process) end_pause(pause);
   }
   world_.files.close_all(process);
   world_.history.process_died(process.id);
+}
+
+// So a process can die in its sleep, just when the caller has seen it alive.
+void Injector::kill_another(const Process& caller) {
+  std::vector<Process*> others;
+  for (Process& other : world_.scheduler.processes()) {
+    if (other.alive && &other != &caller && &other != &world_.director) others.push_back(&other);
+  }
+  if (others.empty()) return;
+  Process& victim = *others[random_.below(others.size())];
+  world_.trace("p", victim.id, " is killed");
+  kill(victim);
 }
 
 void Injector::kill_all() {
@@ -150,6 +164,7 @@ void Injector::pause(Process& process) {
       brief ? static_cast<Nanos>(random_.scaled(10 * microsecond, 60 * millisecond)) : pause_max;
   const int64_t commits = plan_.strike ? sweep_pause_commits : static_cast<int64_t>(random_.scaled(1, 127));
   if (plan_.strike) world_.actions_left += sweep_pause_commits;
+  stops_.push_back(world_.now());
   process.paused_until = world_.now() + length;
   const bool first_opener =
       process.opening && std::ranges::none_of(world_.scheduler.processes(), [](const Process& other) {
@@ -206,6 +221,14 @@ void Injector::evict() {
     world_.count("fault.", "evict");
     world_.trace("FAULT pages of ", inode.file.name(), " whose write-back failed are evicted");
   }
+}
+
+Nanos Injector::longest_calm_since(Nanos time) const {
+  Nanos longest = 0;
+  for (const Nanos stop : stops_) {
+    if (stop > time) longest = std::max(longest, stop - std::exchange(time, stop));
+  }
+  return std::max(longest, world_.now() - time);
 }
 
 bool Injector::paused_since(Nanos time) const {

@@ -36,6 +36,7 @@ class Injector {
   bool io_error_since(Nanos time) const { return last_io_error_ >= time; }
   bool killed_since(Nanos time) const { return last_kill_ >= time; }
   bool paused_since(Nanos time) const;
+  Nanos longest_calm_since(Nanos time) const;  // with no new pause or kill
   bool exclusive_paused_since(Nanos time) const;
   bool recovery_paused_since(Nanos time) const;
 
@@ -55,6 +56,7 @@ class Injector {
   void strike_at_random();
   void strike(Fault fault);
   void kill(Process& process);
+  void kill_another(const Process& caller);
   void pause(Process& process);
   void end_pause(Pause& pause);
   void end_due_pauses();
@@ -75,6 +77,7 @@ class Injector {
   Nanos disk_full_until_ = 0;
   Nanos last_io_error_ = 0;
   Nanos last_kill_ = 0;
+  std::vector<Nanos> stops_;  // the time of each pause and kill
 };
 
 }  // namespace wharf::sim

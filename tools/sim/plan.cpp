@@ -62,6 +62,7 @@ void choose_faults(Plan& plan, Random& random) {
                                      {Fault::pause, 16},
                                      {Fault::cut_power, 4},
                                      {Fault::stall_thread, 12},
+                                     {Fault::kill_another, 3},
                                      {Fault::kill_all, 1}});
   if (random.one_in(4)) {
     plan.faults[Fault::fail_call] = random.pick({0, 8, 16});

@@ -53,13 +53,15 @@ enum class Fault {
   cut_power,
   fail_call,
   stall_thread,
+  kill_another,
   kill_all,
   fill_disk,
   fail_write_back,
   count
 };
 inline constexpr std::array<std::string_view, static_cast<size_t>(Fault::count)> fault_names{
-    "kill", "pause", "cut_power", "fail_call", "stall_thread", "kill_all", "fill_disk", "fail_write_back"};
+    "kill",         "pause",    "cut_power", "fail_call",      "stall_thread",
+    "kill_another", "kill_all", "fill_disk", "fail_write_back"};
 
 enum class Ending { close, close_and_keep_main_file, kill_all, cut_power, count };
 

@@ -7,8 +7,13 @@ bool disk_trouble(const World& world, const Attempt& attempt) {
   return world.injector.io_error_since(attempt.start) || world.injector.disk_full_since(attempt.start);
 }
 
+// Each pause or kill may cost the others a takeover, and a long enough series of them adds up to the timeout.
+constexpr Nanos calm_to_recover = 3 * patient_timeout / 4;
+
 bool may_time_out(const World& world, const Attempt& attempt) {
-  return world.plan.impatient() || world.scheduler.process().paused_until >= attempt.start ||
+  const bool harried = world.now() - attempt.start >= patient_timeout &&
+                       world.injector.longest_calm_since(attempt.start) < calm_to_recover;
+  return world.plan.impatient() || harried || world.scheduler.process().paused_until >= attempt.start ||
          disk_trouble(world, attempt);
 }
 
