@@ -48,7 +48,7 @@ A false-positive rate of a few percent looked harmless, and the closed-loop p99 
 stops for the whole claim, and in an open loop everything queues behind it. The rate has to be near one in a million. So the filter grows
 with the claim, up to half of the pager's shared area; the larger rows above had an area of 8 MiB.
 
-The million-key transaction took from 3.1 to 9.9 s over six runs, of which its own body, run twice, is a large part. So it does not always make 5 s on a
+The million-key transaction took from 3.1 to 9.9 s over seven runs of these variants, on ext4 and tmpfs, of which its own body, run twice, is a large part. So it does not always make 5 s on a
 busy machine. The one of 100,000 keys took 1.1 and 1.5 s.
 
 ## Time
