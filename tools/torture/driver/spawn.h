@@ -17,6 +17,7 @@ inline pid_t spawn(const std::function<void()>& body) {
   if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
   if (child > 0) return child;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  signal(SIGHUP, SIG_IGN);  // stopped processes get one when the shell that started us exits
   if (getppid() != parent) _exit(1);
   try {
     body();
