@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint32_t accounts = 300;
 constexpr uint32_t transfers_per_audit = 50;
+// A checkpoint's first writes are of pages that hold no accounts, where a late write would not show.
+constexpr uint32_t arrivals_to_spring = 3;
 
 struct Account {
   int64_t balance = 0;
@@ -88,6 +90,7 @@ std::array<uint64_t, Bank::tellers_max> Bank::audit(Snapshot snapshot) {
 void Bank::work(uint32_t teller) {
   instrumented::on_step([&](std::string_view step) {
     if (board_->signal == 0 || step != board_->step.data()) return;
+    if (++board_->arrivals < arrivals_to_spring) return;
     if (const int signal = board_->signal.exchange(0)) {
       board_->victim = teller;
       raise(signal);
@@ -124,6 +127,7 @@ void Bank::dismiss_all() {
 void Bank::set_trap(const std::string& step, int signal) {
   board_->step = {};
   step.copy(board_->step.data(), board_->step.size() - 1);
+  board_->arrivals = 0;
   board_->victim = nobody;
   board_->signal = signal;
 }

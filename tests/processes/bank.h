@@ -39,7 +39,7 @@ class Bank : public testing::Test {
   void hire(uint32_t count);
   void dismiss(uint32_t teller);
   void dismiss_all();
-  // The first teller to reach `step` from now on sends itself `signal`.
+  // One of the next tellers to reach `step` sends itself `signal`.
   void set_trap(const std::string& step, int signal);
   uint32_t await_victim();  // `nobody` if the trap is never sprung
 
@@ -59,6 +59,7 @@ class Bank : public testing::Test {
     std::array<std::atomic<bool>, tellers_max> dismissed;
     std::array<char, 64> step;
     std::atomic<int> signal;
+    std::atomic<uint32_t> arrivals;
     std::atomic<uint32_t> victim = nobody;
   };
 

@@ -49,8 +49,9 @@ case $2 in
       grep -E ' cuts=2 .* rounds_default=4 runs=2 '
     ;;
   catches_stale_cache)
-    expect_broken 'reads-see-a-prefix|serializable|long-readers' torture --plant stale_private_cache --seconds 20 \
-      --round-seconds 1
+    # A stale page gives wrong reads, or is built on and spoils the tree.
+    expect_broken 'reads-see-a-prefix|serializable|long-readers|reopening-yields' \
+      torture --plant stale_private_cache --seconds 20 --round-seconds 1
     ;;
   catches_lost_writes)
     torture --geometry tiny --seconds 0.5

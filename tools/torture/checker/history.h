@@ -35,7 +35,9 @@ struct Call {
   bool reads_durable() const {
     return kind == "snapshot" || kind == "reread" || kind == "exclusive" || (kind == "update" && succeeded());
   }
-  bool commits() const { return kind.starts_with("update") || kind == "begin" || kind == "exclusive" || kind == "bulk_load"; }
+  bool commits() const {
+    return kind.starts_with("update") || kind == "begin" || kind == "exclusive" || kind == "bulk_load";
+  }
 };
 
 struct Read {

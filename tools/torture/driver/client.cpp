@@ -14,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t tickets_max = 8;
+// A bulk load always takes new pages, so endless loading would fill the disk.
+constexpr uint64_t file_bytes_to_stop_loading = 1 << 30;
 
 struct ChangeOfMind {};
 
@@ -136,6 +138,7 @@ class Client {
   }
 
   void bulk_load(wharf::Database& database) {
+    if (std::filesystem::file_size(settings_.database()) > file_bytes_to_stop_loading) return;
     wharf::Table table;
     wharf::Position emptied = 0;
     const auto recreate = [&](wharf::Transaction& transaction) {

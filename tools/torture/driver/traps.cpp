@@ -16,9 +16,12 @@ Traps& Traps::create() {
 }
 
 void Traps::arm(Random& random, int signal) {
+  // A sleeper is most dangerous between a check and the write that rests on it.
+  const std::string_view wanted = random.one_in(3) ? ".before_" : "";
   std::vector<Step*> unarmed;
   for (Step& step : steps_) {
-    if (step.named && step.signal == 0) unarmed.push_back(&step);
+    if (!step.named || step.signal != 0) continue;
+    if (std::string_view(step.name.data()).find(wanted) != std::string_view::npos) unarmed.push_back(&step);
   }
   if (!unarmed.empty()) unarmed[random.below(unarmed.size())]->signal = signal;
 }
