@@ -29,6 +29,7 @@ std::optional<uint32_t> Segments::find(Generation generation) const {
 void Segments::allocate(uint32_t segment) const {
   if (pool_[segment].space.load() != Block::none) return;
   file_.allocate(file_offset(segment), segment_bytes_);
+  reached("segments.allocated");
   pool_[segment].space.compare_exchange(Block::none, Block::allocated);
 }
 
@@ -58,7 +59,10 @@ bool Segments::assign(Generation generation, Room room) const {
     }
     for (size_t index = 0; index < wanted; ++index) allocate(free[index]);
     if (!pool_.claim(free[0], free_below, generation)) continue;
-    allocate(free[0]);  // it may have been trimmed just before the claim
+    // A trim may have undone the allocation: just before the claim, or partly, before a power cut.
+    if (!planted("segment_taken_as_allocated"))
+      pool_[free[0]].space.compare_exchange(Block::allocated, Block::none);
+    allocate(free[0]);
     entry.raise({generation, free[0]});
     if (free.size() <= filled_ahead || pool_[free[filled_ahead]].space.load() != Block::filled) {
       region_->upkeep_wanted.set(1);

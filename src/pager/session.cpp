@@ -247,9 +247,11 @@ void Session::mark_in_use(Appender& appender, const Deadline& deadline) {
 
   const SessionHeader& header = region.header();
   if (region->head.key() == header.floor) {
-    // The old log is about to be overwritten, and its closer may have died before syncing its mark.
-    Mark closed;
-    locks_.read(static_cast<uint64_t>(MarkKind::closed), mutable_bytes_of(closed));
+    // The old log is about to be overwritten, and its closer may have failed to sync its mark. The
+    // file's copy may have been evicted since the first opener read it, so ours is written.
+    Mark closed{.number = closing, .floor = header.floor};
+    if (planted("closed_mark_reread"))
+      locks_.read(static_cast<uint64_t>(MarkKind::closed), mutable_bytes_of(closed));
     write_mark(locks_, MarkKind::closed, closed.number, closed.floor);
   }
   // The log's name first, or a position that snapshots have seen could be lost with it and used again.

@@ -75,7 +75,8 @@ void long_readers(Plan& plan, Random& random) {
   plan.actions[hold_snapshot] = 12;
   plan.actions[checkpoint] = 8;
   plan.faults[Fault::cut_power] = 0;
-  plan.targets = {"retained.", "pool.", "versions.mended"};
+  plan.split_one_in = 1;
+  plan.targets = {"retained.", "pool.", "versions.mended", "checkpoint.before_write"};
   if (random.one_in(2)) {
     plan.options.retained_bytes_max = plan.options.geometry.segment_bytes / 4 * random.between(1, 6);
     plan.faults[Fault::fill_disk] = random.pick({0, 4});
@@ -103,7 +104,8 @@ void contention(Plan& plan, Random& random) {
   plan.schedule.turn_steps = static_cast<uint32_t>(random.scaled(1, 30));
   plan.unusual_one_in = random.pick({0, 3});
   plan.faults.set({{Fault::pause, 1}, {Fault::kill, 1}});
-  plan.faults_max = random.pick({0, 4});
+  plan.faults_max = random.pick({0, 4, 16});
+  plan.targets = {"txn.has_priority", "txn.gave_way"};
 }
 
 void large(Plan& plan, Random& random) {
@@ -116,10 +118,44 @@ void large(Plan& plan, Random& random) {
   plan.targets = {"txn.before_publish", "txn.bulk", "txn.published", "commit.after_order"};
 }
 
+void full_disk(Plan& plan, Random& random) {
+  sleepers(plan, random);
+  plan.actions[large_transaction] = random.pick({0, 1});
+  plan.actions[hold_snapshot] = random.pick({0, 4});
+  plan.actions[reopen] = random.pick({0, 3});
+  plan.faults.set({{Fault::fill_disk, 4},
+                   {Fault::stall_thread, 2},
+                   {Fault::pause, 1},
+                   {Fault::cut_power, random.pick({0, 2})}});
+  plan.value_bytes_max = 1500;
+  plan.unusual_one_in = random.pick({0, 10, 50});
+  plan.targets = {"segments.",    "pool.before_trim",  "log.before_new",
+                  "staging.grow", "close.before_mark", "commit.before"};
+}
+
+// Enough rows for branches to split and merge, and for the free list to outgrow its page.
+void deep_trees(Plan& plan, Random& random) {
+  large(plan, random);
+  plan.options.geometry.page_bytes = 512;
+  plan.options.geometry.segment_bytes = 32 << 10;
+  plan.options.geometry.index_buckets = 256;
+  plan.options.log_bytes_max = 512 << 10;
+  plan.tables = 1;
+  plan.keys = static_cast<Key>(random.between(300, 800));
+  plan.key_bytes_max = 64;
+  plan.value_bytes_max = random.pick({100, 500});
+  plan.huge_value_one_in = 0;
+  plan.operations_max = 12;
+  plan.actions[update] = 12;
+  plan.actions[checkpoint] = 1;
+  plan.faults_max = 6;
+}
+
 const std::map<std::string, void (*)(Plan&, Random&)> focuses{
     {"opening", opening},           {"closing", closing},   {"recovery", recovery},
     {"failing-disk", failing_disk}, {"sleepers", sleepers}, {"long-readers", long_readers},
-    {"contention", contention},     {"large", large}};
+    {"contention", contention},     {"large", large},       {"full-disk", full_disk},
+    {"deep-trees", deep_trees}};
 
 }  // namespace
 

@@ -14,17 +14,18 @@ bool may_time_out(const World& world, const Attempt& attempt) {
   const bool harried = world.now() - attempt.start >= patient_timeout &&
                        world.injector.longest_calm_since(attempt.start) < calm_to_recover;
   return world.plan.impatient() || harried || world.scheduler.process().paused_until >= attempt.start ||
-         disk_trouble(world, attempt);
+         world.injector.io_error_since(attempt.start);
 }
 
 bool excused(const World& world, Errc code, const Attempt& attempt) {
   const Injector& injector = world.injector;
   switch (code) {
     case Errc::busy:
-      return may_time_out(world, attempt) ||
+      return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start));
-    case Errc::outcome_unknown:
+    case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
+
       return may_time_out(world, attempt);
     case Errc::conflict:
       return attempt.may_conflict && attempt.record != nullptr && world.history.overlapped(*attempt.record);
