@@ -81,6 +81,7 @@ Appender::Outcome Appender::order(Head& head, RecordKind kind, Position position
   }
   if (kind == RecordKind::commit) reached("commit.after_order");
   head = next;
+  region_->records.add();
   staging_.keep(staged, header.bytes, header.end());
   index_record(region_, record_.span(), staged);
   region_->indexed.raise(header.end());

@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "base/trial.h"
 
 namespace wharf {
 namespace {
@@ -43,9 +44,22 @@ void Flusher::await(Position position, const Deadline& deadline) {
 
     const uint32_t round = region_->flush_round.load();
     next_in_line = position > region_->flushing_to.get();
-    const Nanos left = turn_.wait_left(patience);
-    platform::futex_wait(region_->flush_signal, signal, deadline.nap(left > 0 ? left : patience),
-                         channel_of(next_in_line ? round + 1 : round));
+    Nanos left = turn_.wait_left(patience);
+    if ((TRIAL("DEPUTY", 0) != 0 && next_in_line && region_->deputy_round.raise(round)) ||
+        TRIAL("SPIN", 0) != 0) {
+      for (const Nanos until = platform::now() + 600000;
+           region_->flush_signal.load() == signal && platform::now() < until;)
+        platform::yield();
+      if (region_->flush_signal.load() != signal) continue;
+    }
+    if (TRIAL("LONG", 0) != 0 && region_->watchers.fetch_add(1) % 8 != 0)
+      left = TRIAL("LONG", 0) * platform::millisecond;
+    const uint32_t channel = channel_of(next_in_line ? round + 1 : round);
+    platform::futex_wait(region_->flush_signal, signal, deadline.nap(left > 0 ? left : patience), channel);
+    if (TRIAL("TREE", 0) != 0 && region_->durable.load() >= position && region_->relay.get() == channel) {
+      if (platform::futex_wake(region_->flush_signal, TRIAL("TREE", 0), channel) < TRIAL("TREE", 0))
+        region_->relay.set(0);
+    }
   }
 }
 
@@ -73,15 +87,37 @@ bool Flusher::try_flush(Nanos patience) {
 // The next flusher is woken first, so that the disk idles as little as possible.
 void Flusher::wake_waiters(uint32_t round, bool everyone) {
   region_->flush_signal.fetch_add(1);
-  if (everyone || region_->head.key() <= region_->durable.load()) {
+  if (everyone || (TRIAL("TREE", 0) == 0 && region_->head.key() <= region_->durable.load()) ||
+      TRIAL("HERD", 0) != 0) {
     platform::futex_wake(region_->flush_signal);
     return;
   }
-  platform::futex_wake(region_->flush_signal, 1, channel_of(round + 1));
-  platform::futex_wake(region_->flush_signal, platform::all_waiters, channel_of(round) | watcher_channel);
+  if (region_->deputy_round.load() != round)
+    platform::futex_wake(region_->flush_signal, 1, channel_of(round + 1));
+  region_->relay.set(channel_of(round));
+  platform::futex_wake(region_->flush_signal,
+                       TRIAL("TREE", 0) != 0 ? TRIAL("TREE", 0) + 1 : platform::all_waiters,
+                       channel_of(round) | watcher_channel);
+}
+
+void Flusher::gather() {
+  const uint64_t expected = region_->records_expected.get();
+  if (region_->records.get() >= expected) return;
+  if (const uint64_t skips = region_->gather_skips.get(); skips > 0)
+    return region_->gather_skips.set(skips - 1);
+  region_->flushing_to.set(UINT64_MAX);
+  const Nanos until =
+      platform::now() + static_cast<Nanos>(region_->typical_flush_ns.get()) * TRIAL("GATHER", 0) / 100;
+  while (region_->records.get() < expected && platform::now() < until) platform::yield();
+  const uint64_t backoff = region_->records.get() >= expected
+                               ? region_->gather_backoff.get() / 2
+                               : std::min<uint64_t>(2 * region_->gather_backoff.get() + 1, 255);
+  region_->gather_backoff.set(backoff);
+  if (region_->records.get() < expected && TRIAL("FORCE", 0) == 0) region_->gather_skips.set(backoff / 4);
 }
 
 void Flusher::flush() {
+  if (TRIAL("GATHER", 0) != 0) gather();
   const Position from = region_->durable.load();
   const Head head = log_.settled_head(buffer_);
   region_->flushing_to.set(head.end());
@@ -101,6 +137,7 @@ void Flusher::flush() {
   // Only what we ourselves wrote: after a failed sync, bytes that another wrote look clean and are not.
   if (named_horizon_ != 0) log_.segments().release_below(named_horizon_);
   reached("flush.before_publish");
+  region_->records_expected.set(region_->records.get() + pieces_.size() - pieces_.size() / 8);
   region_->durable.raise(planted("publish_unwritten") ? region_->indexed.load() : head.end());
 }
 

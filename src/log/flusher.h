@@ -25,6 +25,7 @@ class Flusher {
   };
 
   bool try_flush(platform::Nanos patience);
+  void gather();
   void flush();
   bool list_records(Position from, Head head);
   bool write_generation(Position from, std::span<const Piece> pieces);

@@ -1,6 +1,7 @@
 #include "pager/checkpointer.h"
 
 #include "base/hooks.h"
+#include "base/trial.h"
 #include "pager/session.h"
 
 namespace wharf {
@@ -54,13 +55,15 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
       return {Step::idle};
     }
     const size_t owed = pace == Pace::urgent ? pages_.size() : pages_owed();
-    copy_batch(std::min({owed, batch_pages_max, pages_.size() - done_}), deadline);
+    copy_batch(std::min({owed, static_cast<size_t>(TRIAL("BATCH", 128)), pages_.size() - done_}), deadline);
     if (done_ == pages_.size()) {
       finish(deadline);
     } else if (done_ - synced_ >= pages_per_sync || sometimes("checkpoint.early_sync")) {
       sync_main();
     }
-    return {Step::working, owed > batch_pages_max ? 0 : tick};
+    return {Step::working, owed > static_cast<size_t>(TRIAL("BATCH", 128))
+                               ? 0
+                               : TRIAL("TICK", 1000) * platform::microsecond};
   } catch (const Overtaken&) {
     reached("checkpoint.finished_by_another");
     abandon();

@@ -95,6 +95,7 @@ struct SharedState {
   // Every record before this is in the index. Only the last record can be missing from it, and whoever
   // builds on that record or flushes it installs it first.
   Atomic<Position> indexed;
+  Counter records;  // ordered so far
 
   // Raised by a flusher, to the end of what it wrote and synced itself. Below it, records are read from
   // the log file and their staging buffers may be reused.
@@ -105,6 +106,9 @@ struct SharedState {
   Atomic<uint32_t> flush_round;   // bumped before each flush
   Counter flushing_to;            // the end of the flush in progress
   Counter typical_flush_ns;
+  Counter records_expected, gather_skips, gather_backoff;
+  Atomic<uint32_t> deputy_round, watchers;
+  Counter relay;
 
   // Key: everything before it is durable in the main file, or among the carried pages. Value: the record
   // that lists those, or 0. Raising it resets the log: older entries are dead, and nothing is cleared.
