@@ -38,11 +38,13 @@ Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender
       builder_(session, retained_) {}
 
 Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
-  if (target_ != 0 && !turn_.renew()) abandon();
-  if (target_ == 0) {
+  if (target_ != 0 && region_->horizon.key() != horizon_.key) abandon();
+  // One that is displaced keeps its work and competes for the turn again. So takeovers from holders that
+  // are merely slow waste some effort, but cannot keep the checkpoint from finishing.
+  if (!turn_.renew()) {
     if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
     const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience;
-    const Lease::Attempt attempt = turn_.try_take(patience, 0, true);
+    const Lease::Attempt attempt = turn_.try_take(patience, 0, false);
     if (attempt == Lease::Attempt::refused) return {Step::waiting_for_another, turn_.wait_left(patience)};
     if (attempt == Lease::Attempt::taken_over) {
       reached("checkpoint.takeover");

@@ -36,8 +36,6 @@ class Checkpointer {
   Step step(Pace pace, const Deadline& deadline);
   void abandon() noexcept;
 
-  RetainedWriter& retained() { return retained_; }
-
  private:
   struct PageRun {
     PageId first = 0;

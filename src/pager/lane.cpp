@@ -124,10 +124,15 @@ SlotLane::Obstacle SlotLane::try_commit(const std::function<bool(PageEditor&)>& 
   }
 }
 
+void SlotLane::make_room(const Deadline& deadline) {
+  deadline.check(path(), "room in the log, which is at Options::log_bytes_max");
+  upkeep_.make_room(deadline);
+}
+
 std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>& build,
                                          const Deadline& deadline) {
   check_writable();
-  session_.mark_in_use(appender_, deadline);
+  while (!session_.mark_in_use(appender_, deadline)) make_room(deadline);
   upkeep_.throttle(last_record_bytes_);
   const ScopeExit stop_waiting([&]() noexcept { gate_.stop_waiting(); });
   Position end = 0;
@@ -149,8 +154,7 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
         appender_.await_staging(deadline);
         break;
       case Obstacle::log_full:
-        deadline.check(path(), "room in the log, which is at Options::log_bytes_max");
-        upkeep_.make_room(deadline);
+        make_room(deadline);
         break;
     }
   }

@@ -37,6 +37,7 @@ class SlotLane final : public Lane {
   enum class Obstacle { none, declined, displaced, exclusive, staging_full, log_full };
 
   void check_writable() const;
+  void make_room(const Deadline& deadline);
   void take_turn(uint32_t displacements);
   Obstacle try_commit(const std::function<bool(PageEditor&)>& build, uint32_t displacements, Position& end);
 

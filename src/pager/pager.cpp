@@ -13,8 +13,6 @@ constexpr size_t idle_lanes_max = 64;
 
 }  // namespace
 
-static_assert(Pager::shared_area_bytes == upper_area_bytes);
-
 struct Pager::State {
   State(const std::string& path, const Options& options)
       : session(path, options), upkeep(session), deferred_flusher([this] { return flush_deferred(); }) {}
@@ -131,8 +129,8 @@ bool Pager::alive(Incarnation incarnation) const {
   return state_->session.region().alive(incarnation);
 }
 
-char* Pager::shared_area() const {
-  return state_->session.region()->upper_area.data();
+MutableBytes Pager::shared_area() const {
+  return state_->session.region().upper_area();
 }
 
 Stats Pager::stats() const {

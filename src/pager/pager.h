@@ -75,8 +75,6 @@ class Pager {
   };
   using LanePtr = std::unique_ptr<Lane, ReturnLane>;
 
-  static constexpr size_t shared_area_bytes = 256 << 10;
-
   Pager(const std::string& path, const Options& options);
   Pager(const Pager&) = delete;
   Pager& operator=(const Pager&) = delete;
@@ -103,7 +101,7 @@ class Pager {
   bool alive(Incarnation incarnation) const;  // a system call. Once false, it stays false
 
   // Shared memory for the layers above, 64-byte aligned. It is all zeros after the first opener's open.
-  char* shared_area() const;
+  MutableBytes shared_area() const;  // at least 256 KiB
 
   Stats stats() const;
   std::vector<Attachment> attachments() const;

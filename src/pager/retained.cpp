@@ -13,6 +13,10 @@ namespace {
 constexpr uint64_t unit_bytes = 16;
 constexpr size_t first_read_bytes = 256;
 
+BlockPool extent_pool(const Region& region) {
+  return {region, region->extents, region->extent_count, &Slot::extent};
+}
+
 }  // namespace
 
 std::optional<RetainedHeader> RetainedReader::step_back(PageId id, MutableBytes page) {
@@ -51,7 +55,7 @@ RetainedWriter::RetainedWriter(const Region& region, const platform::File& file,
     : region_(region),
       file_(file),
       slot_(slot),
-      pool_(region, region->extents, region->extent_count, &Slot::extent),
+      pool_(extent_pool(region)),
       extent_bytes_(retained_extent_bytes(region)) {}
 
 void RetainedWriter::begin(Position target) {
@@ -134,13 +138,13 @@ void RetainedWriter::flush() {
   pending_.clear();
 }
 
-bool RetainedWriter::trim(uint32_t keep) {
-  if (extent_ || pool_.count() <= keep) return false;
-  const Position target = region_->target.load();
-  const std::vector<Position> snapshots = snapshots_before(region_, target);
-  const Position free_below =
-      (snapshots.empty() ? std::min(target, region_->horizon.key()) : snapshots.back()) + 1;
-  return pool_.trim(slot_, free_below, keep, file_, extent_bytes_);
+bool trim_retained(const Region& region, const platform::File& file, Slot& slot, uint32_t keep) {
+  const BlockPool pool = extent_pool(region);
+  if (pool.count() <= keep) return false;
+  const Position horizon = region->horizon.key();
+  const std::vector<Position> snapshots = snapshots_before(region, horizon);
+  const Position free_below = (snapshots.empty() ? horizon : snapshots.back()) + 1;
+  return pool.trim(slot, free_below, keep, file, retained_extent_bytes(region));
 }
 
 }  // namespace wharf

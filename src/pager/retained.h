@@ -46,6 +46,9 @@ class RetainedReader {
 // The snapshots that a checkpoint of `target` must serve, newest first.
 std::vector<Position> snapshots_before(const Region& region, Position target);
 
+// Gives the disk space of one free extent back, if more than `keep` have some.
+bool trim_retained(const Region& region, const platform::File& file, Slot& slot, uint32_t keep);
+
 class RetainedWriter {
  public:
   RetainedWriter(const Region& region, const platform::File& file, Slot& slot);
@@ -61,9 +64,6 @@ class RetainedWriter {
   // whole. Out of space, the oldest snapshots expire; it returns 0 once none is left.
   RetainedAt keep(ByteSpan page, ByteSpan newer, Position seen_until);
   void flush();  // before any page that links to what was kept is written
-
-  // Gives the disk space of one free extent back, if more than `keep` have some.
-  bool trim(uint32_t keep);
 
  private:
   bool claim_extent();

@@ -240,12 +240,12 @@ uint32_t Session::commit_pages_max() const {
   return std::min(commit_pages_limit, region_->header().segment_bytes / page_bytes() / 2);
 }
 
-void Session::mark_in_use(Appender& appender, const Deadline& deadline) {
+bool Session::mark_in_use(Appender& appender, const Deadline& deadline) {
   const Region& region = *region_;
-  if (region->reopened.load() >= region->closing.load()) return;
+  if (region->reopened.load() >= region->closing.load()) return true;
   const std::lock_guard lock(mark_mutex_);
   const uint64_t closing = region->closing.load();
-  if (region->reopened.load() >= closing) return;
+  if (region->reopened.load() >= closing) return true;
 
   const SessionHeader& header = region.header();
   if (region->head.key() == header.floor) {
@@ -259,10 +259,12 @@ void Session::mark_in_use(Appender& appender, const Deadline& deadline) {
   // The log's name first, or a position that snapshots have seen could be lost with it and used again.
   if (!planted("log_name_not_durable")) platform::sync_directory_of(path_);
   // A file marked in use always has a log with a segment header, so a missing log is noticed.
-  appender.leave_generation(header.first_generation - 1, Room::reserve, deadline);
+  appender.leave_generation(header.first_generation - 1, Room::for_commits, deadline);
+  if (generation_of(region->durable.load()) < header.first_generation) return false;
   reached("open.before_in_use_mark");
   if (!planted("skip_in_use_mark")) write_mark(locks_, MarkKind::in_use, closing + 1, header.floor);
   region->reopened.raise(closing);
+  return true;
 }
 
 bool Session::leave() const {

@@ -38,7 +38,8 @@ class Session {
   bool frozen() const { return frozen_; }  // it has no write access, and shares nothing
 
   // Call before ordering a commit, and only as a user: a late mark from anyone else could undo a newer one.
-  void mark_in_use(Appender& appender, const Deadline& deadline);
+  // False if the log must be checkpointed first.
+  [[nodiscard]] bool mark_in_use(Appender& appender, const Deadline& deadline);
 
   // Stops being a user. True if the main file should now be made whole.
   bool leave() const;

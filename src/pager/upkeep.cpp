@@ -13,6 +13,7 @@ using platform::Nanos;
 
 constexpr Nanos fill_interval = millisecond / 2;
 constexpr Nanos trim_interval = 10 * millisecond;
+constexpr Nanos trim_pause = 500 * millisecond;
 constexpr Nanos throttle_max = 8 * millisecond;
 constexpr uint64_t throttle_unit_bytes = 64 << 10;
 constexpr uint32_t extents_kept = 4;
@@ -26,8 +27,8 @@ struct Upkeep::Tools {
       : slot(session.region()),
         appender(session.log(), slot),
         checkpointer(session, slot, appender),
-        filler_slot(session.region()),
-        filler(session.log().segments(), *filler_slot),
+        spare_slot(session.region()),
+        filler(session.log().segments(), *spare_slot),
         trim_turn(session.region()->trim_turn, slot.index()) {}
   ~Tools() {
     checkpointer.abandon();
@@ -37,7 +38,7 @@ struct Upkeep::Tools {
   OwnSlot slot;
   Appender appender;
   Checkpointer checkpointer;
-  OwnSlot filler_slot;  // its announcement stays up while the other slot flushes
+  OwnSlot spare_slot;  // for announcements that overlap those of a checkpoint
   SegmentFiller filler;
   Lease trim_turn;
 };
@@ -86,7 +87,11 @@ std::optional<Nanos> Upkeep::background_step() {
   was_refused_ = step.state == Checkpointer::Step::waiting_for_another && !was_refused_;
   if (was_refused_) want(step.nap);
   if (fill_step(with, deadline)) want(fill_interval);
-  if (!nap && trim_step(with, step.state == Checkpointer::Step::idle)) want(trim_interval);
+  if (const Nanos now = platform::now(); now >= next_trim_) {
+    trimming_ = trim_step(with, !nap);
+    next_trim_ = now + (trimming_ ? trim_interval : trim_pause);
+  }
+  if (trimming_) want(trim_interval);
   return nap;
 }
 
@@ -116,9 +121,9 @@ bool Upkeep::trim_step(Tools& tools, bool log_too) {
   const uint32_t working_set =
       std::min<uint64_t>(4 * header.checkpoint_bytes / header.segment_bytes + 4, header.segments_cap);
   const bool over_cap = region_->segment_count.load() > header.segments_cap;
-  if (tools.checkpointer.retained().trim(extents_kept)) return true;
+  if (trim_retained(region_, session_.retained_file(), *tools.spare_slot, extents_kept)) return true;
   tools.trim_turn.release();
-  // At most one a second, since they are costly to fill again.
+  // Only one between pauses, since they are costly to fill again.
   if (log_too || over_cap)
     session_.log().segments().trim(*tools.slot, log_too ? working_set : header.segments_cap);
   return false;
@@ -170,7 +175,7 @@ void Upkeep::close() {
     }
   }
   while (region_->extent_count.load() != 0 && !session_.other_users() &&
-         tools().checkpointer.retained().trim(0)) {
+         trim_retained(region_, session_.retained_file(), *tools().spare_slot, 0)) {
   }
   for (int round = 0; round < closing_rounds_max && !session_.other_users(); ++round) {
     checkpoint(deadline);

@@ -40,6 +40,8 @@ class Upkeep {
   std::unique_ptr<Tools> tools_;
   platform::Atomic<uint32_t> filling_{};
   bool was_refused_ = false;
+  bool trimming_ = false;
+  platform::Nanos next_trim_ = 0;
   Worker worker_;
 };
 

@@ -27,7 +27,6 @@ inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
 inline constexpr uint32_t shared_layout_version = 1;
 inline constexpr uint32_t segments_max = 2048;
 inline constexpr uint32_t extents_max = 65'536;
-inline constexpr size_t upper_area_bytes = 256 << 10;
 
 // The start of the file. The first opener writes it last of all, and nobody changes it.
 struct SessionHeader {
@@ -149,10 +148,10 @@ struct SharedState {
   // generation, before its first record is ordered.
   alignas(128) std::array<AtomicPair, segments_max> segment_of;
   std::array<Block, segments_max> segments;
-  std::array<char, upper_area_bytes> upper_area;
+
   std::array<Slot, limits::slots_max> slots;
   std::array<Block, extents_max> extents;
-  // The page index follows, and then the staging buffers.
+  // The page index follows, then the area of the layers above the pager, then the staging buffers.
 };
 
 }  // namespace wharf

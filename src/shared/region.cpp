@@ -12,6 +12,14 @@ uint64_t staging_bytes_max(const SessionHeader& header) {
   return uint64_t{4096} * header.segment_bytes;
 }
 
+uint64_t index_bytes(const SessionHeader& header) {
+  return round_up(uint64_t{header.index_buckets} * sizeof(AtomicPair), 4096);
+}
+
+uint64_t upper_area_bytes(const SessionHeader& header) {
+  return std::max<uint64_t>(256 << 10, 2 * header.segment_bytes);
+}
+
 bool claim_if_dead(const Region& region, uint32_t index) {
   Slot& slot = region->slots[index];
   const Incarnation owner = slot.owner.load();
@@ -57,7 +65,11 @@ Region::Region(const platform::File& file, const platform::File& locks, const Se
       staging_(mapping_.data() + fixed_bytes(header)) {}
 
 uint64_t Region::fixed_bytes(const SessionHeader& header) {
-  return round_up(sizeof(SharedState) + uint64_t{header.index_buckets} * sizeof(AtomicPair), 4096);
+  return round_up(sizeof(SharedState) + index_bytes(header) + upper_area_bytes(header), 4096);
+}
+
+MutableBytes Region::upper_area() const {
+  return {mapping_.data() + sizeof(SharedState) + index_bytes(header_), upper_area_bytes(header_)};
 }
 
 void Region::incarnate() {

@@ -28,6 +28,8 @@ class Region {
 
   AtomicPair& bucket(uint32_t page) const { return buckets_[page & (header_.index_buckets - 1)]; }
 
+  MutableBytes upper_area() const;
+
   void incarnate();
   Incarnation incarnation() const { return incarnation_; }
   bool alive(Incarnation incarnation) const;

@@ -15,8 +15,8 @@ constexpr size_t beats_bytes = 64;
 // The shared area holds the count of upkeep's slices, in a cache line of its own, and then the claims.
 Engine::Engine(const std::string& path, const Options& options)
     : pager_(path, options),
-      claims_(pager_, MutableBytes(pager_.shared_area(), Pager::shared_area_bytes).subspan(beats_bytes)),
-      upkeep_(pager_, *reinterpret_cast<platform::Counter*>(pager_.shared_area())) {
+      claims_(pager_, pager_.shared_area().subspan(beats_bytes)),
+      upkeep_(pager_, *reinterpret_cast<platform::Counter*>(pager_.shared_area().data())) {
   idle_.reserve(idle_sessions_max);
 }
 
