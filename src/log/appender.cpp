@@ -13,6 +13,29 @@ bool Appender::fits(Position position, size_t bytes) const {
          offset_of(position) + bytes < region_.header().segment_bytes;
 }
 
+void Appender::encode_at(const Head& head, StagedAt staged, const RecordEncoder& encode) {
+  record_.clear();
+  record_.extend(sizeof(RecordHeader));
+  encode(record_, head.end(), staged);
+}
+
+bool Appender::has_room(const Head& head, StagedAt staged) {
+  return fits(head.end(), record_.size()) && staging_.find_room(record_.size()) == staged;
+}
+
+bool Appender::reset_unlogged() const {
+  return region_->horizon.key() > region_->logged_horizon.load() && !planted("reset_not_logged");
+}
+
+bool Appender::try_stage(const Head& head, const RecordEncoder& encode) {
+  const std::optional<StagedAt> staged = staging_.find_room(sizeof(RecordHeader));
+  if (!staged) return false;
+  encode_at(head, *staged, encode);
+  if (!has_room(head, *staged) || reset_unlogged()) return false;
+  stage(head, RecordKind::commit, head.end(), *staged);
+  return true;
+}
+
 Appender::Outcome Appender::try_append(Head& head, RecordKind kind, Room room, const RecordEncoder& encode) {
   for (uint32_t bytes = sizeof(RecordHeader);;) {
     if (!fits(head.end(), bytes) || sometimes("log.early_generation")) {
@@ -22,16 +45,11 @@ Appender::Outcome Appender::try_append(Head& head, RecordKind kind, Room room, c
     const std::optional<StagedAt> staged = staging_.find_room(bytes);
     if (!staged) return Outcome::staging_full;
 
-    record_.clear();
-    record_.extend(sizeof(RecordHeader));
-    encode(record_, head.end(), *staged);
+    encode_at(head, *staged, encode);
     if (opening_record_bytes + record_.size() >= region_.header().segment_bytes) return Outcome::too_large;
     bytes = record_.size();
-    if (!fits(head.end(), bytes) || staging_.find_room(bytes) != staged) continue;
-    const bool reset_unlogged = region_->horizon.key() > region_->logged_horizon.load();
-    if (kind != RecordKind::commit || !reset_unlogged || planted("reset_not_logged")) {
-      return order(head, kind, head.end(), *staged);
-    }
+    if (!has_room(head, *staged)) continue;
+    if (kind != RecordKind::commit || !reset_unlogged()) return order(head, kind, head.end(), *staged);
     if (const Outcome outcome = try_log_reset(head, *staged); outcome != Outcome::ordered) return outcome;
   }
 }
@@ -63,6 +81,11 @@ Appender::Outcome Appender::try_open_generation(Head& head, Room room) {
 }
 
 Appender::Outcome Appender::order(Head& head, RecordKind kind, Position position, StagedAt staged) {
+  stage(head, kind, position, staged);
+  return order_staged(head);
+}
+
+void Appender::stage(const Head& head, RecordKind kind, Position position, StagedAt staged) {
   const RecordHeader header{.position = position,
                             .previous_end = head.end(),
                             .durable = region_->durable.load(),
@@ -72,18 +95,22 @@ Appender::Outcome Appender::order(Head& head, RecordKind kind, Position position
   store(record_.data(), header);
   seal(record_.span(), region_.header().salt);
   platform::copy_shared(region_.staging(staged), record_.data(), record_.size());
+  staged_ = staged;
+}
 
-  const Head next{{header.end(), staged}};
-  if (kind == RecordKind::commit) reached("commit.before_order");
+Appender::Outcome Appender::order_staged(Head& head) {
+  const auto header = load<RecordHeader>(record_.data());
+  const Head next{{header.end(), staged_}};
+  if (header.kind == RecordKind::commit) reached("commit.before_order");
   if (!region_->head.compare_exchange(head.word, next.word)) {
     reached("log.displaced");
     return Outcome::displaced;
   }
-  if (kind == RecordKind::commit) reached("commit.after_order");
+  if (header.kind == RecordKind::commit) reached("commit.after_order");
   head = next;
   region_->records.add();
-  staging_.keep(staged, header.bytes, header.end());
-  index_record(region_, record_.span(), staged);
+  staging_.keep(staged_, header.bytes, header.end());
+  index_record(region_, record_.span(), staged_);
   region_->indexed.raise(header.end());
   return Outcome::ordered;
 }

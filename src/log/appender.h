@@ -26,7 +26,11 @@ class Appender {
   // Tries to order a record directly after `head`, opening a new generation first if it does not fit.
   // `head` follows whatever this orders.
   Outcome try_append(Head& head, RecordKind kind, Room room, const RecordEncoder& encode);
-  // The same, at whatever the head is, until it succeeds; returns the record's end. For the log's own
+  // The same in two steps, for a commit. The first orders nothing, and is false if the record needs
+  // another record before it, or more room. The second needs the same head.
+  bool try_stage(const Head& head, const RecordEncoder& encode);
+  Outcome order_staged(Head& head);
+  // Like try_append, at whatever the head is, until it succeeds; returns the record's end. For the log's own
   // records.
   Position append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline);
 
@@ -41,6 +45,10 @@ class Appender {
  private:
   Outcome try_open_generation(Head& head, Room room);
   Outcome try_log_reset(Head& head, StagedAt staged);
+  void encode_at(const Head& head, StagedAt staged, const RecordEncoder& encode);
+  bool has_room(const Head& head, StagedAt staged);
+  bool reset_unlogged() const;
+  void stage(const Head& head, RecordKind kind, Position position, StagedAt staged);
   Outcome order(Head& head, RecordKind kind, Position position, StagedAt staged);
   bool fits(Position position, size_t bytes) const;
 
@@ -49,6 +57,7 @@ class Appender {
   Staging staging_;
   Flusher flusher_;
   Buffer record_;
+  StagedAt staged_ = 0;  // where record_ was last staged
 };
 
 }  // namespace wharf

@@ -107,7 +107,6 @@ void Editor::find_links(PageId id, Position horizon, const Buffer& record, Posit
   const bool in_this_record =
       last_encoded_.newest.position != 0 && &region_.bucket(last_encoded_.newest.page) == &region_.bucket(id);
   const Bucket bucket = in_this_record ? last_encoded_ : load_bucket(region_, id);
-  if (bucket.newest.position >= position && !in_this_record) throw Overtaken{};  // we have been displaced
 
   neighbours_.clear();
   entry.previous = {.page = id};

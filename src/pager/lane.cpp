@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "base/trial.h"
 #include "pager/session.h"
 
 namespace wharf {
@@ -87,40 +88,55 @@ void SlotLane::take_turn(uint32_t displacements) {
   }
 }
 
-SlotLane::Obstacle SlotLane::try_commit(const std::function<bool(PageEditor&)>& build, uint32_t displacements,
-                                        Position& end) {
+// Builds the commit on the newest pages, which `head` is set to.
+SlotLane::Obstacle SlotLane::draft(const Build& build, Head& head) {
+  editor_.end(std::nullopt);
+  head = appender_.settled_head();
   if (gate_.closed_to_me()) return Obstacle::exclusive;
-  take_turn(displacements);
+  editor_.begin(head.end());
+  return build(editor_) ? Obstacle::none : Obstacle::declined;
+}
+
+SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacements, Position& end) {
   std::optional<Position> ordered;
+  cache_.keep_versions_for(pinned_);
   const ScopeExit finish([&]() noexcept {
     turn_.release();
+    cache_.keep_versions_for(0);
     editor_.end(ordered);
   });
-  try {
-    Head head = appender_.settled_head();
-    if (gate_.closed_to_me()) return Obstacle::exclusive;
-    end = head.end();
-    editor_.begin(end);
-    if (!build(editor_)) return Obstacle::declined;
-    if (editor_.empty()) return Obstacle::none;
+  const RecordEncoder encode = [this](Buffer& record, Position position, StagedAt staged) {
+    editor_.encode(record, position, staged);
+    last_record_bytes_ = record.size();
+  };
 
-    const auto encode = [this](Buffer& record, Position position, StagedAt staged) {
-      editor_.encode(record, position, staged);
-      last_record_bytes_ = record.size();
-    };
-    switch (appender_.try_append(head, RecordKind::commit, Room::for_commits, encode)) {
-      case Appender::Outcome::ordered:
-        ordered = end = head.end();
-        return Obstacle::none;
-      case Appender::Outcome::displaced:
-        return Obstacle::displaced;
-      case Appender::Outcome::staging_full:
-        return Obstacle::staging_full;
-      default:  // a record is too large only for its links to neighbours, which a checkpoint ends
-        return Obstacle::log_full;
+  Head head;
+  bool staged = false;
+  if (TRIAL("REHEARSE", 1) != 0 && !sometimes("commit.no_rehearsal")) {
+    if (const Obstacle obstacle = draft(build, head); obstacle != Obstacle::none) return obstacle;
+    staged = !editor_.empty() && appender_.try_stage(head, encode);
+  }
+  take_turn(displacements);
+  staged = staged && region_->head.load() == head.word;
+  if (!staged) {
+    if (const Obstacle obstacle = draft(build, head); obstacle != Obstacle::none) return obstacle;
+    end = head.end();
+    if (editor_.empty()) {
+      fence_committers(region_);
+      return Obstacle::none;
     }
-  } catch (const Overtaken&) {
-    return Obstacle::displaced;
+  }
+  switch (staged ? appender_.order_staged(head)
+                 : appender_.try_append(head, RecordKind::commit, Room::for_commits, encode)) {
+    case Appender::Outcome::ordered:
+      ordered = end = head.end();
+      return Obstacle::none;
+    case Appender::Outcome::displaced:
+      return Obstacle::displaced;
+    case Appender::Outcome::staging_full:
+      return Obstacle::staging_full;
+    default:  // a record is too large only for its links to neighbours, which a checkpoint ends
+      return Obstacle::log_full;
   }
 }
 
@@ -137,7 +153,13 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
   const ScopeExit stop_waiting([&]() noexcept { gate_.stop_waiting(); });
   Position end = 0;
   for (uint32_t displacements = 0;;) {
-    switch (try_commit(build, displacements, end)) {
+    Obstacle obstacle = Obstacle::displaced;
+    try {
+      obstacle = try_commit(build, displacements, end);
+    } catch (const Overtaken&) {
+      reached("commit.overtaken");
+    }
+    switch (obstacle) {
       case Obstacle::none:
         slot_->commits.add();
         upkeep_.nudge_if_needed(checkpoint_watch_);

@@ -1,8 +1,11 @@
 // Snapshots and the commit path.
 //
-// A commit takes the turn, reads the head, builds its changes on the newest pages, and orders them with
-// one compare-and-swap. If the head has moved, because somebody lost patience with us, it starts again.
-// So a committer that stops anywhere holds nothing that the others need.
+// A commit reads the head, builds its changes on the newest pages, and orders them with one
+// compare-and-swap. If the head has moved, it starts again. So a committer that stops anywhere holds
+// nothing that the others need. The turn only keeps them from spoiling each other's work.
+//
+// The first build is a rehearsal, made before taking the turn. If nobody commits meanwhile, it is ordered
+// as it is. Otherwise it has done the cold reads and warmed the processor's caches for the build that counts.
 #pragma once
 
 #include "pager/editor.h"
@@ -34,12 +37,14 @@ class SlotLane final : public Lane {
   void count_conflict() override { slot_->conflicts.add(); }
 
  private:
+  using Build = std::function<bool(PageEditor&)>;
   enum class Obstacle { none, declined, displaced, exclusive, staging_full, log_full };
 
   void check_writable() const;
   void make_room(const Deadline& deadline);
   void take_turn(uint32_t displacements);
-  Obstacle try_commit(const std::function<bool(PageEditor&)>& build, uint32_t displacements, Position& end);
+  Obstacle draft(const Build& build, Head& head);
+  Obstacle try_commit(const Build& build, uint32_t displacements, Position& end);
 
   Session& session_;
   const Region& region_;

@@ -9,6 +9,7 @@ namespace wharf {
 namespace {
 
 constexpr uint32_t busy_growth = 8;  // of the cache, for a lane that reads at a high rate
+constexpr size_t kept_max = 64;
 constexpr size_t cache_line_bytes = 64;
 constexpr size_t frame_slack_bytes = 32;  // promised by Frame
 
@@ -38,21 +39,37 @@ CachedFrame& PageCache::read(PageId id, Position at, bool registered) {
     if (at <= frame->checked || planted("stale_private_cache")) return *frame;
     if (CachedFrame* fresh = try_refresh(*frame, at)) return *fresh;
   }
+  if (at == kept_for_) {
+    const auto kept = std::ranges::find(kept_, id, &CachedFrame::id);
+    if (kept != kept_.end()) return **kept;
+  }
   CachedFrame& loaded = blank_frame();
   versions_.read(id, at, registered, bytes(loaded));
   adopt(loaded, at);
-  if (frame == nullptr && lately_dropped_[id & (lately_dropped_.size() - 1)] != id) put_on_probation(loaded);
   return loaded;
 }
 
+void PageCache::keep_versions_for(Position snapshot) {
+  kept_for_ = snapshot;
+  for (CachedFrame* frame : kept_) {
+    --frame->pins;
+    recycle(*frame);
+  }
+  kept_.clear();
+}
+
 void PageCache::put_on_probation(CachedFrame& frame) {
-  frame.on_probation = true;
-  CachedFrame* oldest = std::exchange(probation_[next_on_probation_++ % probation_.size()], &frame);
-  if (oldest == nullptr || oldest == &frame || !oldest->on_probation || !oldest->listed || oldest->pins > 0)
-    return;
-  lately_dropped_[oldest->id & (lately_dropped_.size() - 1)] = oldest->id;
-  unlist(*oldest);
-  recycle(*oldest);
+  CachedFrame*& place = probation_[next_on_probation_++ % probation_.size()];
+  if (CachedFrame* oldest = place) {
+    lately_dropped_[oldest->id & (lately_dropped_.size() - 1)] = oldest->id;
+    oldest->on_probation = nullptr;
+    if (oldest->pins == 0) {
+      unlist(*oldest);
+      recycle(*oldest);
+    }
+  }
+  place = &frame;
+  frame.on_probation = &place;
 }
 
 CachedFrame* PageCache::try_refresh(CachedFrame& frame, Position at) {
@@ -61,17 +78,20 @@ CachedFrame* PageCache::try_refresh(CachedFrame& frame, Position at) {
     frame.checked = at;
     return &frame;
   }
-  const PageId id = frame.id;
+  if (frame.stamp < kept_for_ && kept_for_ <= frame.checked && kept_.size() < kept_max) {
+    kept_.push_back(&frame);
+    ++frame.pins;
+  }
   CachedFrame* fresh = &frame;
-  unlist(frame);
   if (frame.pins > 0) {
     fresh = &blank_frame();
-    std::ranges::copy(bytes(frame), fresh->bytes);
-    recycle(frame);
+    std::memcpy(fresh->bytes, frame.bytes, page_bytes_);
   }
-  if (!versions_.apply_changes(id, bytes(*fresh))) return nullptr;
+  if (!versions_.apply_changes(frame.id, bytes(*fresh))) {
+    unlist(frame);
+    return nullptr;
+  }
   adopt(*fresh, at);
-  fresh->used = true;
   return fresh;
 }
 
@@ -84,15 +104,21 @@ void PageCache::read_into(PageId id, Position at, bool registered, MutableBytes 
 
 void PageCache::adopt(CachedFrame& frame, Position checked) {
   const PageHeader header = header_of(bytes(frame));
-  frame.used = frame.on_probation = false;
-  if (CachedFrame* superseded = table_.find(header.id)) {
-    frame.used = superseded->used;
-    unlist(*superseded);
-    recycle(*superseded);
-  }
-  frame.id = header.id;
   frame.stamp = header.stamp;
   frame.checked = checked;
+  if (frame.listed) return;
+
+  frame.id = header.id;
+  CachedFrame* superseded = table_.find(frame.id);
+  frame.used = superseded != nullptr && superseded->used;
+  if (superseded != nullptr) {
+    frame.on_probation = std::exchange(superseded->on_probation, nullptr);
+    if (frame.on_probation != nullptr) *frame.on_probation = &frame;
+    unlist(*superseded);
+    recycle(*superseded);
+  } else if (lately_dropped_[frame.id & (lately_dropped_.size() - 1)] != frame.id) {
+    put_on_probation(frame);
+  }
   frame.listed = true;
   table_.insert(frame);
 }
@@ -100,6 +126,7 @@ void PageCache::adopt(CachedFrame& frame, Position checked) {
 void PageCache::unlist(CachedFrame& frame) {
   table_.erase(frame);
   frame.listed = false;
+  if (frame.on_probation != nullptr) *std::exchange(frame.on_probation, nullptr) = nullptr;
 }
 
 CachedFrame& PageCache::blank_frame() {

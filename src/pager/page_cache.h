@@ -12,10 +12,10 @@ namespace wharf {
 
 struct CachedFrame : Frame {
   PageId id = 0;
-  bool listed = false;  // in the cache's table
-  bool used = false;    // since the clock hand last passed
-  bool on_probation = false;
-  Position stamp = 0;  // right for snapshots after `stamp`, up to and including `checked`
+  bool listed = false;                   // in the cache's table
+  bool used = false;                     // since the clock hand last passed
+  CachedFrame** on_probation = nullptr;  // its place there
+  Position stamp = 0;                    // right for snapshots after `stamp`, up to and including `checked`
   Position checked = 0;
   CachedFrame* next = nullptr;  // in its table's bucket
   std::unique_ptr<char[]> storage;
@@ -52,6 +52,9 @@ class PageCache {
 
   void prefetch(PageId first, uint32_t count) const { versions_.main().prefetch(first, count, page_bytes_); }
 
+  // While `snapshot` is not 0, versions that it sees stay at hand when newer ones are read.
+  void keep_versions_for(Position snapshot);
+
   // A frame to build a page in. Pin it before the next call.
   CachedFrame& blank_frame();
   // Makes a finished page the cached version, right up to `checked`.
@@ -74,6 +77,8 @@ class PageCache {
   std::deque<CachedFrame> frames_;
   std::vector<CachedFrame*> spare_;
   size_t hand_ = 0;
+  Position kept_for_ = 0;
+  std::vector<CachedFrame*> kept_;  // each pinned once
   // Most pages are read once. They pass through a few frames that stay in the processor's cache, and only
   // one that is read again soon after it has left them gets a lasting place.
   std::array<CachedFrame*, 32> probation_{};

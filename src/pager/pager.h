@@ -37,8 +37,8 @@ class Lane : public PageReader {
   virtual void unpin() noexcept = 0;
 
   // Calls `build` on the newest pages and orders its edits as one commit, whose position is returned.
-  // Other committers wait while `build` runs, so warm the cache first and keep it short. If they lose
-  // patience and one commits first, `build` is called again on newer pages. The pager may also abandon
+  // If another commit comes first, `build` is called again on newer pages, and then other committers wait
+  // while it runs, so keep it short. The pager may also abandon
   // `build` by throwing through it. If `build` returns false or throws, nothing is ordered, and so too
   // on Errc::busy and Errc::no_space. With no edits, the position that `build` saw is returned.
   // It needs no pin, and leaves one as it is. It waits while another lane is exclusive.

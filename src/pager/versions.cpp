@@ -47,9 +47,8 @@ void Versions::apply_chain(PageId id, MutableBytes page) const {
   if (chain_.empty()) return;
   if (!needs_base()) std::ranges::fill(page, 0);
   for (auto entry = chain_.rbegin(); entry != chain_.rend(); ++entry) {
-    if (!apply_delta(entry->delta(entries_), body_of(page))) {
-      fail(Errc::corrupt, log_.file().path(), "an entry for page ", id, " is malformed; restore a backup");
-    }
+    // A malformed delta spoils the page, which then fails its checksum.
+    if (!apply_delta(entry->delta(entries_), body_of(page))) std::ranges::fill(page, 0);
   }
   store(page.data(), PageHeader{0, id, chain_.front().header.page_checksum, chain_.front().position});
 }

@@ -39,12 +39,15 @@ void ExclusiveGate::acquire(const Deadline& deadline) {
   } while (!region_->exclusive.compare_exchange(0, name_));
   held_ = true;
   stop_waiting();
-  if (planted("exclusive_without_fence")) return;
+  if (!planted("exclusive_without_fence")) fence_committers(region_);
+}
+
+void fence_committers(const Region& region) {
   // A head that has moved is no fence: the mover may go on from its own record to a commit.
-  for (Pair head = region_->head.load();
-       !region_->head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)}) &&
+  for (Pair head = region->head.load();
+       !region->head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)}) &&
        !planted("exclusive_fence_tried_once");) {
-    head = region_->head.load();
+    head = region->head.load();
   }
 }
 

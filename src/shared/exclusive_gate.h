@@ -11,6 +11,9 @@
 
 namespace wharf {
 
+// Makes every committer that has already read the head start again.
+void fence_committers(const Region& region);
+
 class ExclusiveGate {
  public:
   ExclusiveGate(const Region& region, uint32_t slot);

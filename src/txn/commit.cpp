@@ -1,6 +1,7 @@
 #include "txn/commit.h"
 
 #include "base/hooks.h"
+#include "base/trial.h"
 #include "txn/staging.h"
 
 namespace wharf::txn {
@@ -8,6 +9,7 @@ namespace {
 
 // Leaves to compare inside the serial section. It doubles each time that it is too few, so a commit ends.
 constexpr uint64_t first_budget_leaves = 64;
+constexpr size_t few_leaves = 16;
 // A snapshot this far behind the log is a poor guide to the pages that the commit will need.
 constexpr Position stale_log_bytes = 64 << 10;
 // A caller who retries at once would not see a winner that is not durable yet, and would lose again.
@@ -37,8 +39,17 @@ class Commit {
     if (!exclusive()) engine_.claims().await_elders(session_.writes(), rank_, deadline);
   }
 
+  // The commit's rehearsal does well enough for these, without a second snapshot.
+  bool reads_few_leaves() {
+    size_t leaves = 0;
+    return std::ranges::all_of(session_.reads().keys, [&](const Read& read) {
+      return (leaves += std::max<size_t>(read.leaves.size(), 1)) <= few_leaves;
+    });
+  }
+
   bool worth_advancing() {
     if (sometimes("txn.validate_inside")) return false;
+    if (TRIAL("REHEARSE", 1) != 0 && reads_few_leaves() && !sometimes("txn.validate_ahead")) return false;
     return session_.reads().keys.size() > Session::unindexed_reads_max ||
            engine_.pager().ordered() - session_.position() > stale_log_bytes ||
            !untouched(session_.reads(), session_.lane(), session_.position());
