@@ -65,6 +65,10 @@ wharf_status wharf_begin_exclusive(wharf_db* db, wharf_txn** txn) {
   return begin(txn, [&](wharf_txn& handle) { adopt(handle, db->begin_exclusive()); });
 }
 
+wharf_status wharf_begin_exclusive_ordered(wharf_db* db, wharf_txn** txn) {
+  return begin(txn, [&](wharf_txn& handle) { adopt(handle, db->begin_exclusive(Sees::ordered)); });
+}
+
 wharf_status wharf_commit(wharf_txn* txn, wharf_position* position) {
   return commit_and_free(txn, position, [](Transaction& writer) { return writer.commit(); });
 }

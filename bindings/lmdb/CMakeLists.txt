@@ -1,0 +1,13 @@
+find_path(lmdb_include_directory lmdb.h)
+if(NOT lmdb_include_directory)
+  message(STATUS "The drop-in for LMDB is left out: lmdb.h was not found")
+  return()
+endif()
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(wharf_lmdb SHARED ${sources})
+embed_engine(wharf_lmdb)
+target_include_directories(wharf_lmdb SYSTEM PUBLIC ${lmdb_include_directory})
+target_compile_definitions(wharf_lmdb PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
+set_target_properties(wharf_lmdb PROPERTIES OUTPUT_NAME lmdb SOVERSION 0 CXX_VISIBILITY_PRESET hidden
+                                            LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lmdb)

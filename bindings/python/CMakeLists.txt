@@ -1,0 +1,17 @@
+# The tests compare with Debian's python3-lmdb, so they default to the interpreter that it is built for.
+if(WHARF_BUILD_TESTS AND NOT Python3_EXECUTABLE AND EXISTS /usr/bin/python3)
+  set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter to build the Python package for")
+endif()
+find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter Development.Module)
+
+set(package ${PROJECT_BINARY_DIR}/python/wharf)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+Python3_add_library(wharf_python MODULE WITH_SOABI ${sources})
+embed_engine(wharf_python)
+target_compile_definitions(wharf_python PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
+set_target_properties(wharf_python PROPERTIES OUTPUT_NAME _wharf LIBRARY_OUTPUT_DIRECTORY ${package}
+                                              CXX_VISIBILITY_PRESET hidden)
+
+foreach(file __init__.py _wharf.pyi py.typed)
+  configure_file(wharf/${file} ${package}/${file} COPYONLY)
+endforeach()

@@ -1,0 +1,79 @@
+// The mdb_env_copy functions. A copy is one snapshot, bulk loaded into a new database, so it is always
+// compact.
+#include <cstdlib>
+#include <fstream>
+
+#include "lmdb/environment.h"
+
+using namespace wharf;
+using namespace wharf::lmdb;
+
+namespace {
+
+namespace fs = std::filesystem;
+
+// Holds the copy, and its side files, until it is whole.
+class ScratchFolder {
+ public:
+  explicit ScratchFolder(const fs::path& parent) : path_(parent / "wharf-copy-XXXXXX") {
+    if (mkdtemp(path_.data()) == nullptr) refuse(errno, path_.c_str());
+  }
+  ScratchFolder(const ScratchFolder&) = delete;
+  ScratchFolder& operator=(const ScratchFolder&) = delete;
+  ~ScratchFolder() {
+    std::error_code ignored;
+    fs::remove_all(path_, ignored);
+  }
+
+  fs::path file() const { return path_ + "/data.mdb"; }
+
+ private:
+  std::string path_;
+};
+
+// Once the target is closed, its main file alone is the whole database.
+void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
+  if ((flags & ~unsigned{MDB_CP_COMPACT}) != 0) refuse(EINVAL, "a flag is unknown");
+  Snapshot snapshot = env.opened().snapshot();
+  Database target = Database::open(file);
+  for (const std::string& name : snapshot.table_names()) {
+    BulkLoader loader = target.bulk_load(target.table(name));
+    for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) loader.append(key, value);
+    loader.commit();
+  }
+  target.checkpoint();  // closing would too, but could not report a failure
+}
+
+}  // namespace
+
+int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
+  return guarded([&] {
+    const fs::path given = fs::absolute(&required(path));
+    const fs::path file = (required(env).flags & MDB_NOSUBDIR) != 0 ? given : given / "data.mdb";
+    if (fs::exists(file)) refuse(EEXIST, file.c_str());
+    const ScratchFolder scratch(file.parent_path());
+    copy_to_new_file(*env, scratch.file(), flags);
+    fs::rename(scratch.file(), file);
+    if (fsync(Descriptor::open(file.parent_path(), O_RDONLY).number()) != 0) refuse(errno, file.c_str());
+  });
+}
+
+int mdb_env_copyfd2(MDB_env* env, mdb_filehandle_t fd, unsigned flags) {
+  return guarded([&] {
+    const ScratchFolder scratch(fs::temp_directory_path());
+    copy_to_new_file(required(env), scratch.file(), flags);
+    std::ifstream input(scratch.file(), std::ios::binary);
+    for (std::string buffer(1 << 20, '\0'); input.read(buffer.data(), std::ssize(buffer)).gcount() > 0;) {
+      write_all(fd, Bytes(buffer).substr(0, input.gcount()), "cannot write the copy");
+    }
+    if (!input.eof()) refuse(EIO, "cannot read the copy back");
+  });
+}
+
+int mdb_env_copy(MDB_env* env, const char* path) {
+  return mdb_env_copy2(env, path, 0);
+}
+
+int mdb_env_copyfd(MDB_env* env, mdb_filehandle_t fd) {
+  return mdb_env_copyfd2(env, fd, 0);
+}

@@ -1,0 +1,158 @@
+// The functions on whole databases and their handles.
+#include "lmdb/transaction.h"
+
+using namespace wharf;
+using namespace wharf::lmdb;
+
+namespace {
+
+constexpr unsigned duplicate_flags = MDB_DUPSORT | MDB_DUPFIXED | MDB_INTEGERDUP | MDB_REVERSEDUP;
+
+// LMDB takes an existing database's order from the file. Asking for another is refused here.
+void check_order(Bytes name, unsigned stored, unsigned asked) {
+  if (asked == 0 || asked == stored) return;
+  refuse(MDB_INCOMPATIBLE, "\"" + std::string(name) + "\" was created with another key order");
+}
+
+void set_unnamed_order(MDB_txn& txn, unsigned asked) {
+  Handle& handle = txn.handle(unnamed_dbi);
+  if (handle.order == 0) handle.order = txn.env.order_of(txn.reading(), "");
+  if (handle.order == 0 && asked != 0) {
+    const auto first_row = [&](Table table) { return txn.reading().scan(table).first() ? 0 : MDB_NOTFOUND; };
+    if (txn.with_table(handle, first_row) == MDB_NOTFOUND) {
+      handle.order = asked;
+      txn.env.unnamed_order_unsaved = true;
+    }
+  }
+  check_order("", handle.order, asked);
+}
+
+Table create(MDB_txn& txn, Bytes name, unsigned order) {
+  MDB_val key = to_lmdb(name);
+  MDB_val value = to_lmdb("");
+  txn.put(unnamed_dbi, &key, &value, 0);
+  txn.env.save_order(txn.writing(), name, order);
+  return txn.writing().create_table(name);
+}
+
+Table find_or_create(MDB_txn& txn, Bytes name, unsigned flags) {
+  if (name.empty() || name.size() > limits::table_name_bytes_max) {
+    refuse(MDB_BAD_VALSIZE, "a database's name has 1 to 255 bytes");
+  }
+  if (name == notes_table_name) refuse(MDB_INCOMPATIBLE, "that name is reserved");
+  if (const std::optional<Table> table = txn.reading().find_table(name)) return *table;
+  MDB_val key = to_lmdb(name);
+  MDB_val value{};
+  if (mdb_get(&txn, unnamed_dbi, &key, &value) == MDB_SUCCESS) {
+    refuse(MDB_INCOMPATIBLE, "that name is an ordinary key of the unnamed database");
+  }
+  return (flags & MDB_CREATE) != 0 ? create(txn, name, flags & order_flags) : Table{};
+}
+
+int open_named(MDB_txn& txn, Bytes name, unsigned flags, MDB_dbi& dbi) {
+  const std::span<Handle> all = txn.env.handles;
+  const std::span<Handle> named = all.subspan(unnamed_dbi + 1);
+  auto handle = std::ranges::find_if(named, [&](const Handle& it) { return it.open && it.name == name; });
+  if (handle == named.end()) handle = std::ranges::find(named, false, &Handle::open);
+  if (handle == named.end()) refuse(MDB_DBS_FULL, "raise the limit with mdb_env_set_maxdbs");
+
+  const Table table = find_or_create(txn, name, flags);
+  if (table.id == 0) return MDB_NOTFOUND;
+  const unsigned order = txn.env.order_of(txn.reading(), name);
+  check_order(name, order, flags & order_flags);
+  dbi = &*handle - all.data();
+  handle->table_id = table.id;
+  if (handle->order != order) handle->order = order;
+  if (!handle->open) {
+    txn.opened_handles.push_back(dbi);
+    handle->name = name;
+    handle->open = true;
+  }
+  return MDB_SUCCESS;
+}
+
+void delete_named(MDB_txn& txn, const Handle& handle, Table table) {
+  txn.writing().drop_table(table);
+  txn.env.save_order(txn.writing(), handle.name, 0);
+  txn.erase(unnamed_dbi, handle.name);
+}
+
+// Programs seldom check these results, so the transaction fails too, before it can store anything wrongly.
+int refuse_callback(MDB_txn* txn, const char* detail) {
+  return guarded([&] {
+    required(txn).doomed = true;
+    refuse(MDB_INCOMPATIBLE, detail);
+  });
+}
+
+}  // namespace
+
+int mdb_dbi_open(MDB_txn* txn, const char* name, unsigned flags, MDB_dbi* dbi) {
+  return guarded([&] {
+    if ((flags & duplicate_flags) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support sorted duplicates");
+    if ((flags & ~(order_flags | MDB_CREATE)) != 0) refuse(EINVAL, "a flag is unknown");
+    const std::lock_guard lock(required(txn).env.handles_mutex);
+    if (name != nullptr) return open_named(*txn, name, flags, required(dbi));
+    set_unnamed_order(*txn, flags & order_flags);
+    required(dbi) = unnamed_dbi;
+    return MDB_SUCCESS;
+  });
+}
+
+void mdb_dbi_close(MDB_env* env, MDB_dbi dbi) {
+  if (env == nullptr || dbi <= unnamed_dbi || dbi >= env->handles.size()) return;
+  const std::lock_guard lock(env->handles_mutex);
+  env->handles[dbi].open = false;
+}
+
+int mdb_dbi_flags(MDB_txn* txn, MDB_dbi dbi, unsigned* flags) {
+  return guarded([&] { required(flags) = required(txn).handle(dbi).order; });
+}
+
+// Wharf keeps no count of a table's rows, so this walks its keys. It has no page counts to give.
+int mdb_stat(MDB_txn* txn, MDB_dbi dbi, MDB_stat* stat) {
+  return guarded([&] {
+    required(stat) = {.ms_psize = Geometry{}.page_bytes};
+    if (dbi < unnamed_dbi) return;
+    txn->with_table(required(txn).handle(dbi), [&](Table table) {
+      Cursor cursor = txn->reading().scan(table);
+      for (bool on_row = cursor.first(); on_row; on_row = cursor.next()) ++stat->ms_entries;
+      return MDB_SUCCESS;
+    });
+  });
+}
+
+int mdb_drop(MDB_txn* txn, MDB_dbi dbi, int del) {
+  return guarded([&] {
+    if (del != 0 && del != 1) refuse(EINVAL, "del must be 0 or 1");
+    Handle& handle = required(txn).handle(dbi);
+    Transaction& transaction = txn->writing();
+    txn->with_table(handle, [&](Table table) {
+      if (del == 1 && dbi != unnamed_dbi) {
+        delete_named(*txn, handle, table);
+      } else {
+        transaction.erase(table, Range{});
+      }
+      return MDB_SUCCESS;
+    });
+    txn->wrote = true;
+    txn->family.appended = {};
+    if (del == 1) mdb_dbi_close(&txn->env, dbi);
+  });
+}
+
+int mdb_set_compare(MDB_txn* txn, MDB_dbi /*dbi*/, MDB_cmp_func* /*cmp*/) {
+  return refuse_callback(txn, "Wharf does not support custom comparators");
+}
+
+int mdb_set_dupsort(MDB_txn* txn, MDB_dbi /*dbi*/, MDB_cmp_func* /*cmp*/) {
+  return refuse_callback(txn, "Wharf does not support sorted duplicates");
+}
+
+int mdb_set_relfunc(MDB_txn* txn, MDB_dbi /*dbi*/, MDB_rel_func* /*rel*/) {
+  return refuse_callback(txn, "Wharf does not support MDB_FIXEDMAP");
+}
+
+int mdb_set_relctx(MDB_txn* txn, MDB_dbi /*dbi*/, void* /*ctx*/) {
+  return refuse_callback(txn, "Wharf does not support MDB_FIXEDMAP");
+}

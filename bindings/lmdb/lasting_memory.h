@@ -1,0 +1,51 @@
+// Memory whose addresses stay good until the transaction ends, however much of it there is.
+//
+// LMDB hands out pointers into its map. Wharf overwrites pages in place, so the drop-in hands out copies,
+// and a long scan makes more copies than memory holds. The first few blocks come from the heap. Each later
+// one is written, once it is full, to a file with no name, and that part of the file is mapped over it.
+// The addresses and the bytes stay the same, at every instant, and the kernel may now evict them.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "lmdb/descriptor.h"
+
+namespace wharf::lmdb {
+
+class LastingMemory {
+ public:
+  static constexpr size_t alignment = 8;
+
+  // The file goes in `folder` if it can, since a temporary folder may itself be memory.
+  explicit LastingMemory(const std::filesystem::path& folder) : folder_(folder) {}
+  LastingMemory(const LastingMemory&) = delete;
+  LastingMemory& operator=(const LastingMemory&) = delete;
+  ~LastingMemory() { clear(); }
+
+  char* allocate(size_t bytes) {
+    bytes = (bytes + alignment - 1) & ~(alignment - 1);
+    if (bytes > free_.size()) start_block(bytes);
+    return std::exchange(free_, free_.subspan(bytes)).data();
+  }
+
+  bool outgrew_heap() const { return !mapped_.empty(); }
+  void clear() noexcept;
+
+ private:
+  void start_block(size_t bytes_min);
+  void move_to_file(std::span<char> block);
+
+  const std::filesystem::path& folder_;
+  alignas(alignment) char first_[1024];  // enough for most transactions
+  std::span<char> free_ = first_;
+  std::vector<std::unique_ptr<char[]>> heap_;
+  size_t heap_bytes_ = 0;
+  std::vector<std::span<char>> mapped_;
+  size_t moved_blocks_ = 0;  // the first so many of mapped_ are in the file
+  Descriptor file_;
+  off_t file_bytes_ = 0;
+};
+
+}  // namespace wharf::lmdb

@@ -1,0 +1,76 @@
+#include "lmdb/returned_rows.h"
+
+#include <algorithm>
+
+namespace wharf::lmdb {
+namespace {
+
+constexpr size_t slots_min = 1 << 10;
+constexpr size_t slots_max = 1 << 22;  // 64 MiB, for two million rows
+
+uint64_t hash_of(uint64_t table, Bytes key) {
+  return std::hash<Bytes>()(key) ^ table;
+}
+
+}  // namespace
+
+std::optional<Row> ReturnedRows::look_up(uint64_t table, Bytes key) const {
+  const uint64_t hash = hash_of(table, key);
+  for (size_t place = hash;; ++place) {
+    const auto [found_hash, header] = slots_[place & (slots_.size() - 1)];
+    if (header == nullptr) return std::nullopt;
+    if (found_hash != hash || header->table != table) continue;
+    const char* value = reinterpret_cast<const char*>(header + 1);
+    const Row row{{value + header->value_bytes, header->key_bytes}, {value, header->value_bytes}};
+    if (row.key == key) return row;
+  }
+}
+
+void ReturnedRows::insert(Slot slot) {
+  size_t place = slot.hash;
+  while (slots_[place & (slots_.size() - 1)].header != nullptr) ++place;
+  slots_[place & (slots_.size() - 1)] = slot;
+}
+
+// A full table keeps what it has. Replacing rows would leave a repeated scan with no hits at all.
+bool ReturnedRows::make_room() {
+  if (2 * remembered_ < slots_.size()) return true;
+  if (slots_.size() == slots_max) return false;
+  const auto old = std::exchange(slots_, std::vector<Slot>(std::max(slots_min, 2 * slots_.size())));
+  for (const Slot& slot : old) {
+    if (slot.header != nullptr) insert(slot);
+  }
+  return true;
+}
+
+Row ReturnedRows::add(uint64_t table, Bytes key, size_t value_bytes) {
+  const bool remember = unchanging_ && memory_.outgrew_heap() && make_room();
+  char* value = memory_.allocate((remember ? sizeof(Header) : 0) + value_bytes + key.size());
+  if (remember) {
+    const auto* header =
+        new (value) Header{table, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value_bytes)};
+    value += sizeof(Header);
+    insert({hash_of(table, key), header});
+    ++remembered_;
+  }
+  std::ranges::copy(key, value + value_bytes);
+  return {{value + value_bytes, key.size()}, {value, value_bytes}};
+}
+
+Bytes ReturnedRows::copy(Bytes bytes) {
+  char* copy = memory_.allocate(bytes.size());
+  std::ranges::copy(bytes, copy);
+  return {copy, bytes.size()};
+}
+
+void ReturnedRows::forget() noexcept {
+  slots_ = std::vector<Slot>();
+  remembered_ = 0;
+}
+
+void ReturnedRows::clear() noexcept {
+  forget();
+  memory_.clear();
+}
+
+}  // namespace wharf::lmdb

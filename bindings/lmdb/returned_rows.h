@@ -1,0 +1,52 @@
+// The copies of rows that one transaction has returned to its caller.
+//
+// Some programs keep one read transaction for days and read the same rows again and again. So once the
+// copies outgrow the heap, a read transaction remembers where they are, and returns the same copy again.
+#pragma once
+
+#include "lmdb/lasting_memory.h"
+#include "wharf/wharf.h"
+
+namespace wharf::lmdb {
+
+class ReturnedRows {
+ public:
+  ReturnedRows(const std::filesystem::path& folder, bool unchanging)
+      : memory_(folder), unchanging_(unchanging) {}
+
+  // An earlier copy of the row, if one is remembered.
+  std::optional<Row> find(uint64_t table, Bytes key) const {
+    return slots_.empty() ? std::nullopt : look_up(table, key);
+  }
+  // Copies the key, and leaves room for a value that the caller fills in at once.
+  Row add(uint64_t table, Bytes key, size_t value_bytes);
+  Bytes copy(Bytes bytes);
+  char* allocate(size_t bytes) { return memory_.allocate(bytes); }
+
+  // Forgets where the copies are. They stay good.
+  void forget() noexcept;
+  void clear() noexcept;
+
+ private:
+  // In memory a copy is this header, if it is remembered, then the value, then the key.
+  struct Header {
+    uint64_t table;
+    uint32_t key_bytes;
+    uint32_t value_bytes;
+  };
+  struct Slot {
+    uint64_t hash = 0;
+    const Header* header = nullptr;
+  };
+
+  std::optional<Row> look_up(uint64_t table, Bytes key) const;
+  bool make_room();
+  void insert(Slot slot);
+
+  LastingMemory memory_;
+  bool unchanging_;
+  std::vector<Slot> slots_;  // a hash table with linear probing
+  size_t remembered_ = 0;
+};
+
+}  // namespace wharf::lmdb

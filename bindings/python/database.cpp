@@ -1,0 +1,201 @@
+// wharf.Database
+#include "python/objects.h"
+#include "python/reports.h"
+
+namespace wharf::python {
+namespace {
+
+// Rows of a bulk load are gathered with the GIL, and appended without it.
+constexpr size_t batch_bytes_max = 1 << 20;
+constexpr size_t batch_rows_max = 4096;
+
+Options options_of(PyObject* settings) {
+  Options options;
+  options.interrupted = &Released::interrupted;
+  PyObject* name = nullptr;
+  PyObject* value = nullptr;
+  for (Py_ssize_t place = 0; PyDict_Next(settings, &place, &name, &value) != 0;) {
+    bindings::set_option(options, text_of(name), number_of(value));
+  }
+  return options;
+}
+
+// Database(path, settings), where the settings have the names that the C API uses.
+PyObject* construct(PyTypeObject* type, PyObject* arguments, PyObject* /*keywords*/) {
+  return guarded([&] {
+    PyObject* path_object = nullptr;
+    PyObject* settings = nullptr;
+    if (PyArg_ParseTuple(arguments, "OO!", &path_object, &PyDict_Type, &settings) == 0) throw Raised{};
+    const std::filesystem::path path = path_of(path_object);
+    const Options options = options_of(settings);
+
+    Ref object = Object<DatabaseObject>::create(type);
+    DatabaseObject& self = Object<DatabaseObject>::of(object.get());
+    without_gil([&] { self.database = Database::open(path, options); });
+    const Ref reopen_settings = own(PyDict_Copy(settings));
+    if (PyDict_SetItemString(reopen_settings.get(), "create", Py_False) != 0) throw Raised{};
+    self.reopen_arguments =
+        own(Py_BuildValue("yO", std::filesystem::absolute(path).c_str(), reopen_settings.get()));
+    return object;
+  });
+}
+
+Ref reduce(PyObject& object) {
+  return own(PyTuple_Pack(2, Py_TYPE(&object), Object<DatabaseObject>::of(&object).reopen_arguments.get()));
+}
+
+// Runs `call(Database&)` without the GIL, and returns its result.
+auto waiting(const DatabaseObject& self, const auto& call) {
+  Database database = self.handle();
+  std::optional<decltype(call(database))> result;
+  without_gil([&] { result.emplace(call(database)); });
+  return *std::move(result);
+}
+
+// The last to close checkpoints, which can take a while.
+void let_go(DatabaseObject& self) {
+  std::optional<Database> closing = std::exchange(self.database, std::nullopt);
+  if (!closing) return;
+  const Released released;
+  closing.reset();
+}
+
+Ref close(DatabaseObject& self) {
+  let_go(self);
+  check_raised();
+  return none();
+}
+
+Ref exit(DatabaseObject& self, const Arguments& /*exception*/) {
+  return close(self);
+}
+
+Ref table(DatabaseObject& self, const Arguments& arguments) {
+  const std::string name = text_of(arguments.match({"name"})[0]);
+  return to_int(waiting(self, [&](Database& database) { return database.table(name).id; }));
+}
+
+Ref snapshot(DatabaseObject& self) {
+  return wrap_snapshot(self.database ? self.database->snapshot() : self.handle().snapshot());
+}
+
+Ref begin(DatabaseObject& self) {
+  return wrap_transaction(self.handle().begin());
+}
+
+Ref begin_exclusive(DatabaseObject& self) {
+  return wrap_transaction(waiting(self, [](Database& database) { return database.begin_exclusive(); }));
+}
+
+// What the last run of the body returned, and what `update` did.
+auto run_update(DatabaseObject& self, const Arguments& arguments, auto update) {
+  PyObject* body = arguments.match({"body"})[0];
+  Ref result;
+  const auto attempt = [&](Transaction& transaction) {
+    with_gil([&] { result = run_body(body, transaction); });
+  };
+  const auto outcome = waiting(self, [&](Database& database) { return (database.*update)(attempt); });
+  return std::pair(std::move(result), outcome);
+}
+
+Ref update(DatabaseObject& self, const Arguments& arguments) {
+  return run_update(self, arguments, &Database::update).first;
+}
+
+Ref update_deferred(DatabaseObject& self, const Arguments& arguments) {
+  const auto [result, ticket] = run_update(self, arguments, &Database::update_deferred);
+  return own(Py_BuildValue("Ok", result.get(), ticket.position));
+}
+
+Ref wait(DatabaseObject& self, const Arguments& arguments) {
+  const Ticket ticket{number_of(arguments.match({"ticket"})[0])};
+  return to_int(waiting(self, [&](Database& database) { return database.wait(ticket); }));
+}
+
+Ref poll(DatabaseObject& self, const Arguments& arguments) {
+  return to_bool(self.handle().poll({number_of(arguments.match({"ticket"})[0])}));
+}
+
+using Batch = std::vector<std::pair<std::string, std::string>>;
+
+// Empty once there are no more rows.
+Batch next_batch(PyObject* rows) {
+  Batch batch;
+  for (size_t bytes = 0; bytes < batch_bytes_max && batch.size() < batch_rows_max;) {
+    const Ref row(PyIter_Next(rows));
+    if (!row) break;
+    const Ref pair = own(PySequence_Tuple(row.get()));
+    PyObject* key = nullptr;
+    PyObject* value = nullptr;
+    if (PyArg_UnpackTuple(pair.get(), "a row", 2, 2, &key, &value) == 0) throw Raised{};
+    bytes += batch.emplace_back(BytesArgument(key), BytesArgument(value)).second.size();
+  }
+  check_raised();
+  if (PyErr_CheckSignals() != 0) throw Raised{};
+  return batch;
+}
+
+Ref bulk_load(DatabaseObject& self, const Arguments& arguments) {
+  const auto [table_object, iterable] = arguments.match({"table", "rows"});
+  const Table target = table_of(table_object);
+  const Ref rows = own(PyObject_GetIter(iterable));
+  return to_int(waiting(self, [&](Database& database) {
+    BulkLoader loader = database.bulk_load(target);
+    for (Batch batch; !(batch = with_gil([&] { return next_batch(rows.get()); })).empty();) {
+      for (const auto& [key, value] : batch) loader.append(key, value);
+    }
+    return loader.commit();
+  }));
+}
+
+Ref checkpoint(DatabaseObject& self) {
+  Database database = self.handle();
+  without_gil([&] { database.checkpoint(); });
+  return none();
+}
+
+Ref stats(DatabaseObject& self) {
+  return to_python(self.handle().stats());
+}
+
+Ref attachments(DatabaseObject& self) {
+  return to_python(self.handle().attachments());
+}
+
+}  // namespace
+
+DatabaseObject::~DatabaseObject() {
+  let_go(*this);
+}
+
+Database DatabaseObject::handle() const {
+  if (!database) throw Error(Errc::invalid_argument, "this database handle is closed; open another");
+  return *database;
+}
+
+void add_database_type(PyObject* module) {
+  static PyMethodDef methods[] = {
+      method<table>("table", "The table of that name, created if there is none and the handle can write."),
+      method<snapshot>("snapshot", "An unchanging view that holds every commit which has returned."),
+      method<update>("update", "Run body(txn) and commit, again on each conflict. Returns what body did."),
+      method<update_deferred>("update_deferred", "update, without the wait. Returns (result, ticket)."),
+      method<begin>("begin", "A transaction that the caller commits, and retries on ConflictError."),
+      method<begin_exclusive>("begin_exclusive", "A transaction that other commits wait for."),
+      method<wait>("wait", "Wait until a deferred commit is durable."),
+      method<poll>("poll", "Whether a deferred commit is durable by now."),
+      method<bulk_load>("bulk_load", "Fill an empty table, atomically, from rows in ascending key order."),
+      method<checkpoint>("checkpoint", "Copy every commit into the main file. Never needed."),
+      method<stats>("stats", "The state of the whole database, over all processes."),
+      method<attachments>("attachments", "The open handles, over all processes."),
+      method<close>("close", "Close this handle. Transactions that are open go on working."),
+      method<itself>("__enter__"),
+      method<exit>("__exit__"),
+      method<reduce>("__reduce__"),
+      {}};
+  add_type(module, "wharf.Database", sizeof(Object<DatabaseObject>),
+           {slot(Py_tp_doc, "A handle on one database, from wharf.open. It survives fork and pickling."),
+            slot(Py_tp_new, construct), slot(Py_tp_dealloc, Object<DatabaseObject>::destroy),
+            slot(Py_tp_methods, methods)});
+}
+
+}  // namespace wharf::python

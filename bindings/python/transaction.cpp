@@ -1,0 +1,191 @@
+// wharf.Snapshot and wharf.Transaction
+#include "python/objects.h"
+#include "python/reports.h"
+
+namespace wharf::python {
+namespace {
+
+using Holder = Object<TransactionObject>;
+
+PyTypeObject* snapshot_type;
+PyTypeObject* transaction_type;
+
+Ref get(TransactionObject& self, const Arguments& arguments) {
+  const auto [table, key, fallback] = arguments.match({"table", "key", "default"}, 2);
+  const BytesArgument key_bytes(key);
+  NewBytes value;
+  return self.reading().get_into(table_of(table), key_bytes, value) ? value.take() : share(fallback);
+}
+
+Ref find_table(TransactionObject& self, const Arguments& arguments) {
+  const std::string name = text_of(arguments.match({"name"})[0]);
+  const std::optional<Table> table = self.reading().find_table(name);
+  return table ? to_int(table->id) : none();
+}
+
+Ref table_names(TransactionObject& self) {
+  return to_python(self.reading().table_names());
+}
+
+Ref position(TransactionObject& self) {
+  return to_int(self.reading().position());
+}
+
+Ref close(TransactionObject& self) {
+  if (self.writer != nullptr && !self.transaction) self.writer->rollback();
+  self.end();
+  return none();
+}
+
+Ref exit_snapshot(TransactionObject& self, const Arguments& /*exception*/) {
+  return close(self);
+}
+
+Ref put(TransactionObject& self, const Arguments& arguments) {
+  const auto [table, key, value] = arguments.match({"table", "key", "value"});
+  const BytesArgument key_bytes(key);
+  const BytesArgument value_bytes(value);
+  self.writing().put(table_of(table), key_bytes, value_bytes);
+  return none();
+}
+
+Ref erase(TransactionObject& self, const Arguments& arguments) {
+  const auto [table, key] = arguments.match({"table", "key"});
+  const BytesArgument key_bytes(key);
+  self.writing().erase(table_of(table), key_bytes);
+  return none();
+}
+
+Ref erase_range(TransactionObject& self, const Arguments& arguments) {
+  const auto [table, begin, end, prefix] = arguments.match({"table", "begin", "end", "prefix"}, 1);
+  const Range range = range_of(begin, end, prefix);
+  self.writing().erase(table_of(table), range);
+  return none();
+}
+
+Ref add(TransactionObject& self, const Arguments& arguments) {
+  const auto [table, key, amount_object] = arguments.match({"table", "key", "amount"});
+  const BytesArgument key_bytes(key);
+  const int64_t amount = PyLong_AsLong(amount_object);
+  check_raised();
+  self.writing().add(table_of(table), key_bytes, amount);
+  return none();
+}
+
+Ref create_table(TransactionObject& self, const Arguments& arguments) {
+  const std::string name = text_of(arguments.match({"name"})[0]);
+  return to_int(self.writing().create_table(name).id);
+}
+
+Ref drop_table(TransactionObject& self, const Arguments& arguments) {
+  self.writing().drop_table(table_of(arguments.match({"table"})[0]));
+  return none();
+}
+
+Ref savepoint(TransactionObject& self) {
+  return to_int(self.writing().savepoint().id);
+}
+
+Ref rollback_to(TransactionObject& self, const Arguments& arguments) {
+  self.writing().rollback_to({number_of(arguments.match({"savepoint"})[0])});
+  return none();
+}
+
+Ref commit_with(TransactionObject& self, const auto& commit) {
+  Transaction& writer = self.writing();
+  if (!self.transaction) return to_int(commit(writer));  // in the body of an update, so the engine refuses
+  Transaction taken = std::move(writer);
+  self.end();
+  Position committed = 0;
+  without_gil([&] { committed = commit(taken); });
+  return to_int(committed);
+}
+
+Ref commit(TransactionObject& self) {
+  return commit_with(self, [](Transaction& writer) { return writer.commit(); });
+}
+
+Ref commit_deferred(TransactionObject& self) {
+  return commit_with(self, [](Transaction& writer) { return writer.commit_deferred().position; });
+}
+
+Ref exit_transaction(TransactionObject& self, const Arguments& arguments) {
+  const bool raised = arguments.match({"type", "value", "traceback"})[0] != Py_None;
+  if (!raised && self.writer != nullptr) commit(self);
+  return close(self);
+}
+
+}  // namespace
+
+void TransactionObject::end() noexcept {
+  for (CursorObject* cursor : cursors) cursor->cursor.reset();
+  reader = writer = nullptr;
+  snapshot.reset();
+  transaction.reset();
+}
+
+void TransactionObject::fail_ended() {
+  throw Error(Errc::invalid_argument, "this snapshot or transaction has ended; begin another");
+}
+
+Ref wrap_snapshot(Snapshot snapshot) {
+  Ref object = Holder::create(snapshot_type);
+  TransactionObject& self = Holder::of(object.get());
+  self.reader = &self.snapshot.emplace(std::move(snapshot));
+  return object;
+}
+
+Ref wrap_transaction(Transaction transaction) {
+  Ref object = Holder::create(transaction_type);
+  TransactionObject& self = Holder::of(object.get());
+  self.reader = self.writer = &self.transaction.emplace(std::move(transaction));
+  return object;
+}
+
+Ref run_body(PyObject* body, Transaction& transaction) {
+  struct Loan {
+    ~Loan() { Holder::of(object.get()).end(); }
+    Ref object;
+  };
+  const Loan loan{Holder::create(transaction_type)};
+  TransactionObject& self = Holder::of(loan.object.get());
+  self.reader = self.writer = &transaction;
+  return call_back(body, {loan.object.get()});
+}
+
+void add_transaction_types(PyObject* module) {
+  static PyMethodDef reading[] = {
+      method<get>("get", "The value under the key, or the default if there is none."),
+      method<open_cursor>("scan", "A cursor over the keys that have the prefix, from begin up to end."),
+      method<find_table>("find_table", "The table of that name, or None."),
+      method<table_names>("table_names", "The names of all tables, in order."),
+      method<position>("position", "It sees exactly the commits at or below this position."),
+      method<close>("close", "End it, rolling back any writes."),
+      method<itself>("__enter__"),
+      method<exit_snapshot>("__exit__"),
+      {}};
+  static PyMethodDef writing[] = {
+      method<put>("put", "Set the value under the key."),
+      method<erase>("erase", "Remove the key, if it is there."),
+      method<erase_range>("erase_range", "Remove the keys that scan would visit."),
+      method<add>("add", "Add to an 8-byte little-endian counter. Adds never conflict with each other."),
+      method<create_table>("create_table", "The table of that name, created if there is none."),
+      method<drop_table>("drop_table", "Remove the table and its rows."),
+      method<savepoint>("savepoint", "Mark a place for rollback_to."),
+      method<rollback_to>("rollback_to", "Undo the writes made since the savepoint."),
+      method<commit>("commit", "Commit durably, and return the commit's position."),
+      method<commit_deferred>("commit_deferred", "Order the commit, and return a ticket for Database.wait."),
+      method<close>("rollback", "End it without committing."),
+      method<exit_transaction>("__exit__"),
+      {}};
+  snapshot_type = add_type(module, "wharf.Snapshot", sizeof(Holder),
+                           {slot(Py_tp_doc, "An unchanging view of the database. It holds up no writer."),
+                            slot(Py_tp_dealloc, Holder::destroy), slot(Py_tp_methods, reading)});
+  transaction_type =
+      add_type(module, "wharf.Transaction", sizeof(Holder),
+               {slot(Py_tp_doc, "A snapshot plus its own writes. A with block commits it, unless it raises."),
+                slot(Py_tp_dealloc, Holder::destroy), slot(Py_tp_methods, writing)},
+               snapshot_type);
+}
+
+}  // namespace wharf::python

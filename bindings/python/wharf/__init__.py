@@ -1,0 +1,37 @@
+"""An ordered, transactional key-value store in one file, shared by many processes.
+
+    db = wharf.open("yard.db")
+    boxes = db.table("boxes")
+    db.update(lambda txn: txn.put(boxes, b"k", b"v"))
+    with db.snapshot() as snap:
+        print(snap.get(boxes, b"k"))
+"""
+
+import os
+from typing import NewType
+
+from ._wharf import *  # noqa: F401, F403
+from ._wharf import Database, __version__ as __version__  # noqa: F401
+
+Table = NewType("Table", int)
+"""Names a table, in any transaction of any process on the same database."""
+
+_FOREVER_NS = 2**63 - 1
+
+
+def open(
+    path: str | bytes | os.PathLike[str] | os.PathLike[bytes],
+    *,
+    create: bool = True,
+    read_only: bool = False,
+    timeout: float | None = 10.0,
+    **sizes: int,
+) -> Database:
+    """Open a database, recovering it if need be.
+
+    `timeout` is the longest that any one call waits, in seconds; None is no limit. `sizes` are any of
+    log_bytes_max, retained_bytes_max, cache_pages, checkpoint_bytes, index_buckets, page_bytes and
+    segment_bytes.
+    """
+    timeout_ns = _FOREVER_NS if timeout is None else int(min(timeout * 1e9, _FOREVER_NS))
+    return Database(path, {"create": create, "read_only": read_only, "timeout_ns": timeout_ns, **sizes})

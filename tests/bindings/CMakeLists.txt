@@ -1,0 +1,60 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+function(add_suite name library)
+  add_executable(${name}-tests ${ARGN})
+  target_include_directories(${name}-tests PRIVATE ..)
+  target_link_libraries(${name}-tests PRIVATE ${library} GTest::gtest_main GTest::gmock)
+  gtest_discover_tests(${name}-tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)
+endfunction()
+
+# A program that was not built with the sanitizers needs their runtime loaded first, and leaks by design.
+set(environment PYTHONPATH=${PROJECT_BINARY_DIR}/python PYTHONDONTWRITEBYTECODE=1)
+if(WHARF_SANITIZE)
+  list(APPEND environment ASAN_OPTIONS=detect_leaks=0)
+  foreach(runtime libasan.so libstdc++.so)
+    execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=${runtime} OUTPUT_VARIABLE path
+                    OUTPUT_STRIP_TRAILING_WHITESPACE)
+    string(APPEND preload "${path}:")
+  endforeach()
+  list(APPEND environment LD_PRELOAD=${preload})
+endif()
+
+function(add_script name)
+  add_test(NAME ${name} COMMAND ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 300 ENVIRONMENT "${environment}")
+endfunction()
+
+file(GLOB c_sources CONFIGURE_DEPENDS c_*_test.cpp)
+add_suite(c wharf::shared ${c_sources})
+
+if(TARGET wharf_python)
+  find_package(Python3 REQUIRED COMPONENTS Interpreter)
+  file(GLOB scripts CONFIGURE_DEPENDS python_*_test.py)
+  foreach(script IN LISTS scripts)
+    string(REGEX REPLACE ".*python_(.*)_test.py" "python.\\1" name ${script})
+    add_script(${name} ${Python3_EXECUTABLE} ${script})
+  endforeach()
+  foreach(example job_queue report)
+    add_script(examples.${example}.py
+               sh -c [[folder=$(mktemp -d) && "$0" "$1" "$folder/example.db" && rm -r "$folder"]]
+               ${Python3_EXECUTABLE} ${PROJECT_SOURCE_DIR}/examples/${example}.py)
+  endforeach()
+endif()
+
+if(TARGET wharf_lmdb)
+  add_suite(lmdb wharf_lmdb lmdb_test.cpp)
+
+  # Linked with the real LMDB, and then run on each library.
+  find_library(real_lmdb_library lmdb REQUIRED)
+  add_executable(lmdb-trace lmdb_trace.cpp)
+  target_link_libraries(lmdb-trace PRIVATE ${real_lmdb_library})
+
+  set(drop_in $<TARGET_FILE_DIR:wharf_lmdb>)
+  add_script(lmdb.answers_as_the_real_library_does ./lmdb_compare.sh ${drop_in} $<TARGET_FILE:lmdb-trace>)
+  if(NOT WHARF_SANITIZE)
+    set(downloads ${CMAKE_CURRENT_BINARY_DIR}/downloads)
+    add_script(lmdb.python3_lmdb_passes_its_own_tests ./lmdb_python.sh ${drop_in} ${downloads})
+    add_script(lmdb.postmap_works ./lmdb_postmap.sh ${drop_in} ${downloads})
+  endif()
+endif()

@@ -1,0 +1,170 @@
+#include "bindings/c_fixture.h"
+
+namespace wharf::test {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+TEST_F(CApi, ReadsBackWhatItCommitted) {
+  const wharf_position committed = put(std::string("a\0b", 3), "");
+  EXPECT_EQ(get(std::string("a\0b", 3)), "");
+  EXPECT_EQ(get("a"), std::nullopt);
+
+  wharf_position seen = 0;
+  wharf_txn* txn = snapshot();
+  EXPECT_EQ(wharf_txn_position(txn, &seen), WHARF_OK);
+  EXPECT_GE(seen, committed);
+  wharf_end(txn);
+}
+
+TEST_F(CApi, ReportsAConflictWithItsMessage) {
+  wharf_txn* loser = begin();
+  wharf_bytes value{};
+  EXPECT_EQ(wharf_get(loser, table, bytes("k"), &value), WHARF_ABSENT);
+  EXPECT_EQ(wharf_put(loser, table, bytes("k"), bytes("loser")), WHARF_OK);
+  put("k", "winner");
+  EXPECT_EQ(wharf_commit(loser, nullptr), WHARF_CONFLICT);
+  EXPECT_THAT(wharf_error_message(), HasSubstr(path));
+  EXPECT_EQ(get("k"), "winner");
+}
+
+TEST_F(CApi, EveryStatusKeepsItsNumber) {
+  std::string names;
+  for (wharf_status status = -1; status <= 13; ++status)
+    names += std::string(wharf_status_name(status)) + " ";
+  EXPECT_EQ(names,
+            "absent ok conflict busy no_space outcome_unknown snapshot_expired corrupt limit_exceeded "
+            "invalid_argument not_found read_only incompatible interrupted io ");
+}
+
+TEST_F(CApi, UpdateRerunsItsBodyAfterAConflict) {
+  int runs = 0;
+  auto body = [&](wharf_txn* txn) {
+    wharf_bytes value = bytes("none");
+    wharf_get(txn, table, bytes("k"), &value);
+    const std::string seen = text(value);
+    if (++runs == 1) put("k", "other");
+    return wharf_put(txn, table, bytes("k"), bytes(seen + "+"));
+  };
+  EXPECT_EQ(wharf_update(db, call<decltype(body), wharf_txn*>, &body, nullptr), WHARF_OK);
+  EXPECT_EQ(runs, 2);
+  EXPECT_EQ(get("k"), "other+");
+}
+
+TEST_F(CApi, ABodysOwnStatusRollsBackAndIsReturned) {
+  auto body = [&](wharf_txn* txn) {
+    wharf_put(txn, table, bytes("k"), bytes("v"));
+    EXPECT_EQ(wharf_commit(txn, nullptr), WHARF_INVALID_ARGUMENT);
+    return 1234;
+  };
+  EXPECT_EQ(wharf_update(db, call<decltype(body), wharf_txn*>, &body, nullptr), 1234);
+  EXPECT_EQ(get("k"), std::nullopt);
+}
+
+TEST_F(CApi, CursorsWalkRangesBothWaysAndOutliveTheirTransaction) {
+  for (const char* key : {"a", "b1", "b2", "b3", "c"}) put(key, key);
+  wharf_txn* txn = snapshot();
+  wharf_cursor* cursor = nullptr;
+  ASSERT_EQ(wharf_scan_prefix(txn, table, bytes("b"), &cursor), WHARF_OK);
+  wharf_bytes key{};
+  wharf_bytes value{};
+  const auto at = [&](wharf_status status) { return status == WHARF_OK ? text(key) : "-"; };
+  EXPECT_EQ(at(wharf_cursor_current(cursor, &key, nullptr)), "-");
+  EXPECT_EQ(at(wharf_cursor_last(cursor, &key, nullptr)), "b3");
+  EXPECT_EQ(at(wharf_cursor_previous(cursor, &key, nullptr)), "b2");
+  EXPECT_EQ(at(wharf_cursor_seek_before(cursor, bytes("b2"), &key, nullptr)), "b1");
+  EXPECT_EQ(at(wharf_cursor_seek(cursor, bytes("b25"), &key, &value)), "b3");
+  EXPECT_EQ(text(value), "b3");
+  EXPECT_EQ(at(wharf_cursor_next(cursor, &key, nullptr)), "-");
+  wharf_end(txn);
+  EXPECT_EQ(wharf_cursor_first(cursor, &key, nullptr), WHARF_INVALID_ARGUMENT);
+  wharf_cursor_close(cursor);
+}
+
+TEST_F(CApi, ErasesAddsAndSavepointsTakeEffect) {
+  for (const char* key : {"a", "b1", "b2", "c", "d", "e"}) put(key, key);
+  wharf_txn* txn = nullptr;
+  ASSERT_EQ(wharf_begin_exclusive(db, &txn), WHARF_OK);
+  const wharf_bytes from = bytes("d");
+  uint64_t savepoint = 0;
+  EXPECT_EQ(wharf_erase(txn, table, bytes("a")), WHARF_OK);
+  EXPECT_EQ(wharf_erase_prefix(txn, table, bytes("b")), WHARF_OK);
+  EXPECT_EQ(wharf_erase_range(txn, table, &from, nullptr), WHARF_OK);
+  EXPECT_EQ(wharf_add(txn, table, bytes("n"), 'A'), WHARF_OK);
+  EXPECT_EQ(wharf_savepoint(txn, &savepoint), WHARF_OK);
+  EXPECT_EQ(wharf_erase_range(txn, table, nullptr, nullptr), WHARF_OK);
+  EXPECT_EQ(wharf_rollback_to(txn, savepoint), WHARF_OK);
+  wharf_position ticket = 0;
+  ASSERT_EQ(wharf_commit_deferred(txn, &ticket), WHARF_OK);
+  EXPECT_EQ(wharf_wait(db, ticket), WHARF_OK);
+  EXPECT_EQ(wharf_poll(db, ticket), WHARF_OK);
+  EXPECT_THAT(keys(), ElementsAre("c", "n"));
+  EXPECT_EQ(get("n"), std::string("A\0\0\0\0\0\0\0", 8));
+}
+
+TEST_F(CApi, TablesAreCreatedListedAndDropped) {
+  wharf_txn* txn = begin();
+  wharf_table created = 0;
+  wharf_table found = 0;
+  EXPECT_EQ(wharf_create_table(txn, "new", &created), WHARF_OK);
+  EXPECT_EQ(wharf_drop_table(txn, table), WHARF_OK);
+  EXPECT_EQ(wharf_find_table(txn, "t", &found), WHARF_ABSENT);
+  Fields fields;
+  EXPECT_EQ(wharf_list_tables(txn, Fields::add, &fields), WHARF_OK);
+  EXPECT_EQ(fields["name"], "new");
+  EXPECT_EQ(fields["id"], std::to_string(created));
+  EXPECT_EQ(wharf_put(txn, table, bytes("k"), bytes("v")), WHARF_NOT_FOUND);
+  wharf_end(txn);
+}
+
+TEST_F(CApi, ABulkLoadAppearsOnlyOnceCommitted) {
+  wharf_loader* loader = nullptr;
+  ASSERT_EQ(wharf_bulk_load(db, table, &loader), WHARF_OK);
+  EXPECT_EQ(wharf_loader_append(loader, bytes("b"), bytes("1")), WHARF_OK);
+  EXPECT_EQ(wharf_loader_append(loader, bytes("a"), bytes("2")), WHARF_INVALID_ARGUMENT);
+  EXPECT_THAT(keys(), ElementsAre());
+  EXPECT_EQ(wharf_loader_commit(loader, nullptr), WHARF_OK);
+  EXPECT_THAT(keys(), ElementsAre("b"));
+}
+
+TEST_F(CApi, ASnapshotRefusesWrites) {
+  wharf_txn* txn = snapshot();
+  EXPECT_EQ(wharf_put(txn, table, bytes("k"), bytes("v")), WHARF_READ_ONLY);
+  EXPECT_EQ(wharf_commit(txn, nullptr), WHARF_READ_ONLY);
+}
+
+TEST_F(CApi, OptionsAreCheckedAndObeyed) {
+  wharf_options* options = nullptr;
+  ASSERT_EQ(wharf_options_create(&options), WHARF_OK);
+  EXPECT_EQ(wharf_options_set(options, "no_such_option", 1), WHARF_INVALID_ARGUMENT);
+  EXPECT_EQ(wharf_options_set(options, "cache_pages", uint64_t{1} << 40), WHARF_INVALID_ARGUMENT);
+  EXPECT_EQ(wharf_options_set(options, "create", 0), WHARF_OK);
+  EXPECT_EQ(wharf_options_set(options, "timeout_ns", UINT64_MAX), WHARF_OK);
+  auto always = [] { return 1; };
+  EXPECT_EQ(wharf_options_set_interrupted(options, call<decltype(always)>, &always), WHARF_OK);
+
+  wharf_db* second = nullptr;
+  EXPECT_EQ(wharf_open(folder.file("absent.db").c_str(), options, &second), WHARF_NOT_FOUND);
+  ASSERT_EQ(wharf_open(path.c_str(), options, &second), WHARF_OK);
+  wharf_options_destroy(options);
+  wharf_txn* holder = nullptr;
+  wharf_txn* waiter = nullptr;
+  ASSERT_EQ(wharf_begin_exclusive_ordered(db, &holder), WHARF_OK);
+  EXPECT_EQ(wharf_begin_exclusive(second, &waiter), WHARF_INTERRUPTED);
+  wharf_end(holder);
+  wharf_close(second);
+}
+
+TEST_F(CApi, StatsAndAttachmentsGoByName) {
+  const wharf_position committed = put("k", "v");
+  EXPECT_EQ(wharf_checkpoint(db), WHARF_OK);
+  Fields fields;
+  EXPECT_EQ(wharf_stats(db, Fields::add, &fields), WHARF_OK);
+  EXPECT_GE(std::stoull(fields["horizon"]), committed);
+  EXPECT_EQ(wharf_attachments(db, Fields::add, &fields), WHARF_OK);
+  EXPECT_EQ(fields["process_id"], std::to_string(getpid()));
+}
+
+}  // namespace
+}  // namespace wharf::test

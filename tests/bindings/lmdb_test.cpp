@@ -1,0 +1,254 @@
+// What the drop-in promises beyond LMDB's answers, which lmdb_compare.sh covers.
+#include <gmock/gmock.h>
+#include <lmdb.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "support/temp_dir.h"
+
+namespace wharf::test {
+namespace {
+
+using ::testing::HasSubstr;
+
+MDB_val to_lmdb(std::string_view text) {
+  return {text.size(), const_cast<char*>(text.data())};
+}
+
+std::string_view text_of(MDB_val value) {
+  return {static_cast<const char*>(value.mv_data), value.mv_size};
+}
+
+struct DropIn : ::testing::Test {
+  void SetUp() override { ASSERT_EQ(open(folder.path()), 0); }
+  void TearDown() override { mdb_env_close(env); }
+
+  int open(const std::string& path, unsigned flags = 0) {
+    mdb_env_close(env);
+    mdb_env_create(&env);
+    mdb_env_set_maxdbs(env, 4);
+    mdb_env_set_mapsize(env, 4096);
+    return mdb_env_open(env, path.c_str(), flags, 0600);
+  }
+  MDB_txn* begin(unsigned flags = 0) const {
+    MDB_txn* txn = nullptr;
+    EXPECT_EQ(mdb_txn_begin(env, nullptr, flags, &txn), 0);
+    return txn;
+  }
+  int put(MDB_txn* txn, std::string_view key_text, std::string_view value_text, unsigned flags = 0) const {
+    MDB_val key = to_lmdb(key_text);
+    MDB_val value = to_lmdb(value_text);
+    return mdb_put(txn, dbi, &key, &value, flags);
+  }
+  std::string_view get(MDB_txn* txn, std::string_view key_text) const {
+    MDB_val key = to_lmdb(key_text);
+    MDB_val value = to_lmdb("absent");
+    EXPECT_THAT(mdb_get(txn, dbi, &key, &value), ::testing::AnyOf(0, MDB_NOTFOUND));
+    return text_of(value);
+  }
+
+  static constexpr size_t row_bytes = 16'000;
+  static std::string key_of(size_t row) { return std::to_string(1'000'000'000 + row); }
+  static std::string value_of(size_t row) {
+    return key_of(row) + std::string(row_bytes, static_cast<char>(row));
+  }
+  void load(size_t rows) const {
+    for (size_t row = 0; row < rows;) {
+      MDB_txn* txn = begin();
+      for (const size_t end = std::min(rows, row + 1000); row < end; ++row) {
+        ASSERT_EQ(put(txn, key_of(row), value_of(row), MDB_APPEND), 0);
+      }
+      ASSERT_EQ(mdb_txn_commit(txn), 0);
+    }
+  }
+  std::vector<std::pair<MDB_val, MDB_val>> scan(MDB_txn* txn) const {
+    std::vector<std::pair<MDB_val, MDB_val>> rows;
+    MDB_cursor* cursor = nullptr;
+    EXPECT_EQ(mdb_cursor_open(txn, dbi, &cursor), 0);
+    int code = 0;
+    for (MDB_val key, value; (code = mdb_cursor_get(cursor, &key, &value, MDB_NEXT)) == 0;) {
+      rows.emplace_back(key, value);
+    }
+    EXPECT_EQ(code, MDB_NOTFOUND) << mdb_strerror(code);
+    mdb_cursor_close(cursor);
+    return rows;
+  }
+
+  TempDir folder;
+  MDB_env* env = nullptr;
+  MDB_dbi dbi = 1;
+};
+
+// Lets this process have only so much more memory that the kernel cannot evict.
+void cap_memory_growth([[maybe_unused]] size_t bytes) {
+#ifndef __SANITIZE_ADDRESS__  // its allocator holds on to what is freed
+  std::ifstream status("/proc/self/status");
+  size_t used_kb = 0;
+  for (std::string word; status >> word;) {
+    if (word == "VmData:") status >> used_kb;
+  }
+  const rlimit limit{used_kb * 1024 + bytes, RLIM_INFINITY};
+  ASSERT_EQ(setrlimit(RLIMIT_DATA, &limit), 0);
+#endif
+}
+
+// WHARF_SCAN_MB=10000 runs it at full size.
+TEST_F(DropIn, EveryPointerOutlastsAScanLargerThanMemory) {
+  const char* asked = std::getenv("WHARF_SCAN_MB");
+  const size_t rows = (asked != nullptr ? std::stoul(asked) : 400) * 1'000'000 / row_bytes;
+  load(rows);
+  ASSERT_EQ(open(folder.path()), 0);
+  MDB_txn* reader = begin(MDB_RDONLY);
+  const auto use_every_pointer = [&] {
+    cap_memory_growth(160 << 20);
+    const auto returned = scan(reader);
+    MDB_txn* writer = begin();
+    for (size_t row = 0; row < rows; row += rows / 100) put(writer, key_of(row), "changed");
+    EXPECT_EQ(mdb_txn_commit(writer), 0);
+
+    ASSERT_EQ(returned.size(), rows);
+    for (size_t row = 0; row < rows; ++row) {
+      ASSERT_TRUE(text_of(returned[row].first) == key_of(row) &&
+                  text_of(returned[row].second) == value_of(row));
+    }
+  };
+  use_every_pointer();
+  const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
+  setrlimit(RLIMIT_DATA, &none);
+  mdb_txn_abort(reader);
+}
+
+TEST_F(DropIn, ALongTransactionDoesNotCopyTheSameRowsForever) {
+  load(3000);
+  MDB_txn* reader = begin(MDB_RDONLY);
+  scan(reader);
+  const auto second = scan(reader);
+  const auto third = scan(reader);
+  for (size_t row = 0; row < third.size(); ++row) {
+    ASSERT_EQ(third[row].second.mv_data, second[row].second.mv_data);
+    ASSERT_EQ(get(reader, key_of(row)).data(), second[row].second.mv_data);
+    ASSERT_EQ(text_of(third[row].second), value_of(row));
+  }
+  mdb_txn_abort(reader);
+}
+
+TEST_F(DropIn, WhatIsUnsupportedIsRefusedAndCannotBeIgnored) {
+  MDB_txn* txn = begin();
+  MDB_dbi other = 0;
+  EXPECT_EQ(mdb_dbi_open(txn, "d", MDB_CREATE | MDB_DUPSORT, &other), MDB_INCOMPATIBLE);
+  EXPECT_THAT(mdb_strerror(MDB_INCOMPATIBLE), HasSubstr("sorted duplicates"));
+  EXPECT_EQ(put(txn, "k", "v"), 0);
+  EXPECT_EQ(mdb_set_compare(txn, dbi, [](const MDB_val*, const MDB_val*) { return 0; }), MDB_INCOMPATIBLE);
+  EXPECT_EQ(put(txn, "l", "v"), MDB_BAD_TXN);
+  EXPECT_EQ(mdb_txn_commit(txn), MDB_BAD_TXN);
+  txn = begin(MDB_RDONLY);
+  EXPECT_EQ(get(txn, "k"), "absent");
+  mdb_txn_abort(txn);
+  EXPECT_EQ(open(folder.path(), MDB_FIXEDMAP), MDB_INCOMPATIBLE);
+}
+
+TEST_F(DropIn, KeyOrdersLastAcrossReopening) {
+  MDB_txn* txn = begin();
+  ASSERT_EQ(mdb_dbi_open(txn, nullptr, MDB_REVERSEKEY, &dbi), 0);
+  for (const char* key : {"az", "za"}) put(txn, key, "");
+  MDB_dbi named = 0;
+  ASSERT_EQ(mdb_dbi_open(txn, "om", MDB_CREATE | MDB_INTEGERKEY, &named), 0);
+  ASSERT_EQ(mdb_txn_commit(txn), 0);
+
+  ASSERT_EQ(open(folder.path(), MDB_RDONLY), 0);
+  txn = begin(MDB_RDONLY);
+  std::string keys;
+  for (const auto& [key, value] : scan(txn)) keys += text_of(key);
+  EXPECT_EQ(keys, "zaomaz");
+  EXPECT_EQ(mdb_dbi_open(txn, "om", MDB_REVERSEKEY, &named), MDB_INCOMPATIBLE);
+  unsigned flags = 0;
+  ASSERT_EQ(mdb_dbi_open(txn, "om", 0, &named), 0);
+  EXPECT_EQ(mdb_dbi_flags(txn, named, &flags), 0);
+  EXPECT_EQ(flags, MDB_INTEGERKEY);
+  mdb_txn_abort(txn);
+}
+
+TEST_F(DropIn, AHandleFollowsItsNameWhenAnotherEnvironmentRecreatesIt) {
+  const auto create_with = [&](std::string_view value, bool drop_first) {
+    MDB_txn* txn = begin();
+    ASSERT_EQ(mdb_dbi_open(txn, "d", MDB_CREATE, &dbi), 0);
+    if (drop_first) mdb_drop(txn, dbi, 1);
+    ASSERT_EQ(mdb_dbi_open(txn, "d", MDB_CREATE, &dbi), 0);
+    put(txn, "k", value);
+    ASSERT_EQ(mdb_txn_commit(txn), 0);
+  };
+  create_with("old", false);
+  MDB_env* first = std::exchange(env, nullptr);
+  ASSERT_EQ(open(folder.path()), 0);
+  create_with("new", true);
+  mdb_env_close(std::exchange(env, first));
+
+  MDB_txn* txn = begin(MDB_RDONLY);
+  EXPECT_EQ(get(txn, "k"), "new");
+  mdb_txn_abort(txn);
+}
+
+TEST_F(DropIn, AKilledWriterAndReaderLeaveNothingBehind) {
+  const pid_t child = fork();
+  if (child == 0) {
+    begin(MDB_RDONLY);
+    put(begin(), "k", "never committed");
+    raise(SIGKILL);
+  }
+  ASSERT_EQ(waitpid(child, nullptr, 0), child);
+  MDB_txn* txn = begin();
+  EXPECT_EQ(get(txn, "k"), "absent");
+  EXPECT_EQ(mdb_txn_commit(txn), 0);
+  MDB_envinfo info{};
+  EXPECT_EQ(mdb_env_info(env, &info), 0);
+  EXPECT_EQ(info.me_numreaders, 0);
+}
+
+TEST_F(DropIn, WritersTakeTurnsAndReadersSeeEachCommitAtOnce) {
+  constexpr int writers = 4;
+  constexpr int commits_each = 100;
+  const auto count = [&](MDB_txn* txn) { return std::atoi(std::string(get(txn, "n")).c_str()); };
+  std::vector<std::jthread> threads(writers);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int commit = 0; commit < commits_each; ++commit) {
+        MDB_txn* txn = begin();
+        const int next = count(txn) + 1;
+        EXPECT_EQ(mdb_txn_id(txn), next);
+        put(txn, "n", std::to_string(next));
+        EXPECT_EQ(mdb_txn_commit(txn), 0);
+        txn = begin(MDB_RDONLY);
+        EXPECT_GE(count(txn), next);
+        mdb_txn_abort(txn);
+      }
+    });
+  }
+  threads.clear();
+  MDB_txn* txn = begin(MDB_RDONLY);
+  EXPECT_EQ(count(txn), writers * commits_each);
+  mdb_txn_abort(txn);
+}
+
+TEST_F(DropIn, AFlippedByteIsReportedAndNotServed) {
+  MDB_txn* txn = begin();
+  put(txn, "k", "a value to damage");
+  ASSERT_EQ(mdb_txn_commit(txn), 0);
+  mdb_env_close(std::exchange(env, nullptr));
+  std::fstream file(folder.file("data.mdb"), std::ios::in | std::ios::out | std::ios::binary);
+  const std::string contents{std::istreambuf_iterator<char>(file), {}};
+  file.seekp(static_cast<std::streamoff>(contents.find("to damage"))).put('T').flush();
+
+  ASSERT_EQ(open(folder.path()), 0);
+  txn = begin(MDB_RDONLY);
+  MDB_val key = to_lmdb("k");
+  MDB_val value{};
+  EXPECT_EQ(mdb_get(txn, dbi, &key, &value), MDB_CORRUPTED);
+  mdb_txn_abort(txn);
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,16 @@
+# Each test uses Wharf from outside the checkout, as another project would. Sanitized builds are not shipped.
+if(WHARF_SANITIZE OR NOT WHARF_INSTALL)
+  return()
+endif()
+
+# These compile the whole engine again, so they take a share of the cores, and start first.
+cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
+math(EXPR jobs "(${cores} + 7) / 4")
+
+foreach(way installed deb fetch_content_with_clang pip)
+  add_test(NAME packaging.${way}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/${way}.sh ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR})
+  set_tests_properties(packaging.${way} PROPERTIES TIMEOUT 900 ENVIRONMENT CMAKE_BUILD_PARALLEL_LEVEL=${jobs})
+endforeach()
+set_tests_properties(packaging.fetch_content_with_clang packaging.pip PROPERTIES PROCESSORS ${jobs} COST 100)
+set_tests_properties(packaging.installed packaging.deb PROPERTIES RESOURCE_LOCK install_manifest)

@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# An installed Wharf works through find_package and pkg-config, static and shared, and exports only its API.
+# shellcheck source=tests/packaging/common.sh
+source "$(dirname "$0")/common.sh"
+
+cmake --install "$build_folder" --prefix "$work/elsewhere"
+mv elsewhere prefix # it may be moved
+library_folder=$(dirname "$(find "$work/prefix" -name libwharf.so)")
+[[ ! -e $library_folder/liblmdb.so.0 ]]
+
+for library in wharf::wharf wharf::shared; do
+  build_and_test examples -DCMAKE_PREFIX_PATH="$work/prefix" -DEXAMPLES_LIBRARY=$library
+done
+
+export PKG_CONFIG_PATH=$library_folder/pkgconfig
+read -ra shared <<<"$(pkg-config --cflags --libs wharf)"
+read -ra static <<<"$(pkg-config --static --cflags --libs wharf | sed 's/-lwharf/-l:libwharf.a/')"
+c++ -std=c++20 examples/job_queue.cpp "${shared[@]}" -o job_queue
+LD_LIBRARY_PATH=$library_folder ./job_queue jobs.db
+cc -std=gnu99 -Wall -Wextra -pedantic -Werror examples/counter.c "${static[@]}" -o counter
+./counter counter.db
+
+# Every name in an exported symbol is in a public header, and every C function that is declared is there.
+nm --dynamic --defined-only --demangle --format=just-symbols "$library_folder/libwharf.so" >exported
+if grep -v '^wharf\|for wharf::Error$' exported; then exit 1; fi
+sed 's/[[(].*//' exported | if grep '::.*::.*::'; then exit 1; fi
+sed 's/[[(].*//; s/.*[:~]//' exported | sort -u | while read -r name; do
+  grep -qF "$name" prefix/include/wharf/*.h || { echo "$name is exported, but not public" && exit 1; }
+done
+diff <(grep '^wharf_' exported | sort) \
+  <(sed -n 's/^[a-z][a-z_ *]* \(wharf_[a-z_]*\)(.*/\1/p' prefix/include/wharf/wharf_c.h | sort)
+
+# Nothing internal leaks through a shared library that embeds the static one, either.
+c++ -shared -Wl,--whole-archive "$library_folder/libwharf.a" -Wl,--no-whole-archive -o embedding.so
+diff <(grep '^wharf' exported | sort -u) \
+  <(nm --dynamic --defined-only --demangle --format=just-symbols embedding.so | grep '^wharf[_:][^ ]*\($\|(\)' | sort -u)

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# pip installs the Python package from a git URL, which it does by cloning and installing that folder. The
+# examples run on it and pass a strict type check. The system's setuptools is used, so no index is needed.
+# shellcheck source=tests/packaging/common.sh
+source "$(dirname "$0")/common.sh"
+
+make_repository
+/usr/bin/python3 -m venv --system-site-packages --without-pip environment
+python=environment/bin/python
+$python -m pip install --no-index --no-build-isolation --no-cache-dir "git+file://$work/repository"
+$python -c "import sys, wharf; sys.exit(not wharf.__file__.startswith('$work/environment'))"
+for example in job_queue report; do $python examples/$example.py $example.db; done
+$python -m mypy --strict examples/*.py
+$python -m mypy.stubtest --allowlist <(echo 'wharf._wharf.Database.__init__') --ignore-unused-allowlist wharf
