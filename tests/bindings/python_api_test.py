@@ -152,12 +152,14 @@ class Housekeeping(DatabaseTest):
         self.put(b"a", b"b", value=b"value")
         references = sys.getrefcount(self.table)
         tracemalloc.start()
-        for _ in range(2000):
-            self.db.update(use)
-        gc.collect()
-        grown_bytes, _ = tracemalloc.get_traced_memory()
+        held_bytes = []
+        for _ in "warming up", "measuring":
+            for _ in range(2000):
+                self.db.update(use)
+            gc.collect()
+            held_bytes.append(tracemalloc.get_traced_memory()[0])
         tracemalloc.stop()
-        self.assertLess(grown_bytes, 2000 * 16)
+        self.assertLess(held_bytes[1] - held_bytes[0], 2000 * 16)
         self.assertEqual(sys.getrefcount(self.table), references)
 
 
