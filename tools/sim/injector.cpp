@@ -231,10 +231,6 @@ Nanos Injector::longest_calm_since(Nanos time) const {
   return std::max(longest, world_.now() - time);
 }
 
-bool Injector::paused_since(Nanos time) const {
-  return std::ranges::any_of(pauses_, [&](const Pause& pause) { return pause.end >= time; });
-}
-
 bool Injector::exclusive_paused_since(Nanos time) const {
   return std::ranges::any_of(pauses_,
                              [&](const Pause& pause) { return pause.in_exclusive && pause.end >= time; });

@@ -35,7 +35,7 @@ class Injector {
   bool disk_full_since(Nanos time) const { return disk_full_until_ >= time; }
   bool io_error_since(Nanos time) const { return last_io_error_ >= time; }
   bool killed_since(Nanos time) const { return last_kill_ >= time; }
-  bool paused_since(Nanos time) const;
+
   Nanos longest_calm_since(Nanos time) const;  // with no new pause or kill
   bool exclusive_paused_since(Nanos time) const;
   bool recovery_paused_since(Nanos time) const;

@@ -112,9 +112,10 @@ class Director {
     world_.scheduler.process().attached = false;
     handle.reset();
     const Injector& injector = world_.injector;
-    main_file_is_whole_ = !world_.files.in_use() && plan_.read_only_one_in == 0 && !plan_.impatient() &&
-                          !injector.killed_since(start) && !injector.io_error_since(start) &&
-                          !injector.disk_full_since(start) && !injector.paused_since(start);
+    const bool disturbed = injector.killed_since(start) || injector.io_error_since(start) ||
+                           injector.disk_full_since(start) || plan_.impatient();
+    if (disturbed) last_disturbed_close_ = world_.now();
+    main_file_is_whole_ = !world_.files.in_use() && last_disturbed_close_ < start;
   }
 
   void serve() {
@@ -165,7 +166,8 @@ class Director {
   KeySpace keys_;
   uint64_t waits_ = 0;
   bool created_ = false;
-  bool main_file_is_whole_ = false;  // the last close was undisturbed
+  Nanos last_disturbed_close_ = 0;   // when it ended
+  bool main_file_is_whole_ = false;  // no kill or disk fault hit the last close, or one that overlapped it
 };
 
 }  // namespace
