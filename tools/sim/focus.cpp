@@ -53,6 +53,12 @@ void failing_disk(Plan& plan, Random& random) {
   plan.faults[Fault::fail_write_back] = 4;
   plan.faults[Fault::fill_disk] = random.pick({0, 3});
   plan.faults[Fault::kill_all] = 4;
+  if (random.one_in(3)) {  // at the marks in the main file's header
+    plan.processes = random.pick({1, 2});
+    plan.actions.set({{update, 2}, {reopen, 1}});
+    plan.faults[Fault::fail_call] = 16;
+    plan.targets = {"close.before_mark", "open.before_in_use_mark", "flush.before_publish"};
+  }
 }
 
 // Processes that sleep through many resets, and now and then a power cut to show what they did on waking.
@@ -129,8 +135,18 @@ void full_disk(Plan& plan, Random& random) {
                    {Fault::cut_power, random.pick({0, 2})}});
   plan.value_bytes_max = 1500;
   plan.unusual_one_in = random.pick({0, 10, 50});
-  plan.targets = {"segments.",    "pool.before_trim",  "log.before_new",
-                  "staging.grow", "close.before_mark", "commit.before"};
+  plan.targets = {"segments.", "pool.before_trim", "log.before_new", "staging.grow", "commit.before"};
+  if (random.one_in(2)) {  // a last closer gives segments back, and a power cut undoes a part of that
+    plan.processes = 1;
+    plan.threads_max = 1;
+    plan.rounds = 12;
+    plan.actions_per_round = 16;
+    plan.operations_max = 12;
+    plan.actions.set({{update, 8}, {reopen, 1}});
+    plan.endings.set({{Ending::cut_power, 1}});
+    plan.faults.set({{Fault::fill_disk, 2}, {Fault::cut_power, 1}});
+    plan.targets = {"pool.before_trim", "close.before_mark", "log.before_new"};
+  }
 }
 
 // Enough rows for branches to split and merge, and for the free list to outgrow its page.
