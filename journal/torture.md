@@ -1,0 +1,59 @@
+# Judging real processes: the torture test and its checker
+
+## The problem
+
+The checker must say, from a record alone, whether every read was right. With each commit's position known that is a
+replay on an ordered map. But a client killed between ordering and return never learns its position, and these are the
+commits that matter: 576 power cuts and 21,874 kills left 69,924 unacknowledged commits that survived and 24,733 that
+did not.
+
+## Options
+
+Only the last was built; the others were dropped on paper.
+
+| option | why not |
+|---|---|
+| invariants only, as in a bank | a stale read of a consistent older state passes; kept for `tests/processes/` |
+| every transaction reads and bumps one clock key | all transactions conflict, so nothing runs side by side |
+| a hook that reports the position | a kill can still land between the order and the hook, and the checker would trust the engine |
+| search over the possible orders | exponential, with dozens of commits in doubt at each cut |
+| **receipts, and placing a commit when a read first shows it** | chosen |
+
+A receipt row says whether a commit happened. Unique values, reading before writing, and one byte of a shared counter for
+each client make any unexplained read point to one commit. The price is that several clients never write one key blindly;
+that is left to the simulator.
+
+Rounds bound the record: each is judged between two full dumps and then deleted.
+
+Before the engine ran, the tool was run on a throwaway adapter over LMDB. It found no wrong read there, flagged the stalls
+behind a stopped writer, and with syncs off flagged all 13,994 acknowledged commits after one real cut.
+
+## What it found
+
+No lost commit and no wrong read, in 1,084 cuts of the unmodified engine.
+
+| finding | how |
+|---|---|
+| Checkpoint takeovers inherited their back-off. With the log full, five faults on successive checkpointers cost 512 ms each, and nobody committed for 2.49 s | 32 processes on 2 cores, XFS, tiny geometry; then in seconds with `--processes 16 --faults-per-second 140` |
+| With everyone killed about once a second no checkpoint of a full log finishes, and each recovery adds a segment past the cap: 562 MB of 537 | `--faults-per-second 140` and up |
+| A dead reader's retained space came back at 4 extents a second while commits went on, because trimming waited for an idle checkpointer | `tests/processes/` |
+| Dropping a table and bulk loading it again never reuses the space: 7 MB to 53 MB in 18 s | the file size in successive dumps |
+| `begin` after a deferred commit sees commits that are not durable, which the header did not say | 18 "stale" snapshots in the first 4 s |
+
+## What it can and cannot catch
+
+Each of the engine's 64 planted bugs ran once for 9 s (12 processes, tiny geometry, in memory, no cuts). The checker
+caught 28, one run hung until it was ended, and 35 survived. Many of those need a power cut or a failed sync; the rest
+need a pause in a window that a few hundred faults rarely hit. Real cuts caught `skip_log_sync` at the first cut on 4
+machines of 4, `skip_main_sync` on 2 of 2, and `skip_bulk_sync` on 1 of 2; the other survived 40 cuts.
+So torture checks the platform and the simulator's assumptions. It does not replace the simulator.
+
+## Wrong guesses
+
+- Aiming evenly at some 80 steps seemed enough. `write_announced_page` and `flush_unannounced` survived it, and were
+  caught once a third of the aim went to steps named `before_` (one run each). `checkpoint_unannounced` survived both runs.
+- The test that stops a checkpointer before a write caught `write_announced_page` in 1 run of 4, presumably because a
+  checkpoint's first write holds no data. Stopping at the third write catches it in 4 of 4, and `checkpoint_unannounced`
+  in 3 of 4. The matching test for the flusher still misses `flush_unannounced`.
+- `skip_log_sync` was expected to show as missing receipts. The engine noticed first, and refused to open.
+- A dead reader's space was expected to fall to zero. The engine keeps four extents in reserve.
