@@ -50,6 +50,7 @@ struct BackupInfo {
 struct BackupOptions {
   Position since = 0;  // an earlier backup's next_since, to store only what has changed
   Pace pace;
+  uint64_t database_id = 0;  // that backup's, if known, so that a mix-up is refused now and not by restore
 };
 
 // Writes one snapshot. A stream that was cut short is refused by verify_backup and restore.
@@ -57,6 +58,9 @@ WHARF_API BackupInfo backup(Database& database, const WriteBytes& output, const 
 // The same to a file, which appears, or is replaced, only once it is whole and durable.
 WHARF_API BackupInfo backup(Database& database, const std::filesystem::path& file,
                             const BackupOptions& options = {});
+
+// What a backup says of itself, unverified and without its `pages` and `bytes`.
+WHARF_API BackupInfo describe_backup(const std::filesystem::path& file);
 
 // Reads a backup to its end and checks every byte. Errc::corrupt if it is damaged or incomplete.
 WHARF_API BackupInfo verify_backup(const ReadBytes& input, const OnProgress& on_progress = {});

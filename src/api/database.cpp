@@ -70,6 +70,10 @@ txn::Engine& Database::State::engine() {
   return engine_.compare_exchange(current, fresh.get()) ? *fresh.release() : *engine_.load();
 }
 
+txn::Engine& Database::State::engine_behind(const Database& database) {
+  return engine_of(database.state_);
+}
+
 Database::Database(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
 Database Database::open(const std::filesystem::path& path, const Options& options) {

@@ -18,6 +18,7 @@ struct Database::State {
 
   // This process's engine. The first call after a fork opens it.
   txn::Engine& engine();
+  static txn::Engine& engine_behind(const Database& database);
 
  private:
   platform::Atomic<txn::Engine*> engine_{};

@@ -81,7 +81,11 @@ void Log::scan(Position begin, Position end, const std::function<void(ByteSpan)>
     const std::optional<uint32_t> segment = segments_.find(generation_of(end));
     buffer.clear();
     const MutableBytes bytes = buffer.extend(offset_of(end) + 1);
-    if (segment) file_.read(segments_.file_offset(*segment), bytes);
+    if (segment) {
+      const uint32_t first = offset_of(std::max(begin, start));
+      if (first != 0) file_.read(segments_.file_offset(*segment), bytes.first(opening_record_bytes));
+      file_.read(segments_.file_offset(*segment) + first, bytes.subspan(first));
+    }
     if (begin < region_->horizon.key()) throw Overtaken{};
     if (!segment || bytes.size() <= opening_record_bytes) fail_damaged(start);
 

@@ -8,19 +8,6 @@
 namespace wharf {
 namespace {
 
-std::optional<SegmentHeader> read_header(const platform::File& file, uint32_t segment,
-                                         uint32_t segment_bytes) {
-  std::array<char, opening_record_bytes + 1> bytes{};
-  file.read(uint64_t{segment} * segment_bytes, bytes);
-  const SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
-                             load<Opening>(&bytes[sizeof(RecordHeader)])};
-  const bool intact =
-      header.record.kind == RecordKind::opening && header.record.bytes == opening_record_bytes &&
-      header.record.previous_end < header.record.position &&
-      parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt);
-  return intact ? std::optional(header) : std::nullopt;
-}
-
 class Recovery {
  public:
   Recovery(const Log& log, const LogSurvey& survey)
@@ -176,13 +163,26 @@ void Recovery::publish() const {
 
 }  // namespace
 
+std::optional<SegmentHeader> read_segment_header(const platform::File& file, uint32_t segment,
+                                                 uint32_t segment_bytes) {
+  std::array<char, opening_record_bytes + 1> bytes{};
+  file.read(uint64_t{segment} * segment_bytes, bytes);
+  const SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
+                             load<Opening>(&bytes[sizeof(RecordHeader)])};
+  const bool intact =
+      header.record.kind == RecordKind::opening && header.record.bytes == opening_record_bytes &&
+      header.record.previous_end < header.record.position &&
+      parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt);
+  return intact ? std::optional(header) : std::nullopt;
+}
+
 LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_bytes, uint64_t database_id, Position floor)
     : highest_generation(generation_of(floor)), horizon{floor, 0} {
   const uint64_t count = round_up(file.status().size, segment_bytes) / segment_bytes;
   if (count > segments_max) fail(Errc::incompatible, file.path(), "is too large to be this database's log");
   segment_count = count;
   for (uint32_t segment = 0; segment < segment_count; ++segment) {
-    const std::optional<SegmentHeader> header = read_header(file, segment, segment_bytes);
+    const std::optional<SegmentHeader> header = read_segment_header(file, segment, segment_bytes);
     if (!header) {
       headerless.push_back(segment);
       continue;

@@ -72,6 +72,27 @@ Position floor_above_checkpoint(const platform::File& file, const Identity& iden
   return is_intact(page, checkpoint_page) ? start_of(generation_of(header_of(page).stamp) + 1) : 0;
 }
 
+FileHeader write_first_pages(const platform::File& file, const Geometry& geometry, PageId end,
+                             Position floor) {
+  Identity identity{
+      magic, format_version, geometry.page_bytes, geometry.segment_bytes, 0, platform::random_u64(), 0};
+  identity.checksum = checksum_of(identity);
+  Sector sector{};
+  store(sector.data(), identity);
+  file.write(0, sector);
+  file.sync();
+  reached("open.creating");
+
+  std::vector<char> page(geometry.page_bytes);
+  for (PageId id = checkpoint_page; id < end; ++id) {
+    stamp_page(page, id, 0);
+    file.write(uint64_t{id} * page.size(), page);
+  }
+  file.sync();
+  write_mark(file, MarkKind::closed, 1, floor);
+  return {identity, {0, 1, floor}, {}};
+}
+
 }  // namespace
 
 // A creator may be at work. It writes the identity before it makes the file any longer, so the size is
@@ -103,26 +124,13 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
 
 // Three synced steps, so that whatever a crash leaves is recognisably ours and unfinished.
 FileHeader create_database(const platform::File& file, const Geometry& geometry) {
-  file.truncate(sector_bytes);
+  file.truncate(0);
   file.sync();
-  Identity identity{
-      magic, format_version, geometry.page_bytes, geometry.segment_bytes, 0, platform::random_u64(), 0};
-  identity.checksum = checksum_of(identity);
-  Sector sector{};
-  store(sector.data(), identity);
-  file.write(0, sector);
-  file.sync();
+  return write_first_pages(file, geometry, initial_pages, start_of(1));
+}
 
-  reached("open.creating");
-  std::vector<char> page(geometry.page_bytes);
-  for (PageId id = checkpoint_page; id < initial_pages; ++id) {
-    stamp_page(page, id, 0);
-    file.write(uint64_t{id} * page.size(), page);
-  }
-  file.sync();
-  if (!planted("creation_not_durable")) platform::sync_directory_of(file.path());
-  write_mark(file, MarkKind::closed, 1, start_of(1));
-  return {identity, {0, 1, start_of(1)}, {}};
+FileHeader finish_database(const platform::File& file, const Geometry& geometry, Position floor) {
+  return write_first_pages(file, geometry, first_user_page, floor);
 }
 
 void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor) {

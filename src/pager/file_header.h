@@ -49,6 +49,8 @@ std::optional<FileHeader> read_file_header(const platform::File& file);
 // Turns an empty or half-created file into an empty database, durably.
 FileHeader create_database(const platform::File& file, const Geometry& geometry);
 
+// Makes a file whose other pages are in place, with stamps below `floor`, a database of its own, durably.
+FileHeader finish_database(const platform::File& file, const Geometry& geometry, Position floor);
 void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor);  // and syncs
 
 void check_geometry(const Geometry& geometry, const std::string& path);

@@ -56,6 +56,13 @@ Position SlotLane::pin(Start start) {
   return pinned_;
 }
 
+bool SlotLane::pin_at(Position position) {
+  slot_->snapshot.store(pinned_ = position);
+  slot_->snapshot_since.set(platform::now());
+  if (region_->target.load() > position) unpin();
+  return pinned_ != 0;
+}
+
 void SlotLane::unpin() noexcept {
   if (std::exchange(pinned_, 0) != 0) slot_->snapshot.store(0);
 }

@@ -24,6 +24,7 @@ class SlotLane final : public Lane {
   void prefetch(PageId first, uint32_t count) override;
 
   Position pin(Start start) override;
+  bool pin_at(Position position) override;
   void unpin() noexcept override;
   std::optional<Position> commit(const std::function<bool(PageEditor&)>& build,
                                  const Deadline& deadline) override;

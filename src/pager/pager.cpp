@@ -75,6 +75,10 @@ Pager::LanePtr Pager::lane() {
   return {state_->take_lane().release(), ReturnLane{this}};
 }
 
+std::unique_ptr<Lane> Pager::cold_lane() {
+  return std::make_unique<SlotLane>(state_->session, state_->upkeep);
+}
+
 std::unique_ptr<PageSink> Pager::sink(Position reserved_at) {
   return std::make_unique<MainFileSink>(state_->session, reserved_at);
 }
@@ -119,6 +123,14 @@ void Pager::checkpoint(const Deadline& deadline) {
   if (options().read_only)
     fail(Errc::read_only, path(), "this handle is read-only; open another to checkpoint");
   state_->upkeep.checkpoint(deadline);
+}
+
+void Pager::retire_log(const Deadline& deadline) {
+  state_->upkeep.retire_log(deadline);
+}
+
+const Session& Pager::session() const {
+  return state_->session;
 }
 
 Incarnation Pager::incarnation() const {

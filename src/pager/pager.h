@@ -20,6 +20,8 @@ namespace wharf {
 // Names one opening of the database by one process. Never 0, and never used again.
 using Incarnation = uint64_t;
 
+class Session;
+
 // Where a snapshot starts.
 enum class Start {
   durable,  // sees every commit that has returned, and only durable ones
@@ -34,6 +36,9 @@ class Lane : public PageReader {
   // Takes a snapshot, in place of any earlier one. Its pages stay readable until unpin, or until
   // Errc::snapshot_expired. PageRefs from an earlier snapshot stay valid.
   virtual Position pin(Start start) = 0;
+  // The same at a durable position that a commit ended at. False, with no snapshot, if a checkpoint has
+  // passed it.
+  virtual bool pin_at(Position position) = 0;
   virtual void unpin() noexcept = 0;
 
   // Calls `build` on the newest pages and orders its edits as one commit, whose position is returned.
@@ -81,6 +86,7 @@ class Pager {
   ~Pager();  // the last one to close leaves everything in the main file
 
   LanePtr lane();
+  std::unique_ptr<Lane> cold_lane();  // with an empty cache, so that it reads what the files hold
   // `reserved_at` is the position of the first commit that reserved any of the pages to be written.
   std::unique_ptr<PageSink> sink(Position reserved_at);
 
@@ -96,12 +102,16 @@ class Pager {
   // Sleeps until the durable position is above `position`, or for at most `longest`. It may return early.
   void await_commit_after(Position position, platform::Nanos longest);
   void checkpoint(const Deadline& deadline);
+  // The same, and no recovery will read what the log holds now. Only for a handle that has committed.
+  void retire_log(const Deadline& deadline);
 
   Incarnation incarnation() const;
   bool alive(Incarnation incarnation) const;  // a system call. Once false, it stays false
 
   // Shared memory for the layers above, 64-byte aligned. It is all zeros after the first opener's open.
   MutableBytes shared_area() const;  // at least 256 KiB
+
+  const Session& session() const;  // for operations on the files themselves
 
   Stats stats() const;
   std::vector<Attachment> attachments() const;

@@ -121,6 +121,7 @@ void Session::attach() {
 
 bool Session::try_attach() {
   if (membership_.try_be_first()) {
+    reopen(locks_, Access::read);  // a restore may have replaced it while we waited
     if (try_own_side_files()) {
       start_session();
       return true;

@@ -155,6 +155,7 @@ void Versions::fail_unreadable(PageId id, Position at, Pair horizon, MutableByte
 
 bool Versions::find_changes(PageId id, Position since, Position at) {
   chain_.clear();
+  if (since < region_->cut_at.load() && !planted("cache_survives_cut")) return false;
   if (region_.bucket(id).key() < since) return true;
   if (since < region_->horizon.key() && !planted("cache_survives_reset")) return false;
   try {

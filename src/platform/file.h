@@ -99,6 +99,10 @@ class File {
 
 // The absolute path with every symbolic link resolved. The last part need not exist.
 std::string resolve_path(const std::string& path);
+// Gives a file another name in its directory, in one step, in place of any file that has that name.
+void rename_file(const std::string& from, const std::string& to);
+void remove_file(const std::string& path) noexcept;  // if it can
+
 // Makes the names in the directory that holds `path` durable.
 void sync_directory_of(const std::string& path);
 

@@ -119,6 +119,9 @@ struct SharedState {
   Atomic<Generation> reusable_below;
   Atomic<Position> logged_horizon;  // the highest that an ordered reset record names
   Atomic<Position> expired_below;   // versions are no longer retained for snapshots below this
+  // Raised before the end of the file is cut off. Pages there may come back without passing through the
+  // log, so the index no longer vouches for what was cached before this.
+  Atomic<Position> cut_at;
   Atomic<uint32_t> segment_count;
   Atomic<uint32_t> extent_count;
   Counter upkeep_wanted;  // nonzero if the log is short of zero-filled segments

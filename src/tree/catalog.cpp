@@ -163,6 +163,12 @@ std::vector<TableRecord> list_tables(PageReader& pages) {
   return tables;
 }
 
+TableRecord parse_table_row(PageReader& pages, const PageRef& leaf, std::string_view key,
+                            const Value& value) {
+  Fields fields(pages, leaf, value);
+  return decode_table(key, fields);
+}
+
 void check_table_name(const PageReader& pages, std::string_view name) {
   const uint64_t limit = std::min<uint64_t>(limits::table_name_bytes_max, key_bytes_max(pages.body_bytes()));
   if (name.size() > limit) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "tree/space.h"
+#include "tree/value.h"
 
 namespace wharf::tree {
 
@@ -27,6 +28,9 @@ uint64_t tables_version(PageReader& pages);
 std::optional<uint64_t> find_table_id(PageReader& pages, std::string_view name);
 std::optional<TableRecord> find_table(PageReader& pages, uint64_t id);
 std::vector<TableRecord> list_tables(PageReader& pages);  // by name
+
+// What a row of the tree at RootRecord::tables_root says.
+TableRecord parse_table_row(PageReader& pages, const PageRef& leaf, std::string_view key, const Value& value);
 
 // Errc::limit_exceeded if the name is too long.
 void check_table_name(const PageReader& pages, std::string_view name);

@@ -73,7 +73,9 @@ class Checker {
     check_tree("the catalogue's hidden trees", root.hidden_root);
     check_tables(root, names);
     check_hidden_trees(root);
-    if (root.has_space_page != 0) check_free_list();
+    if (root.has_space_page != 0) {
+      for (const PageId head : {space_page, root.unsorted, root.parked}) check_free_list(head);
+    }
     report_unclaimed();
     return std::move(report_);
   }
@@ -207,13 +209,13 @@ class Checker {
     walk_value(pages_, value, take_and_read, [&](PageId id) { take({id, 1}); });
   }
 
-  void check_free_list() {
+  void check_free_list(PageId head) {
     owner_ = "the free list";
     const auto take = [&](Run run) {
       claim(run);
       report_.free_pages += run.count;
     };
-    for (PageId next = space_page; next != 0;) {
+    for (PageId next = head; next != 0;) {
       const PageId id = std::exchange(next, 0);
       guarded(id, [&] {
         if (id != space_page) take({id, 1});

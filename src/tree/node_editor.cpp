@@ -92,6 +92,11 @@ void NodeEditor::overwrite(uint32_t index, const Payload& replacement) {
   replacement.copy_to(bytes_ + (stored.data() - body_));
 }
 
+void NodeEditor::set_child(uint32_t index, PageId child) {
+  if (index == 0) return store(bytes_ + offsetof(NodeHeader, first_child), child);
+  overwrite(index - 1, Payload(child));
+}
+
 void NodeEditor::remove_child(uint32_t index) {
   if (index == 0) {
     store(bytes_ + offsetof(NodeHeader, first_child), child(1));

@@ -17,6 +17,7 @@ class NodeEditor : public Node {
   bool try_insert(uint32_t index, std::string_view key, const Payload& payload);
   void remove(uint32_t begin, uint32_t end);
   void overwrite(uint32_t index, const Payload& payload);  // of the same size
+  void set_child(uint32_t index, PageId child);
   void remove_child(uint32_t index);
 
   // Changes a leaf's bytes and nothing else, so that whoever read it before looks again.

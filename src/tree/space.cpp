@@ -1,5 +1,7 @@
 #include "tree/space.h"
 
+#include <vector>
+
 #include "base/hooks.h"
 #include "tree/run_page.h"
 
@@ -15,12 +17,15 @@ void check_page_count(const RunPage& space) {
 // The runs at hand are in no order, so that taking or adding one changes two or three words.
 class Space {
  public:
-  explicit Space(PageEditor& pages) : pages_(&pages), page_(open(pages)) { check_page_count(page_); }
+  explicit Space(PageEditor& pages)
+      : pages_(&pages), root_(read_root_record(pages)), page_(open(pages, root_)) {
+    check_page_count(page_);
+  }
 
   uint32_t page_count() const { return page_.header().page_count; }
 
   Run allocate(uint32_t wanted) {
-    if (page_.count() == 0 && page_.header().next != 0) take_in_next();
+    if (page_.count() == 0) refill();
     if (page_.count() == 0) return extend(wanted);
     const uint32_t index = best_fit(wanted);
     const Run found = page_.run(index, page_count());
@@ -45,6 +50,13 @@ class Space {
   void cut_back(PageId end) { page_.set_page_count(end); }
 
   void free(Run run) {
+    if (root_.ceiling != 0 && run.end() > root_.ceiling) {
+      check_allocated(run);
+      const uint32_t below = std::max(root_.ceiling, run.first) - run.first;
+      park({run.first + below, run.count - below});
+      if (below == 0) return;
+      run.count = below;
+    }
     run = join_neighbours(run);
     if (page_.is_full()) spill_into(run.first + --run.count);
     if (run.count > 0) page_.push(run);
@@ -53,8 +65,35 @@ class Space {
   void link(PageId first, PageId last) {
     RunPageEditor tail = RunPageEditor::edit(*pages_, last);
     if (tail.header().next != 0) tail.damaged("it should end a chain and does not");
+    if (root_.ceiling != 0) {
+      tail.set_next(root_.unsorted);
+      return set(root_.unsorted, first);
+    }
     tail.set_next(page_.header().next);
     page_.set_next(first);
+  }
+
+  bool sort_one_page() {
+    const PageId id = root_.unsorted;
+    if (id == 0) return false;
+    const PageRef held = pages_->read(id);
+    const RunPage list(*pages_, id, held.body());
+    set(root_.unsorted, list.header().next);
+    for (uint32_t index = 0; index < list.count(); ++index) free(list.run(index));
+    free({id, 1});
+    return true;
+  }
+
+  bool set_ceiling(PageId ceiling) {
+    if (root_.unsorted != 0) return false;
+    set(root_.ceiling, ceiling);
+    set(root_.unsorted, page_.header().next);
+    page_.set_next(0);
+    std::vector<Run> at_hand;
+    for (; page_.count() > 0; page_.remove(page_.count() - 1))
+      at_hand.push_back(page_.run(page_.count() - 1));
+    for (const Run& run : at_hand) free(run);
+    return true;
   }
 
   void check_allocated(Run run) const {
@@ -62,8 +101,7 @@ class Space {
   }
 
  private:
-  static RunPageEditor open(PageEditor& pages) {
-    RootRecord root = read_root_record(pages);
+  static RunPageEditor open(PageEditor& pages, RootRecord& root) {
     if (root.has_space_page != 0) return RunPageEditor::edit(pages, space_page);
     root.has_space_page = 1;
     store(pages.edit(root_page), root);
@@ -100,6 +138,37 @@ class Space {
     return run;
   }
 
+  void set(PageId& root_field, PageId value) {
+    root_field = value;
+    store(pages_->edit(root_page), root_);
+  }
+
+  // It sorts at most one page, which bounds the commit. If that yields nothing, the file grows a little.
+  void refill() {
+    if (page_.header().next == 0 && !sort_one_page() && (root_.parked != 0 || root_.ceiling != 0)) {
+      reached("tree.ceiling_lifted");
+      page_.set_next(root_.parked);
+      set(root_.parked, 0);
+      set(root_.ceiling, 0);
+    }
+    if (page_.count() == 0 && page_.header().next != 0) take_in_next();
+  }
+
+  void park(Run run) {
+    if (root_.parked != 0) {
+      RunPageEditor head = RunPageEditor::edit(*pages_, root_.parked);
+      const Run last = head.count() == 0 ? Run{} : head.run(head.count() - 1);
+      if (last.end() == run.first)
+        return head.replace(head.count() - 1, {last.first, last.count + run.count});
+      if (!head.is_full()) return head.push(run);
+    }
+    const PageId id = run.first + --run.count;
+    RunPageEditor head = RunPageEditor::create(*pages_, id);
+    head.set_next(root_.parked);
+    set(root_.parked, id);
+    if (run.count > 0) head.push(run);
+  }
+
   // Moving half leaves the space page far from both full and empty.
   void spill_into(PageId id) {
     reached("tree.free_list_spilled");
@@ -123,14 +192,29 @@ class Space {
   }
 
   PageEditor* pages_;
+  RootRecord root_;
   RunPageEditor page_;
 };
+
+void walk_chain(PageReader& pages, PageId id, const std::function<void(Run)>& on_run,
+                const std::function<void(PageId)>& on_run_page) {
+  const uint32_t end = page_count(pages);
+  for (uint32_t length = 0; id != 0; ++length) {
+    const PageRef held = pages.read(id);
+    const RunPage list(pages, id, held.body());
+    if (id >= end || length == end) list.damaged("its chain has no end");
+    if (id != space_page) on_run_page(id);
+    for (uint32_t index = 0; index < list.count(); ++index) on_run(list.run(index, end));
+    id = list.header().next;
+  }
+}
 
 }  // namespace
 
 RootRecord read_root_record(PageReader& pages) {
   const auto root = load<RootRecord>(pages.read(root_page).body());
-  for (const PageId id : {root.names_root, root.tables_root, root.hidden_root}) {
+  for (const PageId id :
+       {root.names_root, root.tables_root, root.hidden_root, root.ceiling, root.unsorted, root.parked}) {
     if (id != 0 && (root.has_space_page == 0 || !is_within({id, 1}, limits::pages_max))) {
       fail_damaged(pages, root_page, "the catalogue's pages are out of range");
     }
@@ -177,6 +261,59 @@ void unreserve_run(PageEditor& pages, Run run) {
   } else {
     space.free(run);
   }
+}
+
+void walk_free_pages(PageReader& pages, const std::function<void(Run)>& on_run,
+                     const std::function<void(PageId)>& on_run_page) {
+  const RootRecord root = read_root_record(pages);
+  if (root.has_space_page == 0) return;
+  for (const PageId head : {space_page, root.unsorted, root.parked})
+    walk_chain(pages, head, on_run, on_run_page);
+}
+
+bool sort_free_pages(PageEditor& pages) {
+  return read_root_record(pages).unsorted != 0 && Space(pages).sort_one_page();
+}
+
+bool set_ceiling(PageEditor& pages, PageId ceiling) {
+  return Space(pages).set_ceiling(ceiling);
+}
+
+bool unsort_parked_pages(PageEditor& pages) {
+  RootRecord root = read_root_record(pages);
+  if (root.unsorted != 0) return false;
+  root.unsorted = std::exchange(root.parked, 0);
+  store(pages.edit(root_page), root);
+  return true;
+}
+
+void lift_ceiling(PageEditor& pages) {
+  RootRecord root = read_root_record(pages);
+  if (std::exchange(root.ceiling, 0) != 0) store(pages.edit(root_page), root);
+}
+
+std::optional<ParkedTail> find_parked_tail(PageReader& pages) {
+  const RootRecord root = read_root_record(pages);
+  const uint32_t end = page_count(pages);
+  if (root.ceiling == 0 || root.parked == 0 || root.ceiling >= end) return std::nullopt;
+  uint64_t count = 0;
+  bool all_above = true;
+  const auto note = [&](Run run) {
+    count += run.count;
+    all_above = all_above && run.first >= root.ceiling;
+  };
+  walk_chain(pages, root.parked, note, [&](PageId id) { note({id, 1}); });
+  if (!all_above || count != end - root.ceiling) return std::nullopt;
+  return ParkedTail{{root.ceiling, end - root.ceiling}, root.parked, pages.read(root.parked).stamp()};
+}
+
+// The chain changes only at its head, and a page that heads it a second time has been created afresh.
+bool take_parked_tail(PageEditor& pages, const ParkedTail& tail) {
+  RootRecord root = read_root_record(pages);
+  if (root.parked != tail.head || pages.read(tail.head).stamp() != tail.head_stamp) return false;
+  root.parked = root.ceiling = 0;
+  store(pages.edit(root_page), root);
+  return true;
 }
 
 }  // namespace wharf::tree

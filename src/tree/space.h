@@ -6,6 +6,8 @@
 // the pager keeps the old version for older snapshots.
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "pager/page.h"
@@ -33,6 +35,10 @@ struct RootRecord {
   uint64_t last_table_id;
   uint64_t table_count;
   uint64_t tables_version;
+  PageId ceiling;  // 0 unless the end of the file is being emptied; see below
+  PageId unsorted;
+  PageId parked;
+  uint32_t unused;
 };
 // The rest of root_page, from here on, belongs to the layer above.
 inline constexpr uint32_t root_record_bytes_max = 128;
@@ -56,5 +62,31 @@ void free_chain(PageEditor& pages, PageId first, PageId last);
 Run reserve_run(PageEditor& pages, uint32_t count);
 // Gives back reserved pages that were never written.
 void unreserve_run(PageEditor& pages, Run run);
+
+// Calls `on_run` for all free pages but those that list the others, which go to `on_run_page`.
+void walk_free_pages(PageReader& pages, const std::function<void(Run)>& on_run,
+                     const std::function<void(PageId)>& on_run_page);
+
+// Emptying the end of the file. While a ceiling is set, free pages at or above it are parked in a chain of
+// their own, and chains that may hold both kinds wait in a third to be sorted. Whoever finds no other free
+// page lifts the ceiling and uses the parked ones, so work that was abandoned needs no cleaning up.
+
+// Sorts one page of the unsorted chain. False if that was empty.
+bool sort_free_pages(PageEditor& pages);
+// Each of these two does nothing, and returns false, unless the unsorted chain is empty.
+bool set_ceiling(PageEditor& pages, PageId ceiling);
+bool unsort_parked_pages(PageEditor& pages);
+void lift_ceiling(PageEditor& pages);
+
+// The pages from the ceiling to the end, all parked when the chain began with that version of that page.
+struct ParkedTail {
+  Run run;
+  PageId head = 0;
+  Position head_stamp = 0;
+};
+
+std::optional<ParkedTail> find_parked_tail(PageReader& pages);
+// Lifts the ceiling and gives the caller the tail's pages. False if things have changed.
+bool take_parked_tail(PageEditor& pages, const ParkedTail& tail);
 
 }  // namespace wharf::tree

@@ -278,6 +278,14 @@ std::string resolve_path(const std::string& path) {
   return resolved;
 }
 
+void rename_file(const std::string& from, const std::string& to) {
+  if (rename(from.c_str(), to.c_str()) != 0) fail_with(errno, to, "put the new file in place");
+}
+
+void remove_file(const std::string& path) noexcept {
+  unlink(path.c_str());
+}
+
 void sync_directory_of(const std::string& path) {
   const std::string directory = std::filesystem::path(path).parent_path();
   const int descriptor =

@@ -1,0 +1,185 @@
+// A backup is one more snapshot reader. It reads every page in use, in file order, and stores those whose
+// stamps are new enough.
+#include <algorithm>
+
+#include "api/state.h"
+#include "base/hooks.h"
+#include "log/record.h"
+#include "ops/backup_format.h"
+#include "ops/page_runs.h"
+#include "ops/pending_file.h"
+#include "pager/session.h"
+
+namespace wharf {
+namespace ops {
+namespace {
+
+constexpr size_t output_bytes = 256 << 10;
+constexpr uint32_t read_ahead_pages = 256;
+
+class BackupWriter {
+ public:
+  BackupWriter(const WriteBytes& output, BackupHeader header) : output_(output), info_(info_of(header)) {
+    seal(mutable_bytes_of(header), 0);
+    unsent_.append(bytes_of(header));
+    last_checksum_ = header.checksum;
+  }
+
+  void add(const PageRef& page, uint32_t page_bytes) {
+    const bool stored = page.stamp() >= info_.since;
+    const BackupFrame::Kind kind = stored ? BackupFrame::stored : BackupFrame::unchanged;
+    if (kind != frame_.kind || page.id() != frame_.first + frame_.count ||
+        frame_.count == (stored ? BackupFrame::stored_pages_max : BackupFrame::unchanged_pages_max)) {
+      start_frame({.kind = kind, .first = page.id()});
+    }
+    const ByteSpan bytes(page.body() - sizeof(PageHeader), page_bytes);
+    frame_.digest = add_to_digest(frame_.digest, bytes);
+    ++frame_.count;
+    if (!stored) return;
+    unsent_.append(bytes);
+    store(unsent_.data() + unsent_.size() - page_bytes + offsetof(PageHeader, older), uint32_t{0});
+    ++info_.pages;
+  }
+
+  BackupInfo finish() {
+    reached("backup.before_end");
+    start_frame({.kind = BackupFrame::end});
+    seal_frame();
+    send();
+    return info_;
+  }
+
+ private:
+  void start_frame(const BackupFrame& frame) {
+    if (frame_.count != 0) seal_frame();
+    if (unsent_.size() >= output_bytes) send();
+    frame_ = frame;
+    frame_offset_ = unsent_.size();
+    unsent_.extend(sizeof frame);
+  }
+
+  void seal_frame() {
+    seal(mutable_bytes_of(frame_), last_checksum_);
+    last_checksum_ = frame_.checksum;
+    store(unsent_.data() + frame_offset_, frame_);
+  }
+
+  void send() {
+    output_({unsent_.data(), unsent_.size()});
+    info_.bytes += unsent_.size();
+    unsent_.clear();
+  }
+
+  const WriteBytes& output_;
+  BackupInfo info_;
+  Buffer unsent_;
+  BackupFrame frame_;
+  size_t frame_offset_ = 0;
+  uint64_t last_checksum_;
+};
+
+BackupHeader describe(Pager& pager, Lane& lane, Position position, const BackupOptions& options) {
+  const SessionHeader& session = pager.session().region().header();
+  if (options.since > position || (options.database_id != 0 && options.database_id != session.database_id)) {
+    fail(Errc::invalid_argument, pager.path(),
+         "is not the database that the earlier backup was taken from; take a full backup");
+  }
+  // A bulk load stamps all its pages with the position at which it began, which is behind us.
+  const bool stamps_lag = has_bulk_load(lane) && !planted("increment_misses_bulk_load");
+  return {.magic = backup_magic,
+          .version = backup_version,
+          .database_version = format_version,
+          .page_bytes = session.page_bytes,
+          .segment_bytes = session.segment_bytes,
+          .database_id = session.database_id,
+          .position = position,
+          .since = options.since,
+          .next_since = stamps_lag ? 1 : position,
+          .page_count = tree::page_count(lane)};
+}
+
+BackupInfo verify(BackupReader reader, const OnProgress& on_progress) {
+  Meter meter(reader.name(), {0, on_progress});
+  BackupInfo last;
+  for (; reader.next_backup(); last = reader.info()) {
+    const BackupHeader& header = reader.header();
+    meter.begin("verifying", header.pages_in_use * header.page_bytes);
+    while (reader.next_frame()) meter.add(uint64_t{reader.frame().count} * header.page_bytes);
+    meter.report();
+  }
+  return last;
+}
+
+// Whether replacing the file would destroy a database, or the side file of an open one.
+bool is_precious(const std::string& path) {
+  const std::optional<platform::File> file = platform::File::open(path, platform::Access::read);
+  if (!file) return false;
+  if (file->locked_by_another(0, 1)) return true;
+  try {
+    return read_file_header(*file).has_value();
+  } catch (const Error& error) {
+    return error.code() == Errc::corrupt;
+  }
+}
+
+}  // namespace
+}  // namespace ops
+
+BackupInfo backup(Database& database, const WriteBytes& output, const BackupOptions& options) {
+  Pager& pager = Database::State::engine_behind(database).pager();
+  const std::unique_ptr<Lane> lane = pager.cold_lane();
+  ops::BackupHeader header = ops::describe(pager, *lane, lane->pin(Start::durable), options);
+  const std::vector<tree::Run> runs = ops::runs_in_use(*lane);
+  header.pages_in_use = ops::pages_in(runs);
+
+  ops::Meter meter(pager.path(), options.pace, pager.options().interrupted);
+  meter.begin("copying", header.pages_in_use * header.page_bytes);
+  ops::BackupWriter writer(output, header);
+  PageId hinted = 0;
+  for (const tree::Run& run : runs) {
+    for (PageId id = run.first; id < run.end(); ++id) {
+      if (hinted < id + ops::read_ahead_pages) {
+        hinted = std::max(hinted, id);
+        lane->prefetch(std::exchange(hinted, hinted + ops::read_ahead_pages), ops::read_ahead_pages);
+      }
+      writer.add(lane->read(id), header.page_bytes);
+      meter.add(header.page_bytes);
+    }
+  }
+  lane->unpin();
+  meter.report();
+  return writer.finish();
+}
+
+BackupInfo backup(Database& database, const std::filesystem::path& file, const BackupOptions& options) {
+  const Session& session = Database::State::engine_behind(database).pager().session();
+  const std::string path = platform::resolve_path(file);
+  if (ops::is_precious(path) || path == session.retained_file().path()) {
+    fail(Errc::invalid_argument, path,
+         "is part of a database, and was left untouched; back up to another name");
+  }
+  ops::PendingFile pending(path, &session.main_file());
+  uint64_t size = 0;
+  const WriteBytes append = [&](Bytes bytes) {
+    pending.write(std::exchange(size, size + bytes.size()), bytes);
+  };
+  const BackupInfo info = backup(database, append, options);
+  pending.publish();
+  return info;
+}
+
+BackupInfo describe_backup(const std::filesystem::path& file) {
+  ops::BackupReader reader = ops::read_backup_file(file);
+  reader.next_backup();
+  return ops::info_of(reader.header());
+}
+
+BackupInfo verify_backup(const ReadBytes& input, const OnProgress& on_progress) {
+  return ops::verify({"the backup", input}, on_progress);
+}
+
+BackupInfo verify_backup(const std::filesystem::path& file, const OnProgress& on_progress) {
+  return ops::verify(ops::read_backup_file(file), on_progress);
+}
+
+}  // namespace wharf

@@ -1,0 +1,111 @@
+#include "ops/backup_format.h"
+
+#include "base/fail.h"
+#include "log/record.h"
+#include "pager/file_header.h"
+
+namespace wharf::ops {
+
+bool extend_digest(const BackupFrame& frame, uint32_t skipped, ByteSpan pages, uint32_t page_bytes,
+                   uint64_t& digest) {
+  for (PageId id = frame.first + skipped; !pages.empty(); ++id, pages = pages.subspan(page_bytes)) {
+    const ByteSpan page = pages.first(page_bytes);
+    if (!is_intact(page, id) || header_of(page).older != 0) return false;
+    digest = add_to_digest(digest, page);
+  }
+  return true;
+}
+
+BackupInfo info_of(const BackupHeader& header) {
+  return {header.database_id, header.position, header.since, header.next_since};
+}
+
+size_t BackupReader::read_some(MutableBytes into) {
+  size_t done = 0;
+  for (size_t count = 1; done < into.size() && count != 0; done += count) count = input_(into.subspan(done));
+  info_.bytes += done;
+  return done;
+}
+
+void BackupReader::read_all(MutableBytes into) {
+  if (read_some(into) == into.size()) return;
+  fail(Errc::corrupt, name_, "is incomplete: it ends after ", info_.bytes,
+       " bytes, so the backup was killed or cut short; use another");
+}
+
+void BackupReader::fail_damaged() const {
+  fail(Errc::corrupt, name_, "is damaged shortly before byte ", info_.bytes, "; use another backup");
+}
+
+bool BackupReader::next_backup() {
+  const bool first = header_.version == 0;
+  const MutableBytes bytes = mutable_bytes_of(header_);
+  info_.bytes = 0;
+  const size_t count = read_some(bytes);
+  if (count == 0 && !first) return false;
+  read_all(bytes.subspan(count));
+  if (header_.magic != backup_magic) {
+    fail(Errc::incompatible, name_, first ? "is not" : "goes on with something that is not",
+         " a Wharf backup; check the path");
+  }
+  if (header_.version != backup_version || header_.database_version != format_version) {
+    fail(Errc::incompatible, name_, "has backup format ", header_.version, " and page format ",
+         header_.database_version, ", but this Wharf reads ", backup_version, " and ", format_version,
+         "; upgrade Wharf");
+  }
+  if (!is_sealed(bytes, 0) || header_.page_count > limits::pages_max || header_.position >> 63 != 0) {
+    fail_damaged();
+  }
+  check_geometry({header_.page_bytes, header_.segment_bytes}, name_);
+  info_ = info_of(header_);
+  info_.bytes = sizeof header_;
+  frame_ = {.checksum = header_.checksum, .first = first_user_page};
+  pages_seen_ = 0;
+  return true;
+}
+
+bool BackupReader::next_frame() {
+  const BackupFrame previous = frame_;
+  read_all(mutable_bytes_of(frame_));
+  if (!is_sealed(bytes_of(frame_), previous.checksum)) fail_damaged();
+  if (frame_.kind == BackupFrame::end) {
+    if (pages_seen_ != header_.pages_in_use) fail_damaged();
+    return false;
+  }
+
+  const bool stored = frame_.kind == BackupFrame::stored;
+  if ((!stored && (frame_.kind != BackupFrame::unchanged || header_.since == 0)) ||
+      frame_.count > (stored ? BackupFrame::stored_pages_max : BackupFrame::unchanged_pages_max) ||
+      frame_.first < previous.first + previous.count ||
+      uint64_t{frame_.first} + frame_.count > header_.page_count) {
+    fail_damaged();
+  }
+  pages_seen_ += frame_.count;
+  pages_.clear();
+  if (!stored) return true;
+
+  read_all(pages_.extend(size_t{frame_.count} * header_.page_bytes));
+  uint64_t digest = 0;
+  if (!extend_digest(frame_, 0, pages(), header_.page_bytes, digest) || digest != frame_.digest)
+    fail_damaged();
+  info_.pages += frame_.count;
+  return true;
+}
+
+BackupReader read_backup_file(const std::filesystem::path& path) {
+  constexpr uint64_t read_ahead_bytes = 1 << 20;
+  std::optional<platform::File> opened =
+      platform::File::open(platform::resolve_path(path), platform::Access::read);
+  if (!opened) fail(Errc::not_found, path.string(), "there is no such backup; check the path");
+  const auto file = std::make_shared<platform::File>(std::move(*opened));
+  return {path, [file, offset = uint64_t{0}, hinted = uint64_t{0}](MutableBytes into) mutable {
+            for (; hinted < offset + 4 * read_ahead_bytes; hinted += read_ahead_bytes) {
+              file->start_read(hinted, read_ahead_bytes);
+            }
+            const size_t count = file->read(offset, into);
+            offset += count;
+            return count;
+          }};
+}
+
+}  // namespace wharf::ops

@@ -1,0 +1,90 @@
+// A backup is a header, then frames in page order, the last of which is an end frame.
+//
+// Every page in use in the snapshot is in one frame: stored after it or, in an increment, named as
+// unchanged. A frame's digest covers its pages' own checksums, and each frame's checksum is seeded with the
+// one before it. So no byte can be changed, moved or cut off unnoticed, and a restore proves that the
+// pages which an increment takes from earlier backups are the very ones that its snapshot held.
+#pragma once
+
+#include <array>
+
+#include "base/buffer.h"
+#include "ops/meter.h"
+#include "pager/page_image.h"
+
+namespace wharf::ops {
+
+inline constexpr std::array<char, 8> backup_magic = {'W', 'h', 'a', 'r', 'f', 'B', 'a', 'k'};
+inline constexpr uint32_t backup_version = 1;
+
+struct BackupHeader {
+  uint64_t checksum;
+  std::array<char, 8> magic;
+  uint32_t version;
+  uint32_t database_version;  // the format of the pages
+  uint32_t page_bytes;
+  uint32_t segment_bytes;
+  uint64_t database_id;
+  Position position;
+  Position since;
+  Position next_since;
+  uint64_t page_count;
+  uint64_t pages_in_use;
+};
+
+struct BackupFrame {
+  enum Kind : uint64_t { stored = 1, unchanged, end };
+
+  // The page cache keeps each write in one piece, and later pays for all of it to change one page.
+  static constexpr uint32_t stored_pages_max = 16;
+  static constexpr uint32_t unchanged_pages_max = 4096;
+
+  uint64_t checksum = 0;
+  Kind kind = end;
+  PageId first = 0;
+  uint32_t count = 0;
+  uint64_t digest = 0;
+};
+
+inline uint64_t add_to_digest(uint64_t digest, ByteSpan page) {
+  return checksum(bytes_of(header_of(page).checksum), digest);
+}
+
+// Whether these are the frame's pages, from its `skipped`th on, given the digest of those before them.
+bool extend_digest(const BackupFrame& frame, uint32_t skipped, ByteSpan pages, uint32_t page_bytes,
+                   uint64_t& digest);
+
+// Reads and verifies the backups in one stream. Nothing in it is trusted.
+class BackupReader {
+ public:
+  BackupReader(std::string name, ReadBytes input) : name_(std::move(name)), input_(std::move(input)) {}
+
+  // Starts on the next backup. False if the stream has ended after at least one.
+  bool next_backup();
+  // False after the end frame.
+  bool next_frame();
+
+  const std::string& name() const { return name_; }
+  const BackupHeader& header() const { return header_; }
+  const BackupFrame& frame() const { return frame_; }
+  ByteSpan pages() const { return {pages_.data(), pages_.size()}; }  // of a stored frame
+  const BackupInfo& info() const { return info_; }
+
+ private:
+  size_t read_some(MutableBytes into);
+  void read_all(MutableBytes into);
+  [[noreturn]] void fail_damaged() const;
+
+  std::string name_;
+  ReadBytes input_;
+  BackupHeader header_{};
+  BackupFrame frame_;
+  Buffer pages_;
+  BackupInfo info_;
+  uint64_t pages_seen_ = 0;
+};
+
+BackupReader read_backup_file(const std::filesystem::path& path);
+BackupInfo info_of(const BackupHeader& header);
+
+}  // namespace wharf::ops

@@ -1,0 +1,114 @@
+#include "tree/check.h"
+
+#include "api/state.h"
+#include "ops/meter.h"
+#include "ops/page_runs.h"
+#include "pager/page_image.h"
+#include "pager/session.h"
+#include "txn/upkeep.h"
+
+namespace wharf {
+namespace ops {
+namespace {
+
+// Counts the pages that are read, and reads ahead while they follow one another closely.
+class MeteredPages final : public PageReader {
+ public:
+  MeteredPages(PageReader& pages, Meter& meter)
+      : PageReader(pages.body_bytes(), pages.path()), pages_(pages), meter_(meter) {}
+
+  PageRef read(PageId id) override {
+    note(id);
+    return pages_.read(id);
+  }
+
+  void read_into(PageId id, MutableBytes body) override {
+    note(id);
+    pages_.read_into(id, body);
+  }
+
+  void prefetch(PageId first, uint32_t count) override { pages_.prefetch(first, count); }
+
+ private:
+  static constexpr uint32_t stride_max = 4;
+  static constexpr uint32_t streak_min = 8;
+  static constexpr uint32_t read_ahead_pages = 256;
+
+  void note(PageId id) {
+    meter_.add(body_bytes() + sizeof(PageHeader));
+    streak_ = id - std::exchange(last_, id) <= stride_max ? streak_ + 1 : 0;
+    if (streak_ % (read_ahead_pages / 2) == streak_min) pages_.prefetch(id, read_ahead_pages);
+  }
+
+  PageReader& pages_;
+  Meter& meter_;
+  PageId last_ = 0;
+  uint32_t streak_ = 0;
+};
+
+// Runs `action`, and lists the damage that it finds under `page`.
+void note_damage(CheckReport& report, PageId page, const char* owner, const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    if (error.code() != Errc::corrupt && error.code() != Errc::incompatible) throw;
+    report.damage.push_back({page, page * report.page_bytes, owner, error.what()});
+  }
+}
+
+// The header's marks may be being written as we read them, so only damage that stays is real.
+void check_header(const platform::File& file) {
+  constexpr int looks = 20;
+  for (int look = 1; look < looks; ++look) {
+    if (txn::succeeds([&] { read_file_header(file); })) return;
+    platform::sleep_for(platform::millisecond);
+  }
+  read_file_header(file);
+}
+
+}  // namespace
+}  // namespace ops
+
+CheckReport check(Database& database, const Pace& pace) {
+  Pager& pager = Database::State::engine_behind(database).pager();
+  const std::unique_ptr<Lane> lane = pager.cold_lane();
+  CheckReport report{.position = lane->pin(Start::durable), .page_bytes = pager.session().page_bytes()};
+  ops::note_damage(report, file_header_page, "the file's header",
+                   [&] { ops::check_header(pager.session().main_file()); });
+
+  uint64_t pages_expected = 0;
+  txn::succeeds([&] { pages_expected = ops::pages_in(ops::runs_in_use(*lane)); });
+  ops::Meter meter(pager.path(), pace, pager.options().interrupted);
+  meter.begin("checking", pages_expected * report.page_bytes);
+  ops::MeteredPages pages(*lane, meter);
+  tree::CheckReport found = tree::check(pages);
+  meter.report();
+
+  for (tree::Damage& damage : found.damage) {
+    report.damage.push_back(
+        {damage.page, damage.page * report.page_bytes, std::move(damage.owner), std::move(damage.cause)});
+  }
+  for (const tree::TreeSummary& tree : found.trees) {
+    if (tree.table_id == 0) continue;
+    ++report.tables;
+    report.rows += tree.rows;
+  }
+  report.pages = found.page_count;
+  report.free_pages = found.free_pages;
+  if (!found.damage.empty()) return report;
+
+  ops::note_damage(report, tree::root_page, "a large transaction", [&] {
+    txn::Catalog catalog;
+    catalog.refresh(*lane);
+    if (!catalog.has_batches()) return;
+    const std::vector<std::string> names = catalog.names(*lane);
+    report.tables = names.size();
+    for (const std::string& name : names) {
+      if (catalog.shape(*lane, catalog.table_named(*lane, name)).exists()) continue;
+      fail(Errc::corrupt, pager.path(), "the name \"", name, "\" leads to no table; salvage the database");
+    }
+  });
+  return report;
+}
+
+}  // namespace wharf

@@ -1,0 +1,289 @@
+// Compaction empties the end of the file, the tail, and gives it back.
+//
+//  1. Set a ceiling, so that nobody allocates in the tail, and move what is in use there (mover.h).
+//  2. Reserve the tail for a hidden tree of ours. Nobody else uses it while we live, however long we pause,
+//     and if we die it is freed like any other.
+//  3. Wait until nothing from its past is left: no log entry or carried image that a checkpoint or a
+//     recovery could write there, no paused checkpointer about to, and no snapshot that could read it.
+//  4. Punch it out. A late punch hits only pages that are still ours.
+//  5. Shorten the file. A late truncate would hit any page that was allocated since, and nobody can go around
+//     the end of a file. So this alone takes an exclusive transaction.
+//  6. Take the tail off the page count. Its pages now count as never used, and a bulk load may write them
+//     without the log; so private caches are first told not to trust what they knew of them.
+#include "api/state.h"
+#include "base/hooks.h"
+#include "base/scope_exit.h"
+#include "ops/mover.h"
+#include "ops/page_runs.h"
+#include "pager/session.h"
+#include "pager/versions.h"
+#include "tree/catalog.h"
+#include "tree/writer.h"
+
+namespace wharf {
+namespace ops {
+namespace {
+
+using tree::Run;
+
+constexpr int plans_max = 3;
+constexpr int passes_max = 3;
+constexpr int claims_max = 4;
+constexpr uint32_t slack_share = 64;  // of the pages in use, left free for writers to grow into meanwhile
+constexpr uint32_t slack_pages_min = 16;
+constexpr uint64_t punch_bytes = 8 << 20;
+constexpr platform::Nanos punch_interval = 2 * platform::millisecond;  // writers of the file wait for a punch
+constexpr platform::Nanos quiet_poll = 10 * platform::millisecond;
+
+class Compaction {
+ public:
+  Compaction(txn::Engine& engine, const CompactOptions& options)
+      : engine_(engine),
+        pager_(engine.pager()),
+        session_(pager_.session()),
+        options_(options),
+        lane_(pager_.lane()),
+        meter_(pager_.path(), options.pace, pager_.options().interrupted) {}
+  Compaction(const Compaction&) = delete;
+  Compaction& operator=(const Compaction&) = delete;
+
+  ~Compaction() {
+    lane_->end_exclusive();
+    if (hidden_.id != 0) engine_.upkeep().abandon({hidden_.id});
+    txn::succeeds([&] {
+      if (has_ceiling_) commit(tree::lift_ceiling);
+      if (hidden_.id != 0) engine_.upkeep().finish(*lane_);
+    });
+  }
+
+  CompactReport run() {
+    report_.file_bytes_before = session_.main_file().status().size;
+    engine_.upkeep().finish(*lane_);
+    if (const std::optional<Run> tail = empty_tail()) {
+      await_quiet(*tail);
+      punch(*tail);
+      if (options_.shorten_file) shorten(*tail);
+      give_up(*tail);
+    } else if (options_.shorten_file && lies_past_page_count()) {
+      shorten({in_snapshot(tree::page_count), 0});
+    }
+    report_.file_bytes_after = session_.main_file().status().size;
+    return report_;
+  }
+
+ private:
+  Position commit(const std::function<void(PageEditor&)>& edit) {
+    return txn::Slicer(pager_).commit(*lane_, [&](txn::Slice& pages) { edit(pages.whole_commit()); });
+  }
+
+  bool commit_and_ask(const std::function<bool(PageEditor&)>& edit) {
+    bool answer = false;
+    commit([&](PageEditor& pages) { answer = edit(pages); });
+    return answer;
+  }
+
+  template <class Read>
+  auto in_snapshot(Read read) -> decltype(read(std::declval<Lane&>())) {
+    lane_->pin(Start::ordered);
+    const ScopeExit unpin([&]() noexcept { lane_->unpin(); });
+    return read(*lane_);
+  }
+
+  uint64_t offset_of_page(uint64_t id) const { return id * session_.page_bytes(); }
+
+  bool lies_past_page_count() {
+    return report_.file_bytes_before > offset_of_page(in_snapshot(tree::page_count));
+  }
+
+  void sort_free_pages() {
+    while (commit_and_ask(tree::sort_free_pages)) meter_.add(session_.page_bytes());
+  }
+
+  void set_ceiling(PageId ceiling) {
+    has_ceiling_ = true;
+    while (!commit_and_ask([&](PageEditor& pages) { return tree::set_ceiling(pages, ceiling); }))
+      sort_free_pages();
+    while (!commit_and_ask(tree::unsort_parked_pages)) sort_free_pages();
+    sort_free_pages();
+    if (hidden_.id != 0) return;
+    tree::HiddenTree hidden;
+    commit([&](PageEditor& pages) {
+      hidden = tree::add_hidden(pages, tree::create_tree(pages), pager_.incarnation());
+    });
+    hidden_ = hidden;
+  }
+
+  // Where the file could end, and how many pages in use lie past that. Nullopt if it is as short already.
+  static std::optional<Run> plan(PageReader& pages) {
+    const std::vector<Run> free = free_runs(pages);
+    const uint32_t end = tree::page_count(pages);
+    const uint32_t used = end - pages_in(free);
+    const PageId ceiling = used + used / slack_share + slack_pages_min;
+    if (ceiling >= end) return std::nullopt;
+    uint32_t to_move = end - ceiling;
+    for (const Run& run : free)
+      to_move -= std::max<uint64_t>(run.end(), ceiling) - std::max(run.first, ceiling);
+    return Run{ceiling, to_move};
+  }
+
+  // The start of the free pages at the end, which may be fewer than planned. 0 if there are none.
+  static PageId start_of_free_tail(PageReader& pages) {
+    const std::vector<Run> free = free_runs(pages);
+    return !free.empty() && free.back().end() == tree::page_count(pages) ? free.back().first : 0;
+  }
+
+  std::optional<Run> empty_tail() {
+    for (int plans = 0; plans < plans_max; ++plans) {
+      const std::optional<Run> planned = in_snapshot(plan);
+      if (!planned) break;
+      meter_.begin("moving", offset_of_page(planned->count));
+      set_ceiling(planned->first);
+      for (int pass = 0; pass < passes_max; ++pass) {
+        const uint64_t moved = Mover(pager_, *lane_, meter_, planned->first, hidden_.root).run();
+        report_.moved_pages += moved;
+        engine_.upkeep().finish(*lane_);
+        sort_free_pages();
+        if (const std::optional<Run> tail = claim_tail()) return tail;
+        if (moved == 0) break;
+      }
+      reached("compact.plan_fell_short");
+    }
+    for (int claims = 0; has_ceiling_ && claims < claims_max; ++claims) {
+      const PageId start = in_snapshot(start_of_free_tail);
+      if (start == 0) break;
+      set_ceiling(start);
+      if (const std::optional<Run> tail = claim_tail()) return tail;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Run> claim_tail() {
+    const std::optional<tree::ParkedTail> tail = in_snapshot(tree::find_parked_tail);
+    if (!tail) return std::nullopt;
+    bool taken = false;
+    claimed_at_ = commit([&](PageEditor& pages) {
+      taken = tree::take_parked_tail(pages, *tail);
+      if (taken) tree::update_hidden(pages, {hidden_.id, hidden_.root, hidden_.owner, {tail->run}});
+    });
+    if (!taken) return std::nullopt;
+    has_ceiling_ = false;
+    meter_.report();
+    reached("compact.claimed_tail");
+    return tail->run;
+  }
+
+  // The horizon is read first: a checkpointer that announces later has no page of the tail to write, or
+  // fails its recheck.
+  bool checkpoints_are_done_with(Run tail) const {
+    const auto overlaps = [&](uint64_t first, uint64_t count) {
+      return first < tail.end() && first + count > tail.first;
+    };
+    try {
+      Versions versions(session_);
+      for (const auto& [id, position] : versions.carried(session_.region()->horizon.load())) {
+        if (overlaps(id, 1)) return false;
+      }
+    } catch (const Overtaken&) {
+      return false;
+    }
+    bool announced = false;
+    session_.region().for_each_live(
+        &Slot::pages, [&](uint64_t run) { return overlaps(run >> 32, static_cast<uint32_t>(run)); },
+        [&](uint64_t /*run*/) { announced = true; });
+    return !announced;
+  }
+
+  bool has_older_snapshot() const {
+    bool found = false;
+    session_.region().for_each_live(
+        &Slot::snapshot, [&](Position snapshot) { return snapshot < claimed_at_; },
+        [&](Position /*snapshot*/) { found = true; });
+    return found;
+  }
+
+  void await_quiet(Run tail) {
+    meter_.begin("waiting for older snapshots", 0);
+    const Deadline deadline(options_.snapshot_wait.count(), &pager_.options().interrupted);
+    const auto nap = [&](const char* awaited) {
+      if (deadline.interrupted()) deadline.check(pager_.path(), awaited);
+      if (deadline.passed()) {
+        fail(Errc::busy, pager_.path(), "timed out waiting for ", awaited,
+             ", so no space was given back; compact again later, or allow a longer wait");
+      }
+      platform::sleep_for(deadline.nap(quiet_poll));
+    };
+
+    pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before the claim
+    while (has_older_snapshot() && !planted("compact_ignores_snapshots")) nap("an older snapshot to end");
+    while (!checkpoints_are_done_with(tail) && !planted("compact_ignores_checkpointers")) {
+      reached("compact.waits_for_checkpointer");
+      nap("a paused checkpointer");
+      pager_.checkpoint(pager_.deadline());
+    }
+    if (!planted("compact_leaves_log")) pager_.retire_log(pager_.deadline());
+  }
+
+  void punch(Run tail) {
+    const platform::File file = session_.open_main_writer();
+    const uint64_t end = std::min(offset_of_page(tail.end()), file.status().size);
+    reached("compact.before_punch");
+    for (uint64_t offset = offset_of_page(tail.first); offset < end; offset += punch_bytes) {
+      const uint64_t bytes = std::min(punch_bytes, end - offset);
+      const platform::Nanos start = platform::now();
+      file.discard(offset, bytes);
+      report_.released_bytes += bytes;
+      meter_.check_interrupted();
+      platform::sleep_for(std::min(punch_interval, platform::now() - start));
+    }
+  }
+
+  void shorten(Run tail) {
+    const platform::File file = session_.open_main_writer();
+    if (!planted("truncate_without_exclusion")) lane_->begin_exclusive(pager_.deadline());
+    if (in_snapshot(tree::page_count) == tail.end() && file.status().size > offset_of_page(tail.first)) {
+      reached("compact.before_truncate");
+      file.truncate(offset_of_page(tail.first));
+    }
+    lane_->end_exclusive();
+  }
+
+  // A bulk load that is under way has an old stamp, which must not appear on a page with a past.
+  void give_up(Run tail) {
+    session_.region()->cut_at.raise(claimed_at_);
+    const Position position = commit([&](PageEditor& pages) {
+      if (has_bulk_load(pages)) {
+        tree::free_run(pages, tail);
+      } else {
+        tree::unreserve_run(pages, tail);
+      }
+      tree::remove_hidden(pages, hidden_.id);
+      tree::discard_tree(pages, hidden_.root);
+    });
+    hidden_ = {};
+    reached("compact.gave_up_tail");
+    engine_.upkeep().try_to_finish(*lane_);
+    engine_.await_read_durable(*lane_, position);
+  }
+
+  txn::Engine& engine_;
+  Pager& pager_;
+  const Session& session_;
+  const CompactOptions& options_;
+  Pager::LanePtr lane_;
+  Meter meter_;
+  CompactReport report_;
+  tree::HiddenTree hidden_;
+  Position claimed_at_ = 0;
+  bool has_ceiling_ = false;
+};
+
+}  // namespace
+}  // namespace ops
+
+CompactReport compact(Database& database, const CompactOptions& options) {
+  txn::Engine& engine = Database::State::engine_behind(database);
+  engine.check_writable();
+  return ops::Compaction(engine, options).run();
+}
+
+}  // namespace wharf

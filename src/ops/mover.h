@@ -1,0 +1,59 @@
+// Moves the pages of the tables and the catalogue from above the ceiling (tree/space.h) to below it.
+//
+// It finds them in a snapshot, and names each by a key that leads to it. A commit then descends by that key
+// and moves whatever it meets up there. So a stale plan misses pages, for a later pass, and harms nothing.
+#pragma once
+
+#include "ops/meter.h"
+#include "tree/node.h"
+#include "tree/space.h"
+#include "txn/slices.h"
+
+namespace wharf::ops {
+
+class Mover {
+ public:
+  // `scratch_root` is an empty hidden tree of the caller's, in which long values are rebuilt.
+  Mover(Pager& pager, Lane& lane, Meter& meter, PageId ceiling, PageId scratch_root);
+
+  // One pass, which ends early if the ceiling changes. Returns how many pages it moved.
+  uint64_t run();
+
+ private:
+  // A table, or one of the catalogue's trees.
+  struct Tree {
+    uint64_t table_id = 0;
+    PageId tree::RootRecord::*field = nullptr;
+
+    PageId root(PageReader& pages) const;  // 0 if it is gone
+    void set_root(PageEditor& pages, PageId root) const;
+  };
+
+  struct Stray {
+    std::string key;
+    bool value_too;
+  };
+
+  void visit(const tree::Node& node, const std::string& lower_bound, bool has_large_values);
+  void visit_values(const tree::Node& leaf);
+  bool is_high(PageReader& pages, const tree::Value& value) const;
+  void add(Stray stray, uint32_t pages);
+  void flush();
+  uint64_t move(PageEditor& pages, const Stray& stray) const;
+  void move_long_value(const std::string& key, const tree::Value& value);
+  void count(uint64_t pages);
+
+  Lane& lane_;
+  Pager::LanePtr snapshot_;
+  txn::Slicer slicer_;
+  Meter& meter_;
+  PageId ceiling_;
+  PageId scratch_root_;
+  Tree tree_;
+  std::vector<Stray> strays_;
+  uint32_t stray_pages_ = 0;
+  uint64_t moved_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace wharf::ops

@@ -1,0 +1,69 @@
+#include "ops/pending_file.h"
+
+#include "base/fail.h"
+#include "base/hooks.h"
+
+namespace wharf::ops {
+namespace {
+
+using platform::Access;
+using platform::File;
+
+constexpr uint64_t write_back_bytes = 1 << 20;
+constexpr uint64_t pending_byte = uint64_t{1} << 60;  // apart from those that a database's handles lock
+
+[[noreturn]] void fail_taken(const std::string& path) {
+  fail(Errc::busy, path, "is being written by another process; wait for it, or choose another name");
+}
+
+File open_again(const File& file) {
+  std::optional<File> again = File::open(file.path(), Access::read);
+  if (!again || again->status().identity != file.status().identity) fail_taken(file.path());
+  return std::move(*again);
+}
+
+File open_locked(const std::string& path, const File* like) {
+  std::optional<File> file = File::open(path, Access::create, like);
+  if (!file) fail(Errc::not_found, path, "its directory does not exist; create it, or check the path");
+  if (!file->try_lock(pending_byte, 1, platform::LockKind::exclusive)) fail_taken(path);
+  open_again(*file);  // the last holder of the lock may have published it
+  return std::move(*file);
+}
+
+// A leftover is removed rather than emptied, since it may have another owner or mode.
+File create_locked(const std::string& path, const File* like) {
+  File file = open_locked(path, like);
+  if (file.status().size == 0) return file;
+  reached("pending_file.leftover");
+  platform::remove_file(path);
+  file = open_locked(path, like);
+  if (file.status().size != 0) fail_taken(path);
+  return file;
+}
+
+}  // namespace
+
+PendingFile::PendingFile(std::string path, const File* like)
+    : path_(std::move(path)), file_(create_locked(path_ + "-partial", like)), waiter_(open_again(file_)) {}
+
+PendingFile::~PendingFile() {
+  if (!published_) platform::remove_file(file_.path());
+}
+
+void PendingFile::write(uint64_t offset, ByteSpan bytes) {
+  file_.write(offset, bytes);
+  if ((unsent_bytes_ += bytes.size()) < write_back_bytes) return;
+  unsent_bytes_ = 0;
+  waiter_.await_write_back(0, offset + bytes.size());
+  file_.start_write_back(0, offset + bytes.size());
+}
+
+void PendingFile::publish() {
+  if (!planted("publish_file_before_sync")) file_.sync();
+  reached("pending_file.before_rename");
+  platform::rename_file(file_.path(), path_);
+  published_ = true;
+  platform::sync_directory_of(path_);
+}
+
+}  // namespace wharf::ops

@@ -1,0 +1,221 @@
+#include "ops/raw_pages.h"
+
+#include "base/fail.h"
+#include "log/delta.h"
+#include "pager/page_image.h"
+
+namespace wharf::ops {
+namespace {
+
+using platform::File;
+
+constexpr uint32_t page_bytes_min = 512;
+constexpr uint32_t page_bytes_max = 16384;
+constexpr uint32_t segment_pages_min = 32;  // so every segment starts at a multiple of this many pages
+constexpr uint64_t samples = 1024;
+constexpr size_t frame_slack_bytes = 32;
+
+std::optional<FileHeader> header_if_sound(const File& file) {
+  try {
+    return read_file_header(file);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// A page passes its checksum only at its own size.
+uint32_t find_page_bytes(const File& file) {
+  for (uint64_t sample = 0; sample < samples; ++sample) {
+    for (uint32_t size = page_bytes_min; size <= page_bytes_max; size *= 2) {
+      const uint64_t id = 1 + sample * (1 + file.status().size / size / samples);
+      std::vector<char> page(size);
+      if (file.read(id * size, page) == size && is_intact(page, id)) return size;
+    }
+  }
+  fail(Errc::incompatible, file.path(), "holds no page of a Wharf database; check the path");
+}
+
+}  // namespace
+
+RawPages::RawPages(const File& main) : RawPages(main, header_if_sound(main)) {}
+
+RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
+    : PageReader((header ? header->identity.page_bytes : find_page_bytes(main)) - sizeof(PageHeader),
+                 main.path()),
+      main_(main),
+      page_bytes_(body_bytes() + sizeof(PageHeader)),
+      page_limit_(std::min(main.status().size / page_bytes_, limits::pages_max)) {
+  if (header && !header->needs_log()) return;
+  log_ = File::open(main.path() + "-log", platform::Access::read);
+  const std::map<Generation, SegmentHeader> segments = find_segments(header);
+  if (!segments.empty()) {
+    follow_log(segments, header ? header->floor() : 0);
+  } else if (header) {
+    doubts_.emplace_back(
+        "the log is missing or unreadable, so the latest commits are lost, and some may be there in part");
+  } else {
+    doubts_.emplace_back(
+        "the header is damaged and there is no log; unless the database was closed cleanly, "
+        "its latest commits are lost");
+  }
+}
+
+std::map<Generation, SegmentHeader> RawPages::find_segments(const std::optional<FileHeader>& header) const {
+  std::map<Generation, SegmentHeader> segments;
+  const uint32_t stride = segment_pages_min * page_bytes_;
+  for (uint32_t index = 0; log_ && uint64_t{index} * stride < log_->status().size; ++index) {
+    const std::optional<SegmentHeader> segment = read_segment_header(*log_, index, stride);
+    if (!segment) continue;
+    if (header && (segment->opening.database_id != header->identity.database_id ||
+                   segment->opening.horizon < header->floor())) {
+      continue;
+    }
+    segments.emplace(generation_of(segment->record.position), *segment);
+  }
+  return segments;
+}
+
+void RawPages::follow_log(const std::map<Generation, SegmentHeader>& segments, Position floor) {
+  for (const auto& [generation, segment] : segments) horizon_ = std::max(horizon_, segment.opening.horizon);
+  Position end = horizon_;
+  for (;;) {
+    const SegmentHeader* next = nullptr;
+    for (const auto& [generation, segment] : segments) {
+      if (generation > generation_of(end) &&
+          generation_of(segment.record.previous_end) == generation_of(end)) {
+        next = &segment;
+      }
+    }
+    if (const auto current = segments.find(generation_of(end)); current != segments.end()) {
+      end = index_segment(current->second, end, next != nullptr ? next->record.previous_end : UINT64_MAX);
+    }
+    if (next == nullptr || next->record.previous_end != end) break;
+    end = next->record.position;
+  }
+
+  std::vector<char> page(page_bytes_);
+  read_main(checkpoint_page, page);
+  const bool dated = is_intact(page, checkpoint_page) && floor != 0;
+  if (std::any_of(segments.lower_bound(generation_of(end)), segments.end(),
+                  [&](const auto& entry) { return has_commit_after(entry.second, end); }) ||
+      (dated && header_of(page).stamp > end)) {
+    doubts_.push_back(concat("the log is damaged or cut short at position ", end,
+                             ", so later commits are lost, and some may be there in part"));
+  }
+  if (dated && horizon_ > floor && header_of(page).stamp < horizon_ && !logged_.contains(checkpoint_page)) {
+    doubts_.emplace_back("the main file is older than its log, so rows may be out of date or missing");
+  }
+}
+
+ByteSpan RawPages::read_segment(const SegmentHeader& segment) {
+  buffer_.clear();
+  const MutableBytes bytes = buffer_.extend((1 << offset_bits) + 1);
+  const size_t size = log_.value().read(uint64_t{segment.segment} * segment_pages_min * page_bytes_,
+                                        bytes.first(bytes.size() - 1));
+  return bytes.first(size + 1);  // a record is never the last of the bytes that it is parsed from
+}
+
+Position RawPages::index_segment(const SegmentHeader& segment, Position from, Position stop) {
+  const ByteSpan bytes = read_segment(segment);
+  while (from < stop && offset_of(from) < bytes.size()) {
+    const ByteSpan rest = bytes.subspan(offset_of(from));
+    const std::optional<RecordHeader> record = parse_record(rest, from, segment.opening.salt);
+    if (!record || generation_of(record->end()) != generation_of(from)) break;
+    index_entries(rest.first(record->bytes),
+                  uint64_t{segment.segment} * segment_pages_min * page_bytes_ + offset_of(from));
+    from = record->end();
+  }
+  return from;
+}
+
+void RawPages::index_entries(ByteSpan record, uint64_t file_offset) {
+  const auto header = load<RecordHeader>(record.data());
+  if (header.kind != RecordKind::commit && header.kind != RecordKind::carry) return;
+  for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
+    if (offset + entry.bytes() > record.size() || entry.page() >= limits::pages_max) return;
+    page_limit_ = std::max(page_limit_, entry.page() + 1);
+    Logged& logged = logged_[entry.page()];
+    if (header.kind == RecordKind::commit) {
+      if (entry.whole()) logged.changes.clear();
+      logged.changes.emplace_back(file_offset + offset, header.position + offset);
+    } else if (entry.delta_bytes == page_bytes_) {
+      logged.carried = file_offset + offset;
+    }
+  });
+}
+
+// A torn tail does not count: only a record that was written after `end` had become durable.
+bool RawPages::has_commit_after(const SegmentHeader& segment, Position end) {
+  const ByteSpan bytes = read_segment(segment);
+  for (uint32_t offset = 0; offset + sizeof(RecordHeader) < bytes.size(); offset += 8) {
+    const auto record =
+        parse_record(bytes.subspan(offset), segment.record.position + offset, segment.opening.salt);
+    if (record && record->durable > end) return true;
+  }
+  return false;
+}
+
+// Leaves the entry's delta in buffer_.
+EntryHeader RawPages::read_entry(uint64_t offset) {
+  EntryHeader entry{};
+  log_.value().read(offset, mutable_bytes_of(entry));
+  buffer_.clear();
+  log_.value().read(offset + entry.delta_offset(), buffer_.extend(entry.delta_bytes));
+  return entry;
+}
+
+void RawPages::read_main(PageId id, MutableBytes page) const {
+  std::ranges::fill(page.subspan(main_.read(uint64_t{id} * page_bytes_, page)), 0);
+}
+
+// If the entries do not fit the page, an intact base is better than nothing.
+void RawPages::replay(const Logged& logged, PageId id, MutableBytes page) {
+  const auto stamp_if_intact = [&](ByteSpan image) {
+    return is_intact(image, id) ? header_of(image).stamp + 1 : 0;
+  };
+  if (logged.carried != 0) {
+    read_entry(logged.carried);
+    if (stamp_if_intact(buffer_.span()) > stamp_if_intact(page))
+      std::ranges::copy(buffer_.span(), page.begin());
+  }
+  if (logged.changes.empty() || stamp_if_intact(page) > logged.changes.back().second) return;
+
+  std::vector<char> result(page.begin(), page.end());
+  for (const auto& [offset, position] : logged.changes) {
+    const EntryHeader entry = read_entry(offset);
+    if (entry.whole()) std::ranges::fill(result, 0);
+    if (!apply_delta(buffer_.span(), body_of(MutableBytes(result)))) break;
+    store(result.data(), PageHeader{0, id, entry.page_checksum, position});
+  }
+  if (is_intact(result, id)) {
+    std::ranges::copy(result, page.begin());
+  } else if (is_intact(page, id) && doubts_.empty()) {
+    doubts_.emplace_back("the log does not match the main file, so rows may be out of date");
+  }
+}
+
+PageRef RawPages::read(PageId id) {
+  const auto unused = std::ranges::find(frames_, 0U, &Frame::pins);
+  OwnFrame& frame = unused != frames_.end() ? *unused : frames_.emplace_back();
+  frame.storage.resize(page_bytes_ + frame_slack_bytes);
+  frame.bytes = frame.storage.data();
+  const MutableBytes page(frame.bytes, page_bytes_);
+  try {
+    read_main(id, page);
+  } catch (const Error&) {  // a bad sector is one more damaged page
+    std::ranges::fill(page, 0);
+  }
+  if (const auto found = logged_.find(id); found != logged_.end()) replay(found->second, id, page);
+  if (!is_intact(page, id)) fail(Errc::corrupt, path(), "page ", id, " is damaged or missing");
+  return PageRef(frame);
+}
+
+void RawPages::read_into(PageId id, MutableBytes body) {
+  std::memcpy(body.data(), read(id).body(), body.size());
+}
+
+void RawPages::prefetch(PageId first, uint32_t count) {
+  main_.start_read(uint64_t{first} * page_bytes_, uint64_t{count} * page_bytes_);
+}
+
+}  // namespace wharf::ops

@@ -1,0 +1,64 @@
+// The pages of a database that need not open, read straight from its files without changing them.
+//
+// The log is followed as far as it is sound, as in recovery, but nothing here is refused: what is wrong is
+// noted, and each page is served if any version of it passes its checksum.
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "base/buffer.h"
+#include "log/recovery.h"
+#include "pager/file_header.h"
+#include "pager/page.h"
+
+namespace wharf::ops {
+
+class RawPages final : public PageReader {
+ public:
+  // Errc::incompatible if the file holds no page of any size.
+  explicit RawPages(const platform::File& main);
+
+  PageRef read(PageId id) override;
+  void read_into(PageId id, MutableBytes body) override;
+  void prefetch(PageId first, uint32_t count) override;
+
+  PageId page_limit() const { return page_limit_; }  // no page from here on can be read
+  // Why the pages may lack commits, or be from different times.
+  const std::vector<std::string>& doubts() const { return doubts_; }
+
+ private:
+  struct OwnFrame : Frame {
+    std::vector<char> storage;
+  };
+
+  // Where a page's entries lie in the log file.
+  struct Logged {
+    std::vector<std::pair<uint64_t, Position>> changes;  // oldest first
+    uint64_t carried = 0;
+  };
+
+  RawPages(const platform::File& main, const std::optional<FileHeader>& header);
+
+  std::map<Generation, SegmentHeader> find_segments(const std::optional<FileHeader>& header) const;
+  void follow_log(const std::map<Generation, SegmentHeader>& segments, Position floor);
+  Position index_segment(const SegmentHeader& segment, Position from, Position stop);
+  void index_entries(ByteSpan record, uint64_t file_offset);
+  bool has_commit_after(const SegmentHeader& segment, Position end);
+  ByteSpan read_segment(const SegmentHeader& segment);
+  EntryHeader read_entry(uint64_t offset);
+  void read_main(PageId id, MutableBytes page) const;
+  void replay(const Logged& logged, PageId id, MutableBytes page);
+
+  const platform::File& main_;
+  std::optional<platform::File> log_;
+  uint32_t page_bytes_;
+  PageId page_limit_;
+  Position horizon_ = 0;
+  std::unordered_map<PageId, Logged> logged_;
+  std::vector<std::string> doubts_;
+  std::deque<OwnFrame> frames_;
+  Buffer buffer_;
+};
+
+}  // namespace wharf::ops

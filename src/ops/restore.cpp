@@ -1,0 +1,239 @@
+// A restore builds a new main file aside and renames it over the target.
+//
+// The new file is a database of its own, with a new identity, because its history parts from its source's:
+// neither's log or increments may ever be applied to the other. Before the rename the target is made whole
+// without its log, and the log is emptied. So a crash at any point leaves the old database or the new one.
+#include "base/hooks.h"
+#include "log/record.h"
+#include "ops/backup_format.h"
+#include "ops/pending_file.h"
+#include "pager/file_header.h"
+#include "pager/membership.h"
+#include "pager/pager.h"
+
+namespace wharf {
+namespace ops {
+namespace {
+
+using platform::Access;
+using platform::File;
+
+constexpr int recoveries_max = 3;
+
+// Which backup a main file was restored from. It lies in page 0.
+struct Origin {
+  static constexpr uint64_t offset = 256;
+
+  uint64_t checksum;
+  uint64_t database_id;
+  Position position;
+  Position next_since;
+};
+
+// Nullopt unless the file came from a restore and nothing has been committed to it.
+std::optional<Origin> origin_of(const File& file, const FileHeader& header) {
+  Origin origin{};
+  file.read(Origin::offset, mutable_bytes_of(origin));
+  const bool untouched =
+      header.in_use.number == 0 && is_sealed(bytes_of(origin), header.identity.database_id);
+  return untouched ? std::optional(origin) : std::nullopt;
+}
+
+// Nullopt for anything but a database with a sound header.
+std::optional<FileHeader> sound_header(const File& file) {
+  try {
+    return read_file_header(file);
+  } catch (const Error& error) {
+    if (error.code() != Errc::corrupt && error.code() != Errc::incompatible) throw;
+    return std::nullopt;
+  }
+}
+
+// Why the file must not be replaced by that backup unasked, or null.
+const char* objection_to_replacing(const File& file, const BackupHeader& backup) {
+  if (file.status().size == 0) return nullptr;
+  const std::optional<FileHeader> header = sound_header(file);
+  if (!header) return "is damaged, or is not a Wharf database";
+  const std::optional<Origin> origin = origin_of(file, *header);
+  if (origin && origin->database_id == backup.database_id) {
+    return origin->position > backup.position ? "holds newer data than the backup" : nullptr;
+  }
+  if (header->identity.database_id != backup.database_id) return "is another database than the backup's";
+  if (header->needs_log()) return "was not closed cleanly, and may hold newer data than the backup";
+  std::vector<char> page(header->identity.page_bytes);
+  file.read(checkpoint_page * page.size(), page);
+  if (!is_intact(page, checkpoint_page)) return "is damaged, and may hold newer data than the backup";
+  return header_of(page).stamp > backup.position ? "holds newer data than the backup" : nullptr;
+}
+
+class Restore {
+ public:
+  Restore(const std::filesystem::path& target, const RestoreOptions& options)
+      : path_(platform::resolve_path(target)),
+        replace_(options.replace),
+        meter_(path_, {0, options.on_progress}),
+        old_(File::open(path_, Access::write)) {
+    if (!old_) return;
+    lock_out_others(*old_);  // to fail early
+    Membership(*old_).withdraw();
+  }
+
+  void apply_all(BackupReader reader) {
+    while (reader.next_backup()) apply(reader);
+  }
+
+  BackupInfo finish() {
+    if (!new_) fail(Errc::invalid_argument, path_, "no backup was given to restore");
+    const File& file = new_->file();
+    file.truncate(last_.page_count * last_.page_bytes);
+    const FileHeader header = finish_database(file, {last_.page_bytes, last_.segment_bytes},
+                                              start_of(generation_of(last_.position) + 1));
+    Origin origin{0, last_.database_id, last_.position, last_.next_since};
+    seal(mutable_bytes_of(origin), header.identity.database_id);
+    file.write(Origin::offset, bytes_of(origin));
+    file.sync();
+
+    const File target = take_target();
+    if (const std::optional<File> log = File::open(path_ + "-log", Access::write)) {
+      log->truncate(0);
+      log->sync();
+    }
+    new_->publish();
+    return info_;
+  }
+
+ private:
+  void lock_out_others(const File& file) const {
+    const std::optional<File> log = File::open(path_ + "-log", Access::read);
+    if (!Membership(file).try_be_first() || (log && log->locked_by_another(0, 1))) {
+      fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
+    }
+  }
+
+  void check_replaceable(const File& file) const {
+    if (const char* objection = replace_ ? nullptr : objection_to_replacing(file, last_)) {
+      fail(Errc::invalid_argument, path_, objection, "; restore to another name, or ask to replace it");
+    }
+  }
+
+  // What the backups so far amount to, or else what the target holds.
+  std::optional<Origin> base() const {
+    if (new_) return Origin{0, last_.database_id, last_.position, last_.next_since};
+    const std::optional<FileHeader> header = old_ ? sound_header(*old_) : std::nullopt;
+    return header ? origin_of(*old_, *header) : std::nullopt;
+  }
+
+  void check_order(const BackupReader& reader) const {
+    const BackupHeader& next = reader.header();
+    const auto refuse = [&](const auto&... cause) {
+      fail(Errc::invalid_argument, reader.name(), cause...,
+           "; give a full backup and then each of its increments, oldest first");
+    };
+    if (next.since == 0) return new_ ? refuse("is a full backup, but does not come first") : void();
+    const std::optional<Origin> under = base();
+    if (!under) return refuse("is an increment, and has no full backup to build on");
+    if (under->database_id != next.database_id) refuse("is an increment of another database");
+    if (next.since > under->next_since || next.position < under->position) {
+      refuse("is out of order: it holds the changes from position ", next.since, " to ", next.position,
+             ", but those from ", under->next_since, " come next");
+    }
+  }
+
+  void apply(BackupReader& reader) {
+    check_order(reader);
+    const bool first = !new_;
+    last_ = reader.header();
+    if (first) new_.emplace(path_, old_ ? &*old_ : nullptr);
+    meter_.begin("restoring", last_.pages_in_use * last_.page_bytes);
+    while (reader.next_frame()) {
+      const BackupFrame& frame = reader.frame();
+      if (frame.kind == BackupFrame::stored) {
+        new_->write(uint64_t{frame.first} * last_.page_bytes, reader.pages());
+      } else {
+        keep_pages(reader, first);
+      }
+      meter_.add(uint64_t{frame.count} * last_.page_bytes);
+    }
+    meter_.report();
+    info_ = reader.info();
+  }
+
+  void keep_pages(const BackupReader& reader, bool from_target) {
+    const BackupFrame& frame = reader.frame();
+    const File& source = from_target ? old_.value() : new_.value().file();
+    const uint64_t page_bytes = last_.page_bytes;
+    source.start_read(frame.first * page_bytes, frame.count * page_bytes);
+    uint64_t digest = 0;
+    bool intact = true;
+    for (uint32_t done = 0; done < frame.count && intact; done += BackupFrame::stored_pages_max) {
+      const uint64_t offset = (frame.first + done) * page_bytes;
+      buffer_.clear();
+      const MutableBytes pages =
+          buffer_.extend(std::min(frame.count - done, BackupFrame::stored_pages_max) * page_bytes);
+      intact =
+          source.read(offset, pages) == pages.size() && extend_digest(frame, done, pages, page_bytes, digest);
+      if (from_target) new_.value().write(offset, pages);
+    }
+    if (intact && digest == frame.digest) return;
+    fail(Errc::corrupt, reader.name(), "needs other versions of pages ", frame.first, " to ",
+         frame.first + frame.count - 1,
+         " than those it is applied to, which are damaged or are from a copy of ",
+         "the database that went its own way; restore from a matching full backup");
+  }
+
+  // False if it is past recovering, and so has nothing to lose with its log.
+  bool open_and_close_target() const {
+    reached("restore.recovers_target");
+    try {
+      const Pager recovering(path_, {.create = false});
+      return true;
+    } catch (const Error& error) {
+      if (error.code() != Errc::corrupt && error.code() != Errc::incompatible) throw;
+      return false;
+    }
+  }
+
+  File take_target() const {
+    bool recoverable = !planted("restore_drops_live_log");
+    for (int tries = 0; tries < recoveries_max; ++tries, recoverable = open_and_close_target()) {
+      std::optional<File> file = File::open(path_, Access::create);
+      if (!file) fail(Errc::not_found, path_, "its directory is gone");
+      lock_out_others(*file);
+      check_replaceable(*file);
+      const std::optional<FileHeader> header = sound_header(*file);
+      if (!header || !header->needs_log() || !recoverable) return std::move(*file);
+    }
+    fail(Errc::io, path_, "cannot be closed cleanly, which an atomic restore needs; restore to another name");
+  }
+
+  std::string path_;
+  bool replace_;
+  Meter meter_;
+  std::optional<File> old_;
+  std::optional<PendingFile> new_;
+  BackupHeader last_{};
+  BackupInfo info_;
+  Buffer buffer_;
+};
+
+}  // namespace
+}  // namespace ops
+
+BackupInfo restore(const std::vector<std::filesystem::path>& files, const std::filesystem::path& target,
+                   const RestoreOptions& options) {
+  std::vector<ops::BackupReader> readers;
+  readers.reserve(files.size());
+  for (const std::filesystem::path& file : files) readers.push_back(ops::read_backup_file(file));
+  ops::Restore work(target, options);
+  for (ops::BackupReader& reader : readers) work.apply_all(std::move(reader));
+  return work.finish();
+}
+
+BackupInfo restore(const ReadBytes& input, const std::filesystem::path& target,
+                   const RestoreOptions& options) {
+  ops::Restore work(target, options);
+  work.apply_all({"the backup", input});
+  return work.finish();
+}
+
+}  // namespace wharf

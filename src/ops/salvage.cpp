@@ -1,0 +1,342 @@
+// Salvage copies each table around its damage, and then looks for what the damage cut off.
+//
+// A node does not name its table. One that nothing reaches goes back into a table only if its level and
+// its keys fit exactly one gap, and the catalogue and the free list were whole, so that every other
+// owner is ruled out. Otherwise its rows go to a "lost+found" table: kept, but never passed off as a table's.
+#include <map>
+#include <set>
+
+#include "base/scope_exit.h"
+#include "ops/pending_file.h"
+#include "ops/raw_pages.h"
+#include "ops/tolerant_walk.h"
+#include "pager/membership.h"
+#include "pager/pager.h"
+#include "tree/catalog.h"
+#include "txn/batch.h"
+
+namespace wharf {
+namespace ops {
+namespace {
+
+using platform::Access;
+using platform::File;
+
+constexpr uint64_t transaction_bytes = 4 << 20;
+constexpr uint64_t stray_tables_max = 10'000;
+
+// Writes to the new database, in transactions of a bounded size.
+class Output {
+ public:
+  explicit Output(Database& database) : database_(database) {}
+
+  Transaction& take(uint64_t bytes) {
+    if (bytes_ >= transaction_bytes) flush();
+    bytes_ += bytes + 32;
+    if (!transaction_) transaction_ = database_.begin();
+    return *transaction_;
+  }
+
+  Database& flush() {
+    if (transaction_) transaction_->commit();
+    transaction_.reset();
+    bytes_ = 0;
+    return database_;
+  }
+
+ private:
+  Database& database_;
+  std::optional<Transaction> transaction_;
+  uint64_t bytes_ = 0;
+};
+
+struct Destination {
+  std::string name;
+  Table table;
+};
+
+class Salvage {
+ public:
+  Salvage(PageReader& pages, PageId page_limit, Database& target, Meter& meter)
+      : pages_(pages), page_limit_(page_limit), walk_(pages, page_limit, meter), output_(target) {}
+
+  SalvageReport run(bool pages_are_doubtful) {
+    tree::RootRecord root{};
+    catalogue_whole_ = undamaged([&] { root = tree::read_root_record(pages_); });
+    copy_tables_listed_in(root.tables_root);
+    if (!undamaged([&] { apply_batches(); }) && catalogue_whole_) {
+      report_.losses.push_back({{}, {}, "a large transaction is damaged, and may be there only in part"});
+    }
+    const bool owners_known = account_for_other_pages(root) && catalogue_whole_ && !pages_are_doubtful;
+    if (!catalogue_whole_) {
+      report_.losses.push_back({{}, {}, "the catalogue is damaged, so tables may be missing or unnamed"});
+      find_lost_tables();
+    }
+    const bool cut_off =
+        std::ranges::any_of(gaps_, [](const TableGap& gap) { return gap.table && gap.level > 0; });
+    if (cut_off || !catalogue_whole_ || (pages_are_doubtful && !gaps_.empty())) place_orphans(owners_known);
+    for (const TableGap& gap : gaps_) {
+      if (!gap.table) continue;
+      std::string cause = concat("page ", gap.page, " is damaged");
+      if (gap.rows_found != 0) cause += concat("; ", gap.rows_found, " rows below it were found and copied");
+      report_.losses.push_back({gap.table->name, gap.keys, std::move(cause)});
+    }
+    count_rows();
+    return std::move(report_);
+  }
+
+ private:
+  struct TableGap : Gap {
+    std::optional<Destination> table;  // none in a tree whose rows are not wanted
+    uint64_t rows_found = 0;
+  };
+
+  void note_gaps(const std::vector<Gap>& gaps, const std::optional<Destination>& table) {
+    for (const Gap& gap : gaps) gaps_.push_back({gap, table});
+  }
+
+  Destination create(const std::string& name) {
+    return {name,
+            output_.take(name.size()).create_table(name.substr(0, tree::key_bytes_max(pages_.body_bytes())))};
+  }
+
+  // Returns the number of rows.
+  uint64_t copy_tree(PageId root, const Range& keys, const Destination& to, BulkLoader* loader = nullptr) {
+    uint64_t rows = 0;
+    const auto copy_row = [&](const PageRef& /*leaf*/, const std::string& key, const tree::Value& value) {
+      const std::optional<Bytes> bytes = walk_.read_value(value);
+      if (!bytes)
+        return report_.losses.push_back({to.name, {key, key + '\0'}, "a page of its value is damaged"});
+      if (value.flag) {  // a layer's tombstone
+        if (loader == nullptr) output_.take(key.size()).erase(to.table, key);
+        return;
+      }
+      ++rows;
+      if (loader != nullptr) return loader->append(key, *bytes);
+      output_.take(key.size() + bytes->size()).put(to.table, key, *bytes);
+    };
+    note_gaps(walk_.walk(root, keys, copy_row), to);
+    return rows;
+  }
+
+  void copy_table(const tree::TableRecord& record) {
+    if (tables_.contains(record.id) || !names_.insert(record.name).second) return;
+    const Destination& to = tables_.emplace(record.id, create(record.name)).first->second;
+    bool is_large = false;
+    undamaged([&] { is_large = !tree::read_node(pages_, record.root).node.is_leaf(); });
+    if (!is_large) return void(copy_tree(record.root, {}, to));
+    BulkLoader loader = output_.flush().bulk_load(to.table);
+    copy_tree(record.root, {}, to, &loader);
+    loader.commit();
+  }
+
+  void copy_tables_listed_in(PageId root) {
+    std::vector<tree::TableRecord> records;
+    const auto parse = [&](const PageRef& leaf, const std::string& key, const tree::Value& value) {
+      const bool parsed = walk_.read_value(value) && undamaged([&] {
+                            records.push_back(tree::parse_table_row(pages_, leaf, key, value));
+                          });
+      catalogue_whole_ = catalogue_whole_ && parsed;
+    };
+    if (!walk_.walk(root, {}, parse).empty()) catalogue_whole_ = false;
+    for (const tree::TableRecord& record : records) copy_table(record);
+  }
+
+  // Throws Errc::corrupt, after visiting what it can, unless the tree is whole.
+  void for_each_row(PageId root, const std::function<void(const std::string&, Bytes, bool flag)>& visit) {
+    bool whole = true;
+    const auto on_row = [&](const PageRef& /*leaf*/, const std::string& key, const tree::Value& value) {
+      const std::optional<Bytes> bytes = walk_.read_value(value);
+      whole = whole && bytes;
+      if (bytes) visit(key, std::string(*bytes), value.flag);
+    };
+    if (!walk_.walk(root, {}, on_row).empty() || !whole)
+      tree::fail_damaged(pages_, root, "its tree is not whole");
+  }
+
+  void apply_batches() {
+    const txn::PublishedBatches published = txn::PublishedBatches::read(pages_);
+    for (const txn::Batch& batch : published.oldest_first()) {
+      for_each_row(batch.directory.root, [&](const std::string& key, Bytes value, bool /*flag*/) {
+        apply_entry(txn::DirectoryKey::parse(pages_, key), value);
+      });
+    }
+  }
+
+  void apply_entry(const txn::DirectoryKey& key, Bytes stored) {
+    const auto found = tables_.find(key.table());
+    if (key.kind() == txn::DirectoryKey::Kind::dropped) {
+      if (found == tables_.end()) return;
+      output_.take(0).drop_table(found->second.table);
+      names_.erase(found->second.name);
+      for (TableGap& gap : gaps_) {
+        if (gap.table && gap.table->table == found->second.table) gap.table.reset();
+      }
+      return void(tables_.erase(found));
+    }
+    const txn::LayerEntry layer = txn::LayerEntry::parse(pages_, stored);
+    if (layer.created != 0)
+      return copy_table({key.table(), layer.rows.root, std::string(stored.substr(sizeof layer))});
+    if (found == tables_.end()) return;
+    const Destination& to = found->second;
+    for_each_row(layer.erased.root, [&](const std::string& begin, Bytes end, bool endless) {
+      output_.take(begin.size())
+          .erase(to.table, Range{begin, endless ? std::nullopt : std::optional<std::string>(end)});
+    });
+    copy_tree(layer.rows.root, {}, to);
+  }
+
+  // False if some pages that hold no table's rows could not be told apart.
+  bool account_for_other_pages(const tree::RootRecord& root) {
+    const auto skip = [&](const PageRef& /*leaf*/, const std::string& /*key*/, const tree::Value& value) {
+      walk_.read_value(value);
+    };
+    const auto skip_tree = [&](PageId top) {
+      if (!walk_.is_taken(top)) note_gaps(walk_.walk(top, {}, skip), std::nullopt);
+    };
+    skip_tree(root.names_root);
+    skip_tree(root.hidden_root);
+    const bool hidden_known = undamaged([&] {
+      for (const tree::HiddenTree& hidden : tree::list_hidden(pages_)) {
+        skip_tree(hidden.root);
+        for (const tree::Run& run : hidden.reserved) walk_.mark_unused(run);
+      }
+    });
+    const auto mark = [&](tree::Run run) { walk_.mark_unused(run); };
+    const bool free_known = undamaged([&] {
+      mark({tree::page_count(pages_), page_limit_});
+      tree::walk_free_pages(pages_, mark, [&](PageId id) { mark({id, 1}); });
+    });
+    return hidden_known && free_known;
+  }
+
+  // A part of the catalogue is known by its first row, which names a table and leads to another orphan.
+  void find_lost_tables() {
+    const std::vector<Orphan> orphans = walk_.find_orphans();
+    for (const Orphan& orphan : orphans) {
+      bool lists_tables = false;
+      undamaged([&] {
+        tree::HeldNode held = tree::read_node(pages_, orphan.page);
+        while (!held.node.is_leaf()) held = tree::read_child(pages_, held.node, 0);
+        for (uint32_t index = 0; index < held.node.count() && !held.node.value(index).is_large(); ++index) {
+          const auto record =
+              tree::parse_table_row(pages_, held.page, held.node.key(index), held.node.value(index));
+          lists_tables =
+              lists_tables || (record.blob.empty() && !record.name.empty() &&
+                               std::ranges::binary_search(orphans, record.root, {}, &Orphan::page));
+        }
+      });
+      if (lists_tables) copy_tables_listed_in(orphan.page);
+    }
+  }
+
+  void place_orphans(bool owners_known) {
+    const size_t gap_count = owners_known ? gaps_.size() : 0;
+    uint64_t strays = 0;
+    for (const Orphan& orphan : walk_.find_orphans()) {
+      std::vector<size_t> fitting;
+      for (size_t index = 0; index < gap_count; ++index) {
+        if (orphan.fits(gaps_[index])) fitting.push_back(index);
+      }
+      if (fitting.size() != 1) {
+        report_.stray_rows +=
+            copy_tree(orphan.page, {}, create(concat("lost+found.", strays++ % stray_tables_max)));
+      } else if (const TableGap gap = gaps_[fitting[0]]; gap.table) {
+        const uint64_t rows = copy_tree(orphan.page, gap.keys, *gap.table);
+        gaps_[fitting[0]].rows_found += rows;
+      }
+    }
+  }
+
+  void count_rows() {
+    Database& database = output_.flush();
+    database.checkpoint();
+    const CheckReport copied = check(database, {.bytes_per_second = 0});
+    report_.tables = copied.tables;
+    report_.rows = copied.rows;
+  }
+
+  PageReader& pages_;
+  PageId page_limit_;
+  TolerantWalk walk_;
+  Output output_;
+  SalvageReport report_;
+  std::map<uint64_t, Destination> tables_;  // by the source's ids
+  std::set<std::string> names_;
+  std::vector<TableGap> gaps_;
+  bool catalogue_whole_ = true;
+};
+
+void check_absent(const std::string& path) {
+  for (const char* suffix : {"", "-log"}) {
+    if (!File::open(path + suffix, Access::read)) continue;
+    fail(Errc::invalid_argument, path + suffix, "exists already; salvage to a new name");
+  }
+}
+
+SalvageReport copy_out(PageReader& pages, PageId page_limit, bool doubtful, const File& source,
+                       const std::string& target, const OnProgress& on_progress) {
+  check_absent(target);
+  PendingFile pending(target, &source);
+  const std::string& path = pending.file().path();
+  const ScopeExit remove_side_files([&]() noexcept {
+    for (const char* suffix : {"-log", "-shm", "-old"}) platform::remove_file(path + suffix);
+  });
+
+  Options options;
+  options.geometry.page_bytes = pages.body_bytes() + sizeof(PageHeader);
+  Meter meter(source.path(), {0, on_progress});
+  meter.begin("salvaging", uint64_t{page_limit} * options.geometry.page_bytes);
+  SalvageReport report;
+  {
+    Database database = Database::open(path, options);
+    report = Salvage(pages, page_limit, database, meter).run(doubtful);
+  }
+  meter.report();
+  if (const std::optional<FileHeader> header = read_file_header(pending.file());
+      !header || header->needs_log()) {
+    fail(Errc::io, path, "could not be closed cleanly; make sure that the disk has room, and salvage again");
+  }
+  check_absent(target);
+  pending.publish();
+  return report;
+}
+
+// Null if the live session cannot be joined.
+std::unique_ptr<Pager> try_to_join(const std::string& path) {
+  try {
+    return std::make_unique<Pager>(path, Options{.read_only = true});
+  } catch (const Error&) {
+    return nullptr;
+  }
+}
+
+}  // namespace
+}  // namespace ops
+
+SalvageReport salvage(const std::filesystem::path& source, const std::filesystem::path& target,
+                      const OnProgress& on_progress) {
+  const std::string target_path = platform::resolve_path(target);
+  const std::optional<platform::File> file =
+      platform::File::open(platform::resolve_path(source), platform::Access::read);
+  if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");
+
+  const bool in_use = !Membership(*file).try_freeze();
+  if (const std::unique_ptr<Pager> pager = in_use ? ops::try_to_join(file->path()) : nullptr) {
+    const Pager::LanePtr lane = pager->lane();
+    lane->pin(Start::durable);
+    PageId page_limit = file->status().size / (lane->body_bytes() + sizeof(PageHeader));
+    ops::undamaged([&] { page_limit = tree::page_count(*lane); });
+    return ops::copy_out(*lane, page_limit, false, *file, target_path, on_progress);
+  }
+
+  ops::RawPages pages(*file);
+  SalvageReport report = ops::copy_out(pages, pages.page_limit(), in_use || !pages.doubts().empty(), *file,
+                                       target_path, on_progress);
+  for (const std::string& doubt : pages.doubts()) report.losses.push_back({{}, {}, doubt});
+  if (in_use)
+    report.losses.push_back({{}, {}, "it was read while in use, so rows may be from different times"});
+  return report;
+}
+
+}  // namespace wharf

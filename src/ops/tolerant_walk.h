@@ -1,0 +1,73 @@
+// Walks trees around their damage. No page is used twice, so a walk ends whatever the pages say.
+#pragma once
+
+#include "ops/meter.h"
+#include "tree/node.h"
+#include "tree/space.h"
+
+namespace wharf::ops {
+
+// A node that could not be used.
+struct Gap {
+  PageId page;
+  uint32_t level;  // tree::depth_max for a root, whose level is unknown
+  Range keys;
+};
+
+// A sound node that no walk has reached.
+struct Orphan {
+  PageId page;
+  uint32_t level;
+  std::string first_key;
+  std::string last_key;
+
+  bool fits(const Gap& gap) const {
+    return level < gap.level && first_key >= gap.keys.begin && (!gap.keys.end || last_key < *gap.keys.end);
+  }
+};
+
+class TolerantWalk {
+ public:
+  using VisitRow = std::function<void(const PageRef& leaf, const std::string& key, const tree::Value& value)>;
+
+  TolerantWalk(PageReader& pages, PageId page_limit, Meter& meter)
+      : pages_(pages), meter_(meter), taken_(page_limit), unused_(page_limit) {}
+
+  // Visits the rows in ascending order, and returns what it had to leave out.
+  std::vector<Gap> walk(PageId root, const Range& keys, const VisitRow& visit);
+  // Nullopt if it is damaged. Good until the next call.
+  std::optional<Bytes> read_value(const tree::Value& value);
+
+  bool is_taken(PageId id) const { return id >= taken_.size() || taken_[id]; }
+  void mark_unused(tree::Run run);
+  // Those that no other orphan has as a child.
+  std::vector<Orphan> find_orphans();
+
+ private:
+  struct SoundNode : tree::HeldNode {
+    std::vector<std::string> keys;
+  };
+
+  std::optional<SoundNode> read_sound(PageId id, const Range& keys);
+  void walk_node(Gap place, const VisitRow& visit, std::vector<Gap>& gaps);
+
+  PageReader& pages_;
+  Meter& meter_;
+  std::vector<bool> taken_;
+  std::vector<bool> unused_;
+  std::string value_;
+};
+
+// Runs `action`, and says whether it met no damage.
+template <class Action>
+bool undamaged(const Action& action) {
+  try {
+    action();
+    return true;
+  } catch (const Error& error) {
+    if (error.code() != Errc::corrupt) throw;
+    return false;
+  }
+}
+
+}  // namespace wharf::ops

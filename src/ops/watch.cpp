@@ -1,0 +1,267 @@
+// Waiting for a change. Committers do nothing for it but wake sleepers after a flush.
+//
+// A waiter holds a snapshot at the last position that it has accounted for. The log names the pages that
+// each later commit changed, and a range's rows cannot change unless one of its leaves or the root page
+// does. For such a commit it compares the rows under those leaves before and after. So a neighbour's change
+// does not wake the caller, and a change that was undone does. Where a checkpoint has got there first, the
+// leaves' stamps decide, and may raise a false alarm.
+#include <algorithm>
+
+#include "api/state.h"
+#include "base/hooks.h"
+#include "pager/session.h"
+#include "txn/merge.h"
+#include "wharf/operations.h"
+
+namespace wharf {
+namespace ops {
+namespace {
+
+using platform::Nanos;
+using txn::KeyRange;
+
+constexpr Nanos abandoned_after = 50 * platform::millisecond;
+
+struct Commit {
+  Position end;
+  std::vector<PageId> pages;
+};
+
+// Oldest first. Nullopt if the log no longer says.
+std::optional<std::vector<Commit>> commits_between(const Pager& pager, Position begin, Position end) {
+  std::vector<Commit> commits;
+  try {
+    pager.session().log().scan(begin, end, [&](ByteSpan record) {
+      const auto header = load<RecordHeader>(record.data());
+      if (header.kind != RecordKind::commit) return;
+      std::vector<PageId>& pages = commits.emplace_back(Commit{header.end()}).pages;
+      for_each_entry(record,
+                     [&](uint32_t /*offset*/, const EntryHeader& entry) { pages.push_back(entry.page()); });
+    });
+  } catch (const Overtaken&) {
+    return std::nullopt;
+  } catch (const Error& error) {
+    if (error.code() != Errc::corrupt) throw;
+    return std::nullopt;  // `begin` may be a position at which no record starts
+  }
+  std::ranges::sort(commits, {}, &Commit::end);
+  return commits;
+}
+
+// Sleeps until the durable position is past `seen`. False at the deadline.
+bool await_progress(Pager& pager, Position seen, const Deadline& deadline) {
+  const Region& region = pager.session().region();
+  while (pager.durable() <= seen) {
+    if (deadline.interrupted()) deadline.check(pager.path(), "a change");
+    if (deadline.passed()) return false;
+    const Position ordered = region->head.key();
+    const Nanos start = platform::now();
+    pager.await_commit_after(seen, deadline.nap(abandoned_after));
+    if (ordered <= pager.durable() || platform::now() - start < abandoned_after / 2) continue;
+    reached("watch.flushes_abandoned_commit");
+    if (planted("watch_relies_on_committer")) continue;
+    txn::succeeds([&] { pager.lane()->await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
+  }
+  return true;
+}
+
+using VisitLeaf = std::function<void(PageId, KeyRange)>;
+
+// Names each leaf that covers part of `keys`, with that part, without reading it.
+void for_each_leaf(PageReader& pages, const tree::Node& node, KeyRange keys, const VisitLeaf& visit) {
+  if (node.is_leaf()) return visit(node.id(), keys);
+  const uint32_t first = node.child_index(keys.begin);
+  const uint32_t last = keys.end ? node.search(*keys.end).index : node.count();
+  std::string lower(keys.begin);
+  for (uint32_t index = first; index <= last; ++index) {
+    std::string upper = index < last ? node.key(index) : std::string();
+    const KeyRange part{lower, index < last ? std::optional<Bytes>(upper) : keys.end};
+    if (node.level() == 1) {
+      visit(node.child(index), part);
+    } else {
+      for_each_leaf(pages, tree::read_child(pages, node, index).node, part, visit);
+    }
+    lower = std::move(upper);
+  }
+}
+
+// The watched rows at one position.
+class Sight {
+ public:
+  Sight(Pager& pager, Table table, KeyRange keys) : lane_(pager.lane()), table_(table), keys_(keys) {}
+
+  bool move_to(Position position) {
+    if (!lane_->pin_at(position)) return false;
+    catalog_.refresh(*lane_);
+    return true;
+  }
+
+  Position move_to_newest() {
+    const Position position = lane_->pin(Start::durable);
+    catalog_.refresh(*lane_);
+    return position;
+  }
+
+  void let_go() { lane_->unpin(); }
+  const txn::Shape& shape() { return catalog_.shape(*lane_, table_.id); }
+
+  void for_each_leaf(const VisitLeaf& visit) {
+    const auto walk = [&](PageId root, KeyRange keys, const VisitLeaf& on_leaf) {
+      if (root != 0) ops::for_each_leaf(*lane_, tree::read_node(*lane_, root).node, keys, on_leaf);
+    };
+    walk(shape().base, keys_, visit);
+    for (const txn::Layer& layer : shape().newest_first()) {
+      walk(layer.rows, keys_, visit);
+      walk(layer.erased, {}, [&](PageId id, KeyRange /*starts*/) { visit(id, keys_); });
+    }
+  }
+
+  // In order. A commit that changes none of them changes neither the rows nor this list.
+  std::vector<PageId> witnesses() {
+    std::vector<PageId> pages{tree::root_page};
+    for_each_leaf([&](PageId id, KeyRange /*keys*/) { pages.push_back(id); });
+    std::ranges::sort(pages);
+    return pages;
+  }
+
+  bool touched_since(Position position) {
+    return std::ranges::any_of(witnesses(), [&](PageId id) { return lane_->read(id).stamp() >= position; });
+  }
+
+  // Whether the commit that leads from here to `after` changed the rows.
+  bool changed_by(const Commit& commit, Sight& after) {
+    if (!after.shape().exists()) return true;
+    if (shape() != after.shape()) return differs(after, keys_);
+    bool changed = false;
+    for_each_leaf([&](PageId id, KeyRange keys) {
+      changed = changed || (std::ranges::count(commit.pages, id) != 0 && differs(after, keys));
+    });
+    return changed;
+  }
+
+ private:
+  bool differs(Sight& other, KeyRange keys) {
+    txn::MergeCursor ours(*lane_, shape(), keys, nullptr);
+    txn::MergeCursor theirs(*other.lane_, other.shape(), keys, nullptr);
+    bool we_have = ours.seek(keys.begin, tree::Direction::forward);
+    bool they_have = theirs.seek(keys.begin, tree::Direction::forward);
+    std::string our_bytes;
+    std::string their_bytes;
+    for (; we_have && they_have; we_have = ours.step(), they_have = theirs.step()) {
+      if (ours.key() != theirs.key() || tree::read_value(*lane_, ours.stored(), our_bytes) !=
+                                            tree::read_value(*other.lane_, theirs.stored(), their_bytes)) {
+        return true;
+      }
+    }
+    return we_have != they_have;
+  }
+
+  Pager::LanePtr lane_;
+  Table table_;
+  KeyRange keys_;
+  txn::Catalog catalog_;
+};
+
+class Watch {
+ public:
+  Watch(Pager& pager, Table table, KeyRange keys, Position after)
+      : pager_(pager),
+        table_(table),
+        before_(std::make_unique<Sight>(pager, table, keys)),
+        after_(std::make_unique<Sight>(pager, table, keys)),
+        seen_(after) {}
+
+  // Accounts for the commits that are durable now.
+  Change catch_up() {
+    try {
+      if (const std::optional<Change> change = follow_log()) return *change;
+    } catch (const Error& error) {
+      if (error.code() != Errc::snapshot_expired) throw;
+    }
+    reached("watch.falls_back_on_stamps");
+    after_->let_go();
+    const Position since = std::exchange(seen_, before_->move_to_newest());
+    const bool possible = before_->touched_since(since) && !planted("watch_ignores_gap");
+    if (!possible) take_stock();
+    return {possible ? Change::Kind::possible : Change::Kind::none, seen_};
+  }
+
+ private:
+  void take_stock() {
+    if (!before_->shape().exists()) txn::fail_no_such_table(pager_.path(), table_);
+    witnesses_ = before_->witnesses();
+  }
+
+  std::optional<Change> follow_log() {
+    const Position durable = pager_.durable();
+    const std::optional<std::vector<Commit>> commits = commits_between(pager_, seen_, durable);
+    if (!commits) return std::nullopt;
+    if (witnesses_.empty()) {
+      if (!before_->move_to(seen_)) return std::nullopt;
+      take_stock();
+    }
+    for (const Commit& commit : *commits) {
+      const auto is_witness = [&](PageId id) { return std::ranges::binary_search(witnesses_, id); };
+      if (std::ranges::any_of(commit.pages, is_witness)) {
+        if (!after_->move_to(commit.end)) return std::nullopt;
+        if (before_->changed_by(commit, *after_)) return Change{Change::Kind::certain, commit.end};
+        before_.swap(after_);
+        take_stock();
+      }
+      seen_ = commit.end;
+    }
+    seen_ = durable;
+    // An old snapshot would serve as well, but would keep old versions and hold up compaction.
+    if (after_->move_to(seen_)) before_.swap(after_);
+    after_->let_go();
+    return Change{Change::Kind::none, seen_};
+  }
+
+  Pager& pager_;
+  Table table_;
+  std::unique_ptr<Sight> before_;  // has the rows as they are at seen_, once there are witnesses
+  std::unique_ptr<Sight> after_;
+  std::vector<PageId> witnesses_;
+  Position seen_;
+};
+
+Change wait(Pager& pager, Position after, std::chrono::nanoseconds timeout,
+            const std::function<Change()>& catch_up) {
+  if (after > pager.ordered()) {
+    fail(Errc::invalid_argument, pager.path(), "no commit has position ", after,
+         "; use a position that this database gave out");
+  }
+  const Deadline deadline(timeout.count(), &pager.options().interrupted);
+  if (after > pager.durable()) pager.lane()->await_durable(after, pager.deadline());
+  for (;;) {
+    const Change change = catch_up();
+    if (change) return change;
+    if (deadline.interrupted()) deadline.check(pager.path(), "a change");
+    if (deadline.passed() || !await_progress(pager, change.position, deadline)) return change;
+  }
+}
+
+}  // namespace
+}  // namespace ops
+
+Change wait_for_commit(Database& database, Position after, std::chrono::nanoseconds timeout) {
+  Pager& pager = Database::State::engine_behind(database).pager();
+  return ops::wait(pager, after, timeout, [&, seen = after]() mutable -> Change {
+    const Position since = std::exchange(seen, pager.durable());
+    const auto commits = ops::commits_between(pager, since, seen);
+    if (!commits) return {Change::Kind::possible, seen};
+    return commits->empty() ? Change{Change::Kind::none, seen}
+                            : Change{Change::Kind::certain, commits->front().end};
+  });
+}
+
+Change wait_for_change(Database& database, Table table, const Range& keys, Position after,
+                       std::chrono::nanoseconds timeout) {
+  Pager& pager = Database::State::engine_behind(database).pager();
+  if (txn::view_of(keys).empty())
+    fail(Errc::invalid_argument, pager.path(), "the range to watch holds no key");
+  ops::Watch watch(pager, table, txn::view_of(keys), after);
+  return ops::wait(pager, after, timeout, [&] { return watch.catch_up(); });
+}
+
+}  // namespace wharf

@@ -1,0 +1,56 @@
+// What the commands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "terminal.h"
+
+namespace wharf::cli {
+
+enum Exit {
+  success = 0,
+  absent = 1,
+  bad_input = 2,
+  damaged = 3,
+  try_again = 4,
+  system_error = 5,
+  incompatible = 6,
+  outcome_unknown = 7,
+  interrupted = 130,
+  output_closed = 141,
+};
+
+// The command line, and the database that it names.
+class Program {
+ public:
+  enum class Use { read, change, create };
+
+  Program();
+
+  // Adds a command whose first argument is the database, unless `with_database` is false. Options are
+  // added to the result.
+  CLI::App& add(const std::string& name, const std::string& summary, const std::string& examples,
+                std::function<Exit()> run, bool with_database = true);
+
+  const std::string& path() const { return path_; }
+  Database open(Use use) const;
+
+  int run(int argument_count, char** arguments);
+
+ private:
+  CLI::App app_;
+  std::string path_;
+  double timeout_seconds_ = 10;
+  Exit result_ = success;
+};
+
+std::chrono::nanoseconds duration_of(double seconds);
+CLI::Validator seconds_check();
+Table existing_table(const Program& program, Snapshot& snapshot, const std::string& name);
+
+void add_row_commands(Program& program);
+void add_transfer_commands(Program& program);
+void add_status_commands(Program& program);
+void add_maintenance_commands(Program& program);
+
+}  // namespace wharf::cli

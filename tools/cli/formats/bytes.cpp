@@ -1,0 +1,81 @@
+#include "formats/bytes.h"
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+namespace wharf::cli {
+namespace {
+
+std::optional<char> hex_pair(std::string_view text) {
+  unsigned char byte = 0;
+  if (text.size() < 2 || std::from_chars(text.data(), text.data() + 2, byte, 16).ptr != text.data() + 2) {
+    return std::nullopt;
+  }
+  return static_cast<char>(byte);
+}
+
+}  // namespace
+
+std::string to_hex(std::string_view bytes) {
+  constexpr std::string_view digits = "0123456789abcdef";
+  std::string text(bytes.size() * 2, 0);
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    const auto byte = static_cast<unsigned char>(bytes[index]);
+    text[2 * index] = digits[byte >> 4];
+    text[2 * index + 1] = digits[byte & 15];
+  }
+  return text;
+}
+
+std::optional<std::string> from_hex(std::string_view text) {
+  std::string bytes;
+  bytes.reserve(text.size() / 2);
+  for (; !text.empty(); text.remove_prefix(2)) {
+    const std::optional<char> byte = hex_pair(text);
+    if (!byte) return std::nullopt;
+    bytes += *byte;
+  }
+  return bytes;
+}
+
+bool is_utf8(std::string_view bytes) {
+  if (std::ranges::all_of(bytes, [](unsigned char byte) { return byte < 0x80; })) return true;
+  using Handler = nlohmann::json::error_handler_t;
+  const nlohmann::json text(bytes);
+  return text.dump(-1, ' ', false, Handler::ignore) == text.dump(-1, ' ', false, Handler::replace);
+}
+
+std::string escaped(std::string_view bytes) {
+  const bool is_text = is_utf8(bytes);
+  std::string text;
+  for (const char byte : bytes) {
+    const auto code = static_cast<unsigned char>(byte);
+    if (byte == '\\') {
+      text += "\\\\";
+    } else if (code < 0x20 || code == 0x7F || (code > 0x7F && !is_text)) {
+      text += '\\' + to_hex({&byte, 1});
+    } else {
+      text += byte;
+    }
+  }
+  return text;
+}
+
+std::optional<std::string> unescaped(std::string_view text) {
+  std::string bytes;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] != '\\') {
+      bytes += text[at];
+    } else if (text.substr(at + 1).starts_with('\\')) {
+      bytes += text[++at];
+    } else if (const std::optional<char> byte = hex_pair(text.substr(at + 1))) {
+      bytes += *byte;
+      at += 2;
+    } else {
+      return std::nullopt;
+    }
+  }
+  return bytes;
+}
+
+}  // namespace wharf::cli

@@ -1,0 +1,110 @@
+// One object a line: {"table": ..., "key": ..., "value": ...}. Bytes that are not UTF-8 go under "table_hex",
+// "key_hex" or "value_hex" instead. An object with a table alone stands for that table, which may be empty.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "formats/bytes.h"
+#include "formats/dump.h"
+
+namespace wharf::cli {
+namespace {
+
+using nlohmann::json;
+
+std::string member(const char* name, Bytes bytes) {
+  if (is_utf8(bytes)) return fmt::format("\"{}\":{}", name, json(bytes).dump());
+  return fmt::format(R"("{}_hex":"{}")", name, to_hex(bytes));
+}
+
+class Writer final : public RowSink {
+ public:
+  explicit Writer(WriteText write) : write_(std::move(write)) {}
+
+  void begin_table(const std::string& name) override {
+    table_ = member("table", name);
+    empty_ = true;
+  }
+
+  void row(Bytes key, Bytes value) override {
+    write_(fmt::format("{{{},{},{}}}\n", table_, member("key", key), member("value", value)));
+    empty_ = false;
+  }
+
+  void end_table() override {
+    if (empty_) write_(fmt::format("{{{}}}\n", table_));
+  }
+
+ private:
+  WriteText write_;
+  std::string table_;
+  bool empty_ = true;
+};
+
+json parse_object(std::string_view line) {
+  size_t members = 0;
+  const auto count_members = [&](int depth, json::parse_event_t event, json& /*parsed*/) {
+    if (depth > 1)
+      reject("expected strings, not nested objects or arrays; quote the JSON that you want stored");
+    if (event == json::parse_event_t::key) ++members;
+    return true;
+  };
+  if (line.find('\0') != std::string_view::npos) reject("it holds a zero byte; JSON Lines is UTF-8 text");
+  try {
+    json object = json::parse(line, count_members);
+    if (!object.is_object()) reject("expected one JSON object");
+    if (object.size() != members) reject("a member appears twice");
+    return object;
+  } catch (const json::exception& error) {
+    const std::string_view cause = error.what();
+    reject("it is not one JSON object in UTF-8:" + escaped(cause.substr(cause.find_first_of(":") + 1)));
+  }
+}
+
+// Removes the member from the object.
+std::optional<std::string> take(json& object, const std::string& name) {
+  const std::string hex_name = name + "_hex";
+  const bool is_hex = object.contains(hex_name);
+  const auto found = object.find(is_hex ? hex_name : name);
+  if (found == object.end()) return std::nullopt;
+  if (is_hex && object.contains(name)) reject(fmt::format(R"(give "{}" or "{}", not both)", name, hex_name));
+  if (!found->is_string()) reject(fmt::format("\"{}\" is {}; make it a string", found.key(), found->dump()));
+  auto& text = found->get_ref<std::string&>();
+  std::optional<std::string> bytes = is_hex ? from_hex(text) : std::move(text);
+  if (!bytes) reject(fmt::format("\"{}\" must be pairs of hex digits", hex_name));
+  object.erase(found);
+  return bytes;
+}
+
+}  // namespace
+
+std::unique_ptr<RowSink> json_lines_writer(WriteText write) {
+  return std::make_unique<Writer>(std::move(write));
+}
+
+void read_json_lines(Lines& lines, const std::optional<std::string>& default_table, RowSink& sink) {
+  std::optional<std::string> current;
+  do {
+    json object = parse_object(lines.text());
+    std::optional<std::string> table = take(object, "table");
+    const std::optional<std::string> key = take(object, "key");
+    const std::optional<std::string> value = take(object, "value");
+    if (!object.empty()) {
+      reject(fmt::format(R"(unknown member "{}"; expected "table", "key" and "value")",
+                         escaped(object.begin().key())));
+    }
+    if (key.has_value() != value.has_value() || (!key && !table))
+      reject(R"(a row needs a "key" and a "value")");
+    if (!table) table = default_table;
+    if (!table) reject(R"(the row has no "table"; add one, or use --table)");
+    if (table != current) {
+      if (current) sink.end_table();
+      sink.begin_table(*table);
+      current = std::move(table);
+    }
+    if (key && value) sink.row(*key, *value);
+  } while (lines.advance() && lines.skip_blanks());
+  sink.end_table();
+}
+
+}  // namespace wharf::cli

@@ -1,0 +1,125 @@
+// The `wharf` command.
+#include "commands.h"
+#include "formats/bytes.h"
+
+namespace wharf::cli {
+namespace {
+
+constexpr const char* overview = R"(Examples:
+  wharf put port.db ships Aurora "berth 4"
+  wharf scan port.db ships --prefix Au
+  wharf backup port.db monday.bak
+  mdb_dump -a old-lmdb | wharf load port.db
+Each command has its own --help. All but restore work while others use the database.
+
+Exit codes:
+  0  success                                   4  busy or timed out; try again
+  1  no such key, table or database            5  no space, no permission or an I/O error
+  2  bad arguments or input, or a refusal      6  not a database, or files that do not match
+  3  damage was found                          7  the commit may or may not have happened)";
+
+Exit exit_for(Errc code) {
+  switch (code) {
+    case Errc::not_found:
+      return absent;
+    case Errc::invalid_argument:
+    case Errc::limit_exceeded:
+      return bad_input;
+    case Errc::corrupt:
+      return damaged;
+    case Errc::busy:
+    case Errc::conflict:
+    case Errc::snapshot_expired:
+      return try_again;
+    case Errc::incompatible:
+      return incompatible;
+    case Errc::outcome_unknown:
+      return outcome_unknown;
+    case Errc::interrupted:
+      return interrupted;
+    default:
+      return system_error;
+  }
+}
+
+Exit complain(const std::exception& error, Exit exit) {
+  std::fflush(stdout);
+  std::fprintf(stderr, "wharf: %s\n", error.what());
+  return exit;
+}
+
+}  // namespace
+
+Program::Program() : app_("Reads, changes and looks after a Wharf database.", "wharf") {
+  app_.set_version_flag("--version", "wharf " WHARF_VERSION);
+  app_.require_subcommand(0, 1);
+  app_.footer(overview);
+}
+
+CLI::App& Program::add(const std::string& name, const std::string& summary, const std::string& examples,
+                       std::function<Exit()> run, bool with_database) {
+  CLI::App& command = *app_.add_subcommand(name, summary);
+  command.group("Commands")->footer("Examples:\n" + examples);
+  command.callback([this, run = std::move(run)] { result_ = run(); });
+  if (with_database) {
+    command.add_option("DB", path_, "The database's main file")->required();
+    command.add_option("--timeout", timeout_seconds_, "Seconds to wait if the database is busy")
+        ->check(seconds_check())
+        ->capture_default_str();
+  }
+  return command;
+}
+
+Database Program::open(Use use) const {
+  return Database::open(path_, {.create = use == Use::create,
+                                .read_only = use == Use::read,
+                                .timeout = duration_of(timeout_seconds_),
+                                .interrupted = stop_requested});
+}
+
+int Program::run(int argument_count, char** arguments) {
+  try {
+    app_.parse(argument_count, arguments);
+    if (app_.get_subcommands().empty()) {
+      std::fputs(app_.help().c_str(), stderr);
+      return bad_input;
+    }
+    flush_out();
+    return result_;
+  } catch (const CLI::ParseError& error) {
+    return app_.exit(error) == 0 ? success : bad_input;
+  } catch (const Error& error) {
+    return complain(error, exit_for(error.code()));
+  } catch (const std::exception& error) {
+    return complain(error, system_error);
+  } catch (const OutputClosed&) {
+    return output_closed;
+  }
+}
+
+std::chrono::nanoseconds duration_of(double seconds) {
+  return std::chrono::duration_cast<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
+}
+
+CLI::Validator seconds_check() {
+  return CLI::Range(0.0, 1e9).description("SECONDS");
+}
+
+Table existing_table(const Program& program, Snapshot& snapshot, const std::string& name) {
+  if (const std::optional<Table> table = snapshot.find_table(name)) return *table;
+  throw Error(Errc::not_found, fmt::format("{}: there is no table \"{}\"; `wharf tables` lists them",
+                                           program.path(), escaped(name)));
+}
+
+}  // namespace wharf::cli
+
+int main(int argument_count, char** arguments) {
+  using namespace wharf::cli;
+  catch_signals();
+  Program program;
+  add_row_commands(program);
+  add_transfer_commands(program);
+  add_status_commands(program);
+  add_maintenance_commands(program);
+  return program.run(argument_count, arguments);
+}

@@ -1,0 +1,223 @@
+// backup, verify, restore, check, salvage, compact and checkpoint.
+#include <unistd.h>
+
+#include <cstring>
+
+#include "commands.h"
+#include "formats/bytes.h"
+#include "formats/dump.h"
+
+namespace wharf::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Use = Program::Use;
+
+struct Arguments {
+  std::string file;
+  std::vector<std::string> files;
+  std::optional<std::string> since_file;
+  Position since = 0;
+  uint64_t read_rate = Pace().bytes_per_second;
+  uint64_t move_rate = CompactOptions().pace.bytes_per_second;
+  double wait_seconds = std::chrono::duration<double>(CompactOptions().snapshot_wait).count();
+  bool replace = false;
+  bool keep_length = false;
+};
+
+using Stream = std::shared_ptr<std::FILE>;
+
+// "-", a pipe or a device.
+bool is_stream(const std::string& name) {
+  std::error_code ignored;
+  return name == "-" || fs::is_other(name, ignored) || name.starts_with("/dev/fd/") ||
+         name.starts_with("/dev/std");
+}
+
+Stream open_stream(const std::string& name, std::FILE* standard) {
+  std::FILE* file = name == "-" ? standard : std::fopen(name.c_str(), standard == stdin ? "rb" : "wb");
+  if (file == nullptr) throw Error(Errc::io, fmt::format("{}: cannot open: {}", name, std::strerror(errno)));
+  Stream stream(file, [standard](std::FILE* open) { return open == standard ? 0 : std::fclose(open); });
+  if (isatty(fileno(file)) != 0) reject("a backup is binary data; use a file or a pipe, not the terminal");
+  std::setvbuf(file, nullptr, _IONBF, 0);  // so that every failure shows at once
+  return stream;
+}
+
+ReadBytes read_in_turn(const std::vector<std::string>& names) {
+  return [names, next = size_t{0}, stream = Stream()](std::span<char> into) mutable -> size_t {
+    for (; next < names.size(); ++next, stream.reset()) {
+      if (!stream) stream = open_stream(names[next], stdin);
+      if (const size_t count = read_from(stream.get(), names[next], into)) return count;
+    }
+    return 0;
+  };
+}
+
+std::string describe(const BackupInfo& info) {
+  return fmt::format("{} at position {}: {} pages, {}; the next increment takes --since-position {}",
+                     info.since == 0 ? "full backup" : fmt::format("increment since {}", info.since),
+                     info.position, info.pages, size_text(static_cast<double>(info.bytes)), info.next_since);
+}
+
+Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
+  BackupOptions options{.since = given.since, .pace = {given.read_rate, bar.callback()}};
+  if (given.since_file) {
+    const BackupInfo earlier = describe_backup(*given.since_file);
+    std::error_code absent_yet;
+    if (fs::equivalent(*given.since_file, given.file, absent_yet))
+      reject("an increment must not replace its base");
+    options.since = earlier.next_since;
+    options.database_id = earlier.database_id;
+  }
+  Database database = program.open(Use::read);
+  const Stream stream = is_stream(given.file) ? open_stream(given.file, stdout) : nullptr;
+  const WriteBytes write = [&](Bytes bytes) { write_to(stream.get(), given.file, bytes); };
+  const BackupInfo info =
+      stream ? backup(database, write, options) : backup(database, fs::path(given.file), options);
+  bar.wipe();
+  fmt::print(stream ? stderr : stdout, "{}\n", describe(info));
+  return success;
+}
+
+Exit verify(const Program& /*program*/, const Arguments& given, ProgressBar& bar) {
+  for (const std::string& file : given.files) {
+    const BackupInfo info = is_stream(file) ? verify_backup(read_in_turn({file}), bar.callback())
+                                            : verify_backup(fs::path(file), bar.callback());
+    bar.wipe();
+    print("{}: ok: {}\n", file, describe(info));
+  }
+  return success;
+}
+
+Exit restore_from(const Program& program, const Arguments& given, ProgressBar& bar) {
+  const RestoreOptions options{given.replace, bar.callback()};
+  const BackupInfo info =
+      std::ranges::any_of(given.files, is_stream)
+          ? restore(read_in_turn(given.files), program.path(), options)
+          : restore(std::vector<fs::path>(given.files.begin(), given.files.end()), program.path(), options);
+  bar.wipe();
+  print("restored {} to position {}\n", program.path(), info.position);
+  return success;
+}
+
+Exit check_all(const Program& program, const Arguments& given, ProgressBar& bar) {
+  Database database = program.open(Use::read);
+  const CheckReport report = check(database, {given.read_rate, bar.callback()});
+  bar.wipe();
+  for (const Damage& damage : report.damage) {
+    print("page {} at byte {}, in {}: {}\n", damage.page, damage.file_offset, escaped(damage.owner),
+          escaped(damage.cause));
+  }
+  print("{}: {} tables, {} rows, {} pages of {} bytes, {} of them free\n",
+        report.damage.empty() ? "ok" : fmt::format("DAMAGED in {} places", report.damage.size()),
+        report.tables, report.rows, report.pages, report.page_bytes, report.free_pages);
+  return report.damage.empty() ? success : damaged;
+}
+
+std::string describe(const Loss& loss) {
+  if (!loss.table) return loss.cause;
+  const Range& keys = loss.keys;
+  const std::string from = keys.begin.empty() ? "the start" : '"' + escaped(keys.begin) + '"';
+  const std::string to = keys.end ? '"' + escaped(*keys.end) + '"' : "the end";
+  return fmt::format(
+      R"(table "{}", {}: {})", escaped(*loss.table),
+      keys.end == keys.begin + '\0' ? "key " + from : fmt::format("keys from {} up to {}", from, to),
+      loss.cause);
+}
+
+Exit salvage_to(const Program& program, const Arguments& given, ProgressBar& bar) {
+  const SalvageReport report = salvage(program.path(), given.file, bar.callback());
+  bar.wipe();
+  for (const Loss& loss : report.losses) print("lost: {}\n", describe(loss));
+  print("copied {} tables and {} rows to {}\n", report.tables, report.rows, given.file);
+  if (report.stray_rows != 0) print("{} of the rows are in the tables lost+found.*\n", report.stray_rows);
+  return report.losses.empty() ? success : damaged;
+}
+
+Exit compact_file(const Program& program, const Arguments& given, ProgressBar& bar) {
+  Database database = program.open(Use::change);
+  const CompactReport report = compact(
+      database, {duration_of(given.wait_seconds), !given.keep_length, {given.move_rate, bar.callback()}});
+  bar.wipe();
+  const auto size = [](uint64_t bytes) { return size_text(static_cast<double>(bytes)); };
+  print("moved {} pages and gave back {}; the file's length was {} and is {}\n", report.moved_pages,
+        size(report.released_bytes), size(report.file_bytes_before), size(report.file_bytes_after));
+  return success;
+}
+
+Exit checkpoint(const Program& program, const Arguments& /*given*/, ProgressBar& /*bar*/) {
+  Database database = program.open(Use::change);
+  database.checkpoint();
+  print("the main file holds everything up to position {}\n", database.stats().horizon);
+  return success;
+}
+
+void add_rate_option(CLI::App& command, uint64_t& rate) {
+  command
+      .add_option("--rate", rate,
+                  fmt::format("Bytes a second at most, such as 50MB; 0 for no limit [{}MB]", rate >> 20))
+      ->transform(CLI::AsSizeValue(false).description("SIZE"));
+}
+
+}  // namespace
+
+void add_maintenance_commands(Program& program) {
+  const auto given = std::make_shared<Arguments>();
+  const auto add = [&](const char* name, const char* summary, const char* examples,
+                       Exit (*run)(const Program&, const Arguments&, ProgressBar&)) -> CLI::App& {
+    const auto with_bar = [&program, given, run] {
+      ProgressBar bar;
+      return run(program, *given, bar);
+    };
+    return program.add(name, summary, examples, with_bar, run != verify);
+  };
+
+  CLI::App& backer =
+      add("backup", "Copy one snapshot, or what has changed since an earlier one",
+          "  wharf backup port.db monday.bak\n  wharf backup port.db tuesday.bak --since monday.bak\n"
+          "  wharf backup port.db - --rate 50MB | zstd > port.bak.zst",
+          back_up);
+  backer.add_option("FILE", given->file, "Where to write it; - for standard output")->required();
+  CLI::Option* since =
+      backer.add_option("--since", given->since_file, "Make an increment on top of this backup");
+  backer.add_option("--since-position", given->since, "The same, by the number that the backup printed")
+      ->excludes(since);
+  add_rate_option(backer, given->read_rate);
+
+  add("verify", "Check every byte of backups",
+      "  wharf verify monday.bak tuesday.bak\n  zstdcat port.bak.zst | wharf verify -", verify)
+      .add_option("FILE", given->files, "Backups; - for standard input")
+      ->required();
+
+  CLI::App& restorer = add("restore", "Make DB the database that backups hold, atomically",
+                           "  wharf restore new.db monday.bak tuesday.bak\n"
+                           "  zstdcat port.bak.zst | wharf restore port.db - --replace",
+                           restore_from);
+  restorer
+      .add_option("FILE", given->files, "A full backup, then its increments in order; - for standard input")
+      ->required();
+  restorer.add_flag("--replace", given->replace, "Even if DB holds newer or other data");
+
+  add_rate_option(
+      add("check", "Verify every page and the whole structure", "  wharf check port.db --rate 0", check_all),
+      given->read_rate);
+
+  add("salvage", "Copy what is readable to a new database, and list what is lost",
+      "  wharf salvage port.db rescued.db", salvage_to)
+      .add_option("NEW_DB", given->file, "It must not exist")
+      ->required();
+
+  CLI::App& compactor =
+      add("compact", "Give free space back to the file system", "  wharf compact port.db", compact_file);
+  add_rate_option(compactor, given->move_rate);
+  compactor.add_option("--wait", given->wait_seconds, "How long to wait for older snapshots to end")
+      ->check(seconds_check())
+      ->capture_default_str();
+  compactor.add_flag(
+      "--keep-length", given->keep_length,
+      "Leave a hole rather than shorten the file, which takes an exclusive transaction for an instant");
+
+  add("checkpoint", "Copy the log into the main file now", "  wharf checkpoint port.db", checkpoint);
+}
+
+}  // namespace wharf::cli

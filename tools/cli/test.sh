@@ -1,0 +1,210 @@
+#!/usr/bin/env bash
+# Uses the command as a person would. Usage: test.sh WHARF PART
+set -euo pipefail
+command_path=$(realpath "$1")
+scratch=$(mktemp -d)
+trap 'jobs -p | xargs --no-run-if-empty kill; rm -rf "$scratch"' EXIT
+cd "$scratch"
+
+wharf() { "$command_path" "$@"; }
+
+fail() {
+  echo "line ${BASH_LINENO[-3]}: $*" >&2
+  exit 1
+}
+
+prints() {
+  local expected=$1 actual
+  shift
+  actual=$("$@")
+  [[ $actual == "$expected" ]] || fail "$* printed \"$actual\", not \"$expected\""
+}
+
+# Usage: exits CODE TEXT COMMAND..., where TEXT is part of what the command says.
+exits() {
+  local expected=$1 text=$2 code=0
+  shift 2
+  "$@" >said 2>&1 || code=$?
+  [[ $code == "$expected" ]] || fail "$* exited with $code, not $expected: $(cat said)"
+  grep -qF -- "$text" said || fail "$* did not say \"$text\": $(cat said)"
+}
+
+until_file_has() {
+  for _ in {1..6000}; do
+    if grep -qF -- "$2" "$1"; then return; fi
+    sleep 0.01
+  done
+  fail "$1 never held \"$2\""
+}
+
+numbered_rows() {
+  seq -f '%06g' "$2" | sed "s/.*/{\"table\":\"$1\",\"key\":\"&\",\"value\":\"& $(printf '%0100d' 0)\"}/"
+}
+
+awkward_database() {
+  wharf put "$1" ships Aurora 'berth 4'
+  wharf put "$1" ships 'back\slash' ''
+  wharf put "$1" 'kai plätze' --hex 00ff0a 0d0a5c80
+  wharf put "$1" empty x y
+  wharf del "$1" empty x
+  head -c 100000 /dev/urandom | wharf put "$1" ships photo --stdin
+}
+
+test_rows() {
+  for reader in 'tables db' 'get db t k' 'scan db t' 'dump db' 'stat db' 'check db' 'watch db' 'backup db b'; do
+    # shellcheck disable=SC2086
+    exits 1 'no such database' wharf $reader
+  done
+  prints said ls
+
+  for key in b a ab c; do wharf put db t $key "value $key"; done
+  prints 'value ab' wharf get db t ab
+  exits 1 'no key "zz"' wharf get db t zz
+  exits 1 'no table "other"' wharf get db other a
+  prints t wharf tables db
+  prints $'a\tvalue a\nab\tvalue ab' wharf scan db t --prefix a
+  prints $'b\nab' wharf scan db t --to c --reverse --limit 2 --keys
+  wharf del db t b
+  wharf del db t --prefix a
+  prints 1 wharf scan db t --count
+
+  wharf put db t --hex 00ff 0a5c
+  prints 0a5c wharf get db t --hex 00FF
+  prints $'\\00\\ff\t\\0a\\\\' wharf scan db t --limit 1
+  exits 2 'hex digits' wharf put db t --hex 0 00
+  wharf put db t '' ''
+  prints '' wharf get db t ''
+  for odd in '[a,b]' '{}' get 'a b' '"q"'; do
+    wharf put db t "$odd" "$odd"
+    prints "$odd" wharf get db t "$odd"
+  done
+  wharf put db t -- -low -0.4m
+  prints -0.4m wharf get db t -- -low
+  head -c 70000 /dev/urandom >photo
+  wharf put db t photo --stdin <photo
+  wharf get db t photo --raw | cmp - photo
+  wharf drop db t
+  prints '' wharf tables db
+
+  exits 2 'is required' wharf get db
+  exits 0 'Exit codes' wharf --help
+  exits 0 'Examples' wharf backup --help
+  exits 6 'not a Wharf database' wharf put photo t k v
+}
+
+test_transfer() {
+  awkward_database db
+  wharf dump db --format jsonl >expected
+  for options in 'lmdb' 'jsonl' 'lmdb --bulk' 'jsonl --bulk'; do
+    read -r format bulk <<<"$options"
+    wharf dump db --format "$format" | sed 's/$/\r/' | wharf load "copy $options" ${bulk:+"$bulk"}
+    wharf dump "copy $options" --format jsonl | cmp - expected
+  done
+
+  { numbered_rows new 5000 && echo '{"table":"ships","key":"Aurora","value":7}'; } >bad
+  exits 2 'line 5001: "value" is 7' wharf load db <bad
+  exits 2 'line 5001' wharf load db --bulk <bad
+  wharf dump db | sed 's/^database=/&new /; $d' >short
+  exits 2 'cut short' wharf load db <short
+  wharf dump db | sed '0,/^ 00ff0a/s// 00fg0a/' >bad
+  exits 2 "line $(grep -n 00fg0a bad | cut -d: -f1): expected pairs" wharf load db <bad
+  printf '{"table":"new","key":"%03000d","value":""}\n' 0 >bad
+  exits 2 'line 1: ' wharf load db <bad
+  wharf dump db --format jsonl | cmp - expected
+  exits 0 ok wharf check db
+
+  echo '{"key":"k","value":"v"}' >bare
+  exits 2 'use --table' wharf load db <bare
+  wharf load db --table bare <bare
+  prints v wharf get db bare k
+  exits 5 'No space left' sh -c "'$command_path' dump db >/dev/full"
+}
+
+test_peers() {
+  if ! command -v mdb_load mdb_dump db5.3_load db5.3_dump >found || [[ $(wc -l <found) != 4 ]]; then
+    echo 'skipped: needs lmdb-utils and db5.3-util'
+    exit 77
+  fi
+  awkward_database db
+  numbered_rows many 20000 | wharf load db
+  wharf dump db --format jsonl >expected
+  mkdir lmdb plain
+  wharf dump db | mdb_load lmdb
+  mdb_dump -a lmdb | wharf load from-lmdb
+  wharf dump from-lmdb --format jsonl | cmp - expected
+
+  printf 'k\nv\n' | mdb_load -T plain
+  mdb_dump -p plain | wharf load from-plain
+  prints v wharf get from-plain '' k
+
+  wharf dump db | grep -v ^mapsize= | db5.3_load bdb
+  db5.3_dump bdb | wharf load from-bdb
+  db5.3_dump -p bdb | wharf load from-bdb-print
+  for copy in from-bdb from-bdb-print; do wharf dump $copy --format jsonl | cmp - expected; done
+
+  printf 'k\nv\nl\nw\n' | db5.3_load -T -t hash hash
+  db5.3_dump hash | wharf load from-hash --table t
+  prints $'k\tv\nl\tw' wharf scan from-hash t
+  printf 'k\n1\nk\n2\n' | db5.3_load -T -t btree -c duplicates=1 duplicates
+  exits 2 'several values' wharf load db < <(db5.3_dump duplicates)
+  printf 'one\ntwo\n' | db5.3_load -T -t recno numbered
+  exits 2 'db_dump -k' wharf load db < <(db5.3_dump numbered)
+  db5.3_dump -k numbered | wharf load from-numbered --table t
+  prints $'1\tone\n2\ttwo' wharf scan from-numbered t
+}
+
+test_status() {
+  wharf put db t watched 0
+  "$command_path" watch db t watched --limit 1 >changes 2>started &
+  local watcher=$!
+  until_file_has started watching
+  wharf put db t neighbour 1
+  exits 0 "\"pid\": $watcher" wharf stat db --json
+  exits 0 'wharf_commits_total 1' wharf stat db --prometheus
+  exits 0 "$watcher  wharf" wharf stat db
+  exits 0 "$watcher  wharf" wharf top db --interval 0.01 --limit 2
+  wharf put db t watched 2
+  wait $watcher
+  prints $'changed\t2' cut -f2- changes
+  exits 4 'no change' wharf watch db --wait 0.01
+
+  "$command_path" watch db 2>second &
+  watcher=$!
+  until_file_has second watching
+  kill $watcher
+  local code=0
+  wait $watcher || code=$?
+  prints 130 echo $code
+}
+
+test_maintenance() {
+  numbered_rows a 20000 | wharf load db
+  exits 0 'full backup' wharf backup db full
+  numbered_rows b 2000 | wharf load db
+  wharf backup db first --since full
+  wharf del db a --from 001000
+  wharf backup db - --since first >second
+  exits 0 'ok: increment' wharf verify full first - <second
+  exits 2 'out of order' wharf restore copy full second first
+  cat full first second | wharf restore copy -
+  cmp <(wharf dump copy -f jsonl) <(wharf dump db -f jsonl)
+  exits 2 'newer data' wharf restore db full
+  exits 3 incomplete wharf verify <(head -c 100000 full)
+  exits 2 'left untouched' wharf backup db copy
+
+  local before
+  before=$(stat -c %s db)
+  exits 0 'gave back' wharf compact db
+  (($(stat -c %s db) < before / 2)) || fail 'the file did not shrink'
+  exits 0 'holds everything' wharf checkpoint db
+  exits 0 'ok: 2 tables, 2999 rows' wharf check db
+
+  printf X | dd of=db bs=1 seek="$(grep -abo '000500 000' db | head -1 | cut -d: -f1)" conv=notrunc status=none
+  exits 3 'in table "' wharf check db
+  exits 3 'lost: table "' wharf salvage db rescued
+  exits 0 ok wharf check rescued
+  wharf restore db full first --replace
+  exits 0 'ok: 2 tables, 22000 rows' wharf check db
+}
+
+"test_$2"
