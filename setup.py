@@ -18,9 +18,9 @@ class BuildWithCMake(build_ext):
         build = Path(self.build_temp).resolve()
         switches = [f"-DWHARF_{name}=OFF" for name in ("BUILD_TESTS", "BUILD_COMMAND", "INSTALL")]
         switches += ["-DWHARF_BUILD_PYTHON=ON", f"-DPython3_EXECUTABLE={sys.executable}"]
-        subprocess.run(["cmake", "-S", SOURCE, "-B", build, "-DCMAKE_BUILD_TYPE=Release", *switches], check=True)
+        subprocess.check_call(["cmake", "-S", SOURCE, "-B", build, "-DCMAKE_BUILD_TYPE=Release", *switches])
         jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(len(os.sched_getaffinity(0))))
-        subprocess.run(["cmake", "--build", build, "--target", "wharf_python", "--parallel", jobs], check=True)
+        subprocess.check_call(["cmake", "--build", build, "--target", "wharf_python", "--parallel", jobs])
 
         target = Path(self.get_ext_fullpath(extension.name))
         target.parent.mkdir(parents=True, exist_ok=True)

@@ -49,7 +49,8 @@ def main(path: str) -> int:
         right &= balances(morning, accounts) == at_first  # it held up no writer, and has not changed
 
     right &= all(writer.exitcode == 0 for writer in writers)
-    print(f"richest in the morning: {max(at_first)}, in the evening: {max(balances(db.snapshot(), accounts))}")
+    at_last = balances(db.snapshot(), accounts)
+    print(f"richest in the morning: {max(at_first)}, in the evening: {max(at_last)}")
     print("every report balanced" if right else "something went wrong")
     return 0 if right else 1
 

@@ -69,8 +69,10 @@ struct Reporter {
     if (visit == nullptr) return;
     if constexpr (std::is_integral_v<Field>) {
       visit(context, name, field, nullptr);
-    } else if constexpr (std::is_same_v<Field, std::string>) {
-      visit(context, name, 0, field.c_str());
+    } else if constexpr (std::is_convertible_v<Field, Bytes>) {
+      visit(context, name, field.size(), std::string(field).c_str());
+    } else if constexpr (bindings::Optional<Field>) {
+      if (field) (*this)(name, *field);
     } else if constexpr (std::ranges::range<Field>) {
       for (const auto& item : field) (*this)(name, item);
     } else {

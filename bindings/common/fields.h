@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "wharf/wharf.h"
+#include "wharf/operations.h"
 
 namespace wharf::bindings {
 
@@ -40,8 +40,11 @@ inline void set_option(Options& options, std::string_view name, uint64_t value) 
   if (!known) throw Error(Errc::invalid_argument, "there is no option named " + std::string(name));
 }
 
-// Each overload calls `visit(name, member)` for a report's members, which are numbers, strings, other
-// reports, or vectors of these.
+// Each overload calls `visit(name, member)` for a report's members, which are numbers, strings, Bytes, other
+// reports, or optionals or vectors of these.
+
+template <class Field>
+concept Optional = std::is_same_v<Field, std::optional<typename Field::value_type>>;
 
 void for_each_field(const Stats& stats, auto&& visit) {
   visit("ordered", stats.ordered);
@@ -74,6 +77,53 @@ void for_each_field(const Attachment& attachment, auto&& visit) {
   visit("oldest_snapshot", attachment.oldest_snapshot);
   visit("oldest_snapshot_age_ns", attachment.oldest_snapshot_age.count());
   visit("retained_bytes", attachment.retained_bytes);
+}
+
+void for_each_field(const BackupInfo& info, auto&& visit) {
+  visit("database_id", info.database_id);
+  visit("position", info.position);
+  visit("since", info.since);
+  visit("next_since", info.next_since);
+  visit("pages", info.pages);
+  visit("bytes", info.bytes);
+}
+
+void for_each_field(const Damage& damage, auto&& visit) {
+  visit("page", damage.page);
+  visit("file_offset", damage.file_offset);
+  visit("owner", damage.owner);
+  visit("cause", damage.cause);
+}
+
+void for_each_field(const CheckReport& report, auto&& visit) {
+  visit("position", report.position);
+  visit("tables", report.tables);
+  visit("rows", report.rows);
+  visit("page_bytes", report.page_bytes);
+  visit("pages", report.pages);
+  visit("free_pages", report.free_pages);
+  visit("damage", report.damage);
+}
+
+void for_each_field(const Loss& loss, auto&& visit) {
+  visit("cause", loss.cause);
+  visit("table", loss.table);
+  visit("begin", Bytes(loss.keys.begin));
+  visit("end", std::optional<Bytes>(loss.keys.end));
+}
+
+void for_each_field(const SalvageReport& report, auto&& visit) {
+  visit("tables", report.tables);
+  visit("rows", report.rows);
+  visit("stray_rows", report.stray_rows);
+  visit("losses", report.losses);
+}
+
+void for_each_field(const CompactReport& report, auto&& visit) {
+  visit("moved_pages", report.moved_pages);
+  visit("released_bytes", report.released_bytes);
+  visit("file_bytes_before", report.file_bytes_before);
+  visit("file_bytes_after", report.file_bytes_after);
 }
 
 }  // namespace wharf::bindings

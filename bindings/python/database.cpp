@@ -1,5 +1,6 @@
 // wharf.Database
 #include "python/objects.h"
+#include "python/operations.h"
 #include "python/reports.h"
 
 namespace wharf::python {
@@ -31,7 +32,7 @@ PyObject* construct(PyTypeObject* type, PyObject* arguments, PyObject* /*keyword
 
     Ref object = Object<DatabaseObject>::create(type);
     DatabaseObject& self = Object<DatabaseObject>::of(object.get());
-    without_gil([&] { self.database = Database::open(path, options); });
+    self.database = without_gil([&] { return Database::open(path, options); });
     const Ref reopen_settings = own(PyDict_Copy(settings));
     if (PyDict_SetItemString(reopen_settings.get(), "create", Py_False) != 0) throw Raised{};
     self.reopen_arguments =
@@ -42,14 +43,6 @@ PyObject* construct(PyTypeObject* type, PyObject* arguments, PyObject* /*keyword
 
 Ref reduce(PyObject& object) {
   return own(PyTuple_Pack(2, Py_TYPE(&object), Object<DatabaseObject>::of(&object).reopen_arguments.get()));
-}
-
-// Runs `call(Database&)` without the GIL, and returns its result.
-auto waiting(const DatabaseObject& self, const auto& call) {
-  Database database = self.handle();
-  std::optional<decltype(call(database))> result;
-  without_gil([&] { result.emplace(call(database)); });
-  return *std::move(result);
 }
 
 // The last to close checkpoints, which can take a while.
@@ -149,8 +142,7 @@ Ref bulk_load(DatabaseObject& self, const Arguments& arguments) {
 }
 
 Ref checkpoint(DatabaseObject& self) {
-  Database database = self.handle();
-  without_gil([&] { database.checkpoint(); });
+  waiting(self, [](Database& database) { return database.checkpoint(), true; });
   return none();
 }
 
@@ -187,6 +179,12 @@ void add_database_type(PyObject* module) {
       method<checkpoint>("checkpoint", "Copy every commit into the main file. Never needed."),
       method<stats>("stats", "The state of the whole database, over all processes."),
       method<attachments>("attachments", "The open handles, over all processes."),
+      method<back_up>("backup", "Write one snapshot to a path or a binary file, in full or as an increment."),
+      method<check_database>("check", "Verify every page and the whole structure. Damage is reported."),
+      method<compact_database>("compact", "Give free space back to the file system."),
+      method<await_commit>("wait_for_commit",
+                           "Sleep until a commit after the position. See wait_for_change."),
+      method<await_change>("wait_for_change", "Sleep until keys change. Returns (kind or None, position)."),
       method<close>("close", "Close this handle. Transactions that are open go on working."),
       method<itself>("__enter__"),
       method<exit>("__exit__"),

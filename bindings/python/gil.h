@@ -35,13 +35,14 @@ inline void check_raised() {
   if (PyErr_Occurred() != nullptr) throw Raised{};
 }
 
-// `call` must touch no Python object, except through with_gil.
-void without_gil(const auto& call) {
-  {
+// Returns what `call` does, which must touch no Python object except through with_gil.
+auto without_gil(const auto& call) {
+  auto result = [&] {
     const Released released;
-    call();
-  }
+    return call();
+  }();
   check_raised();  // a signal handler may have raised just as the wait ended
+  return result;
 }
 
 // For the engine's callbacks, inside without_gil.

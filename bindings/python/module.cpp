@@ -1,4 +1,4 @@
-#include "python/objects.h"
+#include "python/operations.h"
 
 using namespace wharf::python;
 
@@ -11,6 +11,7 @@ PyMODINIT_FUNC PyInit__wharf() {  // NOLINT(bugprone-reserved-identifier): CPyth
     add_database_type(module.get());
     add_transaction_types(module.get());
     add_cursor_type(module.get());
+    add_file_operations(module.get());
     return module;
   });
 }

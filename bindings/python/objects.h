@@ -19,6 +19,12 @@ struct DatabaseObject {
   Ref reopen_arguments;
 };
 
+// Returns `call(Database&)`, run without the GIL.
+auto waiting(const DatabaseObject& self, const auto& call) {
+  Database database = self.handle();
+  return without_gil([&] { return call(database); });
+}
+
 struct CursorObject;
 
 // A Snapshot or a Transaction.

@@ -12,6 +12,10 @@ Ref to_python(const Field& field) {
     return to_int(field);
   } else if constexpr (std::is_same_v<Field, std::string>) {
     return to_str(field);
+  } else if constexpr (std::is_same_v<Field, Bytes>) {
+    return to_bytes(field);
+  } else if constexpr (bindings::Optional<Field>) {
+    return field ? to_python(*field) : none();
   } else if constexpr (std::ranges::range<Field>) {
     Ref list = own(PyList_New(0));
     for (const auto& item : field) {

@@ -96,9 +96,7 @@ Ref commit_with(TransactionObject& self, const auto& commit) {
   if (!self.transaction) return to_int(commit(writer));  // in the body of an update, so the engine refuses
   Transaction taken = std::move(writer);
   self.end();
-  Position committed = 0;
-  without_gil([&] { committed = commit(taken); });
-  return to_int(committed);
+  return to_int(without_gil([&] { return commit(taken); }));
 }
 
 Ref commit(TransactionObject& self) {

@@ -54,8 +54,9 @@ typedef struct wharf_bytes {
   size_t size;
 } wharf_bytes;
 
-/* One field of a report. `text` is NULL for a number. Both strings last only during the call. A list is
- * reported one item after another, each with the same fields. Later versions may add fields. */
+/* One field of a report. `text` is NULL for a number; otherwise `number` is its length. Both strings last
+ * only during the call. A list is reported one item after another, each starting with the same field.
+ * Later versions may add fields. */
 typedef void (*wharf_field_visitor)(void* context, const char* name, uint64_t number, const char* text);
 
 /* Opening. */
@@ -137,6 +138,50 @@ void wharf_loader_abandon(wharf_loader* loader); /* accepts NULL */
 wharf_status wharf_checkpoint(wharf_db* db);
 wharf_status wharf_stats(wharf_db* db, wharf_field_visitor visit, void* context);
 wharf_status wharf_attachments(wharf_db* db, wharf_field_visitor visit, void* context);
+
+/* Follows long work. It, and each of its members, may be NULL. Like the other callbacks below,
+ * `on_progress` returns WHARF_OK to go on; any other value abandons the work, and is returned. */
+typedef struct wharf_observer {
+  void* context;
+  wharf_field_visitor on_field; /* gets the final report */
+  wharf_status (*on_progress)(void* context, const char* phase, uint64_t done_bytes, uint64_t total_bytes);
+} wharf_observer;
+
+/* Takes all the bytes. */
+typedef wharf_status (*wharf_output)(void* context, wharf_bytes bytes);
+/* Fills some of the buffer, and sets `*size` to how much: 0 at the end. */
+typedef wharf_status (*wharf_input)(void* context, void* buffer, size_t capacity, size_t* size);
+
+#define WHARF_DEFAULT_PACE UINT64_MAX /* for bytes_per_second, where 0 is no limit */
+#define WHARF_NO_TIMEOUT UINT64_MAX
+
+wharf_status wharf_backup(wharf_db* db, const char* file, wharf_position since, uint64_t database_id,
+                          uint64_t bytes_per_second, const wharf_observer* observer);
+wharf_status wharf_backup_stream(wharf_db* db, wharf_output output, void* context, wharf_position since,
+                                 uint64_t database_id, uint64_t bytes_per_second,
+                                 const wharf_observer* observer);
+wharf_status wharf_describe_backup(const char* file, const wharf_observer* observer);
+wharf_status wharf_verify_backup(const char* file, const wharf_observer* observer);
+wharf_status wharf_verify_backup_stream(wharf_input input, void* context, const wharf_observer* observer);
+wharf_status wharf_restore(const char* const* files, size_t file_count, const char* target, int replace,
+                           const wharf_observer* observer);
+wharf_status wharf_restore_stream(wharf_input input, void* context, const char* target, int replace,
+                                  const wharf_observer* observer);
+/* Returns WHARF_CORRUPT, after its report, if it found damage. */
+wharf_status wharf_check(wharf_db* db, uint64_t bytes_per_second, const wharf_observer* observer);
+wharf_status wharf_salvage(const char* source, const char* target, const wharf_observer* observer);
+wharf_status wharf_compact(wharf_db* db, uint64_t snapshot_wait_ns, int shorten_file,
+                           uint64_t bytes_per_second, const wharf_observer* observer);
+
+/* Each waits for a change after `*position`, moves `*position` on for the next call, and returns
+ * WHARF_ABSENT if the timeout passed. `certain` may be NULL; it is set to 0 for a change that is only
+ * possible. */
+wharf_status wharf_wait_for_commit(wharf_db* db, uint64_t timeout_ns, wharf_position* position);
+wharf_status wharf_wait_for_change(wharf_db* db, wharf_table table, const wharf_bytes* begin,
+                                   const wharf_bytes* end, uint64_t timeout_ns, wharf_position* position,
+                                   int* certain);
+wharf_status wharf_wait_for_prefix(wharf_db* db, wharf_table table, wharf_bytes prefix, uint64_t timeout_ns,
+                                   wharf_position* position, int* certain);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs Postfix's postmap on the drop-in. Postfix is only unpacked: no service starts, and no mail is sent.
-# Usage: DROP_IN_FOLDER DOWNLOAD_FOLDER
+# Usage: DROP_IN_FOLDER DOWNLOAD_FOLDER WHARF_COMMAND
 set -euo pipefail
 # shellcheck source=tests/bindings/debian.sh
 source "$(dirname "$0")/debian.sh"
@@ -55,3 +55,7 @@ before=$(cksum real.lmdb)
 if on_wharf -q user1@example.org lmdb:real 2>refusal.txt; then exit 1; fi
 grep 'mdb_dump -n real.lmdb | wharf load' refusal.txt
 [[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-log ]]
+
+# The command in that message works.
+mdb_dump -n real.lmdb | "$3" load moved.lmdb
+cmp <(on_lmdb -s lmdb:real) <(on_wharf -s lmdb:moved)

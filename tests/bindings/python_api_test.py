@@ -30,7 +30,8 @@ class Reading(DatabaseTest):
 
     def test_rows_that_the_caller_keeps_do_not_change(self):
         self.put(b"a", b"b", b"c")
-        self.assertEqual(list(self.db.snapshot().scan(self.table)), [(b"a", b"a"), (b"b", b"b"), (b"c", b"c")])
+        kept = list(self.db.snapshot().scan(self.table))
+        self.assertEqual(kept, [(b"a", b"a"), (b"b", b"b"), (b"c", b"c")])
 
     def test_iteration_starts_at_the_row_moved_to(self):
         self.put(b"a", b"b", b"c")

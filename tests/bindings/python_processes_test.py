@@ -91,7 +91,8 @@ class Waiting(DatabaseTest):
                 def __del__(self, sleep=time.sleep):
                     sleep(0.3)
             slow = SlowExit()
-            threading.Thread(target=wharf.open(sys.argv[1], timeout=None).begin_exclusive, daemon=True).start()
+            db = wharf.open(sys.argv[1], timeout=None)
+            threading.Thread(target=db.begin_exclusive, daemon=True).start()
             time.sleep(0.1)
         """
         self.assertEqual(subprocess.run([sys.executable, "-c", program, self.path]).returncode, 0)

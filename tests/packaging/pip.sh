@@ -11,4 +11,4 @@ $python -m pip install --no-index --no-build-isolation --no-cache-dir "git+file:
 $python -c "import sys, wharf; sys.exit(not wharf.__file__.startswith('$work/environment'))"
 for example in job_queue report; do $python examples/$example.py $example.db; done
 $python -m mypy --strict examples/*.py
-$python -m mypy.stubtest --allowlist <(echo 'wharf._wharf.Database.__init__') --ignore-unused-allowlist wharf
+$python -m mypy.stubtest wharf._wharf

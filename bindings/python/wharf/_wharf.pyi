@@ -1,6 +1,7 @@
 import os
-from typing import Any, Callable, Iterable, Iterator, TypeVar, final, overload
+from typing import Any, Callable, Iterable, Iterator, Literal, TypeVar, final, overload
 
+from _typeshed import SupportsRead, SupportsWrite
 from typing_extensions import Self, TypeAlias
 
 from . import Table
@@ -8,6 +9,8 @@ from . import Table
 _T = TypeVar("_T")
 _Bytes: TypeAlias = bytes | bytearray | memoryview
 _Path: TypeAlias = str | bytes | os.PathLike[str] | os.PathLike[bytes]
+_Progress: TypeAlias = Callable[[str, int, int], object] | None
+_Change: TypeAlias = tuple[Literal["certain", "possible"] | None, int]
 
 __version__: str
 
@@ -89,6 +92,40 @@ class Database:
     def checkpoint(self) -> None: ...
     def stats(self) -> dict[str, int]: ...
     def attachments(self) -> list[dict[str, Any]]: ...
+    def backup(
+        self,
+        target: _Path | SupportsWrite[bytes],
+        since: int | None = None,
+        database_id: int | None = None,
+        bytes_per_second: int | None = None,
+        progress: _Progress = None,
+    ) -> dict[str, int]: ...
+    def check(self, bytes_per_second: int | None = None, progress: _Progress = None) -> dict[str, Any]: ...
+    def compact(
+        self,
+        snapshot_wait: float | None = None,
+        keep_length: bool = False,
+        bytes_per_second: int | None = None,
+        progress: _Progress = None,
+    ) -> dict[str, int]: ...
+    def wait_for_commit(self, after: int, timeout: float | None = None) -> _Change: ...
+    def wait_for_change(
+        self,
+        table: Table,
+        after: int,
+        begin: _Bytes | None = None,
+        end: _Bytes | None = None,
+        prefix: _Bytes | None = None,
+        key: _Bytes | None = None,
+        timeout: float | None = None,
+    ) -> _Change: ...
     def close(self) -> None: ...
     def __enter__(self) -> Database: ...
     def __exit__(self, *exception: object) -> None: ...
+
+def describe_backup(source: _Path) -> dict[str, int]: ...
+def verify_backup(source: _Path | SupportsRead[bytes], progress: _Progress = None) -> dict[str, int]: ...
+def restore(
+    sources: _Path | list[Any] | SupportsRead[bytes], target: _Path, replace: bool = False, progress: _Progress = None
+) -> dict[str, int]: ...
+def salvage(source: _Path, target: _Path, progress: _Progress = None) -> dict[str, Any]: ...

@@ -1,0 +1,18 @@
+// Backup, restore, check, salvage, compaction, and waiting for a change.
+#pragma once
+
+#include "python/objects.h"
+
+namespace wharf::python {
+
+// Methods of Database.
+Ref back_up(DatabaseObject& self, const Arguments& arguments);
+Ref check_database(DatabaseObject& self, const Arguments& arguments);
+Ref compact_database(DatabaseObject& self, const Arguments& arguments);
+Ref await_commit(DatabaseObject& self, const Arguments& arguments);
+Ref await_change(DatabaseObject& self, const Arguments& arguments);
+
+// The functions that need no open database.
+void add_file_operations(PyObject* module);
+
+}  // namespace wharf::python

@@ -1,0 +1,91 @@
+#include "bindings/c_fixture.h"
+
+namespace wharf::test {
+namespace {
+
+struct COperations : CApi {
+  void reopen(const std::string& other_path) {
+    wharf_close(db);
+    ASSERT_EQ(wharf_open(other_path.c_str(), nullptr, &db), WHARF_OK);
+    ASSERT_EQ(wharf_open_table(db, "t", &table), WHARF_OK);
+  }
+
+  Fields fields;
+  const wharf_observer observer{&fields, Fields::add};
+  const std::string copy = folder.file("copy.db");
+};
+
+TEST_F(COperations, ABackupAndItsIncrementRestoreTheDatabase) {
+  const std::string full = folder.file("full");
+  const std::string more = folder.file("more");
+  put("a", "1");
+  ASSERT_EQ(wharf_backup(db, full.c_str(), 0, 0, WHARF_DEFAULT_PACE, nullptr), WHARF_OK);
+  ASSERT_EQ(wharf_describe_backup(full.c_str(), &observer), WHARF_OK);
+  put("b", "2");
+  const wharf_position since = std::stoull(fields["next_since"]);
+  ASSERT_EQ(wharf_backup(db, more.c_str(), since, std::stoull(fields["database_id"]), 0, nullptr), WHARF_OK);
+  EXPECT_EQ(wharf_verify_backup(more.c_str(), &observer), WHARF_OK);
+  EXPECT_NE(fields["since"], "0");
+  const char* files[] = {full.c_str(), more.c_str()};
+  ASSERT_EQ(wharf_restore(files, 2, copy.c_str(), 0, nullptr), WHARF_OK);
+  reopen(copy);
+  EXPECT_THAT(keys(), ::testing::ElementsAre("a", "b"));
+}
+
+TEST_F(COperations, BackupsGoThroughCallbacks) {
+  put("a", "1");
+  std::string stream;
+  auto write = [&](wharf_bytes bytes) { return stream += text(bytes), WHARF_OK; };
+  ASSERT_EQ(wharf_backup_stream(db, call<decltype(write), wharf_bytes>, &write, 0, 0, 0, nullptr), WHARF_OK);
+
+  size_t offset = 0;
+  auto read = [&](void* buffer, size_t capacity, size_t* size) {
+    offset += * size = stream.copy(static_cast<char*>(buffer), capacity, offset);
+    return WHARF_OK;
+  };
+  const wharf_input input = call<decltype(read), void*, size_t, size_t*>;
+  EXPECT_EQ(wharf_verify_backup_stream(input, &read, nullptr), WHARF_OK);
+  offset = 0;
+  ASSERT_EQ(wharf_restore_stream(input, &read, copy.c_str(), 0, nullptr), WHARF_OK);
+  reopen(copy);
+  EXPECT_EQ(get("a"), "1");
+}
+
+TEST_F(COperations, ProgressCanAbandonTheWork) {
+  put("a", std::string(4 << 20, 'v'));
+  const wharf_observer impatient{.on_progress = [](void*, const char*, uint64_t, uint64_t) { return 77; }};
+  EXPECT_EQ(wharf_backup(db, copy.c_str(), 0, 0, 0, &impatient), 77);
+  EXPECT_FALSE(std::filesystem::exists(copy));
+}
+
+TEST_F(COperations, CheckCompactAndSalvageReport) {
+  put("a", std::string(4 << 20, 'v'));
+  put("a", "1");
+  EXPECT_EQ(wharf_check(db, WHARF_DEFAULT_PACE, &observer), WHARF_OK);
+  EXPECT_EQ(fields["tables"], "1");
+  EXPECT_EQ(wharf_checkpoint(db), WHARF_OK);
+  EXPECT_EQ(wharf_compact(db, WHARF_NO_TIMEOUT, 1, WHARF_DEFAULT_PACE, &observer), WHARF_OK);
+  EXPECT_LT(std::stoull(fields["file_bytes_after"]), std::stoull(fields["file_bytes_before"]));
+  EXPECT_EQ(wharf_salvage(path.c_str(), copy.c_str(), &observer), WHARF_OK);
+  reopen(copy);
+  EXPECT_EQ(get("a"), "1");
+}
+
+TEST_F(COperations, AWaitMovesItsPositionOn) {
+  const wharf_position start = put("a", "1");
+  const wharf_position second = put("b", "2");
+  wharf_position position = start;
+  int certain = 0;
+  const wharf_bytes end = bytes("b");
+  EXPECT_EQ(wharf_wait_for_change(db, table, nullptr, &end, 1000, &position, nullptr), WHARF_ABSENT);
+  position = start;
+  EXPECT_EQ(wharf_wait_for_prefix(db, table, bytes("b"), WHARF_NO_TIMEOUT, &position, &certain), WHARF_OK);
+  EXPECT_EQ(position, second);
+  EXPECT_EQ(certain, 1);
+  position = start;
+  EXPECT_EQ(wharf_wait_for_commit(db, WHARF_NO_TIMEOUT, &position), WHARF_OK);
+  EXPECT_GE(position, second);
+}
+
+}  // namespace
+}  // namespace wharf::test
