@@ -3,7 +3,7 @@
 
 namespace wharf {
 
-struct BulkLoader::State {
+struct [[gnu::visibility("hidden")]] BulkLoader::State {
   State(std::shared_ptr<Database::State> of_database, Table table)
       : database(std::move(of_database)),
         engine(database->engine()),

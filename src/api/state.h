@@ -10,7 +10,7 @@
 
 namespace wharf {
 
-struct Database::State {
+struct [[gnu::visibility("hidden")]] Database::State {
   State(const std::string& path, const Options& options);
   State(const State&) = delete;
   State& operator=(const State&) = delete;
@@ -26,12 +26,14 @@ struct Database::State {
   Options reopen_options_;
 };
 
-struct Snapshot::State {
-  State(std::shared_ptr<Database::State> of_database, txn::Engine& of_engine, txn::Engine::SessionPtr owned)
+struct [[gnu::visibility("hidden")]] Snapshot::State {
+  State(std::shared_ptr<Database::State> of_database, txn::Engine & of_engine, txn::Engine::SessionPtr owned)
       : database(std::move(of_database)), engine(&of_engine), session(std::move(owned)) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
-  ~State() { end(); }
+  ~State() {
+    end();
+  }
 
   // The session, for a transaction that is still open and was begun by this process.
   txn::Session& open_session() const;
@@ -48,11 +50,13 @@ struct Snapshot::State {
   bool in_update = false;  // update() commits it and ends it
 };
 
-struct Cursor::State {
-  State(Snapshot::State& of_owner, Table table, Range range);
+struct [[gnu::visibility("hidden")]] Cursor::State {
+  State(Snapshot::State & of_owner, Table table, Range range);
   State(const State&) = delete;
   State& operator=(const State&) = delete;
-  ~State() { detach(); }
+  ~State() {
+    detach();
+  }
 
   txn::SessionCursor& open_cursor();
   void detach() noexcept;

@@ -5,7 +5,6 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "base/trial.h"
 
 namespace wharf {
 namespace {
@@ -15,6 +14,14 @@ using platform::Nanos;
 // A stopped flusher looks like a slow sync, so waiters allow a few typical flushes before taking over.
 constexpr Nanos patience_min = 1500 * platform::microsecond;
 constexpr Nanos patience_in_flushes = 4;
+constexpr Nanos stand_by_max = 600 * platform::microsecond;
+constexpr Nanos gather_base = 200 * platform::microsecond;  // about what it takes to wake and to commit
+constexpr Nanos gather_per_record = 15 * platform::microsecond;
+constexpr uint64_t failed_gathers_max = 8;
+
+Nanos typical_flush(const Region& region) {
+  return static_cast<Nanos>(region->typical_flush_ns.get());
+}
 
 // Those whom the flush in progress covers sleep apart from those who need the next one.
 uint32_t channel_of(uint32_t round) {
@@ -37,30 +44,31 @@ void Flusher::await(Position position, const Deadline& deadline) {
     }
     if (slept) deadline.check(region_.path(), "the log to be flushed");
 
-    const Nanos patience =
-        std::max(patience_min, patience_in_flushes * static_cast<Nanos>(region_->typical_flush_ns.get()));
+    const Nanos patience = std::max(patience_min, patience_in_flushes * typical_flush(region_));
     next_in_line = false;
     if (try_flush(patience)) continue;
 
     const uint32_t round = region_->flush_round.load();
     next_in_line = position > region_->flushing_to.get();
-    Nanos left = turn_.wait_left(patience);
-    if ((TRIAL("DEPUTY", 0) != 0 && next_in_line && region_->deputy_round.raise(round)) ||
-        TRIAL("SPIN", 0) != 0) {
-      for (const Nanos until = platform::now() + 600000;
-           region_->flush_signal.load() == signal && platform::now() < until;)
-        platform::yield();
-      if (region_->flush_signal.load() != signal) continue;
-    }
-    if (TRIAL("LONG", 0) != 0 && region_->watchers.fetch_add(1) % 8 != 0)
-      left = TRIAL("LONG", 0) * platform::millisecond;
-    const uint32_t channel = channel_of(next_in_line ? round + 1 : round);
-    platform::futex_wait(region_->flush_signal, signal, deadline.nap(left > 0 ? left : patience), channel);
-    if (TRIAL("TREE", 0) != 0 && region_->durable.load() >= position && region_->relay.get() == channel) {
-      if (platform::futex_wake(region_->flush_signal, TRIAL("TREE", 0), channel) < TRIAL("TREE", 0))
-        region_->relay.set(0);
-    }
+    if (next_in_line && stand_by(round, signal)) continue;
+    const Nanos left = turn_.wait_left(patience);
+    platform::futex_wait(region_->flush_signal, signal, deadline.nap(left > 0 ? left : patience),
+                         channel_of(next_in_line ? round + 1 : round));
   }
+}
+
+// Waking a sleeper takes a good part of a quick flush, so one waiter stays awake to start the next.
+// True if the flush in progress ended meanwhile.
+bool Flusher::stand_by(uint32_t round, uint32_t signal) {
+  const uint32_t taken = region_->deputy_round.load();
+  if (typical_flush(region_) > stand_by_max || taken == round ||
+      !region_->deputy_round.compare_exchange(taken, round))
+    return false;
+  for (const Nanos until = platform::now() + stand_by_max; platform::now() < until; platform::yield()) {
+    if (region_->flush_signal.load() != signal) return true;
+  }
+  region_->deputy_round.compare_exchange(round, round - 1);
+  return false;
 }
 
 bool Flusher::try_flush(Nanos patience) {
@@ -84,40 +92,43 @@ bool Flusher::try_flush(Nanos patience) {
   return true;
 }
 
-// The next flusher is woken first, so that the disk idles as little as possible.
+// The next flusher is woken first, unless it is standing by, so that the disk idles as little as possible.
 void Flusher::wake_waiters(uint32_t round, bool everyone) {
   region_->flush_signal.fetch_add(1);
-  if (everyone || (TRIAL("TREE", 0) == 0 && region_->head.key() <= region_->durable.load()) ||
-      TRIAL("HERD", 0) != 0) {
+  if (everyone || region_->head.key() <= region_->durable.load()) {
     platform::futex_wake(region_->flush_signal);
     return;
   }
   if (region_->deputy_round.load() != round)
     platform::futex_wake(region_->flush_signal, 1, channel_of(round + 1));
-  region_->relay.set(channel_of(round));
-  platform::futex_wake(region_->flush_signal,
-                       TRIAL("TREE", 0) != 0 ? TRIAL("TREE", 0) + 1 : platform::all_waiters,
-                       channel_of(round) | watcher_channel);
+  platform::futex_wake(region_->flush_signal, platform::all_waiters, channel_of(round) | watcher_channel);
 }
 
+// Those whom the last flush released may be about to commit again, and would just miss this one. On a slow
+// disk, waiting for them nearly doubles the rate. If they do not come, it is tried less and less often.
 void Flusher::gather() {
   const uint64_t expected = region_->records_expected.get();
-  if (region_->records.get() >= expected) return;
-  if (const uint64_t skips = region_->gather_skips.get(); skips > 0)
-    return region_->gather_skips.set(skips - 1);
+  const auto missing = static_cast<Nanos>(expected - std::min(expected, region_->records.get()));
+  const Nanos wait = gather_base + missing * gather_per_record;
+  if (missing == 0 || wait > typical_flush(region_) / 2) return;
+  if (const uint64_t skips = region_->gathers_to_skip.get(); skips > 0) {
+    region_->gathers_to_skip.set(skips - 1);
+    return;
+  }
+  reached("flush.gathering");
   region_->flushing_to.set(UINT64_MAX);
-  const Nanos until =
-      platform::now() + static_cast<Nanos>(region_->typical_flush_ns.get()) * TRIAL("GATHER", 0) / 100;
-  while (region_->records.get() < expected && platform::now() < until) platform::yield();
-  const uint64_t backoff = region_->records.get() >= expected
-                               ? region_->gather_backoff.get() / 2
-                               : std::min<uint64_t>(2 * region_->gather_backoff.get() + 1, 255);
-  region_->gather_backoff.set(backoff);
-  if (region_->records.get() < expected && TRIAL("FORCE", 0) == 0) region_->gather_skips.set(backoff / 4);
+  for (const Nanos until = platform::now() + wait;
+       region_->records.get() < expected && platform::now() < until;) {
+    platform::sleep_for(gather_per_record);
+  }
+  const bool came = region_->records.get() + missing / 2 >= expected;
+  const uint64_t failures = came ? 0 : std::min(region_->failed_gathers.get() + 1, failed_gathers_max);
+  region_->failed_gathers.set(failures);
+  region_->gathers_to_skip.set((uint64_t{1} << failures) - 1);
 }
 
 void Flusher::flush() {
-  if (TRIAL("GATHER", 0) != 0) gather();
+  gather();
   const Position from = region_->durable.load();
   const Head head = log_.settled_head(buffer_);
   region_->flushing_to.set(head.end());
@@ -137,7 +148,7 @@ void Flusher::flush() {
   // Only what we ourselves wrote: after a failed sync, bytes that another wrote look clean and are not.
   if (named_horizon_ != 0) log_.segments().release_below(named_horizon_);
   reached("flush.before_publish");
-  region_->records_expected.set(region_->records.get() + pieces_.size() - pieces_.size() / 8);
+  region_->records_expected.set(region_->records.get() + pieces_.size() - pieces_.size() / 16);
   region_->durable.raise(planted("publish_unwritten") ? region_->indexed.load() : head.end());
 }
 

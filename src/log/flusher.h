@@ -24,6 +24,7 @@ class Flusher {
     StagedAt staged;
   };
 
+  bool stand_by(uint32_t round, uint32_t signal);
   bool try_flush(platform::Nanos patience);
   void gather();
   void flush();

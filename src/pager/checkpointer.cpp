@@ -1,7 +1,6 @@
 #include "pager/checkpointer.h"
 
 #include "base/hooks.h"
-#include "base/trial.h"
 #include "pager/session.h"
 
 namespace wharf {
@@ -15,7 +14,8 @@ constexpr uint32_t sync_doublings = 3;  // a long sync is not a pause
 constexpr size_t batch_pages_min = 4;
 constexpr size_t batch_pages_max = 128;
 constexpr uint32_t run_pages_max = 16;
-constexpr size_t pages_per_sync = 4096;
+constexpr size_t pages_per_sync = 16'384;
+constexpr double catch_up_factor = 1.5;
 
 }  // namespace
 
@@ -56,16 +56,14 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
       abandon();
       return {Step::idle};
     }
-    const size_t owed = pace == Pace::urgent ? pages_.size() : pages_owed();
-    copy_batch(std::min({owed, static_cast<size_t>(TRIAL("BATCH", 128)), pages_.size() - done_}), deadline);
+    const size_t batch = pace == Pace::urgent ? batch_pages_max : pages_owed();
+    copy_batch(std::min(batch, pages_.size() - done_), deadline);
     if (done_ == pages_.size()) {
       finish(deadline);
     } else if (done_ - synced_ >= pages_per_sync || sometimes("checkpoint.early_sync")) {
       sync_main();
     }
-    return {Step::working, owed > static_cast<size_t>(TRIAL("BATCH", 128))
-                               ? 0
-                               : TRIAL("TICK", 1000) * platform::microsecond};
+    return {Step::working, batch == batch_pages_max ? 0 : tick};
   } catch (const Overtaken&) {
     reached("checkpoint.finished_by_another");
     abandon();
@@ -104,6 +102,8 @@ bool Checkpointer::begin() {
   carried_.clear();
   writing_back_ = {};
   list_pages();
+  paced_to_ = region_->durable.load();
+  pages_due_ = 0;
 
   const Pair progress = region_->checkpoint_progress.load();
   done_ = synced_ = progress.key == target_ ? progress.value : 0;
@@ -125,15 +125,27 @@ void Checkpointer::list_pages() {
   });
   turn_.renew(sync_doublings);
   std::ranges::sort(pages_, {}, [](const Link& link) { return std::pair(link.page, ~link.position); });
-  pages_.erase(std::ranges::unique(pages_, {}, &Link::page).begin(), pages_.end());
+  const auto same_page = [](const Link& one, const Link& other) { return one.page == other.page; };
+  pages_.erase(std::unique(pages_.begin(), pages_.end(), same_page), pages_.end());
 }
 
-// Aims to finish a little before the log has grown enough for the next checkpoint, so that the disk sees
-// an even trickle rather than bursts.
-size_t Checkpointer::pages_owed() const {
-  const uint64_t growth = session_.log().distance(target_, region_->durable.load());
-  const size_t due = pages_.size() * growth * 10 / (9 * region_.header().checkpoint_bytes);
-  return std::max(due > done_ ? due - done_ : 0, batch_pages_min);
+// Aims to finish a little before the log has grown enough for the next checkpoint. Lost time is made up
+// gently, since every flush behind a burst of pages waits for it, unless the log is far behind.
+size_t Checkpointer::pages_owed() {
+  const Log& log = session_.log();
+  const Position durable = region_->durable.load();
+  const auto interval = static_cast<double>(region_.header().checkpoint_bytes);
+  const auto growth = static_cast<double>(log.distance(target_, durable));
+  if (growth > 2 * interval) return batch_pages_max;
+
+  const auto left = static_cast<double>(pages_.size() - done_);
+  const double fastest = catch_up_factor * static_cast<double>(pages_.size()) / interval;
+  const double pages_per_byte = std::min(left / std::max(0.95 * interval - growth, 1.0), fastest);
+  pages_due_ +=
+      pages_per_byte * static_cast<double>(log.distance(std::exchange(paced_to_, durable), durable));
+  const size_t batch = std::clamp(static_cast<size_t>(pages_due_), batch_pages_min, batch_pages_max);
+  pages_due_ = std::clamp(pages_due_ - static_cast<double>(batch), 0.0, 1.0 * batch_pages_max);
+  return batch;
 }
 
 bool Checkpointer::blocked(PageId id) const {

@@ -44,7 +44,7 @@ class Checkpointer {
 
   bool begin();
   void list_pages();
-  size_t pages_owed() const;
+  size_t pages_owed();
   void copy_batch(size_t count, const Deadline& deadline);
   bool blocked(PageId id) const;
   void write_run(PageRun run, ByteSpan images);
@@ -70,6 +70,8 @@ class Checkpointer {
   std::vector<Link> pages_;  // each page's last entry before the target, in page order
   size_t done_ = 0;
   size_t synced_ = 0;
+  Position paced_to_ = 0;  // the log's growth up to here is accounted for in pages_due_
+  double pages_due_ = 0;
   std::vector<PageRun> announced_;
   std::vector<Link> carried_;
   PageRun writing_back_;

@@ -2,7 +2,6 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "base/trial.h"
 #include "pager/session.h"
 
 namespace wharf {
@@ -119,7 +118,7 @@ SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacemen
 
   Head head;
   bool staged = false;
-  if (TRIAL("REHEARSE", 1) != 0 && !sometimes("commit.no_rehearsal")) {
+  if (!sometimes("commit.no_rehearsal")) {
     if (const Obstacle obstacle = draft(build, head); obstacle != Obstacle::none) return obstacle;
     staged = !editor_.empty() && appender_.try_stage(head, encode);
   }

@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "base/hooks.h"
-#include "base/trial.h"
 #include "log/recovery.h"
 #include "pager/versions.h"
 
@@ -39,7 +38,6 @@ SessionHeader new_session_header(const FileHeader& file, const Options& options,
       std::clamp<uint64_t>(options.log_bytes_max / header.segment_bytes, segments_cap_min, segments_max / 2);
   header.checkpoint_bytes =
       std::min(options.geometry.checkpoint_bytes, uint64_t{header.segments_cap} * header.segment_bytes / 6);
-  if (TRIAL("CKMB", 0) != 0) header.checkpoint_bytes = TRIAL("CKMB", 0) << 20;
   header.retained_bytes_max = options.retained_bytes_max;
   return header;
 }

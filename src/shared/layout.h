@@ -105,9 +105,10 @@ struct SharedState {
   Atomic<uint32_t> flush_round;   // bumped before each flush
   Counter flushing_to;            // the end of the flush in progress
   Counter typical_flush_ns;
-  Counter records_expected, gather_skips, gather_backoff;
-  Atomic<uint32_t> deputy_round, watchers;
-  Counter relay;
+  Atomic<uint32_t> deputy_round;  // the last round in which a waiter stayed awake to start the next
+  Counter records_expected;       // `records` once most committers of the last flush are back with another
+  Counter gathers_to_skip;
+  Counter failed_gathers;
 
   // Key: everything before it is durable in the main file, or among the carried pages. Value: the record
   // that lists those, or 0. Raising it resets the log: older entries are dead, and nothing is cleared.

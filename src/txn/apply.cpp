@@ -1,7 +1,6 @@
 #include "txn/apply.h"
 
 #include "base/hooks.h"
-#include "base/trial.h"
 #include "tree/catalog.h"
 #include "tree/writer.h"
 #include "txn/merge.h"
@@ -105,7 +104,7 @@ bool warm_small(const View& view, const WriteSet& writes, uint32_t commit_pages_
       });
       if (leaves > leaves_max) return false;
     }
-    if (!counts_leaves && TRIAL("REHEARSE", 1) != 0) continue;
+    if (!counts_leaves) continue;
     PageId last_leaf = 0;
     for (const auto& [key, write] : table.rows) {
       warm_row(view.pages, shape, key, write);

@@ -1,7 +1,6 @@
 #include "txn/commit.h"
 
 #include "base/hooks.h"
-#include "base/trial.h"
 #include "txn/staging.h"
 
 namespace wharf::txn {
@@ -49,7 +48,7 @@ class Commit {
 
   bool worth_advancing() {
     if (sometimes("txn.validate_inside")) return false;
-    if (TRIAL("REHEARSE", 1) != 0 && reads_few_leaves() && !sometimes("txn.validate_ahead")) return false;
+    if (reads_few_leaves() && !sometimes("txn.validate_ahead")) return false;
     return session_.reads().keys.size() > Session::unindexed_reads_max ||
            engine_.pager().ordered() - session_.position() > stale_log_bytes ||
            !untouched(session_.reads(), session_.lane(), session_.position());
