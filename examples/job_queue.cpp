@@ -32,7 +32,7 @@ struct Job {
 
 struct Queue {
   Job add(wharf::Transaction& txn, const std::string& input, std::chrono::nanoseconds delay) const {
-    const Job job{time_key(delay) + input, input};
+    Job job{time_key(delay) + input, input};
     txn.put(due, job.key, job.input);
     return job;
   }

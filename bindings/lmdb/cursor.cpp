@@ -188,16 +188,15 @@ int mdb_cursor_get(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_o
 int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned flags) {
   return guarded([&] {
     if ((flags & MDB_MULTIPLE) != 0) refuse(MDB_INCOMPATIBLE, "it needs sorted duplicates");
-    MDB_val current{};
+    MDB_val target = key != nullptr ? *key : MDB_val{};
     if ((flags & MDB_CURRENT) != 0) {
-      if (const int code = move(required(cursor), &current, nullptr, MDB_GET_CURRENT)) return code;
-      key = &current;
+      if (const int code = move(required(cursor), &target, nullptr, MDB_GET_CURRENT)) return code;
     }
-    const int code = required(cursor).txn->put(cursor->dbi, key, data, flags);
+    const int code = required(cursor).txn->put(cursor->dbi, &target, data, flags);
     if (code == MDB_KEYEXIST && (flags & MDB_APPEND) != 0) {
       move(*cursor, nullptr, nullptr, MDB_LAST);
     } else {
-      set_place(*cursor, cursor->txn->family.returned.copy(from_lmdb(key)));
+      set_place(*cursor, cursor->txn->family.returned.copy(from_lmdb(&target)));
     }
     return code;
   });

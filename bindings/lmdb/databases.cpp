@@ -15,8 +15,10 @@ void check_order(Bytes name, unsigned stored, unsigned asked) {
 }
 
 void set_unnamed_order(MDB_txn& txn, unsigned asked) {
-  Handle& handle = txn.handle(unnamed_dbi);
-  if (handle.order == 0) handle.order = txn.env.order_of(txn.reading(), "");
+  Handle& handle = txn.env.handles[unnamed_dbi];
+  if (!handle.open) handle.open = true;
+  const unsigned stored = txn.env.order_of(txn.reading(), "");
+  if (stored != 0 && stored != handle.order) handle.order = stored;
   if (handle.order == 0 && asked != 0) {
     const auto first_row = [&](Table table) { return txn.reading().scan(table).first() ? 0 : MDB_NOTFOUND; };
     if (txn.with_table(handle, first_row) == MDB_NOTFOUND) {
@@ -77,10 +79,11 @@ void delete_named(MDB_txn& txn, const Handle& handle, Table table) {
   txn.erase(unnamed_dbi, handle.name);
 }
 
-// Programs seldom check these results, so the transaction fails too, before it can store anything wrongly.
-int refuse_callback(MDB_txn* txn, const char* detail) {
+// Programs seldom check these results, so the transaction and the handle fail too, before any misuse.
+int refuse_callback(MDB_txn* txn, MDB_dbi dbi, const char* detail) {
   return guarded([&] {
     required(txn).doomed = true;
+    txn->handle(dbi).open = false;
     refuse(MDB_INCOMPATIBLE, detail);
   });
 }
@@ -141,18 +144,18 @@ int mdb_drop(MDB_txn* txn, MDB_dbi dbi, int del) {
   });
 }
 
-int mdb_set_compare(MDB_txn* txn, MDB_dbi /*dbi*/, MDB_cmp_func* /*cmp*/) {
-  return refuse_callback(txn, "Wharf does not support custom comparators");
+int mdb_set_compare(MDB_txn* txn, MDB_dbi dbi, MDB_cmp_func* /*cmp*/) {
+  return refuse_callback(txn, dbi, "Wharf does not support custom comparators");
 }
 
-int mdb_set_dupsort(MDB_txn* txn, MDB_dbi /*dbi*/, MDB_cmp_func* /*cmp*/) {
-  return refuse_callback(txn, "Wharf does not support sorted duplicates");
+int mdb_set_dupsort(MDB_txn* txn, MDB_dbi dbi, MDB_cmp_func* /*cmp*/) {
+  return refuse_callback(txn, dbi, "Wharf does not support sorted duplicates");
 }
 
-int mdb_set_relfunc(MDB_txn* txn, MDB_dbi /*dbi*/, MDB_rel_func* /*rel*/) {
-  return refuse_callback(txn, "Wharf does not support MDB_FIXEDMAP");
+int mdb_set_relfunc(MDB_txn* txn, MDB_dbi dbi, MDB_rel_func* /*rel*/) {
+  return refuse_callback(txn, dbi, "Wharf does not support MDB_FIXEDMAP");
 }
 
-int mdb_set_relctx(MDB_txn* txn, MDB_dbi /*dbi*/, void* /*ctx*/) {
-  return refuse_callback(txn, "Wharf does not support MDB_FIXEDMAP");
+int mdb_set_relctx(MDB_txn* txn, MDB_dbi dbi, void* /*ctx*/) {
+  return refuse_callback(txn, dbi, "Wharf does not support MDB_FIXEDMAP");
 }

@@ -39,9 +39,8 @@ void close_opened_handles(MDB_txn& txn) {
   txn.opened_handles.clear();
 }
 
-void commit_nested(MDB_txn& txn) {
+void commit_nested(MDB_txn& txn, MDB_txn& parent) {
   txn.writing();
-  MDB_txn& parent = *txn.parent;
   parent.wrote |= txn.wrote;
   parent.opened_handles.insert(parent.opened_handles.end(), txn.opened_handles.begin(),
                                txn.opened_handles.end());
@@ -63,9 +62,9 @@ void roll_back(MDB_txn& txn) {
   family.appended = {};
   if (txn.parent != nullptr) {
     txn.parent->child = nullptr;
-    txn.parent->doomed = true;  // unless the writes are undone
+    const bool was_doomed = std::exchange(txn.parent->doomed, true);  // in case the writes are not undone
     family.transaction->rollback_to(txn.savepoint);
-    txn.parent->doomed = false;
+    txn.parent->doomed = was_doomed;
     return;
   }
   // The caller may act on what it read, so that must be durable first.
@@ -136,8 +135,12 @@ int mdb_txn_commit(MDB_txn* txn) {
   if (code == MDB_SUCCESS) {
     code = guarded([&] {
       close_cursors(*txn);
-      if (txn->doomed) txn->reading();
-      if (!txn->read_only) (txn->parent != nullptr ? commit_nested : commit_outermost)(*txn);
+      if (txn->doomed) txn->refuse_use();
+      if (txn->parent != nullptr) {
+        commit_nested(*txn, *txn->parent);
+      } else if (!txn->read_only) {
+        commit_outermost(*txn);
+      }
     });
   }
   if (code == MDB_SUCCESS) {

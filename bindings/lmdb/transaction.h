@@ -85,6 +85,7 @@ struct MDB_txn {
     return env.handles[dbi];
   }
   size_t id() const;
+  [[noreturn]] void refuse_use() const;
 
   // Returns `use(table)`, an LMDB code, with the table that has the handle's name in this transaction.
   int with_table(Handle& handle, const auto& use) {
@@ -117,6 +118,5 @@ struct MDB_txn {
   std::list<MDB_cursor*> closed_with_it;  // a write transaction's cursors
 
  private:
-  [[noreturn]] void refuse_use() const;
   std::optional<wharf::Table> look_up_again(Handle& handle) const;
 };

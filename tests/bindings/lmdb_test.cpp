@@ -143,9 +143,10 @@ TEST_F(DropIn, WhatIsUnsupportedIsRefusedAndCannotBeIgnored) {
   EXPECT_THAT(mdb_strerror(MDB_INCOMPATIBLE), HasSubstr("sorted duplicates"));
   EXPECT_EQ(put(txn, "k", "v"), 0);
   EXPECT_EQ(mdb_set_compare(txn, dbi, [](const MDB_val*, const MDB_val*) { return 0; }), MDB_INCOMPATIBLE);
-  EXPECT_EQ(put(txn, "l", "v"), MDB_BAD_TXN);
   EXPECT_EQ(mdb_txn_commit(txn), MDB_BAD_TXN);
-  txn = begin(MDB_RDONLY);
+  txn = begin();
+  EXPECT_EQ(put(txn, "l", "v"), EINVAL);
+  ASSERT_EQ(mdb_dbi_open(txn, nullptr, 0, &dbi), 0);
   EXPECT_EQ(get(txn, "k"), "absent");
   mdb_txn_abort(txn);
   EXPECT_EQ(open(folder.path(), MDB_FIXEDMAP), MDB_INCOMPATIBLE);

@@ -26,26 +26,25 @@ void expect(bool holds) {
 struct Cpp {
   explicit Cpp(const char* path) : db(wharf::Database::open(path)) {}
   void read(const auto& body) {
-    wharf::Snapshot snapshot = db.snapshot();
-    reader = &snapshot;
+    reader.emplace(db.snapshot());
     body();
+    reader.reset();
   }
   void write(const auto& body) {
-    wharf::Transaction transaction = db.begin();
-    writer = &transaction;
+    writer.emplace(db.begin());
     body();
-    transaction.commit();
+    writer->commit();
   }
-  Bytes get(Bytes key) const { return reader->peek(table, key).value(); }
-  void put(Bytes key, Bytes value) const { writer->put(table, key, value); }
-  void scan(const auto& visit) const {
+  Bytes get(Bytes key) { return reader->peek(table, key).value(); }
+  void put(Bytes key, Bytes value) { writer->put(table, key, value); }
+  void scan(const auto& visit) {
     for (const auto [key, value] : reader->scan(table)) visit(key, value);
   }
 
   wharf::Database db;
   wharf::Table table = db.table("rows");
-  wharf::Snapshot* reader = nullptr;
-  wharf::Transaction* writer = nullptr;
+  std::optional<wharf::Snapshot> reader;
+  std::optional<wharf::Transaction> writer;
 };
 
 struct C {
