@@ -21,6 +21,7 @@ SlotLane::SlotLane(Session& session, Upkeep& upkeep)
       region_(session.region()),
       upkeep_(upkeep),
       slot_(region_),
+      lobby_(region_, slot_.index()),
       turn_(region_->commit_turn, slot_.index()),
       checkpoint_watch_(region_->checkpoint_turn, slot_.index()),
       gate_(region_, slot_.index()),
@@ -105,9 +106,11 @@ SlotLane::Obstacle SlotLane::draft(const Build& build, Head& head) {
 
 SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacements, Position& end) {
   std::optional<Position> ordered;
+  lobby_.enter();
   cache_.keep_versions_for(pinned_);
   const ScopeExit finish([&]() noexcept {
     turn_.release();
+    lobby_.leave();
     cache_.keep_versions_for(0);
     editor_.end(ordered);
   });

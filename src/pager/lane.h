@@ -12,6 +12,7 @@
 #include "pager/pager.h"
 #include "pager/upkeep.h"
 #include "shared/exclusive_gate.h"
+#include "shared/lobby.h"
 
 namespace wharf {
 
@@ -51,6 +52,7 @@ class SlotLane final : public Lane {
   const Region& region_;
   Upkeep& upkeep_;
   OwnSlot slot_;
+  Lobby lobby_;
   Lease turn_;
   Lease checkpoint_watch_;
   ExclusiveGate gate_;

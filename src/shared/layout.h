@@ -25,6 +25,7 @@ using Incarnation = uint64_t;
 
 inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
 inline constexpr uint32_t shared_layout_version = 1;
+inline constexpr uint32_t lobby_places = 12;
 inline constexpr uint32_t segments_max = 2048;
 inline constexpr uint32_t extents_max = 65'536;
 
@@ -85,6 +86,8 @@ struct Counters {
 struct SharedState {
   SessionHeader header;
 
+  alignas(128) std::array<LeaseWord, lobby_places> lobby;
+  Atomic<uint32_t> lobby_signal;
   alignas(128) LeaseWord commit_turn;
 
   // The end of the log, which names its generation. The compare-and-swap that moves it orders a record.
