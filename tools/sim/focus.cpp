@@ -136,16 +136,18 @@ void full_disk(Plan& plan, Random& random) {
   plan.value_bytes_max = 1500;
   plan.unusual_one_in = random.pick({0, 10, 50});
   plan.targets = {"segments.", "pool.before_trim", "log.before_new", "staging.grow", "commit.before"};
-  if (random.one_in(2)) {  // a last closer gives segments back, and a power cut undoes a part of that
+  if (random.one_in(2)) {  // a power cut takes part of a new segment away, and it is reused on a full disk
     plan.processes = 1;
     plan.threads_max = 1;
-    plan.rounds = 12;
-    plan.actions_per_round = 16;
+    plan.rounds = 1;
+    plan.actions_per_round = 100;
     plan.operations_max = 12;
-    plan.actions.set({{update, 8}, {reopen, 1}});
-    plan.endings.set({{Ending::cut_power, 1}});
-    plan.faults.set({{Fault::fill_disk, 2}, {Fault::cut_power, 1}});
-    plan.targets = {"pool.before_trim", "close.before_mark", "log.before_new"};
+    plan.sync_time = 10 * microsecond;
+    plan.unusual_one_in = 10;
+    plan.actions.set({{update, 8}, {checkpoint, 2}});
+    plan.faults.set({{Fault::fill_disk, 1}, {Fault::cut_power, 2}});
+    plan.faults_max = 8;
+    plan.targets = {"flush.before_sync", "recovery."};
   }
 }
 

@@ -1,0 +1,24 @@
+# Bugs found
+
+Every fault in the engine that testing found after the code was first thought to work. The named tests are under
+`sim.regression.`, and keep the old behaviour as a planted bug (`tools/sim/regressions.txt`).
+
+| | what went wrong | found by | fix | test |
+|---|---|---|---|---|
+| 1 | **Wrong pages after recovery.** Log entries drop their links below the live horizon, but recovery started from the horizon in the last segment header. If a page had been carried in between, it was built on the wrong base | simulator, 3 of the first 5,000 seeds: `corrupt` | A 64-byte reset record precedes the first commit that rests on a new horizon | `CarriedPagesAreRightAfterARecovery` |
+| 2 | **Recovery destroyed the log's tail.** It verified the tail, then read it again to rewrite it. After a failed sync the pages could be evicted in between, and it wrote the old bytes durably | simulator, 3 of 5,000 | It rewrites the copy that it verified | `RecoverySurvivesEvictionOfTheTail` |
+| 3 | A new database that had been opened vanished in a power cut: its name was synced only at the first commit | simulator, 20 of 5,000: `not_found` | Creation syncs the directory | `ACreatedDatabaseSurvivesAPowerCut` |
+| 4 | An opener read a zero header, a creator went on, the opener read the size: "not a Wharf database" | simulator, 5 of 5,000 | Size first; a header that is changing is not judged | `OpeningDuringCreationSucceeds` |
+| 5 | **A database that would not open.** With two last closers, the second stamped page 1 beyond the first's closed mark, and died: "newer than its log" | simulator, 1 of 5,000 | The opener lifts a closed file's floor past that stamp | `ASecondCloserLeavesTheFileOpenable` |
+| 6 | **Lost commits, from our first fix for 5**, which had the checkpoint mark the file in use. A closer is no longer a user, so it could pause and write its mark over a newer one | simulator, 1 of 19,382: the model | That fix was taken out | none: the code is gone |
+| 7 | **A commit slipped past an exclusive transaction**, which then committed on stale reads. The taker bumped the head once, and took a failure for a fence; but the mover had ordered a segment header and went on to its commit | suspected from reading; then the model, in two runs meant for planted bugs | The bump is retried until it succeeds | `NobodyCommitsPastAnExclusiveTransaction` |
+| 8 | **A committed large transaction's pages were freed.** Its process died between ordering the publish and indexing it, so the garbage collector's snapshot missed the publish | simulator, 2 of 11,710: a double free | That snapshot first finishes the last record | `ADeadPublishersBatchIsNotGarbage` |
+| 9 | An expired snapshot was reported as corruption if the checkpoint target moved during the diagnosis | simulator, 1 of 19,382 | The target is rechecked | `AnExpiredSnapshotIsNotCorruption` |
+| 10 | A creator died before syncing its last write; the next opener used the database; a power cut took it away | simulator, 1 of 19,382 | Opening a file that was never used syncs its mark | `ADeadCreatorsDatabaseSurvivesAPowerCut` |
+| 11 | A position that a snapshot had seen was used again: a new log's first record was durable before its name | simulator, 1 of 7,082 seeds focused on opening | The directory is synced first | `TheLogsNameSurvivesAPowerCut` |
+| 12 | A dead checkpointer could keep its turn for 12.8 s, after each takeover had doubled the patience | reading, prompted by a simulator timeout | Patience is capped at 1 s | `pager.Lease.ADeadHolderIsReplaced...` |
+| 13 | A full disk gave `outcome_unknown` where it should give `no_space`: after a power cut, a segment with holes was taken as allocated | simulator, 1 of 11,938 | A claimed segment is allocated afresh unless it is filled | `AFullDiskRefusesACommitBeforeOrderingIt` |
+| 14 | **A database that would not open.** A closer's sync failed; the next session started from the closed mark, which was then evicted; making "the" mark durable read it again and wrote the old one | simulator, 7 of 12,570 seeds focused on a failing disk | The mark that the opener read is written | `AFailedCloseLeavesTheFileOpenable` |
+
+Half of these (3 to 6, 10, 11 and 14) are in creating, opening and closing, which the design's models did not cover.
+2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers.
