@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::array<char, 8> magic = {'\x89', 'W', 'h', 'a', 'r', 'f', '\r', '\n'};
 constexpr size_t sector_bytes = 512;
+// The closed mark's checksum is copied here once the mark is durable. Losing the copy costs one sync.
+constexpr size_t receipt_offset = 192;
 constexpr uint32_t initial_pages = first_user_page + 1;
 using Sector = std::array<char, sector_bytes>;
 
@@ -89,6 +91,7 @@ FileHeader write_first_pages(const platform::File& file, const Geometry& geometr
     file.write(uint64_t{id} * page.size(), page);
   }
   file.sync();
+  if (!planted("creation_not_durable")) platform::sync_directory_of(file.path());
   write_mark(file, MarkKind::closed, 1, floor);
   return {identity, {0, 1, floor}, {}};
 }
@@ -112,8 +115,12 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
   FileHeader header{*identity, parse_mark(file, sector, MarkKind::closed, *identity),
                     parse_mark(file, sector, MarkKind::in_use, *identity)};
   if (header.closed.number != 0) {
+    header.closed_is_durable = load<uint64_t>(&sector[receipt_offset]) == header.closed.checksum;
     if (!header.needs_log() && !planted("floor_ignores_late_checkpoint")) {
-      header.closed.floor = std::max(header.closed.floor, floor_above_checkpoint(file, *identity));
+      if (const Position floor = floor_above_checkpoint(file, *identity); floor > header.closed.floor) {
+        header.closed.floor = floor;
+        header.closed_is_durable = false;
+      }
     }
     return header;
   }
@@ -124,7 +131,7 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
 
 // Three synced steps, so that whatever a crash leaves is recognisably ours and unfinished.
 FileHeader create_database(const platform::File& file, const Geometry& geometry) {
-  file.truncate(0);
+  file.truncate(sector_bytes);  // the identity never goes back to zeros; see check_is_database
   file.sync();
   return write_first_pages(file, geometry, initial_pages, start_of(1));
 }
@@ -138,6 +145,7 @@ void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Posi
   seal(mutable_bytes_of(mark), load<Identity>(read_sector(file).data()).database_id);
   file.write(static_cast<uint64_t>(kind), bytes_of(mark));
   file.sync();
+  if (kind == MarkKind::closed) file.write(receipt_offset, bytes_of(mark.checksum));
 }
 
 void check_geometry(const Geometry& geometry, const std::string& path) {

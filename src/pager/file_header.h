@@ -36,6 +36,7 @@ struct FileHeader {
   Identity identity;
   Mark closed;
   Mark in_use;
+  bool closed_is_durable = false;  // as far as is known
 
   bool needs_log() const { return in_use.number > closed.number; }
   Position floor() const { return needs_log() ? in_use.floor : closed.floor; }

@@ -166,8 +166,9 @@ void Session::attach_frozen() {
 
 FileHeader Session::read_or_create_header() {
   if (const std::optional<FileHeader> header = read_file_header(locks_)) {
-    // If it has never been used, its creator may have died before syncing the mark that makes it exist.
-    if (header->in_use.number == 0 && !frozen_ && !planted("dead_creators_mark_trusted")) {
+    // Its creator or closer may have failed to sync the mark, on which this session is about to rest.
+    if (!header->needs_log() && !header->closed_is_durable && !frozen_ &&
+        !planted("unsynced_closed_mark_trusted")) {
       write_mark(locks_, MarkKind::closed, header->closed.number, header->closed.floor);
     }
     return *header;
@@ -247,14 +248,6 @@ bool Session::mark_in_use(Appender& appender, const Deadline& deadline) {
   if (region->reopened.load() >= closing) return true;
 
   const SessionHeader& header = region.header();
-  if (region->head.key() == header.floor) {
-    // The old log is about to be overwritten, and its closer may have failed to sync its mark. The
-    // file's copy may have been evicted since the first opener read it, so ours is written.
-    Mark closed{.number = closing, .floor = header.floor};
-    if (planted("closed_mark_reread"))
-      locks_.read(static_cast<uint64_t>(MarkKind::closed), mutable_bytes_of(closed));
-    write_mark(locks_, MarkKind::closed, closed.number, closed.floor);
-  }
   // The log's name first, or a position that snapshots have seen could be lost with it and used again.
   if (!planted("log_name_not_durable")) platform::sync_directory_of(path_);
   // A file marked in use always has a log with a segment header, so a missing log is noticed.

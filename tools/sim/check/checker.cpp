@@ -24,7 +24,7 @@ struct Group {
 struct Candidate {
   std::vector<bool> settled;  // for each undetermined commit, whether it has been run or ruled out
   Model model;
-  auto operator<=>(const Candidate&) const = default;
+  auto operator<=>(const Candidate&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
 };
 
 using Candidates = std::set<Candidate>;

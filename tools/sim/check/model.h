@@ -18,7 +18,7 @@ class Model {
   };
 
   Model(int tables, Key keys) : keys_(keys), table_ids_(tables), rows_(tables * keys) {}
-  auto operator<=>(const Model&) const = default;
+  auto operator<=>(const Model&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
 
   // Runs the record's operations as its commit, up to the first mismatch.
   std::optional<Mismatch> commit(const Record& record) { return run(record, true); }

@@ -58,10 +58,8 @@ void Scheduler::collect_runnable() {
 Thread* Scheduler::choose() {
   collect_runnable();
   if (const Process* favoured = std::exchange(favoured_, nullptr)) {
-    const auto others =
-        std::ranges::remove_if(runnable_, [&](Thread* one) { return one->process != favoured; });
-    if (others.size() == runnable_.size()) return choose();
-    runnable_.erase(others.begin(), others.end());
+    std::erase_if(runnable_, [&](Thread* thread) { return thread->process != favoured; });
+    if (runnable_.empty()) return choose();
     turn_steps_left_ = favoured_steps_;
     next_wake_ = INT64_MAX;
   }

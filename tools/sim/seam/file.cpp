@@ -74,7 +74,9 @@ Position checked_stamp(World& world, const StoredFile& file, uint64_t offset, By
 
 }  // namespace
 
-Mapping::~Mapping() = default;
+Mapping::~Mapping() {
+  data_ = nullptr;  // the memory is the file's
+}
 
 std::optional<File> File::open(const std::string& path, Access access, const File* /*like*/) {
   World& world = enter("open ", path);
