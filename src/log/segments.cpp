@@ -7,7 +7,8 @@
 namespace wharf {
 namespace {
 
-constexpr uint32_t reserve_segments = 2;
+constexpr uint32_t reserve_segments_min = 2;
+constexpr uint32_t reserve_share = 16;  // of the cap
 constexpr uint32_t filled_ahead = 2;
 constexpr uint32_t fill_step_bytes = 128 << 10;
 // Large writes would leave large folios in the page cache, and every flush would pay for a whole one.
@@ -50,7 +51,9 @@ bool Segments::assign(Generation generation, Room room) const {
   while (entry.key() < generation) {
     const Generation free_below = region_->reusable_below.load();
     const uint32_t in_use = count_in_use();
-    if (room == Room::for_commits && in_use + reserve_segments >= region_.header().segments_cap) return false;
+    const uint32_t cap = region_.header().segments_cap;
+    if (room == Room::for_commits && in_use + std::max(reserve_segments_min, cap / reserve_share) >= cap)
+      return false;
     if (entry.key() >= free_below) return entry.key() >= generation;  // the table has come full circle
     const std::vector<uint32_t> free = pool_.free_blocks(free_below);
     if (free.size() < wanted) {

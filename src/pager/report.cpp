@@ -18,6 +18,16 @@ uint64_t retained_bytes_after(const Region& region, Position position) {
   return extents * retained_extent_bytes(region);
 }
 
+// Less the generation numbers that recoveries skipped, which take no space.
+uint64_t backlog_bytes(const Log& log, Position horizon, Position end) {
+  uint64_t bytes = log.distance(horizon, end);
+  for (Generation generation = generation_of(horizon); generation < generation_of(end); ++generation) {
+    if (!log.segments().find(generation))
+      bytes -= std::min<uint64_t>(bytes, log.region().header().segment_bytes);
+  }
+  return bytes;
+}
+
 void add_snapshot(const Slot& slot, Attachment& attachment) {
   const Position snapshot = slot.snapshot.load();
   if (snapshot == 0) return;
@@ -53,7 +63,7 @@ Stats report_stats(const Session& session) {
   stats.commit_takeovers = counters.commit_takeovers.get();
   stats.flush_takeovers = counters.flush_takeovers.get();
   stats.checkpoint_takeovers = counters.checkpoint_takeovers.get();
-  stats.backlog_bytes = session.log().distance(stats.horizon, stats.ordered);
+  stats.backlog_bytes = backlog_bytes(session.log(), stats.horizon, stats.ordered);
   stats.main_file_bytes = session.main_file().status().size;
   stats.log_file_bytes = session.log().file().status().size;
   stats.retained_bytes = retained_bytes_after(region, 0);
