@@ -189,7 +189,7 @@ class Compaction {
     bool announced = false;
     session_.region().for_each_live(
         &Slot::pages, [&](uint64_t run) { return overlaps(run >> 32, static_cast<uint32_t>(run)); },
-        [&](uint64_t /*run*/) { announced = true; });
+        [&](uint64_t, const Slot&) { announced = true; });
     return !announced;
   }
 
@@ -197,7 +197,7 @@ class Compaction {
     bool found = false;
     session_.region().for_each_live(
         &Slot::snapshot, [&](Position snapshot) { return snapshot < claimed_at_; },
-        [&](Position /*snapshot*/) { found = true; });
+        [&](Position, const Slot&) { found = true; });
     return found;
   }
 

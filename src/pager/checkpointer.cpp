@@ -92,11 +92,13 @@ bool Checkpointer::begin() {
   if (target_ == horizon_.key) return false;
 
   // Whoever announces or registers after these two scans fails its recheck.
+  slot_.pages_target.store(target_);
   retained_.begin(target_);
   announced_.clear();
   region_.for_each_live(
       &Slot::pages, [](uint64_t) { return !planted("write_announced_page"); },
-      [&](uint64_t run) {
+      [&](uint64_t run, const Slot& slot) {
+        if (slot.pages_target.load() == target_) return;  // it writes what we would
         announced_.push_back({static_cast<PageId>(run >> 32), static_cast<uint32_t>(run)});
       });
   carried_.clear();

@@ -2,9 +2,9 @@
 //
 //  1. Fix the target: the durable position. All checkpointers of one horizon share it, so they write the
 //     same images, and any of them may finish.
-//  2. Note the open snapshots before the target, and the pages that others have announced.
+//  2. Note the open snapshots before the target, and the pages announced for an earlier one.
 //  3. For each changed page, in file order: retain what those snapshots see; announce the page, recheck
-//     the horizon, write it. A page that another has announced is not written, since that other may be
+//     the horizon, write it. Such an announced page is not written, since its announcer may be
 //     paused just before writing an older image. Its image is carried in the log instead.
 //  4. Sync the main file and the carried images, and raise the horizon. That is the reset. The next segment
 //     header makes it durable, and only then are the segments below it reused.

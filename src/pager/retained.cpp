@@ -46,7 +46,7 @@ std::vector<Position> snapshots_before(const Region& region, Position target) {
   std::vector<Position> snapshots;
   region.for_each_live(
       &Slot::snapshot, [&](Position snapshot) { return snapshot < target && snapshot >= expired_below; },
-      [&](Position snapshot) { snapshots.push_back(snapshot); });
+      [&](Position snapshot, const Slot&) { snapshots.push_back(snapshot); });
   std::ranges::sort(snapshots, std::greater());
   return snapshots;
 }

@@ -18,7 +18,7 @@ std::vector<uint32_t> BlockPool::free_blocks(uint64_t free_below) const {
   if (planted("reuse_announced_block")) return free;
   region_.for_each_live(
       announcement_, [&](uint64_t announced) { return std::ranges::count(free, announced - 1) != 0; },
-      [&](uint64_t announced) {
+      [&](uint64_t announced, const Slot&) {
         reached("pool.went_around_announced_block");
         std::erase(free, announced - 1);
       });
@@ -35,7 +35,8 @@ bool BlockPool::grow(uint32_t count_max) const {
 uint32_t BlockPool::announcers(uint32_t index) const {
   uint32_t found = 0;
   region_.for_each_live(
-      announcement_, [&](uint64_t announced) { return announced == index + 1; }, [&](uint64_t) { ++found; });
+      announcement_, [&](uint64_t announced) { return announced == index + 1; },
+      [&](uint64_t, const Slot&) { ++found; });
   return found;
 }
 

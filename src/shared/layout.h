@@ -59,6 +59,8 @@ struct alignas(128) Slot {
   Atomic<uint64_t> extent;   // an extent of the "-old" file, plus one
   Atomic<uint64_t> pages;    // main-file pages: first << 32 | count
 
+  Atomic<Position> pages_target;  // the checkpoint that `pages` is for; set before it
+
   Atomic<uint64_t> staging;  // this slot's staging buffer, which outlives owners: offset | log2(size)
 
   Counter snapshot_since;

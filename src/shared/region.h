@@ -34,14 +34,14 @@ class Region {
   Incarnation incarnation() const { return incarnation_; }
   bool alive(Incarnation incarnation) const;
 
-  // Calls `visit(value)` for each slot of a live owner whose `word` is nonzero and is `wanted(value)`.
+  // Calls `visit(value, slot)` for each slot of a live owner whose `word` is nonzero and is `wanted(value)`.
   template <class Wanted, class Visit>
   void for_each_live(Atomic<uint64_t> Slot::*word, Wanted wanted, Visit visit) const {
     for (uint32_t index = 0, count = state().slot_count.load(); index < count; ++index) {
       const Slot& slot = state().slots[index];
       // The word first: then an owner found dead is the one that wrote it, or a later one.
       const uint64_t value = (slot.*word).load();
-      if (value != 0 && wanted(value) && alive(slot.owner.load())) visit(value);
+      if (value != 0 && wanted(value) && alive(slot.owner.load())) visit(value, slot);
     }
   }
 
