@@ -1,10 +1,12 @@
 # Writes OUTPUT, a header that lists the named steps and the planted bugs in the engine under SOURCE.
-file(GLOB_RECURSE sources ${SOURCE}/*.cpp ${SOURCE}/*.h)
+# The operations in ops/ are not simulated; their own tests plant their bugs.
+file(GLOB_RECURSE sources RELATIVE ${SOURCE} ${SOURCE}/*.cpp ${SOURCE}/*.h)
+list(FILTER sources EXCLUDE REGEX "^ops/")
 
 function(find_names result hooks)
   set(names)
   foreach(source IN LISTS sources)
-    file(READ ${source} text)
+    file(READ ${SOURCE}/${source} text)
     string(REGEX MATCHALL "(${hooks})\\([ \n]*\"[^\"]+\"" calls "${text}")
     list(TRANSFORM calls REPLACE "^[^\"]+" "")
     list(APPEND names ${calls})

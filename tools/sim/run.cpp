@@ -33,10 +33,7 @@ class Director {
       end_round(plan_.endings.draw(world_.random));
     }
     world_.injector.stop();
-    start([this] {
-      check_last_state();
-      check_pages();
-    });
+    start([this] { check_last_state(); });
     while (running() > 0) wait();
     world_.scheduler.stop();
   }
@@ -144,7 +141,7 @@ class Director {
       Client client(world_, keys_, *handle);
       if (client.perform(Action::read_everything) && client.perform(Action::update) &&
           client.perform(Action::checkpoint) && client.perform(Action::read_everything)) {
-        return;
+        return check_pages();
       }
     }
     world_.violate("the database does not work again once the faults have stopped");
