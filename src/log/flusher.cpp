@@ -74,7 +74,7 @@ bool Flusher::stand_by(uint32_t round, uint32_t signal) {
 bool Flusher::try_flush(Nanos patience) {
   std::unique_lock only_thread(log_.flush_mutex(), std::try_to_lock);
   if (!only_thread) return false;
-  const Lease::Attempt attempt = turn_.try_take(patience, 0, true);
+  const Lease::Attempt attempt = turn_.try_take(patience);
   if (attempt == Lease::Attempt::refused) return false;
   bool wake_everyone = true;
   const uint32_t round = region_->flush_round.fetch_add(1) + 1;

@@ -44,7 +44,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
   if (!turn_.renew()) {
     if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
     const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience;
-    const Lease::Attempt attempt = turn_.try_take(patience, 0, false);
+    const Lease::Attempt attempt = turn_.try_take(patience);
     if (attempt == Lease::Attempt::refused) return {Step::waiting_for_another, turn_.wait_left(patience)};
     if (attempt == Lease::Attempt::taken_over) {
       reached("checkpoint.takeover");

@@ -81,7 +81,7 @@ void SlotLane::begin_exclusive(const Deadline& deadline) {
 // One who has been displaced asks for more patience, so a slow commit is not starved.
 void SlotLane::take_turn(uint32_t displacements) {
   for (;;) {
-    const Lease::Attempt attempt = turn_.try_take(turn_patience, displacements, false);
+    const Lease::Attempt attempt = turn_.try_take(turn_patience, displacements);
     if (attempt == Lease::Attempt::taken_over) {
       reached("commit.takeover");
       region_->counters.commit_takeovers.add();

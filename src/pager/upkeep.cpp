@@ -113,8 +113,7 @@ bool Upkeep::fill_step(Tools& tools, const Deadline& deadline) {
 }
 
 bool Upkeep::trim_step(Tools& tools, bool log_too) {
-  if (!tools.trim_turn.renew() &&
-      tools.trim_turn.try_take(checkpoint_patience, 0, false) == Lease::Attempt::refused) {
+  if (!tools.trim_turn.renew() && tools.trim_turn.try_take(checkpoint_patience) == Lease::Attempt::refused) {
     return false;
   }
   const SessionHeader& header = region_.header();

@@ -36,10 +36,10 @@ platform::Nanos Lease::wait_left(platform::Nanos patience) {
   return std::max<platform::Nanos>(0, seen_at_ + wait - looked_at_);
 }
 
-Lease::Attempt Lease::try_take(platform::Nanos patience, uint32_t doublings, bool back_off) {
+Lease::Attempt Lease::try_take(platform::Nanos patience, uint32_t doublings) {
   if (wait_left(patience) > 0) return Attempt::refused;
   const bool takeover = (seen_ & holder_mask) != 0;
-  doublings_ = takeover && back_off ? std::max(doublings, doublings_of(seen_) + 1) : doublings;
+  doublings_ = doublings;
   const uint64_t word = successor(seen_, doublings_);
   if (!word_.compare_exchange(seen_, word)) return Attempt::refused;
   mine_ = word;

@@ -23,9 +23,8 @@ class Lease {
   Lease(LeaseWord& word, uint32_t slot) : word_(word), slot_(slot) {}
 
   // Takes the lease if it is free, or if this object has seen it unchanged for `patience`.
-  // `doublings` is what to ask of later waiters. With `back_off`, a takeover asks for more than its
-  // victim did, so that a chain of takeovers from holders that are merely slow comes to an end.
-  Attempt try_take(platform::Nanos patience, uint32_t doublings, bool back_off);
+  // `doublings` is what to ask of later waiters.
+  Attempt try_take(platform::Nanos patience, uint32_t doublings = 0);
   // How long until try_take would succeed if nothing changes; 0 if it would now.
   platform::Nanos wait_left(platform::Nanos patience);
   // How long the holder had shown no progress at the last look.

@@ -24,7 +24,7 @@ uint32_t Lobby::places_taken() const {
 
 bool Lobby::try_enter() {
   for (size_t tried = 0; tried < places_.size(); ++tried, place_ = (place_ + 1) % places_.size()) {
-    if (places_[place_].try_take(patience, 0, false) != Lease::Attempt::refused) return true;
+    if (places_[place_].try_take(patience) != Lease::Attempt::refused) return true;
   }
   return false;
 }
