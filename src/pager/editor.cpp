@@ -142,9 +142,7 @@ void Editor::encode_entry(const Change& change, Buffer& record, Position positio
   const size_t offset = record.size();
   EntryHeader entry{};
   find_links(id, region_->horizon.key(), record, position, entry);
-  static const bool whole_pages = std::getenv("WHARF_WHOLE_LOG") != nullptr;
-  if (whole_pages || !change.before || entry.depth > chain_depth_max || sometimes("editor.whole_page"))
-    entry.depth = 0;
+  if (!change.before || entry.depth > chain_depth_max || sometimes("editor.whole_page")) entry.depth = 0;
   entry.page_checksum = stamp_page(page, id, position + offset);
 
   char* const bytes = record.extend(entry.delta_offset() + delta_bytes_max(body_bytes()) + 8).data();

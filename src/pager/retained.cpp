@@ -100,8 +100,6 @@ bool RetainedWriter::claim_extent() {
 }
 
 RetainedAt RetainedWriter::keep(ByteSpan page, ByteSpan newer, Position seen_until) {
-  static const bool whole_pages = std::getenv("WHARF_WHOLE_RETAINED") != nullptr;
-  if (whole_pages) newer = {};
   const PageHeader version = header_of(page);
   const ByteSpan body = body_of(page);
   record_.clear();
