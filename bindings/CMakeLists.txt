@@ -11,6 +11,8 @@ add_library(wharf_shared SHARED ${objects})
 set_target_properties(wharf_shared PROPERTIES EXPORT_NAME shared VERSION ${PROJECT_VERSION} SOVERSION 0
                                               LINK_DEPENDS ${PROJECT_SOURCE_DIR}/cmake/exports.map)
 target_link_options(wharf_shared PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map)
+# The C functions call the C++ ones directly, and not through the table that allows interposing them.
+target_link_options(wharf_shared PRIVATE LINKER:-Bsymbolic-functions)
 add_library(wharf::shared ALIAS wharf_shared)
 
 add_library(wharf_static STATIC ${objects})
