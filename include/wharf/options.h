@@ -37,6 +37,9 @@ struct Options {
   uint64_t retained_bytes_max = uint64_t{16} << 30;  // old versions kept for snapshots; at most 64 GiB
 
   Geometry geometry;
+
+  // Safe only if every process that ever has the database open at once is on one host and uses one mount.
+  bool allow_network_file_system = false;
 };
 
 }  // namespace wharf

@@ -47,9 +47,9 @@ SessionHeader new_session_header(const FileHeader& file, const Options& options,
 Session::Session(const std::string& path, const Options& options)
     : path_(platform::resolve_path(path)), options_(options), locks_(open_locks()), membership_(locks_) {
   main_reader_ = reopen(locks_, Access::read);
-  if (!frozen_ && locks_.on_network_file_system()) {
+  if (!frozen_ && !options.allow_network_file_system && locks_.on_network_file_system()) {
     fail(Errc::incompatible, path_, "is on a network or FUSE file system, where shared memory and locks ",
-         "cannot be trusted; move it to a local disk");
+         "cannot be trusted; move it to a local disk, or see Options::allow_network_file_system");
   }
   check_is_database(locks_);  // before any side file is made
   open_side_files();

@@ -1,0 +1,259 @@
+// Other users, read-only mounts, network file systems and full disks. Mounts are private to a child.
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+constexpr int alice = 4001;
+constexpr int bob = 4002;
+
+class Access : public testing::Test {
+ protected:
+  static void as_user(int id, const std::function<void()>& body) {
+    EXPECT_TRUE(Child([&] {
+                  become_user(id);
+                  body();
+                }).succeeded());
+  }
+
+  static void with_own_mounts(const std::function<void()>& body) {
+    EXPECT_TRUE(Child([&] {
+                  enter_private_mounts();
+                  body();
+                }).succeeded());
+  }
+
+  Database open() const { return Database::open(path_, tiny_options()); }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  Contents expected_ = {{"t", numbered_rows(300, 100)}};
+};
+
+class Users : public Access {
+ protected:
+  void SetUp() override {
+    if (!may_change_user()) GTEST_SKIP() << "becoming another user is not permitted here";
+    fs::permissions(dir_.path(), fs::perms::all);
+    as_user(alice, [&] {
+      umask(022);
+      put_rows(open(), "t", expected_["t"]);
+    });
+  }
+
+  void expect_side_files(uid_t owner, mode_t mode) const {
+    for (const char* suffix : {"-log", "-shm", "-old"}) {
+      struct stat status {};
+      ASSERT_EQ(stat((path_ + suffix).c_str(), &status), 0);
+      EXPECT_EQ(status.st_uid, owner) << suffix;
+      EXPECT_EQ(status.st_mode & 0777, mode) << suffix;
+    }
+  }
+
+  void remove_side_files() const {
+    for (const char* suffix : {"-log", "-shm", "-old"}) fs::remove(path_ + suffix);
+  }
+};
+
+TEST_F(Users, SideFilesThatRootMakesBelongToTheOwner) {
+  remove_side_files();
+  chmod(path_.c_str(), 0600);
+  put_rows(open(), "root's", {});
+  expect_side_files(alice, 0600);
+  as_user(alice, [&] { put_rows(open(), "alice's", {}); });
+  as_user(bob, [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::io, "Permission denied")); });
+}
+
+TEST_F(Users, SideFilesFollowALaterChangeOfModeOrOwner) {
+  chmod(path_.c_str(), 0600);
+  as_user(alice, [&] { open(); });
+  expect_side_files(alice, 0600);
+  ASSERT_EQ(chown(path_.c_str(), bob, bob), 0);
+  open();
+  expect_side_files(bob, 0600);
+}
+
+TEST_F(Users, TwoWhoMayWriteWorkSideBySideWhateverTheirUmask) {
+  remove_side_files();
+  chmod(path_.c_str(), 0666);
+  Child first([&] {
+    become_user(bob);
+    umask(077);
+    const Database database = open();
+    raise(SIGSTOP);
+    EXPECT_EQ(contents_of(Database(database).snapshot()).count("alice's"), 1U);
+  });
+  ASSERT_TRUE(first.stopped());
+  as_user(alice, [&] { put_rows(open(), "alice's", {}); });
+  first.resume();
+  EXPECT_TRUE(first.succeeded());
+}
+
+TEST_F(Users, OneWhoMayOnlyReadDoesSoWhileNobodyWritesAndLeavesNothingInTheWay) {
+  remove_side_files();
+  as_user(bob, [&] {
+    EXPECT_TRUE(contents_of(path_) == expected_);
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "open the database read-only"));
+  });
+  EXPECT_FALSE(fs::exists(path_ + "-log"));
+  const Database writer = open();
+  as_user(bob,
+          [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "open for writing")); });
+}
+
+class Mounts : public Access {
+ protected:
+  void SetUp() override {
+    if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  }
+
+  void expect_readable_on_a_read_only_mount() {
+    const TempDir elsewhere;
+    with_own_mounts([&] {
+      const char* dir = dir_.path().c_str();
+      ASSERT_EQ(mount(dir, dir, nullptr, MS_BIND, nullptr), 0);
+      ASSERT_EQ(mount(nullptr, dir, nullptr, MS_BIND | MS_REMOUNT | MS_RDONLY, nullptr), 0);
+      EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "Read-only file system"));
+      Database database = Database::open(path_, {.read_only = true});
+      EXPECT_TRUE(contents_of(path_) == expected_);
+      expect_sound(database);
+      backup(database, elsewhere.file("backup"));
+    });
+    restore({elsewhere.file("backup")}, elsewhere.file());
+    EXPECT_TRUE(contents_of(elsewhere.file()) == expected_);
+  }
+};
+
+TEST_F(Mounts, AClosedMainFileAloneIsReadableOnAReadOnlyOne) {
+  put_rows(open(), "t", expected_["t"]);
+  for (const char* suffix : {"-log", "-shm", "-old"}) fs::remove(path_ + suffix);
+  expect_readable_on_a_read_only_mount();
+}
+
+TEST_F(Mounts, ACrashedDatabaseIsReadableOnAReadOnlyOneWithAllItsCommits) {
+  crash_after(path_, {}, [&](Database& database) { put_rows(database, "t", expected_["t"]); });
+  expect_readable_on_a_read_only_mount();
+}
+
+// FUSE stands for them all: sshfs and the like are built on it.
+TEST_F(Mounts, ANetworkFileSystemIsRefusedUnlessAllowed) {
+  const TempDir remote;
+  const std::string command = "bindfs '" + dir_.path() + "' '" + remote.path() + "' 2>/dev/null";
+  const auto on_remote = [&](const std::function<void()>& body) {
+    enter_private_mounts();
+    if (std::system(command.c_str()) != 0) _exit(1);
+    EXPECT_NO_THROW(body());
+    umount2(remote.path().c_str(), MNT_DETACH);
+  };
+  if (!Child([&] { on_remote([] {}); }).succeeded()) GTEST_SKIP() << "needs bindfs and /dev/fuse";
+  EXPECT_TRUE(
+      Child([&] {
+        on_remote([&] {
+          EXPECT_THAT([&] { Database::open(remote.file()); }, FailsWith(Errc::incompatible, "network"));
+          put_rows(Database::open(remote.file(), {.allow_network_file_system = true}), "t", expected_["t"]);
+        });
+      }).succeeded());
+  EXPECT_TRUE(contents_of(path_) == expected_);
+}
+
+// Runs out of room at another point for each amount of it.
+class NoRoom : public Access {
+ protected:
+  void run_out_and_recover(const Options& options, const std::function<void()>& make_room) {
+    Rows acknowledged;
+    std::optional<Database> database;
+    std::optional<Snapshot> old;
+    try {
+      database = Database::open(path_, options);
+      for (uint64_t index = 0;; ++index) {
+        const Rows rows = {{key_of(index), patterned(index % 16 == 15 ? 100'000 : 3000, index)}};
+        put_rows(*database, "t", rows);
+        acknowledged.insert(rows.begin(), rows.end());
+        if (index == 3) old = database->snapshot();
+      }
+    } catch (const Error& error) {
+      ASSERT_EQ(error.code(), Errc::no_space) << error.what();
+    }
+    old.reset();
+    if (database) {
+      EXPECT_TRUE(contents_of(database->snapshot())["t"] == acknowledged);
+      EXPECT_TRUE(contents_of(path_)["t"] == acknowledged) << "through a new handle";
+      if (std::exchange(reopen_, !reopen_)) {
+        database.reset();
+        EXPECT_TRUE(contents_of(path_)["t"] == acknowledged) << "after closing on a full disk";
+      }
+    }
+
+    make_room();
+    if (!database) database = Database::open(path_, options);
+    put_rows(*database, "after", numbered_rows(200, 3000));
+    expect_sound(*database);
+    database.reset();
+    EXPECT_TRUE(contents_of(path_, options)["t"] == acknowledged);
+    for (const char* suffix : {"", "-log", "-shm", "-old"}) fs::remove(path_ + suffix);
+  }
+
+  void sweep(const std::function<void(uint64_t bytes)>& set_room) {
+    constexpr uint64_t plenty = 200 << 20;
+    const auto run = [&](uint64_t bytes, const Options& options) {
+      SCOPED_TRACE(bytes);
+      set_room(bytes);
+      run_out_and_recover(options, [&] { set_room(plenty); });
+    };
+    for (uint64_t bytes = 4096; bytes < 7 << 20 && !HasFailure();
+         bytes += bytes < 32 << 10 ? 4096 : 140 << 10) {
+      run(bytes, tiny_options());
+    }
+    for (uint64_t bytes = 11 << 20; bytes < 40 << 20 && !HasFailure(); bytes += 5 << 20) run(bytes, {});
+  }
+
+ private:
+  bool reopen_ = false;
+};
+
+TEST_F(NoRoom, AFullDiskIsAnErrorReadsGoOnAndWritesResume) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  with_own_mounts([&] {
+    ASSERT_EQ(mount("none", dir_.path().c_str(), "tmpfs", 0, nullptr), 0);
+    sweep([&](uint64_t bytes) {
+      ASSERT_EQ(
+          mount("none", dir_.path().c_str(), "tmpfs", MS_REMOUNT, ("size=" + std::to_string(bytes)).c_str()),
+          0);
+    });
+  });
+}
+
+TEST_F(NoRoom, AFileSizeLimitIsAnErrorAndNoSignal) {
+  EXPECT_TRUE(Child([&] {
+                sweep([](uint64_t bytes) {
+                  rlimit limit{};
+                  getrlimit(RLIMIT_FSIZE, &limit);
+                  limit.rlim_cur = bytes;
+                  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+                });
+              }).succeeded());
+}
+
+TEST_F(NoRoom, ABackupOrRestoreThatRunsOutLeavesNoFileBehind) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const TempDir small;
+  put_rows(open(), "t", numbered_rows(1000, 500));
+  with_own_mounts([&] {
+    ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=100k"), 0);
+    Database database = open();
+    EXPECT_THAT([&] { backup(database, small.file()); }, FailsWith(Errc::no_space));
+    backup(database, dir_.file("backup"));
+    EXPECT_THAT([&] { restore({dir_.file("backup")}, small.file()); }, FailsWith(Errc::no_space));
+    EXPECT_THAT([&] { salvage(path_, small.file()); }, FailsWith(Errc::no_space));
+    EXPECT_TRUE(fs::is_empty(small.path()));
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test

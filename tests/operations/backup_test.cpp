@@ -1,0 +1,231 @@
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+class Backup : public TinyApi {
+ protected:
+  std::string file(const std::string& name) const { return elsewhere_.file(name); }
+
+  BackupInfo back_up(const std::string& name, Position since = 0) {
+    return backup(db(), file(name), {.since = since, .pace = full_speed});
+  }
+
+  BackupInfo restore_to(const std::string& target, const std::vector<std::string>& names,
+                        bool replace = false) {
+    std::vector<fs::path> files;
+    files.reserve(names.size());
+    for (const std::string& name : names) files.emplace_back(file(name));
+    return restore(files, file(target), {.replace = replace});
+  }
+
+  void expect_holds(const std::string& name, const Contents& expected) {
+    EXPECT_TRUE(contents_of(file(name)) == expected);
+    expect_sound(Database::open(file(name)));
+  }
+
+  Contents now() { return contents_of(db().snapshot()); }
+
+ private:
+  TempDir elsewhere_;
+};
+
+ReadBytes reading(std::string bytes) {
+  return [bytes = std::move(bytes), done = size_t{0}](std::span<char> into) mutable {
+    const size_t count = bytes.copy(into.data(), std::min<size_t>(into.size(), 777), done);
+    done += count;
+    return count;
+  };
+}
+
+TEST_F(Backup, IsTheSnapshotAtItsStartWhateverIsCommittedAndCheckpointedMeanwhile) {
+  load(numbered_rows(3000, 300));
+  const Contents before = now();
+  std::string bytes;
+  uint64_t rounds = 0;
+  const BackupInfo info = backup(db(), [&](Bytes more) {
+    bytes += more;
+    load(numbered_rows(3000, 200, ++rounds));
+    db().checkpoint();
+  });
+  ASSERT_GE(rounds, 3U);
+  EXPECT_EQ(info.bytes, bytes.size());
+  restore(reading(bytes), file("copy"));
+  expect_holds("copy", before);
+}
+
+TEST_F(Backup, IncrementsTakenBesideLiveWritersEachRestoreToAConsistentState) {
+  load(numbered_rows(3000, 300));
+  const BusyWriter first(path(), options_, 1);
+  const BusyWriter second(path(), options_, 2);
+  std::vector<std::string> chain;
+  BackupInfo last;
+  for (int round = 0; round < 6; ++round) {
+    await_commits(db(), 100);
+    last = back_up(chain.emplace_back(std::to_string(round)), last.next_since);
+    if (round > 0) {
+      EXPECT_LT(last.bytes, fs::file_size(file("0")) / 2);
+    }
+    EXPECT_EQ(restore_to("copy", chain).position, last.position);
+    BusyWriter::expect_balanced(contents_of(file("copy")));
+    expect_sound(Database::open(file("copy")));
+  }
+}
+
+TEST_F(Backup, AnIncrementHoldsABulkLoadThatWasUnderWayAtItsBase) {
+  BulkLoader loader = db().bulk_load(table_);
+  for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
+  const BackupInfo base = back_up("full");
+  loader.commit();
+  back_up("next", base.next_since);
+  restore_to("copy", {"full", "next"});
+  expect_holds("copy", now());
+}
+
+TEST_F(Backup, IncrementsOutOfOrderAreRefused) {
+  BackupInfo last;
+  for (const char* name : {"full", "first", "second"}) {
+    put(name, "x");
+    last = back_up(name, last.next_since);
+  }
+  EXPECT_THAT(
+      [&] {
+        restore_to("copy", {"full", "second"});
+      },
+      FailsWith(Errc::invalid_argument, "out of order"));
+  EXPECT_THAT(
+      [&] {
+        restore_to("copy", {"full", "first", "second", "first"});
+      },
+      FailsWith(Errc::invalid_argument, "out of order"));
+  EXPECT_THAT(
+      [&] {
+        restore_to("copy", {"first", "full"});
+      },
+      FailsWith(Errc::invalid_argument, "no full backup"));
+  EXPECT_FALSE(fs::exists(file("copy")) || fs::exists(file("copy-partial")));
+}
+
+TEST_F(Backup, AStandbyTakesIncrementsOneByOneUntilItIsWritten) {
+  load(numbered_rows(500, 100));
+  BackupInfo last;
+  for (const char* name : {"full", "first", "second"}) {
+    put(name, "x");
+    last = back_up(name, last.next_since);
+    restore_to("standby", {name});
+    expect_holds("standby", now());
+  }
+  put_rows(Database::open(file("standby")), "own", {{"a", "b"}});
+  back_up("third", last.next_since);
+  EXPECT_THAT([&] { restore_to("standby", {"third"}); }, FailsWith(Errc::invalid_argument));
+}
+
+TEST_F(Backup, AnIncrementFromACopyThatWentItsOwnWayIsRefused) {
+  load(numbered_rows(500, 100));
+  reopen();
+  fs::copy_file(path(), file("twin"));
+  put(key_of(0), "ours");
+  const BackupInfo base = back_up("full");
+  put_rows(Database::open(file("twin")), "main", {{key_of(499), "theirs"}});
+  Database twin = Database::open(file("twin"));
+  backup(twin, file("next"), {.since = base.next_since});
+  EXPECT_THAT([&] { restore_to("copy", {"full", "next"}); }, FailsWith(Errc::corrupt, "went its own way"));
+}
+
+TEST_F(Backup, AKilledOneNeverLooksCompleteAndSparesTheLastGoodOne) {
+  const Contents old = now();
+  back_up("nightly");
+  load(numbered_rows(3000, 300));
+  stop_child_at("backup.before_end", [&] { back_up("nightly"); })->kill();
+  EXPECT_THAT([&] { verify_backup(fs::path(file("nightly-partial"))); },
+              FailsWith(Errc::corrupt, "incomplete"));
+  restore_to("copy", {"nightly"});
+  expect_holds("copy", old);
+  back_up("nightly");
+  EXPECT_FALSE(fs::exists(file("nightly-partial")));
+}
+
+TEST_F(Backup, EveryFlippedByteAndEveryCutIsNoticed) {
+  put("key", "value");
+  back_up("full");
+  const std::string bytes = read_file(file("full"));
+  for (size_t at = 0; at < bytes.size(); ++at) {
+    std::string flipped = bytes;
+    flipped[at] = static_cast<char>(flipped[at] ^ 1 << at % 8);
+    ASSERT_THROW(verify_backup(reading(flipped)), Error) << at;
+    ASSERT_THROW(verify_backup(reading(bytes.substr(0, at))), Error) << at;
+  }
+}
+
+TEST_F(Backup, KeepsToItsRateAndReportsProgress) {
+  load(numbered_rows(3000, 300));
+  constexpr uint64_t rate = 4 << 20;
+  Progress last;
+  const auto start = std::chrono::steady_clock::now();
+  backup(db(), file("full"), {.pace = {rate, [&](const Progress& progress) { last = progress; }}});
+  const std::chrono::duration<double> seconds = std::chrono::steady_clock::now() - start;
+  EXPECT_EQ(last.done_bytes, last.total_bytes);
+  EXPECT_GT(seconds.count(), 0.75 * static_cast<double>(last.total_bytes) / rate);
+}
+
+TEST_F(Backup, IsNoMoreReadableThanItsDatabaseAndNeverOverwritesOne) {
+  fs::permissions(path(), fs::perms::owner_read | fs::perms::owner_write);
+  back_up("full");
+  EXPECT_EQ(fs::status(file("full")).permissions(), fs::status(path()).permissions());
+  for (const char* suffix : {"", "-log", "-shm", "-old"}) {
+    EXPECT_THAT([&] { backup(db(), path() + suffix); }, FailsWith(Errc::invalid_argument, "left untouched"));
+  }
+}
+
+using Restore = Backup;
+
+TEST_F(Restore, RefusesATargetInUseOrWithNewerOrOtherData) {
+  back_up("full");
+  const Contents old = now();
+  EXPECT_THAT([&] { restore({file("full")}, path(), {.replace = true}); }, FailsWith(Errc::busy, "in use"));
+
+  put("newer", "data");
+  reopen();
+  fs::copy_file(path(), file("newer"));
+  put_rows(Database::open(file("other")), "t", {{"a", "b"}});
+  write_file(file("letter"), "Dear all");
+  for (const char* target : {"newer", "other", "letter"}) {
+    const std::string before = read_file(file(target));
+    EXPECT_THAT([&] { restore_to(target, {"full"}); }, FailsWith(Errc::invalid_argument, "ask to replace"));
+    EXPECT_EQ(read_file(file(target)), before);
+    restore_to(target, {"full"}, true);
+    expect_holds(target, old);
+  }
+}
+
+TEST_F(Restore, KilledAtAnyStepLeavesTheOldDatabaseWithAllItsCommits) {
+  load(numbered_rows(500, 100));
+  back_up("full");
+  Contents old;
+  for (const char* step :
+       {"open.creating", "restore.recovers_target", "close.before_mark", "pending_file.before_rename"}) {
+    crash_after(file("target"), options_, [&](Database& database) {
+      put_rows(database, step, {{"a", "b"}});
+    });
+    old[step] = {{"a", "b"}};
+    stop_child_at(step, [&] { restore_to("target", {"full"}, true); })->kill();
+    expect_holds("target", old);
+  }
+  restore_to("target", {"full"}, true);
+  expect_holds("target", now());
+}
+
+TEST_F(Restore, AnOpenerThatWaitedForItDoesNotWriteToTheReplacedFile) {
+  back_up("full");
+  put_rows(Database::open(file("target")), "old", {{"a", "b"}});
+  const auto restorer =
+      stop_child_at("pending_file.before_rename", [&] { restore_to("target", {"full"}, true); });
+  Options options;
+  options.interrupted = [&] { return restorer->resume(), false; };
+  EXPECT_THAT([&] { Database::open(file("target"), options); }, FailsWith(Errc::incompatible, "replaced"));
+  EXPECT_TRUE(restorer->succeeded());
+  expect_holds("target", now());
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,178 @@
+#include <sys/stat.h>
+
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Compact : public TinyApi {
+ protected:
+  // Leaves rows of every size at the end of a file that is mostly free, in many small holes.
+  void SetUp() override {
+    put_rows(db(), "bulk", numbered_rows(1500, 900));
+    Rows kept = numbered_rows(600, 100);
+    for (uint64_t index = 0; index < 24; ++index)
+      kept[key_of(index * 25)] = patterned(index * index * 60, index);
+    load(kept);
+    db().update([&](Transaction& transaction) {
+      const Table bulk = transaction.create_table("bulk");
+      for (uint64_t index = 0; index < 1500; ++index) {
+        if (index % 7 != 0) transaction.erase(bulk, key_of(index));
+      }
+    });
+    db().checkpoint();
+    expected_ = now();
+    size_before_ = fs::file_size(path());
+  }
+
+  Contents now() { return contents_of(db().snapshot()); }
+  CompactReport run(CompactOptions options = {}) {
+    options.pace = full_speed;
+    return compact(db(), options);
+  }
+
+  void expect_intact() {
+    EXPECT_TRUE(now() == expected_);
+    expect_sound(db());
+  }
+
+  void bulk_load(const std::string& name, uint64_t rows) {
+    BulkLoader loader = db().bulk_load(db().table(name));
+    for (const auto& [key, value] : expected_[name] = numbered_rows(rows, 300, 7)) loader.append(key, value);
+    loader.commit();
+  }
+
+  Contents expected_;
+  uint64_t size_before_ = 0;
+};
+
+TEST_F(Compact, ShrinksTheFileAndKeepsEveryRow) {
+  const CompactReport report = run();
+  EXPECT_EQ(report.file_bytes_after, fs::file_size(path()));
+  EXPECT_LT(report.file_bytes_after, size_before_ / 2);
+  const CheckReport checked = check(db());
+  EXPECT_LT(checked.free_pages, checked.pages / 10);
+  expect_intact();
+  reopen();
+  expect_intact();
+}
+
+TEST_F(Compact, CanLeaveTheLengthAndStillGiveTheSpaceBack) {
+  run({.shorten_file = false});
+  struct stat status {};
+  ASSERT_EQ(stat(path().c_str(), &status), 0);
+  EXPECT_GE(static_cast<uint64_t>(status.st_size), size_before_);
+  EXPECT_LT(static_cast<uint64_t>(status.st_blocks) * 512, size_before_ / 2);
+  expect_intact();
+  EXPECT_LT(run().file_bytes_after, size_before_ / 2);
+}
+
+TEST_F(Compact, WorksBesideLiveWriters) {
+  const BusyWriter first(path(), options_, 1);
+  const BusyWriter second(path(), options_, 2);
+  for (int round = 0; round < 3; ++round) {
+    await_commits(db(), 300);
+    run();
+    const Contents contents = now();
+    BusyWriter::expect_balanced(contents);
+    EXPECT_TRUE(contents.at("main") == expected_.at("main") && contents.at("bulk") == expected_.at("bulk"));
+    expect_sound(db());
+  }
+}
+
+TEST_F(Compact, LeavesAnOlderSnapshotItsPages) {
+  {
+    Snapshot old = Database::open(path(), options_).snapshot();
+    EXPECT_THAT([&] { run({.snapshot_wait = 20ms}); }, FailsWith(Errc::busy, "older snapshot"));
+    EXPECT_TRUE(contents_of(std::move(old)) == expected_);
+  }
+  EXPECT_LT(run().file_bytes_after, size_before_ / 2);
+  expect_intact();
+}
+
+TEST_F(Compact, ATransactionThatReadAMovedLeafStillConflictsWithALaterChange) {
+  Transaction reader = db().begin();
+  reader.put(table_, "copy", reader.get(table_, key_of(599)).value_or(""));
+  EXPECT_THAT([&] { run({.snapshot_wait = 0s}); }, FailsWith(Errc::busy));
+  put(key_of(599), "changed");
+  EXPECT_THAT([&] { reader.commit(); }, FailsWith(Errc::conflict));
+}
+
+TEST_F(Compact, PagesThatComeBackWithoutTheLogAreNotServedFromCachesOrByRecovery) {
+  Options roomy = options_;
+  roomy.geometry.cache_pages = 10'000;
+  crash_after(path(), roomy, [&](Database& database) {
+    compact(database, {.pace = full_speed});
+    BulkLoader loader = database.bulk_load(database.table("loaded"));
+    for (const auto& [key, value] : expected_["loaded"] = numbered_rows(6000, 300, 7))
+      loader.append(key, value);
+    loader.commit();
+    EXPECT_TRUE(contents_of(database.snapshot()) == expected_);
+  });
+  expected_["loaded"] = numbered_rows(6000, 300, 7);
+  copy_database(path(), path() + "-copy");
+  EXPECT_TRUE(contents_of(path() + "-copy") == expected_);
+  expect_intact();
+}
+
+TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingToTheTail) {
+  put(key_of(599), expected_["main"][key_of(599)] = "in the tail");
+  Child checkpointer([&] {
+    instrumented::on_step([writes = 0](std::string_view step) mutable {
+      if (step == "checkpoint.before_write" && ++writes == 2) raise(SIGSTOP);  // the first is page 1
+    });
+    db().checkpoint();
+  });
+  ASSERT_TRUE(checkpointer.stopped());
+  EXPECT_THAT([&] { run({.snapshot_wait = 50ms}); }, FailsWith(Errc::busy, "paused checkpointer"));
+  checkpointer.resume();
+  EXPECT_TRUE(checkpointer.succeeded());
+  EXPECT_LT(run().file_bytes_after, size_before_ / 2);
+  bulk_load("loaded", 6000);
+  expect_intact();
+}
+
+TEST_F(Compact, NoPageIsAllocatedWhileItIsPausedBeforeTheTruncate) {
+  const auto compactor = stop_child_at("compact.before_truncate", [&] { run(); });
+  EXPECT_THAT([&] { put_rows(Database::open(path(), {.timeout = 20ms}), "more", {}); },
+              FailsWith(Errc::busy));
+  expect_intact();
+  compactor->kill();
+  bulk_load("loaded", 3000);
+  expect_intact();
+}
+
+class CompactAtStep : public Compact, public testing::WithParamInterface<const char*> {
+ protected:
+  void grow() {
+    put_rows(db(), "more", expected_["more"] = numbered_rows(1500, 1500));
+    bulk_load("loaded", 1000);
+    db().checkpoint();
+  }
+};
+
+TEST_P(CompactAtStep, OthersGrowTheFileWhileItIsPausedAndItWakesHarmlessly) {
+  const auto compactor = stop_child_at(GetParam(), [&] { run(); });
+  grow();
+  compactor->resume();
+  EXPECT_TRUE(compactor->succeeded());
+  expect_intact();
+}
+
+TEST_P(CompactAtStep, KilledItLosesNoPage) {
+  stop_child_at(GetParam(), [&] { run(); })->kill();
+  expect_intact();
+  EXPECT_LT(run().file_bytes_after, size_before_ / 2);
+  grow();
+  expect_intact();
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, CompactAtStep,
+                         testing::Values("compact.moved", "compact.long_value", "compact.claimed_tail",
+                                         "compact.before_punch", "compact.gave_up_tail"),
+                         [](const auto& step) { return std::string(step.param).substr(sizeof "compact"); });
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,143 @@
+#include "operations/fixture.h"
+
+#include <grp.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+#include <random>
+
+namespace wharf::test {
+namespace {
+
+constexpr uint64_t accounts = 50;
+
+bool try_private_mounts() {
+  return unshare(CLONE_NEWNS) == 0 && mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0;
+}
+
+bool try_become_user(int id) {
+  return setgroups(0, nullptr) == 0 && setgid(id) == 0 && setuid(id) == 0;
+}
+
+}  // namespace
+
+Contents contents_of(Snapshot snapshot) {
+  Contents contents;
+  for (const std::string& name : snapshot.table_names()) {
+    contents[name] = rows_of(snapshot, snapshot.find_table(name).value_or(Table{}));
+  }
+  return contents;
+}
+
+Contents contents_of(const std::string& path, const Options& options) {
+  return contents_of(Database::open(path, options).snapshot());
+}
+
+void put_rows(Database database, const std::string& table, const Rows& rows) {
+  database.update(
+      [&](Transaction& transaction) { put_all(transaction, transaction.create_table(table), rows); });
+}
+
+void expect_sound(Database database) {
+  for (const Damage& damage : check(database, full_speed).damage) ADD_FAILURE() << damage.cause;
+}
+
+std::string read_file(const std::string& path) {
+  std::string bytes(fs::file_size(path), 0);
+  std::ifstream(path, std::ios::binary).read(bytes.data(), std::ssize(bytes));
+  return bytes;
+}
+
+void write_file(const std::string& path, const std::string& bytes) {
+  std::ofstream(path, std::ios::binary) << bytes;
+}
+
+void overwrite(const std::string& path, uint64_t offset, const std::string& bytes) {
+  std::fstream(path, std::ios::binary | std::ios::in | std::ios::out).seekp(static_cast<int64_t>(offset))
+      << bytes;
+}
+
+void copy_database(const std::string& from, const std::string& to) {
+  for (const char* suffix : {"", "-log", "-shm", "-old"}) write_file(to + suffix, read_file(from + suffix));
+}
+
+void crash_after(const std::string& path, const Options& options,
+                 const std::function<void(Database&)>& body) {
+  Child child([&] {
+    Database database = Database::open(path, options);
+    body(database);
+    _exit(testing::Test::HasFailure() ? 1 : 0);
+  });
+  ASSERT_TRUE(child.succeeded());
+}
+
+std::unique_ptr<Child> stop_child_at(const std::string& step, const std::function<void()>& body) {
+  auto child = std::make_unique<Child>([&] {
+    static std::atomic_flag has_stopped;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    instrumented::on_step([step](std::string_view reached) {
+      if (reached == step && !has_stopped.test_and_set()) raise(SIGSTOP);
+    });
+    body();
+  });
+  if (!child->stopped()) throw std::runtime_error("the child never reached " + step);
+  return child;
+}
+
+BusyWriter::BusyWriter(const std::string& path, const Options& options, uint64_t seed)
+    : child_([&] {
+        prctl(PR_SET_PDEATHSIG, SIGKILL);
+        Database database = Database::open(path, options);
+        const Table money = database.table("money");
+        const Table notes = database.table("notes");
+        for (std::mt19937_64 random(seed);; std::this_thread::sleep_for(std::chrono::microseconds(100))) {
+          const std::array keys = {key_of(random() % accounts), key_of(random() % accounts)};
+          const std::string note = patterned(random() % (random() % 8 == 0 ? 9000 : 100), seed);
+          database.update([&](Transaction& transaction) {
+            transaction.put(money, keys[0], counter(counter_in(transaction, money, keys[0]) - 1));
+            transaction.put(money, keys[1], counter(counter_in(transaction, money, keys[1]) + 1));
+            transaction.put(notes, keys[0], note);
+          });
+        }
+      }) {}
+
+void BusyWriter::expect_balanced(const Contents& contents) {
+  int64_t sum = 0;
+  for (const auto& [key, value] : contents.at("money")) {
+    int64_t balance = 0;
+    std::memcpy(&balance, value.data(), sizeof balance);
+    sum += balance;
+  }
+  EXPECT_EQ(sum, 0);
+}
+
+void await_commits(Database& database, uint64_t count) {
+  const uint64_t wanted = database.stats().commits + count;
+  while (database.stats().commits < wanted) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+bool may_mount() {
+  const TempDir dir;
+  return Child([&] {
+           _exit(try_private_mounts() && mount("none", dir.path().c_str(), "tmpfs", 0, nullptr) == 0 ? 0 : 1);
+         })
+      .succeeded();
+}
+
+bool may_change_user() {
+  return Child([] { _exit(geteuid() == 0 && try_become_user(4001) ? 0 : 1); }).succeeded();
+}
+
+void enter_private_mounts() {
+  if (!try_private_mounts()) throw std::runtime_error("cannot have mounts of its own");
+}
+
+void become_user(int id) {
+  if (!try_become_user(id)) throw std::runtime_error("cannot become another user");
+}
+
+}  // namespace wharf::test

@@ -1,0 +1,53 @@
+// What the tests of operations and of everyday trouble share.
+#pragma once
+
+#include <filesystem>
+#include <thread>
+
+#include "api/fixture.h"
+#include "wharf/operations.h"
+
+namespace wharf::test {
+
+namespace fs = std::filesystem;
+
+using Contents = std::map<std::string, Rows>;  // by table
+
+inline const Pace full_speed{.bytes_per_second = 0};
+
+Contents contents_of(Snapshot snapshot);
+Contents contents_of(const std::string& path, const Options& options = {.read_only = true});
+void put_rows(Database database, const std::string& table, const Rows& rows);
+void expect_sound(Database database);
+
+std::string read_file(const std::string& path);
+void write_file(const std::string& path, const std::string& bytes);
+void overwrite(const std::string& path, uint64_t offset, const std::string& bytes);
+void copy_database(const std::string& from, const std::string& to);  // with its side files
+
+// Runs `body` on a database in a child that then exits without closing it.
+void crash_after(const std::string& path, const Options& options, const std::function<void(Database&)>& body);
+// A child that has run `body` up to a named step, and is stopped there.
+std::unique_ptr<Child> stop_child_at(const std::string& step, const std::function<void()>& body);
+
+// A child that moves money between accounts and rewrites values of all sizes until it is destroyed.
+class BusyWriter {
+ public:
+  BusyWriter(const std::string& path, const Options& options, uint64_t seed);
+
+  static void expect_balanced(const Contents& contents);
+
+ private:
+  Child child_;
+};
+
+void await_commits(Database& database, uint64_t count);
+
+// Whether this process may have mounts of its own, and may become another user.
+bool may_mount();
+bool may_change_user();
+// In a child only.
+void enter_private_mounts();
+void become_user(int id);
+
+}  // namespace wharf::test

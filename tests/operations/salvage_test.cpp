@@ -1,0 +1,197 @@
+#include "operations/fixture.h"
+#include "pager/pager.h"
+#include "tree/catalog.h"
+#include "tree/cursor.h"
+
+namespace wharf::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t page_bytes = Geometry::tiny().page_bytes;
+
+class Damaged : public testing::Test {
+ protected:
+  // Two deep tables with the same keys, and the stale leaves of a third that was dropped.
+  void SetUp() override {
+    expected_ = {
+        {"first", numbered_rows(3000, 100)}, {"second", numbered_rows(3000, 100, 9000)}, {"empty", {}}};
+    expected_["first"][key_of(7)] = patterned(9000, 1);
+    Database database = Database::open(path_, tiny_options());
+    put_rows(database, "dropped", numbered_rows(500, 100, 20'000));
+    for (const auto& [name, rows] : expected_) put_rows(database, name, rows);
+    database.update(
+        [](Transaction& transaction) { transaction.drop_table(transaction.create_table("dropped")); });
+  }
+
+  // The pages from the table's root down to the key's leaf, and then its value's if it has any.
+  std::vector<PageId> pages_to(const std::string& table, const std::string& key) {
+    Pager pager(path_, tiny_options());
+    const Pager::LanePtr lane = pager.lane();
+    lane->pin(Start::durable);
+    const std::vector<tree::TableRecord> tables = tree::list_tables(*lane);
+    tree::Path path(*lane, std::ranges::find(tables, table, &tree::TableRecord::name)->root);
+    path.seek(key);
+    std::vector<PageId> pages(path.depth());
+    for (uint32_t depth = 0; depth < path.depth(); ++depth) pages[depth] = path[depth].page.id();
+    if (const tree::Value value = path.leaf().node.value(path.leaf().index); value.is_large())
+      pages.push_back(value.page);
+    return pages;
+  }
+
+  void spoil(PageId page) { overwrite(path_, page * page_bytes, std::string(100, 'X')); }
+
+  // Whatever is copied into a table is right, and whatever is missing is owned up to.
+  SalvageReport salvage_honestly() {
+    const std::string before = read_file(path_);
+    SalvageReport report = salvage(path_, target_);
+    EXPECT_TRUE(read_file(path_) == before);
+    expect_sound(Database::open(target_));
+    rescued_ = contents_of(target_);
+    for (const auto& [name, rows] : expected_) {
+      Rows copied = rescued_.contains(name) ? rescued_.at(name) : Rows();
+      for (const auto& [key, value] : rows) {
+        const auto found = copied.extract(key);
+        EXPECT_TRUE(found ? found.mapped() == value : is_listed(report, name, key)) << name << ' ' << key;
+      }
+      EXPECT_TRUE(copied.empty()) << name;
+    }
+    return report;
+  }
+
+  static bool is_listed(const SalvageReport& report, const std::string& table, const std::string& key) {
+    return std::ranges::any_of(report.losses, [&](const Loss& loss) {
+      return loss.table.value_or(table) == table && key >= loss.keys.begin &&
+             (!loss.keys.end || key < *loss.keys.end);
+    });
+  }
+
+  // Commits that are only in the log.
+  void commit_and_crash(uint64_t count) {
+    expected_["late"] = numbered_rows(count, 50);
+    crash_after(path_, {}, [&](Database& database) {
+      for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
+    });
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  std::string target_ = dir_.file("rescued.db");
+  Contents expected_;
+  Contents rescued_;
+};
+
+using Check = Damaged;
+using Salvage = Damaged;
+
+TEST_F(Check, SaysWhichPageOfWhichTableIsDamagedEvenIfItIsCached) {
+  const PageId leaf = pages_to("second", key_of(1500)).back();
+  Database database = Database::open(path_);
+  const CheckReport sound = check(database);
+  EXPECT_TRUE(sound.damage.empty());
+  EXPECT_EQ(sound.rows, 6000U);
+  EXPECT_TRUE(contents_of(database.snapshot()) == expected_);
+
+  spoil(leaf);
+  const CheckReport report = check(database);
+  ASSERT_FALSE(report.damage.empty());
+  EXPECT_EQ(report.damage[0].file_offset, leaf * page_bytes);
+  EXPECT_THAT(report.damage[0].owner, HasSubstr("second"));
+  EXPECT_THAT([&] { backup(database, target_); }, FailsWith(Errc::corrupt));
+}
+
+TEST_F(Check, AndSalvageWorkBesideLiveWriters) {
+  Database database = Database::open(path_, tiny_options());
+  const BusyWriter writer(path_, tiny_options(), 1);
+  await_commits(database, 200);
+  expect_sound(database);
+  EXPECT_TRUE(salvage(path_, target_).losses.empty());
+  BusyWriter::expect_balanced(contents_of(target_));
+}
+
+TEST_F(Salvage, CopiesAllOfACrashedDatabaseAndLeavesOneFile) {
+  commit_and_crash(50);
+  EXPECT_TRUE(salvage(path_, target_).losses.empty());
+  EXPECT_FALSE(fs::exists(target_ + "-partial") || fs::exists(target_ + "-partial-log"));
+  EXPECT_TRUE(contents_of(target_) == expected_);
+  EXPECT_THAT([&] { salvage(path_, target_); }, FailsWith(Errc::invalid_argument, "exists already"));
+}
+
+TEST_F(Salvage, LosesOnlyADamagedLeafOrValue) {
+  const std::array pages = {pages_to("second", key_of(1500)).back(), pages_to("first", key_of(7)).back()};
+  for (const PageId page : pages) spoil(page);
+  const SalvageReport report = salvage_honestly();
+  EXPECT_EQ(report.losses.size(), 2U);
+  EXPECT_GT(report.rows, 5980U);
+  EXPECT_EQ(rescued_["first"].size(), 2999U);
+}
+
+TEST_F(Salvage, FindsTheRowsBelowADamagedBranch) {
+  const std::vector<PageId> pages = pages_to("first", key_of(1500));
+  ASSERT_GE(pages.size(), 3U);
+  spoil(pages[0]);
+  spoil(pages[1]);
+  EXPECT_EQ(salvage_honestly().stray_rows, 0U);
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(Salvage, DoesNotGuessWhichOfTwoTablesARowBelongsTo) {
+  for (const PageId page : {pages_to("first", key_of(0))[0], pages_to("second", key_of(0))[0]}) spoil(page);
+  EXPECT_EQ(salvage_honestly().stray_rows, 6000U);
+}
+
+TEST_F(Salvage, NeedsNeitherTheHeaderNorTheRootPageNorTheFreeList) {
+  for (PageId page = 0; page < 4; ++page) spoil(page);
+  EXPECT_THROW(Database::open(path_), Error);
+  salvage_honestly();
+  for (const auto& [name, rows] : expected_) EXPECT_TRUE(rescued_.at(name) == rows) << name;
+}
+
+TEST_F(Salvage, ReadsTheLogEvenWithoutTheHeader) {
+  commit_and_crash(50);
+  spoil(0);
+  salvage_honestly();
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
+  commit_and_crash(50);
+  fs::remove(path_ + "-log");
+  EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is missing"));
+  expected_.erase("late");
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
+  commit_and_crash(50);
+  overwrite(path_ + "-log", read_file(path_ + "-log").find(expected_["late"][key_of(30)].substr(8, 16)),
+            "XXXX");
+  EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::corrupt));
+  EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is damaged"));
+  EXPECT_EQ(rescued_["late"].size(), 30U);
+}
+
+TEST_F(Salvage, CopiesWhatIsLeftOfATruncatedFile) {
+  fs::resize_file(path_, fs::file_size(path_) * 3 / 4 + 100);
+  EXPECT_GT(salvage_honestly().rows, 3000U);
+}
+
+TEST_F(Salvage, IncludesALargeTransactionThatWasNotYetMerged) {
+  const auto change = [&](Transaction& transaction) {
+    const Table first = transaction.create_table("first");
+    transaction.erase(first, Range{key_of(100), key_of(2000)});
+    transaction.erase(first, key_of(2500));
+    put_all(transaction, first, numbered_rows(500, 200, 77));
+    put_all(transaction, transaction.create_table("third"), numbered_rows(500, 100));
+    transaction.drop_table(transaction.create_table("second"));
+  };
+  Database database = Database::open(path_, tiny_options());
+  stop_child_at("txn.drained_slice", [&] { database.update(change); })->kill();
+  database.wait({database.stats().ordered});
+  EXPECT_TRUE(salvage(path_, target_).losses.empty());
+  EXPECT_TRUE(contents_of(target_) == contents_of(database.snapshot()));
+  EXPECT_EQ(contents_of(target_).count("third"), 1U);
+}
+
+}  // namespace
+}  // namespace wharf::test

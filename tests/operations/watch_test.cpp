@@ -1,0 +1,117 @@
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Change::Kind;
+
+class Watch : public Api {
+ protected:
+  Position position() { return db().snapshot().position(); }
+  Change look(const Range& keys, Position after) { return wait_for_change(db(), table_, keys, after, 0s); }
+  Position change(const std::function<void(Transaction&)>& body) { return db().update(body); }
+  Position set(Bytes key, Bytes value) {
+    return change([&](Transaction& transaction) { transaction.put(table_, key, value); });
+  }
+};
+
+TEST_F(Watch, WakesForAnotherProcessesCommit) {
+  const Position before = position();
+  EXPECT_FALSE(wait_for_commit(db(), before, 1ms));
+  Child writer([&] {
+    std::this_thread::sleep_for(20ms);
+    put("job/1", "new");
+  });
+  EXPECT_EQ(wait_for_change(db(), table_, Range::prefix("job/"), before).kind, Kind::certain);
+  EXPECT_EQ(wait_for_commit(db(), before).position, position());
+  EXPECT_TRUE(writer.succeeded());
+}
+
+TEST_F(Watch, SleepsThroughNeighboursSplitsAndRewritesOfTheSameValue) {
+  const Range key{key_of(500), key_of(500) + '\0'};
+  set(key.begin, "same");
+  const Position before = position();
+  for (uint64_t index = 0; index < 1000; index += 3) set(key_of(index), patterned(200, index));
+  set(key.begin, "same");
+  db().table("unrelated");
+  const Change seen = look(key, before);
+  EXPECT_FALSE(seen);
+  EXPECT_EQ(seen.position, position());
+}
+
+TEST_F(Watch, ReportsEachChangeInTurnEvenOnesThatWereUndone) {
+  load(numbered_rows(2000, 100));
+  const Range keys = Range::prefix("key000010");
+  Position seen = position();
+  const std::vector<Position> changes = {
+      set("key000010x", "new"),
+      change([&](Transaction& transaction) { transaction.erase(table_, "key000010x"); }),
+      set(key_of(1099), patterned(20'000, 1)),
+      change([&](Transaction& transaction) {
+        transaction.erase(table_, Range{key_of(1090), key_of(1200)});
+      }),
+      change([&](Transaction& transaction) { put_all(transaction, table_, numbered_rows(9000, 400)); }),
+      change([&](Transaction& transaction) { transaction.drop_table(table_); })};
+  for (const Position expected : changes) {
+    const Change found = look(keys, seen);
+    EXPECT_EQ(found.kind, Kind::certain);
+    EXPECT_EQ(seen = found.position, expected);
+  }
+  EXPECT_THAT([&] { look(keys, seen); }, FailsWith(Errc::not_found));
+}
+
+TEST_F(Watch, MissesNothingAcrossACheckpointOrAReopening) {
+  load(numbered_rows(2000, 100));
+  const Position before = position();
+  set(key_of(5), "changed");
+  set(key_of(5), patterned(100, 5));
+  reopen();
+  EXPECT_EQ(look(Range::prefix(key_of(5)), before).kind, Kind::possible);
+  EXPECT_FALSE(look(Range::prefix(key_of(1900)), before));
+  EXPECT_TRUE(wait_for_commit(db(), before, 0s));
+}
+
+TEST_F(Watch, WakesThoughTheCommitterDiedBeforeItsFlush) {
+  const Position before = position();
+  stop_child_at("flush.before_write", [&] { put("key", "ordered"); })->kill();
+  ASSERT_EQ(position(), before);
+  EXPECT_TRUE(wait_for_change(db(), table_, {}, before, 60s));
+  EXPECT_EQ(rows().at("key"), "ordered");
+}
+
+TEST_F(Watch, CanBeInterruptedAndRefusesAPositionFromTheFuture) {
+  Database other = Database::open(path(), {.interrupted = [asked = 0]() mutable { return ++asked > 3; }});
+  EXPECT_THAT([&] { wait_for_commit(other, position()); }, FailsWith(Errc::interrupted));
+  EXPECT_THAT([&] { wait_for_commit(db(), position() + 1000); }, FailsWith(Errc::invalid_argument));
+  EXPECT_TRUE(look({}, position() - 3));  // no commit ended there
+}
+
+using TinyWatch = TinyApi;
+
+// Each side moves only when it sees the other's move, so one missed wake-up would stop the game.
+TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
+  constexpr int64_t moves = 600;
+  const BusyWriter noise(path(), options_, 1);
+  const auto play = [&](int64_t side) {
+    for (;;) {
+      std::optional<Snapshot> snapshot = db().snapshot();
+      const int64_t count = counter_in(*snapshot, table_, "ball");
+      const Position seen = snapshot->position();
+      snapshot.reset();
+      if (count >= moves) return;
+      if (count % 2 == side) {
+        put("ball", counter(count + 1));
+      } else {
+        ASSERT_TRUE(wait_for_change(db(), table_, Range::prefix("ball"), seen, 60s));
+      }
+    }
+  };
+  Child other([&] { play(1); });
+  play(0);
+  EXPECT_TRUE(other.succeeded());
+  EXPECT_GE(db().stats().log_resets, 2U);
+}
+
+}  // namespace
+}  // namespace wharf::test
