@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/checksum.h"
 #include "base/hooks.h"
 #include "log/recovery.h"
 #include "pager/versions.h"
@@ -21,6 +22,19 @@ constexpr int sightings_to_refuse = 20;
 
 [[noreturn]] void fail_missing(const std::string& path) {
   fail(Errc::not_found, path, "there is no such database; check the path, or allow it to be created");
+}
+
+// What the last session left in the "-shm" file. It may lag behind the log, but is never ahead of it.
+struct Witness {
+  Position durable = 0;
+  uint64_t durable_in = 0;
+};
+
+Witness read_witness(const std::string& path) {
+  Witness witness;
+  const std::optional<File> file = File::open(path + "-shm", Access::read);
+  if (file) file->read(offsetof(SharedState, durable), mutable_bytes_of(witness));
+  return witness;
 }
 
 SessionHeader new_session_header(const FileHeader& file, const Options& options, uint32_t previous_session) {
@@ -52,12 +66,18 @@ Session::Session(const std::string& path, const Options& options)
          "cannot be trusted; move it to a local disk, or see Options::allow_network_file_system");
   }
   check_is_database(locks_);  // before any side file is made
-  open_side_files();
-  if (frozen_) {
-    attach_frozen();
-  } else {
-    attach();
+  try {
+    open_side_files();
+    if (!frozen_) attach();
+  } catch (const Error& error) {
+    // With no room for the side files, a reader works alone, as one without write access does.
+    if (error.code() != Errc::no_space || !options_.read_only || membership_.other_users()) throw;
+    log_.reset();
+    region_.reset();
+    membership_.withdraw();
+    frozen_ = true;
   }
+  if (frozen_) attach_frozen();
 }
 
 File Session::open_locks() {
@@ -83,7 +103,7 @@ File Session::reopen(const File& file, Access access) const {
 }
 
 File Session::open_main_writer() const {
-  return reopen(locks_, Access::write);
+  return locks_.reopen_for_writing();
 }
 
 void Session::open_side_files() {
@@ -142,9 +162,12 @@ void Session::join(const SessionHeader& header) {
     fail(Errc::incompatible, path_, "is open in processes that use shared-memory layout ",
          header.layout_version, ", but this Wharf uses layout ", shared_layout_version, "; close them first");
   }
-  if (header.log_file_identity != log_file_->status().identity) {
-    fail(Errc::incompatible, log_file_->path(), "was deleted or replaced while in use; close every handle, ",
-         "which saves all commits in the main file, and open it again");
+  const bool same_log = header.log_file_identity == log_file_->status().identity;
+  if (!same_log || header.shared_file_identity != shared_file_->status().identity) {
+    fail(Errc::incompatible, (same_log ? shared_file_ : log_file_)->path(),
+         "was deleted or replaced while in use; close every handle, which saves all commits in the main "
+         "file, ",
+         "and open it again");
   }
   map_files(header);
   region_->incarnate();
@@ -182,7 +205,9 @@ FileHeader Session::read_or_create_header() {
 void Session::start_session() {
   reached("open.first");
   const std::optional<SessionHeader> previous = read_session_header(*shared_file_);
+  const Witness witness = read_witness(path_);
   shared_file_->truncate(0);  // before anything else changes, so that no joiner trusts the old session
+  shared_file_->write(offsetof(SharedState, durable), bytes_of(witness));  // in case we refuse, or die
   const FileHeader file = read_or_create_header();
   const LogSurvey survey(*log_file_, file.identity.segment_bytes, file.identity.database_id, file.floor());
   if (file.needs_log() && survey.headers.empty()) {
@@ -193,13 +218,22 @@ void Session::start_session() {
 
   SessionHeader header = new_session_header(file, options_, previous ? previous->session : 0);
   header.log_file_identity = log_file_->status().identity;
+  header.shared_file_identity = shared_file_->status().identity;
   header.first_generation = survey.highest_generation + 1;
   if (retained_file_->status().size != 0) retained_file_->truncate(0);
   shared_file_->allocate(0, Region::fixed_bytes(header));
   map_files(header);
   reached("open.recovering");
   recover(*log_, survey, !frozen_);
+  const uint64_t log_run = checksum(bytes_of(header.floor), header.database_id);
+  if (file.needs_log() && witness.durable_in == log_run && witness.durable > (*region_)->durable.load()) {
+    (*region_)->durable.store(witness.durable);
+    fail(Errc::corrupt, log_file_->path(),
+         "lacks commits that were durable: it is damaged, cut short or an older ",
+         "copy; put back the right log. To go on without those commits, salvage the database");
+  }
   check_main_matches_log();
+  (*region_)->durable_in.store(log_run);
   (*region_)->closing.store(std::max(file.closed.number, file.in_use.number));
   if (frozen_) return region_->incarnate();
 

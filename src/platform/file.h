@@ -46,8 +46,8 @@ class Mapping {
 // One open file description. It is closed on exec, and in the child of a fork.
 class File {
  public:
-  // nullopt if the file, or with Access::create its directory, does not exist. A file that is created
-  // gets the owner and mode of `like`, if given.
+  // nullopt if the file, or with Access::create its directory, does not exist. The file gets the
+  // owner and mode of `like`, if that is given and as far as this user may.
   static std::optional<File> open(const std::string& path, Access access, const File* like = nullptr);
   // An empty file in memory, with no name.
   static File anonymous(const std::string& label);
@@ -59,6 +59,9 @@ class File {
     return *this;
   }
   ~File();
+
+  // Another description of this file, even if it has been renamed. Errc::incompatible if it has no name left.
+  File reopen_for_writing() const;
 
   const std::string& path() const { return path_; }
   FileStatus status() const;

@@ -36,9 +36,10 @@ struct SessionHeader {
   uint32_t session;  // random; the high half of every incarnation
   uint64_t database_id;
   uint64_t log_file_identity;
-  uint64_t salt;                // seeds the checksums of this session's log records
-  Generation first_generation;  // above every generation that the log file held at recovery
-  Position floor;               // the main file was whole up to here when this run of the log began
+  uint64_t shared_file_identity;  // a copy of this file looks as alive as the original
+  uint64_t salt;                  // seeds the checksums of this session's log records
+  Generation first_generation;    // above every generation that the log file held at recovery
+  Position floor;                 // the main file was whole up to here when this run of the log began
   uint32_t page_bytes;
   uint32_t segment_bytes;
   uint32_t index_buckets;
@@ -104,6 +105,9 @@ struct SharedState {
   // Raised by a flusher, to the end of what it wrote and synced itself. Below it, records are read from
   // the log file and their staging buffers may be reused.
   alignas(128) Atomic<Position> durable;
+  // Which run of which log that is about. The pair outlives a crash, as a witness that the log reached so
+  // far.
+  Atomic<uint64_t> durable_in;
 
   alignas(128) LeaseWord flush_turn;
   Atomic<uint32_t> flush_signal;  // bumped after each flush; waiters sleep on it

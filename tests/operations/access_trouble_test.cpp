@@ -181,12 +181,13 @@ class NoRoom : public Access {
       ASSERT_EQ(error.code(), Errc::no_space) << error.what();
     }
     old.reset();
+    const Options reader{.read_only = true, .geometry = options.geometry};
     if (database) {
       EXPECT_TRUE(contents_of(database->snapshot())["t"] == acknowledged);
       EXPECT_TRUE(contents_of(path_)["t"] == acknowledged) << "through a new handle";
       if (std::exchange(reopen_, !reopen_)) {
         database.reset();
-        EXPECT_TRUE(contents_of(path_)["t"] == acknowledged) << "after closing on a full disk";
+        EXPECT_TRUE(contents_of(path_, reader)["t"] == acknowledged) << "after closing on a full disk";
       }
     }
 
@@ -226,6 +227,17 @@ TEST_F(NoRoom, AFullDiskIsAnErrorReadsGoOnAndWritesResume) {
           mount("none", dir_.path().c_str(), "tmpfs", MS_REMOUNT, ("size=" + std::to_string(bytes)).c_str()),
           0);
     });
+  });
+}
+
+TEST_F(NoRoom, AClosedDatabaseIsReadableThoughThereIsNoneForItsSideFiles) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const TempDir small;
+  put_rows(open(), "t", expected_["t"]);
+  with_own_mounts([&] {
+    ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=100k"), 0);
+    fs::copy_file(path_, small.file());
+    EXPECT_TRUE(contents_of(small.file()) == expected_);
   });
 }
 

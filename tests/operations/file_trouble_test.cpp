@@ -113,6 +113,7 @@ TEST_F(Files, RenamedWhileInUseItKeepsEveryCommitAndNoSecondHistoryStarts) {
 TEST_F(Files, ItsDirectoryMayBeRenamedWhileInUse) {
   fs::create_directory(file("before"));
   const Database database = open(file("before/db"));
+  add(database, 1);
   fs::rename(file("before"), file("after"));
   add(database, 500);
   add(open(file("after/db")));

@@ -84,7 +84,7 @@ TEST_F(Watch, CanBeInterruptedAndRefusesAPositionFromTheFuture) {
   Database other = Database::open(path(), {.interrupted = [asked = 0]() mutable { return ++asked > 3; }});
   EXPECT_THAT([&] { wait_for_commit(other, position()); }, FailsWith(Errc::interrupted));
   EXPECT_THAT([&] { wait_for_commit(db(), position() + 1000); }, FailsWith(Errc::invalid_argument));
-  EXPECT_TRUE(look({}, position() - 3));  // no commit ended there
+  EXPECT_EQ(look({}, position() - 3).position, position());  // no commit ended there
 }
 
 using TinyWatch = TinyApi;

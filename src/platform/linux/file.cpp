@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,6 +17,7 @@
 #include <mutex>
 #include <set>
 #include <system_error>
+#include <vector>
 
 #include "base/fail.h"
 #include "platform/linux/bus_guard.h"
@@ -85,8 +87,10 @@ struct stat stat_of(int descriptor, const std::string& path) {
 
 // Only root may give a file away, and only a member may set its group. Where the group cannot be
 // copied, it gets no more rights than everyone has.
-void copy_ownership(int descriptor, const struct stat& model) {
+void follow_ownership(int descriptor, const struct stat& own, const struct stat& model) {
   mode_t mode = model.st_mode & 0666;
+  if (own.st_uid == model.st_uid && own.st_gid == model.st_gid && (own.st_mode & 0777) == mode) return;
+  if (own.st_nlink != 1) return;  // under another name it may be somebody else's file
   if (fchown(descriptor, model.st_uid, model.st_gid) != 0 &&
       fchown(descriptor, static_cast<uid_t>(-1), model.st_gid) != 0) {
     mode = (mode & 0606) | (mode & 0006) << 3;
@@ -121,11 +125,9 @@ std::optional<File> File::open(const std::string& path, Access access, const Fil
   const mode_t mode = like != nullptr ? 0600 : 0666;
   const auto attempt = [&] { return open_descriptor([&] { return ::open(path.c_str(), flags, mode); }); };
   int descriptor = attempt();
-  bool created = false;
   if (descriptor < 0 && errno == ENOENT && access == Access::create) {
     flags |= O_CREAT;
     descriptor = attempt();
-    created = true;
   }
   if (descriptor < 0) {
     const int error = errno;
@@ -137,10 +139,23 @@ std::optional<File> File::open(const std::string& path, Access access, const Fil
     fail_with(error, path, "open");
   }
   File file(descriptor, path);
-  if (!S_ISREG(stat_of(descriptor, path).st_mode)) fail(Errc::incompatible, path, "is not a regular file");
-  if (created && like != nullptr) copy_ownership(descriptor, stat_of(like->descriptor_, like->path_));
+  const struct stat status = stat_of(descriptor, path);
+  if (!S_ISREG(status.st_mode)) fail(Errc::incompatible, path, "is not a regular file");
+  if (like != nullptr) follow_ownership(descriptor, status, stat_of(like->descriptor_, like->path_));
   posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);  // the engine asks for the read-ahead it wants
   return file;
+}
+
+File File::reopen_for_writing() const {
+  for (const std::string& name : {path_, concat("/proc/self/fd/", descriptor_)}) {
+    const int descriptor =
+        open_descriptor([&] { return ::open(name.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK); });
+    if (descriptor < 0 && errno != ENOENT) fail_with(errno, path_, "open again");
+    if (descriptor < 0) continue;
+    File file(descriptor, path_);
+    if (file.status().identity == status().identity && status().links != 0) return file;
+  }
+  fail(Errc::incompatible, path_, "was deleted or replaced while open; close every handle");
 }
 
 File File::anonymous(const std::string& label) {
@@ -203,11 +218,19 @@ void File::truncate(uint64_t size) const {
   }
 }
 
-// Not posix_fallocate, whose fallback writes zeros that could land on another process's bytes.
+// Not posix_fallocate, whose fallback writes zeros that could land on another process's bytes. Appended
+// ones cannot.
 void File::allocate(uint64_t offset, uint64_t size) const {
   check_size_limit(path_, offset + size);
-  if (uninterrupted([&] { return fallocate(descriptor_, 0, as_offset(offset), as_offset(size)); }) != 0) {
-    fail_with(errno, path_, "reserve space");
+  if (uninterrupted([&] { return fallocate(descriptor_, 0, as_offset(offset), as_offset(size)); }) == 0)
+    return;
+  if (errno != EOPNOTSUPP) fail_with(errno, path_, "reserve space");
+  std::vector<char> zeros(64 << 10);
+  for (uint64_t end = status().size; end < offset + size; end = status().size) {
+    const iovec piece{zeros.data(), std::min<size_t>(zeros.size(), offset + size - end)};
+    if (uninterrupted([&] { return pwritev2(descriptor_, &piece, 1, 0, RWF_APPEND); }) < 0) {
+      fail_with(errno, path_, "reserve space");
+    }
   }
 }
 

@@ -89,6 +89,13 @@ std::optional<File> File::open(const std::string& path, Access access, const Fil
   return File(descriptor, path);
 }
 
+File File::reopen_for_writing() const {
+  std::optional<File> again = open(path_, Access::write);
+  if (!again || again->status().identity != status().identity)
+    fail(Errc::incompatible, path_, "was replaced");
+  return std::move(*again);
+}
+
 File File::anonymous(const std::string& label) {
   World& world = enter();
   return {world.files.open_anonymous(label, world.scheduler.process()), label};
