@@ -74,8 +74,8 @@ Appender::Outcome Appender::try_open_generation(Head& head, Room room) {
   const Pair horizon = region_->horizon.load();
   record_.clear();
   record_.extend(sizeof(RecordHeader));
-  record_.append(
-      bytes_of(Opening{region_.header().database_id, region_.header().salt, horizon.key, horizon.value}));
+  record_.append(bytes_of(Opening{region_.header().database_id, region_.header().salt, horizon.key,
+                                  horizon.value, region_.header().index_buckets}));
   reached("log.before_new_generation");
   return order(head, RecordKind::opening, start_of(generation), *staged);
 }

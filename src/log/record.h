@@ -35,6 +35,7 @@ struct Opening {
   uint64_t salt;
   Position horizon;  // was already durable, as were the pages carried with it
   Position carry_list;
+  uint64_t index_buckets;  // entries name their neighbours in an index of this size, so recovery must use it
 };
 
 inline constexpr uint32_t opening_record_bytes = sizeof(RecordHeader) + sizeof(Opening);

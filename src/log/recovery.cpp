@@ -172,6 +172,7 @@ std::optional<SegmentHeader> read_segment_header(const platform::File& file, uin
   const bool intact =
       header.record.kind == RecordKind::opening && header.record.bytes == opening_record_bytes &&
       header.record.previous_end < header.record.position &&
+      std::has_single_bit(header.opening.index_buckets) && header.opening.index_buckets <= UINT32_MAX &&
       parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt);
   return intact ? std::optional(header) : std::nullopt;
 }

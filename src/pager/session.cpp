@@ -219,21 +219,23 @@ void Session::start_session() {
   SessionHeader header = new_session_header(file, options_, previous ? previous->session : 0);
   header.log_file_identity = log_file_->status().identity;
   header.shared_file_identity = shared_file_->status().identity;
+  if (!survey.headers.empty()) header.index_buckets = survey.headers.rbegin()->second.opening.index_buckets;
   header.first_generation = survey.highest_generation + 1;
   if (retained_file_->status().size != 0) retained_file_->truncate(0);
   shared_file_->allocate(0, Region::fixed_bytes(header));
   map_files(header);
   reached("open.recovering");
   recover(*log_, survey, !frozen_);
-  const uint64_t log_run = checksum(bytes_of(header.floor), header.database_id);
-  if (file.needs_log() && witness.durable_in == log_run && witness.durable > (*region_)->durable.load()) {
-    (*region_)->durable.store(witness.durable);
-    fail(Errc::corrupt, log_file_->path(),
-         "lacks commits that were durable: it is damaged, cut short or an older ",
-         "copy; put back the right log. To go on without those commits, salvage the database");
-  }
+  const Witness now{(*region_)->durable.load(), checksum(bytes_of(header.floor), header.database_id)};
+  const bool log_is_short =
+      file.needs_log() && witness.durable_in == now.durable_in && witness.durable > now.durable;
+  if (log_is_short) (*region_)->durable.store(witness.durable);  // for the next opener
   check_main_matches_log();
-  (*region_)->durable_in.store(log_run);
+  if (log_is_short) {
+    fail(Errc::corrupt, log_file_->path(), "lacks commits that were durable: it is damaged, cut short or an ",
+         "older copy; put back the right log. To go on without those commits, salvage the database");
+  }
+  (*region_)->durable_in.store(now.durable_in);
   (*region_)->closing.store(std::max(file.closed.number, file.in_use.number));
   if (frozen_) return region_->incarnate();
 

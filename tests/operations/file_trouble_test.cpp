@@ -176,6 +176,11 @@ TEST_F(Files, AnOlderCopyOfTheLogIsRefusedAfterACrash) {
   expect_whole(path_);
 }
 
+TEST_F(Files, ACrashedDatabaseMayBeOpenedWithASmallerIndex) {
+  add_and_crash(300, {.geometry = {.page_bytes = 1024}});
+  expect_whole(path_);
+}
+
 TEST_F(Files, AForeignOrOlderMainFileBesideTheLogIsRefused) {
   put_rows(open(file("foreign")), "t", {});
   add(open(path_));
@@ -201,9 +206,12 @@ TEST_F(Files, APlainCopyIsADatabaseOfItsOwnIfNobodyWasWriting) {
   copy_database(path_, file("crashed"));
   expect_whole(file("crashed"));
 
-  Database database = open(path_);
-  add(database);
-  database.checkpoint();
+  Child idle([&] {
+    const Database database = open(path_);
+    put_rows(database, "t", expected_["t"]);
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(idle.stopped());
   copy_database(path_, file("idle"));
   fs::copy_file(path_, file("alone"));
   expect_refused(file("alone"), Errc::incompatible, "not closed cleanly");

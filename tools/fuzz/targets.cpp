@@ -1,0 +1,252 @@
+#include "targets.h"
+
+#include <fstream>
+#include <iterator>
+#include <map>
+
+#include "formats/dump.h"
+#include "log/record.h"
+#include "ops/backup_format.h"
+#include "txn/upkeep.h"
+
+namespace wharf::fuzz {
+namespace {
+
+using txn::succeeds;
+
+constexpr uint32_t page_bytes = Geometry::tiny().page_bytes;
+constexpr uint32_t segment_bytes = Geometry::tiny().segment_bytes;
+
+Options small_options() {
+  Options options{.timeout = std::chrono::milliseconds(100), .geometry = Geometry::tiny()};
+  options.geometry.checkpoint_bytes = 1 << 20;  // so that a sample's commits stay in its log
+  return options;
+}
+
+std::string read_file(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+void write_file(const std::string& path, const std::string& bytes) {
+  std::ofstream(path, std::ios::binary) << bytes;
+}
+
+void require(bool condition, const char* promise) {
+  if (!condition) throw std::logic_error(promise);
+}
+
+void write_rows(Database& database, const char* name, int count, int step) {
+  for (int first = 0; first < count; first += 10) {
+    database.update([&](Transaction& transaction) {
+      const Table table = transaction.create_table(name);
+      for (int index = first; index < first + 10; ++index) {
+        const std::string key = "key\\" + std::to_string(index * step);
+        transaction.put(table, key,
+                        std::string(index % 37 == 0 ? 3000 : index % 90, static_cast<char>(index)));
+        if (index % 3 == 0) transaction.erase(table, "key\\" + std::to_string(index / 2));
+      }
+    });
+  }
+}
+
+void dump(Database& database, cli::RowSink& sink) {
+  Snapshot snapshot = database.snapshot();
+  for (const std::string& name : snapshot.table_names()) {
+    sink.begin_table(name);
+    for (const auto [key, value] : snapshot.scan(snapshot.find_table(name).value_or(Table{})))
+      sink.row(key, value);
+    sink.end_table();
+  }
+}
+
+// Does everything that can be done to a database. Whatever salvage makes of it must be sound.
+bool exercise(const std::string& path) {
+  if (succeeds([&] { salvage(path, path + "-rescued"); })) {
+    Database rescued = Database::open(path + "-rescued", small_options());
+    require(check(rescued).damage.empty(), "a salvaged database is sound");
+  }
+  std::optional<Database> opened;
+  succeeds([&] { opened = Database::open(path, small_options()); });
+  if (!opened) return false;
+  Database& database = *opened;
+  const bool sound = check(database).damage.empty();
+  const bool readable =
+      succeeds([&] { dump(database, *cli::json_lines_writer([](std::string_view /*text*/) {})); });
+  require(readable || !sound, "a database that passes its check can be read");
+  succeeds([&] { backup(database, [](Bytes /*bytes*/) {}); });
+  succeeds([&] { write_rows(database, "first", 40, 7); });
+  succeeds([&] { compact(database, {.snapshot_wait = {}}); });
+  return sound;
+}
+
+void spoil_page(Mutator& mutator, MutableBytes page) {
+  const PageHeader header = header_of(page);
+  mutator.change(body_of(page));
+  stamp_page(page, header.id, header.stamp);
+}
+
+// Offsets in the file, and the salts that the records are sealed with.
+std::vector<std::pair<size_t, uint64_t>> find_records(const std::string& log) {
+  std::vector<std::pair<size_t, uint64_t>> records;
+  for (size_t start = 0; start + segment_bytes <= log.size(); start += segment_bytes) {
+    const ByteSpan segment = ByteSpan(log).subspan(start, segment_bytes);
+    const uint64_t salt = load<Opening>(&segment[sizeof(RecordHeader)]).salt;
+    Position at = load<RecordHeader>(segment.data()).position;
+    while (const std::optional<RecordHeader> record =
+               parse_record(segment.subspan(offset_of(at)), at, salt)) {
+      records.emplace_back(start + offset_of(at), salt);
+      at = record->end();
+    }
+  }
+  return records;
+}
+
+void spoil_record(Mutator& mutator, MutableBytes record, uint64_t salt) {
+  const auto header = load<RecordHeader>(record.data());
+  std::vector<std::pair<uint32_t, uint64_t>> entries;
+  if (header.kind == RecordKind::commit) {
+    for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
+      entries.emplace_back(offset, entry.bytes());
+    });
+  }
+  if (entries.empty() || mutator.one_in(4)) {
+    mutator.change(record.subspan(sizeof header.checksum));
+  } else {
+    const auto [offset, bytes] = entries[mutator.below(entries.size())];
+    mutator.change(record.subspan(offset, bytes).subspan(sizeof header.checksum));
+    seal(record.subspan(offset, bytes), header.position + offset);
+  }
+  seal(record, salt);
+}
+
+// Spoils one header, frame or page, and seals everything again.
+void spoil_backups(Mutator& mutator, std::string& stream) {
+  const size_t victim = mutator.one_in(4) ? 0 : mutator.below(stream.size());
+  uint64_t last_checksum = 0;
+  bool at_header = true;
+  for (size_t at = 0; at < stream.size();) {
+    const MutableBytes head =
+        MutableBytes(stream).subspan(at, at_header ? sizeof(ops::BackupHeader) : sizeof(ops::BackupFrame));
+    auto frame = load<ops::BackupFrame>(head.data());
+    const size_t pages = !at_header && frame.kind == ops::BackupFrame::stored ? frame.count : 0;
+    const size_t end = at + head.size() + pages * page_bytes;
+    if (victim >= at && victim < end && (pages == 0 || mutator.one_in(2))) {
+      mutator.change(head.subspan(sizeof frame.checksum));
+    } else if (victim >= at && victim < end) {
+      const MutableBytes stored(head.data() + head.size(), pages * page_bytes);
+      spoil_page(mutator, stored.subspan(mutator.below(pages) * page_bytes, page_bytes));
+      ops::extend_digest(frame, 0, stored, page_bytes, frame.digest = 0);
+      store(head.data(), frame);
+    }
+    seal(head, at_header ? 0 : last_checksum);
+    last_checksum = load<uint64_t>(head.data());
+    at_header = !at_header && frame.kind == ops::BackupFrame::end;
+    at = end;
+  }
+}
+
+class Collector final : public cli::RowSink {
+ public:
+  void begin_table(const std::string& name) override { rows_ = &tables[name]; }
+  void row(Bytes key, Bytes value) override { (*rows_)[std::string(key)] = value; }
+  void end_table() override { rows_ = nullptr; }
+
+  void read(std::string_view text) {
+    const auto next_line = [&] {
+      const std::string_view line = text.substr(0, std::min(text.find('\n'), text.size()) + 1);
+      text.remove_prefix(line.size());
+      return line;
+    };
+    cli::read_dump(next_line, std::nullopt, *this);
+  }
+
+  void write(cli::RowSink& sink) const {
+    for (const auto& [name, rows] : tables) {
+      sink.begin_table(name);
+      for (const auto& [key, value] : rows) sink.row(key, value);
+      sink.end_table();
+    }
+  }
+
+  std::map<std::string, std::map<std::string, std::string>> tables;
+
+ private:
+  std::map<std::string, std::string>* rows_ = nullptr;
+};
+
+}  // namespace
+
+Samples::Samples(const std::string& folder) {
+  const std::string path = folder + "/sample";
+  const auto append_to = [](std::string& text) { return [&text](std::string_view more) { text += more; }; };
+  {
+    Database database = Database::open(path, small_options());
+    write_rows(database, "second", 20, 1);
+    dump(database, *cli::lmdb_text_writer(append_to(lmdb_text), 1 << 20));
+    dump(database, *cli::json_lines_writer(append_to(json_lines)));
+    write_rows(database, "dropped", 300, 1);
+    write_rows(database, "first", 500, 3);
+    const BackupInfo full = backup(database, append_to(backups));
+    database.update(
+        [](Transaction& transaction) { transaction.drop_table(transaction.create_table("dropped")); });
+    backup(database, append_to(backups), {.since = full.next_since});
+  }
+  closed = read_file(path);
+  Database database = Database::open(path, small_options());
+  write_rows(database, "first", 300, 5);
+  crashed = read_file(path);
+  log = read_file(path + "-log");
+}
+
+bool fuzz_page(const Samples& samples, Mutator& mutator, const std::string& folder) {
+  std::string file = samples.closed;
+  for (uint64_t count = 1 + mutator.below(3); count > 0; --count) {
+    const uint64_t id = mutator.below(mutator.one_in(3) ? 10 : file.size() / page_bytes);
+    const MutableBytes page = MutableBytes(file).subspan(id * page_bytes, page_bytes);
+    id == 0 || mutator.one_in(8) ? mutator.change(page) : spoil_page(mutator, page);
+  }
+  write_file(folder + "/db", file);
+  return exercise(folder + "/db");
+}
+
+bool fuzz_log(const Samples& samples, Mutator& mutator, const std::string& folder) {
+  std::string log = samples.log;
+  const auto records = find_records(log);
+  auto [offset, salt] = records.at(mutator.below(records.size()));
+  if (mutator.one_in(5)) offset -= offset % segment_bytes;
+  spoil_record(mutator, MutableBytes(log).subspan(offset, load<RecordHeader>(&log[offset]).bytes), salt);
+  if (mutator.one_in(8)) mutator.rewrite(log);
+  write_file(folder + "/db", samples.crashed);
+  write_file(folder + "/db-log", log);
+  return exercise(folder + "/db");
+}
+
+bool fuzz_backup(const Samples& samples, Mutator& mutator, const std::string& folder) {
+  std::string stream = samples.backups;
+  mutator.one_in(4) ? mutator.rewrite(stream) : spoil_backups(mutator, stream);
+  write_file(folder + "/backup", stream);
+  const bool verified = succeeds([&] { verify_backup(std::filesystem::path(folder + "/backup")); });
+  const bool restored = succeeds([&] { restore({folder + "/backup"}, folder + "/db"); });
+  require(verified || !restored, "only a backup that verifies is restored");
+  require(restored == std::filesystem::exists(folder + "/db"), "a refused restore leaves no file");
+  return restored && exercise(folder + "/db");
+}
+
+bool fuzz_dump(const Samples& samples, Mutator& mutator, const std::string& /*folder*/) {
+  std::string text = mutator.one_in(2) ? samples.lmdb_text : samples.json_lines;
+  if (mutator.one_in(2))
+    text.erase(text.find('\n', mutator.below(text.size())) + 1)
+        .append(text.starts_with('{') ? "" : "DATA=END\n");
+  for (uint64_t count = 1 + mutator.below(2); count > 0; --count) mutator.rewrite(text);
+  Collector first;
+  if (!succeeds([&] { first.read(text); })) return false;
+  std::string again;
+  first.write(*cli::json_lines_writer([&](std::string_view more) { again += more; }));
+  Collector second;
+  second.read(again);
+  require(first.tables == second.tables, "what was loaded dumps and loads as the same");
+  return true;
+}
+
+}  // namespace wharf::fuzz
