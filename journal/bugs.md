@@ -14,11 +14,15 @@ Every fault in the engine that testing found after the code was first thought to
 | 7 | **A commit slipped past an exclusive transaction**, which then committed on stale reads. The taker bumped the head once, and took a failure for a fence; but the mover had ordered a segment header and went on to its commit | suspected from reading; then the model, in two runs meant for planted bugs | The bump is retried until it succeeds | `NobodyCommitsPastAnExclusiveTransaction` |
 | 8 | **A committed large transaction's pages were freed.** Its process died between ordering the publish and indexing it, so the garbage collector's snapshot missed the publish | simulator, 2 of 11,710: a double free | That snapshot first finishes the last record | `ADeadPublishersBatchIsNotGarbage` |
 | 9 | An expired snapshot was reported as corruption if the checkpoint target moved during the diagnosis | simulator, 1 of 19,382 | The target is rechecked | `AnExpiredSnapshotIsNotCorruption` |
-| 10 | A creator died before syncing its last write; the next opener used the database; a power cut took it away | simulator, 1 of 19,382 | Opening a file that was never used syncs its mark | `ADeadCreatorsDatabaseSurvivesAPowerCut` |
+| 10 | A creator died before syncing its last write; the next opener used the database; a power cut took it away | simulator, 1 of 19,382 | As for 15 | `ADeadCreatorsDatabaseSurvivesAPowerCut` |
 | 11 | A position that a snapshot had seen was used again: a new log's first record was durable before its name | simulator, 1 of 7,082 seeds focused on opening | The directory is synced first | `TheLogsNameSurvivesAPowerCut` |
 | 12 | A dead checkpointer could keep its turn for 12.8 s, after each takeover had doubled the patience | reading, prompted by a simulator timeout | Patience is capped at 1 s | `pager.Lease.ADeadHolderIsReplaced...` |
 | 13 | A full disk gave `outcome_unknown` where it should give `no_space`: after a power cut, a segment with holes was taken as allocated | simulator, 1 of 11,938 | A claimed segment is allocated afresh unless it is filled | `AFullDiskRefusesACommitBeforeOrderingIt` |
-| 14 | **A database that would not open.** A closer's sync failed; the next session started from the closed mark, which was then evicted; making "the" mark durable read it again and wrote the old one | simulator, 7 of 12,570 seeds focused on a failing disk | The mark that the opener read is written | `AFailedCloseLeavesTheFileOpenable` |
+| 14 | **A database that would not open.** A closer's sync failed; the next session started from the closed mark, which was then evicted; making "the" mark durable read it again and wrote the old one | simulator, 7 of 12,570 seeds focused on a failing disk | As for 15 | `AFailedCloseLeavesTheFileOpenable` |
+| 15 | A session rested on a closed mark that its closer had not synced, and closed cleanly. With the side files then deleted, a power cut left a file that wanted its log | simulator, 2 of 110,280 | A receipt in the header says that the mark is durable; without it the first opener syncs the mark. This replaced separate patches for 10 and 14 | the same two |
+| 16 | The fix for 15 left the floor that 5 lifts in memory only: "older than its log" | simulator, 1 of 4,147 seeds focused on opening, before it was published | A lifted floor is written | none of its own |
+| 17 | A merge undid the fixes for 3 and 4 | simulator, 49 of 4,147 | Restored | as for 3 and 4 |
 
-Half of these (3 to 6, 10, 11 and 14) are in creating, opening and closing, which the design's models did not cover.
-2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers.
+More than half of these (3 to 6, 10, 11 and 14 to 17) are in creating, opening and closing, which the design's models did not cover.
+2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14 and 15
+are another: what can be read is not always durable. We patched its symptoms twice before fixing the cause.

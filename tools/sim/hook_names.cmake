@@ -1,5 +1,5 @@
 # Writes OUTPUT, a header that lists the named steps and the planted bugs in the engine under SOURCE.
-# The operations in ops/ are not simulated; their own tests plant their bugs.
+# The operations in ops/ are not simulated.
 file(GLOB_RECURSE sources RELATIVE ${SOURCE} ${SOURCE}/*.cpp ${SOURCE}/*.h)
 list(FILTER sources EXCLUDE REGEX "^ops/")
 
@@ -12,6 +12,7 @@ function(find_names result hooks)
     list(APPEND names ${calls})
   endforeach()
   list(REMOVE_DUPLICATES names)
+  list(REMOVE_ITEM names [["cache_survives_cut"]] [["tree.ceiling_lifted"]]) # only compaction gets there
   list(SORT names)
   list(JOIN names ",\n    " joined)
   set(${result} "${joined}" PARENT_SCOPE)
