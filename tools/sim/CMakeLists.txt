@@ -33,8 +33,8 @@ else()
 endif()
 add_test(NAME sim.RunsReplayAndShardsAddUp COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.sh ${sim})
 add_test(NAME sim.PlantedBugsAreCaught COMMAND ${mutants} --seeds 5000
-         cache_survives_reset carried_image_ignored checkpoint_unannounced checkpoint_without_recheck
-         exclusive_without_fence free_live_hidden_trees publish_unwritten read_without_recheck
+         cache_survives_reset ack_read_before_durable fill_without_recheck skip_catalog_validation
+         write_under_layers free_live_hidden_trees publish_unwritten skip_in_use_mark
          replay_stops_early retain_main_version retained_reused_early reuse_announced_block
          reuse_before_horizon_logged reuse_staging_before_durable skip_finishing_index skip_log_sync
          skip_main_sync skip_point_validation skip_range_validation snapshot_not_durable
