@@ -13,6 +13,23 @@ std::optional<RecordHeader> parse_record(ByteSpan bytes, Position position, uint
   return header;
 }
 
+bool is_well_formed(ByteSpan record) {
+  const auto header = load<RecordHeader>(record.data());
+  if (header.kind != RecordKind::commit && header.kind != RecordKind::carry_list) return true;
+  bool sound = true;
+  for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
+    const Position position = header.position + offset;
+    sound = sound && offset + entry.bytes() <= record.size() && entry.previous.position < position &&
+            entry.base < position;
+    const uint64_t links_end =
+        entry.delta_offset() + (header.kind == RecordKind::carry_list ? entry.delta_bytes : 0);
+    for (uint64_t at = sizeof entry; sound && at + sizeof(Link) <= links_end; at += sizeof(Link)) {
+      sound = load<Link>(&record[offset + at]).position < position;
+    }
+  });
+  return sound;
+}
+
 void index_record(const Region& region, ByteSpan record, StagedAt staged) {
   const auto header = load<RecordHeader>(record.data());
   if (header.kind != RecordKind::commit) return;

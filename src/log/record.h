@@ -79,6 +79,9 @@ void for_each_entry(ByteSpan record, Visit visit) {
   }
 }
 
+// Whether an intact record's entries fill it, and all its links lead backwards, so that following them ends.
+bool is_well_formed(ByteSpan record);
+
 // Puts a commit's entries in the index. `staged` is where the record is staged.
 void index_record(const Region& region, ByteSpan record, StagedAt staged);
 

@@ -79,6 +79,10 @@ void Recovery::replay_generation(const SegmentHeader& header, Position stop) {
     const ByteSpan rest = bytes.subspan(std::min<size_t>(offset_of(end_), bytes.size()));
     const std::optional<RecordHeader> record = parse_record(rest, end_, header.opening.salt);
     if (!record) break;
+    if (!is_well_formed(rest.first(record->bytes))) {
+      fail(Errc::corrupt, log_.file().path(), "has a malformed record at position ", end_,
+           "; salvage the database or restore a backup");
+    }
     adopt(*record, rest.first(record->bytes), header.segment);
   }
   if (end_ != header.record.position) adopted_.push_back(&header);
@@ -146,6 +150,10 @@ void Recovery::rewrite_tail() {
 void Recovery::publish() const {
   region_->segment_count.raise(survey_.segment_count);
   region_->horizon.raise(survey_.horizon);
+  if (const Pair horizon = region_->horizon.load(); horizon.key > end_ || horizon.value >= end_) {
+    fail(Errc::corrupt, log_.file().path(),
+         "ends before its last checkpoint does; salvage the database or restore a backup");
+  }
   // An interrupted checkpoint may have written pages as new as any durable position.
   region_->target.store(end_);
   region_->durable.store(end_);

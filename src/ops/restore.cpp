@@ -194,7 +194,7 @@ class Restore {
   }
 
   File take_target() const {
-    bool recoverable = !planted("restore_drops_live_log");
+    bool recoverable = true;
     for (int tries = 0; tries < recoveries_max; ++tries, recoverable = open_and_close_target()) {
       std::optional<File> file = File::open(path_, Access::create);
       if (!file) fail(Errc::not_found, path_, "its directory is gone");

@@ -1,6 +1,7 @@
 #include "txn/validation.h"
 
 #include "base/hooks.h"
+#include "tree/value_pages.h"
 #include "txn/merge.h"
 
 namespace wharf::txn {
@@ -11,11 +12,24 @@ bool leaves_unchanged(const Read& read, const Lane& lane, Position snapshot) {
 }
 
 // A large value is never changed in place, so it is the same if it starts at the same version of the
-// same page. One that was written again with equal bytes counts as changed.
+// same page. Otherwise compaction may have moved it, and its bytes decide: as a rule its first page's.
 bool same_value(PageReader& before, const tree::Value& old, PageReader& after, const tree::Value& now) {
   if (old.local != now.local || old.paged_bytes != now.paged_bytes) return false;
   if (!old.is_large()) return true;
-  return old.page == now.page && before.read(old.page).stamp() == after.read(now.page).stamp();
+  if (old.page == now.page && before.read(old.page).stamp() == after.read(now.page).stamp()) return true;
+
+  const auto list_pages = [](PageReader& pages, const tree::Value& value) {
+    std::vector<PageId> ids;
+    tree::walk_value(pages, value, [&](tree::Run run) {
+      for (PageId id = run.first; id < run.end(); ++id) ids.push_back(id);
+    });
+    return ids;
+  };
+  return std::ranges::equal(
+      list_pages(before, old), list_pages(after, now), [&](PageId first, PageId second) {
+        const PageRef held = before.read(first);
+        return std::memcmp(held.body(), after.read(second).body(), before.body_bytes()) == 0;
+      });
 }
 
 bool same_point(const View& before, const View& after, const Read& read, Read* notes) {

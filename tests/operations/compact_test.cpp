@@ -100,6 +100,13 @@ TEST_F(Compact, ATransactionThatReadAMovedLeafStillConflictsWithALaterChange) {
   EXPECT_THAT([&] { reader.commit(); }, FailsWith(Errc::conflict));
 }
 
+TEST_F(Compact, MovingWhatATransactionReadIsNoConflict) {
+  Transaction reader = db().begin();
+  reader.put(table_, "count", std::to_string(rows_of(reader, table_).size()));
+  EXPECT_THAT([&] { run({.snapshot_wait = 0s}); }, FailsWith(Errc::busy));
+  EXPECT_NO_THROW(reader.commit());
+}
+
 TEST_F(Compact, PagesThatComeBackWithoutTheLogAreNotServedFromCachesOrByRecovery) {
   Options roomy = options_;
   roomy.geometry.cache_pages = 10'000;

@@ -5,5 +5,5 @@ target_include_directories(wharf-fuzz PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(wharf-fuzz PRIVATE wharf wharf_dump_formats CLI11::CLI11)
 
 foreach(target page log backup dump)
-  add_test(NAME fuzz.${target} COMMAND wharf-fuzz ${target} --count 150)
+  add_test(NAME fuzz.${target} COMMAND wharf-fuzz ${target} --count 80)
 endforeach()

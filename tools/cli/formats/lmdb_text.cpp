@@ -48,8 +48,10 @@ void advance_within(Lines& lines, const char* awaited) {
 }
 
 std::map<std::string, std::string> read_fields(Lines& lines) {
-  if (lines.text() != "VERSION=3" && lines.text() != "VERSION=2")
-    reject("expected VERSION=3, which starts a table");
+  if (lines.text() != "VERSION=3" && lines.text() != "VERSION=2") {
+    reject(fmt::format("expected exactly VERSION=3, which starts a table, and not \"{}\"",
+                       escaped(lines.text().substr(0, 24))));
+  }
   std::map<std::string, std::string> fields;
   for (; lines.text() != "HEADER=END"; advance_within(lines, "HEADER=END")) {
     const size_t equals = lines.text().find('=');
