@@ -61,8 +61,7 @@ typedef void (*wharf_field_visitor)(void* context, const char* name, uint64_t nu
 
 /* Opening. */
 wharf_status wharf_options_create(wharf_options** options);
-/* `name` is one of create, read_only, timeout_ns, log_bytes_max, retained_bytes_max and the members of
- * Geometry. */
+/* `name` is a member of Options or Geometry. The timeout is "timeout_ns". */
 wharf_status wharf_options_set(wharf_options* options, const char* name, uint64_t value);
 /* `interrupted` returns nonzero to end a wait. */
 wharf_status wharf_options_set_interrupted(wharf_options* options, int (*interrupted)(void* context),

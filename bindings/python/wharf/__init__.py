@@ -25,6 +25,7 @@ def open(
     create: bool = True,
     read_only: bool = False,
     timeout: float | None = 10.0,
+    allow_network_file_system: bool = False,
     **sizes: int,
 ) -> Database:
     """Open a database, recovering it if need be.
@@ -34,4 +35,5 @@ def open(
     segment_bytes.
     """
     timeout_ns = _FOREVER_NS if timeout is None else int(min(timeout * 1e9, _FOREVER_NS))
-    return Database(path, {"create": create, "read_only": read_only, "timeout_ns": timeout_ns, **sizes})
+    switches = dict(create=create, read_only=read_only, allow_network_file_system=allow_network_file_system)
+    return Database(path, {"timeout_ns": timeout_ns, **switches, **sizes})
