@@ -161,8 +161,8 @@ int drop_in_slices(OneTable& table) {
 TEST(Destroy, FreesEveryPageInSlices) {
   OneTable table(512, 24);
   fragment(table, 300);
-  fill(table, 2000, 1500);
-  EXPECT_GT(drop_in_slices(table), 1);
+  fill(table, 8000, 1500);
+  EXPECT_GT(drop_in_slices(table), 10);
 }
 
 TEST(Destroy, ReadsNoLeafOfATreeWithoutLargeValues) {
