@@ -102,14 +102,15 @@ Appender::Outcome Appender::order_staged(Head& head) {
   const auto header = load<RecordHeader>(record_.data());
   const Head next{{header.end(), staged_}};
   if (header.kind == RecordKind::commit) reached("commit.before_order");
+  staging_.keep(staged_, header.bytes, header.end());  // it may throw, which nothing after the swap may
   if (!region_->head.compare_exchange(head.word, next.word)) {
+    staging_.forget_last();
     reached("log.displaced");
     return Outcome::displaced;
   }
   if (header.kind == RecordKind::commit) reached("commit.after_order");
   head = next;
   region_->records.add();
-  staging_.keep(staged_, header.bytes, header.end());
   index_record(region_, record_.span(), staged_);
   region_->indexed.raise(header.end());
   return Outcome::ordered;

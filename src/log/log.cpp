@@ -36,11 +36,15 @@ void Log::fail_damaged(Position position) const {
        generation_of(position), " is damaged; salvage the database or restore a backup");
 }
 
-void Log::copy_durable(Position position, MutableBytes into) const {
+void Log::copy_durable(Position position, MutableBytes into, Source source) const {
   const std::optional<uint32_t> segment = segments_.find(generation_of(position));
   if (segment) {
-    platform::copy_shared(
-        into.data(), mapping_.data() + segments_.file_offset(*segment) + offset_of(position), into.size());
+    const uint64_t offset = segments_.file_offset(*segment) + offset_of(position);
+    if (source == Source::mapping) {
+      platform::copy_shared(into.data(), mapping_.data() + offset, into.size());
+    } else {
+      std::ranges::fill(into.subspan(file_.read(offset, into)), 0);
+    }
   }
   if (position < region_->horizon.key() && !planted("read_without_recheck")) {
     reached("log.read_overtaken");
@@ -49,7 +53,7 @@ void Log::copy_durable(Position position, MutableBytes into) const {
   if (!segment) fail_damaged(position);
 }
 
-void Log::copy(const Link& link, uint32_t offset, MutableBytes into) const {
+void Log::copy(const Link& link, uint32_t offset, MutableBytes into, Source source) const {
   if (offset_of(link.position) + offset + into.size() > region_.header().segment_bytes) {
     fail_damaged(link.position);
   }
@@ -58,18 +62,28 @@ void Log::copy(const Link& link, uint32_t offset, MutableBytes into) const {
     if (link.position >= region_->durable.load() || planted("staging_read_without_recheck")) return;
     reached("log.staging_read_overtaken");
   }
-  copy_durable(link.position + offset, into);
+  copy_durable(link.position + offset, into, source);
 }
 
-Entry Log::read_entry(const Link& link, Buffer& buffer) const {
+std::optional<Entry> Log::try_read_entry(const Link& link, Buffer& buffer, Source source) const {
   Entry entry{link.position, {}, buffer.size()};
-  copy(link, 0, mutable_bytes_of(entry.header));
+  copy(link, 0, mutable_bytes_of(entry.header), source);
   if (entry.header.bytes() > region_.header().segment_bytes) fail_damaged(link.position);
   const MutableBytes bytes = buffer.extend(entry.header.bytes());
   store(bytes.data(), entry.header);
-  if (bytes.size() > sizeof entry.header) copy(link, sizeof entry.header, bytes.subspan(sizeof entry.header));
-  if (!is_sealed(bytes, link.position) || entry.header.page() != link.page) fail_damaged(link.position);
-  return entry;
+  if (bytes.size() > sizeof entry.header)
+    copy(link, sizeof entry.header, bytes.subspan(sizeof entry.header), source);
+  if (is_sealed(bytes, link.position) && entry.header.page() == link.page) return entry;
+  buffer.shrink_to(entry.offset);
+  return std::nullopt;
+}
+
+// One failed read leaves zeros in the mapping for good, so only the file can say that an entry is damaged.
+Entry Log::read_entry(const Link& link, Buffer& buffer) const {
+  for (const Source source : {Source::mapping, Source::file}) {
+    if (const std::optional<Entry> entry = try_read_entry(link, buffer, source)) return *entry;
+  }
+  fail_damaged(link.position);
 }
 
 // Goes backwards through the generations, since each opening says where the one before it ended.

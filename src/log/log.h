@@ -63,8 +63,11 @@ class Log {
   platform::Mutex& flush_mutex() const { return flush_mutex_; }
 
  private:
-  void copy(const Link& link, uint32_t offset, MutableBytes into) const;
-  void copy_durable(Position position, MutableBytes into) const;
+  enum class Source { mapping, file };  // of durable bytes
+
+  std::optional<Entry> try_read_entry(const Link& link, Buffer& buffer, Source source) const;
+  void copy(const Link& link, uint32_t offset, MutableBytes into, Source source) const;
+  void copy_durable(Position position, MutableBytes into, Source source) const;
   [[noreturn]] void fail_damaged(Position position) const;
 
   const Region& region_;

@@ -19,6 +19,7 @@ class Staging {
 
   // Keeps the bytes from being reused until `end` is durable.
   void keep(StagedAt at, uint32_t bytes, Position end);
+  void forget_last() noexcept { pending_.pop_back(); }  // for a record that was not ordered after all
 
  private:
   struct Pending {

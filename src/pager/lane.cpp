@@ -198,9 +198,10 @@ void SlotLane::await_durable(Position position, const Deadline& deadline) {
   const Nanos start = platform::now();
   try {
     appender_.await_durable(position, deadline);
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     if (position <= region_->durable.load()) return;
-    const bool failed = error.code() != Errc::busy && error.code() != Errc::interrupted;
+    const auto* ours = dynamic_cast<const Error*>(&error);
+    const bool failed = ours == nullptr || (ours->code() != Errc::busy && ours->code() != Errc::interrupted);
     fail(Errc::outcome_unknown, path(), "the commit was ordered, but ",
          failed ? concat("its flush failed (", error.what(), ")") : "the wait for its flush was cut short",
          "; it may yet take effect, so read the data to find out");

@@ -148,8 +148,10 @@ CachedFrame& PageCache::blank_frame() {
 }
 
 CachedFrame& PageCache::add_frame() {
+  spare_.reserve(std::bit_ceil(2 * frames_.size() + 2));  // a frame may be offered twice
+  auto storage = std::make_unique<char[]>(page_bytes_ + cache_line_bytes + frame_slack_bytes);
   CachedFrame& frame = frames_.emplace_back();
-  frame.storage = std::make_unique<char[]>(page_bytes_ + cache_line_bytes + frame_slack_bytes);
+  frame.storage = std::move(storage);
   frame.bytes = frame.storage.get() + -reinterpret_cast<uintptr_t>(frame.storage.get()) % cache_line_bytes;
   return frame;
 }

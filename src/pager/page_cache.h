@@ -60,7 +60,9 @@ class PageCache {
   // Makes a finished page the cached version, right up to `checked`.
   void adopt(CachedFrame& frame, Position checked);
   // Offers a frame that is not cached, and that nothing will pin for long, for early reuse.
-  void recycle(CachedFrame& frame) { spare_.push_back(&frame); }
+  void recycle(CachedFrame& frame) noexcept {
+    if (spare_.size() < spare_.capacity()) spare_.push_back(&frame);  // else the clock hand finds it
+  }
 
   MutableBytes bytes(const Frame& frame) const { return {frame.bytes, page_bytes_}; }
 

@@ -39,7 +39,7 @@ std::string program_name();
 // Changes in the child of a fork, and only there.
 uint64_t fork_count();
 
-// Runs `body` with all signals blocked. Destruction waits for it to return.
+// Runs `body` with all signals but faults blocked. Destruction waits for it to return.
 class Thread {
  public:
   explicit Thread(std::function<void()> body);

@@ -48,7 +48,7 @@ void Session::forget() noexcept {
 
 void Session::end() noexcept {
   forget();
-  if (mode_ == Mode::exclusive) lane_->end_exclusive();
+  lane_->end_exclusive();  // whatever the mode: beginning may have failed half-way
   mode_ = Mode::reading;
   lane_->unpin();
 }

@@ -40,13 +40,13 @@ class Upkeep {
   std::vector<uint64_t> abandoned_;  // under mutex_
 };
 
-// Runs `work`, and says whether it ended without an Error.
+// Runs `work`, and says whether it ended without an Error or a failed allocation.
 template <class Work>
 bool succeeds(Work work) {
   try {
     work();
     return true;
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     return false;
   }
 }

@@ -21,6 +21,7 @@
 
 #include "base/fail.h"
 #include "platform/linux/bus_guard.h"
+#include "platform/linux/signals_blocked.h"
 
 namespace wharf::platform {
 namespace {

@@ -8,12 +8,12 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <csignal>
 #include <ctime>
 #include <system_error>
 #include <thread>
 
 #include "base/fail.h"
+#include "platform/linux/signals_blocked.h"
 
 namespace wharf::platform {
 namespace {
@@ -24,20 +24,6 @@ timespec to_timespec(Nanos time) {
 
 std::atomic<uint64_t> forks;
 [[maybe_unused]] const int fork_handler = pthread_atfork(nullptr, nullptr, [] { ++forks; });
-
-// Blocks every signal on this thread for a while. New threads inherit the mask.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
 
 }  // namespace
 

@@ -1,0 +1,140 @@
+// Makes allocation number n fail, for every n.
+#include <cstdlib>
+#include <new>
+
+#include "api/fixture.h"
+
+namespace {
+
+thread_local int64_t allocations_until_failure = -1;  // never, once it is negative
+
+void* allocate(size_t bytes, size_t alignment) {
+  void* memory = nullptr;
+  if (allocations_until_failure-- == 0 ||
+      posix_memalign(&memory, std::max(alignment, sizeof memory), std::max<size_t>(bytes, 1)) != 0) {
+    throw std::bad_alloc();
+  }
+  return memory;
+}
+
+}  // namespace
+
+void* operator new(size_t bytes) {
+  return allocate(bytes, alignof(std::max_align_t));
+}
+void* operator new(size_t bytes, std::align_val_t alignment) {
+  return allocate(bytes, static_cast<size_t>(alignment));
+}
+void* operator new[](size_t bytes) {
+  return operator new(bytes);
+}
+void operator delete(void* memory) noexcept {
+  std::free(memory);
+}
+void operator delete(void* memory, size_t /*bytes*/) noexcept {
+  std::free(memory);
+}
+void operator delete(void* memory, std::align_val_t /*alignment*/) noexcept {
+  std::free(memory);
+}
+void operator delete(void* memory, size_t /*bytes*/, std::align_val_t /*alignment*/) noexcept {
+  std::free(memory);
+}
+void operator delete[](void* memory) noexcept {
+  std::free(memory);
+}
+void operator delete[](void* memory, size_t /*bytes*/) noexcept {
+  std::free(memory);
+}
+
+namespace wharf::test {
+namespace {
+
+enum class Told { committed, not_committed, unknown };
+
+class Allocation : public TinyApi {
+ protected:
+  using Write = std::function<void(Database&, const Rows&)>;
+
+  // Each run has a new handle, whose buffers have yet to grow.
+  void sweep(uint64_t row_count, const Write& write) {
+    for (int64_t failing = 0;; ++failing) {
+      const Rows before = rows();
+      const Rows after = numbered_rows(row_count, 100, failing * row_count);
+      Database victim = Database::open(path(), options_);
+      allocations_until_failure = failing;
+      const Told told = attempt([&] { write(victim, after); });
+      const bool failed = std::exchange(allocations_until_failure, -1) < 0;
+
+      // The handle still works, and holds nothing that another needs.
+      victim.update([&](Transaction& transaction) { transaction.put(other_, "victim", "x"); });
+      db().update([&](Transaction& transaction) { transaction.put(other_, "bystander", "x"); });
+      const Rows found = rows();
+      ASSERT_TRUE((told != Told::committed && found == before) ||
+                  (told != Told::not_committed && found == after))
+          << "allocation " << failing << " failed, and the outcome was " << static_cast<int>(told);
+      ASSERT_TRUE(failed || told == Told::committed);
+      if (!failed) return;
+    }
+  }
+
+  Write by_update() {
+    return [this](Database& database, const Rows& rows) {
+      database.update([&](Transaction& transaction) { put_all(transaction, table_, rows); });
+    };
+  }
+
+  static Told attempt(const auto& call) {
+    try {
+      call();
+      return Told::committed;
+    } catch (const std::bad_alloc&) {
+      return Told::not_committed;
+    } catch (const Error& error) {
+      allocations_until_failure = -1;
+      EXPECT_EQ(error.code(), Errc::outcome_unknown) << error.what();
+      return Told::unknown;
+    }
+  }
+
+ private:
+  Table other_ = db().table("other");
+};
+
+TEST_F(Allocation, AFailureAnywhereInASmallCommitIsToldTruly) {
+  sweep(20, by_update());
+}
+
+TEST_F(Allocation, AFailureAnywhereInALargeCommitIsToldTruly) {
+  sweep(250, by_update());
+  EXPECT_GT(times_reached("txn.published"), 0);
+}
+
+TEST_F(Allocation, AFailureAnywhereInAnExclusiveTransactionEndsIt) {
+  sweep(20, [this](Database& database, const Rows& rows) {
+    Transaction transaction = database.begin_exclusive();
+    put_all(transaction, table_, rows);
+    transaction.commit();
+  });
+}
+
+// The queue of a lane's staged records allocates only now and then.
+TEST_F(Allocation, AFailureInAWarmHandleIsToldTruly) {
+  int64_t committed = 0;
+  for (int64_t round = 0; round < 3000; ++round) {
+    allocations_until_failure = round % 7;
+    const Told told = attempt([&] {
+      std::ignore =
+          db().update_deferred([&](Transaction& transaction) { transaction.add(table_, "count", 1); });
+    });
+    allocations_until_failure = -1;
+    ASSERT_NE(told, Told::unknown);
+    if (told == Told::committed) ++committed;
+  }
+  db().update(
+      [&](Transaction& transaction) { EXPECT_EQ(counter_in(transaction, table_, "count"), committed); });
+  EXPECT_GT(committed, 0);
+}
+
+}  // namespace
+}  // namespace wharf::test
