@@ -1,4 +1,4 @@
-# Large transactions: stage, publish, drain
+# Large transactions: write aside, publish, drain
 
 ## The problem
 
@@ -28,11 +28,11 @@ need no special case, and a death at any point leaves a valid database with some
 - **A directory, not one tree keyed by table and key.** The prefix would push a 2,000-byte key past what a node holds.
 - **Random table ids.** `create_table` returns an id before the commit. A counter would make any two creations conflict, or
   hand a rolled-back id to another table.
-- **Small erases go through every layer.** Then only staging makes tombstones, and a layer that has none can become an empty table's
+- **Small erases go through every layer.** Then only a batch makes tombstones, and a layer that has none can become an empty table's
   tree without being copied.
-- **Adds are staged as sums and repaired.** A third kind of row would have to be resolved by every reader, and checked for size
+- **Adds are written as sums and repaired.** A third kind of row would have to be resolved by every reader, and checked for size
   at publishing anyway. Treating them as reads would make them conflict. So validation reports a changed counter instead of
-  failing, and its sum is staged again.
+  failing, and its sum is written again.
 
 ## Figures
 

@@ -35,8 +35,8 @@ promise, but then each change to a root makes every read suspect. We did not bui
 | **the snapshot itself** | exact, and free until something changes |
 
 Comparing outside the serial section then takes two snapshots at once. The commit takes a second lane at the end
-of the log, compares, and keeps that lane as its snapshot. This one step, `Session::advance`, finds most conflicts
-without taking the turn, warms the right versions of the pages, and stops a long staging from pinning old ones.
+of the log, compares, and keeps that lane as its snapshot. This one step, `Workspace::advance`, finds most conflicts
+without taking the turn, warms the right versions of the pages, and stops a long batch from pinning old ones.
 
 Large values are compared by the number and stamp of their first page. Comparing bytes could put 1 GiB inside
 the serial section because a neighbour in the leaf changed.

@@ -3,13 +3,13 @@
 namespace wharf {
 namespace {
 
-txn::SessionCursor& open(const std::unique_ptr<Cursor::State>& state) {
+txn::WorkspaceCursor& open(const std::unique_ptr<Cursor::State>& state) {
   if (!state) fail_ended("cursor");
   return state->open_cursor();
 }
 
-txn::SessionCursor& on_row(const std::unique_ptr<Cursor::State>& state) {
-  txn::SessionCursor& cursor = open(state);
+txn::WorkspaceCursor& on_row(const std::unique_ptr<Cursor::State>& state) {
+  txn::WorkspaceCursor& cursor = open(state);
   if (!cursor.valid()) {
     fail(Errc::invalid_argument, state->owner->engine->pager().path(),
          "the cursor is on no row; move it to one first, and check the result");
@@ -27,12 +27,12 @@ Cursor::State::State(Snapshot::State& of_owner, Table table, Range range)
     : owner(&of_owner),
       next(owner->cursors),
       link(&owner->cursors),
-      cursor(*owner->session, table, std::move(range)) {
+      cursor(*owner->workspace, table, std::move(range)) {
   if (next != nullptr) next->link = &next;
   *link = this;
 }
 
-txn::SessionCursor& Cursor::State::open_cursor() {
+txn::WorkspaceCursor& Cursor::State::open_cursor() {
   if (owner == nullptr) fail_ended("cursor's transaction");
   if (owner->engine->inherited()) fail_inherited("cursor", *owner->engine);
   return cursor;

@@ -21,7 +21,7 @@ std::shared_ptr<Snapshot::State> begin_with(const DatabasePtr& database, Begin b
 Position run_update(const DatabasePtr& database, const std::function<void(Transaction&)>& body,
                     txn::Wait wait) {
   engine_of(database).check_writable();
-  const auto state = begin_with(database, &txn::Engine::session);
+  const auto state = begin_with(database, &txn::Engine::workspace);
   state->in_update = true;
 
   // Even a body that moves its Transaction away cannot use it after its run.
@@ -39,7 +39,7 @@ Position run_update(const DatabasePtr& database, const std::function<void(Transa
     if (state->engine->inherited()) fail_inherited("transaction", *state->engine);
     return state->open;
   };
-  return txn::update(*state->engine, *state->session, attempt, wait);
+  return txn::update(*state->engine, *state->workspace, attempt, wait);
 }
 
 void check_ticket(Pager& pager, Ticket ticket) {
@@ -115,7 +115,7 @@ Ticket Database::update_deferred(const std::function<void(Transaction&)>& body) 
 Position Database::wait(Ticket ticket) {
   if (poll(ticket)) return ticket.position;
   txn::Engine& engine = engine_of(state_);
-  engine.session()->lane().await_durable(ticket.position, engine.pager().deadline());
+  engine.workspace()->lane().await_durable(ticket.position, engine.pager().deadline());
   return ticket.position;
 }
 
@@ -129,7 +129,7 @@ bool Database::poll(Ticket ticket) {
 void Database::checkpoint() {
   txn::Engine& engine = engine_of(state_);
   engine.check_writable();
-  engine.upkeep().finish(engine.session()->lane());
+  engine.upkeep().finish(engine.workspace()->lane());
   engine.pager().checkpoint(engine.pager().deadline());
 }
 

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "txn/engine.h"
-#include "txn/session_cursor.h"
+#include "txn/workspace_cursor.h"
 #include "wharf/wharf.h"
 
 namespace wharf {
@@ -27,24 +27,25 @@ struct [[gnu::visibility("hidden")]] Database::State {
 };
 
 struct [[gnu::visibility("hidden")]] Snapshot::State {
-  State(std::shared_ptr<Database::State> of_database, txn::Engine & of_engine, txn::Engine::SessionPtr owned)
-      : database(std::move(of_database)), engine(&of_engine), session(std::move(owned)) {}
+  State(std::shared_ptr<Database::State> of_database, txn::Engine & of_engine,
+        txn::Engine::WorkspacePtr owned)
+      : database(std::move(of_database)), engine(&of_engine), workspace(std::move(owned)) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
     end();
   }
 
-  // The session, for a transaction that is still open and was begun by this process.
-  txn::Session& open_session() const;
-  // Ends its use through handles and cursors. The session is left as it is.
+  // The workspace, for a transaction that is still open and was begun by this process.
+  txn::Workspace& open_workspace() const;
+  // Ends its use through handles and cursors. The workspace is left as it is.
   void close() noexcept;
-  // Rolls back and lets go of the session and the database.
+  // Rolls back and lets go of the workspace and the database.
   void end() noexcept;
 
   std::shared_ptr<Database::State> database;
   txn::Engine* engine;  // null once ended
-  txn::Engine::SessionPtr session;
+  txn::Engine::WorkspacePtr workspace;
   Cursor::State* cursors = nullptr;  // a list
   bool open = true;
   bool in_update = false;  // update() commits it and ends it
@@ -58,7 +59,7 @@ struct [[gnu::visibility("hidden")]] Cursor::State {
     detach();
   }
 
-  txn::SessionCursor& open_cursor();
+  txn::WorkspaceCursor& open_cursor();
   void detach() noexcept;
 
   Snapshot::State* owner;  // null once its transaction has ended
@@ -66,7 +67,7 @@ struct [[gnu::visibility("hidden")]] Cursor::State {
   State** link;  // the pointer to this one in the owner's list
   // It holds pages of the owner's lane, so it lives exactly as long as there is an owner.
   union {
-    txn::SessionCursor cursor;
+    txn::WorkspaceCursor cursor;
   };
 };
 

@@ -4,31 +4,31 @@
 namespace wharf {
 namespace {
 
-txn::Session& reading(const std::shared_ptr<Snapshot::State>& state) {
+txn::Workspace& reading(const std::shared_ptr<Snapshot::State>& state) {
   if (!state) fail_ended("transaction");
-  return state->open_session();
+  return state->open_workspace();
 }
 
-txn::Session& writing(const std::shared_ptr<Snapshot::State>& state) {
-  txn::Session& session = reading(state);
-  if (session.mode() == txn::Mode::reading) {
-    fail(Errc::read_only, session.pager().path(), "a snapshot cannot write; begin a transaction");
+txn::Workspace& writing(const std::shared_ptr<Snapshot::State>& state) {
+  txn::Workspace& workspace = reading(state);
+  if (workspace.mode() == txn::Mode::reading) {
+    fail(Errc::read_only, workspace.pager().path(), "a snapshot cannot write; begin a transaction");
   }
-  return session;
+  return workspace;
 }
 
 Position commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait wait) {
-  txn::Session& session = writing(state);
+  txn::Workspace& workspace = writing(state);
   if (state->in_update) {
-    fail(Errc::invalid_argument, session.pager().path(),
+    fail(Errc::invalid_argument, workspace.pager().path(),
          "the body of update must not commit; return from it instead");
   }
   state->close();
   const auto database = state->database;
   txn::Engine& engine = *state->engine;
-  const txn::Engine::SessionPtr owned = std::move(state->session);
+  const txn::Engine::WorkspacePtr owned = std::move(state->workspace);
   state->end();
-  return txn::commit(engine, session, wait);
+  return txn::commit(engine, workspace, wait);
 }
 
 }  // namespace
@@ -42,10 +42,10 @@ void fail_inherited(const char* what, txn::Engine& engine) {
        " belongs to the parent process and does not survive fork; make a new one in the child");
 }
 
-txn::Session& Snapshot::State::open_session() const {
+txn::Workspace& Snapshot::State::open_workspace() const {
   if (!open) fail_ended("transaction");
   if (engine->inherited()) fail_inherited("transaction", *engine);
-  return *session;
+  return *workspace;
 }
 
 void Snapshot::State::close() noexcept {
@@ -55,8 +55,8 @@ void Snapshot::State::close() noexcept {
 
 void Snapshot::State::end() noexcept {
   close();
-  if (engine != nullptr && engine->inherited()) std::ignore = session.release();
-  session.reset();
+  if (engine != nullptr && engine->inherited()) std::ignore = workspace.release();
+  workspace.reset();
   engine = nullptr;
   database.reset();
 }

@@ -16,13 +16,13 @@ void check_empty(PageReader& pages, const Shape& shape, Errc otherwise) {
 }  // namespace
 
 BulkLoad::BulkLoad(Engine& engine, Table table)
-    : engine_(engine), table_(table), session_(engine.begin_writing()) {
-  check_empty(session_->lane(), session_->open(table), Errc::invalid_argument);
-  session_->end();
+    : engine_(engine), table_(table), workspace_(engine.begin_writing()) {
+  check_empty(workspace_->lane(), workspace_->open(table), Errc::invalid_argument);
+  workspace_->end();
   const Position position = commit_with(
       [&](PageEditor& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
   sink_ = engine.pager().sink(position);
-  builder_ = std::make_unique<tree::Builder>(session_->lane(), *sink_,
+  builder_ = std::make_unique<tree::Builder>(workspace_->lane(), *sink_,
                                              [this](uint32_t count) { return reserve(count); });
 }
 
@@ -34,14 +34,16 @@ BulkLoad::~BulkLoad() {
 }
 
 Position BulkLoad::commit_with(const std::function<void(PageEditor&)>& edit) {
-  return Slicer(engine_.pager()).commit(session_->lane(), [&](Slice& pages) { edit(pages.whole_commit()); });
+  return Slicer(engine_.pager()).commit(workspace_->lane(), [&](Slice& pages) {
+    edit(pages.whole_commit());
+  });
 }
 
 tree::Run BulkLoad::reserve(uint32_t count) {
   tree::Run run;
   const Position position =
       commit_with([&](PageEditor& pages) { run = tree::reserve_for_hidden(pages, hidden_id_, count); });
-  engine_.await_read_durable(session_->lane(), position);
+  engine_.await_read_durable(workspace_->lane(), position);
   reached("txn.bulk_reserved");
   return run;
 }
@@ -62,17 +64,17 @@ std::optional<Position> BulkLoad::try_publish(const tree::BuiltTree& built) {
     tree::update_table(pages, *record);
     return true;
   };
-  return session_->lane().commit(build, engine_.pager().deadline());
+  return workspace_->lane().commit(build, engine_.pager().deadline());
 }
 
 Position BulkLoad::commit() {
   const tree::BuiltTree built = builder_->finish();
   if (!planted("publish_bulk_load_before_sync")) sink_->sync();
   reached("txn.bulk_synced");
-  for (;; engine_.upkeep().finish(session_->lane())) {
+  for (;; engine_.upkeep().finish(workspace_->lane())) {
     if (const auto position = try_publish(built)) {
       hidden_id_ = 0;
-      return complete(engine_, *session_, {.position = *position, .wrote = true}, Wait::until_durable);
+      return complete(engine_, *workspace_, {.position = *position, .wrote = true}, Wait::until_durable);
     }
   }
 }

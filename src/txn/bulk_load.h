@@ -28,7 +28,7 @@ class BulkLoad {
 
   Engine& engine_;
   Table table_;
-  Engine::SessionPtr session_;
+  Engine::WorkspacePtr workspace_;
   uint64_t hidden_id_ = 0;  // 0 once the table has the pages
   std::unique_ptr<PageSink> sink_;
   std::unique_ptr<tree::Builder> builder_;

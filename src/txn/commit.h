@@ -16,15 +16,15 @@ struct Ordered {
 };
 
 // Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
-// The session keeps its reads and writes.
-std::optional<Ordered> order(Engine& engine, Session& session, Claims::Rank rank);
+// The workspace keeps its reads and writes.
+std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank);
 
 enum class Wait { until_durable, deferred };
 
-// Ends the session's transaction, sees to upkeep, and waits as asked.
-Position complete(Engine& engine, Session& session, const Ordered& ordered, Wait wait);
+// Ends the workspace's transaction, sees to upkeep, and waits as asked.
+Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait);
 
 // Both steps, for a transaction that the caller began and would retry. A conflict is an Error.
-Position commit(Engine& engine, Session& session, Wait wait);
+Position commit(Engine& engine, Workspace& workspace, Wait wait);
 
 }  // namespace wharf::txn

@@ -7,7 +7,7 @@
 namespace wharf::txn {
 namespace {
 
-constexpr size_t idle_sessions_max = 256;
+constexpr size_t idle_workspaces_max = 256;
 constexpr size_t beats_bytes = 64;
 
 }  // namespace
@@ -17,33 +17,33 @@ Engine::Engine(const std::string& path, const Options& options)
     : pager_(path, options),
       claims_(pager_, pager_.shared_area().subspan(beats_bytes)),
       upkeep_(pager_, *reinterpret_cast<platform::Counter*>(pager_.shared_area().data())) {
-  idle_.reserve(idle_sessions_max);
+  idle_.reserve(idle_workspaces_max);
 }
 
 Engine::~Engine() {
   delete spare_.load();
 }
 
-void Engine::ReturnSession::operator()(Session* session) const noexcept {
-  session->end();
-  if (engine->spare_.compare_exchange(nullptr, session)) return;
-  std::unique_ptr<Session> owned(session);
+void Engine::ReturnWorkspace::operator()(Workspace* workspace) const noexcept {
+  workspace->end();
+  if (engine->spare_.compare_exchange(nullptr, workspace)) return;
+  std::unique_ptr<Workspace> owned(workspace);
   const std::lock_guard lock(engine->mutex_);
-  if (engine->idle_.size() < idle_sessions_max) engine->idle_.push_back(std::move(owned));
+  if (engine->idle_.size() < idle_workspaces_max) engine->idle_.push_back(std::move(owned));
 }
 
-Engine::SessionPtr Engine::session() {
-  Session* spare = spare_.load();
+Engine::WorkspacePtr Engine::workspace() {
+  Workspace* spare = spare_.load();
   if (spare != nullptr && spare_.compare_exchange(spare, nullptr)) return {spare, {this}};
   {
     const std::lock_guard lock(mutex_);
     if (!idle_.empty()) {
-      SessionPtr session(idle_.back().release(), {this});
+      WorkspacePtr workspace(idle_.back().release(), {this});
       idle_.pop_back();
-      return session;
+      return workspace;
     }
   }
-  return {std::make_unique<Session>(pager_).release(), {this}};
+  return {std::make_unique<Workspace>(pager_).release(), {this}};
 }
 
 void Engine::check_writable() const {
@@ -51,23 +51,23 @@ void Engine::check_writable() const {
   fail(Errc::read_only, pager_.path(), "this handle is read-only; open one without Options::read_only");
 }
 
-Engine::SessionPtr Engine::begin_snapshot() {
-  SessionPtr result = session();
+Engine::WorkspacePtr Engine::begin_snapshot() {
+  WorkspacePtr result = workspace();
   result->begin(Mode::reading, Start::durable);
   return result;
 }
 
-Engine::SessionPtr Engine::begin_writing() {
+Engine::WorkspacePtr Engine::begin_writing() {
   check_writable();
-  SessionPtr result = session();
+  WorkspacePtr result = workspace();
   const bool has_deferred = last_deferred_.load() > pager_.durable() && !planted("miss_own_deferred_commit");
   result->begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
   return result;
 }
 
-Engine::SessionPtr Engine::begin_exclusive(Sees sees) {
+Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   check_writable();
-  SessionPtr result = session();
+  WorkspacePtr result = workspace();
   result->lane().begin_exclusive(pager_.deadline());
   result->begin(Mode::exclusive, Start::ordered);
   if (sees == Sees::durable) await_read_durable(result->lane(), result->position());

@@ -5,28 +5,28 @@
 #include <vector>
 
 #include "txn/claims.h"
-#include "txn/session.h"
 #include "txn/upkeep.h"
+#include "txn/workspace.h"
 
 namespace wharf::txn {
 
 // Thread-safe. Like its Pager, it must be neither used nor destroyed in a forked child.
 class Engine {
  public:
-  // Ends the session's transaction, and keeps it for the next caller.
-  struct ReturnSession {
+  // Ends the workspace's transaction, and keeps it for the next caller.
+  struct ReturnWorkspace {
     Engine* engine;
-    void operator()(Session* session) const noexcept;
+    void operator()(Workspace* workspace) const noexcept;
   };
-  using SessionPtr = std::unique_ptr<Session, ReturnSession>;
+  using WorkspacePtr = std::unique_ptr<Workspace, ReturnWorkspace>;
 
   Engine(const std::string& path, const Options& options);
   ~Engine();
 
-  SessionPtr session();  // with no transaction begun
-  SessionPtr begin_snapshot();
-  SessionPtr begin_writing();
-  SessionPtr begin_exclusive(Sees sees);
+  WorkspacePtr workspace();  // with no transaction begun
+  WorkspacePtr begin_snapshot();
+  WorkspacePtr begin_writing();
+  WorkspacePtr begin_exclusive(Sees sees);
   void check_writable() const;
 
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers.
@@ -45,9 +45,9 @@ class Engine {
   Claims claims_;
   Upkeep upkeep_;
   platform::Atomic<Position> last_deferred_{};
-  platform::Atomic<Session*> spare_{};  // an idle session, which one thread gets without the mutex
+  platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without the mutex
   platform::Mutex mutex_;
-  std::vector<std::unique_ptr<Session>> idle_;  // under mutex_
+  std::vector<std::unique_ptr<Workspace>> idle_;  // under mutex_
 };
 
 }  // namespace wharf::txn

@@ -14,12 +14,13 @@ constexpr Nanos lost_time_before_priority = 5 * platform::millisecond;
 constexpr Nanos dear_work = 10 * platform::millisecond;
 
 // A generous guess at what committing takes.
-Nanos commit_allowance(Session& session) {
+Nanos commit_allowance(Workspace& workspace) {
   constexpr Nanos per_row = 20 * platform::microsecond;
   constexpr Nanos per_read = 2 * platform::microsecond;
   constexpr Nanos per_byte = 20;
-  return static_cast<Nanos>(session.writes().row_count() * per_row + session.reads().keys.size() * per_read +
-                            session.writes().totals().bytes * per_byte);
+  return static_cast<Nanos>(workspace.writes().row_count() * per_row +
+                            workspace.reads().keys.size() * per_read +
+                            workspace.writes().totals().bytes * per_byte);
 }
 
 // One transaction's standing against others, over all its attempts.
@@ -38,18 +39,18 @@ class Contender {
   }
 
   // Returns when it is time for the next attempt.
-  void lost(Session& session, Nanos started_at, Nanos body_time) {
+  void lost(Workspace& workspace, Nanos started_at, Nanos body_time) {
     if (conflicts_++ == 0) first_started_at_ = started_at;
     // The shortest run, because a longer one may have been paused.
     body_time_ = std::min(body_time_, body_time);
     if (claim_ && !engine_.claims().holds(*claim_)) ++expiries_;
 
-    const Nanos allowance = commit_allowance(session);
+    const Nanos allowance = commit_allowance(workspace);
     const bool starving = conflicts_ >= conflicts_before_priority &&
                           platform::now() - first_started_at_ >= lost_time_before_priority;
     if (planted("no_priority")) return;
     if (starving || allowance >= dear_work || sometimes("txn.early_priority")) {
-      take_priority(session, duration(allowance));
+      take_priority(workspace, duration(allowance));
     }
   }
 
@@ -60,18 +61,18 @@ class Contender {
     return std::min(result, Claims::duration_max);
   }
 
-  void take_priority(Session& session, Nanos duration) {
+  void take_priority(Workspace& workspace, Nanos duration) {
     Claims& claims = engine_.claims();
     const Deadline deadline = engine_.pager().deadline();
-    session.lane().unpin();
-    claim_ = claims.claim(session.reads(), began_at_, duration, claim_);
-    if (claims.await_elders(session.writes(), rank(), deadline)) {
+    workspace.lane().unpin();
+    claim_ = claims.claim(workspace.reads(), began_at_, duration, claim_);
+    if (claims.await_elders(workspace.writes(), rank(), deadline)) {
       if (claim_) claim_ = claims.renew(*claim_);
-      if (!claim_) claim_ = claims.claim(session.reads(), began_at_, duration, std::nullopt);
+      if (!claim_) claim_ = claims.claim(workspace.reads(), began_at_, duration, std::nullopt);
     }
     // An empty commit waits out one that entered the serial section before the claim was there to see.
     if (claim_ && duration > Claims::duration_min) {
-      session.lane().commit([](PageEditor& /*pages*/) { return true; }, engine_.pager().deadline());
+      workspace.lane().commit([](PageEditor& /*pages*/) { return true; }, engine_.pager().deadline());
     }
     reached("txn.has_priority");
   }
@@ -87,34 +88,34 @@ class Contender {
 
 }  // namespace
 
-Position update(Engine& engine, Session& session, const std::function<bool()>& body, Wait wait) {
-  session.begin(Mode::writing, Start::ordered);
-  Contender contender(engine, session.position());
-  for (;; session.begin(Mode::writing, Start::ordered)) {
+Position update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait) {
+  workspace.begin(Mode::writing, Start::ordered);
+  Contender contender(engine, workspace.position());
+  for (;; workspace.begin(Mode::writing, Start::ordered)) {
     const Nanos started_at = platform::now();
     std::exception_ptr thrown;
     try {
-      if (!body()) session.forget();
+      if (!body()) workspace.forget();
     } catch (...) {
       if (engine.inherited()) throw;
       thrown = std::current_exception();
     }
     if (thrown) {
       contender.withdraw();
-      complete(engine, session, {.position = session.position()}, Wait::until_durable);
+      complete(engine, workspace, {.position = workspace.position()}, Wait::until_durable);
       std::rethrow_exception(thrown);
     }
 
     const Nanos body_time = platform::now() - started_at;
-    if (const auto ordered = order(engine, session, contender.rank())) {
+    if (const auto ordered = order(engine, workspace, contender.rank())) {
       contender.withdraw();
-      return complete(engine, session, *ordered, wait);
+      return complete(engine, workspace, *ordered, wait);
     }
     const Deadline deadline = engine.pager().deadline();
     if (deadline.interrupted()) {
       fail(Errc::interrupted, engine.pager().path(), "interrupted between attempts; nothing was committed");
     }
-    contender.lost(session, started_at, body_time);
+    contender.lost(workspace, started_at, body_time);
   }
 }
 

@@ -5,8 +5,8 @@
 
 namespace wharf::txn {
 
-// Begins a transaction on the session before each call of `body`. A body that returns false has rolled
+// Begins a transaction on the workspace before each call of `body`. A body that returns false has rolled
 // it back.
-Position update(Engine& engine, Session& session, const std::function<bool()>& body, Wait wait);
+Position update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait);
 
 }  // namespace wharf::txn

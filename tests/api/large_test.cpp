@@ -101,7 +101,7 @@ TEST_F(Large, ItsAddsDoNotConflictWithOthersMadeMeanwhile) {
   Transaction transaction = db().begin();
   change(transaction);
   for (const char* key : {"early", "late", "alone"}) transaction.add(table_, key, 1);
-  at_step("txn.staged_slice", adds("early"));
+  at_step("txn.wrote_batch_slice", adds("early"));
   at_step("txn.before_publish", adds("late"));
   transaction.commit();
   Snapshot snapshot = db().snapshot();

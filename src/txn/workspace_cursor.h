@@ -1,14 +1,14 @@
 // A cursor in a transaction: it sees the transaction's writes, and notes the keys that it covers.
 #pragma once
 
-#include "txn/session.h"
+#include "txn/workspace.h"
 
 namespace wharf::txn {
 
 // Its methods do what Cursor's do. It must be destroyed before its transaction commits or ends.
-class SessionCursor final : private tree::LeafObserver {
+class WorkspaceCursor final : private tree::LeafObserver {
  public:
-  SessionCursor(Session& session, Table table, Range range);
+  WorkspaceCursor(Workspace& workspace, Table table, Range range);
 
   bool seek(Bytes key);
   bool seek_before(std::optional<Bytes> key);  // no key lies past the end
@@ -29,9 +29,9 @@ class SessionCursor final : private tree::LeafObserver {
   bool step_with_care(Direction direction);
   bool start_at(std::optional<Bytes> key, Direction direction, bool same_read);
   bool arrive(bool on_row);
-  Read& read() { return session_.reads().keys[read_index_]; }
+  Read& read() { return workspace_.reads().keys[read_index_]; }
 
-  Session& session_;
+  Workspace& workspace_;
   Table table_;
   Range range_;
   const Shape& shape_;

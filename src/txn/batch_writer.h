@@ -3,20 +3,20 @@
 
 #include <map>
 
-#include "txn/session.h"
 #include "txn/slices.h"
+#include "txn/workspace.h"
 
 namespace wharf::txn {
 
-// An add is staged as a put of its sum at the session's snapshot, and noted as a counter read. Whoever
-// validates those reads has each changed one staged again, so adds do not conflict.
-class Staging {
+// An add is written as a put of its sum at the workspace's snapshot, and noted as a counter read. Whoever
+// validates those reads has each changed one written again, so adds do not conflict.
+class BatchWriter {
  public:
-  explicit Staging(Session& session) : session_(session), slicer_(session.pager()) {}
+  explicit BatchWriter(Workspace& workspace) : workspace_(workspace), slicer_(workspace.pager()) {}
 
   // Writes the batch. Returns false if the transaction turned out on the way to have a conflict.
   bool build();
-  // Moves the session's snapshot forward, with the counters. Returns false on a conflict.
+  // Moves the workspace's snapshot forward, with the counters. Returns false on a conflict.
   bool catch_up();
 
   // Makes the batch visible, within the commit that has validated the transaction at `now`.
@@ -50,7 +50,7 @@ class Staging {
   uint64_t amount_of(const Read& counter) const;
   void put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const;
 
-  Session& session_;
+  Workspace& workspace_;
   Slicer slicer_;
   Batch batch_;
   std::vector<Sum> sums_;  // of every add, in order

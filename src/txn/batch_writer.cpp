@@ -1,4 +1,4 @@
-#include "txn/staging.h"
+#include "txn/batch_writer.h"
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
@@ -25,47 +25,47 @@ bool take_step(const Slice& pages, uint32_t& steps) {
 
 }  // namespace
 
-void Staging::prepare_sums() {
-  for (const auto& [id, table] : session_.writes().tables()) {
+void BatchWriter::prepare_sums() {
+  for (const auto& [id, table] : workspace_.writes().tables()) {
     if (table.dropped) continue;
     for (const auto& [key, write] : table.rows) {
       if (write.kind != Write::Kind::add) continue;
-      sums_.push_back(session_.sum(id, key, write.amount, Read::Kind::counter));
+      sums_.push_back(workspace_.sum(id, key, write.amount, Read::Kind::counter));
     }
   }
 }
 
-bool Staging::build() {
-  const WriteSet& writes = session_.writes();
+bool BatchWriter::build() {
+  const WriteSet& writes = workspace_.writes();
   prepare_sums();
-  Progress done{.batch = {.owner = session_.pager().incarnation()},
+  Progress done{.batch = {.owner = workspace_.pager().incarnation()},
                 .name = writes.names().begin(),
                 .table = writes.tables().begin()};
   for (uint32_t slices = 1; done.table != writes.tables().end(); ++slices) {
     Progress next;
-    slicer_.commit(session_.lane(), [&](Slice& pages) { write_slice(pages, next = done); });
+    slicer_.commit(workspace_.lane(), [&](Slice& pages) { write_slice(pages, next = done); });
     hidden_ids_.insert(hidden_ids_.end(), next.new_ids.begin(), next.new_ids.end());
     rows_roots_.insert(next.rows_roots.begin(), next.rows_roots.end());
     done = std::move(next);
     done.steps = 0;
     done.new_ids.clear();
     done.rows_roots.clear();
-    reached("txn.staged_slice");
-    if (slices % slices_per_advance == 0 && !session_.advance(stale_counters_)) return false;
+    reached("txn.wrote_batch_slice");
+    if (slices % slices_per_advance == 0 && !workspace_.advance(stale_counters_)) return false;
   }
   batch_ = done.batch;
   return true;
 }
 
-Hidden Staging::new_tree(Slice& pages, Progress& at) const {
+Hidden BatchWriter::new_tree(Slice& pages, Progress& at) const {
   const tree::HiddenTree hidden = tree::add_hidden(pages, tree::create_tree(pages), at.batch.owner);
   at.new_ids.push_back(hidden.id);
   at.steps += new_tree_steps;
   return {.id = hidden.id, .root = hidden.root};
 }
 
-void Staging::write_slice(Slice& pages, Progress& at) const {
-  const WriteSet& writes = session_.writes();
+void BatchWriter::write_slice(Slice& pages, Progress& at) const {
+  const WriteSet& writes = workspace_.writes();
   if (at.batch.directory.root == 0) at.batch.directory = new_tree(pages, at);
   if (at.batch.names_root == 0 && !writes.names().empty()) {
     const Hidden names = new_tree(pages, at);
@@ -84,7 +84,7 @@ void Staging::write_slice(Slice& pages, Progress& at) const {
 }
 
 // Goes on to the next table, unless the slice is full first.
-void Staging::write_table(Slice& pages, Progress& at) const {
+void BatchWriter::write_table(Slice& pages, Progress& at) const {
   const auto& [id, table] = *at.table;
   if (table.drops_committed_table()) {
     if (!take_step(pages, at.steps)) return;
@@ -110,7 +110,7 @@ void Staging::write_table(Slice& pages, Progress& at) const {
   ++at.table;
 }
 
-void Staging::start_layer(Slice& pages, Progress& at) const {
+void BatchWriter::start_layer(Slice& pages, Progress& at) const {
   const auto& [id, table] = *at.table;
   at.layer.rows = new_tree(pages, at);
   if (!table.erased.empty()) at.layer.erased = new_tree(pages, at);
@@ -120,7 +120,7 @@ void Staging::start_layer(Slice& pages, Progress& at) const {
   at.rows_roots.emplace_back(id, at.layer.rows.root);
 }
 
-void Staging::write_rows(Slice& pages, Progress& at) const {
+void BatchWriter::write_rows(Slice& pages, Progress& at) const {
   const TableWrites& table = at.table->second;
   tree::Writer writer(pages, at.layer.rows.root);
   while (at.row != table.rows.end() && take_step(pages, at.steps)) {
@@ -146,26 +146,26 @@ void Staging::write_rows(Slice& pages, Progress& at) const {
   }
 }
 
-uint64_t Staging::amount_of(const Read& counter) const {
-  return session_.writes().find(counter.table)->rows.at(counter.begin).amount;
+uint64_t BatchWriter::amount_of(const Read& counter) const {
+  return workspace_.writes().find(counter.table)->rows.at(counter.begin).amount;
 }
 
-void Staging::put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const {
-  reached("txn.restaged_counter");
-  if (planted("stale_staged_counter")) return;
+void BatchWriter::put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const {
+  reached("txn.rewrote_batch_counter");
+  if (planted("stale_batch_counter")) return;
   tree::Writer(pages, rows_roots_.at(counter.table)).put(counter.begin, sum.bytes());
 }
 
-bool Staging::catch_up() {
-  if (!session_.advance(stale_counters_)) return false;
-  const std::vector<Read>& reads = session_.reads().keys;
+bool BatchWriter::catch_up() {
+  if (!workspace_.advance(stale_counters_)) return false;
+  const std::vector<Read>& reads = workspace_.reads().keys;
   sums_.clear();
   for (const size_t index : stale_counters_) {
     const Read& counter = reads[index];
-    sums_.push_back(session_.sum(counter.table, counter.begin, amount_of(counter), std::nullopt));
+    sums_.push_back(workspace_.sum(counter.table, counter.begin, amount_of(counter), std::nullopt));
   }
   for (size_t done = 0, next = 0; done < sums_.size(); done = next) {
-    slicer_.commit(session_.lane(), [&](Slice& pages) {
+    slicer_.commit(workspace_.lane(), [&](Slice& pages) {
       uint32_t steps = 0;
       for (next = done; next < sums_.size() && take_step(pages, steps); ++next) {
         put_counter(pages, reads[stale_counters_[next]], sums_[next]);
@@ -176,13 +176,13 @@ bool Staging::catch_up() {
   return true;
 }
 
-void Staging::publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters) {
+void BatchWriter::publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters) {
   for (const size_t index : changed_counters) {
-    const Read& counter = session_.reads().keys[index];
+    const Read& counter = workspace_.reads().keys[index];
     const tree::Found found = find_committed(pages, now.shape(counter.table), counter.begin);
     put_counter(pages, counter, Sum(pages, found.value, amount_of(counter)));
   }
-  const uint64_t table_count = now.catalog.table_count(pages) + session_.writes().totals().tables_added;
+  const uint64_t table_count = now.catalog.table_count(pages) + workspace_.writes().totals().tables_added;
   check_table_count(pages.path(), table_count);
   batch_.table_count = table_count;
 

@@ -15,12 +15,12 @@ enum class Mode {
 
 // It is used again and again, so that its lane, its cached shapes and its memory stay warm. Its methods
 // check their arguments; those named like Transaction's do what they do.
-class Session {
+class Workspace {
  public:
   // With more reads, `advance` indexes them by leaf.
   static constexpr size_t unindexed_reads_max = 1000;
 
-  explicit Session(Pager& pager);
+  explicit Workspace(Pager& pager);
 
   // Starts a transaction, in place of any earlier one.
   void begin(Mode mode, Start start);

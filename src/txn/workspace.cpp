@@ -1,4 +1,4 @@
-#include "txn/session.h"
+#include "txn/workspace.h"
 
 #include <set>
 
@@ -24,21 +24,21 @@ void check_table_count(std::string_view path, uint64_t count) {
        " tables (limits::tables_max); drop some first");
 }
 
-Session::Session(Pager& pager)
+Workspace::Workspace(Pager& pager)
     : pager_(pager),
       lane_(pager.lane()),
       key_bytes_max_(tree::key_bytes_max(pager.body_bytes())),
-      // Far from other sessions' ids, so that another transaction's savepoint is refused.
+      // Far from other workspaces' ids, so that another transaction's savepoint is refused.
       last_savepoint_(platform::random_u64() >> 1) {}
 
-void Session::begin(Mode mode, Start start) {
+void Workspace::begin(Mode mode, Start start) {
   forget();
   mode_ = mode;
   position_ = lane_->pin(start);
   catalog_->refresh(*lane_);
 }
 
-void Session::forget() noexcept {
+void Workspace::forget() noexcept {
   found_leaf_ = {};
   if (found_bytes_.capacity() > kept_buffer_bytes) std::string().swap(found_bytes_);
   if (mode_ == Mode::reading) return;
@@ -46,14 +46,14 @@ void Session::forget() noexcept {
   reads_.clear();
 }
 
-void Session::end() noexcept {
+void Workspace::end() noexcept {
   forget();
   lane_->end_exclusive();  // whatever the mode: beginning may have failed half-way
   mode_ = Mode::reading;
   lane_->unpin();
 }
 
-const Shape& Session::open(Table table) {
+const Shape& Workspace::open(Table table) {
   static constexpr Shape uncommitted;
   if (const TableWrites* written = writes_.find(table.id)) {
     if (written->dropped) fail_no_such_table(pager_.path(), table);
@@ -65,28 +65,28 @@ const Shape& Session::open(Table table) {
   return shape;
 }
 
-void Session::check_key(Bytes key) const {
+void Workspace::check_key(Bytes key) const {
   if (key.size() > key_bytes_max_) tree::check_row_size(*lane_, key.size(), 0);
 }
 
-void Session::check_room(uint64_t more_bytes) const {
+void Workspace::check_room(uint64_t more_bytes) const {
   if (writes_.totals().bytes + more_bytes <= limits::transaction_bytes_max) return;
   fail(Errc::limit_exceeded, pager_.path(), "a transaction writes at most ", limits::transaction_bytes_max,
        " bytes (limits::transaction_bytes_max); split it, or use a bulk load");
 }
 
-tree::Found Session::find_noted(uint64_t table, const Shape& shape, Bytes key, Read::Kind kind) {
+tree::Found Workspace::find_noted(uint64_t table, const Shape& shape, Bytes key, Read::Kind kind) {
   return find_committed(*lane_, shape, key, notes_reads() ? &reads_.add(table, kind, key) : nullptr);
 }
 
-Sum Session::sum(uint64_t table, Bytes key, uint64_t amount, std::optional<Read::Kind> noted_as) {
+Sum Workspace::sum(uint64_t table, Bytes key, uint64_t amount, std::optional<Read::Kind> noted_as) {
   const Shape& shape = view().shape(table);
   const tree::Found found =
       noted_as ? find_noted(table, shape, key, *noted_as) : find_committed(*lane_, shape, key);
   return {*lane_, found.value, amount};
 }
 
-std::optional<tree::Value> Session::find(Table table, Bytes key) {
+std::optional<tree::Value> Workspace::find(Table table, Bytes key) {
   check_key(key);
   const Shape& shape = open(table);
   if (const TableWrites* written = writes_.find(table.id)) {
@@ -104,7 +104,7 @@ std::optional<tree::Value> Session::find(Table table, Bytes key) {
   return found.value;
 }
 
-std::optional<std::string> Session::get(Table table, Bytes key) {
+std::optional<std::string> Workspace::get(Table table, Bytes key) {
   const auto value = find(table, key);
   if (!value) return std::nullopt;
   if (!value->is_large()) return std::string(value->local);
@@ -113,24 +113,24 @@ std::optional<std::string> Session::get(Table table, Bytes key) {
   return bytes;
 }
 
-std::optional<Bytes> Session::peek(Table table, Bytes key) {
+std::optional<Bytes> Workspace::peek(Table table, Bytes key) {
   const auto value = find(table, key);
   if (!value) return std::nullopt;
   return tree::read_value(*lane_, *value, found_bytes_);
 }
 
-void Session::copy_into(const tree::Value& value, ValueSink& sink) {
+void Workspace::copy_into(const tree::Value& value, ValueSink& sink) {
   char* const bytes = sink.allocate(value.size());
   if (value.size() != 0) tree::copy_value(*lane_, value, {bytes, value.size()});
 }
 
-bool Session::get_into(Table table, Bytes key, ValueSink& sink) {
+bool Workspace::get_into(Table table, Bytes key, ValueSink& sink) {
   const auto value = find(table, key);
   if (value) copy_into(*value, sink);
   return value.has_value();
 }
 
-std::optional<Table> Session::find_table(Bytes name) {
+std::optional<Table> Workspace::find_table(Bytes name) {
   tree::check_table_name(*lane_, name);
   uint64_t table = 0;
   if (const auto written = writes_.names().find(name); written != writes_.names().end()) {
@@ -142,7 +142,7 @@ std::optional<Table> Session::find_table(Bytes name) {
   return table == 0 ? std::nullopt : std::optional(Table{table});
 }
 
-std::vector<std::string> Session::table_names() {
+std::vector<std::string> Workspace::table_names() {
   std::vector<std::string> committed = catalog_->names(*lane_);
   if (notes_reads()) reads_.listing = committed;
   std::set<Bytes> names(committed.begin(), committed.end());
@@ -156,14 +156,14 @@ std::vector<std::string> Session::table_names() {
   return {names.begin(), names.end()};
 }
 
-void Session::put(Table table, Bytes key, Bytes value) {
+void Workspace::put(Table table, Bytes key, Bytes value) {
   tree::check_row_size(*lane_, key.size(), value.size());
   check_room(key.size() + value.size());
   open(table);
   writes_.put(table.id, key, value);
 }
 
-void Session::erase(Table table, Bytes key) {
+void Workspace::erase(Table table, Bytes key) {
   check_key(key);
   check_room(key.size());
   open(table);
@@ -171,12 +171,12 @@ void Session::erase(Table table, Bytes key) {
 }
 
 // A bound that is no longer than a key and has the same keys on each side, unless all are before it.
-std::optional<std::string> Session::storable_bound(Bytes bound) const {
+std::optional<std::string> Workspace::storable_bound(Bytes bound) const {
   if (bound.size() <= key_bytes_max_) return std::string(bound);
   return prefix_end(bound.substr(0, key_bytes_max_));
 }
 
-void Session::erase(Table table, const Range& range) {
+void Workspace::erase(Table table, const Range& range) {
   open(table);
   const auto begin = storable_bound(range.begin);
   const auto end = range.end ? storable_bound(*range.end) : std::nullopt;
@@ -185,7 +185,7 @@ void Session::erase(Table table, const Range& range) {
   writes_.erase(table.id, KeyRange{*begin, end});
 }
 
-void Session::add(Table table, Bytes key, uint64_t amount) {
+void Workspace::add(Table table, Bytes key, uint64_t amount) {
   check_key(key);
   check_room(key.size() + counter_bytes);
   open(table);
@@ -193,7 +193,7 @@ void Session::add(Table table, Bytes key, uint64_t amount) {
 }
 
 // The id is needed before the commit, and a counter would make creations conflict. Hence a random one.
-Table Session::create_table(Bytes name) {
+Table Workspace::create_table(Bytes name) {
   if (const auto existing = find_table(name)) return *existing;
   check_table_count(pager_.path(), catalog_->table_count(*lane_) + writes_.totals().tables_added + 1);
   Table table;
@@ -202,7 +202,7 @@ Table Session::create_table(Bytes name) {
   return table;
 }
 
-void Session::drop_table(Table table) {
+void Workspace::drop_table(Table table) {
   if (open(table).exists()) {
     writes_.drop_table(table.id, catalog_->name_of(*lane_, table.id));
   } else {
@@ -210,18 +210,18 @@ void Session::drop_table(Table table) {
   }
 }
 
-Savepoint Session::savepoint() {
+Savepoint Workspace::savepoint() {
   writes_.savepoint(++last_savepoint_);
   return {last_savepoint_};
 }
 
-void Session::rollback_to(Savepoint savepoint) {
+void Workspace::rollback_to(Savepoint savepoint) {
   if (writes_.rollback_to(savepoint.id)) return;
   fail(Errc::invalid_argument, pager_.path(),
        "the savepoint is not this transaction's, or was undone by a rollback to an earlier one");
 }
 
-bool Session::advance(std::vector<size_t>& changed_counters) {
+bool Workspace::advance(std::vector<size_t>& changed_counters) {
   found_leaf_ = {};
   if (!reads_.by_leaf && (reads_.keys.size() > unindexed_reads_max || sometimes("txn.index_reads"))) {
     reads_.index_by_leaf();
@@ -245,7 +245,7 @@ bool Session::advance(std::vector<size_t>& changed_counters) {
   return true;
 }
 
-Catalog& Session::catalog_for(PageEditor& pages) {
+Catalog& Workspace::catalog_for(PageEditor& pages) {
   if (lane_->unchanged_since(tree::root_page, position_)) return *catalog_;
   later_catalog_->refresh(pages);
   return *later_catalog_;

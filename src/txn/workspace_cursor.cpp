@@ -1,4 +1,4 @@
-#include "txn/session_cursor.h"
+#include "txn/workspace_cursor.h"
 
 namespace wharf::txn {
 namespace {
@@ -9,34 +9,34 @@ constexpr size_t stretch_leaves = 4;
 
 }  // namespace
 
-SessionCursor::SessionCursor(Session& session, Table table, Range range)
-    : session_(session),
+WorkspaceCursor::WorkspaceCursor(Workspace& workspace, Table table, Range range)
+    : workspace_(workspace),
       table_(table),
       range_(std::move(range)),
-      shape_(session.open(table)),
-      writable_(session.mode() != Mode::reading),
-      notes_(session.notes_reads() && shape_.exists()),
-      merged_(session.lane(), shape_, view_of(range_), notes_ ? this : nullptr) {}
+      shape_(workspace.open(table)),
+      writable_(workspace.mode() != Mode::reading),
+      notes_(workspace.notes_reads() && shape_.exists()),
+      merged_(workspace.lane(), shape_, view_of(range_), notes_ ? this : nullptr) {}
 
-void SessionCursor::entered(const PageRef& leaf) {
+void WorkspaceCursor::entered(const PageRef& leaf) {
   read().served_by(leaf.id());
 }
 
-bool SessionCursor::seek(Bytes key) {
+bool WorkspaceCursor::seek(Bytes key) {
   start_ = std::max<Bytes>(key, range_.begin);  // a copy, since `key` may be the current row's
   return start_at(start_, Direction::forward, false);
 }
 
-bool SessionCursor::seek_before(std::optional<Bytes> key) {
+bool WorkspaceCursor::seek_before(std::optional<Bytes> key) {
   if (range_.end && (!key || *key > *range_.end)) key = *range_.end;
   if (key) key = start_ = *key;
   return start_at(key, Direction::backward, false);
 }
 
-bool SessionCursor::step_with_care(Direction direction) {
+bool WorkspaceCursor::step_with_care(Direction direction) {
   const bool leaves_enough = notes_ && read().leaves.size() >= stretch_leaves + 2 * shape_.layer_count;
   const bool same_read = direction == merged_.direction() && !leaves_enough;
-  if (same_read && writes_version_ == session_.writes().version()) {
+  if (same_read && writes_version_ == workspace_.writes().version()) {
     valid_ = false;
     return arrive(merged_.step());
   }
@@ -45,20 +45,20 @@ bool SessionCursor::step_with_care(Direction direction) {
   return start_at(start_, direction, same_read);
 }
 
-bool SessionCursor::start_at(std::optional<Bytes> key, Direction direction, bool same_read) {
+bool WorkspaceCursor::start_at(std::optional<Bytes> key, Direction direction, bool same_read) {
   valid_ = false;
-  if (writable_) session_.open(table_);
-  writes_version_ = session_.writes().version();
+  if (writable_) workspace_.open(table_);
+  writes_version_ = workspace_.writes().version();
   if (notes_ && !same_read) {
-    read_index_ = session_.reads().keys.size();
-    session_.reads().add(table_.id, key ? Read::Kind::bounded : Read::Kind::unbounded, key.value_or(""));
+    read_index_ = workspace_.reads().keys.size();
+    workspace_.reads().add(table_.id, key ? Read::Kind::bounded : Read::Kind::unbounded, key.value_or(""));
     read().end = read().begin;
   }
-  return arrive(merged_.seek(key, direction, session_.writes().find(table_.id)));
+  return arrive(merged_.seek(key, direction, workspace_.writes().find(table_.id)));
 }
 
 // Stretches the read to the row reached, or to the edge of the range if there was none.
-bool SessionCursor::arrive(bool on_row) {
+bool WorkspaceCursor::arrive(bool on_row) {
   if (!notes_) return valid_ = on_row;
   Read& covered = read();
   if (merged_.direction() == Direction::backward) {
@@ -73,16 +73,17 @@ bool SessionCursor::arrive(bool on_row) {
   return valid_ = on_row;
 }
 
-Bytes SessionCursor::value() {
+Bytes WorkspaceCursor::value() {
   const Write* write = merged_.buffered();
-  if (write == nullptr) return tree::read_value(session_.lane(), merged_.stored(), value_bytes_);
+  if (write == nullptr) return tree::read_value(workspace_.lane(), merged_.stored(), value_bytes_);
   if (write->kind == Write::Kind::put) return write->value;
-  value_bytes_ = session_.sum(table_.id, key(), write->amount, std::nullopt).bytes();
+  value_bytes_ = workspace_.sum(table_.id, key(), write->amount, std::nullopt).bytes();
   return value_bytes_;
 }
 
-void SessionCursor::value_into(ValueSink& sink) {
-  session_.copy_into(merged_.buffered() == nullptr ? merged_.stored() : tree::Value{.local = value()}, sink);
+void WorkspaceCursor::value_into(ValueSink& sink) {
+  workspace_.copy_into(merged_.buffered() == nullptr ? merged_.stored() : tree::Value{.local = value()},
+                       sink);
 }
 
 }  // namespace wharf::txn
