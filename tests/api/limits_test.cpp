@@ -1,0 +1,91 @@
+// The stated limits, at the default geometry.
+#include "wharf/limits.h"
+
+#include <sys/resource.h>
+
+#include "api/fixture.h"
+#include "pager/pager.h"
+#include "tree/space.h"
+
+namespace wharf::test {
+namespace {
+
+using Limits = Api;
+
+TEST_F(Limits, FourThousandHandlesAreOpenAtOnceAndEachCommits) {
+  constexpr int processes = 32;
+  constexpr int handles_each = 128;
+  const auto count = [&](Database& handle) {
+    handle.update([&](Transaction& transaction) { transaction.add(table_, "count", 1); });
+  };
+  std::vector<std::unique_ptr<Child>> children;
+  for (int process = 0; process < processes; ++process) {
+    children.push_back(std::make_unique<Child>([&] {
+      rlimit files{};
+      getrlimit(RLIMIT_NOFILE, &files);
+      files.rlim_cur = files.rlim_max;
+      setrlimit(RLIMIT_NOFILE, &files);
+      std::vector<Database> handles;
+      while (handles.size() < handles_each) count(handles.emplace_back(Database::open(path())));
+      raise(SIGSTOP);
+    }));
+    ASSERT_TRUE(children.back()->stopped());
+  }
+  EXPECT_EQ(db().attachments().size(), processes * handles_each + 1);
+  db().update([&](Transaction& transaction) {
+    EXPECT_EQ(counter_in(transaction, table_, "count"), processes * handles_each);
+  });
+}
+
+TEST_F(Limits, PastTheLastSlotOnlyThatCallFails) {
+  options_.geometry.cache_pages = 8;
+  reopen();
+  put("key", "value");
+  std::vector<Snapshot> snapshots;
+  EXPECT_THAT(
+      [&] {
+        while (snapshots.size() <= limits::slots_max) snapshots.push_back(db().snapshot());
+      },
+      FailsWith(Errc::limit_exceeded, "slots_max"));
+  EXPECT_GT(snapshots.size(), limits::slots_max - 8);
+  EXPECT_EQ(snapshots.back().get(table_, "key"), "value");
+  snapshots.clear();
+  put("key", "later");
+}
+
+// The file is sparse: all but its last pages are reserved and never written.
+TEST(Limit, RowsAtTheEndOfTheLargestFileSurviveAndTheNextPageIsRefused) {
+  const TempDir dir;
+  constexpr uint32_t pages_spare = 2000;
+  {
+    Pager pager(dir.file(), {});
+    const auto reserve = [&](PageEditor& pages) {
+      tree::allocate_page(pages);
+      tree::reserve_run(pages, limits::pages_max - pages_spare - tree::page_count(pages));
+      return true;
+    };
+    pager.lane()->commit(reserve, pager.deadline());
+  }
+  const Rows rows = numbered_rows(1000, 3000);
+  {
+    Database database = Database::open(dir.file());
+    const Table table = database.table("main");
+    database.update([&](Transaction& transaction) { put_all(transaction, table, rows); });
+    Snapshot old = database.snapshot();
+    database.update([&](Transaction& transaction) { transaction.put(table, key_of(0), "changed"); });
+    database.checkpoint();
+    EXPECT_TRUE(rows_of(old, table) == rows);
+    const auto too_much = [&](Transaction& transaction) {
+      transaction.put(table, "large", patterned(size_t{pages_spare} * 4096, 1));
+    };
+    EXPECT_THAT([&] { database.update(too_much); }, FailsWith(Errc::limit_exceeded, "grow past its limit"));
+    database.update([&](Transaction& transaction) { put_all(transaction, table, {*rows.begin()}); });
+  }
+  EXPECT_GT(std::filesystem::file_size(dir.file()), (limits::pages_max - pages_spare) * 4096);
+  Database database = Database::open(dir.file());
+  Snapshot snapshot = database.snapshot();
+  EXPECT_TRUE(rows_of(snapshot, database.table("main")) == rows);
+}
+
+}  // namespace
+}  // namespace wharf::test
