@@ -8,7 +8,7 @@ namespace {
 TEST(Lease, ADeadHolderIsReplacedWithinTwoSecondsHoweverMuchItAskedFor) {
   constexpr platform::Nanos patience = 100 * platform::millisecond;
   LeaseWord word{};
-  ASSERT_EQ(Lease(word, 0).try_take(patience, Lease::doublings_max, false), Lease::Attempt::taken);
+  ASSERT_EQ(Lease(word, 0).try_take(patience, Lease::doublings_max), Lease::Attempt::taken);
 
   const platform::Nanos wait = Lease(word, 1).wait_left(patience);
   EXPECT_GT(wait, patience);
