@@ -6,6 +6,7 @@
 #include "base/hooks.h"
 #include "log/record.h"
 #include "ops/backup_format.h"
+#include "ops/origin.h"
 #include "ops/pending_file.h"
 #include "pager/file_header.h"
 #include "pager/membership.h"
@@ -19,16 +20,6 @@ using platform::Access;
 using platform::File;
 
 constexpr int recoveries_max = 3;
-
-// Which backup a main file was restored from. It lies in page 0.
-struct Origin {
-  static constexpr uint64_t offset = 256;
-
-  uint64_t checksum;
-  uint64_t database_id;
-  Position position;
-  Position next_since;
-};
 
 // Nullopt unless the file came from a restore and nothing has been committed to it.
 std::optional<Origin> origin_of(const File& file, const FileHeader& header) {

@@ -169,11 +169,59 @@ void deep_trees(Plan& plan, Random& random) {
   plan.faults_max = 6;
 }
 
+void backups(Plan& plan, Random& random) {
+  plan.processes = random.pick({2, 3, 4});
+  plan.actions_per_round = std::min(plan.actions_per_round, 100);
+  plan.actions[back_up] = 12;
+  plan.actions[restore] = 6;
+  plan.actions[read_standby] = 2;
+  plan.actions[compact] = random.pick({0, 4});
+  plan.actions[bulk_load] = random.pick({0, 8});
+  plan.faults[Fault::cut_power] += 2;
+  plan.targets = {"backup.", "pending_file.", "txn.bulk"};
+}
+
+// Tables that swell and empty, so that there is always a tail to cut and a bulk load to write there again.
+void compaction(Plan& plan, Random& random) {
+  plan.processes = random.pick({1, 2, 3, 4});
+  plan.actions_per_round = std::min(plan.actions_per_round, 100);
+  plan.actions.set({{update, 12},
+                    {begin_and_commit, 12},
+                    {large_transaction, 3},
+                    {bulk_load, random.pick({2, 8})},
+                    {change_tables, 3},
+                    {read_everything, 3},
+                    {hold_snapshot, random.pick({0, 0, 4})},
+                    {checkpoint, 3},
+                    {compact, 10}});
+  plan.tables = random.pick({2, 3});
+  plan.keys = static_cast<Key>(random.scaled(30, 120));
+  plan.value_bytes_max = random.pick({400, 1500});
+  plan.options.geometry.cache_pages = random.pick({8, 512});
+  plan.faults[Fault::cut_power] += 2;
+  plan.faults[Fault::pause] += 8;
+  plan.faults_max = random.pick({4, 16});
+  plan.targets = random.one_in(2) ? std::vector<std::string_view>{"compact.before", "compact.claimed",
+                                                                  "compact.gave", "txn.bulk_synced"}
+                                  : std::vector<std::string_view>{"checkpoint.before_write"};
+}
+
+void waiting(Plan& plan, Random& random) {
+  plan.processes = random.pick({2, 3, 5});
+  plan.keys = random.pick({4, 16, 60});
+  plan.actions[wait_for_change] = 30;
+  plan.actions[compact] = random.pick({0, 2});
+  plan.targets = {"watch.", "flush.before_write"};
+}
+
 const std::map<std::string, void (*)(Plan&, Random&)> focuses{
-    {"opening", opening},           {"closing", closing},   {"recovery", recovery},
-    {"failing-disk", failing_disk}, {"sleepers", sleepers}, {"long-readers", long_readers},
-    {"contention", contention},     {"large", large},       {"full-disk", full_disk},
-    {"deep-trees", deep_trees}};
+    {"opening", opening},       {"closing", closing},
+    {"recovery", recovery},     {"failing-disk", failing_disk},
+    {"sleepers", sleepers},     {"long-readers", long_readers},
+    {"contention", contention}, {"large", large},
+    {"full-disk", full_disk},   {"deep-trees", deep_trees},
+    {"backups", backups},       {"compaction", compaction},
+    {"waiting", waiting}};
 
 }  // namespace
 

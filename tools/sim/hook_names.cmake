@@ -1,7 +1,5 @@
 # Writes OUTPUT, a header that lists the named steps and the planted bugs in the engine under SOURCE.
-# The operations in ops/ are not simulated.
 file(GLOB_RECURSE sources RELATIVE ${SOURCE} ${SOURCE}/*.cpp ${SOURCE}/*.h)
-list(FILTER sources EXCLUDE REGEX "^ops/")
 
 function(find_names result hooks)
   set(names)

@@ -44,6 +44,11 @@ enum class Action {
   checkpoint,
   reopen,
   inspect,
+  back_up,
+  restore,
+  read_standby,
+  compact,
+  wait_for_change,
   count
 };
 

@@ -23,6 +23,19 @@ struct Settings {
   bool trace = false;
 };
 
+// What the operators have made so far; see workload/operations.h.
+struct Backups {
+  struct Chain {
+    std::string bytes;  // a full backup and its increments
+    size_t length = 0;
+    Position next_since = 0;
+  };
+
+  Chain chain;
+  std::map<Position, Record*> records;
+  bool standby_exists = false;
+};
+
 class World {
  public:
   World(const Plan& chosen_plan, const Settings& chosen_settings, Counters& counters);
@@ -53,6 +66,7 @@ class World {
   Scheduler scheduler;
   FileSystem files;
   History history;
+  Backups backups;
   Injector injector;
   Process& director;  // starts the clients' processes; no fault touches it
 

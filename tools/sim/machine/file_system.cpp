@@ -1,6 +1,7 @@
 #include "machine/file_system.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/fail.h"
 
@@ -82,7 +83,30 @@ void FileSystem::unlock(int descriptor, uint64_t offset, uint64_t size) {
   locks_ = std::move(remaining);
 }
 
+void FileSystem::rename(const std::string& from, const std::string& to) {
+  Inode* moved = find(from);
+  INVARIANT(moved != nullptr);
+  renames_.push_back({moved, from, find(to)});
+  unlink(to);
+  moved->file.rename(to);
+}
+
+void FileSystem::unlink(const std::string& path) {
+  if (Inode* inode = find(path)) inode->linked = false;
+}
+
+void FileSystem::undo(const Rename& rename) {
+  unlink(rename.from);
+  rename.moved->file.rename(rename.from);
+  if (rename.replaced != nullptr) rename.replaced->linked = true;
+}
+
 void FileSystem::sync_directory() {
+  renames_.clear();
+  inodes_.remove_if([&](const Inode& inode) {
+    return !inode.linked &&
+           std::ranges::none_of(descriptions_, [&](const auto& open) { return open.second.inode == &inode; });
+  });
   for (Inode& inode : inodes_) inode.name_durable = inode.linked;
 }
 
@@ -93,6 +117,8 @@ void FileSystem::remove(const std::string& path) {
 
 void FileSystem::cut_power(Random& random) {
   INVARIANT(!in_use());
+  for (; !renames_.empty() && random.one_in(2); renames_.pop_back()) undo(renames_.back());
+  for (const Rename& kept : std::exchange(renames_, {})) kept.moved->name_durable = true;
   inodes_.remove_if(
       [&](const Inode& inode) { return !inode.linked || (!inode.name_durable && random.one_in(2)); });
   for (Inode& inode : inodes_) {

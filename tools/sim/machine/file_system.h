@@ -44,6 +44,8 @@ class FileSystem {
   void unlock(int descriptor, uint64_t offset, uint64_t size);
   bool blocked(int descriptor, uint64_t offset, uint64_t size, platform::LockKind kind);
 
+  void rename(const std::string& from, const std::string& to);
+  void unlink(const std::string& path);
   void sync_directory();
   void remove(const std::string& path);  // durably; it must not be open
   void cut_power(Random& random);        // nothing may be open
@@ -68,12 +70,21 @@ class FileSystem {
     platform::LockKind kind;
   };
 
+  // One that a power cut may undo, along with all later ones.
+  struct Rename {
+    Inode* moved;
+    std::string from;
+    Inode* replaced;
+  };
+
+  void undo(const Rename& rename);
   Inode& create(const std::string& name, bool mapped_for_writing);
   int describe(Inode& inode, Process& owner, bool writable);
 
   std::list<Inode> inodes_;
   std::map<int, Description> descriptions_;
   std::vector<Lock> locks_;
+  std::vector<Rename> renames_;
   int descriptors_used_ = 0;
   uint64_t identities_used_ = 0;
 };

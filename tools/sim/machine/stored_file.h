@@ -32,6 +32,7 @@ class StoredFile {
   ~StoredFile();
 
   const std::string& name() const { return name_; }
+  void rename(std::string name) { name_ = std::move(name); }
   bool mapped_for_writing() const { return mapped_for_writing_; }
   char* data() const { return data_; }
   uint64_t size() const { return size_; }

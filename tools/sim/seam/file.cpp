@@ -221,6 +221,16 @@ std::string resolve_path(const std::string& path) {
   return path;
 }
 
+void rename_file(const std::string& from, const std::string& to) {
+  World& world = enter("rename ", from, " to ", to);
+  maybe_fail(world, to, "rename");
+  world.files.rename(from, to);
+}
+
+void remove_file(const std::string& path) noexcept {
+  enter("remove ", path).files.unlink(path);
+}
+
 void sync_directory_of(const std::string& path) {
   World& world = enter("sync the directory");
   take_disk_time(world);

@@ -39,7 +39,8 @@ void copy_part(World& world, char* to, const char* from, size_t size) {
 void reached(const char* step) {
   World& world = World::current();
   world.trace("  ", step);
-  if (step == recovery_step) world.history.begin_epoch();
+  // A process that is attached already is opening the standby.
+  if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
   world.injector.at_named_step(step);
   world.step(Step::store);
 }

@@ -1,5 +1,7 @@
 #include "workload/client.h"
 
+#include "workload/operations.h"
+
 namespace wharf::sim {
 namespace {
 
@@ -11,21 +13,9 @@ struct ChangeOfMind {};  // thrown from the body of an update
 
 bool only_reads(Action action) {
   return action == Action::read || action == Action::read_everything || action == Action::hold_snapshot ||
-         action == Action::inspect;
+         action == Action::inspect || action == Action::back_up || action == Action::restore ||
+         action == Action::read_standby || action == Action::wait_for_change;
 }
-
-// Marks the process as one that others may have to wait for.
-class ExclusiveScope {
- public:
-  ExclusiveScope(Process& process, bool exclusive) : process_(process), count_(exclusive ? 1 : 0) {
-    process_.exclusive_transactions += count_;
-  }
-  ~ExclusiveScope() { process_.exclusive_transactions -= count_; }
-
- private:
-  Process& process_;
-  int count_;
-};
 
 }  // namespace
 
@@ -70,6 +60,7 @@ void Client::dispatch(Action action) {
   };
   const Body ordinary = [&](Writer& writer) { bodies_.read_and_write(writer); };
   const Body large = [&](Writer& writer) { bodies_.write_much(writer); };
+  Operations operations(world_, keys_, database_, attempt_);
   switch (action) {
     case Action::update:
     case Action::update_deferred:
@@ -100,6 +91,16 @@ void Client::dispatch(Action action) {
         world_.violate("stats has a durable position below ", position_text(known));
       }
       return;
+    case Action::back_up:
+      return operations.back_up();
+    case Action::restore:
+      return operations.restore_standby();
+    case Action::read_standby:
+      return operations.read_standby();
+    case Action::compact:
+      return operations.compact();
+    case Action::wait_for_change:
+      return operations.wait_for_change();
     case Action::reopen:
     case Action::count:
       return;

@@ -18,6 +18,19 @@ struct Attempt {
   uint64_t remembered_table = 0;  // an id from an earlier transaction
 };
 
+// Marks the process as one that others may have to wait for.
+class ExclusiveScope {
+ public:
+  ExclusiveScope(Process& process, bool exclusive) : process_(process), count_(exclusive ? 1 : 0) {
+    process_.exclusive_transactions += count_;
+  }
+  ~ExclusiveScope() { process_.exclusive_transactions -= count_; }
+
+ private:
+  Process& process_;
+  int count_;
+};
+
 // Returns only if the error is justified.
 void require_excuse(World& world, const Error& error, const Attempt& attempt);
 
