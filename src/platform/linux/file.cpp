@@ -223,6 +223,8 @@ void File::truncate(uint64_t size) const {
 // ones cannot.
 void File::allocate(uint64_t offset, uint64_t size) const {
   check_size_limit(path_, offset + size);
+  // An interrupted call may undo its work, as on tmpfs, so under a fast timer it would never finish.
+  const SignalsBlocked blocked;
   if (uninterrupted([&] { return fallocate(descriptor_, 0, as_offset(offset), as_offset(size)); }) == 0)
     return;
   if (errno != EOPNOTSUPP) fail_with(errno, path_, "reserve space");
