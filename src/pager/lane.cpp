@@ -67,13 +67,8 @@ void SlotLane::unpin() noexcept {
   if (std::exchange(pinned_, 0) != 0) slot_->snapshot.store(0);
 }
 
-void SlotLane::check_writable() const {
-  if (session_.options().read_only)
-    fail(Errc::read_only, path(), "this handle is read-only; open another to write");
-}
-
 void SlotLane::begin_exclusive(const Deadline& deadline) {
-  check_writable();
+  session_.check_writable();
   gate_.acquire(deadline);
   appender_.settled_head();  // so that a snapshot at Start::ordered is the newest there will be
 }
@@ -156,7 +151,7 @@ void SlotLane::make_room(const Deadline& deadline) {
 
 std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>& build,
                                          const Deadline& deadline) {
-  check_writable();
+  session_.check_writable();
   while (!session_.mark_in_use(appender_, deadline)) make_room(deadline);
   upkeep_.throttle(last_record_bytes_);
   const ScopeExit stop_waiting([&]() noexcept { gate_.stop_waiting(); });

@@ -42,7 +42,6 @@ class SlotLane final : public Lane {
   using Build = std::function<bool(PageEditor&)>;
   enum class Obstacle { none, declined, displaced, exclusive, staging_full, log_full };
 
-  void check_writable() const;
   void make_room(const Deadline& deadline);
   void take_turn(uint32_t displacements);
   Obstacle draft(const Build& build, Head& head);

@@ -91,6 +91,10 @@ const Options& Pager::options() const {
   return state_->session.options();
 }
 
+void Pager::check_writable() const {
+  state_->session.check_writable();
+}
+
 uint32_t Pager::body_bytes() const {
   return state_->session.page_bytes() - sizeof(PageHeader);
 }
@@ -120,8 +124,7 @@ void Pager::await_commit_after(Position position, platform::Nanos longest) {
 }
 
 void Pager::checkpoint(const Deadline& deadline) {
-  if (options().read_only)
-    fail(Errc::read_only, path(), "this handle is read-only; open another to checkpoint");
+  check_writable();
   state_->upkeep.checkpoint(deadline);
 }
 
@@ -141,7 +144,7 @@ bool Pager::alive(Incarnation incarnation) const {
   return state_->session.region().alive(incarnation);
 }
 
-MutableBytes Pager::shared_area() const {
+MutableBytes Pager::upper_area() const {
   return state_->session.region().upper_area();
 }
 

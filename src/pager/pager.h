@@ -1,7 +1,7 @@
 // The pager: versioned, durable pages shared by many processes. It knows nothing of keys.
 //
-// This is the whole of what the layers above use. Everything that is shared between processes, apart
-// from Pager::shared_area, is behind it.
+// This is the whole of what trees and transactions use. Everything that is shared between processes, apart
+// from Pager::upper_area, is behind it.
 #pragma once
 
 #include <functional>
@@ -25,7 +25,7 @@ class Session;
 // Where a snapshot starts.
 enum class Start {
   durable,  // sees every commit that has returned, and only durable ones
-  ordered,  // sees commits that are not durable too. Act on what was read only once its position is
+  ordered,  // sees commits that are not durable too. Act on what was read only once they are
   settled,  // the same, with even a commit whose process stopped in the instant after ordering it
 };
 
@@ -43,9 +43,9 @@ class Lane : public PageReader {
 
   // Calls `build` on the newest pages and orders its edits as one commit, whose position is returned.
   // If another commit comes first, `build` is called again on newer pages, and then other committers wait
-  // while it runs, so keep it short. The pager may also abandon
-  // `build` by throwing through it. If `build` returns false or throws, nothing is ordered, and so too
-  // on Errc::busy and Errc::no_space. With no edits, the position that `build` saw is returned.
+  // while it runs, so keep it short. The pager may also abandon `build` by throwing through it. If `build`
+  // returns false, or anything throws, nothing is ordered. With no edits, the position that `build` saw is
+  // returned.
   // It needs no pin, and leaves one as it is. It waits while another lane is exclusive.
   virtual std::optional<Position> commit(const std::function<bool(PageEditor&)>& build,
                                          const Deadline& deadline) = 0;
@@ -92,6 +92,7 @@ class Pager {
 
   const std::string& path() const;  // resolved
   const Options& options() const;
+  void check_writable() const;  // Errc::read_only unless it is
   uint32_t body_bytes() const;
   uint32_t commit_pages_max() const;  // pages that one commit may edit: 512, or 16 at the least
   Deadline deadline() const;          // the handle's timeout, from now
@@ -109,7 +110,7 @@ class Pager {
   bool alive(Incarnation incarnation) const;  // a system call. Once false, it stays false
 
   // Shared memory for the layers above, 64-byte aligned. It is all zeros after the first opener's open.
-  MutableBytes shared_area() const;  // at least 256 KiB
+  MutableBytes upper_area() const;  // at least 256 KiB
 
   const Session& session() const;  // for operations on the files themselves
 

@@ -36,6 +36,7 @@ class Session {
   uint32_t page_bytes() const { return region_->header().page_bytes; }
   uint32_t commit_pages_max() const;
   bool frozen() const { return frozen_; }  // it has no write access, and shares nothing
+  void check_writable() const;
 
   // Call before ordering a commit, and only as a user: a late mark from anyone else could undo a newer one.
   // False if the log must be checkpointed first.
@@ -56,9 +57,12 @@ class Session {
   bool try_own_side_files() const;
   void join(const SessionHeader& header);
   void attach_frozen();
+  void map_files(const SessionHeader& header);
+  [[noreturn]] void fail_missing() const;
+
+  // In session_start.cpp.
   void start_session();
   FileHeader read_or_create_header();
-  void map_files(const SessionHeader& header);
   void check_main_matches_log() const;
 
   std::string path_;

@@ -89,6 +89,8 @@ struct Counters {
 struct SharedState {
   SessionHeader header;
 
+  // Every LeaseWord is a hint that anyone may take over, and every signal is only slept on, with a timeout.
+  // So whatever a death leaves in them costs a short wait. See lease.h and lobby.h.
   alignas(128) std::array<LeaseWord, lobby_places> lobby;
   Atomic<uint32_t> lobby_signal;
   alignas(128) LeaseWord commit_turn;
@@ -105,10 +107,12 @@ struct SharedState {
   // Raised by a flusher, to the end of what it wrote and synced itself. Below it, records are read from
   // the log file and their staging buffers may be reused.
   alignas(128) Atomic<Position> durable;
-  // Which run of which log that is about. The pair outlives a crash, as a witness that the log reached so
-  // far.
+  // Which run of which log that is about; set by the first opener. The two outlive a crash, as a witness
+  // that the log reached so far.
   Atomic<uint64_t> durable_in;
 
+  // These only choose who sleeps and who is woken. Flushers write them, and one that is displaced may do so
+  // late.
   alignas(128) LeaseWord flush_turn;
   Atomic<uint32_t> flush_signal;  // bumped after each flush; waiters sleep on it
   Atomic<uint32_t> flush_round;   // bumped before each flush
@@ -119,8 +123,9 @@ struct SharedState {
   Counter gathers_to_skip;
   Counter failed_gathers;
 
-  // Key: everything before it is durable in the main file, or among the carried pages. Value: the record
-  // that lists those, or 0. Raising it resets the log: older entries are dead, and nothing is cleared.
+  // Checkpointers raise it. Key: everything before it is durable in the main file, or among the carried
+  // pages. Value: the record that lists those, or 0. Raising it resets the log: older entries are dead, and
+  // nothing is cleared.
   alignas(128) AtomicPair horizon;
   // What the main file is being brought up to. It moves only when the horizon has reached it, so all
   // checkpointers of one horizon write the same images. No new snapshot starts below it.
@@ -132,6 +137,7 @@ struct SharedState {
   // Raised before the end of the file is cut off. Pages there may come back without passing through the
   // log, so the index no longer vouches for what was cached before this.
   Atomic<Position> cut_at;
+  // Anyone may raise these. A new block is free, and has no disk space until it is claimed.
   Atomic<uint32_t> segment_count;
   Atomic<uint32_t> extent_count;
   Counter upkeep_wanted;  // nonzero if the log is short of zero-filled segments
@@ -150,6 +156,7 @@ struct SharedState {
   alignas(128) Atomic<uint64_t> closing;  // bumped by a last user before it marks the file closed
   Atomic<uint64_t> reopened;              // the newest such mark that an in-use mark is known to override
 
+  // Anyone who needs one raises these first. A death wastes what was taken, and no more.
   Atomic<uint32_t> incarnations;
   Atomic<uint32_t> slot_count;  // slots ever used
   Atomic<uint32_t> next_slot_to_probe;
@@ -164,7 +171,7 @@ struct SharedState {
 
   std::array<Slot, limits::slots_max> slots;
   std::array<Block, extents_max> extents;
-  // The page index follows, then the area of the layers above the pager, then the staging buffers.
+  // The page index follows, then the upper area, for the layers above the pager, then the staging buffers.
 };
 
 }  // namespace wharf

@@ -10,9 +10,6 @@
 
 namespace wharf::tree {
 
-// The most pages that create_tree edits.
-inline constexpr uint32_t create_tree_pages_max = 3;
-
 // Makes an empty tree and returns its root.
 PageId create_tree(PageEditor& pages);
 

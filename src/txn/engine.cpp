@@ -12,11 +12,11 @@ constexpr size_t beats_bytes = 64;
 
 }  // namespace
 
-// The shared area holds the count of upkeep's slices, in a cache line of its own, and then the claims.
+// The upper area holds the count of upkeep's slices, in a cache line of its own, and then the claims.
 Engine::Engine(const std::string& path, const Options& options)
     : pager_(path, options),
-      claims_(pager_, pager_.shared_area().subspan(beats_bytes)),
-      upkeep_(pager_, *reinterpret_cast<platform::Counter*>(pager_.shared_area().data())) {
+      claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
+      upkeep_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())) {
   idle_.reserve(idle_workspaces_max);
 }
 
@@ -44,11 +44,6 @@ Engine::WorkspacePtr Engine::workspace() {
     }
   }
   return {std::make_unique<Workspace>(pager_).release(), {this}};
-}
-
-void Engine::check_writable() const {
-  if (!pager_.options().read_only) return;
-  fail(Errc::read_only, pager_.path(), "this handle is read-only; open one without Options::read_only");
 }
 
 Engine::WorkspacePtr Engine::begin_snapshot() {

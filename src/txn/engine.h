@@ -27,7 +27,7 @@ class Engine {
   WorkspacePtr begin_snapshot();
   WorkspacePtr begin_writing();
   WorkspacePtr begin_exclusive(Sees sees);
-  void check_writable() const;
+  void check_writable() const { pager_.check_writable(); }
 
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers.
   Ticket defer(Position position);

@@ -1,0 +1,124 @@
+// The first opener's work, done while nobody else is attached: create the database if need be, recover the
+// log, make sure that the files belong together, and only then publish the shared state.
+#include "base/checksum.h"
+#include "base/hooks.h"
+#include "log/recovery.h"
+#include "pager/session.h"
+#include "pager/versions.h"
+
+namespace wharf {
+namespace {
+
+using platform::Access;
+using platform::File;
+
+constexpr uint32_t segments_cap_min = 6;
+
+// What the last session left in the "-shm" file. It may lag behind the log, but is never ahead of it.
+struct Witness {
+  Position durable = 0;
+  uint64_t durable_in = 0;
+};
+
+Witness read_witness(const std::string& path) {
+  Witness witness;
+  const std::optional<File> file = File::open(path + "-shm", Access::read);
+  if (file) file->read(offsetof(SharedState, durable), mutable_bytes_of(witness));
+  return witness;
+}
+
+SessionHeader new_session_header(const FileHeader& file, const Options& options, uint32_t previous_session) {
+  SessionHeader header{.magic = shared_magic, .layout_version = shared_layout_version};
+  do {
+    header.session = platform::random_u64() >> 35;
+  } while (header.session == 0 || header.session == previous_session);
+  header.database_id = file.identity.database_id;
+  header.salt = platform::random_u64();
+  header.floor = file.floor();
+  header.page_bytes = file.identity.page_bytes;
+  header.segment_bytes = file.identity.segment_bytes;
+  header.index_buckets = options.geometry.index_buckets;
+  header.segments_cap =
+      std::clamp<uint64_t>(options.log_bytes_max / header.segment_bytes, segments_cap_min, segments_max / 2);
+  header.checkpoint_bytes =
+      std::min(options.geometry.checkpoint_bytes, uint64_t{header.segments_cap} * header.segment_bytes / 6);
+  header.retained_bytes_max = options.retained_bytes_max;
+  return header;
+}
+
+}  // namespace
+
+FileHeader Session::read_or_create_header() {
+  if (const std::optional<FileHeader> header = read_file_header(locks_)) {
+    // Its creator or closer may have failed to sync the mark, on which this session is about to rest.
+    if (!header->needs_log() && !header->closed_is_durable && !frozen_ &&
+        !planted("unsynced_closed_mark_trusted")) {
+      write_mark(locks_, MarkKind::closed, header->closed.number, header->closed.floor);
+    }
+    return *header;
+  }
+  if (!options_.create || options_.read_only) fail_missing();
+  log_file_->truncate(0);  // left by a database that was deleted
+  log_file_->sync();
+  return create_database(locks_, options_.geometry);
+}
+
+void Session::start_session() {
+  reached("open.first");
+  const std::optional<SessionHeader> previous = read_session_header(*shared_file_);
+  const Witness witness = read_witness(path_);
+  shared_file_->truncate(0);  // before anything else changes, so that no joiner trusts the old session
+  shared_file_->write(offsetof(SharedState, durable), bytes_of(witness));  // in case we refuse, or die
+  const FileHeader file = read_or_create_header();
+  const LogSurvey survey(*log_file_, file.identity.segment_bytes, file.identity.database_id, file.floor());
+  if (file.needs_log() && survey.headers.empty()) {
+    fail(Errc::incompatible, path_, "was not closed cleanly, and ", log_file_->path(),
+         " is missing or is not ",
+         "the log that it was using; put that log back, or salvage the database without its latest commits");
+  }
+
+  SessionHeader header = new_session_header(file, options_, previous ? previous->session : 0);
+  header.log_file_identity = log_file_->status().identity;
+  header.shared_file_identity = shared_file_->status().identity;
+  if (!survey.headers.empty()) header.index_buckets = survey.headers.rbegin()->second.opening.index_buckets;
+  header.first_generation = survey.highest_generation + 1;
+  if (retained_file_->status().size != 0) retained_file_->truncate(0);
+  shared_file_->allocate(0, Region::fixed_bytes(header));
+  map_files(header);
+  reached("open.recovering");
+  recover(*log_, survey, !frozen_);
+  const Witness now{(*region_)->durable.load(), checksum(bytes_of(header.floor), header.database_id)};
+  const bool log_is_short =
+      file.needs_log() && witness.durable_in == now.durable_in && witness.durable > now.durable;
+  if (log_is_short) (*region_)->durable.store(witness.durable);  // for the next opener
+  check_main_matches_log();
+  if (log_is_short) {
+    fail(Errc::corrupt, log_file_->path(), "lacks commits that were durable: it is damaged, cut short or an ",
+         "older copy; put back the right log. To go on without those commits, salvage the database");
+  }
+  (*region_)->durable_in.store(now.durable_in);
+  (*region_)->closing.store(std::max(file.closed.number, file.in_use.number));
+  if (frozen_) return region_->incarnate();
+
+  platform::copy_shared(&(*region_)->header, &header, sizeof header);
+  region_->incarnate();  // the first to vouch for the session
+  membership_.enter(header.session);
+}
+
+void Session::check_main_matches_log() const {
+  const Pair horizon = (*region_)->horizon.load();
+  std::vector<char> page(page_bytes());
+  Versions(*this).read_base(checkpoint_page, horizon, page);
+  if (!is_intact(page, checkpoint_page)) {
+    fail(Errc::corrupt, path_, "page 1 is damaged; salvage the database or restore a backup");
+  }
+  const Position stamp = header_of(page).stamp;
+  const bool older = horizon.key > region_->header().floor && stamp < horizon.key;
+  if (older || stamp > (*region_)->durable.load()) {
+    fail(Errc::incompatible, path_, "is ", older ? "older" : "newer", " than its log ", log_file_->path(),
+         ", so one of them is a copy from another time; put back the right one. If the main file was ",
+         "closed cleanly and was restored on purpose, delete the log");
+  }
+}
+
+}  // namespace wharf
