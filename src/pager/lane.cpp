@@ -67,6 +67,11 @@ void SlotLane::unpin() noexcept {
   if (std::exchange(pinned_, 0) != 0) slot_->snapshot.store(0);
 }
 
+void SlotLane::count_conflict() {
+  slot_->conflicts.add();
+  lost_conflict_ = true;
+}
+
 void SlotLane::begin_exclusive(const Deadline& deadline) {
   session_.check_writable();
   gate_.acquire(deadline);
@@ -101,7 +106,8 @@ SlotLane::Obstacle SlotLane::draft(const Build& build, Head& head) {
 
 SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacements, Position& end) {
   std::optional<Position> ordered;
-  lobby_.enter();
+  // One who lost a conflict has queued already, and while it queued again its reads would go stale again.
+  if (!std::exchange(lost_conflict_, false) && displacements == 0) lobby_.enter();
   cache_.keep_versions_for(pinned_);
   const ScopeExit finish([&]() noexcept {
     turn_.release();

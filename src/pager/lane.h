@@ -36,7 +36,7 @@ class SlotLane final : public Lane {
     return region_.bucket(id).key() < position;
   }
   uint32_t slot() const override { return slot_.index(); }
-  void count_conflict() override { slot_->conflicts.add(); }
+  void count_conflict() override;
 
  private:
   using Build = std::function<bool(PageEditor&)>;
@@ -59,6 +59,7 @@ class SlotLane final : public Lane {
   PageCache cache_;
   Editor editor_;
   Position pinned_ = 0;
+  bool lost_conflict_ = false;
   uint64_t last_record_bytes_ = 0;
 };
 

@@ -8,8 +8,8 @@ namespace wharf {
 namespace {
 
 constexpr platform::Nanos patience = platform::millisecond;
-constexpr platform::Nanos nap = 5 * platform::millisecond;
-constexpr uint32_t sleepers_bit = 1;  // of lobby_signal
+constexpr platform::Nanos nap = 25 * platform::millisecond;  // longer than a queue of a thousand takes
+constexpr uint32_t sleepers_bit = 1;                         // of lobby_signal
 
 }  // namespace
 
@@ -29,20 +29,23 @@ bool Lobby::try_enter() {
   return false;
 }
 
+// Nobody sleeps twice: one who wakes to find no place goes ahead without.
 void Lobby::enter() {
-  for (bool slept = false;;) {
+  for (;;) {
     const uint32_t signal = region_->lobby_signal.load();
-    // A newcomer queues behind the sleepers, if somebody is inside to wake them.
-    const bool queue = !slept && (signal & sleepers_bit) != 0 && places_taken() > lobby_places / 2;
-    if (!queue && !sometimes("lobby.full") && try_enter()) break;
+    // A newcomer queues behind the sleepers, if enough are inside to wake them.
+    const bool queue = (signal & sleepers_bit) != 0 && places_taken() > lobby_places / 2;
+    if (!queue && !sometimes("lobby.full") && try_enter()) return;
     if (!region_->lobby_signal.compare_exchange(signal, signal | sleepers_bit)) continue;
     reached("lobby.sleeping");
     platform::futex_wait(region_->lobby_signal, signal | sleepers_bit, nap);
-    slept = true;
+    try_enter();
+    return;
   }
 }
 
 void Lobby::leave() noexcept {
+  if (!places_[place_].held()) return;
   places_[place_].release();
   const uint32_t signal = region_->lobby_signal.load();
   if ((signal & sleepers_bit) == 0) return;
