@@ -24,13 +24,23 @@ void WorkspaceCursor::entered(const PageRef& leaf) {
 
 bool WorkspaceCursor::seek(Bytes key) {
   start_ = std::max<Bytes>(key, range_.begin);  // a copy, since `key` may be the current row's
-  return start_at(start_, Direction::forward, false);
+  return seek_past_gap(start_, Direction::forward);
 }
 
 bool WorkspaceCursor::seek_before(std::optional<Bytes> key) {
   if (range_.end && (!key || *key > *range_.end)) key = *range_.end;
   if (key) key = start_ = *key;
-  return start_at(key, Direction::backward, false);
+  return seek_past_gap(key, Direction::backward);
+}
+
+bool SessionCursor::seek_past_gap(std::optional<Bytes> key, Direction direction) {
+  if (session_.writes().find(table_.id) == nullptr) return start_at(key, direction, false);
+  const uint64_t revivals = session_.writes().revivals();
+  const bool known = gap_ && gap_->from == key && gap_->direction == direction && gap_->revivals == revivals;
+  if (!start_at(known ? std::optional<Bytes>(gap_->to) : key, direction, false)) return false;
+  gap_ = {std::optional<std::string>(key), direction, std::string(merged_.key()), revivals};
+  if (direction == Direction::backward) gap_->to.push_back('\0');
+  return true;
 }
 
 bool WorkspaceCursor::step_with_care(Direction direction) {

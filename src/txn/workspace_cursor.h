@@ -25,7 +25,17 @@ class WorkspaceCursor final : private tree::LeafObserver {
   void value_into(ValueSink& sink);
 
  private:
+  // A stretch that the last seek found empty. Only a put or a rollback can change that, so the same seek can
+  // start past it. Otherwise "erase the first row, until there is none" would take quadratic time.
+  struct Gap {
+    std::optional<std::string> from;
+    Direction direction;
+    std::string to;
+    uint64_t revivals;
+  };
+
   void entered(const PageRef& leaf) override;
+  bool seek_past_gap(std::optional<Bytes> key, Direction direction);
   bool step_with_care(Direction direction);
   bool start_at(std::optional<Bytes> key, Direction direction, bool same_read);
   bool arrive(bool on_row);
@@ -41,6 +51,7 @@ class WorkspaceCursor final : private tree::LeafObserver {
   uint64_t writes_version_ = 0;
   size_t read_index_ = 0;
   std::string start_;
+  std::optional<Gap> gap_;
   std::string value_bytes_;
   MergeCursor merged_;
 };

@@ -40,6 +40,7 @@ TableWrites& WriteSet::writes_to(uint64_t table) {
 }
 
 void WriteSet::set_row(TableWrites& table, Bytes key, const Write& write) {
+  if (write.kind != Write::Kind::erase) ++revivals_;
   assign(table.rows, key, write);
   totals_.bytes += key.size() + write.value.size();
 }
@@ -121,6 +122,7 @@ bool WriteSet::rollback_to(uint64_t id) {
   for (; undo_.size() > mark->undo_count; undo_.pop_back()) undo_.back()();
   totals_ = mark->totals;
   marks_.erase(mark + 1, marks_.end());
+  ++revivals_;
   ++version_;
   return true;
 }

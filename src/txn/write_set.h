@@ -70,6 +70,8 @@ class WriteSet {
   uint64_t row_count() const;  // an erased range or a table created or dropped counts as one
   uint64_t version() const { return version_; }  // changes with every write and rollback
 
+  uint64_t revivals() const { return revivals_; }  // changes whenever an absent row may have appeared
+
  private:
   struct Mark {
     uint64_t id;
@@ -93,6 +95,7 @@ class WriteSet {
   Names names_{arena_.memory()};
   Totals totals_;
   uint64_t version_ = 0;
+  uint64_t revivals_ = 0;
   std::vector<Mark> marks_;
   std::vector<std::function<void()>> undo_;
 };

@@ -26,6 +26,26 @@ TEST_F(Basics, NobodySeesWritesBeforeTheCommitOrAfterARollback) {
   EXPECT_EQ(rows(), Rows{});
 }
 
+TEST_F(Basics, ErasingFromEitherEndEmptiesATableAndStillSeesLaterPuts) {
+  load(numbered_rows(20'000, 8));
+  Transaction transaction = db().begin();
+  Cursor cursor = transaction.scan(table_);
+  for (int row = 0; row < 10'000; ++row) {
+    ASSERT_TRUE(cursor.last());
+    transaction.erase(table_, cursor.key());
+  }
+  const Savepoint half = transaction.savepoint();
+  int erased = 0;
+  for (; cursor.first(); ++erased) transaction.erase(table_, cursor.key());
+  EXPECT_EQ(erased, 10'000);
+  transaction.put(table_, "", "back");
+  ASSERT_TRUE(cursor.first());
+  EXPECT_EQ(cursor.value(), "back");
+  transaction.rollback_to(half);
+  ASSERT_TRUE(cursor.first());
+  EXPECT_EQ(cursor.key(), numbered_rows(1, 8).begin()->first);
+}
+
 TEST_F(Basics, ASnapshotOutlastsChangesDropsAndCheckpoints) {
   const Rows before = numbered_rows(3000, 100);
   load(before);
