@@ -132,6 +132,12 @@ void Operations::require_unchanged(const Record& watcher, Position until) const 
   }
 }
 
+bool Operations::undisturbed() const {
+  return world_.scheduler.process().paused_until < attempt_.start &&
+         !world_.injector.io_error_since(attempt_.start) &&
+         world_.injector.longest_calm_since(attempt_.start) > second / 2;
+}
+
 void Operations::wait_for_change() {
   Random& random = world_.random;
   const Position floor = world_.history.durable();
@@ -149,12 +155,16 @@ void Operations::wait_for_change() {
     world_.scheduler.sleep(static_cast<Nanos>(random.scaled(microsecond, 20 * millisecond)));
 
   attempt_.remembered_table = table->table.id;
-  const std::chrono::milliseconds timeout(random.pick({0, 5, 80}));
+  const std::chrono::milliseconds timeout(random.pick({0, 5, 5, 80, 1000}));
   const Position known = world_.history.durable();
+  const Position ordered = database_.stats().ordered;
   const Change change = wharf::wait_for_change(database_, table->table,
                                                {keys_.bytes(key), keys_.bytes(key) + '\0'}, after, timeout);
   world_.count("wait.", std::array{"none", "certain", "possible"}[static_cast<size_t>(change.kind)]);
   note_durable_snapshot(change.position, change ? after : known);
+  if (!change && timeout >= std::chrono::seconds(1) && change.position < ordered && undisturbed()) {
+    world_.violate("watcher ", record.id, " slept for a second on a commit that nobody flushed");
+  }
   if (change.kind == Change::Kind::possible) return;
   require_unchanged(record, change ? change.position - 1 : change.position);
   if (change && !world_.history.overlapped(record))

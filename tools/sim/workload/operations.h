@@ -23,6 +23,7 @@ class Operations {
 
  private:
   Record& note_durable_snapshot(Position position, Position floor);
+  bool undisturbed() const;
   void require_unchanged(const Record& watcher, Position until) const;
 
   World& world_;
