@@ -3,8 +3,9 @@
 //  1. Set a ceiling, so that nobody allocates in the tail, and move what is in use there (mover.h).
 //  2. Reserve the tail for a hidden tree of ours. Nobody else uses it while we live, however long we pause,
 //     and if we die it is freed like any other.
-//  3. Wait until nothing from its past is left: no log entry or carried image that a checkpoint or a
-//     recovery could write there, no paused checkpointer about to, and no snapshot that could read it.
+//  3. Wait until nothing from its past is left: no log entry or carried image that a checkpoint could
+//     write there, no paused checkpointer about to, and no snapshot that could read it. A recovery that
+//     adopts step 6 adopts this horizon too, since a reset is logged ahead of the next commit.
 //  4. Punch it out. A late punch hits only pages that are still ours.
 //  5. Shorten the file. A late truncate would hit any page that was allocated since, and nobody can go around
 //     the end of a file. So this alone takes an exclusive transaction.
@@ -220,7 +221,6 @@ class Compaction {
       nap("a paused checkpointer");
       pager_.checkpoint(pager_.deadline());
     }
-    if (!planted("compact_leaves_log")) pager_.retire_log(pager_.deadline());
   }
 
   void punch(Run tail) {

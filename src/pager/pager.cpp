@@ -128,10 +128,6 @@ void Pager::checkpoint(const Deadline& deadline) {
   state_->upkeep.checkpoint(deadline);
 }
 
-void Pager::retire_log(const Deadline& deadline) {
-  state_->upkeep.retire_log(deadline);
-}
-
 const Session& Pager::session() const {
   return state_->session;
 }

@@ -103,8 +103,6 @@ class Pager {
   // Sleeps until the durable position is above `position`, or for at most `longest`. It may return early.
   void await_commit_after(Position position, platform::Nanos longest);
   void checkpoint(const Deadline& deadline);
-  // The same, and no recovery will read what the log holds now. Only for a handle that has committed.
-  void retire_log(const Deadline& deadline);
 
   Incarnation incarnation() const;
   bool alive(Incarnation incarnation) const;  // a system call. Once false, it stays false

@@ -153,18 +153,6 @@ bool Upkeep::release_segments(const Deadline& deadline) {
   return true;
 }
 
-void Upkeep::retire_log(const Deadline& deadline) {
-  const Generation current = generation_of(region_->head.key());
-  while (region_->reusable_below.load() <= current) {
-    deadline.check(session_.path(), "a checkpoint");
-    std::unique_lock lock(mutex_);
-    tools().appender.leave_generation(current, Room::for_commits, deadline);
-    lock.unlock();
-    checkpoint(deadline);
-    release_segments(deadline);
-  }
-}
-
 void Upkeep::make_room(const Deadline& deadline) {
   reached("commit.log_full");
   if (release_segments(deadline)) return;

@@ -20,8 +20,6 @@ class Upkeep {
 
   // Returns once everything ordered so far is in the main file, or carried.
   void checkpoint(const Deadline& deadline);
-  // Returns once a durable segment header names a horizon past the present generation.
-  void retire_log(const Deadline& deadline);
   // Does one thing that frees log segments.
   void make_room(const Deadline& deadline);
 

@@ -10,7 +10,6 @@ function(find_names result hooks)
     list(APPEND names ${calls})
   endforeach()
   list(REMOVE_DUPLICATES names)
-  list(REMOVE_ITEM names [["cache_survives_cut"]] [["tree.ceiling_lifted"]]) # only compaction gets there
   list(SORT names)
   list(JOIN names ",\n    " joined)
   set(${result} "${joined}" PARENT_SCOPE)
