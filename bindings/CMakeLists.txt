@@ -7,6 +7,9 @@ set_target_properties(wharf_c_objects PROPERTIES POSITION_INDEPENDENT_CODE ON CX
                                                  VISIBILITY_INLINES_HIDDEN ON)
 set(objects $<TARGET_OBJECTS:wharf_objects> $<TARGET_OBJECTS:wharf_c_objects>)
 
+# The SIGBUS handler stays installed after the last handle has closed, so dlclose must leave its code in place.
+add_link_options(LINKER:-z,nodelete)
+
 add_library(wharf_shared SHARED ${objects})
 set_target_properties(wharf_shared PROPERTIES EXPORT_NAME shared VERSION ${PROJECT_VERSION} SOVERSION 0
                                               LINK_DEPENDS ${PROJECT_SOURCE_DIR}/cmake/exports.map)

@@ -35,6 +35,7 @@ if(TARGET wharf_python)
     string(REGEX REPLACE ".*python_(.*)_test.py" "python.\\1" name ${script})
     add_script(${name} ${Python3_EXECUTABLE} ${script})
   endforeach()
+  add_script(c.unloading_leaves_no_dangling_handler ${Python3_EXECUTABLE} unloading.py $<TARGET_FILE:wharf_shared>)
   foreach(example job_queue report)
     add_script(examples.${example}.py
                sh -c [[folder=$(mktemp -d) && "$0" "$1" "$folder/example.db" && rm -r "$folder"]]
