@@ -127,8 +127,8 @@ TEST_F(Errors, AnInterruptedLargeTransactionLeavesNothing) {
   EXPECT_EQ(hidden_trees(), 0);
 }
 
-// It needs 4 GB of memory and 2 GB of disk: run it with --gtest_also_run_disabled_tests.
-TEST_F(Errors, DISABLED_TheLargestValueFitsAndTheTransactionLimitHolds) {
+// It needs 4 GB of memory and 2 GB of disk.
+TEST_F(Errors, TheLargestValueFitsAndTheTransactionLimitHolds) {
   const std::string value = patterned(limits::value_bytes_max, 1);
   Transaction transaction = db().begin();
   transaction.put(table_, "a", value);
