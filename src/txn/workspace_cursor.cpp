@@ -33,9 +33,9 @@ bool WorkspaceCursor::seek_before(std::optional<Bytes> key) {
   return seek_past_gap(key, Direction::backward);
 }
 
-bool SessionCursor::seek_past_gap(std::optional<Bytes> key, Direction direction) {
-  if (session_.writes().find(table_.id) == nullptr) return start_at(key, direction, false);
-  const uint64_t revivals = session_.writes().revivals();
+bool WorkspaceCursor::seek_past_gap(std::optional<Bytes> key, Direction direction) {
+  if (workspace_.writes().find(table_.id) == nullptr) return start_at(key, direction, false);
+  const uint64_t revivals = workspace_.writes().revivals();
   const bool known = gap_ && gap_->from == key && gap_->direction == direction && gap_->revivals == revivals;
   if (!start_at(known ? std::optional<Bytes>(gap_->to) : key, direction, false)) return false;
   gap_ = {std::optional<std::string>(key), direction, std::string(merged_.key()), revivals};
