@@ -9,7 +9,8 @@ namespace {
 
 constexpr platform::Nanos patience = platform::millisecond;
 constexpr platform::Nanos nap = 25 * platform::millisecond;  // longer than a queue of a thousand takes
-constexpr uint32_t sleepers_bit = 1;                         // of lobby_signal
+constexpr platform::Nanos forced_nap = 100 * platform::microsecond;
+constexpr uint32_t sleepers_bit = 1;  // of lobby_signal
 
 }  // namespace
 
@@ -35,10 +36,11 @@ void Lobby::enter() {
     const uint32_t signal = region_->lobby_signal.load();
     // A newcomer queues behind the sleepers, if enough are inside to wake them.
     const bool queue = (signal & sleepers_bit) != 0 && places_taken() > lobby_places / 2;
-    if (!queue && !sometimes("lobby.full") && try_enter()) return;
+    const bool forced = !queue && sometimes("lobby.full");  // then there may be nobody to wake us
+    if (!queue && !forced && try_enter()) return;
     if (!region_->lobby_signal.compare_exchange(signal, signal | sleepers_bit)) continue;
     reached("lobby.sleeping");
-    platform::futex_wait(region_->lobby_signal, signal | sleepers_bit, nap);
+    platform::futex_wait(region_->lobby_signal, signal | sleepers_bit, forced ? forced_nap : nap);
     try_enter();
     return;
   }
