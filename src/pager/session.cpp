@@ -26,18 +26,33 @@ Session::Session(const std::string& path, const Options& options)
          "cannot be trusted; move it to a local disk, or see Options::allow_network_file_system");
   }
   check_is_database(locks_);  // before any side file is made
+  const bool may_write = !frozen_;
+  for (const Deadline limit = deadline();; platform::sleep_for(limit.nap(attach_nap_max))) {
+    frozen_ = !may_write;
+    const bool for_lack_of_room = !attach_if_there_is_room();
+    if (!frozen_ || try_attach_frozen()) return;
+    if (!for_lack_of_room && membership_.other_users()) {
+      fail(Errc::read_only, path_, "is open for writing, and reading it meanwhile needs write access to it ",
+           "and to its side files; get that, or wait until the writers have closed it");
+    }
+    limit.check(path_, "another process to finish opening or closing it");
+  }
+}
+
+// With no room for the side files, a reader works alone, as one without write access does.
+bool Session::attach_if_there_is_room() {
   try {
     open_side_files();
     if (!frozen_) attach();
+    return true;
   } catch (const Error& error) {
-    // With no room for the side files, a reader works alone, as one without write access does.
     if (error.code() != Errc::no_space || !options_.read_only || membership_.other_users()) throw;
     log_.reset();
     region_.reset();
     membership_.withdraw();
     frozen_ = true;
+    return false;
   }
-  if (frozen_) attach_frozen();
 }
 
 void Session::fail_missing() const {
@@ -143,17 +158,14 @@ void Session::join(const SessionHeader& header) {
   membership_.enter(header.session);
 }
 
-void Session::attach_frozen() {
-  if (!membership_.try_freeze()) {
-    fail(Errc::read_only, path_,
-         "is open for writing, and reading it meanwhile needs write access to it and ",
-         "to its side files; get that, or wait until the writers have closed it");
-  }
+bool Session::try_attach_frozen() {
+  if (!membership_.try_freeze()) return false;
   log_file_ = File::open(path_ + "-log", Access::read);
   if (!log_file_) log_file_ = File::anonymous(path_ + "-log");
   shared_file_ = File::anonymous(path_ + "-shm");
   retained_file_ = File::anonymous(path_ + "-old");
   start_session();
+  return true;
 }
 
 void Session::map_files(const SessionHeader& header) {

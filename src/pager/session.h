@@ -56,7 +56,8 @@ class Session {
   bool try_attach();
   bool try_own_side_files() const;
   void join(const SessionHeader& header);
-  void attach_frozen();
+  bool attach_if_there_is_room();
+  bool try_attach_frozen();
   void map_files(const SessionHeader& header);
   [[noreturn]] void fail_missing() const;
 
