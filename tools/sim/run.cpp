@@ -94,6 +94,7 @@ class Director {
     process.opening = true;
     try {
       handle = {Database::open(database_path, options), read_only};
+      handle->may_be_alone = read_only && world_.injector.disk_full_since(attempt.start);
       created_ = true;
     } catch (const Error& error) {
       require_excuse(world_, error, attempt);
@@ -107,10 +108,11 @@ class Director {
     const Nanos start = world_.now();
     world_.trace("closes");
     world_.scheduler.process().attached = false;
+    const bool may_be_alone = handle && handle->may_be_alone;
     handle.reset();
     const Injector& injector = world_.injector;
     const bool disturbed = injector.killed_since(start) || injector.io_error_since(start) ||
-                           injector.disk_full_since(start) || plan_.impatient();
+                           injector.disk_full_since(start) || plan_.impatient() || may_be_alone;
     if (disturbed) last_disturbed_close_ = world_.now();
     main_file_is_whole_ = !world_.files.in_use() && last_disturbed_close_ < start;
   }

@@ -13,6 +13,7 @@ struct Handle {
   Database database;
   bool read_only = false;
   bool has_deferred = false;  // from then on, begin may see commits that are not durable
+  bool may_be_alone = false;  // a reader that met a full disk while opening, and so cannot write at its close
 };
 
 class Client {
