@@ -26,3 +26,5 @@ Every fault in the engine that testing found after the code was first thought to
 More than half of these (3 to 6, 10, 11 and 14 to 17) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14 and 15
 are another: what can be read is not always durable. We patched its symptoms twice before fixing the cause.
+
+Those found by mistreating real files, and by the fuzzers, are in [everyday-trouble.md](everyday-trouble.md).

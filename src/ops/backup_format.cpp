@@ -98,14 +98,15 @@ BackupReader read_backup_file(const std::filesystem::path& path) {
       platform::File::open(platform::resolve_path(path), platform::Access::read);
   if (!opened) fail(Errc::not_found, path.string(), "there is no such backup; check the path");
   const auto file = std::make_shared<platform::File>(std::move(*opened));
-  return {path, [file, offset = uint64_t{0}, hinted = uint64_t{0}](MutableBytes into) mutable {
-            for (; hinted < offset + 4 * read_ahead_bytes; hinted += read_ahead_bytes) {
-              file->start_read(hinted, read_ahead_bytes);
-            }
-            const size_t count = file->read(offset, into);
-            offset += count;
-            return count;
-          }};
+  const auto read = [file, offset = uint64_t{0}, hinted = uint64_t{0}](MutableBytes into) mutable {
+    for (; hinted < offset + 4 * read_ahead_bytes; hinted += read_ahead_bytes) {
+      file->start_read(hinted, read_ahead_bytes);
+    }
+    const size_t count = file->read(offset, into);
+    offset += count;
+    return count;
+  };
+  return {path, read, file.get()};
 }
 
 }  // namespace wharf::ops

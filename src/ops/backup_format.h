@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "ops/meter.h"
 #include "pager/page_image.h"
+#include "platform/file.h"
 
 namespace wharf::ops {
 
@@ -57,7 +58,8 @@ bool extend_digest(const BackupFrame& frame, uint32_t skipped, ByteSpan pages, u
 // Reads and verifies the backups in one stream. Nothing in it is trusted.
 class BackupReader {
  public:
-  BackupReader(std::string name, ReadBytes input) : name_(std::move(name)), input_(std::move(input)) {}
+  BackupReader(std::string name, ReadBytes input, const platform::File* file = nullptr)
+      : name_(std::move(name)), input_(std::move(input)), file_(file) {}
 
   // Starts on the next backup. False if the stream has ended after at least one.
   bool next_backup();
@@ -65,6 +67,7 @@ class BackupReader {
   bool next_frame();
 
   const std::string& name() const { return name_; }
+  const platform::File* file() const { return file_; }  // null for a stream; else `input` owns it
   const BackupHeader& header() const { return header_; }
   const BackupFrame& frame() const { return frame_; }
   ByteSpan pages() const { return {pages_.data(), pages_.size()}; }  // of a stored frame
@@ -77,6 +80,7 @@ class BackupReader {
 
   std::string name_;
   ReadBytes input_;
+  const platform::File* file_;
   BackupHeader header_{};
   BackupFrame frame_;
   Buffer pages_;

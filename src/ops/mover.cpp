@@ -114,7 +114,8 @@ void Mover::flush() {
   std::string buffer;
   for (size_t done = 0; done < strays_.size() && !stopped_;) {
     lane_.pin(Start::ordered);  // to do the cold reads before the turn
-    for (size_t index = done; const PageId root = index < strays_.size() ? tree_.root(lane_) : 0; ++index) {
+    const PageId root = tree_.root(lane_);
+    for (size_t index = done; root != 0 && index < strays_.size(); ++index) {
       const tree::Found found = tree::find(lane_, root, strays_[index].key);
       if (strays_[index].value_too && found.value && is_short(lane_, *found.value)) {
         tree::read_value(lane_, *found.value, buffer);

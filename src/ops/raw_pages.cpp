@@ -3,6 +3,7 @@
 #include "base/fail.h"
 #include "log/delta.h"
 #include "pager/page_image.h"
+#include "pager/witness.h"
 
 namespace wharf::ops {
 namespace {
@@ -12,6 +13,7 @@ using platform::File;
 constexpr uint32_t page_bytes_min = 512;
 constexpr uint32_t page_bytes_max = 16384;
 constexpr uint32_t segment_pages_min = 32;  // so every segment starts at a multiple of this many pages
+constexpr uint64_t unwritten_pages_max = 1 << 14;
 constexpr uint64_t samples = 1024;
 constexpr size_t frame_slack_bytes = 32;
 
@@ -49,7 +51,11 @@ RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
   log_ = File::open(main.path() + "-log", platform::Access::read);
   const std::map<Generation, SegmentHeader> segments = find_segments(header);
   if (!segments.empty()) {
-    follow_log(segments, header ? header->floor() : 0);
+    const uint64_t file_pages = page_limit_;
+    follow_log(segments, header);
+    // Numbers may run ahead of the pages that exist, where some were reserved or cut off, but not without
+    // end.
+    page_limit_ = std::min<uint64_t>(page_limit_, 4 * (file_pages + logged_.size()) + unwritten_pages_max);
   } else if (header) {
     doubts_.emplace_back(
         "the log is missing or unreadable, so the latest commits are lost, and some may be there in part");
@@ -75,7 +81,9 @@ std::map<Generation, SegmentHeader> RawPages::find_segments(const std::optional<
   return segments;
 }
 
-void RawPages::follow_log(const std::map<Generation, SegmentHeader>& segments, Position floor) {
+void RawPages::follow_log(const std::map<Generation, SegmentHeader>& segments,
+                          const std::optional<FileHeader>& header) {
+  const Position floor = header ? header->floor() : 0;
   for (const auto& [generation, segment] : segments) horizon_ = std::max(horizon_, segment.opening.horizon);
   Position end = horizon_;
   for (;;) {
@@ -98,7 +106,8 @@ void RawPages::follow_log(const std::map<Generation, SegmentHeader>& segments, P
   const bool dated = is_intact(page, checkpoint_page) && floor != 0;
   if (std::any_of(segments.lower_bound(generation_of(end)), segments.end(),
                   [&](const auto& entry) { return has_commit_after(entry.second, end); }) ||
-      (dated && header_of(page).stamp > end)) {
+      (dated && header_of(page).stamp > end) ||
+      (header && Witness::read(main_.path()).saw_more(*header, end))) {
     doubts_.push_back(concat("the log is damaged or cut short at position ", end,
                              ", so later commits are lost, and some may be there in part"));
   }

@@ -41,7 +41,8 @@ class RawPages final : public PageReader {
   RawPages(const platform::File& main, const std::optional<FileHeader>& header);
 
   std::map<Generation, SegmentHeader> find_segments(const std::optional<FileHeader>& header) const;
-  void follow_log(const std::map<Generation, SegmentHeader>& segments, Position floor);
+  void follow_log(const std::map<Generation, SegmentHeader>& segments,
+                  const std::optional<FileHeader>& header);
   Position index_segment(const SegmentHeader& segment, Position from, Position stop);
   void index_entries(ByteSpan record, uint64_t file_offset);
   bool has_commit_after(const SegmentHeader& segment, Position end);

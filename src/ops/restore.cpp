@@ -134,7 +134,7 @@ class Restore {
     check_order(reader);
     const bool first = !new_;
     last_ = reader.header();
-    if (first) new_.emplace(path_, old_ ? &*old_ : nullptr);
+    if (first) new_.emplace(path_, old_ ? &*old_ : reader.file());
     meter_.begin("restoring", last_.pages_in_use * last_.page_bytes);
     while (reader.next_frame()) {
       const BackupFrame& frame = reader.frame();

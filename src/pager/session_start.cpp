@@ -1,10 +1,10 @@
 // The first opener's work, done while nobody else is attached: create the database if need be, recover the
 // log, make sure that the files belong together, and only then publish the shared state.
-#include "base/checksum.h"
 #include "base/hooks.h"
 #include "log/recovery.h"
 #include "pager/session.h"
 #include "pager/versions.h"
+#include "pager/witness.h"
 
 namespace wharf {
 namespace {
@@ -13,19 +13,6 @@ using platform::Access;
 using platform::File;
 
 constexpr uint32_t segments_cap_min = 6;
-
-// What the last session left in the "-shm" file. It may lag behind the log, but is never ahead of it.
-struct Witness {
-  Position durable = 0;
-  uint64_t durable_in = 0;
-};
-
-Witness read_witness(const std::string& path) {
-  Witness witness;
-  const std::optional<File> file = File::open(path + "-shm", Access::read);
-  if (file) file->read(offsetof(SharedState, durable), mutable_bytes_of(witness));
-  return witness;
-}
 
 SessionHeader new_session_header(const FileHeader& file, const Options& options, uint32_t previous_session) {
   SessionHeader header{.magic = shared_magic, .layout_version = shared_layout_version};
@@ -66,7 +53,7 @@ FileHeader Session::read_or_create_header() {
 void Session::start_session() {
   reached("open.first");
   const std::optional<SessionHeader> previous = read_session_header(*shared_file_);
-  const Witness witness = read_witness(path_);
+  const Witness witness = Witness::read(path_);
   shared_file_->truncate(0);  // before anything else changes, so that no joiner trusts the old session
   shared_file_->write(offsetof(SharedState, durable), bytes_of(witness));  // in case we refuse, or die
   const FileHeader file = read_or_create_header();
@@ -87,16 +74,14 @@ void Session::start_session() {
   map_files(header);
   reached("open.recovering");
   recover(*log_, survey, !frozen_);
-  const Witness now{(*region_)->durable.load(), checksum(bytes_of(header.floor), header.database_id)};
-  const bool log_is_short =
-      file.needs_log() && witness.durable_in == now.durable_in && witness.durable > now.durable;
+  const bool log_is_short = witness.saw_more(file, (*region_)->durable.load());
   if (log_is_short) (*region_)->durable.store(witness.durable);  // for the next opener
   check_main_matches_log();
   if (log_is_short) {
     fail(Errc::corrupt, log_file_->path(), "lacks commits that were durable: it is damaged, cut short or an ",
          "older copy; put back the right log. To go on without those commits, salvage the database");
   }
-  (*region_)->durable_in.store(now.durable_in);
+  (*region_)->durable_in.store(Witness::log_run(header.database_id, header.floor));
   (*region_)->closing.store(std::max(file.closed.number, file.in_use.number));
   if (frozen_) return region_->incarnate();
 

@@ -171,7 +171,10 @@ TEST_F(Backup, KeepsToItsRateAndReportsProgress) {
 TEST_F(Backup, IsNoMoreReadableThanItsDatabaseAndNeverOverwritesOne) {
   fs::permissions(path(), fs::perms::owner_read | fs::perms::owner_write);
   back_up("full");
-  EXPECT_EQ(fs::status(file("full")).permissions(), fs::status(path()).permissions());
+  restore_to("copy", {"full"});
+  for (const char* name : {"full", "copy"}) {
+    EXPECT_EQ(fs::status(file(name)).permissions(), fs::status(path()).permissions());
+  }
   for (const char* suffix : {"", "-log", "-shm", "-old"}) {
     EXPECT_THAT([&] { backup(db(), path() + suffix); }, FailsWith(Errc::invalid_argument, "left untouched"));
   }

@@ -171,6 +171,13 @@ TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
   EXPECT_EQ(rescued_["late"].size(), 30U);
 }
 
+TEST_F(Salvage, SaysSoWhenTheLogWasCutShort) {
+  commit_and_crash(50);
+  fs::resize_file(path_ + "-log",
+                  read_file(path_ + "-log").find(expected_["late"][key_of(30)].substr(8, 16)));
+  EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
+}
+
 TEST_F(Salvage, CopiesWhatIsLeftOfATruncatedFile) {
   fs::resize_file(path_, fs::file_size(path_) * 3 / 4 + 100);
   EXPECT_GT(salvage_honestly().rows, 3000U);

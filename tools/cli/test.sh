@@ -81,8 +81,8 @@ test_rows() {
   wharf put db t -- -low -0.4m
   prints -0.4m wharf get db t -- -low
   head -c 70000 /dev/urandom >photo
-  wharf put db t photo --stdin <photo
-  wharf get db t photo --raw | cmp - photo
+  wharf put db t picture --stdin <photo
+  wharf get db t picture --raw | cmp - photo
   wharf drop db t
   prints '' wharf tables db
 
@@ -107,7 +107,9 @@ test_transfer() {
   wharf dump db | sed 's/^database=/&new /; $d' >short
   exits 2 'cut short' wharf load db <short
   wharf dump db | sed '0,/^ 00ff0a/s// 00fg0a/' >bad
-  exits 2 "line $(grep -n 00fg0a bad | cut -d: -f1): expected pairs" wharf load db <bad
+  local line
+  line=$(grep -n 00fg0a bad | cut -d: -f1)
+  exits 2 "line $line: expected pairs" wharf load db <bad
   printf '{"table":"new","key":"%03000d","value":""}\n' 0 >bad
   exits 2 'line 1: ' wharf load db <bad
   wharf dump db --format jsonl | cmp - expected
@@ -115,8 +117,8 @@ test_transfer() {
 
   echo '{"key":"k","value":"v"}' >bare
   exits 2 'use --table' wharf load db <bare
-  wharf load db --table bare <bare
-  prints v wharf get db bare k
+  wharf load db --table given <bare
+  prints v wharf get db given k
   exits 5 'No space left' sh -c "'$command_path' dump db >/dev/full"
 }
 

@@ -57,7 +57,7 @@ json parse_object(std::string_view line) {
     return object;
   } catch (const json::exception& error) {
     const std::string_view cause = error.what();
-    reject("it is not one JSON object in UTF-8:" + escaped(cause.substr(cause.find_first_of(":") + 1)));
+    reject("it is not one JSON object in UTF-8:" + escaped(cause.substr(cause.find(':') + 1)));
   }
 }
 
