@@ -3,8 +3,11 @@
 
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "api/fixture.h"
 #include "pager/pager.h"
+#include "pager/session.h"
 #include "tree/space.h"
 
 namespace wharf::test {
@@ -51,6 +54,33 @@ TEST_F(Limits, PastTheLastSlotOnlyThatCallFails) {
   EXPECT_EQ(snapshots.back().get(table_, "key"), "value");
   snapshots.clear();
   put("key", "later");
+}
+
+// At 10,000 flushes a second, a 32-bit word wraps in five days.
+TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
+  constexpr int threads = 16;
+  constexpr int commits_each = 200;
+  const Pager pager(path(), options_);
+  SharedState& shared = pager.session().region().state();
+  for (Atomic<uint32_t>* word : {&shared.flush_round, &shared.flush_signal, &shared.lobby_signal,
+                                 &shared.exclusive_signal, &shared.next_slot_to_probe}) {
+    word->store(UINT32_MAX - 7);
+  }
+  const auto increment = [&](Transaction& transaction) {
+    transaction.put(table_, "count", counter(counter_in(transaction, table_, "count") + 1));
+  };
+  const auto work = [&] {
+    Database handle = Database::open(path());
+    for (int done = 0; done < commits_each; done += 2) {
+      handle.update(increment);
+      Transaction transaction = handle.begin_exclusive();
+      increment(transaction);
+      transaction.commit();
+    }
+  };
+  for (std::vector<std::jthread> crew; crew.size() < threads;) crew.emplace_back(work);
+  EXPECT_EQ(rows(), (Rows{{"count", counter(threads * commits_each)}}));
+  EXPECT_LT(shared.flush_round.load(), UINT32_MAX / 2);
 }
 
 // The file is sparse: all but its last pages are reserved and never written.
