@@ -32,7 +32,8 @@ struct Pager::State {
     const Position wanted = deferred.load();
     if (wanted <= session.region()->durable.load()) return std::nullopt;
     if (!flush_lane) flush_lane = std::make_unique<SlotLane>(session, upkeep);
-    flush_lane->await_durable(wanted, Deadline(session.options().timeout.count()));
+    flush_lane->await_durable(wanted,
+                              Deadline(Deadline::forever));  // a close that gave up would skip the rest
     return 0;
   }
 

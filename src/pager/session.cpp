@@ -31,7 +31,7 @@ Session::Session(const std::string& path, const Options& options)
     frozen_ = !may_write;
     const bool for_lack_of_room = !attach_if_there_is_room();
     if (!frozen_ || try_attach_frozen()) return;
-    if (!for_lack_of_room && membership_.other_users()) {
+    if ((!for_lack_of_room && membership_.other_users()) || planted("lone_reader_refused_early")) {
       fail(Errc::read_only, path_, "is open for writing, and reading it meanwhile needs write access to it ",
            "and to its side files; get that, or wait until the writers have closed it");
     }

@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
 
 namespace wharf {
@@ -131,6 +132,31 @@ TEST_F(PagerTest, AfterTheLastCloseTheMainFileAloneIsWhole) {
   std::filesystem::copy_file(path_, dir_.file("copy.db"));
   Pager copy(dir_.file("copy.db"), tiny_options());
   expect_newest_pages(copy, model_);
+}
+
+TEST_F(PagerTest, ACloseThatOutlastsItsTimeoutStillMakesTheMainFileWhole) {
+  Options impatient = tiny_options();
+  impatient.timeout = {};
+  std::optional<Pager> pager(std::in_place, path_, impatient);
+  commit_many(*pager, 1);
+  if (const pid_t child = fork(); child != 0) {
+    ASSERT_EQ(waitpid(child, nullptr, 0), child);
+  } else {  // dies with the turn to flush
+    instrumented::on_step([](std::string_view step) {
+      if (step == "flush.before_write") _exit(0);
+    });
+    Pager doomed(path_, tiny_options());
+    const Pager::LanePtr lane = doomed.lane();
+    const auto touch = [](PageEditor& editor) { return editor.edit(first_user_page) != nullptr; };
+    lane->await_durable(lane->commit(touch, doomed.deadline()).value(), doomed.deadline());
+    _exit(1);
+  }
+  pager->flush_in_background(pager->ordered());
+  pager.reset();
+
+  std::filesystem::remove(path_ + "-log");
+  pager.emplace(path_, tiny_options());
+  expect_newest_pages(*pager, model_);
 }
 
 TEST_F(PagerTest, EveryAcknowledgedCommitSurvivesRepeatedCrashes) {
