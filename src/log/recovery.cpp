@@ -15,7 +15,7 @@ class Recovery {
 
   void replay();
   void check_for_damage();
-  void rewrite_tail();
+  void make_tail_durable(bool writable);
   void publish() const;
 
  private:
@@ -137,12 +137,12 @@ void Recovery::check_for_damage() {
 
 // What we read may be only in the page cache, and marked clean there if a sync failed. Such bytes can
 // be evicted at any time, so we write the copy that we verified.
-void Recovery::rewrite_tail() {
+void Recovery::make_tail_durable(bool writable) {
   if (end_ == durable_ || planted("recovery_skips_sync")) return;
   reached("recovery.before_rewrite");
   for (TailRecord& record : tail_) {
     if (planted("recovery_rereads_tail")) log_.file().read(record.file_offset, record.bytes);
-    if (!planted("recovery_skips_rewrite")) log_.file().write(record.file_offset, record.bytes);
+    if (writable && !planted("recovery_skips_rewrite")) log_.file().write(record.file_offset, record.bytes);
   }
   log_.file().sync();
 }
@@ -201,11 +201,16 @@ LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_bytes, uint64_
            "belongs with it, or delete it if the main file was replaced on purpose");
     }
     highest_generation = std::max(highest_generation, generation_of(header->record.position));
-    if (header->opening.horizon < floor) continue;
     headers.emplace(generation_of(header->record.position), *header);
     if (header->opening.horizon > horizon.key)
       horizon = {header->opening.horizon, header->opening.carry_list};
   }
+  // A closer may start a generation with an earlier horizon after the floor is set. If a later header names
+  // a horizon inside it, it is part of the log after all.
+  std::erase_if(headers, [&](const auto& entry) {
+    const bool holds_horizon = horizon.key > floor && entry.first >= generation_of(horizon.key);
+    return entry.second.opening.horizon < floor && !holds_horizon;
+  });
   if (planted("recovery_starts_at_oldest") && !headers.empty()) {
     horizon = {headers.begin()->second.opening.horizon, headers.begin()->second.opening.carry_list};
   }
@@ -215,7 +220,7 @@ void recover(const Log& log, const LogSurvey& survey, bool writable) {
   Recovery recovery(log, survey);
   recovery.replay();
   recovery.check_for_damage();
-  if (writable) recovery.rewrite_tail();
+  recovery.make_tail_durable(writable);
   recovery.publish();
 }
 

@@ -33,7 +33,8 @@ struct LogSurvey {
   Pair horizon;
 };
 
-// Sets the shared positions and fills the index. If `writable`, it makes what it adopts durable.
+// Sets the shared positions and fills the index. It syncs what it adopts, and if the log is `writable` first
+// rewrites that.
 void recover(const Log& log, const LogSurvey& survey, bool writable);
 
 }  // namespace wharf

@@ -166,6 +166,7 @@ class Restore {
       if (from_target) new_.value().write(offset, pages);
     }
     if (intact && digest == frame.digest) return;
+    if (!from_target) source.sync();  // if the disk lost what we wrote, this says so
     fail(Errc::corrupt, reader.name(), "needs other versions of pages ", frame.first, " to ",
          frame.first + frame.count - 1,
          " than those it is applied to, which are damaged or are from a copy of ",

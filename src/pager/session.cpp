@@ -160,7 +160,13 @@ void Session::join(const SessionHeader& header) {
 
 bool Session::try_attach_frozen() {
   if (!membership_.try_freeze()) return false;
-  log_file_ = File::open(path_ + "-log", Access::read);
+  try {  // so that recovery can make durable what we are about to read
+    log_file_ = File::open(path_ + "-log", Access::write);
+  } catch (const Error& error) {
+    if (error.code() != Errc::read_only) throw;
+    log_file_ = File::open(path_ + "-log", Access::read);
+    log_is_writable_ = false;
+  }
   if (!log_file_) log_file_ = File::anonymous(path_ + "-log");
   shared_file_ = File::anonymous(path_ + "-shm");
   retained_file_ = File::anonymous(path_ + "-old");

@@ -69,6 +69,7 @@ class Session {
   std::string path_;
   Options options_;
   bool frozen_ = false;
+  bool log_is_writable_ = true;
   platform::File locks_;  // first, so that the locks go last
   Membership membership_;
   std::optional<platform::File> main_reader_, log_file_, shared_file_, retained_file_;

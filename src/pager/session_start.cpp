@@ -73,7 +73,7 @@ void Session::start_session() {
   shared_file_->allocate(0, Region::fixed_bytes(header));
   map_files(header);
   reached("open.recovering");
-  recover(*log_, survey, !frozen_);
+  recover(*log_, survey, log_is_writable_);
   const bool log_is_short = witness.saw_more(file, (*region_)->durable.load());
   if (log_is_short) (*region_)->durable.store(witness.durable);  // for the next opener
   check_main_matches_log();

@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "log/recovery.h"
 #include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
 
@@ -163,6 +164,42 @@ TEST_F(PagerTest, EveryAcknowledgedCommitSurvivesRepeatedCrashes) {
   for (const int count : {1, 300, 3, 700}) commit_and_crash(count);
   Pager pager(path_, tiny_options());
   expect_newest_pages(pager, model_);
+}
+
+TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
+  commit_and_crash(5);
+  std::filesystem::permissions(dir_.path(), std::filesystem::perms{0755});
+  std::filesystem::permissions(path_, std::filesystem::perms{0444});
+  std::filesystem::permissions(path_ + "-log", std::filesystem::perms{0444});
+  const auto read_as_another_user = [&] {
+    if (geteuid() == 0 && setuid(65534) != 0) _exit(2);
+    bool synced = false;
+    instrumented::on_step([&](std::string_view step) { synced |= step == "recovery.before_rewrite"; });
+    Options options = tiny_options();
+    options.read_only = true;
+    Pager pager(path_, options);
+    expect_newest_pages(pager, model_);
+    _exit(synced && !HasFailure() ? 0 : 1);
+  };
+  EXPECT_EXIT(read_as_another_user(), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(PagerTest, RecoveryKeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) {
+  constexpr uint32_t segment_bytes = 64 << 10;
+  const platform::File log = platform::File::open(path_, platform::Access::create).value();
+  const auto write_opening = [&](uint32_t segment, Generation generation, Position horizon) {
+    struct {
+      RecordHeader header;
+      Opening opening;
+    } record{{.position = start_of(generation), .bytes = opening_record_bytes, .kind = RecordKind::opening},
+             {.database_id = 1, .horizon = horizon, .index_buckets = 16}};
+    seal(mutable_bytes_of(record), 0);
+    log.write(uint64_t{segment} * segment_bytes, bytes_of(record));
+  };
+  write_opening(0, 14, start_of(13) + 400);
+  EXPECT_TRUE(LogSurvey(log, segment_bytes, 1, start_of(14)).headers.empty());
+  write_opening(1, 15, start_of(14) + 400);
+  EXPECT_TRUE(LogSurvey(log, segment_bytes, 1, start_of(14)).headers.contains(14));
 }
 
 TEST_F(PagerTest, ACrashedDatabaseWithoutItsLogIsRefused) {

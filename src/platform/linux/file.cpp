@@ -209,7 +209,11 @@ void File::write(uint64_t offset, ByteSpan bytes) const {
 }
 
 void File::sync() const {
-  if (uninterrupted([&] { return fdatasync(descriptor_); }) != 0) fail_with(errno, path_, "sync");
+  if (uninterrupted([&] { return fdatasync(descriptor_); }) == 0) return;
+  const int error = errno;
+  // File systems that can only be read have no sync, and need none.
+  if (error == EINVAL && (fcntl(descriptor_, F_GETFL) & O_ACCMODE) == O_RDONLY) return;
+  fail_with(error, path_, "sync");
 }
 
 void File::truncate(uint64_t size) const {
