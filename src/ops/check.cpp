@@ -5,7 +5,7 @@
 #include "ops/page_runs.h"
 #include "pager/page_image.h"
 #include "pager/session.h"
-#include "txn/upkeep.h"
+#include "txn/janitor.h"
 
 namespace wharf {
 namespace ops {

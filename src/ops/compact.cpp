@@ -50,16 +50,16 @@ class Compaction {
 
   ~Compaction() {
     lane_->end_exclusive();
-    if (hidden_.id != 0) engine_.upkeep().abandon({hidden_.id});
+    if (hidden_.id != 0) engine_.janitor().abandon({hidden_.id});
     txn::succeeds([&] {
       if (has_ceiling_) commit(tree::lift_ceiling);
-      if (hidden_.id != 0) engine_.upkeep().finish(*lane_);
+      if (hidden_.id != 0) engine_.janitor().finish(*lane_);
     });
   }
 
   CompactReport run() {
     report_.file_bytes_before = session_.main_file().status().size;
-    engine_.upkeep().finish(*lane_);
+    engine_.janitor().finish(*lane_);
     if (const std::optional<Run> tail = empty_tail()) {
       await_quiet(*tail);
       punch(*tail);
@@ -142,7 +142,7 @@ class Compaction {
       for (int pass = 0; pass < passes_max; ++pass) {
         const uint64_t moved = Mover(pager_, *lane_, meter_, planned->first, hidden_.root).run();
         report_.moved_pages += moved;
-        engine_.upkeep().finish(*lane_);
+        engine_.janitor().finish(*lane_);
         sort_free_pages();
         if (const std::optional<Run> tail = claim_tail()) return tail;
         if (moved == 0) break;
@@ -261,7 +261,7 @@ class Compaction {
     });
     hidden_ = {};
     reached("compact.gave_up_tail");
-    engine_.upkeep().try_to_finish(*lane_);
+    engine_.janitor().try_to_finish(*lane_);
     engine_.await_read_durable(*lane_, position);
   }
 

@@ -9,9 +9,6 @@
 namespace wharf {
 namespace {
 
-using platform::Access;
-using platform::File;
-
 constexpr uint32_t segments_cap_min = 6;
 
 SessionHeader new_session_header(const FileHeader& file, const Options& options, uint32_t previous_session) {

@@ -30,7 +30,7 @@ BulkLoad::BulkLoad(Engine& engine, Table table)
 BulkLoad::~BulkLoad() {
   builder_.reset();
   sink_.reset();
-  if (hidden_id_ != 0) engine_.upkeep().abandon({hidden_id_});
+  if (hidden_id_ != 0) engine_.janitor().abandon({hidden_id_});
 }
 
 Position BulkLoad::commit_with(const std::function<void(PageEditor&)>& edit) {
@@ -71,7 +71,7 @@ Position BulkLoad::commit() {
   const tree::BuiltTree built = builder_->finish();
   if (!planted("publish_bulk_load_before_sync")) sink_->sync();
   reached("txn.bulk_synced");
-  for (;; engine_.upkeep().finish(workspace_->lane())) {
+  for (;; engine_.janitor().finish(workspace_->lane())) {
     if (const auto position = try_publish(built)) {
       hidden_id_ = 0;
       return complete(engine_, *workspace_, {.position = *position, .wrote = true}, Wait::until_durable);

@@ -80,11 +80,11 @@ class Commit {
     batch_ = nullptr;
     if (outcome == Outcome::ordered) return outcome;
 
-    engine_.upkeep().abandon(batch.hidden_ids());
+    engine_.janitor().abandon(batch.hidden_ids());
     reached("txn.abandoned_batch");
     // A failure would most likely recur, and keep the caller waiting twice. Later commits see to those.
     if (failure) std::rethrow_exception(failure);
-    engine_.upkeep().try_to_finish(workspace_.lane());
+    engine_.janitor().try_to_finish(workspace_.lane());
     return outcome;
   }
 
@@ -94,9 +94,9 @@ class Commit {
       // The workspace's own lane must keep its snapshot, and an exclusive one is alone in being able to
       // commit.
       if (exclusive()) {
-        engine_.upkeep().finish(workspace_.lane());
+        engine_.janitor().finish(workspace_.lane());
       } else {
-        engine_.upkeep().finish(*engine_.pager().lane());
+        engine_.janitor().finish(*engine_.pager().lane());
       }
     }
     give_way(engine_.pager().deadline());
@@ -176,9 +176,9 @@ std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank 
 Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait) {
   workspace.end();
   if (ordered.leaves_work) {
-    engine.upkeep().try_to_finish(workspace.lane());
+    engine.janitor().try_to_finish(workspace.lane());
   } else if (ordered.wrote) {
-    engine.upkeep().help(workspace.lane());
+    engine.janitor().help(workspace.lane());
   }
 
   if (wait == Wait::deferred) {

@@ -21,7 +21,7 @@ std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank 
 
 enum class Wait { until_durable, deferred };
 
-// Ends the workspace's transaction, sees to upkeep, and waits as asked.
+// Ends the workspace's transaction, does its share of tidying, and waits as asked.
 Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait);
 
 // Both steps, for a transaction that the caller began and would retry. A conflict is an Error.

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "txn/claims.h"
-#include "txn/upkeep.h"
+#include "txn/janitor.h"
 #include "txn/workspace.h"
 
 namespace wharf::txn {
@@ -36,14 +36,14 @@ class Engine {
 
   Pager& pager() { return pager_; }
   Claims& claims() { return claims_; }
-  Upkeep& upkeep() { return upkeep_; }
+  Janitor& janitor() { return janitor_; }
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
  private:
   uint64_t fork_count_ = platform::fork_count();
   Pager pager_;
   Claims claims_;
-  Upkeep upkeep_;
+  Janitor janitor_;
   platform::Atomic<Position> last_deferred_{};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without the mutex
   platform::Mutex mutex_;

@@ -12,10 +12,10 @@
 namespace wharf::txn {
 
 // Thread-safe. The lanes given to it lose their snapshots.
-class Upkeep {
+class Janitor {
  public:
   // `beats` is shared by all processes, and counts slices.
-  Upkeep(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
+  Janitor(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
 
   // Does everything that is outstanding at the time of the call.
   void finish(Lane& lane);

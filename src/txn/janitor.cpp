@@ -1,4 +1,4 @@
-#include "txn/upkeep.h"
+#include "txn/janitor.h"
 
 #include <map>
 #include <mutex>
@@ -20,7 +20,7 @@ constexpr size_t trees_per_slice_max = 32;
 }  // namespace
 
 // Returns false if there was nothing to do.
-bool Upkeep::drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t>* only_batches) {
+bool Janitor::drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t>* only_batches) {
   lane.pin(Start::ordered);
   const PublishedBatches published = PublishedBatches::read(lane);
   if (published.count == 0) return false;
@@ -37,7 +37,7 @@ bool Upkeep::drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t>
 
 // Owners are asked about before the snapshot that decides. One that was dead by then publishes nothing
 // later, so its trees are garbage unless that snapshot has a batch of its own.
-std::vector<uint64_t> Upkeep::find_garbage(Lane& lane) {
+std::vector<uint64_t> Janitor::find_garbage(Lane& lane) {
   lane.pin(Start::ordered);
   const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane);
   std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
@@ -66,7 +66,7 @@ std::vector<uint64_t> Upkeep::find_garbage(Lane& lane) {
 }
 
 // Works from the back of `garbage`, and takes off it the trees that are gone.
-void Upkeep::free_slice(Lane& lane, Slicer& slicer, std::vector<uint64_t>& garbage) {
+void Janitor::free_slice(Lane& lane, Slicer& slicer, std::vector<uint64_t>& garbage) {
   beats_.add();
   size_t gone = 0;
   slicer.commit(lane, [&](Slice& pages) {
@@ -85,7 +85,7 @@ void Upkeep::free_slice(Lane& lane, Slicer& slicer, std::vector<uint64_t>& garba
   }
 }
 
-void Upkeep::finish(Lane& lane) {
+void Janitor::finish(Lane& lane) {
   lane.pin(Start::ordered);
   const PublishedBatches published = PublishedBatches::read(lane);
   std::vector<uint64_t> batches;
@@ -99,13 +99,13 @@ void Upkeep::finish(Lane& lane) {
   }
 }
 
-void Upkeep::try_to_finish(Lane& lane) {
+void Janitor::try_to_finish(Lane& lane) {
   if (sometimes("txn.leave_upkeep_to_others")) return;
   if (!succeeds([&] { finish(lane); })) reached("txn.upkeep_left");
   lane.unpin();
 }
 
-void Upkeep::help(Lane& lane) {
+void Janitor::help(Lane& lane) {
   const platform::Nanos now = platform::now();
   const auto look_at = static_cast<platform::Nanos>(next_look_at_.get());
   if (now < look_at && !sometimes("txn.help_early")) return;
@@ -130,7 +130,7 @@ void Upkeep::help(Lane& lane) {
   next_look_at_.set(platform::now() + (worked || others_at_work ? busy_look_interval : idle_look_interval));
 }
 
-void Upkeep::abandon(const std::vector<uint64_t>& hidden_ids) {
+void Janitor::abandon(const std::vector<uint64_t>& hidden_ids) {
   const std::lock_guard lock(mutex_);
   abandoned_.insert(abandoned_.end(), hidden_ids.begin(), hidden_ids.end());
   std::ranges::sort(abandoned_);

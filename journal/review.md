@@ -1,0 +1,77 @@
+# Reviewing the engine from outside
+
+The simulator replaces `src/platform/linux`, never runs out of memory, and runs for simulated seconds on a tiny geometry.
+So this review, by a model that wrote none of the code, looked hardest at those blind spots. It read every line of
+`platform`, `shared`, `log` and `pager`, and most of `txn` and `api`; it did not read `tree`. For each write to a file or to
+shared memory it asked what breaks if the process stops just before and wakes ten resets later, or dies just after.
+
+That question found nothing in the protocol, which the simulator had been asking it of already. Every bug was at the
+border with the host process: its signals, its allocator, its loader.
+
+## Bugs
+
+Each test failed before its fix.
+
+| what went wrong | how it was seen | fix |
+|---|---|---|
+| Background threads blocked every signal, `SIGBUS` too. The kernel answers a blocked fault by killing the process, so the guard did not cover the checkpointer, which reads the log through a mapping. | `Signals.ABackgroundThreadSurvivesReadingATruncatedFile` | Faults stay unblocked. |
+| The guard maps zeros over a page that failed, for good. The main file's reader falls back to `pread`; the log's did not. After one failed read a handle called a sound log corrupt. | `Signals.AHandleReadsTheLogAgainAfterABusError` | Only the file can say that an entry is damaged. |
+| A failed allocation during a commit aborted the process: the clean-up is `noexcept`, and grew a vector. | `Allocation.*`, which fails allocation *n*, for every *n* | The vector's room is reserved with each frame. |
+| A record was noted as staged *after* the compare-and-swap that orders it, and the note can allocate. If that failed, the caller was told of a failure, and the lane's next record overwrote the ordered one. Nothing could be flushed after that. | `Allocation.AFailureInAWarmHandleIsToldTruly`, also with this fix alone taken out | Note it first, and take the note back if displaced. |
+| After `dlclose` the `SIGBUS` handler pointed at unmapped code. | `tests/bindings/unloading.py`; before the fix its steps ended in a segmentation fault | Link with `-z nodelete`. |
+
+Three more changes came from reading, and have no test that failed for them alone:
+
+- The wait for durability, and the tidying after a commit, caught only `Error`. So `std::bad_alloc` could escape from a commit
+  that had taken effect. It is now `outcome_unknown`, or is left to the next helper.
+- A failure between taking the exclusive gate and starting the transaction left the gate shut.
+- Older kernels undo an interrupted `fallocate` on tmpfs, so retrying under a fast timer might never end. The guess that
+  this would show here was wrong: with a 200 µs timer, `Signals.AFastTimerBreaksNoCall` passed on Linux 7.3 without any fix.
+  Signals are blocked during the call anyway, since it costs two system calls for each segment.
+
+## The stated limits, tried
+
+All in `tests/api/limits_test.cpp` and `errors_test.cpp`, at the default geometry, on tmpfs, on a busy 32-core guest.
+
+| limit | result |
+|---|---|
+| 4,096 handles, each committing | Works; 18 s in all. 85% of that is the kernel walking the main file's list of locks (`posix_lock_inode`, `posix_test_lock`), so an open costs time in proportion to the handles already open: 4 ms on average here. |
+| 16,384 slots | The next snapshot is refused, and nothing else is affected. |
+| 2^31 pages, as a sparse file of 8 TiB | Rows in the last 2,000 pages survive a checkpoint, an old snapshot and a reopen. The next page is refused. |
+| A 1 GiB value | 4.7 s and 3.2 GB of memory. The test had been disabled, and now runs. |
+| 100,000 tables | Had a test already. |
+| 32-bit rounds and signals | They are only compared for equality. A test starts them 8 short of the wrap. |
+
+## Looked at and left
+
+- **Memory ordering.** Atomics are sequentially consistent, and `copy_shared` has the two fences of a sequence lock. `Counter`
+  is relaxed, and nothing but timing depends on one. This was reasoned; only x86-64 has run it.
+- **A suspected leak was none.** A frame can be offered for reuse twice and taken once, but the next edit drains the list. It
+  now has a fixed capacity in any case.
+- **A reader without write access**, after a crash of all processes, adopts the log's tail without syncing it. It may see a
+  commit that was never acknowledged, and that a power cut then takes away.
+- **If memory is so short that even `outcome_unknown` cannot be worded**, `std::bad_alloc` still escapes from an ordered commit.
+- **A handle keeps up to 256 idle workspaces and 64 idle lanes**, each with its slot and its cache. That is bounded, but a burst
+  of concurrent transactions is never given back before the handle closes.
+- **The first commit of a session opens the database's directory** to sync it, so it needs the right to read that.
+- **`db-shm` is written through a mapping that is not guarded.** Its space is allocated first, which is enough on ext4, XFS and
+  tmpfs, but not on a full copy-on-write file system.
+
+## Design
+
+The folders include only those before them, by a search of the `#include` lines. No engine file has 400 lines. A search
+for repeated runs of six lines found none with the same text, and none in the engine with the same logic.
+
+| finding | change |
+|---|---|
+| `Session`, `Staging` and `Upkeep` each meant one thing in the pager or the log and another in `txn`. | In `txn` they are `Workspace`, `BatchWriter` and `Janitor`, and a batch is *written*, not staged. |
+| One piece of shared memory was both the "shared area" and the "upper area". | It is the upper area. |
+| `session.cpp` both joined a session and did the first opener's work. | The second is `session_start.cpp`. |
+| Three functions refused a read-only handle, in three wordings. | One does. |
+| Several shared fields did not say who writes them, or what a death leaves. | They do. |
+| One constant was unused. | Removed. |
+
+`slot` still names both a process's notice board and a place in the table of claims, and `batch` both a large transaction's
+trees and a checkpoint's handful of pages. Each second use stays inside one class. Two test hooks in `txn` keep `upkeep` in
+their names, because the simulator's seeds depend on those. The tests have two classes for a child process, in
+`tests/support` and `tests/api`.
