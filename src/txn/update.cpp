@@ -12,6 +12,9 @@ using platform::Nanos;
 constexpr uint32_t conflicts_before_priority = 2;
 constexpr Nanos lost_time_before_priority = 5 * platform::millisecond;
 constexpr Nanos dear_work = 10 * platform::millisecond;
+// Every run so far may have been paused, so their length earns only this much until claims have run out.
+constexpr Nanos first_body_allowance_max = 400 * platform::millisecond;
+constexpr Nanos body_allowance_growth = 4;
 
 // A generous guess at what committing takes.
 Nanos commit_allowance(Workspace& workspace) {
@@ -43,7 +46,10 @@ class Contender {
     if (conflicts_++ == 0) first_started_at_ = started_at;
     // The shortest run, because a longer one may have been paused.
     body_time_ = std::min(body_time_, body_time);
-    if (claim_ && !engine_.claims().holds(*claim_)) ++expiries_;
+    if (claim_ && !engine_.claims().holds(*claim_)) {
+      ++expiries_;
+      body_allowance_max_ = std::min(body_allowance_max_ * body_allowance_growth, Claims::duration_max);
+    }
 
     const Nanos allowance = commit_allowance(workspace);
     const bool starving = conflicts_ >= conflicts_before_priority &&
@@ -55,10 +61,16 @@ class Contender {
   }
 
  private:
+  Nanos doubled_for_expiries(Nanos time) const {
+    for (uint32_t i = 0; i < expiries_ && time < Claims::duration_max; ++i) time *= 2;
+    return std::min(time, Claims::duration_max);
+  }
+
   Nanos duration(Nanos allowance) const {
-    Nanos result = std::max(Claims::duration_min, 3 * body_time_ + allowance);
-    for (uint32_t i = 0; i < expiries_ && result < Claims::duration_max; ++i) result *= 2;
-    return std::min(result, Claims::duration_max);
+    const Nanos for_body = std::min(doubled_for_expiries(3 * body_time_), body_allowance_max_);
+    const Nanos for_commit = doubled_for_expiries(allowance);
+    return std::clamp(for_body + for_commit, doubled_for_expiries(Claims::duration_min),
+                      Claims::duration_max);
   }
 
   void take_priority(Workspace& workspace, Nanos duration) {
@@ -84,6 +96,7 @@ class Contender {
   uint32_t expiries_ = 0;
   Nanos first_started_at_ = 0;
   Nanos body_time_ = Claims::duration_max;
+  Nanos body_allowance_max_ = first_body_allowance_max;
 };
 
 }  // namespace

@@ -89,6 +89,16 @@ TEST_F(Concurrency, APausedHolderOfPriorityDelaysOnlyItsKeysAndThenLosesIt) {
   EXPECT_EQ(value_of("hot"), before + 1000);
 }
 
+// Three times the stalled run would outlast the waiter's timeout.
+TEST_F(Concurrency, OneStalledRunDoesNotEarnALongPriority) {
+  const auto child =
+      stopped_at("txn.has_priority", [&] { lose_until_priority(std::chrono::milliseconds(1200)); });
+  Database waiter = Database::open(path(), {.timeout = std::chrono::seconds(3)});
+  EXPECT_NO_THROW(std::ignore =
+                      waiter.update_deferred([&](Transaction& writer) { writer.put(table_, "hot", "1"); }));
+  EXPECT_EQ(times_reached("txn.claim_expired"), 1);
+}
+
 TEST_F(Concurrency, ALargeClaimCoversItsKeysAndNotThoseBetween) {
   const auto child = stopped_at("txn.has_priority", [&] {
     db().update([&](Transaction& writer) {
