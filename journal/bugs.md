@@ -22,6 +22,7 @@ Every fault in the engine that testing found after the code was first thought to
 | 15 | A session rested on a closed mark that its closer had not synced, and closed cleanly. With the side files then deleted, a power cut left a file that wanted its log | simulator, 2 of 110,280 | A receipt in the header says that the mark is durable; without it the first opener syncs the mark. This replaced separate patches for 10 and 14 | the same two |
 | 16 | The fix for 15 left the floor that 5 lifts in memory only: "older than its log" | simulator, 1 of 4,147 seeds focused on opening, before it was published | A lifted floor is written | none of its own |
 | 17 | A merge undid the fixes for 3 and 4 | simulator, 49 of 4,147 | Restored | as for 3 and 4 |
+| 18 | A body that was paused for 4 s earned 12 s of priority, so a second pause gave its waiters `busy` | simulator, 6 seeds in 17 core-hours | The body earns at most 400 ms, and four times more after each claim that runs out. Letting waiters go ahead at their timeout would starve any longer update | `OneStalledRunDoesNotEarnALongPriority` |
 
 More than half of these (3 to 6, 10, 11 and 14 to 17) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14 and 15
