@@ -5,8 +5,10 @@ So this review, by a model that wrote none of the code, looked hardest at those 
 `platform`, `shared`, `log` and `pager`, and most of `txn` and `api`; it did not read `tree`. For each write to a file or to
 shared memory it asked what breaks if the process stops just before and wakes ten resets later, or dies just after.
 
-That question found nothing in the protocol, which the simulator had been asking it of already. Every bug was at the
-border with the host process: its signals, its allocator, its loader.
+In the protocol that question found one fault: a reader without write access served a recovered tail without syncing it.
+The review judged that minor and left it; the simulator then found it too, and it is fixed. The simulator also found what
+the review had read past: a recovery that dropped the generation holding its horizon, after two closers raced. Every other
+bug below is at the border with the host process: its signals, its allocator, its loader.
 
 ## Bugs
 
@@ -48,8 +50,6 @@ All in `tests/api/limits_test.cpp` and `errors_test.cpp`, at the default geometr
   is relaxed, and nothing but timing depends on one. This was reasoned; only x86-64 has run it.
 - **A suspected leak was none.** A frame can be offered for reuse twice and taken once, but the next edit drains the list. It
   now has a fixed capacity in any case.
-- **A reader without write access**, after a crash of all processes, adopts the log's tail without syncing it. It may see a
-  commit that was never acknowledged, and that a power cut then takes away.
 - **If memory is so short that even `outcome_unknown` cannot be worded**, `std::bad_alloc` still escapes from an ordered commit.
 - **A handle keeps up to 256 idle workspaces and 64 idle lanes**, each with its slot and its cache. That is bounded, but a burst
   of concurrent transactions is never given back before the handle closes.
