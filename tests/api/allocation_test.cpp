@@ -58,6 +58,8 @@ class Allocation : public TinyApi {
 
   // Each run has a new handle, whose buffers have yet to grow.
   void sweep(uint64_t row_count, const Write& write) {
+    // The fixture allocates when it first sees a step, and one of those is just after a commit is ordered.
+    write(db(), numbered_rows(row_count, 99));
     for (int64_t failing = 0;; ++failing) {
       const Rows before = rows();
       const Rows after = numbered_rows(row_count, 100, failing * row_count);
