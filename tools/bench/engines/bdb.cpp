@@ -2,7 +2,10 @@
 // readers. One more process trickles and checkpoints, through maintain.
 // Tuning: "late-sync" releases a transaction's locks first, and then flushes the log.
 #include <db.h>
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <utility>
@@ -51,6 +54,20 @@ struct Result : DBT {
   }
 };
 
+// Processes open an environment one at a time, or one may map a region that another has yet to size.
+class OpeningTurn {
+ public:
+  explicit OpeningTurn(const fs::path& home) : descriptor_(open(home.c_str(), O_RDONLY | O_CLOEXEC)) {
+    if (descriptor_ < 0 || flock(descriptor_, LOCK_EX) != 0) check(errno);
+  }
+  OpeningTurn(const OpeningTurn&) = delete;
+  OpeningTurn& operator=(const OpeningTurn&) = delete;
+  ~OpeningTurn() { close(descriptor_); }
+
+ private:
+  int descriptor_;
+};
+
 struct Environment {
   // Opening alone recovers in private memory, which also clears away the regions of an earlier run.
   Environment(const Store& store, Access access) : alone(access == Access::alone) {
@@ -58,6 +75,7 @@ struct Environment {
     if (alone) fs::remove_all(regions);
     const fs::path home = alone ? store.path : regions;
     for (const fs::path& directory : {store.path, store.log_path(), home}) fs::create_directories(directory);
+    const OpeningTurn turn(home);
     check(db_env_create(&handle, 0));
     configure(store);
     const uint32_t parts = DB_CREATE | DB_THREAD | DB_INIT_LOCK | DB_INIT_LOG | DB_INIT_MPOOL | DB_INIT_TXN;
