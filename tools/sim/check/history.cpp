@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "log/record.h"
 
 namespace wharf::sim {
 namespace {
@@ -30,8 +31,7 @@ bool disturbs(const Operation& write, const Operation& operation) {
 }  // namespace
 
 std::string position_text(Position position) {
-  constexpr int offset_bits = 22;
-  return concat(position >> offset_bits, ":", position % (1 << offset_bits));
+  return concat(generation_of(position), ":", offset_of(position));
 }
 
 std::string to_string(const Operation& operation) {
@@ -99,14 +99,9 @@ void History::process_died(int process) {
 }
 
 void History::begin_epoch() {
-  const size_t epoch = durable_by_epoch_.size() - 1;
-  for (const Record& record : records_) {
-    const bool wrote = record.outcome == Record::ordered && record.position != record.snapshot;
-    if (record.epoch == epoch && wrote && record.position <= durable())
-      last_durable_commit_ = std::max(last_durable_commit_, record.position);
-  }
   highest_known_ = highest_durable_ = std::max(highest_durable_, durable());
-  durable_by_epoch_.push_back(last_durable_commit_);
+  const bool just_opened = offset_of(durable()) == opening_record_bytes;
+  durable_by_epoch_.push_back(durable() - (just_opened ? opening_record_bytes : 0));
 }
 
 bool History::overlapped(const Record& record) const {

@@ -1,4 +1,4 @@
-// What the clients asked for and what they were told. It knows nothing of the engine's insides.
+// What the clients asked for and what they were told.
 #pragma once
 
 #include <cstdint>
@@ -87,8 +87,8 @@ class History {
   Key keys() const { return keys_; }
   const std::deque<Record>& records() const { return records_; }
   const std::vector<Position>& durable_by_epoch() const { return durable_by_epoch_; }
-  // The highest position that a client has been told is durable. A recovery takes it back to the last
-  // commit at or below it: the log's own records have positions too, and nothing is promised about those.
+  // The highest position that a client has been told is durable. A recovery may take it back over one
+  // thing only: the opening record of a generation that holds nothing else.
   Position durable() const { return durable_by_epoch_.back(); }
 
   Record& begin(int process, std::optional<Position> snapshot);
@@ -108,8 +108,7 @@ class History {
   std::deque<Record> records_;
   std::vector<Position> durable_by_epoch_{0};
   Position highest_known_ = 0;
-  Position last_durable_commit_ = 0;  // of earlier epochs
-  Position highest_durable_ = 0;      // in any epoch
+  Position highest_durable_ = 0;  // in any epoch
   Tick clock_ = 0;
 };
 

@@ -11,6 +11,19 @@ constexpr uint32_t slow_attempts_max = 24;
 
 struct ChangeOfMind {};  // thrown from the body of an update
 
+// Counts a call that may order a deferred commit.
+class DeferringScope {
+ public:
+  DeferringScope(Handle& handle, bool deferred) : handle_(handle), count_(deferred ? 1 : 0) {
+    handle_.deferring += count_;
+  }
+  ~DeferringScope() { handle_.deferring -= count_; }
+
+ private:
+  Handle& handle_;
+  uint32_t count_;
+};
+
 bool only_reads(Action action) {
   return action == Action::read || action == Action::read_everything || action == Action::hold_snapshot ||
          action == Action::inspect || action == Action::back_up || action == Action::restore ||
@@ -139,6 +152,7 @@ void Client::commit_record(Position position, bool is_durable) {
     world_.history.acknowledge(position);
   } else {
     ticket_ = {position};
+    handle_.last_deferred = std::max(handle_.last_deferred, position);
   }
   world_.count("", "commits");
   world_.injector.at_commit();
@@ -157,7 +171,7 @@ void Client::dawdle(Writer& writer, uint32_t attempts) {
 void Client::update(const Body& body, bool deferred) {
   History& history = world_.history;
   const Position floor = floor_for_writing();
-  handle_.has_deferred |= deferred;
+  const DeferringScope deferring(handle_, deferred);
   const bool slow = world_.random.one_in(world_.plan.slow_one_in);
   uint32_t slow_attempts = 0;
   const auto run_body = [&](Transaction& transaction) {
@@ -180,15 +194,17 @@ void Client::update(const Body& body, bool deferred) {
 void Client::transact(const Body& body, bool exclusive) {
   const ExclusiveScope scope(world_.scheduler.process(), exclusive);
   const Position floor = floor_for_writing();
+  const Position durable_before = world_.history.durable();
   attempt_.may_conflict = !exclusive;
   if (exclusive) world_.trace("asks for an exclusive transaction");
   Transaction transaction = exclusive ? database_.begin_exclusive() : database_.begin();
-  Record& record = begin_record(transaction, floor, exclusive || !handle_.has_deferred);
+  const bool pending = handle_.deferring != 0 || handle_.last_deferred > durable_before;
+  Record& record = begin_record(transaction, floor, exclusive || !pending);
   Writer writer(world_, keys_, transaction, record);
   body(writer);
   if (world_.random.one_in(30)) return transaction.rollback();
   const bool deferred = world_.plan.actions[Action::update_deferred] != 0 && world_.random.one_in(4);
-  handle_.has_deferred |= deferred;
+  const DeferringScope deferring(handle_, deferred);
   world_.history.call_commit(record);
   commit_record(deferred ? transaction.commit_deferred().position : transaction.commit(), !deferred);
 }

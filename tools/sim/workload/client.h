@@ -12,8 +12,10 @@ namespace wharf::sim {
 struct Handle {
   Database database;
   bool read_only = false;
-  bool has_deferred = false;  // from then on, begin may see commits that are not durable
   bool may_be_alone = false;  // a reader that met a full disk while opening, and so cannot write at its close
+  // While a deferred commit is pending, begin may see commits that are not durable.
+  uint32_t deferring = 0;  // calls in progress
+  Position last_deferred = 0;
 };
 
 class Client {

@@ -7,13 +7,8 @@ bool disk_trouble(const World& world, const Attempt& attempt) {
   return world.injector.io_error_since(attempt.start) || world.injector.disk_full_since(attempt.start);
 }
 
-// Each pause or kill may cost the others a takeover, and a long enough series of them adds up to the timeout.
-constexpr Nanos calm_to_recover = 3 * patient_timeout / 4;
-
 bool may_time_out(const World& world, const Attempt& attempt) {
-  const bool harried = world.now() - attempt.start >= patient_timeout &&
-                       world.injector.longest_calm_since(attempt.start) < calm_to_recover;
-  return world.plan.impatient() || harried || world.scheduler.process().paused_until >= attempt.start ||
+  return world.plan.impatient() || world.scheduler.process().paused_until >= attempt.start ||
          world.injector.io_error_since(attempt.start);
 }
 
@@ -25,7 +20,6 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start));
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
-
       return may_time_out(world, attempt);
     case Errc::conflict:
       return attempt.may_conflict && attempt.record != nullptr && world.history.overlapped(*attempt.record);
