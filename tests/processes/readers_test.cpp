@@ -1,4 +1,6 @@
 // Snapshots that outlive many log resets.
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "processes/bank.h"
@@ -18,6 +20,12 @@ void overwrite_all(Database& database, char fill) {
     });
   }
   database.checkpoint();
+}
+
+uint64_t disk_bytes(const std::string& path) {
+  struct stat status {};
+  EXPECT_EQ(stat(path.c_str(), &status), 0);
+  return status.st_blocks * S_BLKSIZE;
 }
 
 class LongReader : public Bank {
@@ -82,8 +90,9 @@ TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
   overwrite_all(database, 'b');
   ASSERT_GE(database.stats().retained_bytes, bulky_bytes);
   reader.kill();
-  // A small reserve stays, for the next reader.
-  EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes < bulky_bytes / 10; }));
+  const uint64_t reserve_bytes = options_.geometry.segment_bytes;  // stays for the next reader
+  EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes <= reserve_bytes; }));
+  EXPECT_TRUE(eventually([&] { return disk_bytes(path_ + "-old") <= 2 * reserve_bytes; }));
   dismiss_all();
 }
 

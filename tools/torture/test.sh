@@ -68,6 +68,9 @@ case $2 in
     doctor refused-means-never 'round-0/client-*' '$1 != "sent" && $1 != "durable"'
     doctor reads-see-a-prefix 'round-0/client-*' '$1 == "read" && NF == 5 { $5 = 7 } 1'
     doctor reads-are-never-stale 'round-0/client-*' '$1 == "attempt" { $3 = 1 } 1'
+    # What begin saw is durable, unless its handle had deferred a commit, so later snapshots must hold it.
+    doctor reads-are-never-stale 'round-0/client-*' \
+      '$1 == "call" { kind = $3 } $1 == "attempt" && kind == "begin" { $3 = "9000000000000000000" } 1'
     doctor one-commit-order 'round-0/client-*' '$1 == "ordered" { $2 = "9000000000000000000" } 1'
     doctor transactions-see-their-own 'round-0/client-*' '$1 == "echo" { $3 = 7 } 1'
     doctor 'only-overlap-conflicts' 'round-0/client-*' '$1 == "return" { $1 = "fail"; $3 = "conflict" } 1'
@@ -78,6 +81,7 @@ case $2 in
     hang='1; $1 == "call" { last = $2 } END { print "call", last, "update"; print "return", last "0" }'
     doctor dead-holders 'round-0/client-0-1' "$hang"
     doctor nobody-starves 'round-0/client-0-1' "$hang"
+    # No such process ran: a real one may have held an exclusive transaction, which would excuse the wait.
     printf 'stop 1 99 somewhere\n' >>"$dir/record/round-0/faults"
     doctor nobody-waits-for-the-paused 'round-0/client-0-1' "$hang"
     ;;

@@ -164,6 +164,32 @@ void end_at_death(History& history, Call& call, uint32_t life) {
   }
 }
 
+bool may_be_deferred(const History& history, const Attempt& attempt) {
+  const Call& call = history.call_of(attempt);
+  const bool waited = attempt.acknowledged != 0 && attempt.acknowledged <= call.time.end;
+  return call.kind != "update" && call.kind != "bulk_load" && !history.refused(attempt) && !waited;
+}
+
+// A deferred commit is pending from its call until it is acknowledged or its process opens another handle.
+void mark_calls_beside_deferred(History& history) {
+  std::map<uint32_t, std::multimap<Nanos, Call*>> calls_by_end;  // for each process
+  for (Call& call : history.calls) {
+    if (call.kind == "begin" || call.kind == "open")
+      calls_by_end[call.process()].emplace(call.time.end, &call);
+  }
+  for (const auto& [id, attempt] : history.attempts) {
+    if (!may_be_deferred(history, attempt)) continue;
+    const Call& deferrer = history.call_of(attempt);
+    const auto& calls = calls_by_end[deferrer.process()];
+    for (auto next = calls.lower_bound(deferrer.time.begin); next != calls.end(); ++next) {
+      Call& call = *next->second;
+      if (call.kind == "open") break;
+      const bool pending = attempt.acknowledged == 0 || call.time.begin <= attempt.acknowledged;
+      call.beside_deferred |= pending && &call != &deferrer;
+    }
+  }
+}
+
 }  // namespace
 
 bool History::refused(const Attempt& attempt) const {
@@ -205,6 +231,7 @@ History read_history(const fs::path& record, uint32_t round) {
   }
   for (Call& call : history.calls) call.time.end = std::min(call.time.end, history.last_event);
   for (Fault& stop : history.stops) stop.time.end = std::min(stop.time.end, history.last_event);
+  mark_calls_beside_deferred(history);
   return history;
 }
 

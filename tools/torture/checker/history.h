@@ -28,11 +28,13 @@ struct Call {
   std::string message;
   Nanos handle_opened = 0;
   Nanos timeout = 0;
+  bool beside_deferred = false;  // its handle may have had a deferred commit pending
 
   uint32_t process() const { return client / clients_per_process; }
   bool succeeded() const { return came_back && error.empty(); }
-  // The body of update, and a transaction begun after a deferred commit, may see commits that a crash undoes.
+  // The body of update, and one begun beside a deferred commit, may see commits that a crash undoes.
   bool reads_durable() const {
+    if (kind == "begin") return !beside_deferred;
     return kind == "snapshot" || kind == "reread" || kind == "exclusive" || (kind == "update" && succeeded());
   }
   bool commits() const {

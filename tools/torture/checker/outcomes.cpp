@@ -88,6 +88,20 @@ void check_freshness(const History& history, Verdict& verdict) {
   });
 }
 
+void check_deferred_are_seen(const History& history, Verdict& verdict) {
+  std::map<std::pair<uint32_t, Nanos>, Position> latest_by_handle;  // of each client
+  for (const auto& entry : history.attempts) {
+    const Attempt& attempt = entry.second;
+    const Call& call = history.call_of(attempt);
+    if (!call.commits() || call.kind == "bulk_load") continue;
+    Position& latest = latest_by_handle[{call.client, call.handle_opened}];
+    verdict.expect(promise::fresh, attempt.snapshot >= latest, [&] {
+      return fmt::format("{} misses its handle's commit at {}", history.describe(attempt), latest);
+    });
+    latest = std::max(latest, attempt.position);
+  }
+}
+
 void check_exclusives(const History& history, const Commits& commits, Verdict& verdict) {
   for (const auto& entry : history.attempts) {
     const Attempt& attempt = entry.second;
@@ -177,6 +191,7 @@ void check_outcomes(const History& history, Verdict& verdict) {
   const Commits commits = check_positions(history, verdict);
   check_no_holes(history, commits, verdict);
   check_freshness(history, verdict);
+  check_deferred_are_seen(history, verdict);
   check_exclusives(history, commits, verdict);
   check_conflicts(history, verdict);
   for (const auto& [id, attempt] : history.attempts) check_echoes(history, attempt, verdict);

@@ -49,8 +49,12 @@ class Progress {
       if (call.time.end - call.time.begin > noticeable) check_slow_call(call);
     }
     verdict_.checks[promise::starvation] += history_.calls.size();
+    // A stop proves something only if waiting for it would not have been excused.
+    std::vector<Interval> excused = stopped_exclusives_;
+    excused.insert(excused.end(), history_.lags.begin(), history_.lags.end());
+    std::ranges::sort(excused, {}, &Interval::begin);
     for (const Fault& stop : history_.stops) {
-      if (stop.time.end - stop.time.begin > stall_max_) ++verdict_.checks[promise::paused];
+      if (unexcused(stop.time, excused) > stall_max_) ++verdict_.checks[promise::paused];
     }
     verdict_.checks[promise::dead] += history_.kills.size();
   }
