@@ -1,7 +1,7 @@
 # Bugs found
 
-Every fault in the engine that testing found after the code was first thought to work. The named tests are under
-`sim.regression.`, and keep the old behaviour as a planted bug (`tools/sim/regressions.txt`).
+Every fault in the engine that testing found after the code was first thought to work. Most tests named without
+a prefix are under `sim.regression.`, and keep the old behaviour as a planted bug (`tools/sim/regressions.txt`).
 
 | | what went wrong | found by | fix | test |
 |---|---|---|---|---|
@@ -23,9 +23,23 @@ Every fault in the engine that testing found after the code was first thought to
 | 16 | The fix for 15 left the floor that 5 lifts in memory only: "older than its log" | simulator, 1 of 4,147 seeds focused on opening, before it was published | A lifted floor is written | none of its own |
 | 17 | A merge undid the fixes for 3 and 4 | simulator, 49 of 4,147 | Restored | as for 3 and 4 |
 | 18 | A body that was paused for 4 s earned 12 s of priority, so a second pause gave its waiters `busy` | simulator, 6 seeds in 17 core-hours | The body earns at most 400 ms, and four times more after each claim that runs out. Letting waiters go ahead at their timeout would starve any longer update | `OneStalledRunDoesNotEarnALongPriority` |
+| 19 | A reader that opened on a full disk was refused, as if a writer were attached, while another process was only opening | simulator, in 374,000 seeds; again in 2 of 20,858 | It waits for the opener | `AReaderOnAFullDiskWaitsForAnOpener` |
+| 20 | A closer that was paused past its timeout, while flushing deferred commits, skipped the last checkpoint | simulator, 1 of 750,000 focused seeds | The close goes on | `PagerTest.ACloseThatOutlastsItsTimeout...` |
+| 21 | **A snapshot of commits that a power cut then took.** A reader that worked alone after a crash adopted the log's tail without syncing it | noted in the review and left; simulator, 1 of about 6 million, and 1 of 26,259 with the stricter check of [audit.md](audit.md) | It syncs the tail, and rewrites it if it may | `PagerTest.AReaderWithoutWriteAccessSyncs...` |
+| 22 | **A database that would not open.** Racing closers started a generation at the closed mark's floor, whose header named an earlier horizon. Recovery ignored it and reported damage | simulator, 1 of about 6 million | It is kept if a later header names a horizon in it | `PagerTest.RecoveryKeepsTheGeneration...` |
+| 23 | A restore called a sound backup corrupt when the write-back of its own output had failed | simulator, 1 of about 6 million, and 1 of 22,870 | It syncs before it blames the backup | none; the seeds replay clean |
+| 24 | **Nobody committed for 2.49 s.** Checkpoint takeovers inherited their victim's patience | torture, once in about 9 machine-minutes | A displaced checkpointer keeps its work, and needs no back-off | torture, 16 processes and 140 faults a second; not in `ctest` |
+| 25 | **Nobody committed for 2.45 s.** Flush takeovers did the same | torture, after the fix for 24 | Only a displaced committer asks for more patience | the same |
+| 26 | With everyone killed once a second the log passed its cap: each recovery took a reserve segment, and racing checkpointers carried each other's pages | torture, from 140 faults a second | Neither happens now | torture, 36 processes and 210 faults a second; not in `ctest` |
+| 27 | A dead reader's space hardly came back while commits went on | `tests/processes/` | It is trimmed under load too | `LongReader.GivesItsSpaceBackWhenItIsKilled` |
+| 28 | Dropping a table and bulk loading it again grows the file without end | torture: the file's size in successive dumps | Not fixed. Compaction gives the space back | none |
+| 29 | A spoiled log entry made salvage search two billion pages | fuzzer, under the sanitizers | Page numbers are bounded | `fuzz.log` |
+| 30 | Compaction moving a large value made its readers conflict | building compaction ([compaction.md](compaction.md)) | A moved value passes validation | `Compact.MovingWhatATransactionReadIsNoConflict` |
+| 31 | Erasing the first row until none was left took quadratic time | building the drop-in for LMDB | A cursor remembers the gap that it crossed | in `tests/api/basics_test.cpp` |
 
-More than half of these (3 to 6, 10, 11 and 14 to 17) are in creating, opening and closing, which the design's models did not cover.
-2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14 and 15
+Nearly half of these (3 to 6, 10, 11, 14 to 17 and 19 to 22) are in creating, opening and closing, which the design's models did not cover.
+2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15 and 21
 are another: what can be read is not always durable. We patched its symptoms twice before fixing the cause.
 
-Those found by mistreating real files, and by the fuzzers, are in [everyday-trouble.md](everyday-trouble.md).
+Eight more, found by mistreating real files and by the fuzzers, are in [everyday-trouble.md](everyday-trouble.md). Five at
+the border with the host process (signals, failed allocations, `dlclose`), found by review, are in [review.md](review.md).

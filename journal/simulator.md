@@ -41,11 +41,12 @@ Focuses found real bugs too. The failing-disk focus hit bug 14 seven times in 12
 
 - It required a snapshot's position never to fall across a recovery. A first opener could start from a closed mark that was not
   synced, and a power cut then gave a lower position with the same contents. Nothing is promised about positions between
-  commits, so we changed the check; but the cause was real, and came back as bugs 10, 14 and 15. Now a snapshot must hold every durable commit, and a new commit
-  must still come after every position ever seen durable, which is the check that found bug 11.
+  commits, so we changed the check; but the cause was real, and came back as bugs 10, 14 and 15. A snapshot then had to hold every durable commit, and a new commit
+  still had to come after every position ever seen durable, which is the check that found bug 11.
 - It allowed no timeout for pauses. Four checkpointers, each paused just after taking over from the last, added up to 2 s.
-  Each was replaced within 512 ms. Now a timeout is a violation if it includes 1.5 s with no new pause or kill.
+  Each was replaced within 512 ms. So a timeout became a violation only if it included 1.5 s with no new pause or kill.
 - It took `begin` to see only durable commits. After a deferred commit on the same handle it sees that commit, by design.
+- All three of these allowances were later found too wide, and were narrowed or removed ([audit.md](audit.md)).
 - It excused `outcome_unknown` on a full disk, which hid bug 13 until it showed as another error. That excuse is gone.
 
 ## Speed

@@ -32,13 +32,14 @@ behind a stopped writer, and with syncs off flagged all 13,994 acknowledged comm
 
 No lost commit and no wrong read, in 1,084 cuts of the unmodified engine.
 
-| finding | how |
-|---|---|
-| Checkpoint takeovers inherited their back-off. With the log full, five faults on successive checkpointers cost 512 ms each, and nobody committed for 2.49 s | 32 processes on 2 cores, XFS, tiny geometry; then in seconds with `--processes 16 --faults-per-second 140` |
-| With everyone killed about once a second no checkpoint of a full log finishes, and each recovery adds a segment past the cap: 562 MB of 537 | `--faults-per-second 140` and up |
-| A dead reader's retained space came back at 4 extents a second while commits went on, because trimming waited for an idle checkpointer | `tests/processes/` |
-| Dropping a table and bulk loading it again never reuses the space: 7 MB to 53 MB in 18 s | the file size in successive dumps |
-| `begin` after a deferred commit sees commits that are not durable, which the header did not say | 18 "stale" snapshots in the first 4 s |
+| finding | how | outcome |
+|---|---|---|
+| Checkpoint takeovers inherited their back-off. With the log full, five faults on successive checkpointers cost 512 ms each, and nobody committed for 2.49 s | 32 processes on 2 cores, XFS, tiny geometry; then in seconds with `--processes 16 --faults-per-second 140` | Fixed: a displaced checkpointer keeps its work ([takeover-timing.md](takeover-timing.md)) |
+| Flush takeovers inherited it too, and nobody committed for up to 2.45 s | the same command, after that fix | Fixed: only a displaced committer asks for more patience |
+| With everyone killed about once a second no checkpoint of a full log finishes, and each recovery adds a segment past the cap: 562 MB of 537 | `--faults-per-second 140` and up | Fixed in two steps: a recovery no longer takes a reserve segment each time, and racing checkpointers no longer carry each other's pages |
+| A dead reader's retained space came back at 4 extents a second while commits went on, because trimming waited for an idle checkpointer | `tests/processes/` | Fixed: it is trimmed under load too |
+| Dropping a table and bulk loading it again never reuses the space: 7 MB to 53 MB in 18 s | the file size in successive dumps | Not fixed. Compaction gives the space back, and the API page says so |
+| `begin` after a deferred commit sees commits that are not durable, which the header did not say | 18 "stale" snapshots in the first 4 s | Intended, and now documented. The checker's first allowance for it was too wide ([audit.md](audit.md)) |
 
 ## What it can and cannot catch
 

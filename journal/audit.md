@@ -1,0 +1,76 @@
+# Auditing the checks
+
+Several fault tests were loosened after they failed. That is sometimes right, and is also how a bug gets explained away. So a
+model that wrote neither the engine nor the tests put each old check back, or the narrowest one that the documents allow,
+and looked at what failed.
+
+## The loosened checks
+
+| change | was the old check wrong? | was the new one strict enough? | now |
+|---|---|---|---|
+| Simulator: a snapshot's position may fall across a recovery if no known commit lies between | Slightly. With it restored, 8 of about 100,000 seeds failed by falling from offset 88 to 0, over a generation's opening record | **No.** One more seed fell by 6,704 bytes of log: a reader had served an unsynced tail ([bugs.md](bugs.md), 21). The loose check passes that seed, and met the bug only once in about 6 million | Only the fall from 88 to 0 is allowed |
+| Simulator: a timeout is excused if pauses and kills left no calm of 1.5 s | **No.** It had seen the inherited back-off, which the torture test found too (24) | No. It excused a real stall | Removed. About 145,000 seeds gave no timeout without it |
+| Simulator: `begin` may see its handle's deferred commits | Yes; the API says so | No. One deferred commit excused that handle for good | Excused only while one is pending |
+| Torture: the same | Yes | No. Every `begin` was excused, and nothing checked that it does see those commits | As in the simulator. A new doctored record passes the old freshness check and fails this one. The planted `miss_own_deferred_commit` passed a 2 s run, and now fails it 295 times |
+| Torture: the doctored record stops an idle process | Yes. A real one that was stopped for ever in an exclusive transaction rightly excuses the wait | Yes; the checker did not change. But such excused stops were counted as tests of progress | They are not counted |
+| A dead reader's space comes back, less a reserve | Yes. Four extents are kept on purpose | No. It allowed 400 KB for a reserve of 64 KiB, and trusted the engine's own counter | 64 KiB by the counter, and 128 KiB by the file's blocks |
+| Simulator: a reader that opened on a full disk need not make the main file whole | Yes. It cannot write | Yes. The side files stay, so the commits are still checked | Unchanged; the format page now states the exception |
+
+The lesson: two of these checks had failed because the engine was wrong, and each allowance was wider than its reason.
+
+A fall over an opening record is harmless to data. It can make `wait_for_change` or an incremental backup refuse a position
+that was saved before the crash.
+
+## Each promise and its check
+
+*Sim* is [the simulator](../docs/simulator.md). Names with hyphens are verdicts of [the torture test](../docs/torture.md). The rest are tests.
+
+| promise | recorded and judged by |
+|---|---|
+| Success survives kills and power loss | sim; `acknowledged-commits-survive`, also across file-system shutdowns; the gateway's check |
+| A prefix of one order, never stale or reordered | sim; `reads-see-a-prefix`, `reads-are-never-stale`, `one-commit-order` |
+| No older page over a newer | sim, at every sector written to the main file; `Role.*`. Torture sees only the effects |
+| Reopening gives exactly the committed prefix | sim; `reopening-yields-the-committed-prefix`; `Opening.*` |
+| A sleeper never trusts an offset from an older log | sim, with `position_without_generation` and `cache_survives_reset` planted; `Role.*` |
+| A torn record hides no later commit | sim, with `replay_stops_early` planted |
+| A dead holder is replaced within 2 s; nobody waits for a paused one | sim (a 2 s timeout); `dead-holders-are-recovered`, `nobody-waits-for-the-paused`; `Lease.*`, `Exclusive.*` |
+| A refusal means never committed; every error has a cause | sim; `refused-means-never-committed`, `errors-have-a-cause`; `Allocation.*` |
+| Strict serializability with ranges; only overlap conflicts | sim; `serializable-with-ranges`, `only-overlap-conflicts`; `Isolation.*` |
+| An exclusive transaction runs alone | sim; `exclusive-runs-alone` |
+| No starvation; priority delays only its keys | sim (24 attempts); `nobody-starves` (10 s); `Concurrency.*` |
+| A long reader keeps its snapshot, holds up nothing, and expires at the cap | sim; `long-readers-keep-their-snapshot`; `LongReader.*` |
+| The log stays under its cap | `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file |
+| Deferred commits are seen by their handle, and durable after `wait` | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
+| Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
+| The main file alone is whole after the last close | sim; every eighth torture round; `PagerTest.*` |
+| Backup, restore, compaction and waiting beside writers and faults | sim; `Backup.*`, `Restore.*`, `Compact*`, `Watch.*`. Not in the torture test |
+| Damage is reported, not served; salvage | `Damages.*`, `Damaged.*`, `Salvage.*`; the fuzzers |
+| Forks, namespaces, signals, users, mounts and renames | `Processes.*`, `Signals.*`, `Users.*`, `Mounts.*`, `Files.*` |
+| The stated limits | `Limits.*`, `Errors.*` |
+| The same from C, Python and the drop-in | `tests/bindings/`, `tests/packaging/` |
+
+### Not checked
+
+- **Waits in milliseconds**: takeovers, the 100 ms for a dead exclusive holder, the 5 ms for a dead claim. `wharf-bench`
+  measures the first two; no test fails below 2 s. Nor does any test fail on speed, such as 25,000 commits a second.
+- **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
+- **Waits near an exclusive transaction.** Both fault tests excuse any stop during that whole call, even while it only queues.
+- **`Sees::ordered`, `get_into` and `Options::interrupted` under faults.** They have only ordinary tests.
+- **That a deferred commit becomes durable by itself** within any stated time.
+- **A reader with no write access after a failed write-back.** The promises page excepts it.
+- **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
+- **Any processor but x86-64**, and so weak memory ordering.
+- **A stable C ABI**, beyond the status numbers. There is no earlier release to compare with.
+- **Bugs 24 to 26** have commands that reproduce them, but no test in `ctest`.
+
+## Torture runs
+
+Unless noted, each had 48 processes on 3 cores of a busy guest, on tmpfs, with 20 faults a second and a seed drawn at random. No run was
+repeated or left out, apart from the short ones that tried the checker. There were no power cuts.
+
+| commit | geometry, seed | seconds | commits | kills, stops | longest stall | verdict |
+|---|---|---|---|---|---|---|
+| ff60fa0, with the old checker | default, 560942 | 60 | 281,746 | 1,071, 732 | 295 ms | all 16 promises kept |
+| the same | tiny, 532966 | 60 | 244,637 | 1,130, 757 | 155 ms | all 16 kept |
+| 1f2ca13, 36 processes, 210 faults a second | tiny, 880849 | 40 | 93,230 | 4,744, 3,850 | 379 ms | all kept; the backlog peaked at 4.09 MB of 4.19 |
+| 1f2ca13, 40 processes, 140 faults a second | default, 796173 | 40 | 120,347 | 3,052, 2,511 | 169 ms | all kept; 499 MB of 537 |
