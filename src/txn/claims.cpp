@@ -128,11 +128,11 @@ platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
 }
 
 // Waiting for the youngest of the elders makes a queue in which each release wakes one transaction.
-std::optional<Claims::Held> Claims::nearest_elder(const WriteSet& writes, Rank rank) {
+std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank rank) {
   uint64_t taken = shared_.taken.load();
   if (taken == 0) return std::nullopt;
   const platform::Nanos now = platform::now();
-  const uint64_t summary = summary_of(writes);
+  const uint64_t summary = writes != nullptr ? summary_of(*writes) : 0;
   std::optional<Held> nearest;
   Rank nearest_rank;
   for (; taken != 0; taken &= taken - 1) {
@@ -142,7 +142,9 @@ std::optional<Claims::Held> Claims::nearest_elder(const WriteSet& writes, Rank r
     if (index == rank.slot || time_left(claim, now) == 0 || !is_ready(claim.state)) continue;
     const Rank other{slot.began_at.get(), index};
     if (rank < other || (nearest && other < nearest_rank)) continue;
-    if ((slot.summary.get() & summary) == 0 || !keys_in(index).overlaps(writes)) continue;
+    if (writes != nullptr && ((slot.summary.get() & summary) == 0 || !keys_in(index).overlaps(*writes))) {
+      continue;
+    }
     nearest = claim;
     nearest_rank = other;
   }
@@ -165,7 +167,7 @@ void Claims::await_end(Held claim, const Deadline& deadline) {
   }
 }
 
-bool Claims::await_elders(const WriteSet& writes, Rank rank, const Deadline& deadline) {
+bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline) {
   bool waited = false;
   while (const auto elder = nearest_elder(writes, rank)) {
     reached("txn.gave_way");

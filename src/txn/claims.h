@@ -46,8 +46,9 @@ class Claims {
   std::optional<Held> renew(Held claim);
   void release(Held claim);
 
-  // Waits until no claim that ranks before `rank` covers `writes`. Returns whether it had to wait.
-  bool await_elders(const WriteSet& writes, Rank rank, const Deadline& deadline);
+  // Waits until no claim that ranks before `rank` covers `writes`, which is null if they may be any keys.
+  // Returns whether it had to wait.
+  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline);
 
   // Changes with each claim for longer than duration_min. A commit that finds it changed inside the
   // serial section goes back to await_elders, since losing again would cost such a holder dearly.
@@ -63,7 +64,7 @@ class Claims {
   ClaimKeys keys_in(uint32_t slot) const;
   std::optional<uint32_t> take_slot(bool large);
   platform::Nanos time_left(Held claim, platform::Nanos now);
-  std::optional<Held> nearest_elder(const WriteSet& writes, Rank rank);
+  std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank);
   void await_end(Held claim, const Deadline& deadline);
 
   Pager& pager_;

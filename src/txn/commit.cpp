@@ -35,7 +35,7 @@ class Commit {
 
   void give_way(const Deadline& deadline) {
     long_claims_seen_ = engine_.claims().long_claims_made();
-    if (!exclusive()) engine_.claims().await_elders(workspace_.writes(), rank_, deadline);
+    if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline);
   }
 
   // The commit's rehearsal does well enough for these, without a second snapshot.

@@ -63,7 +63,10 @@ Engine::WorkspacePtr Engine::begin_writing() {
 Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   check_writable();
   WorkspacePtr result = workspace();
-  result->lane().begin_exclusive(pager_.deadline());
+  const Deadline deadline = pager_.deadline();
+  // It may write any key, and cannot give way later: nobody else can commit until it ends.
+  claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline);
+  result->lane().begin_exclusive(deadline);
   result->begin(Mode::exclusive, Start::ordered);
   if (sees == Sees::durable) await_read_durable(result->lane(), result->position());
   return result;

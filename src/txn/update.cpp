@@ -78,7 +78,7 @@ class Contender {
     const Deadline deadline = engine_.pager().deadline();
     workspace.lane().unpin();
     claim_ = claims.claim(workspace.reads(), began_at_, duration, claim_);
-    if (claims.await_elders(workspace.writes(), rank(), deadline)) {
+    if (claims.await_elders(&workspace.writes(), rank(), deadline)) {
       if (claim_) claim_ = claims.renew(*claim_);
       if (!claim_) claim_ = claims.claim(workspace.reads(), began_at_, duration, std::nullopt);
     }

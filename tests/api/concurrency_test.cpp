@@ -99,6 +99,13 @@ TEST_F(Concurrency, OneStalledRunDoesNotEarnALongPriority) {
   EXPECT_EQ(times_reached("txn.claim_expired"), 1);
 }
 
+TEST_F(Concurrency, AnExclusiveTransactionGivesWayToPriority) {
+  const auto child =
+      stopped_at("txn.has_priority", [&] { lose_until_priority(std::chrono::milliseconds(20)); });
+  db().begin_exclusive().rollback();
+  EXPECT_EQ(times_reached("txn.claim_expired"), 1);
+}
+
 TEST_F(Concurrency, ALargeClaimCoversItsKeysAndNotThoseBetween) {
   const auto child = stopped_at("txn.has_priority", [&] {
     db().update([&](Transaction& writer) {
