@@ -15,16 +15,22 @@ constexpr size_t batch_pages_min = 4;
 constexpr size_t batch_pages_max = 128;
 constexpr uint32_t run_pages_max = 16;
 constexpr size_t pages_per_sync = 16'384;
+constexpr uint64_t easy_flush_ns = 400 * platform::microsecond;
+constexpr uint64_t stretch_max = 4;
 constexpr double catch_up_factor = 1.5;
 
 }  // namespace
+
+uint64_t checkpoint_interval(const Region& region) {
+  return std::max(region.header().checkpoint_bytes, region->stretched_checkpoint_bytes.get());
+}
 
 bool checkpoint_due(const Log& log) {
   const Region& region = log.region();
   const Position horizon = region->horizon.key();
   return region->target.load() > horizon ||
          log.distance(std::max(horizon, start_of(region.header().first_generation)),
-                      region->durable.load()) >= region.header().checkpoint_bytes;
+                      region->durable.load()) >= checkpoint_interval(region);
 }
 
 Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender& appender)
@@ -106,6 +112,8 @@ bool Checkpointer::begin() {
   list_pages();
   paced_to_ = region_->durable.load();
   pages_due_ = 0;
+  flushes_at_start_ = region_->counters.flushes.get();
+  flush_ns_at_start_ = region_->counters.flush_ns.get();
 
   const Pair progress = region_->checkpoint_progress.load();
   done_ = synced_ = progress.key == target_ ? progress.value : 0;
@@ -136,7 +144,7 @@ void Checkpointer::list_pages() {
 size_t Checkpointer::pages_owed() {
   const Log& log = session_.log();
   const Position durable = region_->durable.load();
-  const auto interval = static_cast<double>(region_.header().checkpoint_bytes);
+  const auto interval = static_cast<double>(checkpoint_interval(region_));
   const auto growth = static_cast<double>(log.distance(target_, durable));
   if (growth > 2 * interval) return batch_pages_max;
 
@@ -234,6 +242,18 @@ void Checkpointer::sync_main() {
   }
 }
 
+// Slow flushes mean that the disk is struggling. A longer interval gives it fewer pages for each commit,
+// since more of the changes fall on pages that have changed already.
+void Checkpointer::choose_next_interval() {
+  const SessionHeader& header = region_.header();
+  const uint64_t flushes = std::max<uint64_t>(region_->counters.flushes.get() - flushes_at_start_, 1);
+  const uint64_t mean_ns = (region_->counters.flush_ns.get() - flush_ns_at_start_) / flushes;
+  const uint64_t wanted =
+      header.checkpoint_bytes * std::min(mean_ns, stretch_max * easy_flush_ns) / easy_flush_ns;
+  region_->stretched_checkpoint_bytes.set(
+      std::min(wanted, uint64_t{header.segments_cap} * header.segment_bytes / 3));
+}
+
 void Checkpointer::finish(const Deadline& deadline) {
   sync_main();
   Position carry_list = 0;
@@ -244,6 +264,7 @@ void Checkpointer::finish(const Deadline& deadline) {
   }
   reached("checkpoint.before_reset");
   if (region_->horizon.raise({target_, carry_list})) {
+    choose_next_interval();
     region_->counters.log_resets.add();
     region_->counters.checkpointed_pages.add(pages_.size());
   }

@@ -15,6 +15,8 @@
 
 namespace wharf {
 
+uint64_t checkpoint_interval(const Region& region);  // in bytes of log
+
 // Whether a checkpoint is unfinished, or the log has grown enough for one.
 bool checkpoint_due(const Log& log);
 
@@ -52,6 +54,7 @@ class Checkpointer {
   void carry(PageId id, ByteSpan image, const Deadline& deadline);
   Position append_entry(RecordKind kind, PageId id, ByteSpan payload, const Deadline& deadline);
   void sync_main();
+  void choose_next_interval();
   void finish(const Deadline& deadline);
 
   const Session& session_;
@@ -72,6 +75,8 @@ class Checkpointer {
   size_t synced_ = 0;
   Position paced_to_ = 0;  // the log's growth up to here is accounted for in pages_due_
   double pages_due_ = 0;
+  uint64_t flushes_at_start_ = 0;
+  uint64_t flush_ns_at_start_ = 0;
   std::vector<PageRun> announced_;
   std::vector<Link> carried_;
   PageRun writing_back_;

@@ -66,11 +66,13 @@ void Upkeep::nudge_if_needed(Lease& watch) noexcept {
 }
 
 void Upkeep::throttle(uint64_t record_bytes) const {
-  const uint64_t half = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes / 2;
+  const uint64_t cap = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes;
+  const uint64_t unthrottled = cap / 3 * 2;  // two of the longest checkpoint intervals
   const uint64_t backlog = session_.log().distance(region_->horizon.key(), region_->durable.load());
-  if (backlog <= half) return;
+  if (backlog <= unthrottled) return;
   reached("commit.throttled");
-  const double excess = std::min(1.0, static_cast<double>(backlog - half) / static_cast<double>(half));
+  const double excess =
+      std::min(1.0, static_cast<double>(backlog - unthrottled) / static_cast<double>(cap - unthrottled));
   const uint64_t weight = 1 + record_bytes / throttle_unit_bytes;
   platform::sleep_for(static_cast<Nanos>(excess * excess * static_cast<double>(throttle_max * weight)));
 }
@@ -118,7 +120,7 @@ bool Upkeep::trim_step(Tools& tools, bool log_too) {
   }
   const SessionHeader& header = region_.header();
   const uint32_t working_set =
-      std::min<uint64_t>(4 * header.checkpoint_bytes / header.segment_bytes + 4, header.segments_cap);
+      std::min<uint64_t>(4 * checkpoint_interval(region_) / header.segment_bytes + 4, header.segments_cap);
   const bool over_cap = region_->segment_count.load() > header.segments_cap;
   if (trim_retained(region_, session_.retained_file(), *tools.spare_slot, extents_kept)) return true;
   tools.trim_turn.release();

@@ -138,6 +138,7 @@ struct SharedState {
   // log, so the index no longer vouches for what was cached before this.
   Atomic<Position> cut_at;
   // Anyone may raise these. A new block is free, and has no disk space until it is claimed.
+  Counter stretched_checkpoint_bytes;  // replaces the header's when it is larger
   Atomic<uint32_t> segment_count;
   Atomic<uint32_t> extent_count;
   Counter upkeep_wanted;  // nonzero if the log is short of zero-filled segments
