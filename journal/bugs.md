@@ -36,7 +36,8 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 29 | A spoiled log entry made salvage search two billion pages | fuzzer, under the sanitizers | Page numbers are bounded | `fuzz.log` |
 | 30 | Compaction moving a large value made its readers conflict | building compaction ([compaction.md](compaction.md)) | A moved value passes validation | `Compact.MovingWhatATransactionReadIsNoConflict` |
 | 31 | Erasing the first row until none was left took quadratic time | building the drop-in for LMDB | A cursor remembers the gap that it crossed | in `tests/api/basics_test.cpp` |
-| 19 | Exclusive transactions ignored priority, so a stream of them starved an `update` | simulator, 4 seeds in 17 core-hours | They wait for older claims before they begin | `AnExclusiveTransactionGivesWayToPriority` |
+| 32 | Exclusive transactions ignored priority, so a stream of them starved an `update` | simulator, 4 seeds in 17 core-hours | They wait for older claims before they begin | `AnExclusiveTransactionGivesWayToPriority` |
+| 33 | A reader that had opened on a full disk kept writers out, even while paused | simulator, 4 seeds in 17 core-hours | Working alone on a full disk is now an option, off by default | the simulator's progress check |
 
 Nearly half of these (3 to 6, 10, 11, 14 to 17 and 19 to 22) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15 and 21

@@ -13,7 +13,7 @@ struct Geometry {
   uint32_t segment_bytes = 4 << 20;  // 32 pages to 4 MiB
   // Fixed by the first opener, until the last one has closed.
   uint32_t index_buckets = 1 << 19;      // a power of two; a recovery keeps the one that it finds
-  uint64_t checkpoint_bytes = 48 << 20;  // log growth that starts a checkpoint
+  uint64_t checkpoint_bytes = 48 << 20;  // log growth that starts a checkpoint; more on a slow disk
   // For this handle.
   uint32_t cache_pages = 1024;  // private cache of each concurrent transaction
 
@@ -40,6 +40,9 @@ struct Options {
 
   // Safe only if every process that ever has the database open at once is on one host and uses one mount.
   bool allow_network_file_system = false;
+  // Lets a read-only first opener go on when the disk has no room for the side files, rather than fail with
+  // Errc::no_space. It then keeps writers out until it closes, so it suits short-lived programs.
+  bool read_alone_if_full = false;
 };
 
 }  // namespace wharf

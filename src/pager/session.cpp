@@ -39,14 +39,15 @@ Session::Session(const std::string& path, const Options& options)
   }
 }
 
-// With no room for the side files, a reader works alone, as one without write access does.
+// With no room for the side files, a reader may work alone, as one without write access does.
 bool Session::attach_if_there_is_room() {
   try {
     open_side_files();
     if (!frozen_) attach();
     return true;
   } catch (const Error& error) {
-    if (error.code() != Errc::no_space || !options_.read_only || membership_.other_users()) throw;
+    const bool may_work_alone = options_.read_only && options_.read_alone_if_full;
+    if (error.code() != Errc::no_space || !may_work_alone || membership_.other_users()) throw;
     log_.reset();
     region_.reset();
     membership_.withdraw();

@@ -237,7 +237,7 @@ TEST_F(NoRoom, AClosedDatabaseIsReadableThoughThereIsNoneForItsSideFiles) {
   with_own_mounts([&] {
     ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=100k"), 0);
     fs::copy_file(path_, small.file());
-    EXPECT_TRUE(contents_of(small.file()) == expected_);
+    EXPECT_TRUE(contents_of(small.file(), {.read_only = true, .read_alone_if_full = true}) == expected_);
   });
 }
 

@@ -74,7 +74,8 @@ Database Program::open(Use use) const {
   return Database::open(path_, {.create = use == Use::create,
                                 .read_only = use == Use::read,
                                 .timeout = duration_of(timeout_seconds_),
-                                .interrupted = stop_requested});
+                                .interrupted = stop_requested,
+                                .read_alone_if_full = true});
 }
 
 int Program::run(int argument_count, char** arguments) {

@@ -85,6 +85,7 @@ class Director {
   std::optional<Handle> open(bool read_only, bool patient) {
     Options options = plan_.options;
     options.read_only = read_only;
+    options.read_alone_if_full = read_only && world_.random.one_in(2);
     if (patient) options.timeout = std::chrono::nanoseconds(patient_timeout);
     const Attempt attempt{.start = world_.now(), .opening = true};
     world_.trace(read_only ? "opens, read-only" : "opens");
@@ -92,14 +93,17 @@ class Director {
     std::optional<Handle> handle;
     Process& process = world_.scheduler.process();
     process.opening = true;
+    const Nanos was_alone_until = process.read_alone_until;
+    if (options.read_alone_if_full) process.read_alone_until = INT64_MAX;
     try {
       handle = {Database::open(database_path, options), read_only};
-      handle->may_be_alone = read_only && world_.injector.disk_full_since(attempt.start);
+      handle->may_be_alone = options.read_alone_if_full && world_.injector.disk_full_since(attempt.start);
       created_ = true;
     } catch (const Error& error) {
       require_excuse(world_, error, attempt);
     }
     process.opening = false;
+    if (!handle || !handle->may_be_alone) process.read_alone_until = was_alone_until;
     process.attached = handle.has_value();
     return handle;
   }
@@ -110,6 +114,7 @@ class Director {
     world_.scheduler.process().attached = false;
     const bool may_be_alone = handle && handle->may_be_alone;
     handle.reset();
+    if (may_be_alone) world_.scheduler.process().read_alone_until = world_.now();
     const Injector& injector = world_.injector;
     const bool disturbed = injector.killed_since(start) || injector.io_error_since(start) ||
                            injector.disk_full_since(start) || plan_.impatient() || may_be_alone;

@@ -26,6 +26,7 @@ def open(
     read_only: bool = False,
     timeout: float | None = 10.0,
     allow_network_file_system: bool = False,
+    read_alone_if_full: bool = False,
     **sizes: int,
 ) -> Database:
     """Open a database, recovering it if need be.
@@ -35,5 +36,10 @@ def open(
     segment_bytes.
     """
     timeout_ns = _FOREVER_NS if timeout is None else int(min(timeout * 1e9, _FOREVER_NS))
-    switches = dict(create=create, read_only=read_only, allow_network_file_system=allow_network_file_system)
+    switches = {
+        "create": create,
+        "read_only": read_only,
+        "allow_network_file_system": allow_network_file_system,
+        "read_alone_if_full": read_alone_if_full,
+    }
     return Database(path, {"timeout_ns": timeout_ns, **switches, **sizes})

@@ -26,7 +26,8 @@ struct Process {
   // Set by the workload, to tell whether a pause may hold others up.
   int exclusive_transactions = 0;
   bool opening = false;
-  bool attached = false;  // from the end of an open to the start of the close
+  int64_t read_alone_until = -1;  // it asked to, and so may have kept openers out
+  bool attached = false;          // from the end of an open to the start of the close
 };
 
 struct Thread {
@@ -62,6 +63,7 @@ class Scheduler {
   Thread& thread() const { return *current_; }
   Process& process() const { return *current_->process; }
   std::deque<Process>& processes() { return processes_; }
+  const std::deque<Process>& processes() const { return processes_; }
 
   // The calling thread works for this long, and may lose its turn.
   void spend(Nanos duration) {

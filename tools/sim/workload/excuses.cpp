@@ -12,12 +12,20 @@ bool may_time_out(const World& world, const Attempt& attempt) {
          world.injector.io_error_since(attempt.start);
 }
 
+bool another_read_alone_since(const World& world, Nanos start) {
+  return std::ranges::any_of(world.scheduler.processes(), [&](const Process& other) {
+    const bool killed = !other.alive && other.read_alone_until == INT64_MAX;
+    return !killed && !other.opening && other.read_alone_until >= start;
+  });
+}
+
 bool excused(const World& world, Errc code, const Attempt& attempt) {
   const Injector& injector = world.injector;
   switch (code) {
     case Errc::busy:
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
+             (attempt.opening && another_read_alone_since(world, attempt.start)) ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start));
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
       return may_time_out(world, attempt);
