@@ -15,8 +15,9 @@ and looked at what failed.
 | Torture: the doctored record stops an idle process | Yes. A real one that was stopped for ever in an exclusive transaction rightly excuses the wait | Yes; the checker did not change. But such excused stops were counted as tests of progress | They are not counted |
 | A dead reader's space comes back, less a reserve | Yes. Four extents are kept on purpose | No. It allowed 400 KB for a reserve of 64 KiB, and trusted the engine's own counter | 64 KiB by the counter, and 128 KiB by the file's blocks |
 | Simulator: a reader that opened on a full disk need not make the main file whole | Yes. It cannot write | Yes. The side files stay, so the commits are still checked | Unchanged; the format page now states the exception |
+| Simulator: an opener may get `busy` while a reader that asked to work alone does so; and a test passes that option | No: by default it was a bug (33). The product changed | Yes. Only openers are excused, and only if the reader both asked and met a full disk | Unchanged |
 
-The lesson: two of these checks had failed because the engine was wrong, and each allowance was wider than its reason.
+The lesson: a check that fails may be right, and most of the allowances were wider than their reasons.
 
 A fall over an opening record is harmless to data. It can make `wait_for_change` or an incremental backup refuse a position
 that was saved before the crash.
@@ -54,6 +55,7 @@ that was saved before the crash.
 - **Waits in milliseconds**: takeovers, the 100 ms for a dead exclusive holder, the 5 ms for a dead claim. `wharf-bench`
   measures the first two; no test fails below 2 s. Nor does any test fail on speed, such as 25,000 commits a second.
 - **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
+- **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** Both fault tests excuse any stop during that whole call, even while it only queues.
 - **`Sees::ordered`, `get_into` and `Options::interrupted` under faults.** They have only ordinary tests.
 - **That a deferred commit becomes durable by itself** within any stated time.
@@ -74,3 +76,20 @@ repeated or left out, apart from the short ones that tried the checker. There we
 | the same | tiny, 532966 | 60 | 244,637 | 1,130, 757 | 155 ms | all 16 kept |
 | 1f2ca13, 36 processes, 210 faults a second | tiny, 880849 | 40 | 93,230 | 4,744, 3,850 | 379 ms | all kept; the backlog peaked at 4.09 MB of 4.19 |
 | 1f2ca13, 40 processes, 140 faults a second | default, 796173 | 40 | 120,347 | 3,052, 2,511 | 169 ms | all kept; 499 MB of 537 |
+| 9b32673 | default, 874078 | 180 | 820,179 | 3,857, 2,269 | **1,965 ms** | all 16 kept |
+| the same | tiny, 148109 | 180 | 1,028,093 | 3,210, 2,278 | 125 ms | all 16 kept |
+| the same, `--stall-seconds 0.6`, to keep a stall's record | default, 874078 | 30 | 58,404 in its last round | 320, 134 in it | 248 ms in it | failed `nobody-starves`: a `checkpoint()` took 3.3 s, and this setting allows 3 |
+| the same | default, 874079 | 100 | 668,999 | 2,345, 1,310 | 441 ms | passed |
+| **7c5a8af, the final engine** | default, 658201 | 180 | 1,058,712 | 3,703, 2,319 | **1,411 ms** | all 16 kept |
+| the same | tiny, 139743 | 180 | 1,160,766 | 3,928, 2,331 | 222 ms | all 16 kept |
+
+### The long stalls
+
+One run came within 35 ms of the 2 s limit, so we kept the final run's records and read its two longest stalls. In both the log
+was at its cap (503 MB) and had not been reset since the last recovery. Commits then wait for a checkpoint of the whole backlog,
+with no room freed until it ends, on 3 cores shared by 48 processes and other work (the guest's load was over 50). Stopped
+checkpointers were replaced; the time went into the checkpoint itself, which kills of everyone interrupted. In all, nobody
+committed for 4.9 s and for 2.3 s, of which the checker counts only the longest part within one call.
+
+This is not fixed. A starved machine at the default cap can therefore fail the progress check with nobody waiting for a paused
+process. The tiny geometry, with its 4 MiB log, never stalled for 0.4 s. Checkpointing a full log in parts should shorten it.
