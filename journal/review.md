@@ -75,3 +75,17 @@ for repeated runs of six lines found none with the same text, and none in the en
 trees and a checkpoint's handful of pages. Each second use stays inside one class. Two test hooks in `txn` keep `upkeep` in
 their names, because the simulator's seeds depend on those. The tests have two classes for a child process, in
 `tests/support` and `tests/api`.
+
+## The first full runs of `.ci/run`
+
+On 12 cores of a shared 32-core guest, from a fresh clone, it passed in 13 minutes and 117 minutes of processor time:
+2.5 minutes to build, 1.5 for 393 tests, 3.5 and 1 for the same under the sanitizers, and 4.5 for `clang-tidy`. On 2 cores
+the plain tests took 6.6 minutes and the sanitized ones 4.9. What failed on the way:
+
+| failure | cause |
+|---|---|
+| Two model tests slept for minutes. | A forced sleep in the lobby waited out its whole nap, with nobody to wake it. |
+| The log fuzzer hung under the sanitizers. | Salvage sized its work by a page number from a spoiled entry, up to 2^31. |
+| The allocation sweep said that a refused commit had taken effect, in 19 runs of 300. | In all 19 the failed allocation was the fixture's own, in its hook just after the commit. 150 runs passed once that was done beforehand. |
+| Berkeley DB failed to open, once. | It reported an invalid `mmap`, most likely of a region that a racing creator had yet to size. Openers now take turns. |
+| A stopped holder of priority went on, once. | The shell that started the tests had exited, and the kernel continues the stopped members of an orphaned process group. Doing that on purpose gave the same failure. |

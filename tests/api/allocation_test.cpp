@@ -28,10 +28,11 @@ void* operator new(size_t bytes, std::align_val_t alignment) {
 void* operator new[](size_t bytes) {
   return operator new(bytes);
 }
-void operator delete(void* memory) noexcept {
+// Inlined, these two would look to the compiler like a free of what came from new.
+[[gnu::noinline]] void operator delete(void* memory) noexcept {
   std::free(memory);
 }
-void operator delete(void* memory, size_t /*bytes*/) noexcept {
+[[gnu::noinline]] void operator delete(void* memory, size_t /*bytes*/) noexcept {
   std::free(memory);
 }
 void operator delete(void* memory, std::align_val_t /*alignment*/) noexcept {
