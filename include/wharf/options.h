@@ -25,7 +25,7 @@ struct Options {
   bool create = true;      // create the database if the path does not exist
   bool read_only = false;  // refuse writes; never creates
 
-  // The longest that any one call waits: for an opener's recovery, an exclusive transaction, log space
+  // The longest that any one wait lasts: for an opener's recovery, an exclusive transaction, log space
   // or a flush.
   std::chrono::nanoseconds timeout = std::chrono::seconds(10);
   // If set, asked at least every 100 ms of a wait, on the waiting thread. True ends the wait with
