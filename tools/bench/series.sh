@@ -79,7 +79,7 @@ situations() {
 operations() {
   local file=$data/large/gateway.db
   echo "gateway: at $EPOCHSECONDS"
-  gateway --rate "$rate" --seconds 90 --timeline "$data/operations.csv" &
+  gateway --rate "$rate" --seconds 135 --timeline "$data/operations.csv" &
   sleep 15
   timed backup "$wharf backup $file - | $wharf verify -" 200
   local position
