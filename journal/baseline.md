@@ -27,7 +27,7 @@ writes, and that may count against the later ones. Minutes afterwards, 4403a91 d
 
 ## A wrong guess: longer checkpoints
 
-We blamed the baseline's 40 GB figure on the busy machine, but a quiet one reached only 17,104/s. Supposing that
+The busy machine does not explain the 40 GB figure: a quiet one gave 97a1458 only 17,104/s. Supposing that
 the disk's random writes were the limit, we raised `checkpoint_bytes` from 48 to 160 MiB, so that more changes
 would share a page write. In one 25 s run on 10 GB, just before the 50,111/s above, device bytes fell only from
 3,295 to 3,020 a commit, and the rate was 44,204/s. Zipf's tail seldom touches a page twice. The default stayed.
