@@ -45,3 +45,16 @@ are another: what can be read is not always durable. We patched its symptoms twi
 
 Eight more, found by mistreating real files and by the fuzzers, are in [everyday-trouble.md](everyday-trouble.md). Five at
 the border with the host process (signals, failed allocations, `dlclose`), found by review, are in [review.md](review.md).
+
+## Open
+
+Found by the last and widest search, on the engine of 7c5a8af. None loses a commit or gives a wrong read. The seeds replay
+only with that search's simulator, which lacked the stricter checks of 9b32673.
+
+| | what goes wrong | found by | what is known |
+|---|---|---|---|
+| 34 | An incremental backup is refused as "not the database that the earlier backup was taken from" | simulator, 2 of 28 million (`--focus backups`, seed 1012692540; seed 1012371054) | In the one trace read, the earlier backup's position was just past a generation's opening record. A position may fall back over such a record at a reopening, which would make it look like one from the future. |
+| 35 | An opener gets `busy` although nobody is recovering | simulator, 1 of 28 million (`--focus opening`, seed 1034624889) | It could neither lock the file as first opener nor join. Not diagnosed. Suspect: a joiner paused while holding the presence lock for a session that has ended. |
+| 36 | **Nobody commits for up to 4.2 s** | torture: 10 of 30 two-core machines with the default geometry | The backlog had reached the cap. A checkpoint's target is the whole durable log, so no segment is freed until all 500 MB are copied, while 32 committers take the turn from each other. Targets should advance in bounded steps. The hard part is recovery, whose first target must be at least any earlier one. |
+| 37 | The log passes its cap by one segment | torture, once in 699,380 checks, tiny geometry | Not diagnosed. Records for carried pages may use the reserve without bound. |
+| 38 | The planted bug `retained_unbounded` survives | 186,000 seeds | It was caught before later changes. Either the search has a gap or the guard has become redundant. |
