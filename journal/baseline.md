@@ -31,3 +31,12 @@ The busy machine does not explain the 40 GB figure: a quiet one gave 97a1458 onl
 the disk's random writes were the limit, we raised `checkpoint_bytes` from 48 to 160 MiB, so that more changes
 would share a page write. In one 25 s run on 10 GB, just before the 50,111/s above, device bytes fell only from
 3,295 to 3,020 a commit, and the rate was 44,204/s. Zipf's tail seldom touches a page twice. The default stayed.
+
+## Stretching the interval only when flushes are slow
+
+At 40 GB we tried the same idea in adaptive form: the interval grows with the mean flush time, up to a third of the log's
+cap. In five-minute runs at 25,000/s offered, pages written fell from about 0.56 to 0.475 a commit, and device bytes from
+3,428 to 3,101. The rate was 23,737/s against 16,746/s, but those were different machines, so only the counts can be
+credited to the change. It was kept. It is not enough: every cold row still costs one random page write, about 11,000 a
+second, and the probe already queues for over half a second at 8,750. What is left to try is smaller log records, so that
+one interval holds more commits, and carrying cold pages' deltas forward rather than writing each page.
