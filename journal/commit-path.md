@@ -62,3 +62,14 @@ not help.
 With 200 processes the rate fell below that with 48, at 413 µs of CPU a commit (one run, busy machine). Only 36 shared a flush; the
 rest were spinning for the turn, pre-empting its holder, while their rehearsals went stale. The lobby lets twelve compete and puts
 the others to sleep in order. The version without it is the parent of commit 2fb869e.
+
+Its first form helped little, and hurt at 1,000 processes (S=2, three 4 s runs each, in turn):
+
+| processes | without: commits/s | with: commits/s | CPU µs a commit, without and with |
+|---|---|---|---|
+| 200 | 42,226, 47,848, 38,775 | 45,251, 46,969, 44,671 | 533 to 604; 303 to 320 |
+| 1,000 | 38,838, 40,315, 37,907 | 27,611, 26,550, 27,459 | 612 to 647; 858 to 913 |
+
+We had missed that queueing widens the window in which a hot key's read goes stale. A retry now skips the lobby, and nobody
+sleeps there twice. One 6 s run on another machine then gave 45,731/s with 200 processes, where p99 fell from about 55 ms to
+7.3, and 33,088/s with 1,000. That is still below the rate with no lobby, so for 1,000 processes it has not been shown to pay.

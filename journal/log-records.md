@@ -1,6 +1,6 @@
 # Byte ranges in the log, and how records are ordered
 
-**The problem.** A gateway commit changes about 2.3 pages and a few hundred bytes. The budget is 4 KB to the device a
+**The problem.** A gateway commit changes two or three pages, by a few hundred bytes. The budget is 4 KB to the device a
 commit, checkpoints included. Any committer may stop at any instruction without leaving a hole in the log.
 
 ## Whole pages or byte ranges
@@ -17,7 +17,7 @@ Whole pages lose twice. They are 15 times the log, and so the log fills 15 times
 to absorb repeated changes to one page. Their one advantage, a read with no chain, is got back by logging a page whole after
 32 entries.
 
-Ranges are whole 8-byte words, found by comparing the page before and after. That costs about 100 ns a page, and means that
+Ranges are whole 8-byte words, found by comparing the page before and after. That was about 8% of the serial section in one profile, and means that
 the tree needs no logging code at all.
 
 ## Finding a record that is not durable yet

@@ -18,7 +18,7 @@ is an ordinary file on the disk. Three costs follow. They were reasoned, not mea
 | **each entry lists the newest entries of its bucket's other pages** | Chosen. One hop at most, no overflow, and buckets still only grow. |
 
 The table is 2^19 buckets of 16 bytes, 8 MB at any database size. A bucket also holds its entry's page number and whether it
-has neighbours, so most collisions are settled without touching the log. With about 100,000 live pages the load is 0.2.
+has neighbours, so most collisions are settled without touching the log. At an estimated 100,000 live pages the load is 0.2.
 
 **What it costs.** "Has this page changed?" can be a false alarm, which sends validation to compare keys. An entry is 16 bytes
 longer for each neighbour. And the lists depend on the horizon, which caused the one serious bug in this design

@@ -6,7 +6,7 @@
 | turn | patience | why |
 |---|---|---|
 | commit | 0.2 ms | A commit holds it for under 10 µs and shows progress every 32 pages. A needless takeover costs one rebuild. We saw 100 to 300 in each 200,000 commits. |
-| flush | 4 typical flushes, at least 1.5 ms | A sync cannot show progress. The average is clamped so that one pause cannot inflate it. We saw 1 to 20 needless takeovers in each 10,000 flushes. |
+| flush | 4 typical flushes, at least 1.5 ms | A sync cannot show progress. The average is clamped so that one pause cannot inflate it. We saw 1 to 20 needless takeovers in each 10,000 flushes at 4 GB, but about 370 at 40 GB on a struggling disk, where each adds a write and a sync. What that costs was not measured. |
 | checkpoint | 100 ms; 4 ms once the log is full | Nobody waits for a checkpoint until the log is full, and a successor must list the pages again. |
 
 ## Back-off: built, and removed
