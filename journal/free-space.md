@@ -57,9 +57,19 @@ leaf when it fits. File size over live bytes, after turnover:
 A root records whether its tree ever held a large value. If not, the tree is freed from its branches alone, and its leaves
 are neither read nor edited. With over 300 children a branch, that is a three-hundredth of the pages.
 
-## What is left open
+## Bulk loads and freed pages
 
-Nothing moves pages down or shrinks the file yet. The format allows it: a page is named only by its parent, its row or its
-table's record, so moving one edits one other, and a run at the end of the file can be cut from the page count. But the free
-list is in no order, so compaction will have to sort it first. It must also settle how pages that were cut off may be reserved
-again, since a bulk load writes around the log and needs numbers that were never used.
+A bulk load writes around the log, so at first it took only pages that had never been used. Dropping a table and loading
+it again then grew the file by the table's size every time. The torture test showed it.
+
+| option | verdict |
+|---|---|
+| write free pages directly, once their past is gone | needs what compaction needs: a checkpoint, no paused checkpointer, no older snapshot. A load would wait for a paused process, or grow the file after all |
+| load through an ordinary hidden tree if much is free | the choice must be made before the load's size is known, so a little free space would slow a huge load |
+| **free pages through the log, then fresh ones directly** | the pager sees only ordinary commits, and each page is written the fastest way that is safe for it |
+
+A free list can hold millions of single pages, which one catalogue row cannot list. So each loan of up to 24 runs is a row
+of its own, publishing only marks them spent, and they are erased or given back in slices. A large value that is loaded into
+scattered pages gets run pages, as any other does.
+
+The simulator catches lent pages that skip the log (`lent_pages_skip_the_log`) within four seeds.

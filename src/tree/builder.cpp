@@ -2,8 +2,10 @@
 
 #include <deque>
 
+#include "base/hooks.h"
 #include "tree/catalog.h"
 #include "tree/entries.h"
+#include "tree/run_page.h"
 #include "tree/value_pages.h"
 #include "tree/writer.h"
 
@@ -15,43 +17,25 @@ class PageSupply {
  public:
   explicit PageSupply(Builder::Reserve reserve) : reserve_(std::move(reserve)) {}
 
-  // The first of that many consecutive pages.
-  PageId take(uint32_t count) {
-    if (current_.count < count) reserve_more(count);
-    const PageId first = current_.first;
-    current_ = {first + count, current_.count - count};
-    return first;
+  // Between 1 and `wanted` consecutive pages.
+  Run take(uint32_t wanted) {
+    // Each request adds half to those before it, which bounds both their number and the unused share.
+    constexpr uint32_t request_pages_min = 16;
+    if (current_.count == 0) {
+      current_ = reserve_(std::max({wanted, request_pages_min, reserved_pages_ / 2}));
+      reserved_pages_ += current_.count;
+    }
+    const Run run{current_.first, std::min(wanted, current_.count)};
+    current_ = {run.first + run.count, current_.count - run.count};
+    return run;
   }
 
-  std::vector<Run> give_up() {
-    set_aside();
-    return std::move(unused_);
-  }
+  std::vector<Run> unused() const { return current_.count > 0 ? std::vector{current_} : std::vector<Run>(); }
 
  private:
-  // Each run adds half to those before it, which bounds both their number and the unused share.
-  static constexpr uint32_t run_pages_min = 16;
-
-  void reserve_more(uint32_t needed) {
-    const Run run = reserve_(std::max({needed, run_pages_min, reserved_pages_ / 2}));
-    reserved_pages_ += run.count;
-    if (current_.end() == run.first) {
-      current_.count += run.count;
-    } else {
-      set_aside();
-      current_ = run;
-    }
-  }
-
-  void set_aside() {
-    if (current_.count > 0) unused_.push_back(current_);
-    current_ = {};
-  }
-
   Builder::Reserve reserve_;
   Run current_;
   uint32_t reserved_pages_ = 0;
-  std::vector<Run> unused_;
 };
 
 // The node that is being filled at one level.
@@ -95,7 +79,7 @@ class Builder::State {
     for (uint32_t level = 0; level + 1 < open_.size(); ++level) close(level, open_[level].entries.size());
     const Entries& top = open_.back().entries;
     const PageId root = write_node(top, top.size(), root_flags_);
-    return {root, supply_.give_up()};
+    return {root, supply_.unused()};
   }
 
  private:
@@ -104,11 +88,42 @@ class Builder::State {
     Value value{.local = bytes.substr(paged_bytes), .paged_bytes = paged_bytes, .flag = flag};
     if (!value.is_large()) return value;
     root_flags_ = NodeHeader::has_large_values;
-    const uint32_t count = pages_for(paged_bytes, body_.size());
-    value.page = supply_.take(count);
-    for (uint32_t i = 0; i < count; ++i)
-      sink_.write(value.page + i, bytes.substr(i * body_.size(), body_.size()));
+    std::vector<Run> runs;
+    for (std::string_view rest = bytes.substr(0, paged_bytes); !rest.empty();) {
+      const Run run = supply_.take(pages_for(rest.size(), body_.size()));
+      for (PageId id = run.first; id < run.end(); ++id) {
+        const std::string_view piece = rest.substr(0, body_.size());
+        sink_.write(id, piece);
+        rest.remove_prefix(piece.size());
+      }
+      if (!runs.empty() && runs.back().end() == run.first) {
+        runs.back().count += run.count;
+      } else {
+        runs.push_back(run);
+      }
+    }
+    value.indexed = runs.size() > 1;
+    value.page = value.indexed ? write_run_pages(runs) : runs[0].first;
     return value;
+  }
+
+  // Returns the first of them.
+  PageId write_run_pages(std::span<const Run> runs) {
+    reached("tree.built_value_indexed");
+    const uint32_t runs_each = runs_max(body_.size());
+    std::vector<PageId> ids(pages_for(runs.size(), runs_each));
+    for (PageId& id : ids) id = supply_.take(1).first;
+    for (size_t i = 0; i < ids.size(); ++i) {
+      const auto listed = runs.first(std::min<size_t>(runs.size(), runs_each));
+      runs = runs.subspan(listed.size());
+      store(body_.data(), RunPageHeader{.kind = PageKind::runs,
+                                        .count = static_cast<uint16_t>(listed.size()),
+                                        .next = runs.empty() ? 0 : ids[i + 1],
+                                        .last = i == 0 ? ids.back() : 0});
+      std::memcpy(body_.data() + sizeof(RunPageHeader), listed.data(), listed.size_bytes());
+      sink_.write(ids[i], ByteSpan(body_).first(sizeof(RunPageHeader) + listed.size_bytes()));
+    }
+    return ids[0];
   }
 
   void add(uint32_t level, std::string_view key, const Payload& payload) {
@@ -135,7 +150,7 @@ class Builder::State {
     std::ranges::fill(body_, 0);
     store(body_.data() + offsetof(NodeHeader, root_flags), root_flags);
     entries.write(0, end, body_.data());
-    const PageId id = supply_.take(1);
+    const PageId id = supply_.take(1).first;
     sink_.write(id, body_);
     return id;
   }
@@ -161,9 +176,17 @@ BuiltTree Builder::finish() {
   return state_->finish();
 }
 
-void claim_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built) {
-  for (const Run& run : built.unused) unreserve_run(pages, run);
-  remove_hidden(pages, hidden_id);
+// Lent pages must stay below the page count, since all those above it count as never used.
+bool claim_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built) {
+  const std::vector<Run> reserved = find_hidden(pages, hidden_id).value().reserved;
+  for (const Run& run : built.unused) {
+    if (contains(reserved, run.first)) {
+      unreserve_run(pages, run);
+    } else {
+      free_run(pages, run);
+    }
+  }
+  return spend_hidden(pages, hidden_id);
 }
 
 }  // namespace wharf::tree

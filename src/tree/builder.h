@@ -1,8 +1,8 @@
-// Builds a tree bottom-up from sorted rows, in full pages, without the log.
+// Builds a tree bottom-up from sorted rows, in full pages, into a PageSink.
 //
-// A load goes: add_hidden; a Builder whose `reserve` commits reserve_for_hidden and waits until that is
-// durable; add each row; finish; PageSink::sync; and one commit that calls claim_built_tree and gives
-// the root to a table. Until that commit, the hidden entry owns all the pages.
+// A load goes: add_hidden; a Builder whose `reserve` commits lend_to_hidden or reserve_for_hidden; add each
+// row; finish; PageSink::sync; and one commit that calls claim_built_tree and gives the root to a table.
+// Until that commit, the hidden entry owns all the pages.
 #pragma once
 
 #include <functional>
@@ -16,14 +16,14 @@ namespace wharf::tree {
 
 struct BuiltTree {
   PageId root = 0;
-  std::vector<Run> unused;  // reserved and never written
+  std::vector<Run> unused;  // reserved or lent, and not written
 };
 
 // It holds one node for each level. An Errc::invalid_argument or Errc::limit_exceeded for a row leaves it
 // usable; after any other exception, abandon it.
 class Builder {
  public:
-  // Returns a newly reserved run of exactly that many pages. Requests grow geometrically.
+  // Returns a new run, at best of that many pages. Requests grow geometrically.
   using Reserve = std::function<Run(uint32_t count)>;
 
   // Of `pages` it uses only the page size and the path.
@@ -41,7 +41,7 @@ class Builder {
   std::unique_ptr<State> state_;
 };
 
-// Removes the load's hidden entry and gives back its unused pages. The caller now owns built.root.
-void claim_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built);
+// Gives back the load's unused pages. The caller now owns built.root. Returns as spend_hidden does.
+bool claim_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built);
 
 }  // namespace wharf::tree

@@ -52,12 +52,16 @@ struct HiddenTree {
   PageId root = 0;  // 0 if there is none
   uint64_t owner = garbage;
   std::vector<Run> reserved;  // owned as a whole, and not reachable from `root`
+  bool loans_spent = false;   // the pages that its loans list have gone to a table
 
   bool operator==(const HiddenTree&) const = default;
 };
 
-std::optional<HiddenTree> find_hidden(PageReader& pages, uint64_t id);
-std::vector<HiddenTree> list_hidden(PageReader& pages);  // by id
+// A loan is a few runs that a bulk load took from the free list. An entry may have any number of them.
+enum class Loans { left_out, among_reserved };
+
+std::optional<HiddenTree> find_hidden(PageReader& pages, uint64_t id);  // with its loans left out
+std::vector<HiddenTree> list_hidden(PageReader& pages, Loans loans = Loans::among_reserved);  // by id
 
 HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner);
 void update_hidden(PageEditor& pages, const HiddenTree& hidden);
@@ -65,6 +69,11 @@ void update_hidden(PageEditor& pages, const HiddenTree& hidden);
 void remove_hidden(PageEditor& pages, uint64_t id);
 // Reserves pages at the end of the file and adds them to the entry. Errc::not_found if it is gone.
 Run reserve_for_hidden(PageEditor& pages, uint64_t id, uint32_t count);
+// Lends the entry up to `count` free pages, or none if there are none. They have a past, so they must be
+// written through the log. `number` is how many loans it has had.
+std::vector<Run> lend_to_hidden(PageEditor& pages, uint64_t id, uint32_t number, uint32_t count);
+// The caller now owns the entry's pages. Returns whether its loans' rows are left behind as garbage.
+bool spend_hidden(PageEditor& pages, uint64_t id);
 
 // Frees a tree that is one leaf without large values, and registers any other as garbage.
 // Returns the new entry's id, if there is one.

@@ -25,8 +25,13 @@ class Space {
   uint32_t page_count() const { return page_.header().page_count; }
 
   Run allocate(uint32_t wanted) {
+    const std::optional<Run> run = take_free(wanted);
+    return run ? *run : extend(wanted);
+  }
+
+  std::optional<Run> take_free(uint32_t wanted) {
     if (page_.count() == 0) refill();
-    if (page_.count() == 0) return extend(wanted);
+    if (page_.count() == 0) return std::nullopt;
     const uint32_t index = best_fit(wanted);
     const Run found = page_.run(index, page_count());
     if (found.count <= wanted) {
@@ -34,7 +39,7 @@ class Space {
       return found;
     }
     page_.replace(index, {found.first + wanted, found.count - wanted});
-    return {found.first, wanted};
+    return Run{found.first, wanted};
   }
 
   Run extend(uint32_t count) {
@@ -236,6 +241,10 @@ Run allocate_run(PageEditor& pages, uint32_t wanted) {
 
 PageId allocate_page(PageEditor& pages) {
   return allocate_run(pages, 1).first;
+}
+
+std::optional<Run> take_free_run(PageEditor& pages, uint32_t wanted) {
+  return Space(pages).take_free(wanted);
 }
 
 void free_run(PageEditor& pages, Run run) {

@@ -6,6 +6,7 @@
 // the pager keeps the old version for older snapshots.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -21,6 +22,10 @@ struct Run {
   uint64_t end() const { return uint64_t{first} + count; }
   bool operator==(const Run&) const = default;
 };
+
+inline bool contains(const std::vector<Run>& runs, PageId id) {
+  return std::ranges::any_of(runs, [id](Run run) { return run.first <= id && id < run.end(); });
+}
 
 inline constexpr PageId root_page = first_user_page;
 inline constexpr PageId space_page = root_page + 1;  // written by the first allocation
@@ -53,6 +58,8 @@ uint32_t page_count(PageReader& pages);
 // Past limits::pages_max it fails with Errc::limit_exceeded.
 Run allocate_run(PageEditor& pages, uint32_t wanted);
 PageId allocate_page(PageEditor& pages);
+// The same without growing the file.
+std::optional<Run> take_free_run(PageEditor& pages, uint32_t wanted);
 // The pages are neither read nor, save perhaps one, edited.
 void free_run(PageEditor& pages, Run run);
 // Frees a chain of run pages and all that they list, editing only the last of them.

@@ -2,7 +2,6 @@
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
-#include "txn/commit.h"
 
 namespace wharf::txn {
 namespace {
@@ -13,43 +12,25 @@ void check_empty(PageReader& pages, const Shape& shape, Errc otherwise) {
        "a bulk load needs an empty table, and this one has rows; erase them or load another table");
 }
 
+Engine::WorkspacePtr workspace_for(Engine& engine, Table table) {
+  Engine::WorkspacePtr workspace = engine.begin_writing();
+  check_empty(workspace->lane(), workspace->open(table), Errc::invalid_argument);
+  workspace->end();
+  return workspace;
+}
+
 }  // namespace
 
 BulkLoad::BulkLoad(Engine& engine, Table table)
-    : engine_(engine), table_(table), workspace_(engine.begin_writing()) {
-  check_empty(workspace_->lane(), workspace_->open(table), Errc::invalid_argument);
-  workspace_->end();
-  const Position position = commit_with(
-      [&](PageEditor& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
-  sink_ = engine.pager().sink(position);
-  builder_ = std::make_unique<tree::Builder>(workspace_->lane(), *sink_,
-                                             [this](uint32_t count) { return reserve(count); });
-}
-
-// The sink goes first: no write of its may come after the pages are freed.
-BulkLoad::~BulkLoad() {
-  builder_.reset();
-  sink_.reset();
-  if (hidden_id_ != 0) engine_.janitor().abandon({hidden_id_});
-}
-
-Position BulkLoad::commit_with(const std::function<void(PageEditor&)>& edit) {
-  return Slicer(engine_.pager()).commit(workspace_->lane(), [&](Slice& pages) {
-    edit(pages.whole_commit());
-  });
-}
-
-tree::Run BulkLoad::reserve(uint32_t count) {
-  tree::Run run;
-  const Position position =
-      commit_with([&](PageEditor& pages) { run = tree::reserve_for_hidden(pages, hidden_id_, count); });
-  engine_.await_read_durable(workspace_->lane(), position);
-  reached("txn.bulk_reserved");
-  return run;
-}
+    : engine_(engine),
+      table_(table),
+      workspace_(workspace_for(engine, table)),
+      pages_(engine, workspace_->lane()),
+      builder_(workspace_->lane(), pages_, [this](uint32_t count) { return pages_.take(count); }) {}
 
 // Returns nullopt if a published batch has to be drained first.
-std::optional<Position> BulkLoad::try_publish(const tree::BuiltTree& built) {
+std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built) {
+  bool leaves_work = false;
   const auto build = [&](PageEditor& pages) {
     Catalog catalog;
     catalog.refresh(pages);
@@ -59,22 +40,25 @@ std::optional<Position> BulkLoad::try_publish(const tree::BuiltTree& built) {
     if (!record || shape.layer_count != 0) return false;
     check_empty(pages, shape, Errc::conflict);
 
-    tree::claim_built_tree(pages, hidden_id_, built);
+    leaves_work = tree::claim_built_tree(pages, pages_.hidden_id(), built);
     tree::discard_tree(pages, std::exchange(record->root, built.root));
     tree::update_table(pages, *record);
     return true;
   };
-  return workspace_->lane().commit(build, engine_.pager().deadline());
+  const auto position = workspace_->lane().commit(build, engine_.pager().deadline());
+  if (!position) return std::nullopt;
+  return Ordered{.position = *position, .wrote = true, .leaves_work = leaves_work};
 }
 
 Position BulkLoad::commit() {
-  const tree::BuiltTree built = builder_->finish();
-  if (!planted("publish_bulk_load_before_sync")) sink_->sync();
+  tree::BuiltTree built = builder_.finish();
+  built.unused.insert(built.unused.end(), pages_.untaken().begin(), pages_.untaken().end());
+  if (!planted("publish_bulk_load_before_sync")) pages_.sync();
   reached("txn.bulk_synced");
   for (;; engine_.janitor().finish(workspace_->lane())) {
-    if (const auto position = try_publish(built)) {
-      hidden_id_ = 0;
-      return complete(engine_, *workspace_, {.position = *position, .wrote = true}, Wait::until_durable);
+    if (const auto ordered = try_publish(built)) {
+      pages_.hand_over();
+      return complete(engine_, *workspace_, *ordered, Wait::until_durable);
     }
   }
 }

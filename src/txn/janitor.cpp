@@ -39,7 +39,7 @@ bool Janitor::drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t
 // later, so its trees are garbage unless that snapshot has a batch of its own.
 std::vector<uint64_t> Janitor::find_garbage(Lane& lane) {
   lane.pin(Start::ordered);
-  const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane);
+  const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane, tree::Loans::left_out);
   std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
   for (const tree::HiddenTree& hidden : trees) {
     if (done.contains(hidden.owner)) continue;

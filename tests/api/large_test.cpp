@@ -1,3 +1,5 @@
+#include <filesystem>
+
 #include "api/fixture.h"
 
 namespace wharf::test {
@@ -138,6 +140,54 @@ TEST_F(Large, ADeadBulkLoadersPagesAreFreed) {
   EXPECT_EQ(hidden_trees(), 1);
   child->kill();
   EXPECT_EQ(db().snapshot().get(empty, key_of(0)), std::nullopt);
+}
+
+void bulk_load(Database& database, Table table, const Rows& rows) {
+  BulkLoader loader = database.bulk_load(table);
+  for (const auto& [key, value] : rows) loader.append(key, value);
+  loader.commit();
+}
+
+TEST_F(Large, LoadingADroppedTableAgainUsesItsPagesAndSparesOldSnapshots) {
+  uintmax_t first_size = 0;
+  for (uint64_t round = 0; round < 6; ++round) {
+    const Rows loaded = numbered_rows(2000, round % 2 == 0 ? 150 : 160, round);
+    std::optional<Snapshot> old = db().snapshot();
+    const std::optional<Table> dropped = old->find_table("reloaded");
+    const Rows old_rows = dropped ? rows_of(*old, *dropped) : Rows();
+    if (dropped) db().update([&](Transaction& writer) { writer.drop_table(*dropped); });
+    const Table table = db().table("reloaded");
+    bulk_load(db(), table, loaded);
+    db().checkpoint();
+    EXPECT_TRUE(!dropped || rows_of(*old, *dropped) == old_rows);
+    old = db().snapshot();
+    EXPECT_TRUE(rows_of(*old, table) == loaded);
+    if (round == 1) first_size = std::filesystem::file_size(path());
+  }
+  EXPECT_LE(std::filesystem::file_size(path()), first_size * 11 / 10);
+}
+
+TEST_F(Large, ALoadFillsScatteredFreePagesAndADeadOneGivesThemBack) {
+  load(numbered_rows(4000, 900));
+  db().update([&](Transaction& writer) {
+    for (uint64_t i = 0; i < 4000; i += 2) writer.erase(table_, key_of(i));
+  });
+  const Table table = db().table("loaded");
+  const Rows loaded = numbered_rows(20, 60'000);
+  db().checkpoint();
+  const uintmax_t size = std::filesystem::file_size(path());
+  const auto child = stopped_at("txn.bulk_synced", [&] { bulk_load(db(), table, loaded); });
+  EXPECT_EQ(hidden_trees(), 1);
+  child->kill();
+  db().checkpoint();
+  EXPECT_EQ(hidden_trees(), 0);
+  bulk_load(db(), table, loaded);
+  EXPECT_GT(times_reached("txn.bulk_borrowed"), 10);
+  EXPECT_EQ(hidden_trees(), 0);
+  reopen();
+  Snapshot snapshot = db().snapshot();
+  EXPECT_TRUE(rows_of(snapshot, table) == loaded);
+  EXPECT_LE(std::filesystem::file_size(path()), size * 101 / 100);
 }
 
 using LargeByDefault = Api;

@@ -1,0 +1,69 @@
+#include "txn/load_pages.h"
+
+#include "base/hooks.h"
+#include "tree/catalog.h"
+
+namespace wharf::txn {
+
+LoadPages::LoadPages(Engine& engine, Lane& lane) : engine_(engine), lane_(lane), slicer_(engine.pager()) {
+  const Position position = slicer_.commit(
+      lane, [&](Slice& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
+  main_file_ = engine.pager().sink(position);
+}
+
+// The sink goes first: no write of its may come after the pages are freed.
+LoadPages::~LoadPages() {
+  main_file_.reset();
+  if (hidden_id_ != 0) engine_.janitor().abandon({hidden_id_});
+}
+
+tree::Run LoadPages::take(uint32_t wanted) {
+  if (lent_.empty()) {
+    std::vector<tree::Run> loan;
+    tree::Run fresh;
+    const Position position = slicer_.commit(lane_, [&](Slice& pages) {
+      loan = tree::lend_to_hidden(pages, hidden_id_, loans_, wanted);
+      if (loan.empty()) fresh = tree::reserve_for_hidden(pages, hidden_id_, wanted);
+    });
+    if (loan.empty()) {
+      engine_.await_read_durable(lane_, position);
+      reached("txn.bulk_reserved");
+      if (reserved_.empty() || reserved_.back().end() != fresh.first) reserved_.push_back({fresh.first, 0});
+      reserved_.back().count += fresh.count;
+      return fresh;
+    }
+    reached("txn.bulk_borrowed");
+    ++loans_;
+    lent_.assign(loan.begin(), loan.end());
+  }
+  const tree::Run run = lent_.front();
+  lent_.pop_front();
+  return run;
+}
+
+void LoadPages::write(PageId id, ByteSpan body) {
+  if (tree::contains(reserved_, id) || planted("lent_pages_skip_the_log")) return main_file_->write(id, body);
+  const MutableBytes copy = pending_bodies_.extend(lane_.body_bytes());
+  std::fill(std::ranges::copy(body, copy.begin()).out, copy.end(), 0);
+  pending_ids_.push_back(id);
+  if (pending_ids_.size() == slicer_.budget_pages()) log_pending();
+}
+
+void LoadPages::log_pending() {
+  if (pending_ids_.empty()) return;
+  const size_t size = lane_.body_bytes();
+  slicer_.commit(lane_, [&](Slice& pages) {
+    for (size_t i = 0; i < pending_ids_.size(); ++i)
+      std::memcpy(pages.create(pending_ids_[i]), pending_bodies_.data() + i * size, size);
+  });
+  pending_ids_.clear();
+  pending_bodies_.clear();
+}
+
+// The logged pages need no sync of their own: the commit that refers to them follows them in the log.
+void LoadPages::sync() {
+  log_pending();
+  main_file_->sync();
+}
+
+}  // namespace wharf::txn
