@@ -13,6 +13,7 @@ constexpr uint64_t multiplier = 0x9E3779B97F4A7C15;
 constexpr uint64_t every_bit = ~uint64_t{0};
 constexpr uint64_t summarized_rows_max = 64;
 constexpr Span no_span{{1}, {0}};
+constexpr uint64_t names_table = 0;
 
 // Cutting and padding keep the order of keys, though they make some equal. No key lies past the end.
 Span::Key key_of(uint64_t table, std::optional<Bytes> key) {
@@ -104,21 +105,29 @@ std::vector<Span> coalesce(std::vector<Span> spans, size_t count) {
 uint64_t ClaimKeys::describe(const ReadSet& reads) const {
   const size_t spans_bytes = spans_each * sizeof(Span);
   char* const filter_at = bytes + 2 * spans_bytes + sizeof(FilterShape);
-  const auto shape = FilterShape::for_keys(reads.keys.size(), bytes + size - filter_at);
+  const auto shape = FilterShape::for_keys(reads.keys.size() + reads.names.size(), bytes + size - filter_at);
   std::vector<unsigned char> filter(shape.bytes);
   std::vector<Span> ranges;
   std::vector<Span> points;
   points.reserve(reads.keys.size());
   uint64_t summary = 0;
+  const auto add_point = [&](uint64_t table, Bytes key) {
+    points.push_back(span_of(table, {key, key}));
+    const uint64_t hash = hash_of(table, key);
+    summary |= summary_bit(hash);
+    shape.all_probes(hash, [&](size_t index, unsigned mask) { return (filter[index] |= mask) != 0; });
+  };
+  const auto add_range = [&](uint64_t table, KeyRange range) {
+    ranges.push_back(span_of(table, range));
+    summary = every_bit;
+  };
+  if (reads.listing) add_range(names_table, {});
+  for (const auto& [name, table] : reads.names) add_point(names_table, name);
   for (const Read& read : reads.keys) {
     if (read.kind == Read::Kind::point) {
-      points.push_back(span_of(read.table, {read.begin, read.begin}));
-      const uint64_t hash = hash_of(read.table, read.begin);
-      summary |= summary_bit(hash);
-      shape.all_probes(hash, [&](size_t index, unsigned mask) { return (filter[index] |= mask) != 0; });
+      add_point(read.table, read.begin);
     } else if (!read.is_point() && !read.range().empty()) {
-      ranges.push_back(span_of(read.table, read.range()));
-      summary = every_bit;
+      add_range(read.table, read.range());
     }
   }
   platform::copy_shared(bytes, coalesce(std::move(ranges), spans_each).data(), spans_bytes);
@@ -146,24 +155,31 @@ bool ClaimKeys::overlaps(const WriteSet& writes) const {
       return (byte & mask) != 0;
     });
   };
+  const auto covers = [&](uint64_t table, Bytes key) {
+    const Span point = span_of(table, {key, key});
+    return any_overlaps(all.first(spans_each), point) ||
+           (in_filter(hash_of(table, key)) && any_overlaps(all.last(spans_each), point));
+  };
+  for (const auto& [name, table] : writes.names()) {
+    if (covers(names_table, name)) return true;
+  }
   for (const auto& [id, table] : writes.tables()) {
     if (table.dropped && any_overlaps(all, span_of(id, {}))) return true;
     for (const auto& [begin, end] : table.erased) {
       if (any_overlaps(all, span_of(id, {begin, end}))) return true;
     }
     for (const auto& [key, write] : table.rows) {
-      const Span point = span_of(id, {key, key});
-      if (any_overlaps(all.first(spans_each), point)) return true;
-      if (in_filter(hash_of(id, key)) && any_overlaps(all.last(spans_each), point)) return true;
+      if (covers(id, key)) return true;
     }
   }
   return false;
 }
 
 uint64_t summary_of(const WriteSet& writes) {
+  if (!writes.names().empty()) return every_bit;
   uint64_t summary = 0;
   for (const auto& [id, table] : writes.tables()) {
-    if (table.dropped || !table.erased.empty() || table.rows.size() > summarized_rows_max) return every_bit;
+    if (!table.erased.empty() || table.rows.size() > summarized_rows_max) return every_bit;
     for (const auto& [key, write] : table.rows) summary |= summary_bit(hash_of(id, key));
   }
   return summary;

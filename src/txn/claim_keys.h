@@ -2,6 +2,7 @@
 //
 // A key is written as its table's id and its first bytes, so that spans can cross tables. Ranges that
 // were read become a few spans. Points become a few spans too, and within those a Bloom filter decides.
+// The names of tables count as keys of a table with id 0.
 // Another process may be changing these bytes, so any contents at all must be safe to read.
 #pragma once
 

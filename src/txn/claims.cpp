@@ -65,8 +65,9 @@ std::optional<uint32_t> Claims::take_slot(bool large) {
 
 std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
                                           std::optional<Held> earlier) {
-  const auto index =
-      earlier && holds(*earlier) ? earlier->slot : take_slot(reads.keys.size() > small_reads_max);
+  const auto index = earlier && holds(*earlier)
+                         ? earlier->slot
+                         : take_slot(reads.keys.size() + reads.names.size() > small_reads_max);
   if (!index) return std::nullopt;
   Shared::Slot& slot = shared_.slots[*index];
   slot.summary.set(keys_in(*index).describe(reads));

@@ -106,6 +106,28 @@ TEST_F(Concurrency, AnExclusiveTransactionGivesWayToPriority) {
   EXPECT_EQ(times_reached("txn.claim_expired"), 1);
 }
 
+TEST_F(Concurrency, PriorityCoversTheNamesOfTables) {
+  for (const bool lists : {true, false}) {
+    const std::string wanted = lists ? "listed" : "sought";
+    const uint64_t before = times_reached("txn.gave_way");
+    const auto child = stopped_at("txn.has_priority", [&] {
+      db().update([&](Transaction& writer) {
+        writer.put(table_, "seen", counter(lists ? writer.table_names().size() : !writer.find_table(wanted)));
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+        db().update([&](Transaction& rival) {
+          const auto found = rival.find_table(wanted);
+          found ? rival.drop_table(*found) : void(rival.create_table(wanted));
+        });
+      });
+    });
+    put("other", "row");
+    if (!lists) std::ignore = db().table("other");
+    EXPECT_EQ(times_reached("txn.gave_way"), before);
+    std::ignore = db().table(wanted);
+    EXPECT_EQ(times_reached("txn.gave_way"), before + 1);
+  }
+}
+
 TEST_F(Concurrency, ALargeClaimCoversItsKeysAndNotThoseBetween) {
   const auto child = stopped_at("txn.has_priority", [&] {
     db().update([&](Transaction& writer) {
