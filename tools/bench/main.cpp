@@ -13,6 +13,7 @@ namespace {
 
 constexpr int exit_wrong = 1;
 constexpr int exit_usage = 2;
+constexpr double seconds_max = 86'400;
 constexpr size_t processes_max = 10'000;
 
 class Program {
@@ -65,7 +66,7 @@ class Program {
   void add_seconds(CLI::App* command, double usual) {
     command->preparse_callback([this, usual](size_t /*arguments_left*/) { settings_.seconds = usual; });
     command->add_option("--seconds", settings_.seconds, "How long to run")
-        ->check(CLI::Range(0.01, 86'400.0))
+        ->check(CLI::Range(0.01, seconds_max))
         ->default_str(fmt::format("{}", usual));
   }
   void add_processes(CLI::App* command, size_t fewest) {
@@ -82,11 +83,15 @@ class Program {
   }
 
   void add_gateway() {
-    CLI::App* command = add("gateway", "The freight gateway: many processes, small durable commits",
-                            [this] { return gateway::run_gateway(settings_); });
+    CLI::App* command = add("gateway", "The freight gateway: many processes, small durable commits", [this] {
+      const bool open_ended =
+          !settings_.situations.empty() && app_.get_subcommand("gateway")->count("--seconds") == 0;
+      if (open_ended) settings_.seconds = seconds_max;
+      return gateway::run_gateway(settings_);
+    });
     add_processes(command, 2);
     add_seconds(command, 70);
-    const CLI::Range day(0.0, 86'400.0);
+    const CLI::Range day(0.0, seconds_max);
     command->add_option("--rate", settings_.rate, "Arrivals a second, in all; 0 saturates")
         ->check(CLI::Range(0.0, 1e7));
     command
@@ -105,10 +110,13 @@ class Program {
         ->check(CLI::NonNegativeNumber);
     command->add_option("--cgroup", settings_.cgroup_parent,
                         "Make cgroups under this one, not the caller's own");
-    command->add_option("--situation", settings_.situation, "One of the situations below")->excludes(faults);
-    command->add_option("--situation-at", settings_.situation_at, "When it begins, in seconds")->check(day);
-    command->add_option("--situation-seconds", settings_.situation_seconds, "How long it lasts")->check(day);
-    command->add_option("--step", settings_.step, "A named step of the engine, such as flush.before_sync");
+    command
+        ->add_option("--situation", settings_.situations,
+                     "NAME[@SECONDS][:ARGUMENT], from the list below; several are played in turn")
+        ->take_all()
+        ->excludes(faults);
+    command->add_option("--pause", settings_.pause_seconds, "Seconds before and after each situation")
+        ->check(day);
     add_readers(command);
     std::string footer = "Situations:";
     for (const auto& [name, summary] : gateway::situation_summaries())

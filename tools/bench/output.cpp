@@ -49,8 +49,9 @@ void print_load_and_cost(const Json& figures) {
              "{commit_takeovers} commit, {flush_takeovers} flush, {checkpoint_takeovers} checkpoint");
   print_line(figures, "Cost",
              "{cpu_us_per_commit} µs of CPU and {device_bytes_per_commit} device bytes a commit");
-  if (figures.contains("situation")) {
-    print_figures({{"situation", figures["situation"]}, {"bystanders", figures["bystanders"]}});
+  for (const Json& situation : figures.value("situations", Json::array())) {
+    fmt::print("\n");
+    print_figures(situation);
   }
 }
 
@@ -78,7 +79,7 @@ void print_figures(const Json& figures) {
   const std::function<void(const std::string&, const Json&)> print = [&](const auto& prefix,
                                                                          const Json& group) {
     for (const auto& [name, value] : group.items()) {
-      if (value.is_object()) {
+      if (value.is_structured()) {
         print(prefix + name + ".", value);
       } else {
         fmt::print("{:<40}{}\n", prefix + name, to_text(value));

@@ -25,7 +25,9 @@ constexpr uint32_t transactions_max = 1 << 20;  // those that a snapshot may sti
 constexpr uint32_t locks_max = 1 << 20;
 constexpr uint32_t checkpoint_log_kb = 64 << 10;
 constexpr int clean_percent = 20;
-constexpr uint64_t load_batch_bytes = 4 << 20;
+constexpr uint64_t rows_before_bulk = 100;
+constexpr uint32_t bulk_bytes = 2 << 20;  // more than the largest value
+constexpr uint64_t load_batch_bytes = 256 << 20;
 
 // Whether the row was found.
 bool check(int code) {
@@ -39,6 +41,10 @@ DBT to_entry(Bytes bytes) {
   return {.data = const_cast<char*>(bytes.data()), .size = static_cast<uint32_t>(bytes.size())};
 }
 
+Bytes to_bytes(const DBT& entry) {
+  return {static_cast<const char*>(entry.data), entry.size};
+}
+
 // Memory that the library fills and grows.
 struct Result : DBT {
   Result() : DBT() { flags = DB_DBT_REALLOC; }
@@ -46,7 +52,7 @@ struct Result : DBT {
   Result& operator=(const Result&) = delete;
   ~Result() { std::free(data); }
 
-  Bytes bytes() const { return {static_cast<const char*>(data), size}; }
+  Bytes bytes() const { return to_bytes(*this); }
   void assign(Bytes bytes) {
     size = bytes.size();
     std::free(std::exchange(data, std::malloc(size)));
@@ -116,11 +122,14 @@ struct Environment {
 
 class Transaction final : public Writer {
  public:
-  Transaction(const Environment& environment, bool writes)
-      : tables_(environment.tables), read_flags_(writes ? DB_RMW : 0) {
+  Transaction(const Environment& environment, bool writes, uint32_t write_flags = 0)
+      : tables_(environment.tables),
+        read_flags_(writes ? DB_RMW : 0),
+        in_bulk_(environment.alone && !writes) {
     // Without versions, which a private environment does not keep, a reader gives its locks back early.
     const uint32_t reader_flags = environment.alone ? DB_READ_COMMITTED : DB_TXN_SNAPSHOT;
-    check(environment.handle->txn_begin(environment.handle, nullptr, &handle_, writes ? 0 : reader_flags));
+    check(environment.handle->txn_begin(environment.handle, nullptr, &handle_,
+                                        writes ? write_flags : reader_flags));
   }
   ~Transaction() override {
     if (handle_ != nullptr) handle_->abort(handle_);
@@ -165,15 +174,37 @@ class Transaction final : public Writer {
     const OnExit close([&] { cursor->close(cursor); });
     Result key;
     if (!range.begin.empty()) key.assign(range.begin);
-    for (uint32_t move = first; rows_max-- > 0; move = step) {
+    for (uint64_t rows = 0; rows < rows_max; ++rows) {
+      const uint32_t move = rows == 0 ? first : step;
+      if (in_bulk_ && move == DB_NEXT && rows == rows_before_bulk) return walk_in_bulk(*cursor, range, visit);
       if (!check(cursor->get(cursor, &key, &value_, move | read_flags_)) || range.ends_before(key.bytes()))
         return;
       visit(key.bytes(), value_.bytes());
     }
   }
 
+  // Takes many rows with each call, so that the threads of a check do not queue for locks.
+  static void walk_in_bulk(DBC& cursor, KeyRange range, const Visitor& visit) {
+    std::vector<uint32_t> buffer(bulk_bytes / sizeof(uint32_t));
+    DBT rows{.data = buffer.data(), .ulen = bulk_bytes, .flags = DB_DBT_USERMEM};
+    Result unused;
+    while (check(cursor.get(&cursor, &unused, &rows, DB_NEXT | DB_MULTIPLE_KEY))) {
+      void* place = nullptr;
+      DB_MULTIPLE_INIT(place, &rows);
+      while (true) {
+        DBT key{};
+        DBT value{};
+        DB_MULTIPLE_KEY_NEXT(place, &rows, key.data, key.size, value.data, value.size);
+        if (place == nullptr) break;
+        if (range.ends_before(to_bytes(key))) return;
+        visit(to_bytes(key), to_bytes(value));
+      }
+    }
+  }
+
   const std::vector<DB*>& tables_;
   uint32_t read_flags_;
+  bool in_bulk_;
   DB_TXN* handle_ = nullptr;
   Result value_;
 };
@@ -198,13 +229,13 @@ class BdbConnection final : public Connection {
   }
 
   void load(TableId table, const RowSource& rows) override {
-    std::optional<Transaction> batch(std::in_place, *environment_, true);
+    std::optional<Transaction> batch(std::in_place, *environment_, true, DB_TXN_BULK);
     load_in_batches(
         rows, load_batch_bytes, [&](Bytes key, Bytes value) { batch->put(table, key, value); },
         [&] {
           batch->commit(DB_TXN_NOSYNC);
           checkpoint(16 * checkpoint_log_kb);
-          batch.emplace(*environment_, true);
+          batch.emplace(*environment_, true, DB_TXN_BULK);
         });
     batch->commit(DB_TXN_SYNC);
   }

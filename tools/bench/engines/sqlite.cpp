@@ -12,7 +12,8 @@
 namespace bench {
 namespace {
 
-constexpr uint64_t load_batch_bytes = 32 << 20;
+// Counting allocations would take one mutex for all of a process's threads.
+const int configured = sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
 
 class WriterQueue {
  public:
@@ -53,6 +54,7 @@ class SqliteConnection final : public Connection, Writer {
                         SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
     database_.reset(handle);
     check(code);
+    check(configured);
     sqlite3_busy_timeout(handle, static_cast<int>(store.timeout_seconds * 1000));
     execute("PRAGMA synchronous = FULL; PRAGMA cache_size = -65536");
     if (store.tuning.contains("mmap")) execute("PRAGMA mmap_size = 1099511627776");
@@ -72,12 +74,11 @@ class SqliteConnection final : public Connection, Writer {
     transact(begin_write_, [&] { body(*this); });
   }
 
+  // With no journal each page is written once. The mode of the runs comes back at the end.
   void load(TableId table, const RowSource& rows) override {
-    transact(begin_write_, [&] {
-      load_in_batches(
-          rows, load_batch_bytes, [&](Bytes key, Bytes value) { put(table, key, value); },
-          [&] { execute("COMMIT; BEGIN IMMEDIATE"); });
-    });
+    execute("PRAGMA journal_mode = OFF");
+    transact(begin_write_, [&] { rows([&](Bytes key, Bytes value) { put(table, key, value); }); });
+    execute("PRAGMA journal_mode = WAL");
   }
 
  private:

@@ -25,15 +25,42 @@ uint64_t Activity::first_gap_ns(uint64_t begin_ns, uint64_t end_ns) const {
   return (tick + 1) * tick_ns - begin_ns;
 }
 
+std::span<std::atomic<uint64_t>> SyncRecord::ticks(uint64_t begin_ns, uint64_t end_ns) const {
+  const size_t end = std::min(longest_ns_.size(), end_ns / tick_ns + 1);
+  return longest_ns_.first(end).subspan(std::min(end, begin_ns / tick_ns));
+}
+
+bool SyncRecord::is_news(uint64_t begin_ns, uint64_t end_ns) const {
+  return std::ranges::any_of(ticks(begin_ns, end_ns),
+                             [&](const auto& longest) { return longest < end_ns - begin_ns; });
+}
+
+void SyncRecord::record(uint64_t begin_ns, uint64_t end_ns) {
+  for (auto& longest : ticks(begin_ns, end_ns)) {
+    uint64_t seen_ns = longest;
+    while (seen_ns < end_ns - begin_ns && !longest.compare_exchange_weak(seen_ns, end_ns - begin_ns))
+      continue;
+  }
+}
+
+uint64_t SyncRecord::longest_ns(uint64_t begin_ns, uint64_t end_ns) const {
+  uint64_t found_ns = 0;
+  for (const auto& longest : ticks(begin_ns, end_ns)) found_ns = std::max(found_ns, longest.load());
+  return found_ns;
+}
+
 Board::Board(const Settings& run_settings, std::vector<Role> member_roles, uint64_t containers_loaded)
     : settings(run_settings),
       roles(std::move(member_roles)),
       writer_count(std::ranges::count_if(roles, [](Role role) { return role < Role::report; })),
       container_count(containers_loaded),
-      duration_ns(from_seconds(settings.seconds)),
       slots(roles.size(), settings.record.empty() ? "" : settings.record / slots_file_name),
       sightings(std::ranges::count(roles, Role::report)),
-      activity(settings.situation.empty() ? 0 : writer_count, duration_ns) {}
+      activity(settings.situations.empty() ? 0 : writer_count, from_seconds(settings.seconds)),
+      syncs(from_seconds(settings.seconds)),
+      periods(settings.situations.size(), writer_count) {
+  shared_duration_ns->set(from_seconds(settings.seconds));
+}
 
 uint64_t Board::next_arrival_ns(size_t worker, uint64_t due_ns) const {
   Random random(mix(mix(settings.seed, worker), due_ns - start_ns));

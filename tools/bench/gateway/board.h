@@ -91,7 +91,6 @@ struct alignas(4096) Slot {
   Cell<> left_out;
   Cell<> retries;
   Cell<> refusals;
-  Cell<> longest_sync_ns;  // of the log, among syncs during which this worker was not stopped
   Histogram waits;
 
   Cell<> reports_finished;
@@ -101,6 +100,7 @@ struct alignas(4096) Slot {
 
   Sequences sequences;
   Absences absences;
+  Cell<bool> throttled;  // by the driver; its syncs then say nothing about the disk
 };
 
 // Which tenths of a millisecond saw each worker commit, for finding gaps in all commits together.
@@ -126,13 +126,63 @@ class Activity {
   SharedArray<uint64_t> words_;
 };
 
+// The longest sync of the log in each tenth of a second, by any worker. Times count from the run's start.
+class SyncRecord {
+ public:
+  explicit SyncRecord(uint64_t duration_ns) : longest_ns_(duration_ns / tick_ns + 1) {}
+
+  // Whether recording this sync would change anything.
+  bool is_news(uint64_t begin_ns, uint64_t end_ns) const;
+  void record(uint64_t begin_ns, uint64_t end_ns);
+  uint64_t longest_ns(uint64_t begin_ns, uint64_t end_ns) const;
+
+ private:
+  static constexpr uint64_t tick_ns = 100 * millisecond_ns;
+  std::span<std::atomic<uint64_t>> ticks(uint64_t begin_ns, uint64_t end_ns) const;
+
+  SharedArray<std::atomic<uint64_t>> longest_ns_;
+};
+
+// Situations cut a run into periods: a pause, the first situation, a pause, and so on. A wait belongs to
+// the period of its intended start, and a commit to that of its return.
+class Periods {
+ public:
+  struct Tally {
+    Cell<> committed;
+    Histogram waits;
+  };
+
+  Periods(size_t situations, size_t writers)
+      : writers_(writers), begins_ns_(2 * situations + 1), tallies_(begins_ns_.size() * writers) {}
+
+  void begin(size_t period, uint64_t time_ns) { begins_ns_[period].set(time_ns); }  // by the driver
+  // never_ns until it is known.
+  uint64_t begin_ns(size_t period) const {
+    return period < begins_ns_.size() && begins_ns_[period].get() != 0 ? begins_ns_[period].get() : never_ns;
+  }
+  size_t at(uint64_t time_ns) const {
+    size_t period = 0;
+    while (begin_ns(period + 1) <= time_ns) ++period;
+    return period;
+  }
+  Tally& tally(size_t period, size_t writer) const { return tallies_[period * writers_ + writer]; }
+
+ private:
+  size_t writers_;
+  SharedArray<Cell<>> begins_ns_;
+  SharedArray<Tally> tallies_;
+};
+
 inline constexpr const char* slots_file_name = "slots";
 
 struct Board {
   // With --record, the slots are a file in that directory.
   Board(const Settings& run_settings, std::vector<Role> member_roles, uint64_t containers_loaded);
 
-  uint64_t end_ns() const { return start_ns + duration_ns; }
+  uint64_t duration_ns() const { return shared_duration_ns->get(); }
+  uint64_t end_ns() const { return start_ns + duration_ns(); }
+  void end_by(uint64_t time_ns) { shared_duration_ns->set(std::min(end_ns(), time_ns) - start_ns); }
+  uint64_t period_end_ns(size_t period) const { return std::min(end_ns(), periods.begin_ns(period + 1)); }
   // The clock in keys runs only during runs, so that keys are dense and a check can split them evenly.
   uint64_t clock_at(uint64_t time_ns) const { return first_clock_ns + (time_ns - start_ns); }
   bool is_writer(size_t member) const { return roles[member] < Role::report; }
@@ -146,13 +196,15 @@ struct Board {
   std::vector<Role> roles;
   size_t writer_count;
   uint64_t container_count;
-  uint64_t duration_ns;
   uint64_t first_clock_ns = 0;
   uint64_t start_ns = 0;
 
   SharedArray<Slot> slots;
   SharedArray<Sightings> sightings;  // one for each report
+  Shared<Cell<>> shared_duration_ns;
   Activity activity;
+  SyncRecord syncs;
+  Periods periods;
   Shared<FirstMessage> first_refusal;
   // Written by the monitor. A reader may see fields from two consecutive copies.
   Shared<std::optional<wharf::Stats>> stats;

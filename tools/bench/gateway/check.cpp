@@ -2,7 +2,6 @@
 // then claims its bit, so equal totals and no bit claimed twice prove that the events carry 1..moves.
 #include "gateway/check.h"
 
-#include <numeric>
 #include <unordered_map>
 
 #include "harness/crew.h"
@@ -34,7 +33,11 @@ uint64_t part_begin(uint64_t total, size_t part) {
 class Checker {
  public:
   Checker(const Store& store, const Board& board)
-      : store_(store), board_(board), moves_before_(board.container_count + 1) {
+      : store_(store),
+        board_(board),
+        counts_(std::make_unique_for_overwrite<uint64_t[]>(board.container_count + 1)),
+        moves_before_(counts_.get(), board.container_count + 1) {
+    moves_before_[0] = 0;
     for (const Slot& slot : board.slots) rows_of_worker_.emplace_back(slot.sequences.begun_end.get());
   }
 
@@ -42,17 +45,18 @@ class Checker {
     std::atomic<uint64_t> holds_counted = 0;
     for_each_part([&](Reader& reader, size_t part) {
       std::vector<Container> held;
+      uint64_t moves = 0;
       scan_containers(reader, part_begin(board_.container_count, part),
                       part_begin(board_.container_count, part + 1), [&](const Container& container) {
                         expect(container.moves < moves_max, "container {} has {} moves", container.number,
                                container.moves);
-                        moves_before_[container.number + 1] = container.moves;
+                        moves_before_[container.number + 1] = moves += container.moves;
                         if (container.holds > 0) held.push_back(container);
                       });
       for (const Container& container : held) check_holds(reader, container);
       for (const Container& container : held) holds_counted += container.holds;
     });
-    std::partial_sum(moves_before_.begin(), moves_before_.end(), moves_before_.begin());
+    add_moves_of_earlier_parts();
     store_.connect(Access::shared)->read([&](Reader& reader) {
       uint64_t rows = 0;
       reader.scan(holds, {}, [&](Bytes /*key*/, Bytes /*value*/) { ++rows; });
@@ -130,6 +134,23 @@ class Checker {
     return moves_before_[container + 1] - moves_before_[container];
   }
 
+  // Each part has counted its moves from zero.
+  void add_moves_of_earlier_parts() {
+    const auto counts_of = [&](size_t part) {
+      return std::span(&moves_before_[part_begin(board_.container_count, part)] + 1,
+                       &moves_before_[part_begin(board_.container_count, part + 1)] + 1);
+    };
+    std::vector<uint64_t> earlier{0};
+    for (size_t part = 0; part < part_count; ++part) {
+      earlier.push_back(earlier.back() + (counts_of(part).empty() ? 0 : counts_of(part).back()));
+    }
+    run_in_parallel(part_count, [&] {
+      return [&](size_t part) {
+        for (uint64_t& count : counts_of(part)) count += earlier[part];
+      };
+    });
+  }
+
   void for_each_part(const std::function<void(Reader&, size_t part)>& check) const {
     run_in_parallel(part_count, [&] {
       return [&, connection = std::shared_ptr(store_.connect(Access::shared))](size_t part) {
@@ -140,7 +161,7 @@ class Checker {
 
   // Visits `events` or `ledger` in parallel, and returns its number of rows.
   uint64_t scan_stamped(Table table, uint64_t earlier_rows, const auto& visit) {
-    const uint64_t clock_end_ns = board_.first_clock_ns + board_.duration_ns;
+    const uint64_t clock_end_ns = board_.first_clock_ns + board_.duration_ns();
     std::atomic<uint64_t> rows = 0;
     std::atomic<uint64_t> new_rows = 0;
     for_each_part([&](Reader& reader, size_t part) {
@@ -173,35 +194,52 @@ class Checker {
            stamp.sequence, stamp.worker);
   }
 
+  // Each report's snapshots follow one another, so neither their events nor their moves may go back.
   void gather_samples() {
-    for (const Sightings& sightings : board_.sightings) {
+    for (size_t report = 0; report < board_.sightings.size(); ++report) {
+      const Sightings& sightings = board_.sightings[report];
+      const uint32_t* previous = nullptr;
       for (const auto& [container, moves, frontier] : sightings.samples.items()) {
         expect(moves <= moves_of(container), "a snapshot saw move {} of container {}, which is lost", moves,
                container);
         const Sample sample{moves, &sightings.frontiers.items()[frontier]};
-        std::vector<Sample>& samples = samples_[container];
+        expect(previous == nullptr || previous == sample.frontier ||
+                   std::equal(previous, previous + board_.slots.size(), sample.frontier, std::less_equal()),
+               "a snapshot lacks an event that an earlier one held");
+        previous = sample.frontier;
+        std::vector<Sample>& samples =
+            samples_.try_emplace(container, board_.sightings.size()).first->second[report];
+        expect(samples.empty() || samples.back().moves <= moves, "the moves of container {} went back to {}",
+               container, moves);
         if (samples.empty() || samples.back() != sample) samples.push_back(sample);
       }
     }
   }
 
+  // Given that order, an event that is right for the samples on either side of it is right for all.
   void check_against_samples(const Stamp& stamp, const Event& event) const {
     const auto found = samples_.find(event.container);
     if (found == samples_.end()) return;
-    for (const Sample& sample : found->second) {
+    const auto check = [&](const Sample& sample) {
       const bool visible =
           stamp.clock_ns < board_.first_clock_ns || stamp.sequence < sample.frontier[stamp.worker];
       expect(visible == (event.moves <= sample.moves),
              "a snapshot saw {} moves of container {} but {} event {}", sample.moves, event.container,
              visible ? "held" : "lacked", event.moves);
+    };
+    for (const std::vector<Sample>& samples : found->second) {
+      const auto later = std::ranges::lower_bound(samples, event.moves, {}, &Sample::moves);
+      if (later != samples.begin()) check(*std::prev(later));
+      if (later != samples.end()) check(*later);
     }
   }
 
   const Store& store_;
   const Board& board_;
-  std::vector<uint64_t> moves_before_;  // for each container, the moves of all those before it
+  std::unique_ptr<uint64_t[]> counts_;  // left untouched, so that all cores share the page faults
+  std::span<uint64_t> moves_before_;    // for each container, the moves of all those before it
   std::vector<AtomicBits> rows_of_worker_;
-  std::unordered_map<uint64_t, std::vector<Sample>> samples_;
+  std::unordered_map<uint64_t, std::vector<std::vector<Sample>>> samples_;  // by container, then report
 };
 
 }  // namespace

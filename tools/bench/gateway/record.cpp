@@ -21,7 +21,7 @@ void clear_record(const std::filesystem::path& directory) {
 void write_record(const Board& board, CheckedRows earlier) {
   const Json run = {{"roles", board.roles},
                     {"first_clock_ns", board.first_clock_ns},
-                    {"duration_ns", board.duration_ns},
+                    {"duration_ns", board.duration_ns()},
                     {"events", earlier.events},
                     {"ledger", earlier.ledger}};
   replace_file(board.settings.record / run_file_name, run.dump() + "\n");
@@ -37,7 +37,7 @@ Json check_record(const Settings& settings) {
   Dataset dataset(settings.directory, settings.store, settings.gb);
   Board board(settings, run.at("roles"), dataset.container_count());
   board.first_clock_ns = run.at("first_clock_ns");
-  board.duration_ns = run.at("duration_ns");
+  board.shared_duration_ns->set(run.at("duration_ns"));
   uint64_t acknowledged = 0;
   for (const Slot& slot : board.slots) acknowledged += slot.committed.get();
   Json figures = {{"acknowledged_commits", acknowledged}};

@@ -126,17 +126,17 @@ class Report {
 
 }  // namespace
 
-void run_report(Board& board, size_t worker, Connection& connection, uint64_t duration_ns) {
+void run_report(Board& board, size_t worker, Connection& connection, uint64_t duration_ns, bool keep_open) {
   const std::vector<Acknowledged> before = acknowledged_so_far(board);
-  uint64_t rows = 0;
   connection.read([&](Reader& reader) {
     Report report(board, worker, reader, before);
     const uint64_t checksum = checksum_of_balanced_accounts(reader);
-    rows = report.scan_for(duration_ns);
+    const uint64_t rows = report.scan_for(duration_ns);
     expect(checksum_of_balanced_accounts(reader) == checksum, "the accounts changed inside one snapshot");
+    board.slots[worker].best_report_rows.raise_to(rows);
+    board.slots[worker].reports_finished.add(1);
+    if (keep_open) sleep_until(never_ns);
   });
-  board.slots[worker].best_report_rows.raise_to(rows);
-  board.slots[worker].reports_finished.add(1);
 }
 
 }  // namespace bench::gateway

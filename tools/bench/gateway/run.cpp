@@ -20,9 +20,9 @@ namespace fs = std::filesystem;
 constexpr uint64_t tick_ns = millisecond_ns;
 constexpr uint64_t monitor_period_ns = 50 * millisecond_ns;
 
-std::vector<Role> roles_for(const Settings& settings, Situation& situation) {
+std::vector<Role> roles_for(const Settings& settings, const Schedule& schedule) {
   std::vector<Role> roles = standard_roles(settings.processes, settings.report_seconds > 0);
-  situation.adjust_roles(roles);
+  schedule.adjust_roles(roles);
   roles.push_back(Role::monitor);
   return roles;
 }
@@ -49,19 +49,11 @@ Json device_figures(std::optional<DeviceCounters> before, std::optional<DeviceCo
 
 }  // namespace
 
-void Situation::run_member(Run& run, size_t member) {
-  Board& board = run.board();
-  const auto connection = run.store().connect(Access::shared);
-  run.await_start();
-  if (board.is_writer(member)) run_writer(board, member, *connection);
-  while (true) run_report(board, member, *connection, from_seconds(board.settings.report_seconds));
-}
-
-Run::Run(const Settings& settings, Dataset& dataset, Situation& situation)
+Run::Run(const Settings& settings, Dataset& dataset, Schedule& schedule)
     : settings_(settings),
       dataset_(dataset),
-      situation_(situation),
-      board_(settings, roles_for(settings, situation), dataset.container_count()),
+      schedule_(schedule),
+      board_(settings, roles_for(settings, schedule), dataset.container_count()),
       timeline_(board_, dataset.store()),
       crew_(board_.roles.size(), dataset.store().needs_threads(),
             [this](size_t member) { run_member(member); }) {}
@@ -80,6 +72,10 @@ Json Run::execute() {
     measure(figures);
     fmt::print(stderr, "Killed every worker. Reopening, then checking every row.\n");
     figures.update(reopen_and_check(dataset_, board_, dataset_.checked_rows()));
+    for (const Json& situation : figures.value("situations", Json::array())) {
+      if (!situation.contains("failure")) continue;
+      throw std::runtime_error(situation.value("name", "") + ": " + situation.value("failure", ""));
+    }
     figures["correct"] = true;
   } catch (const std::runtime_error& failure) {
     figures.update({{"failure", failure.what()}, {"correct", false}});
@@ -95,9 +91,11 @@ void Run::measure(Json& figures) {
   const auto device_after = device_counters(settings_.directory);
   const uint64_t cpu_ns = crew_.cpu_ns() - cpu_before_ns;
   const Json memory = memory_figures(crew_.process_ids());
+  const uint64_t memory_used_bytes = memory_group_ ? memory_group_->memory_used_bytes() : 0;
   crew_.kill_all();
 
-  figures.update(tally_writers(board_, [](size_t /*worker*/) { return true; }));
+  figures["seconds"] = to_seconds(board_.duration_ns());
+  figures.update(tally_writers(board_));
   const uint64_t commits = figures["committed"];
   figures.update(tally_endurance(board_, timeline_.backlog_grew()));
   figures.update(tally_engine(board_));
@@ -105,30 +103,30 @@ void Run::measure(Json& figures) {
   figures["cpu_us_per_commit"] = ratio(cpu_ns / 1000, commits);
   figures.update(device_figures(device_before, device_after, commits));
   figures.update(memory);
-  if (settings_.situation.empty()) return;
-  figures["bystanders"] =
-      tally_writers(board_, [&](size_t worker) { return situation_.is_bystander(board_, worker); });
-  figures["situation"] = {{"name", settings_.situation}};
-  figures["situation"].update(situation_.figures(board_));
+  if (memory_group_) figures["memory_used_mb"] = to_mb(memory_used_bytes);
+  if (!settings_.situations.empty()) figures["situations"] = schedule_.figures(*this);
 }
 
 void Run::drive() {
   Faults faults(*this);
-  const uint64_t begin_ns = board_.start_ns + from_seconds(settings_.situation_at);
-  const uint64_t end_ns = begin_ns + from_seconds(settings_.situation_seconds);
-  const bool has_situation = !settings_.situation.empty();
-  for (uint64_t previous_ns = 0, time_ns = 0; time_ns < board_.end_ns(); previous_ns = time_ns) {
+  board_.periods.begin(0, board_.start_ns);
+  for (uint64_t time_ns = 0; time_ns < board_.end_ns();) {
     sleep_until(std::min(now_ns() + tick_ns, board_.end_ns()));
     time_ns = now_ns();
     restart_killed();
-    if (settings_.faults && time_ns < board_.end_ns()) faults.tick(time_ns);
-    if (has_situation && time_ns >= begin_ns) {
-      if (previous_ns < begin_ns) situation_.begin(*this);
-      situation_.tick(*this);
-      if (previous_ns < end_ns && time_ns >= end_ns) situation_.end(*this);
+    if (time_ns < board_.end_ns()) {
+      if (settings_.faults) faults.tick(time_ns);
+      schedule_.tick(*this, time_ns);
     }
     timeline_.tick(time_ns);
   }
+}
+
+Json Run::figures_between(uint64_t begin_ns, uint64_t end_ns) const {
+  const uint64_t sync_ns = board_.syncs.longest_ns(begin_ns - board_.start_ns, end_ns - board_.start_ns);
+  Json figures = {{"longest_sync_ms", to_ms(sync_ns)}};
+  figures.update(timeline_.figures_between(begin_ns, end_ns));
+  return figures;
 }
 
 void Run::stop(size_t member, const std::string& mark) {
@@ -169,16 +167,23 @@ void Run::run_member(size_t member) {
   if (memory_group_) memory_group_->add(getpid());
   if (!store().needs_threads()) watch_log_syncs(member);
   if (board_.roles[member] == Role::monitor) return monitor();
-  situation_.run_member(*this, member);
+  if (schedule_.run_member(*this, member)) return;
+  const auto connection = store().connect(Access::shared);
+  await_start();
+  if (board_.is_writer(member)) run_writer(board_, member, *connection);
+  while (true) run_report(board_, member, *connection, from_seconds(settings_.report_seconds));
 }
 
 void Run::watch_log_syncs(size_t member) {
-  observe_syncs([&slot = board_.slots[member], log = store().log_path().string()](int file, uint64_t begin_ns,
-                                                                                  uint64_t end_ns) {
-    if (end_ns - begin_ns <= slot.longest_sync_ns.get() || slot.absences.any_since(begin_ns)) return;
+  observe_syncs([this, &slot = board_.slots[member], log = store().log_path().string()](
+                    int file, uint64_t begin_ns, uint64_t end_ns) {
+    const uint64_t start_ns = std::atomic_ref(board_.start_ns).load();
+    if (start_ns == 0 || begin_ns < start_ns || !board_.syncs.is_news(begin_ns - start_ns, end_ns - start_ns))
+      return;
+    if (slot.absences.any_since(begin_ns) || slot.throttled.get()) return;
     std::error_code closed;
     if (fs::read_symlink(fmt::format("/proc/self/fd/{}", file), closed).string().starts_with(log)) {
-      slot.longest_sync_ns.raise_to(end_ns - begin_ns);
+      board_.syncs.record(begin_ns - start_ns, end_ns - start_ns);
     }
   });
 }
@@ -193,10 +198,10 @@ void Run::monitor() {
 }
 
 Json run_gateway(const Settings& settings) {
-  const auto situation = make_situation(settings);
+  Schedule schedule(settings);
   Dataset dataset(settings.directory, settings.store, settings.gb);
   if (!settings.record.empty()) clear_record(settings.record);
-  return Run(settings, dataset, *situation).execute();
+  return Run(settings, dataset, schedule).execute();
 }
 
 }  // namespace bench::gateway

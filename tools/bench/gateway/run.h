@@ -2,7 +2,7 @@
 
 #include "gateway/board.h"
 #include "gateway/dataset.h"
-#include "gateway/situation.h"
+#include "gateway/schedule.h"
 #include "gateway/timeline.h"
 #include "harness/cgroup.h"
 #include "harness/crew.h"
@@ -12,8 +12,8 @@ namespace bench::gateway {
 // One run of the gateway, from starting the workers to checking what they left behind.
 class Run {
  public:
-  // `situation` must outlive the run.
-  Run(const Settings& settings, Dataset& dataset, Situation& situation);
+  // `schedule` must outlive the run.
+  Run(const Settings& settings, Dataset& dataset, Schedule& schedule);
 
   // The figures. "correct" is false, and "failure" says why, after a wrong answer or a worker's failure.
   Json execute();
@@ -24,7 +24,11 @@ class Run {
   void kill(size_t member);  // workers are started again, guests are not
   void mark(const std::string& text) { timeline_.mark(text); }
 
+  // The disk's longest sync, log resets and file sizes in part of the run.
+  Json figures_between(uint64_t begin_ns, uint64_t end_ns) const;
+
   Board& board() { return board_; }
+  const Board& board() const { return board_; }
   Crew& crew() { return crew_; }
   const Store& store() const { return dataset_.store(); }
   // In a member: waits for the run to start.
@@ -40,7 +44,7 @@ class Run {
 
   const Settings& settings_;
   Dataset& dataset_;
-  Situation& situation_;
+  Schedule& schedule_;
   Board board_;
   Timeline timeline_;
   std::optional<Cgroup> memory_group_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "harness/settings.h"
 
@@ -17,10 +18,8 @@ struct Settings : CommonSettings {
   double memory_gb = 0;
   std::filesystem::path cgroup_parent;
 
-  std::string situation;
-  double situation_at = 5;
-  double situation_seconds = 60;
-  std::string step;
+  std::vector<std::string> situations;
+  double pause_seconds = 5;
   PointReadSettings reads;
 };
 

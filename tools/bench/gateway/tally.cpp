@@ -32,12 +32,13 @@ struct Totals {
     most_commits = std::max(most_commits, slot.committed.get());
   }
 
-  // Arrivals that the run's end cut off count with the wait they had reached.
-  void add_unserved(const Board& board, size_t worker) {
+  // Arrivals that the run's end cut off count with the wait they had reached. Takes those due in a range.
+  void add_unserved(const Board& board, size_t worker, uint64_t begin_ns, uint64_t end_ns) {
     const Absences& absences = board.slots[worker].absences;
     const bool open_loop = board.settings.rate > 0;
-    for (uint64_t due_ns = board.oldest_unserved_ns(worker); due_ns < board.end_ns();
+    for (uint64_t due_ns = board.oldest_unserved_ns(worker); due_ns < end_ns;
          due_ns = open_loop ? board.next_arrival_ns(worker, due_ns) : never_ns) {
+      if (due_ns < begin_ns) continue;
       if (open_loop && absences.cover(due_ns)) {
         ++dropped;
         continue;
@@ -64,17 +65,16 @@ struct Totals {
 
 }  // namespace
 
-Json tally_writers(const Board& board, const std::function<bool(size_t worker)>& chosen) {
+Json tally_writers(const Board& board) {
   Totals totals;
   for (size_t worker = 0; worker < board.writer_count; ++worker) {
-    if (!chosen(worker)) continue;
     totals.add(board.slots[worker]);
-    totals.add_unserved(board, worker);
+    totals.add_unserved(board, worker, 0, board.end_ns());
   }
-  Json figures = {{"commits_per_s", per_second(totals.committed, board.duration_ns)}};
+  Json figures = {{"commits_per_s", per_second(totals.committed, board.duration_ns())}};
   figures.update(totals.waits.figures());
   figures.update(
-      {{"rate_holds", board.settings.rate > 0 ? Json(totals.rate_held(board.duration_ns)) : Json()},
+      {{"rate_holds", board.settings.rate > 0 ? Json(totals.rate_held(board.duration_ns())) : Json()},
        {"offered", totals.offered()},
        {"committed", totals.committed},
        {"dropped", totals.dropped},
@@ -87,13 +87,30 @@ Json tally_writers(const Board& board, const std::function<bool(size_t worker)>&
   return figures;
 }
 
+Json tally_period(const Board& board, size_t period, const std::function<bool(size_t worker)>& chosen) {
+  const uint64_t begin_ns = board.periods.begin_ns(period);
+  const uint64_t end_ns = board.period_end_ns(period);
+  Totals totals;
+  size_t writers = 0;
+  for (size_t worker = 0; worker < board.writer_count; ++worker) {
+    if (!chosen(worker)) continue;
+    ++writers;
+    totals.waits.add(board.periods.tally(period, worker).waits);
+    totals.committed += board.periods.tally(period, worker).committed.get();
+    totals.add_unserved(board, worker, begin_ns, end_ns);
+  }
+  Json figures = {
+      {"seconds", to_seconds(end_ns - begin_ns)},
+      {"offered_per_s", ratio(board.settings.rate * static_cast<double>(writers), board.writer_count)},
+      {"commits_per_s", per_second(totals.committed, end_ns - begin_ns)}};
+  figures.update(totals.waits.figures());
+  return figures;
+}
+
 Json tally_engine(const Board& board) {
   const wharf::Stats stats = board.stats->value_or(wharf::Stats{});
-  uint64_t longest_sync_ns = 0;
-  for (const Slot& slot : board.slots)
-    longest_sync_ns = std::max(longest_sync_ns, slot.longest_sync_ns.get());
   return {{"longest_sync_ms", to_ms(stats.longest_sync_ns)},
-          {"longest_unpaused_sync_ms", to_ms(longest_sync_ns)},
+          {"longest_unpaused_sync_ms", to_ms(board.syncs.longest_ns(0, board.duration_ns()))},
           {"mean_flush_ms", ratio(to_ms(stats.flush_ns), stats.flushes)},
           {"commits_per_flush", ratio(stats.commits, stats.flushes)},
           {"log_resets", stats.log_resets},

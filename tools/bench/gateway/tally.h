@@ -5,8 +5,11 @@
 
 namespace bench::gateway {
 
-// Commits, waits, and whether the rate held, for the chosen writers. Call once they have ended.
-Json tally_writers(const Board& board, const std::function<bool(size_t worker)>& chosen);
+// Commits, waits, and whether the rate held. Call once the writers have ended.
+Json tally_writers(const Board& board);
+
+// Commits and waits of the chosen writers in one period.
+Json tally_period(const Board& board, size_t period, const std::function<bool(size_t worker)>& chosen);
 
 // The engine's own counts; zero for a peer.
 Json tally_engine(const Board& board);

@@ -1,7 +1,5 @@
 #include "gateway/timeline.h"
 
-#include <numeric>
-
 #include "harness/system.h"
 
 namespace bench::gateway {
@@ -22,7 +20,7 @@ Timeline::Timeline(const Board& board, const Store& store) : board_(board), stor
 void Timeline::tick(uint64_t time_ns) {
   const uint64_t due = (time_ns - board_.start_ns) * samples_per_second / second_ns;
   if (due == samples_due_) return;
-  sample();
+  sample(time_ns);
   if (due / samples_per_second > samples_due_ / samples_per_second) write_row(due / samples_per_second);
   samples_due_ = due;
 }
@@ -32,14 +30,10 @@ void Timeline::mark(const std::string& text) {
   ++all_marks_[text];
 }
 
-void Timeline::sample() {
+void Timeline::sample(uint64_t time_ns) {
   const wharf::Stats stats = board_.stats->value_or(wharf::Stats{});
-  log_bytes_ = allocated_bytes(store_.log_path());
-  side_bytes_ = store_.side_bytes();
-  log_peak_bytes_ = std::max(log_peak_bytes_, log_bytes_);
-  side_peak_bytes_ = std::max(side_peak_bytes_, side_bytes_);
-  retained_peak_bytes_ = std::max(retained_peak_bytes_, stats.retained_bytes);
-  backlogs_.push_back(stats.backlog_bytes);
+  samples_.push_back({time_ns, allocated_bytes(store_.log_path()), store_.side_bytes(), stats.retained_bytes,
+                      stats.backlog_bytes, stats.log_resets});
 }
 
 void Timeline::write_row(uint64_t second) {
@@ -52,37 +46,56 @@ void Timeline::write_row(uint64_t second) {
   const Histogram waits = all_waits.since(waits_before_);
   waits_before_.add(waits);
   const uint64_t commits = committed - std::exchange(committed_before_, committed);
-  const uint64_t resets = board_.stats->value_or(wharf::Stats{}).log_resets;
+  const Sample& latest = samples_.back();
   std::string marks;
   for (const auto& [text, count] : std::exchange(recent_marks_, {})) {
     marks += fmt::format("{}{}={}", marks.empty() ? "" : " ", text, count);
   }
   fmt::print(stderr, "{:4} s {:7} commits/s  p99 {:8.2f} ms  log {:6.1f} MB {:5} resets  {}\n", second,
-             commits, to_ms(waits.quantile_ns(0.99)), to_mb(log_bytes_), resets, marks);
+             commits, to_ms(waits.quantile_ns(0.99)), to_mb(latest.log_bytes), latest.log_resets, marks);
   if (!file_.is_open()) return;
   file_ << fmt::format("{},{},{},{},{},{},{},{},{},{}", second, commits, to_ms(waits.quantile_ns(0.5)),
-                       to_ms(waits.quantile_ns(0.99)), to_ms(waits.max_ns()), to_mb(log_bytes_),
-                       to_mb(backlogs_.back()), to_mb(side_bytes_), resets, marks)
+                       to_ms(waits.quantile_ns(0.99)), to_ms(waits.max_ns()), to_mb(latest.log_bytes),
+                       to_mb(latest.backlog_bytes), to_mb(latest.side_bytes), latest.log_resets, marks)
         << std::endl;
 }
 
+uint64_t Timeline::peak(std::span<const Sample> samples, uint64_t Sample::*field) {
+  return std::ranges::max(samples, {}, field).*field;
+}
+
 uint64_t Timeline::middle_backlog_bytes() const {
-  if (backlogs_.empty()) return 0;
-  return std::ranges::max(std::span(backlogs_).subspan(backlogs_.size() * 2 / 5, (backlogs_.size() + 4) / 5));
+  return peak(std::span(samples_).subspan(samples_.size() * 2 / 5, (samples_.size() + 4) / 5),
+              &Sample::backlog_bytes);
 }
 
 uint64_t Timeline::final_backlog_bytes() const {
-  if (backlogs_.empty()) return 0;
-  const auto fifth = std::span(backlogs_).last((backlogs_.size() + 4) / 5);
-  return std::accumulate(fifth.begin(), fifth.end(), uint64_t{0}) / fifth.size();
+  const auto fifth = std::span(samples_).last((samples_.size() + 4) / 5);
+  uint64_t total_bytes = 0;
+  for (const Sample& sample : fifth) total_bytes += sample.backlog_bytes;
+  return total_bytes / fifth.size();
+}
+
+Json Timeline::figures_between(uint64_t begin_ns, uint64_t end_ns) const {
+  const auto after = [&](uint64_t time_ns) {
+    return std::ranges::upper_bound(samples_, time_ns, {}, &Sample::time_ns);
+  };
+  const std::span<const Sample> samples(after(begin_ns) - 1, after(std::max(begin_ns, end_ns)));
+  return {{"log_resets", samples.back().log_resets - samples.front().log_resets},
+          {"log_peak_mb", to_mb(peak(samples, &Sample::log_bytes))},
+          {"side_peak_mb", to_mb(peak(samples, &Sample::side_bytes))},
+          {"side_end_mb", to_mb(samples.back().side_bytes)}};
 }
 
 Json Timeline::figures() const {
-  return {
-      {"log_peak_mb", to_mb(log_peak_bytes_)},          {"retained_peak_mb", to_mb(retained_peak_bytes_)},
-      {"side_peak_mb", to_mb(side_peak_bytes_)},        {"side_end_mb", to_mb(side_bytes_)},
-      {"main_mb", to_mb(store_.main_bytes())},          {"backlog_middle_mb", to_mb(middle_backlog_bytes())},
-      {"backlog_end_mb", to_mb(final_backlog_bytes())}, {"faults", all_marks_}};
+  return {{"log_peak_mb", to_mb(peak(samples_, &Sample::log_bytes))},
+          {"retained_peak_mb", to_mb(peak(samples_, &Sample::retained_bytes))},
+          {"side_peak_mb", to_mb(peak(samples_, &Sample::side_bytes))},
+          {"side_end_mb", to_mb(samples_.back().side_bytes)},
+          {"main_mb", to_mb(store_.main_bytes())},
+          {"backlog_middle_mb", to_mb(middle_backlog_bytes())},
+          {"backlog_end_mb", to_mb(final_backlog_bytes())},
+          {"faults", all_marks_}};
 }
 
 }  // namespace bench::gateway

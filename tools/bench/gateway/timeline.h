@@ -22,8 +22,21 @@ class Timeline {
   // whether its mean over the last fifth of the run is above its peak in the middle fifth.
   bool backlog_grew() const { return final_backlog_bytes() > middle_backlog_bytes(); }
 
+  // Log resets and file sizes in part of the run.
+  Json figures_between(uint64_t begin_ns, uint64_t end_ns) const;
+
  private:
-  void sample();
+  struct Sample {
+    uint64_t time_ns = 0;
+    uint64_t log_bytes = 0;
+    uint64_t side_bytes = 0;
+    uint64_t retained_bytes = 0;
+    uint64_t backlog_bytes = 0;
+    uint64_t log_resets = 0;
+  };
+
+  static uint64_t peak(std::span<const Sample> samples, uint64_t Sample::*field);
+  void sample(uint64_t time_ns);
   void write_row(uint64_t second);
   uint64_t middle_backlog_bytes() const;
   uint64_t final_backlog_bytes() const;
@@ -32,13 +45,7 @@ class Timeline {
   const Store& store_;
   std::ofstream file_;
   uint64_t samples_due_ = 0;
-
-  uint64_t log_bytes_ = 0;
-  uint64_t side_bytes_ = 0;
-  uint64_t log_peak_bytes_ = 0;
-  uint64_t side_peak_bytes_ = 0;
-  uint64_t retained_peak_bytes_ = 0;
-  std::vector<uint64_t> backlogs_;
+  std::vector<Sample> samples_{1};  // begins with an empty one, so that every time has a latest sample
 
   Histogram waits_before_;
   uint64_t committed_before_ = 0;

@@ -12,7 +12,8 @@ inline constexpr uint64_t report_rows_per_second = 200'000;
 [[noreturn]] void run_writer(Board& board, size_t worker, Connection& connection,
                              std::optional<uint64_t> only_container = std::nullopt);
 
-// Makes one report from one snapshot, and checks it.
-void run_report(Board& board, size_t worker, Connection& connection, uint64_t duration_ns);
+// Makes one report from one snapshot, and checks it. With `keep_open` it then holds that until it is killed.
+void run_report(Board& board, size_t worker, Connection& connection, uint64_t duration_ns,
+                bool keep_open = false);
 
 }  // namespace bench::gateway

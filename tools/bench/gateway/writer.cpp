@@ -117,10 +117,16 @@ class WriterLoop {
       slot_.left_out.add(1);
     } else {
       slot_.waits.record(returned_ns - arrival.due_ns);
+      tally_at(arrival.due_ns).waits.record(returned_ns - arrival.due_ns);
     }
     slot_.committed.add(1);
+    tally_at(returned_ns).committed.add(1);
     slot_.due_ns.set(arrival.next_ns);
     board_.activity.mark(worker_, returned_ns - board_.start_ns);
+  }
+
+  Periods::Tally& tally_at(uint64_t time_ns) const {
+    return board_.periods.tally(board_.periods.at(time_ns), worker_);
   }
 
   Board& board_;

@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 
 constexpr double cpu_period_us = 100'000;  // the kernel's default in both versions
 
+size_t groups_made = 0;
+
 // Lines of /proc/self/cgroup are "number:controllers:path". Version 2 has no controllers there.
 fs::path own_group(const fs::path& mount, const std::string& controller) {
   std::ifstream groups("/proc/self/cgroup");
@@ -39,7 +41,7 @@ fs::path default_parent(Cgroup::Purpose purpose) {
 
 Cgroup::Cgroup(Purpose purpose, const fs::path& parent)
     : path_((parent.empty() ? default_parent(purpose) : parent) /
-            fmt::format("wharf-bench-{}-{}", getpid(), static_cast<int>(purpose))),
+            fmt::format("wharf-bench-{}-{}", getpid(), groups_made++)),
       version_2_(fs::exists(path_.parent_path() / "cgroup.controllers")) {
   fs::create_directory(path_);
 }
@@ -66,6 +68,12 @@ void Cgroup::unlimit_cpu() const {
 
 void Cgroup::limit_memory(uint64_t bytes) const {
   write(version_2_ ? "memory.max" : "memory.limit_in_bytes", std::to_string(bytes));
+}
+
+uint64_t Cgroup::memory_used_bytes() const {
+  uint64_t bytes = 0;
+  std::ifstream(path_ / (version_2_ ? "memory.current" : "memory.usage_in_bytes")) >> bytes;
+  return bytes;
 }
 
 void Cgroup::write(const std::string& file, const std::string& value) const {

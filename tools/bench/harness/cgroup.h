@@ -26,6 +26,7 @@ class Cgroup {
   void limit_cpu(double cores) const;
   void unlimit_cpu() const;
   void limit_memory(uint64_t bytes) const;
+  uint64_t memory_used_bytes() const;  // the page cache included
 
  private:
   void write(const std::string& file, const std::string& value) const;

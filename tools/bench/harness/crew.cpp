@@ -76,6 +76,7 @@ void Crew::run_process(size_t index) {
 void Crew::run_member(size_t member) {
   try {
     body_(member);
+    returned_[member].set(true);
   } catch (const std::exception& error) {
     signals_->failure.offer(size_ == 1 ? error.what() : fmt::format("worker {}: {}", member, error.what()));
     _exit(1);

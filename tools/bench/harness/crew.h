@@ -35,6 +35,10 @@ class Crew {
   void join();
   void kill_all();
 
+  // Whether a member has returned, or was reaped.
+  bool has_ended(size_t member) const {
+    return as_threads_ ? returned_[member].get() : process_id(member) == 0;
+  }
   pid_t process_id(size_t member) const { return processes_.at(member).id; }
   std::vector<pid_t> process_ids() const;
   // CPU time used so far, by ended processes too.
@@ -61,6 +65,7 @@ class Crew {
   std::vector<Process> processes_;
   uint64_t ended_cpu_ns_ = 0;
   Shared<Signals> signals_;
+  SharedArray<Cell<bool>> returned_{size_};
 };
 
 // Runs `body` in a process of its own. What it throws is thrown here, as a std::runtime_error.

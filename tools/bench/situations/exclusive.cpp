@@ -29,10 +29,10 @@ void enter_pid_namespace() {
 }
 
 // The child inherits every descriptor and outlives its parent, but not the situation or the driver.
-void fork_lingering_child(const Board& board) {
+void fork_lingering_child(uint64_t end_ns) {
   const pid_t driver = getppid();
   if (checked(fork(), "start a process") != 0) return;
-  while (now_ns() + poll_ns < situation_end_ns(board) && kill(driver, 0) == 0) sleep_for(poll_ns);
+  while (now_ns() + poll_ns < end_ns && kill(driver, 0) == 0) sleep_for(poll_ns);
   _exit(0);
 }
 
@@ -43,17 +43,23 @@ class ExclusiveHolder : public WithGuests {
   void tick(Run& run) override {
     const uint64_t held_ns = holder_->held_since_ns.get();
     if (fault_ns_ != 0 || held_ns == 0 || now_ns() < held_ns + hold_before_fault_ns) return;
+    if (now_ns() >= end_ns(run.board())) return;
     fault_ns_ = now_ns();
     fault(run);
   }
 
+  Json figures(const Run& run) const final {
+    if (fault_ns_ == 0) return {{"failure", "the guest never got its exclusive transaction"}};
+    return fault_figures(run.board());
+  }
+
  protected:
   virtual void fault(Run& run) = 0;
+  virtual Json fault_figures(const Board& board) const = 0;
 
   // From `time_ns` until anyone commits.
   double resumed_after_ms(const Board& board, uint64_t time_ns) const {
-    if (fault_ns_ == 0) throw std::runtime_error("the guest never got its exclusive transaction");
-    return to_ms(board.activity.first_gap_ns(time_ns - board.start_ns, board.duration_ns));
+    return to_ms(board.activity.first_gap_ns(time_ns - board.start_ns, board.duration_ns()));
   }
   uint64_t held_since_ns() const { return holder_->held_since_ns.get(); }
   uint64_t fault_ns() const { return fault_ns_; }
@@ -67,9 +73,9 @@ class ExclusiveHolder : public WithGuests {
     if (kind_ == HolderKind::in_namespace) enter_pid_namespace();
     arrive(run)->update_exclusively([&](Writer& writer) {
       writer.put(extras, "exclusive", "held");
-      if (kind_ == HolderKind::with_child) fork_lingering_child(run.board());
+      if (kind_ == HolderKind::with_child) fork_lingering_child(end_ns(run.board()));
       holder_->held_since_ns.set(now_ns());
-      sleep_until(situation_end_ns(run.board()));
+      sleep_until(end_ns(run.board()));
     });
   }
 
@@ -81,11 +87,11 @@ class ExclusiveHolder : public WithGuests {
 class Killed final : public ExclusiveHolder {
  public:
   using ExclusiveHolder::ExclusiveHolder;
-  Json figures(const Board& board) const override {
-    return {{"resumed_after_ms", resumed_after_ms(board, fault_ns())}};
-  }
 
  private:
+  Json fault_figures(const Board& board) const override {
+    return {{"resumed_after_ms", resumed_after_ms(board, fault_ns())}};
+  }
   void fault(Run& run) override { run.kill(first_guest()); }
 };
 
@@ -95,24 +101,29 @@ class Stopped final : public ExclusiveHolder {
 
   void tick(Run& run) override {
     ExclusiveHolder::tick(run);
-    const auto refused = [](const Slot& slot) { return slot.refusals.get() > 0; };
-    if (first_busy_ns_ == 0 && std::ranges::any_of(run.board().slots, refused)) first_busy_ns_ = now_ns();
+    uint64_t refusals = 0;
+    for (const Slot& slot : run.board().slots) refusals += slot.refusals.get();
+    if (held_since_ns() == 0) refusals_before_ = refusals;
+    if (first_busy_ns_ == 0 && refusals > refusals_before_) first_busy_ns_ = now_ns();
   }
   void end(Run& run) override {
+    resumed_ns_ = now_ns();
     if (fault_ns() != 0) run.resume(first_guest());
   }
-  Json figures(const Board& board) const override {
+
+ private:
+  Json fault_figures(const Board& board) const override {
     return {
         {"timeout_ms", board.settings.store.timeout_seconds * 1000},
         {"first_busy_after_ms", first_busy_ns_ == 0 ? Json() : Json(to_ms(first_busy_ns_ - held_since_ns()))},
         {"busy_message", board.first_refusal->get()},
-        {"resumed_after_ms", resumed_after_ms(board, situation_end_ns(board))}};
+        {"resumed_after_ms", resumed_ns_ == 0 ? Json() : Json(resumed_after_ms(board, resumed_ns_))}};
   }
-
- private:
   void fault(Run& run) override { run.stop(first_guest(), "long-stop"); }
 
+  uint64_t refusals_before_ = 0;
   uint64_t first_busy_ns_ = 0;
+  uint64_t resumed_ns_ = 0;
 };
 
 }  // namespace

@@ -35,12 +35,10 @@ class InCgroup : public Group {
  public:
   InCgroup(Cgroup::Purpose purpose, const Settings& settings)
       : Group(4), group_(purpose, settings.cgroup_parent) {}
-  void run_member(Run& run, size_t member) override {
+  void prepare(Run& run) override {
     if (run.store().needs_threads())
       throw std::runtime_error("a cgroup cannot single out this engine's threads");
-    if (run.board().is_writer(member) && !is_bystander(run.board(), member))
-      group_.add(0);  // 0 is the caller
-    Situation::run_member(run, member);
+    for_each_victim(run, [&](size_t worker) { group_.add(run.crew().process_id(worker)); });
   }
 
  protected:
@@ -66,11 +64,13 @@ class Throttled final : public InCgroup {
  public:
   explicit Throttled(const Settings& settings) : InCgroup(Cgroup::Purpose::cpu, settings) {}
   void begin(Run& run) override {
+    for_each_victim(run, [&](size_t worker) { run.board().slots[worker].throttled.set(true); });
     group_.limit_cpu(throttled_cores);
     run.mark("throttle");
   }
   void end(Run& run) override {
     group_.unlimit_cpu();
+    for_each_victim(run, [&](size_t worker) { run.board().slots[worker].throttled.set(false); });
     run.mark("unthrottle");
   }
 };
@@ -81,11 +81,11 @@ SituationPointer half_stopped() {
   return std::make_unique<HalfStopped>();
 }
 
-SituationPointer frozen_group(const Settings& settings) {
+SituationPointer frozen_group(const Settings& settings, const std::string& /*argument*/) {
   return std::make_unique<Frozen>(settings);
 }
 
-SituationPointer throttled_group(const Settings& settings) {
+SituationPointer throttled_group(const Settings& settings, const std::string& /*argument*/) {
   return std::make_unique<Throttled>(settings);
 }
 

@@ -1,4 +1,6 @@
 // Guests that read.
+#include <charconv>
+
 #include "gateway/workers.h"
 #include "measures/measures.h"
 #include "situations/situations.h"
@@ -10,11 +12,19 @@ namespace {
 // young snapshot at the same moments.
 class HeldSnapshot final : public WithGuests {
  public:
-  HeldSnapshot() : WithGuests(1 + short_ns.size(), Role::report) {}
+  explicit HeldSnapshot(bool until_killed)
+      : WithGuests(1 + short_ns.size(), Role::report), until_killed_(until_killed) {}
 
-  Json figures(const Board& board) const override {
-    return {{"held", reader_figures(board.slots[first_guest()])},
-            {"fresh", reader_figures(board.slots[first_guest() + 1])}};
+  void tick(Run& run) override {
+    if (until_killed_ && has_finished(run.board())) run.board().end_by(now_ns() + millisecond_ns);
+  }
+
+  Json figures(const Run& run) const override {
+    const Board& board = run.board();
+    Json figures = {{"held", reader_figures(board.slots[first_guest()])},
+                    {"fresh", reader_figures(board.slots[first_guest() + 1])}};
+    if (!has_finished(board)) figures["failure"] = "the report did not finish; raise --seconds";
+    return figures;
   }
 
  private:
@@ -26,44 +36,60 @@ class HeldSnapshot final : public WithGuests {
             {"gets", slot.waits.figures()}};
   }
 
+  bool has_finished(const Board& board) const {
+    return board.slots[first_guest()].reports_finished.get() > 0;
+  }
+
   void run_guest(Run& run, size_t member) override {
     Board& board = run.board();
     const auto connection = arrive(run);
-    if (member == first_guest()) {
-      return run_report(board, member, *connection, from_seconds(board.settings.situation_seconds));
-    }
-    while (now_ns() < situation_end_ns(board)) {
-      run_report(board, member, *connection, short_ns[member - first_guest() - 1]);
+    if (member == first_guest())
+      return run_report(board, member, *connection, cue.duration_ns, until_killed_);
+    for (uint64_t time_ns = 0; (time_ns = now_ns()) < end_ns(board);) {
+      run_report(board, member, *connection,
+                 std::min(short_ns[member - first_guest() - 1], begin_ns(board) + cue.duration_ns - time_ns));
     }
   }
+
+  bool until_killed_;
 };
 
 class PointReads final : public WithGuests {
  public:
-  explicit PointReads(const Settings& settings) : WithGuests(settings.reads.readers) {}
+  explicit PointReads(const PointReadSettings& reads) : WithGuests(reads.readers), reads_(reads) {}
 
-  Json figures(const Board& board) const override {
-    return point_read_figures(board.settings.reads, guest_waits(board),
-                              situation_end_ns(board) - situation_begin_ns(board));
+  Json figures(const Run& run) const override {
+    const Board& board = run.board();
+    return point_read_figures(reads_, guest_waits(board), end_ns(board) - begin_ns(board));
   }
 
  private:
   void run_guest(Run& run, size_t member) override {
     Board& board = run.board();
     const auto connection = arrive(run);
-    read_points(*connection, board.settings.reads, board.container_count, mix(board.settings.seed, member),
-                situation_end_ns(board), board.slots[member].waits);
+    read_points(*connection, reads_, board.container_count, mix(board.settings.seed, member), end_ns(board),
+                board.slots[member].waits);
   }
+
+  PointReadSettings reads_;
 };
 
 }  // namespace
 
-SituationPointer held_snapshot() {
-  return std::make_unique<HeldSnapshot>();
+SituationPointer held_snapshot(bool until_killed) {
+  return std::make_unique<HeldSnapshot>(until_killed);
 }
 
-SituationPointer point_reads(const Settings& settings) {
-  return std::make_unique<PointReads>(settings);
+SituationPointer point_reads(const Settings& settings, const std::string& argument) {
+  PointReadSettings reads = settings.reads;
+  if (!argument.empty()) {
+    const std::string_view rest(
+        std::from_chars(argument.data(), argument.data() + argument.size(), reads.readers).ptr);
+    reads.uniform = rest == ",uniform";
+    if (reads.readers == 0 || (!reads.uniform && !rest.empty()))
+      throw std::runtime_error("give the number of readers, as in reads:32 or reads:32,uniform");
+  }
+  return std::make_unique<PointReads>(reads);
 }
 
 }  // namespace bench::gateway

@@ -8,30 +8,23 @@ namespace bench::gateway {
 using SituationPointer = std::unique_ptr<Situation>;
 
 SituationPointer half_stopped();
-SituationPointer frozen_group(const Settings& settings);
-SituationPointer throttled_group(const Settings& settings);
-SituationPointer stopped_at_step(const Settings& settings);
-SituationPointer killed_at_step(const Settings& settings);
+SituationPointer frozen_group(const Settings& settings, const std::string& argument);
+SituationPointer throttled_group(const Settings& settings, const std::string& argument);
+SituationPointer stopped_at_steps(const Settings& settings, const std::string& steps);
+SituationPointer killed_at_steps(const Settings& settings, const std::string& steps);
 
 enum class HolderKind { plain, with_child, in_namespace };
 SituationPointer exclusive_killed(HolderKind kind);
 SituationPointer exclusive_stopped();
 
-SituationPointer held_snapshot();
+SituationPointer held_snapshot(bool until_killed);
 SituationPointer hot_key();
 SituationPointer slow_code();
 SituationPointer many_keys();
 SituationPointer many_bytes();
-SituationPointer point_reads(const Settings& settings);
+SituationPointer point_reads(const Settings& settings, const std::string& argument);
+SituationPointer command(const Settings& settings, const std::string& line);
 SituationPointer open_commit_close();
-
-inline uint64_t situation_begin_ns(const Board& board) {
-  return board.start_ns + from_seconds(board.settings.situation_at);
-}
-
-inline uint64_t situation_end_ns(const Board& board) {
-  return std::min(board.end_ns(), situation_begin_ns(board) + from_seconds(board.settings.situation_seconds));
-}
 
 // A situation that adds processes. They come after the standard workers.
 class WithGuests : public Situation {
@@ -42,20 +35,30 @@ class WithGuests : public Situation {
     first_guest_ = roles.size();
     roles.insert(roles.end(), count_, role_);
   }
-  void run_member(Run& run, size_t member) override {
-    if (member < first_guest_) return Situation::run_member(run, member);
+  bool run_member(Run& run, size_t member) override {
+    if (member < first_guest_ || member >= first_guest_ + count_) return false;
     run_guest(run, member);
+    return true;
+  }
+  bool is_over(Run& run) const override {
+    for (size_t member = first_guest_; member < first_guest_ + count_; ++member) {
+      if (!run.crew().has_ended(member)) return false;
+    }
+    return true;
   }
 
  protected:
   virtual void run_guest(Run& run, size_t member) = 0;
 
-  // Opens the store, and returns when the situation begins.
-  static std::unique_ptr<Connection> arrive(Run& run) {
-    auto connection = run.store().connect(Access::shared);
-    run.await_start();
-    sleep_until(situation_begin_ns(run.board()));
-    return connection;
+  void await_begin(Run& run) const {
+    const uint64_t poll_ns = from_seconds(run.board().settings.pause_seconds / 2) + millisecond_ns;
+    for (run.await_start(); begin_ns(run.board()) == never_ns;) sleep_for(poll_ns);
+    sleep_until(begin_ns(run.board()));
+  }
+  // Opens the store when the situation begins, so that until then the gateway is as it always is.
+  std::unique_ptr<Connection> arrive(Run& run) const {
+    await_begin(run);
+    return run.store().connect(Access::shared);
   }
   Histogram guest_waits(const Board& board) const {
     Histogram waits;

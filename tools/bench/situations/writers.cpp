@@ -12,8 +12,8 @@ class HotKey final : public Situation {
     std::ranges::replace_if(
         roles, [](Role role) { return role < Role::report; }, Role::scanner);
   }
-  void run_member(Run& run, size_t member) override {
-    if (!run.board().is_writer(member)) return Situation::run_member(run, member);
+  bool run_member(Run& run, size_t member) override {
+    if (!run.board().is_writer(member)) return false;
     const auto connection = run.store().connect(Access::shared);
     run.await_start();
     run_writer(run.board(), member, *connection, 0);
@@ -25,7 +25,8 @@ class WritingGuest : public WithGuests {
  public:
   WritingGuest() : WithGuests(1) {}
 
-  Json figures(const Board& board) const override {
+  Json figures(const Run& run) const override {
+    const Board& board = run.board();
     const Slot& slot = board.slots[first_guest()];
     Json figures = {{"commits", slot.waits.count()}, {"retries", slot.retries.get()}};
     figures.update(slot.waits.figures());
@@ -54,7 +55,7 @@ class SlowCode final : public WritingGuest {
     constexpr std::array<uint64_t, 4> delays_ms = {1, 10, 100, 1000};
     const auto connection = arrive(run);
     Counter counter("slow-code");
-    for (size_t turn = 0; now_ns() < situation_end_ns(run.board()); ++turn) {
+    for (size_t turn = 0; now_ns() < end_ns(run.board()); ++turn) {
       timed_update(*connection, run.board().slots[member], [&](Writer& writer) {
         counter.increment(writer);
         sleep_for(delays_ms[turn % delays_ms.size()] * millisecond_ns);
@@ -82,7 +83,7 @@ class LargeTransaction final : public WritingGuest {
     Board& board = run.board();
     Slot& slot = board.slots[member];
     const auto connection = arrive(run);
-    for (; now_ns() < situation_end_ns(board); sleep_for(second_ns)) {
+    for (; now_ns() < end_ns(board); sleep_for(second_ns)) {
       const Stamp first{board.clock_at(now_ns()), static_cast<uint32_t>(member),
                         slot.sequences.begun_end.get()};
       slot.sequences.begun_end.add(moves_);
@@ -120,9 +121,8 @@ class LargeTransaction final : public WritingGuest {
 class OpenCommitClose final : public WritingGuest {
   void run_guest(Run& run, size_t member) override {
     Board& board = run.board();
-    run.await_start();
-    sleep_until(situation_begin_ns(board));
-    visit_briefly(run.store(), Access::shared, situation_end_ns(board), board.slots[member].waits);
+    await_begin(run);
+    visit_briefly(run.store(), Access::shared, end_ns(board), board.slots[member].waits);
   }
 };
 

@@ -48,9 +48,7 @@ class StalledWriter : public testing::Test {
     settings.seconds = 10;
     return settings;
   }
-  Json tally() const {
-    return tally_writers(board_, [](size_t /*worker*/) { return true; });
-  }
+  Json tally() const { return tally_writers(board_); }
 
   Settings settings_ = make_settings();
   Board board_{settings_, {Role::scanner}, 1};

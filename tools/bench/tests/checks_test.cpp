@@ -51,8 +51,9 @@ class Checks : public test::SmallGateway {
     });
   }
   void record_snapshot(uint32_t scanner_frontier, uint64_t moves_seen) {
+    const uint64_t frontier = board_.sightings[0].frontiers.size();
     for (const uint32_t end : {scanner_frontier, 0U, 0U}) board_.sightings[0].frontiers.append(end);
-    board_.sightings[0].samples.append({moved, moves_seen, 0});
+    board_.sightings[0].samples.append({moved, moves_seen, frontier});
   }
 
   static std::string complaint_of(const std::function<void()>& check) {
@@ -156,6 +157,22 @@ TEST_F(Checks, NoticeASnapshotWithAnEventButNotItsMove) {
 TEST_F(Checks, NoticeASnapshotWithAMoveButNotItsEvent) {
   record_snapshot(1, 2);
   EXPECT_THAT(complaint(), HasSubstr("saw 2 moves of container 7 but lacked event 2"));
+}
+
+TEST_F(Checks, NoticeOneWrongSnapshotAmongRightOnes) {
+  record_snapshot(0, 0);
+  record_snapshot(1, 1);
+  record_snapshot(1, 1);
+  EXPECT_EQ(complaint(), "none");
+  record_snapshot(2, 1);
+  record_snapshot(2, 2);
+  EXPECT_THAT(complaint(), HasSubstr("saw 1 moves of container 7 but held event 2"));
+}
+
+TEST_F(Checks, NoticeASnapshotOlderThanTheOneBefore) {
+  record_snapshot(2, 2);
+  record_snapshot(1, 1);
+  EXPECT_THAT(complaint(), HasSubstr("lacks an event that an earlier one held"));
 }
 
 }  // namespace

@@ -17,12 +17,19 @@ class SmallGateway : public testing::Test {
     settings_.rate = 500;
     settings_.seconds = 0.3;
     settings_.report_seconds = 0.1;
+    settings_.pause_seconds = 0.1;
   }
 
   Json run_correctly() {
     Json figures = gateway::run_gateway(settings_);
     EXPECT_EQ(figures["correct"], true) << figures;
     return figures;
+  }
+
+  Json play(std::vector<std::string> situations) {
+    settings_.situations = std::move(situations);
+    settings_.seconds = 200;  // only a limit
+    return run_correctly();
   }
 
   wharf::test::TempDir temp_;

@@ -65,28 +65,51 @@ TEST_F(Runs, OtherShapesEndWithWhatWasCommitted) {
   }
 }
 
-TEST_F(Runs, AWorkerIsKilledAtTheNamedStep) {
-  settings_.situation = "killed-at-step";
-  settings_.step = "commit.before_order";
-  settings_.situation_at = 0;
+TEST_F(Runs, WorkersAreStoppedAndKilledAtTheNamedSteps) {
+  const Json figures = play(
+      {"stopped-at-step@0.3:commit.before_order,flush.before_sync", "killed-at-step@0:commit.after_order"});
+  EXPECT_EQ(figures["faults"], Json({{"commit.after_order", 1},
+                                     {"commit.before_order", 1},
+                                     {"flush.before_sync", 1},
+                                     {"kill", 1},
+                                     {"resume", 2}}));
+  EXPECT_GE(figures["situations"][0]["steps"][1]["meanwhile"]["gap_ms"], 0);
+}
+
+TEST_F(Runs, AStepThatNeverComesFailsTheRun) {
+  settings_.situations = {"killed-at-step@0:no.such_step"};
   settings_.seconds = 2;
-  EXPECT_EQ(run_correctly()["faults"], Json({{"commit.before_order", 1}, {"kill", 1}}));
+  EXPECT_EQ(gateway::run_gateway(settings_)["failure"], "killed-at-step: no worker reached no.such_step");
+}
+
+TEST_F(Runs, AFailedCommandFailsTheRunButNotTheSituationsAfterIt) {
+  settings_.situations = {"command@0:echo trouble; exit 3", "command@0:echo fine"};
+  settings_.seconds = 200;
+  const Json figures = gateway::run_gateway(settings_);
+  EXPECT_EQ(figures["failure"], "command: exit status 3: trouble\n");
+  EXPECT_EQ(figures["situations"][1]["output"], "fine\n");
+}
+
+TEST_F(Runs, ThePeriodsOfARunAddUpToIt) {
+  const Json figures = play({"slow-code@0.2", "command@0.2:true"});
+  double commits = 0;
+  for (const char* period : {"/0/before", "/0/during", "/1/before", "/1/during", "/1/after"}) {
+    const Json& part = figures["situations"][Json::json_pointer(period)];
+    commits += part["commits_per_s"].get<double>() * part["seconds"].get<double>();
+  }
+  EXPECT_NEAR(commits, figures["committed"], 3);
 }
 
 // Those that need no privilege, and nothing to happen within a set time.
 class Situations : public test::SmallGateway, public testing::WithParamInterface<std::string> {};
 
 TEST_P(Situations, LeaveEveryAnswerRight) {
-  settings_.situation = GetParam();
-  settings_.situation_at = 0.1;
-  settings_.situation_seconds = 0.5;
-  settings_.seconds = 1;
-  EXPECT_EQ(run_correctly()["situation"]["name"], GetParam());
+  EXPECT_EQ(play({GetParam() + "@0.5"})["situations"][0]["name"], GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(, Situations,
-                         testing::Values("half-stopped", "held-snapshot", "hot-key", "slow-code", "many-keys",
-                                         "reads", "open-commit-close"));
+                         testing::Values("half-stopped", "held-snapshot", "held-snapshot-killed", "hot-key",
+                                         "slow-code", "many-keys", "reads", "open-commit-close"));
 
 }  // namespace
 }  // namespace bench
