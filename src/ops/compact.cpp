@@ -137,6 +137,7 @@ class Compaction {
     for (int plans = 0; plans < plans_max; ++plans) {
       const std::optional<Run> planned = in_snapshot(plan);
       if (!planned) break;
+      reached("compact.planned");
       meter_.begin("moving", offset_of_page(planned->count));
       set_ceiling(planned->first);
       for (int pass = 0; pass < passes_max; ++pass) {

@@ -85,6 +85,8 @@ class Restore {
     file.sync();
 
     const File target = take_target();
+    // The session must end too, or an opener that saw it alive could still join it.
+    if (const std::optional<File> shared = File::open(path_ + "-shm", Access::write)) shared->truncate(0);
     if (const std::optional<File> log = File::open(path_ + "-log", Access::write)) {
       log->truncate(0);
       log->sync();
@@ -95,8 +97,11 @@ class Restore {
 
  private:
   void lock_out_others(const File& file) const {
-    const std::optional<File> log = File::open(path_ + "-log", Access::read);
-    if (!Membership(file).try_be_first() || (log && log->locked_by_another(0, 1))) {
+    const auto in_use = [&](const char* suffix) {
+      const std::optional<File> side = File::open(path_ + suffix, Access::read);
+      return side && side->locked_by_another(0, 1);
+    };
+    if (!Membership(file).try_be_first() || in_use("-log") || in_use("-shm")) {
       fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
     }
   }
@@ -153,6 +158,7 @@ class Restore {
     const BackupFrame& frame = reader.frame();
     const File& source = from_target ? old_.value() : new_.value().file();
     const uint64_t page_bytes = last_.page_bytes;
+    reached("restore.keeps_pages");
     source.start_read(frame.first * page_bytes, frame.count * page_bytes);
     uint64_t digest = 0;
     bool intact = true;
@@ -166,7 +172,8 @@ class Restore {
       if (from_target) new_.value().write(offset, pages);
     }
     if (intact && digest == frame.digest) return;
-    if (!from_target) source.sync();  // if the disk lost what we wrote, this says so
+    if (!from_target && !planted("restore_blames_backup"))
+      source.sync();  // if the disk lost what we wrote, this says so
     fail(Errc::corrupt, reader.name(), "needs other versions of pages ", frame.first, " to ",
          frame.first + frame.count - 1,
          " than those it is applied to, which are damaged or are from a copy of ",

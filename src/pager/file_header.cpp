@@ -119,7 +119,7 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
     if (!header.needs_log() && !planted("floor_ignores_late_checkpoint")) {
       if (const Position floor = floor_above_checkpoint(file, *identity); floor > header.closed.floor) {
         header.closed.floor = floor;
-        header.closed_is_durable = false;
+        if (!planted("lifted_floor_not_written")) header.closed_is_durable = false;
       }
     }
     return header;

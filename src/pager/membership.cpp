@@ -31,19 +31,31 @@ bool Membership::try_be_first() const {
   return locks_.try_lock(presence_byte, 2, LockKind::exclusive);
 }
 
+bool Membership::vouched_for(const SessionHeader& header) const {
+  return header.session >> 29 == 0 &&
+         locks_.locked_by_another(vouching_byte(header.session), uint64_t{1} << 32);
+}
+
 std::optional<SessionHeader> Membership::try_join(const platform::File& shared_file) const {
   const std::optional<SessionHeader> seen = read_session_header(shared_file);
-  if (!seen || seen->session >> 29 != 0) return std::nullopt;
-  const uint64_t byte = vouching_byte(seen->session);
-  if (!locks_.locked_by_another(byte, uint64_t{1} << 32) && !planted("trust_stale_shared_file"))
-    return std::nullopt;
+  if (!seen || (!vouched_for(*seen) && !planted("trust_stale_shared_file"))) return std::nullopt;
+  const auto still_current = [&] {
+    const bool contested = frozen();
+    const std::optional<SessionHeader> header = read_session_header(shared_file);
+    return !contested && header && header->session == seen->session ? header : std::nullopt;
+  };
 
   // The members may all die now, which leaves the session as good as before unless a first opener has
-  // begun to replace it. We vouch for it ourselves, so that a pause here holds up no other joiner.
+  // begun to replace it. We vouch for it and then look for a first opener, who does the reverse. So we take
+  // the presence lock only for a session that others can join, and a pause here holds up nobody.
   reached("open.joining");
-  if (locks_.try_lock(byte, 1, LockKind::shared) && locks_.try_lock(presence_byte, 1, LockKind::shared)) {
-    const std::optional<SessionHeader> header = read_session_header(shared_file);
-    if (header && header->session == seen->session && !frozen()) return header;
+  if (locks_.try_lock(vouching_byte(seen->session), 1, LockKind::shared) &&
+      (planted("joiner_holds_ended_session") || still_current())) {
+    reached("open.vouched");
+    if (locks_.try_lock(presence_byte, 1, LockKind::shared)) {
+      reached("open.present");
+      if (const std::optional<SessionHeader> header = still_current()) return header;
+    }
   }
   withdraw();
   return std::nullopt;

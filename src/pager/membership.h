@@ -21,6 +21,8 @@ class Membership {
 
   // True if nobody else is attached. Nobody can attach until enter is called.
   bool try_be_first() const;
+  // Whether another handle is in that session, or is joining it.
+  bool vouched_for(const SessionHeader& header) const;
   // Attaches to the live session that `shared_file` describes, if there is one.
   std::optional<SessionHeader> try_join(const platform::File& shared_file) const;
   // Keeps writers out. False if any is attached.

@@ -130,16 +130,18 @@ bool Session::try_attach() {
       return true;
     }
     membership_.withdraw();
-    return false;
   }
   const std::optional<SessionHeader> header = membership_.try_join(*shared_file_);
   if (header) join(*header);
   return header.has_value();
 }
 
-// They may still be in use with a main file that has since been deleted or renamed.
+// They may still be in use with a main file that has since been deleted or renamed, or a joiner may be about
+// to carry their session on.
 bool Session::try_own_side_files() const {
-  return !log_file_->locked_by_another(0, 1) && !shared_file_->locked_by_another(0, 1);
+  if (log_file_->locked_by_another(0, 1) || shared_file_->locked_by_another(0, 1)) return false;
+  const std::optional<SessionHeader> last = read_session_header(*shared_file_);
+  return !last || !membership_.vouched_for(*last) || planted("first_opener_ignores_joiner");
 }
 
 void Session::join(const SessionHeader& header) {
@@ -213,6 +215,7 @@ bool Session::mark_in_use(Appender& appender, const Deadline& deadline) {
 bool Session::leave() const {
   if (frozen_) return false;
   membership_.leave();
+  reached("close.left");
   return !other_users() && (*region_)->head.key() != region_->header().floor;
 }
 

@@ -30,13 +30,31 @@ SessionHeader new_session_header(const FileHeader& file, const Options& options,
   return header;
 }
 
+// Those who were still attached may have begun generations after the file was marked closed. Recovery leaves
+// them out, but snapshots have seen their positions, so the next session must start beyond them.
+void lift_floor_above_log(FileHeader& header, const platform::File& log) {
+  const auto survey = [&](Position floor) {
+    return LogSurvey(log, header.identity.segment_bytes, header.identity.database_id, floor);
+  };
+  const Position unused = start_of(survey(0).highest_generation + 1);
+  if (unused <= header.closed.floor || !survey(header.closed.floor).headers.empty()) return;
+  reached("open.floor_above_log");
+  header.closed.floor = unused;
+  header.closed_is_durable = false;
+}
+
 }  // namespace
 
 FileHeader Session::read_or_create_header() {
-  if (const std::optional<FileHeader> header = read_file_header(locks_)) {
+  if (std::optional<FileHeader> header = read_file_header(locks_)) {
+    if (header->needs_log()) return *header;
+    if (!planted("floor_ignores_late_generation")) lift_floor_above_log(*header, *log_file_);
     // Its creator or closer may have failed to sync the mark, on which this session is about to rest.
-    if (!header->needs_log() && !header->closed_is_durable && !frozen_ &&
-        !planted("unsynced_closed_mark_trusted")) {
+    if (header->closed_is_durable || planted("unsynced_closed_mark_trusted")) return *header;
+    if (frozen_) {  // it cannot write the mark, but can sync what it worked the floor out from
+      locks_.sync();
+      log_file_->sync();
+    } else {
       write_mark(locks_, MarkKind::closed, header->closed.number, header->closed.floor);
     }
     return *header;

@@ -1,6 +1,7 @@
 // A process is stopped or killed while it creates, recovers or closes the database.
 #include "platform/instrumented/hooks.h"
 #include "processes/bank.h"
+#include "wharf/operations.h"
 
 namespace wharf::test {
 namespace {
@@ -73,6 +74,27 @@ TEST_F(Opening, AStoppedLastCloserHoldsUpNobodyAndWakesHarmlessly) {
     writer.kill();
     EXPECT_EQ(audit(open().snapshot())[0], 500) << step;
   }
+}
+
+TEST_F(Opening, AJoinerThatSleptThroughARestoreDoesNotCommitToTheReplacedFile) {
+  const std::filesystem::path saved = dir_.file("backup");
+  Child member([&] {
+    Database database = open();
+    database.table("restored");
+    backup(database, saved);
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(member.stops());
+  Child joiner([&] {
+    if (error_of(visit_until("open.joining", SIGSTOP)) != Errc::incompatible) _exit(1);
+  });
+  ASSERT_TRUE(joiner.stops());
+  member.signal(SIGCONT);
+  ASSERT_TRUE(member.succeeds());
+  restore({saved}, path_, {.replace = true});
+  joiner.signal(SIGCONT);
+  EXPECT_TRUE(joiner.succeeds());
+  EXPECT_EQ(open().snapshot().table_names(), std::vector<std::string>{"restored"});
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
-#include "log/record.h"
+#include "shared/position.h"
 
 namespace wharf::sim {
 namespace {
@@ -99,9 +99,8 @@ void History::process_died(int process) {
 }
 
 void History::begin_epoch() {
-  highest_known_ = highest_durable_ = std::max(highest_durable_, durable());
-  const bool just_opened = offset_of(durable()) == opening_record_bytes;
-  durable_by_epoch_.push_back(durable() - (just_opened ? opening_record_bytes : 0));
+  highest_known_ = durable();
+  durable_by_epoch_.push_back(highest_known_);
 }
 
 bool History::overlapped(const Record& record) const {

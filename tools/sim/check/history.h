@@ -87,8 +87,7 @@ class History {
   Key keys() const { return keys_; }
   const std::deque<Record>& records() const { return records_; }
   const std::vector<Position>& durable_by_epoch() const { return durable_by_epoch_; }
-  // The highest position that a client has been told is durable. A recovery may take it back over one
-  // thing only: the opening record of a generation that holds nothing else.
+  // The highest position that a client has been told is durable. No recovery may take it back.
   Position durable() const { return durable_by_epoch_.back(); }
 
   Record& begin(int process, std::optional<Position> snapshot);
@@ -108,7 +107,6 @@ class History {
   std::deque<Record> records_;
   std::vector<Position> durable_by_epoch_{0};
   Position highest_known_ = 0;
-  Position highest_durable_ = 0;  // in any epoch
   Tick clock_ = 0;
 };
 
