@@ -1,0 +1,76 @@
+// What a long run of deaths and takeovers must not add up to.
+#include <filesystem>
+
+#include "pager/pager.h"
+#include "pager/session.h"
+#include "platform/instrumented/hooks.h"
+#include "processes/bank.h"
+
+namespace wharf::test {
+namespace {
+
+class Takeovers : public Bank {
+ protected:
+  // Commits and checkpoints, and sends itself `signal` at `step`.
+  std::function<void()> work_until(std::string_view step, int signal) {
+    return [this, step, signal] {
+      instrumented::on_step([=](std::string_view reached) {
+        if (reached == step) raise(signal);
+      });
+      Database database = open();
+      commit(database);
+      database.checkpoint();
+    };
+  }
+
+  static void commit(Database& database) {
+    database.update([](Transaction& transaction) { transfer(transaction, 0, uint64_t{1} << 16); });
+  }
+
+  // Each holder dies at `step`, having taken the turn from the last.
+  void expect_constant_patience(std::string_view step, LeaseWord SharedState::*turn) {
+    const Pager witness(path_, options_);
+    const auto patience_asked = [&] {
+      return Lease(witness.session().region().state().*turn, 0).wait_left(platform::microsecond);
+    };
+    ASSERT_TRUE(Child(work_until(step, SIGKILL)).is_killed());
+    const platform::Nanos first = patience_asked();
+    ASSERT_GT(first, 0);
+    for (int takeover = 1; takeover <= 5; ++takeover) {
+      ASSERT_TRUE(Child(work_until(step, SIGKILL)).is_killed());
+      EXPECT_EQ(patience_asked(), first) << "after takeover " << takeover;
+    }
+  }
+};
+
+TEST_F(Takeovers, ACheckpointerInheritsNoPatienceFromItsVictim) {
+  expect_constant_patience("checkpoint.before_write", &SharedState::checkpoint_turn);
+}
+
+TEST_F(Takeovers, AFlusherInheritsNoPatienceFromItsVictim) {
+  expect_constant_patience("flush.before_write", &SharedState::flush_turn);
+}
+
+TEST_F(Takeovers, CrashesThatLetNoCheckpointFinishKeepTheLogUnderItsCap) {
+  for (uint64_t crash = 0; crash < 2 * log_bytes_max / options_.geometry.segment_bytes; ++crash) {
+    ASSERT_TRUE(Child(work_until("checkpoint.before_write", SIGKILL)).is_killed());
+    ASSERT_LE(std::filesystem::file_size(path_ + "-log"), log_bytes_max) << "after crash " << crash;
+  }
+  Database database = open();
+  commit(database);
+  EXPECT_GT(audit(database.snapshot())[0], 1U);
+}
+
+TEST_F(Takeovers, OnlyThePagesOfACheckpointerWithAnEarlierTargetAreCarried) {
+  Child sleeper(work_until("checkpoint.before_write", SIGSTOP));
+  ASSERT_TRUE(sleeper.stops());
+  Database database = open();
+  database.checkpoint();
+  EXPECT_EQ(database.stats().carried_pages, 0U);
+  commit(database);
+  database.checkpoint();
+  EXPECT_GT(database.stats().carried_pages, 0U);
+}
+
+}  // namespace
+}  // namespace wharf::test
