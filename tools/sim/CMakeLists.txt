@@ -32,22 +32,21 @@ else()
   add_test(NAME sim.AFaultAtAnyStepBreaksNoPromise COMMAND wharf-sim --sweep all --shard 0/29 --jobs 2)
 endif()
 add_test(NAME sim.RunsReplayAndShardsAddUp COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.sh ${sim})
-add_test(NAME sim.PlantedBugsAreCaught COMMAND ${mutants} --seeds 5000
-         cache_survives_reset ack_read_before_durable fill_without_recheck skip_catalog_validation
-         write_under_layers free_live_hidden_trees publish_unwritten skip_in_use_mark
-         replay_stops_early retain_main_version retained_reused_early reuse_announced_block
-         reuse_before_horizon_logged reuse_staging_before_durable skip_finishing_index skip_log_sync
-         skip_main_sync skip_point_validation skip_range_validation snapshot_not_durable
-         stale_private_cache target_not_durable write_announced_page)
+if(WHARF_SANITIZE)
+  add_test(NAME sim.PlantedBugsAreCaught COMMAND ${mutants} cache_survives_reset skip_log_sync stale_private_cache)
+else()
+  add_test(NAME sim.PlantedBugsAreCaught COMMAND ${mutants})
+endif()
 
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS regressions.txt)
-file(STRINGS regressions.txt regressions REGEX "^[^#]")
+# Each must catch its old bug when that is planted, and find nothing without it.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS aims.txt)
+file(STRINGS aims.txt regressions REGEX "^[^# ]+ [^ ]+ [^ ]+$")
 foreach(row IN LISTS regressions)
   string(REPLACE " " ";" row "${row}")
-  list(POP_FRONT row name bug focus seed)
+  list(POP_FRONT row bug focus name)
   if(WHARF_SANITIZE)
-    add_test(NAME sim.regression.${name} COMMAND wharf-sim --focus ${focus} --seeds ${seed})
+    add_test(NAME sim.regression.${name} COMMAND wharf-sim --focus ${focus} --seeds 1..30)
   else()
-    add_test(NAME sim.regression.${name} COMMAND ${mutants} --focus ${focus} --from ${seed} ${bug})
+    add_test(NAME sim.regression.${name} COMMAND ${mutants} --focus ${focus} --seeds 1000 --clean 300 ${bug})
   endif()
 endforeach()

@@ -175,10 +175,11 @@ void backups(Plan& plan, Random& random) {
   plan.actions[back_up] = 12;
   plan.actions[restore] = 6;
   plan.actions[read_standby] = 2;
+  plan.actions[write_standby] = random.pick({0, 6});
   plan.actions[compact] = random.pick({0, 4});
   plan.actions[bulk_load] = random.pick({0, 8});
   plan.faults[Fault::cut_power] += 2;
-  plan.targets = {"backup.", "pending_file.", "txn.bulk"};
+  plan.targets = {"backup.", "restore.", "pending_file.", "txn.bulk"};
 }
 
 // Tables that swell and empty, so that there is always a tail to cut and a bulk load to write there again.

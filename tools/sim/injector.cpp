@@ -11,7 +11,7 @@ namespace {
 // Longer than any timeout, so whoever waits for the paused process fails.
 constexpr Nanos pause_max = 2 * patient_timeout;
 constexpr Nanos stall_max = 30 * millisecond;
-constexpr int64_t sweep_pause_commits = 40;
+constexpr int64_t directed_pause_commits = 40;
 
 }  // namespace
 
@@ -24,6 +24,9 @@ int64_t Injector::draw_distance() {
 
 void Injector::at_step(Step step) {
   if (plan_.strike && plan_.strike->step == world_.steps && enabled_) strike(plan_.strike->fault);
+  if (cued_ && cued_->thread == &world_.scheduler.thread() && --cued_->steps_left == 0 && enabled_) {
+    strike(std::exchange(cued_, std::nullopt)->fault);
+  }
   uint32_t& aimed = world_.scheduler.thread().steps_until_fault;
   if (aimed != 0 && --aimed == 0) strike_at_random();
   // Loads are most of the steps, and the least interesting places to stop.
@@ -38,6 +41,7 @@ void Injector::at_named_step(const char* name) {
   end_due_pauses();
   if (last_io_error_ != 0 && plan_.seed % 2 == 0 && random_.one_in(16)) evict();
   const std::string_view text = name;
+  if (!plan_.script.empty()) follow_script(text);
   auto& [visits, favourite] = named_steps_[text];
   if (visits++ == 0) {
     Random by_name(checksum(text) ^ plan_.seed);
@@ -48,6 +52,15 @@ void Injector::at_named_step(const char* name) {
   if (random_.one_in(favourite ? 2 + visits / 4 : plan_.aim_one_in * (2 + visits))) {
     world_.scheduler.thread().steps_until_fault = random_.one_in(2) ? 1 : random_.scaled(1, 60);
   }
+}
+
+void Injector::follow_script(std::string_view step) {
+  const Cue& cue = plan_.script[cue_];
+  if (step != cue.step || !random_.one_in(cue.one_in)) return;
+  if (cue_ == 0 && ++faults_ > plan_.faults_max) return;
+  cue_ = (cue_ + 1) % plan_.script.size();
+  if (cue.fault)
+    cued_ = {&world_.scheduler.thread(), random_.between(cue.delay_min, cue.delay_max), *cue.fault};
 }
 
 void Injector::count_named_steps() const {
@@ -96,11 +109,18 @@ void Injector::strike(Fault fault) {
       pause(process);
       break;
     case Fault::stall_thread:
-      return world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(5 * microsecond, stall_max)));
+      return stall();
+    case Fault::wake:
+      for (Pause& pause : pauses_) end_pause(pause);
+      return stall();
     case Fault::fail_call:
+    case Fault::fail_sync:
       failing_process_ = &process;
-      only_sync_fails_ = !plan_.strike && random_.one_in(2);
+      only_sync_fails_ = fault == Fault::fail_sync || (!directed() && random_.one_in(2));
       return;
+    case Fault::drop_cache:
+      fail_write_back();
+      return evict();
     case Fault::fill_disk:
       disk_full_until_ =
           world_.now() + static_cast<Nanos>(random_.scaled(100 * microsecond, 50 * millisecond));
@@ -110,6 +130,10 @@ void Injector::strike(Fault fault) {
       return fail_write_back();
   }
   world_.scheduler.yield();
+}
+
+void Injector::stall() {
+  world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(5 * microsecond, stall_max)));
 }
 
 void Injector::kill(Process& process) {
@@ -159,17 +183,16 @@ void Injector::pause(Process& process) {
   }
   if (!others_run && !paused.empty()) end_pause(*paused[random_.below(paused.size())]);
 
-  const bool brief = (!others_run && paused.empty()) || (!plan_.strike && random_.one_in(5));
+  const bool brief = (!others_run && paused.empty()) || (!directed() && random_.one_in(5));
   const Nanos length =
       brief ? static_cast<Nanos>(random_.scaled(10 * microsecond, 60 * millisecond)) : pause_max;
-  const int64_t commits = plan_.strike ? sweep_pause_commits : static_cast<int64_t>(random_.scaled(1, 127));
-  if (plan_.strike) world_.actions_left += sweep_pause_commits;
+  const int64_t commits = directed() ? directed_pause_commits : static_cast<int64_t>(random_.scaled(1, 127));
+  if (plan_.strike) world_.actions_left += directed_pause_commits;
   stops_.push_back(world_.now());
   process.paused_until = world_.now() + length;
   const bool first_opener =
-      process.opening && std::ranges::none_of(world_.scheduler.processes(), [](const Process& other) {
-        return other.alive && other.attached;
-      });
+      process.opening && (world_.files.locks_exclusively(process) ||
+                          (process.read_alone_until == INT64_MAX && disk_full_until_ != 0));
   pauses_.push_back(
       {&process, process.paused_until, commits, process.exclusive_transactions > 0, first_opener});
 }

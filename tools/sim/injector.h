@@ -53,6 +53,8 @@ class Injector {
     bool in_recovery;
   };
 
+  bool directed() const { return plan_.strike || !plan_.script.empty(); }
+  void follow_script(std::string_view step);
   void strike_at_random();
   void strike(Fault fault);
   void kill(Process& process);
@@ -60,6 +62,7 @@ class Injector {
   void pause(Process& process);
   void end_pause(Pause& pause);
   void end_due_pauses();
+  void stall();
   void fail_write_back();
   void evict();
   int64_t draw_distance();
@@ -71,6 +74,13 @@ class Injector {
   uint32_t faults_ = 0;
   int64_t distance_;
   std::unordered_map<std::string_view, NamedStep> named_steps_;
+  size_t cue_ = 0;
+  struct Cued {
+    const Thread* thread;
+    uint64_t steps_left;
+    Fault fault;
+  };
+  std::optional<Cued> cued_;
   std::vector<Pause> pauses_;
   const Process* failing_process_ = nullptr;
   bool only_sync_fails_ = false;

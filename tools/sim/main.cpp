@@ -5,6 +5,7 @@
 
 #include "focus.h"
 #include "hook_names.h"
+#include "scenario.h"
 #include "search/search.h"
 #include "search/sweep.h"
 
@@ -26,8 +27,8 @@ struct Arguments {
 void declare(CLI::App& app, Arguments& arguments) {
   Search& search = arguments.search;
   app.add_option("--seeds,--cases", arguments.numbers, "A, A..B (both included) or A..");
-  app.add_option("--focus", arguments.focus, "Aim every seed at one part of the engine")
-      ->check(CLI::IsMember(focus_names()));
+  app.add_option("--focus", arguments.focus, "Aim every seed at one part of the engine, or at one scenario")
+      ->check(CLI::IsMember(focus_names()) | CLI::IsMember(scenario_names()));
   app.add_option("--sweep", arguments.sweep, "Try each fault at every step of a scenario")
       ->check(CLI::IsMember(Sweep::scenario_names()));
   app.add_option("--shard", arguments.shard,

@@ -1,7 +1,10 @@
 #include "plan.h"
 
+#include <algorithm>
+
 #include "base/fail.h"
 #include "focus.h"
+#include "scenario.h"
 
 namespace wharf::sim {
 namespace {
@@ -85,6 +88,17 @@ std::string weights_text(const Weights<Enum>& weights) {
 
 }  // namespace
 
+Options smallest_options() {
+  Options options;
+  options.geometry = {.page_bytes = 512,
+                      .segment_bytes = 16 << 10,
+                      .index_buckets = 4,
+                      .checkpoint_bytes = 4 << 10,
+                      .cache_pages = 8};
+  options.timeout = std::chrono::nanoseconds(patient_timeout);
+  return options;
+}
+
 Plan random_plan(uint64_t seed, const std::string& focus) {
   Random random(seed);
   Plan plan{.seed = random.next()};
@@ -96,10 +110,16 @@ Plan random_plan(uint64_t seed, const std::string& focus) {
   plan.sync_time = random.pick({10, 100, 100, 2000}) * microsecond;
   plan.unusual_one_in = random.pick({0, 3, 10, 50});
   plan.split_one_in = random.pick({0, 2, 8});
-  const std::vector<std::string> names = focus_names();
+  static const std::vector<std::string> focuses = focus_names();
+  static const std::vector<std::string> scenarios = scenario_names();
+  const std::vector<std::string>& names = random.one_in(4) ? scenarios : focuses;
   const uint64_t drawn = random.below(2 * names.size());
   plan.focus = focus.empty() && drawn < names.size() ? names[drawn] : focus;
-  if (!plan.focus.empty()) apply_focus(plan, random);
+  if (std::ranges::binary_search(scenarios, plan.focus)) {
+    apply_scenario(plan);
+  } else if (!plan.focus.empty()) {
+    apply_focus(plan, random);
+  }
   return plan;
 }
 

@@ -47,6 +47,7 @@ enum class Action {
   back_up,
   restore,
   read_standby,
+  write_standby,
   compact,
   wait_for_change,
   count
@@ -62,11 +63,27 @@ enum class Fault {
   kill_all,
   fill_disk,
   fail_write_back,
+  // Only in scripts:
+  fail_sync,
+  drop_cache,  // write-back fails, and the pages that it left clean are evicted
+  wake,        // the paused go on, and the caller stalls
   count
 };
 inline constexpr std::array<std::string_view, static_cast<size_t>(Fault::count)> fault_names{
-    "kill",         "pause",    "cut_power", "fail_call",      "stall_thread",
-    "kill_another", "kill_all", "fill_disk", "fail_write_back"};
+    "kill",     "pause",     "cut_power",       "fail_call", "stall_thread", "kill_another",
+    "kill_all", "fill_disk", "fail_write_back", "fail_sync", "drop_cache",   "wake"};
+
+// A step of the clients' own, just before they ask for an exclusive transaction.
+inline constexpr const char* exclusive_step = "client.before_exclusive";
+
+// One line of a script: when some thread next reaches `step`, it meets `fault`.
+struct Cue {
+  std::string_view step;
+  std::optional<Fault> fault;  // with none, the script only waits for the step
+  uint32_t one_in = 1;         // visits
+  uint32_t delay_min = 1;      // in the thread's steps, of which the named one is the first
+  uint32_t delay_max = 1;
+};
 
 enum class Ending { close, close_and_keep_main_file, kill_all, cut_power, count };
 
@@ -75,12 +92,13 @@ inline constexpr Nanos patient_timeout = 2 * second;
 
 struct Plan {
   uint64_t seed = 0;
-  std::string focus;  // see focus.h
+  std::string focus;  // see focus.h and scenario.h
   Options options;
   Schedule schedule;
-  Nanos sync_time = 100 * microsecond;  // the longest; also scales the time that clients think
-  uint32_t unusual_one_in = 0;          // for the engine's `sometimes`
-  uint32_t split_one_in = 4;            // copies and writes that are interrupted part-way
+  Nanos sync_time = 100 * microsecond;    // the longest; also scales the time that clients think
+  uint32_t unusual_one_in = 0;            // for the engine's `sometimes`
+  std::vector<std::string_view> choices;  // if any are named, no other is taken
+  uint32_t split_one_in = 4;              // copies and writes that are interrupted part-way
 
   int processes = 3;
   int threads_max = 1;  // clients on each handle
@@ -105,6 +123,7 @@ struct Plan {
   uint32_t favourite_one_in = 0;          // the share of names at which every few visits bring a fault
   std::vector<std::string_view> targets;  // names that start with one of these are favourites too
   uint32_t faults_max = 0;
+  std::vector<Cue> script;  // followed in order, again and again
 
   // A sweep's one fault.
   struct Strike {
@@ -116,6 +135,8 @@ struct Plan {
   bool impatient() const { return options.timeout.count() < patient_timeout; }
   bool retention_is_tight() const { return options.retained_bytes_max < Options().retained_bytes_max; }
 };
+
+Options smallest_options();
 
 // With no `focus`, the seed chooses one or none.
 Plan random_plan(uint64_t seed, const std::string& focus);

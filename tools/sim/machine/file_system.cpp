@@ -27,6 +27,10 @@ int FileSystem::describe(Inode& inode, Process& owner, bool writable) {
   return descriptors_used_++;
 }
 
+bool FileSystem::is_open(const Inode& inode) const {
+  return std::ranges::any_of(descriptions_, [&](const auto& open) { return open.second.inode == &inode; });
+}
+
 int FileSystem::open(const std::string& path, Access access, Process& owner) {
   Inode* inode = find(path);
   if (inode == nullptr) {
@@ -38,7 +42,10 @@ int FileSystem::open(const std::string& path, Access access, Process& owner) {
 }
 
 int FileSystem::open_anonymous(const std::string& label, Process& owner) {
-  return describe(create(label, true), owner, true);
+  inodes_.remove_if([&](const Inode& inode) { return inode.file.in_memory() && !is_open(inode); });
+  Inode& inode = create(label, true);
+  inode.file.keep_in_memory();
+  return describe(inode, owner, true);
 }
 
 void FileSystem::close(int descriptor) {
@@ -56,6 +63,12 @@ bool FileSystem::blocked(int descriptor, uint64_t offset, uint64_t size, LockKin
   return std::ranges::any_of(locks_, [&](const Lock& lock) {
     return lock.inode == inode && lock.descriptor != descriptor && lock.begin < offset + size &&
            offset < lock.end && (kind == LockKind::exclusive || lock.kind == LockKind::exclusive);
+  });
+}
+
+bool FileSystem::locks_exclusively(const Process& owner) {
+  return std::ranges::any_of(locks_, [&](const Lock& lock) {
+    return lock.kind == LockKind::exclusive && description(lock.descriptor).owner == &owner;
   });
 }
 
@@ -103,10 +116,7 @@ void FileSystem::undo(const Rename& rename) {
 
 void FileSystem::sync_directory() {
   renames_.clear();
-  inodes_.remove_if([&](const Inode& inode) {
-    return !inode.linked &&
-           std::ranges::none_of(descriptions_, [&](const auto& open) { return open.second.inode == &inode; });
-  });
+  inodes_.remove_if([&](const Inode& inode) { return !inode.linked && !is_open(inode); });
   for (Inode& inode : inodes_) inode.name_durable = inode.linked;
 }
 

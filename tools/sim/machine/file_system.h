@@ -43,6 +43,7 @@ class FileSystem {
   bool try_lock(int descriptor, uint64_t offset, uint64_t size, platform::LockKind kind);
   void unlock(int descriptor, uint64_t offset, uint64_t size);
   bool blocked(int descriptor, uint64_t offset, uint64_t size, platform::LockKind kind);
+  bool locks_exclusively(const Process& owner);
 
   void rename(const std::string& from, const std::string& to);
   void unlink(const std::string& path);
@@ -77,6 +78,7 @@ class FileSystem {
     Inode* replaced;
   };
 
+  bool is_open(const Inode& inode) const;
   void undo(const Rename& rename);
   Inode& create(const std::string& name, bool mapped_for_writing);
   int describe(Inode& inode, Process& owner, bool writable);

@@ -48,7 +48,7 @@ StoredFile::Ranges::interval_type StoredFile::blocks(uint64_t offset, uint64_t s
 }
 
 bool StoredFile::has_space(uint64_t offset, uint64_t size) const {
-  return boost::icl::contains(allocated_, blocks(offset, size));
+  return in_memory_ || boost::icl::contains(allocated_, blocks(offset, size));
 }
 
 Position& StoredFile::stamp_of(uint64_t sector) {

@@ -34,6 +34,8 @@ class StoredFile {
   const std::string& name() const { return name_; }
   void rename(std::string name) { name_ = std::move(name); }
   bool mapped_for_writing() const { return mapped_for_writing_; }
+  void keep_in_memory() { in_memory_ = true; }  // so that it needs no disk space
+  bool in_memory() const { return in_memory_; }
   char* data() const { return data_; }
   uint64_t size() const { return size_; }
   bool has_space(uint64_t offset, uint64_t size) const;
@@ -75,6 +77,7 @@ class StoredFile {
 
   std::string name_;
   bool mapped_for_writing_;
+  bool in_memory_ = false;
   char* data_;
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;

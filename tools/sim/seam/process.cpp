@@ -1,6 +1,8 @@
 // The simulator's definitions of platform/atomic.h, platform/process.h and base/hooks.h.
 #include "platform/process.h"
 
+#include <algorithm>
+
 #include "base/hooks.h"
 #include "world.h"
 
@@ -52,6 +54,8 @@ bool planted(const char* bug) {
 
 bool sometimes(const char* choice) {
   World& world = World::current();
+  const std::vector<std::string_view>& allowed = world.plan.choices;
+  if (!allowed.empty() && std::ranges::count(allowed, std::string_view(choice)) == 0) return false;
   if (!world.random.one_in(world.plan.unusual_one_in)) return false;
   world.count("step.", choice);
   world.trace("  ", choice, " (by choice)");

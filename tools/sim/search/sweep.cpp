@@ -10,17 +10,12 @@ constexpr std::array swept_faults{Fault::kill, Fault::pause, Fault::cut_power, F
 Plan short_plan(std::initializer_list<std::pair<Action, uint32_t>> actions, Ending ending, int rounds,
                 int actions_per_round) {
   Plan plan{.seed = 1,
+            .options = smallest_options(),
             .split_one_in = 1,
             .processes = 2,
             .rounds = rounds,
             .actions_per_round = actions_per_round,
             .keys = 12};
-  plan.options.geometry = {.page_bytes = 512,
-                           .segment_bytes = 16 << 10,
-                           .index_buckets = 4,
-                           .checkpoint_bytes = 4 << 10,
-                           .cache_pages = 8};
-  plan.options.timeout = std::chrono::nanoseconds(patient_timeout);
   plan.actions.set(actions);
   plan.endings[ending] = 1;
   return plan;

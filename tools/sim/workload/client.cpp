@@ -1,5 +1,6 @@
 #include "workload/client.h"
 
+#include "base/hooks.h"
 #include "workload/operations.h"
 
 namespace wharf::sim {
@@ -109,7 +110,8 @@ void Client::dispatch(Action action) {
     case Action::restore:
       return operations.restore_standby();
     case Action::read_standby:
-      return operations.read_standby();
+    case Action::write_standby:
+      return operations.use_standby(action == Action::write_standby);
     case Action::compact:
       return operations.compact();
     case Action::wait_for_change:
@@ -196,7 +198,7 @@ void Client::transact(const Body& body, bool exclusive) {
   const Position floor = floor_for_writing();
   const Position durable_before = world_.history.durable();
   attempt_.may_conflict = !exclusive;
-  if (exclusive) world_.trace("asks for an exclusive transaction");
+  if (exclusive) reached(exclusive_step);
   Transaction transaction = exclusive ? database_.begin_exclusive() : database_.begin();
   const bool pending = handle_.deferring != 0 || handle_.last_deferred > durable_before;
   Record& record = begin_record(transaction, floor, exclusive || !pending);

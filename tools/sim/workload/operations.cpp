@@ -11,6 +11,7 @@ namespace {
 
 const std::string backup_path = "/backup";
 const std::string standby_path = "/standby";
+constexpr std::string_view visits_table = "visits";
 constexpr size_t chain_length_max = 5;
 
 // Runs `work`. False if it fails with that code and that text in its message, which needs no fault.
@@ -71,10 +72,10 @@ void Operations::restore_standby() {
   if (!unless(Errc::busy, standby_path, [&] { restore(read, standby_path, {.replace = true}); })) return;
   world_.count("", "restores");
   world_.backups.standby_exists = true;
-  read_standby();
+  use_standby(false);
 }
 
-void Operations::read_standby() {
+void Operations::use_standby(bool write) {
   const bool must_exist = world_.backups.standby_exists;
   Options options = world_.plan.options;
   options.create = false;
@@ -96,8 +97,11 @@ void Operations::read_standby() {
   if (found == world_.backups.records.end()) world_.violate("the standby holds no backup that was taken");
   world_.trace("reads the standby, at ", position_text(origin.position));
   Snapshot snapshot = standby->snapshot();
-  Reader(world_, keys_, snapshot, *found->second).read_everything();
+  Reader(world_, keys_, snapshot, *found->second).read_everything(visits_table);
   for (const Damage& damage : check(*standby).damage) world_.violate("in the standby: ", damage.cause);
+  // Apart from the modelled tables, so that a death now leaves the next restore a log to deal with.
+  if (write)
+    standby->update([](Transaction& change) { change.add(change.create_table(visits_table), "", 1); });
 }
 
 void Operations::compact() {

@@ -17,7 +17,7 @@ class Operations {
 
   void back_up();
   void restore_standby();
-  void read_standby();
+  void use_standby(bool write);
   void compact();
   void wait_for_change();
 

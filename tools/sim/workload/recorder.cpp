@@ -66,7 +66,7 @@ void Reader::wander(NamedTable table, Key begin, Key end, uint64_t moves,
   }
 }
 
-void Reader::read_everything() {
+void Reader::read_everything(std::string_view unmodelled_table) {
   std::vector<std::string> names;
   for (int name = 0; name < world_.plan.tables; ++name) {
     const std::optional<NamedTable> table = find_table(name);
@@ -79,8 +79,9 @@ void Reader::read_everything() {
       if (at == no_key) break;
     }
   }
-  if (snapshot_.table_names() != names)
-    world_.violate("transaction ", record_.id, " listed the wrong tables");
+  std::vector<std::string> listed = snapshot_.table_names();
+  std::erase(listed, unmodelled_table);
+  if (listed != names) world_.violate("transaction ", record_.id, " listed the wrong tables");
 }
 
 NamedTable Writer::create_table(int name) {

@@ -21,7 +21,7 @@ class Reader {
   // Up to `moves` random cursor moves, calling `between` after each.
   void wander(NamedTable table, Key begin, Key end, uint64_t moves,
               const std::function<void()>& between = {});
-  void read_everything();
+  void read_everything(std::string_view unmodelled_table = {});
 
  protected:
   void note(NamedTable table, Operation operation);

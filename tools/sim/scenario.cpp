@@ -1,0 +1,346 @@
+#include "scenario.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/fail.h"
+#include "hook_names.h"
+
+namespace wharf::sim {
+namespace {
+
+using enum Action;
+
+using Actions = std::initializer_list<std::pair<Action, uint32_t>>;
+
+struct Size {
+  int processes = 2;
+  int rounds = 1;
+  int actions = 40;  // in each round
+};
+
+void cast(Plan& plan, Size size, Actions actions, Ending ending = Ending::close) {
+  plan.processes = size.processes;
+  plan.rounds = size.rounds;
+  plan.actions_per_round = size.actions;
+  plan.actions.set(actions);
+  plan.endings.set({{ending, 1}});
+}
+
+void open_generations_often(Plan& plan) {
+  plan.unusual_one_in = 2;
+  plan.choices = {"commit.no_rehearsal", "log.early_generation"};
+}
+
+// Creating, opening and closing.
+
+void cut_after_creation(Plan& plan) {
+  cast(plan, {1, 3, 2}, {{read, 1}}, Ending::cut_power);
+  plan.read_only_one_in = 1;
+}
+
+void dead_creator(Plan& plan) {
+  cut_after_creation(plan);
+  plan.script = {{.step = "open.creating", .fault = Fault::kill, .delay_max = 16}};
+}
+
+void racing_creators(Plan& plan) {
+  cast(plan, {5, 1, 10}, {{read, 1}});
+  plan.sync_time = 10 * microsecond;
+  plan.faults.set({{Fault::stall_thread, 1}});
+  plan.fault_steps = 4;
+  plan.faults_max = 16;
+}
+
+void failed_close(Plan& plan) {
+  cast(plan, {1, 6, 5}, {{update, 1}, {read, 1}, {reopen, 2}}, Ending::cut_power);
+  plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync}};
+}
+
+// The second closer begins a generation and checkpoints it, and the first one's mark does not cover that.
+void two_closers(Plan& plan) {
+  cast(plan, {2, 3, 8}, {{update, 1}}, Ending::close_and_keep_main_file);
+  open_generations_often(plan);
+  plan.script = {{.step = "close.left", .fault = Fault::pause},
+                 {.step = "close.before_mark", .fault = Fault::wake},
+                 {.step = "close.before_mark"}};
+}
+
+// A process joins a closer, and begins a generation. Nobody lives to mark the file again.
+void generation_after_close(Plan& plan) {
+  cast(plan, {3, 1, 60}, {{update, 1}, {read, 3}, {reopen, 8}});
+  plan.script = {{.step = "open.before_in_use_mark", .fault = Fault::kill_all},
+                 {.step = "close.before_mark", .fault = Fault::stall_thread, .delay_min = 5, .delay_max = 6},
+                 {.step = "open.before_in_use_mark", .fault = Fault::pause},
+                 {.step = "read.mid_copy", .fault = Fault::kill_all}};
+}
+
+// The next session starts beyond a checkpoint whose page only the page cache holds.
+void dead_second_closer(Plan& plan) {
+  two_closers(plan);
+  plan.endings.set({{Ending::close, 1}});
+  plan.script = {{.step = "close.left", .fault = Fault::pause},
+                 {.step = "close.before_mark", .fault = Fault::wake, .delay_min = 7, .delay_max = 8},
+                 {.step = "checkpoint.before_write", .fault = Fault::kill, .delay_min = 3, .delay_max = 4},
+                 {.step = "open.before_in_use_mark", .fault = Fault::cut_power}};
+}
+
+void dead_first_opener(Plan& plan) {
+  cast(plan, {3, 8, 6}, {{update, 1}}, Ending::cut_power);
+  plan.script = {{.step = "open.first", .fault = Fault::pause},
+                 {.step = "open.joining", .fault = Fault::kill_another}};
+}
+
+// A joiner sleeps while its session ends and another begins, and then stops again.
+void late_joiner(Plan& plan) {
+  cast(plan, {2, 1, 40}, {{read, 1}, {reopen, 2}});
+  plan.script = {{.step = "open.joining", .fault = Fault::pause, .delay_max = 6},
+                 {.step = "open.first"},
+                 {.step = "read.mid_copy", .fault = Fault::wake},
+                 {.step = "open.present", .fault = Fault::pause}};
+}
+
+void reader_on_full_disk(Plan& plan) {
+  cast(plan, {3, 12, 3}, {{read, 1}, {reopen, 2}});
+  plan.read_only_one_in = 1;
+  plan.script = {{.step = "read.mid_copy"}, {.step = "open.first", .fault = Fault::fill_disk}};
+}
+
+void slow_trim(Plan& plan) {
+  cast(plan, {2, 4, 30}, {{update, 6}, {reopen, 1}}, Ending::kill_all);
+  open_generations_often(plan);
+  plan.script = {{.step = "pool.chose_block_to_trim", .fault = Fault::pause},
+                 {.step = "log.before_new_generation", .fault = Fault::wake, .one_in = 5}};
+}
+
+// The log and its recovery.
+
+void evicted_tail(Plan& plan) {
+  cast(plan, {1, 3, 10}, {{update, 1}}, Ending::cut_power);
+  plan.script = {{.step = "commit.after_order", .fault = Fault::fail_sync, .one_in = 2},
+                 {.step = "flush.before_sync"},
+                 {.step = "flush.before_announce", .fault = Fault::kill_all},
+                 {.step = "recovery.before_rewrite", .fault = Fault::drop_cache}};
+}
+
+void crash_after_carry(Plan& plan) {
+  cast(plan, {2, 1, 60}, {{update, 3}, {checkpoint, 1}});
+  plan.script = {{.step = "checkpoint.before_write", .fault = Fault::pause},
+                 {.step = "checkpoint.carried"},
+                 {.step = "checkpoint.before_reset"},
+                 {.step = "commit.after_order"},
+                 {.step = "flush.before_publish", .fault = Fault::kill_all}};
+  plan.keys = 30;
+  plan.value_bytes_max = 100;
+}
+
+// Records are so alike that a sleeper's offset soon comes round again.
+void sleeping_flusher(Plan& plan) {
+  cast(plan, {3, 1, 120}, {{blind_write, 1}});
+  plan.keys = 1;
+  plan.operations_max = 1;
+  plan.value_bytes_max = 8;
+  open_generations_often(plan);
+  plan.script = {{.step = "flush.before_announce", .fault = Fault::pause},
+                 {.step = "commit.before_order", .fault = Fault::wake, .one_in = 12}};
+}
+
+void cut_after_reset(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{update_deferred, 4}, {checkpoint, 1}});
+  open_generations_often(plan);
+  plan.script = {{.step = "checkpoint.before_reset"},
+                 {.step = "log.before_new_generation"},
+                 {.step = "flush.before_sync", .fault = Fault::pause},
+                 {.step = "flush.before_sync", .fault = Fault::cut_power}};
+}
+
+// A power cut takes part of the first segment away, and it is reused on a full disk.
+void segment_with_holes(Plan& plan) {
+  cast(plan, {1, 1, 60}, {{update, 3}, {checkpoint, 1}});
+  plan.value_bytes_max = 1500;
+  plan.operations_max = 6;
+  plan.script = {{.step = "flush.before_sync", .fault = Fault::cut_power}};
+  plan.script.resize(30, {.step = "log.before_new_generation", .fault = Fault::fill_disk});
+}
+
+// The log is full, a sleeper's pages must be carried, and one checkpointer after another dies having done so.
+void full_log(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{update, 1}, {update_deferred, 1}});
+  plan.keys = 60;
+  plan.value_bytes_max = 1500;
+  plan.operations_max = 12;
+  plan.sync_time = 2 * millisecond;
+  plan.script = {{.step = "checkpoint.before_write", .fault = Fault::pause},
+                 {.step = "checkpoint.before_reset"},
+                 {.step = "commit.log_full"}};
+  plan.script.resize(12, {.step = "checkpoint.before_reset", .fault = Fault::kill});
+}
+
+// Snapshots.
+
+void failed_retention(Plan& plan) {
+  cast(plan, {1, 1, 100}, {{blind_write, 3}, {hold_snapshot, 4}, {checkpoint, 2}});
+  plan.keys = 1;
+  plan.value_bytes_max = 3;
+  plan.script = {{.step = "retained.before_write", .fault = Fault::fail_call, .one_in = 2}};
+}
+
+void sleeping_retainer(Plan& plan) {
+  cast(plan, {3, 1, 200}, {{blind_write, 3}, {hold_snapshot, 3}, {checkpoint, 3}});
+  plan.script = {{.step = "retained.before_write", .fault = Fault::pause},
+                 {.step = "retained.before_write"},
+                 {.step = "checkpoint.before_reset", .fault = Fault::wake, .one_in = 4}};
+}
+
+// A checkpoint begins while a reader works out why it could not read a page.
+void expiry_during_checkpoint(Plan& plan) {
+  cast(plan, {2, 1, 150}, {{blind_write, 3}, {hold_snapshot, 4}, {checkpoint, 2}});
+  plan.options.retained_bytes_max = 1;
+  plan.script = {{.step = "read.mid_copy", .fault = Fault::pause, .one_in = 3},
+                 {.step = "checkpoint.before_reset", .fault = Fault::wake}};
+}
+
+// Transactions.
+
+void contended_gate(Plan& plan) {
+  cast(plan, {2, 1, 50}, {{blind_write, 1}, {exclusive, 1}});
+  plan.keys = 1;
+  open_generations_often(plan);
+  plan.script = {{.step = "log.before_new_generation", .fault = Fault::pause},
+                 {.step = exclusive_step, .fault = Fault::wake, .delay_min = 8, .delay_max = 16},
+                 {.step = "commit.before_order", .fault = Fault::pause},
+                 {.step = "commit.before_order", .fault = Fault::wake}};
+}
+
+void slow_update(Plan& plan) {
+  cast(plan, {3, 1, 400}, {{blind_write, 1}});
+  plan.sync_time = 400 * microsecond;
+  plan.slow_one_in = 200;
+}
+
+void dead_publisher(Plan& plan) {
+  cast(plan, {2, 1, 30}, {{large_transaction, 1}, {checkpoint, 4}});
+  plan.keys = 30;
+  plan.script = {{.step = "txn.before_publish"}, {.step = "commit.after_order", .fault = Fault::kill}};
+}
+
+// Operations.
+
+void backup_during_load(Plan& plan) {
+  cast(plan, {2, 1, 30}, {{bulk_load, 1}, {back_up, 3}, {restore, 1}});
+  plan.keys = 30;
+  plan.script = {{.step = "txn.bulk_synced", .fault = Fault::pause},
+                 {.step = "backup.before_end", .fault = Fault::wake}};
+}
+
+void failed_restore(Plan& plan) {
+  cast(plan, {1, 1, 20}, {{update, 1}, {back_up, 2}, {restore, 1}});
+  plan.script = {{.step = "restore.keeps_pages", .fault = Fault::drop_cache}};
+}
+
+void crashed_standby(Plan& plan) {
+  cast(plan, {2, 1, 30}, {{update, 1}, {back_up, 1}, {restore, 2}, {write_standby, 2}});
+  plan.script = {
+      {.step = "close.last", .fault = Fault::kill},
+      {.step = "restore.recovers_target", .fault = Fault::cut_power, .one_in = 2, .delay_max = 1000}};
+}
+
+void abandoned_commit(Plan& plan) {
+  cast(plan, {2, 1, 40}, {{update, 1}, {wait_for_change, 3}});
+  plan.script = {{.step = "flush.before_write", .fault = Fault::kill, .one_in = 2}};
+}
+
+void shrinking(Plan& plan) {
+  cast(plan, {2, 1, 40}, {{update, 2}, {bulk_load, 3}, {change_tables, 2}, {compact, 4}, {checkpoint, 1}});
+  plan.keys = 40;
+  plan.value_bytes_max = 400;
+}
+
+void commit_across_compaction(Plan& plan) {
+  cast(plan, {2, 1, 100}, {{begin_and_commit, 10}, {compact, 1}});
+  plan.options.geometry.index_buckets = 1024;  // with few, every leaf looks changed
+  plan.options.geometry.checkpoint_bytes = 1 << 20;
+  plan.options.log_bytes_max = 8 << 20;
+  plan.keys = 24;
+  plan.value_bytes_max = 100;
+  plan.huge_value_one_in = 8;
+  plan.operations_max = 6;
+  plan.script = {{.step = "compact.planned", .fault = Fault::pause},
+                 {.step = "commit.before_order", .fault = Fault::pause},
+                 {.step = "commit.after_order", .fault = Fault::wake, .one_in = 24}};
+}
+
+void checkpoint_across_compaction(Plan& plan) {
+  shrinking(plan);
+  plan.script = {{.step = "checkpoint.before_write", .fault = Fault::pause, .one_in = 3},
+                 {.step = "compact.gave_up_tail"},
+                 {.step = "txn.bulk_synced", .fault = Fault::wake}};
+}
+
+void growth_during_compaction(Plan& plan) {
+  shrinking(plan);
+  plan.script = {{.step = "compact.before_truncate", .fault = Fault::pause},
+                 {.step = "txn.bulk_synced", .fault = Fault::wake}};
+}
+
+const std::map<std::string, void (*)(Plan&)> scenarios{
+    {"cut-after-creation", cut_after_creation},
+    {"dead-creator", dead_creator},
+    {"racing-creators", racing_creators},
+    {"failed-close", failed_close},
+    {"two-closers", two_closers},
+    {"generation-after-close", generation_after_close},
+    {"dead-second-closer", dead_second_closer},
+    {"dead-first-opener", dead_first_opener},
+    {"late-joiner", late_joiner},
+    {"reader-on-full-disk", reader_on_full_disk},
+    {"slow-trim", slow_trim},
+    {"evicted-tail", evicted_tail},
+    {"crash-after-carry", crash_after_carry},
+    {"sleeping-flusher", sleeping_flusher},
+    {"cut-after-reset", cut_after_reset},
+    {"segment-with-holes", segment_with_holes},
+    {"full-log", full_log},
+    {"failed-retention", failed_retention},
+    {"sleeping-retainer", sleeping_retainer},
+    {"expiry-during-checkpoint", expiry_during_checkpoint},
+    {"contended-gate", contended_gate},
+    {"slow-update", slow_update},
+    {"dead-publisher", dead_publisher},
+    {"backup-during-load", backup_during_load},
+    {"failed-restore", failed_restore},
+    {"crashed-standby", crashed_standby},
+    {"abandoned-commit", abandoned_commit},
+    {"commit-across-compaction", commit_across_compaction},
+    {"checkpoint-across-compaction", checkpoint_across_compaction},
+    {"growth-during-compaction", growth_during_compaction}};
+
+}  // namespace
+
+std::vector<std::string> scenario_names() {
+  std::vector<std::string> names;
+  names.reserve(scenarios.size());
+  for (const auto& [name, set_up] : scenarios) names.push_back(name);
+  return names;
+}
+
+void apply_scenario(Plan& plan) {
+  plan = {.seed = plan.seed,
+          .focus = plan.focus,
+          .options = smallest_options(),
+          .schedule = plan.schedule,
+          .split_one_in = plan.split_one_in,
+          .keys = 6,
+          .value_bytes_max = 16,
+          .operations_max = 2,
+          .faults_max = 64};
+  plan.options.log_bytes_max = 8 * uint64_t{plan.options.geometry.segment_bytes};
+  scenarios.at(plan.focus)(plan);
+  for (const Cue& cue : plan.script) {
+    if (cue.step != exclusive_step && !std::ranges::binary_search(step_names, cue.step)) {
+      fail(Errc::invalid_argument, plan.focus, "waits for the step ", cue.step, ", which the engine lacks");
+    }
+  }
+}
+
+}  // namespace wharf::sim
