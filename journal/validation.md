@@ -59,3 +59,10 @@ At "a few nanoseconds" each, we first looked up the leaves of every read inside 
 
 The cost is still linear in distinct leaves. A transaction that scans tens of gigabytes and then writes will hold the
 turn for tens of milliseconds. Removing that needs the pager to list the pages changed since a position.
+
+## A million reads in random order never committed
+
+Reads were compared in the order in which they were made. For random keys that loaded both versions of a leaf again for each of
+its 18 reads, so one advance took seconds. By then 25,000 commits a second on the keys between had changed every leaf again, and
+the transaction was still trying after 20 s. Priority did not help, since nothing that it read had changed. Compared leaf by leaf,
+each round is a fraction of the one before.

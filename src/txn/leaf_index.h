@@ -1,10 +1,10 @@
 // From leaves to the reads that they served, so that validating many reads costs one look at each leaf.
 #pragma once
 
-#include <algorithm>
+#include <span>
 #include <vector>
 
-#include "pager/pager.h"
+#include "pager/page.h"
 
 namespace wharf::txn {
 
@@ -19,16 +19,19 @@ class LeafIndex {
     reads_.push_back(read);
   }
 
-  // In order, and each once.
-  std::vector<uint32_t> reads_of_changed_leaves(const Lane& lane, Position snapshot) const {
+  // Each once, and leaf by leaf, so that whoever checks them loads each page once.
+  template <class Test>
+  std::vector<uint32_t> reads_of_leaves(size_t read_count, Test wanted) const {
     std::vector<uint32_t> found;
+    std::vector<bool> taken(read_count);
     for (size_t i = 0; i < leaves_.size(); ++i) {
-      if (lane.unchanged_since(leaves_[i], snapshot)) continue;
+      if (!wanted(leaves_[i])) continue;
       const size_t end = i + 1 < starts_.size() ? starts_[i + 1] : reads_.size();
-      found.insert(found.end(), reads_.data() + starts_[i], reads_.data() + end);
+      for (const uint32_t read : std::span(reads_).subspan(starts_[i], end - starts_[i])) {
+        if (!taken[read]) found.push_back(read);
+        taken[read] = true;
+      }
     }
-    std::ranges::sort(found);
-    found.erase(std::unique(found.begin(), found.end()), found.end());
     return found;
   }
 

@@ -57,6 +57,7 @@ class ReadSet {
   void index_by_leaf() {
     std::vector<std::pair<PageId, uint32_t>> uses;
     for (uint32_t read = 0; read < keys.size(); ++read) {
+      if (keys[read].leaves.empty()) uses.emplace_back(first_user_page, read);
       for (const PageId leaf : keys[read].leaves) uses.emplace_back(leaf, read);
     }
     if (!std::ranges::is_sorted(uses)) std::ranges::sort(uses);

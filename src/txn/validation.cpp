@@ -119,7 +119,11 @@ Verdict Validation::run(ReadSet& reads) {
   }
 
   std::optional<std::vector<uint32_t>> suspects;
-  if (reads.by_leaf && !any_reshaped) suspects = reads.by_leaf->reads_of_changed_leaves(lane, snapshot);
+  if (reads.by_leaf) {
+    suspects = reads.by_leaf->reads_of_leaves(reads.keys.size(), [&](PageId leaf) {
+      return any_reshaped || !lane.unchanged_since(leaf, snapshot);
+    });
+  }
   for (uint32_t i = 0; i < (suspects ? suspects->size() : reads.keys.size()); ++i) {
     const Verdict verdict = check(reads, suspects ? (*suspects)[i] : i);
     if (verdict != Verdict::holds) return verdict;

@@ -1,4 +1,5 @@
 #include <filesystem>
+#include <random>
 
 #include "api/fixture.h"
 
@@ -140,6 +141,22 @@ TEST_F(Large, ADeadBulkLoadersPagesAreFreed) {
   EXPECT_EQ(hidden_trees(), 1);
   child->kill();
   EXPECT_EQ(db().snapshot().get(empty, key_of(0)), std::nullopt);
+}
+
+// Otherwise validation is slower than a busy database changes, and never catches up.
+TEST_F(Large, ValidatingReadsInRandomOrderLoadsEachLeafAFewTimes) {
+  std::vector<uint64_t> order;
+  for (uint64_t i = 0; i < before_.size(); ++i) {
+    if (i % 10 != 0) order.push_back(i);
+  }
+  std::ranges::shuffle(order, std::mt19937(1));
+  Transaction reader = db().begin();
+  for (const uint64_t i : order) std::ignore = reader.get(table_, key_of(i));
+  reader.put(table_, "result", "1");
+  for (uint64_t i = 0; i < before_.size(); i += 10) put(key_of(i), patterned(60, 7));
+  const uint64_t before = times_reached("read.mid_copy");
+  reader.commit();
+  EXPECT_LT(times_reached("read.mid_copy") - before, order.size() / 2);
 }
 
 void bulk_load(Database& database, Table table, const Rows& rows) {
