@@ -61,11 +61,47 @@ live bytes, and the bytes changed by an erase and a put.
 The hard case is the first column, where thinned leaves never get a new row. The usual rules miss the target there or
 just touch it. A queue, which erases its oldest row, takes 1.03 under all four.
 
-## What still misses
+## Cells that stay
 
-Rows of a quarter to two thirds of a page, because few sizes divide it well. After turnover with random keys, values of
-1,000 bytes take 1.55 times their size, 1,400 bytes 1.62, and 2,100 bytes, which get a page each, 1.96. Mending the
-last would take pages shared between values; that was not tried.
+The tables above are from when every reshape laid its nodes out afresh, so a row that stayed in its leaf was logged again at
+a new offset. Now a cell keeps its place, and newcomers fill the gaps. If they do not fit, the lowest cells move, one by one,
+until they do. Bytes changed by a put, for 60,000 rows with the gateway's event keys:
+
+| keys | laid out afresh | cells stay | + the last leaf is cut at 15/16 |
+|---|---|---|---|
+| late by 3 | 347 | 285 | 177 |
+| late by 10 | 391 | 316 | 188 |
+| late by 30 | 456 | 347 | 235 |
+| late by 100 | 1,115 | 393 | 399 |
+| random | 989 | 493 | 489 |
+| an erase and a put, random 220-byte values | 1,190 | 566 | 566 |
+
+Cutting the last leaf in half moved every row twice: out, and back when the leaf was packed. Once pushing one row along was
+cheap, a cut near the end won. Each cell here is the fill, and the bytes with 52 more for each page edited:
+
+| cut at | late by 3 | late by 10 | late by 30 |
+|---|---|---|---|
+| 1/2 | 98%, 345 | 98%, 376 | 98%, 407 |
+| 13/16 | 98%, 278 | 98%, 296 | 94%, 297 |
+| 7/8 | 88%, 245 | 89%, 254 | 97%, 285 |
+| **15/16** | 95%, 234 | 97%, 246 | 98%, 304 |
+| the end | 98%, 233 | 98%, 254 | 98%, 314 |
+
+It costs pages when keys are later than a leaf's worth: at 60 rows late a put edits 1.66 pages, up from 1.27.
+
+## Rows of a fifth of a page and more
+
+With two to five rows to a leaf, the nearest siblings are often full while one further on is not. Such leaves share and merge
+across up to four. File size over live bytes after turnover, with random keys:
+
+| value bytes | 700 | 800 | 1,000 | 1,100 | 1,400 | 1,600 | 1,900 | 2,100 | 2,400 | 2,700 | 3,000 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| nearest siblings only | 1.38 | 1.49 | 1.57 | 1.43 | 1.63 | 1.43 | 1.30 | 1.96 | 1.71 | 1.53 | 1.37 |
+| **up to four leaves** | 1.27 | 1.37 | 1.45 | 1.32 | 1.53 | 1.34 | 1.18 | 1.96 | 1.72 | 1.53 | 1.37 |
+
+It edits about one page more for each erase and put. Values of about 1,330 to 1,430 bytes still miss: two to a page is 1.45
+at best. So do those of 2,000 to 2,750, which get a page each. Mending either takes pages shared between values, or
+8,192-byte pages; neither was tried.
 
 ## Proving keys by their leaf
 

@@ -1,5 +1,7 @@
 #include "tree/entries.h"
 
+#include "tree/placement.h"
+
 namespace wharf::tree {
 namespace {
 
@@ -21,6 +23,16 @@ uint32_t common_bytes(const Entry& left, const Entry& right, uint32_t limit) {
 
 uint32_t stored_bytes(const Entry& entry, uint32_t prefix_bytes) {
   return sizeof(Slot) + rest_bytes(entry.key_bytes() - prefix_bytes) + entry.payload_bytes;
+}
+
+// Whether the entries fit under the prefix that their node has now, which lets its cells stay.
+bool can_keep_prefix(std::span<const Entry> entries, const Measure& measure, uint32_t prefix_bytes,
+                     uint32_t capacity) {
+  if (prefix_bytes == measure.prefix_bytes()) return true;
+  if (prefix_bytes > measure.common_prefix_bytes()) return false;
+  uint32_t bytes = prefix_bytes;
+  for (const Entry& entry : entries) bytes += stored_bytes(entry, prefix_bytes);
+  return bytes <= capacity;
 }
 
 }  // namespace
@@ -82,7 +94,8 @@ void Entries::add_node(const Node& node, std::string_view lower_bound) {
       node.damaged("its cells overlap");
     }
     node.copy_suffix(index, next);
-    entries_.push_back({prefix, next, prefix_bytes, suffix_bytes, static_cast<uint16_t>(payload.size())});
+    entries_.push_back({prefix, next, prefix_bytes, suffix_bytes, static_cast<uint16_t>(payload.size()),
+                        node.slot(index).offset, node.id()});
     next = copy_bytes(next + suffix_bytes, payload);
   }
 }
@@ -134,7 +147,7 @@ std::string Entries::separator(uint32_t index) const {
   return key;
 }
 
-void Entries::write(uint32_t begin, uint32_t end, char* body) const {
+void Entries::write(uint32_t begin, uint32_t end, char* body, PageId home) const {
   const auto old = load<NodeHeader>(body);
   NodeHeader header{
       .kind = PageKind::node, .level = static_cast<uint8_t>(level_), .root_flags = old.root_flags};
@@ -143,24 +156,42 @@ void Entries::write(uint32_t begin, uint32_t end, char* body) const {
   Measure measure;
   for (uint32_t index = begin; index < end; ++index) measure.include(entries_, index);
   INVARIANT(measure.bytes() <= node_capacity(body_bytes_));
-  const uint32_t prefix_bytes = measure.prefix_bytes();
-  if (begin < end) entries_[begin].copy_key(0, prefix_bytes, body + sizeof header);
+  const std::span<const Entry> written = all().subspan(begin, end - begin);
+  const bool in_place = home != 0 && std::ranges::count(written, home, &Entry::home) > 0 &&
+                        can_keep_prefix(written, measure, old.prefix_bytes, node_capacity(body_bytes_));
+  const uint32_t prefix_bytes = in_place ? old.prefix_bytes : measure.prefix_bytes();
+  if (begin < end) written[0].copy_key(0, prefix_bytes, body + sizeof header);
 
-  char* slot = body + sizeof header + prefix_bytes;
-  uint16_t offset = body_bytes_;
-  for (uint32_t index = begin; index < end; ++index, slot += sizeof(Slot)) {
-    const Entry& entry = entries_[index];
+  const auto present_offset = [&](const Entry& entry) {
+    return in_place && entry.home == home ? entry.home_offset : uint16_t{0};
+  };
+  std::array<Extent, cells_max> cells;
+  uint32_t cell_bytes = 0;
+  for (uint32_t i = 0; i < written.size(); ++i) {
+    cells[i] = {present_offset(written[i]),
+                static_cast<uint16_t>(stored_bytes(written[i], prefix_bytes) - sizeof(Slot))};
+    cell_bytes += cells[i].bytes;
+  }
+  const uint32_t slots_start = sizeof header + prefix_bytes;
+  const Placement placement = place_cells(std::span(cells).first(written.size()),
+                                          slots_start + written.size() * sizeof(Slot), body_bytes_);
+  for (uint32_t i = 0; i < written.size(); ++i) {
+    const Entry& entry = written[i];
     const uint16_t suffix_bytes = entry.key_bytes() - prefix_bytes;
     const uint32_t rest = rest_bytes(suffix_bytes);
     char head[head_bytes] = {};
     entry.copy_key(prefix_bytes, entry.key_bytes() - rest, head);
-    offset -= rest + entry.payload_bytes;
-    entry.copy_key(entry.key_bytes() - rest, entry.key_bytes(), body + offset);
-    copy_bytes(body + offset + rest, entry.payload());
-    store(slot, Slot{offset, suffix_bytes, head_of({head, head_bytes})});
+    store(body + slots_start + i * sizeof(Slot),
+          Slot{cells[i].offset, suffix_bytes, head_of({head, head_bytes})});
+    if (cells[i].offset == present_offset(entry)) continue;
+    entry.copy_key(entry.key_bytes() - rest, entry.key_bytes(), body + cells[i].offset);
+    copy_bytes(body + cells[i].offset + rest, entry.payload());
   }
-  header.count = end - begin;
-  header.cells_start = offset;
+  header.count = written.size();
+  header.cells_start = placement.cells_start;
+  header.dead_bytes = body_bytes_ - placement.cells_start - cell_bytes;
+  header.hole_offset = placement.hole.offset;
+  header.hole_bytes = placement.hole.bytes;
   header.prefix_bytes = prefix_bytes;
   store(body, header);
 }

@@ -19,6 +19,8 @@ struct Entry {
   uint16_t prefix_bytes;
   uint16_t suffix_bytes;
   uint16_t payload_bytes;
+  uint16_t home_offset = 0;  // of its cell in the node that it came from
+  PageId home = 0;           // that node
 
   uint32_t key_bytes() const { return prefix_bytes + suffix_bytes; }
   std::string_view payload() const { return {suffix + suffix_bytes, payload_bytes}; }
@@ -41,6 +43,7 @@ class Measure {
 
   uint32_t bytes() const { return prefix_bytes_ + entry_bytes_; }
   uint32_t prefix_bytes() const { return prefix_bytes_; }
+  uint32_t common_prefix_bytes() const { return common_bytes_; }
 
  private:
   uint32_t begin_ = 0;
@@ -74,12 +77,13 @@ class Entries {
 
   // A short key that is above the entry before `index`, and not above the one at it.
   std::string separator(uint32_t index) const;
-  // Lays out a range that fits. Bytes between the slots and the cells, and root flags, stay as they are.
-  void write(uint32_t begin, uint32_t end, char* body) const;
+  // Lays out a range that fits. Free bytes and root flags stay as they are. If `body` is that of the node
+  // `home`, unchanged since add_node, so do as many of its cells as can.
+  void write(uint32_t begin, uint32_t end, char* body, PageId home = 0) const;
 
  private:
   // Room for any one node of a 4096-byte page, so that compacting it takes nothing from the heap.
-  static constexpr size_t inline_bytes = 20 << 10;
+  static constexpr size_t inline_bytes = 24 << 10;
 
   char* allocate(size_t bytes) { return static_cast<char*>(arena_.allocate(std::max<size_t>(bytes, 1), 1)); }
 

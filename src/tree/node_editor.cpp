@@ -1,5 +1,7 @@
 #include "tree/node_editor.h"
 
+#include "tree/placement.h"
+
 namespace wharf::tree {
 
 int16_t streak_after(const NodeHeader& header, uint32_t index) {
@@ -31,8 +33,16 @@ bool NodeEditor::try_insert(uint32_t index, std::string_view key, const Payload&
   const uint32_t cell_bytes = rest.size() + payload.size();
 
   NodeHeader changed = header();
+  const uint32_t slots_end = slot_offset(count_ + 1);
+  if (slots_end > changed.cells_start) return false;
+  if (cell_bytes > std::max<uint32_t>(changed.hole_bytes, changed.cells_start - slots_end)) {
+    if (cell_bytes > changed.dead_bytes) return false;
+    const Extent hole = largest_hole(*this, body_bytes_);
+    if (cell_bytes > hole.bytes) return false;
+    changed.hole_offset = hole.offset;
+    changed.hole_bytes = hole.bytes;
+  }
   const bool in_hole = cell_bytes <= changed.hole_bytes;
-  if (slot_offset(count_ + 1) + (in_hole ? 0 : cell_bytes) > changed.cells_start) return false;
   uint16_t offset = 0;
   if (in_hole) {
     if (changed.hole_offset < changed.cells_start || changed.hole_bytes > changed.dead_bytes ||

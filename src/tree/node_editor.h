@@ -13,7 +13,7 @@ class NodeEditor : public Node {
  public:
   NodeEditor(PageEditor& pages, Node& node) : NodeEditor(pages, node, pages.edit(node.id())) {}
 
-  // False, with nothing changed, if the key lacks the prefix or the free bytes are not in one piece.
+  // False, with nothing changed, if the key lacks the prefix or no stretch of free bytes is long enough.
   bool try_insert(uint32_t index, std::string_view key, const Payload& payload);
   void remove(uint32_t begin, uint32_t end);
   void overwrite(uint32_t index, const Payload& payload);  // of the same size

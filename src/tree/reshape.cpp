@@ -14,6 +14,7 @@ constexpr uint32_t nodes_max = 4;            // that one step reads or writes at
 constexpr uint32_t edge_leaves = 3;          // the last leaves of a tree, where late keys of a series land
 constexpr int series_streak = 16;            // inserts in a row that are taken for a sorted series
 constexpr uint32_t share_room_percent = 15;  // a sibling with less room is not worth rewriting
+constexpr uint32_t few_rows = 5;  // leaves with no more are too coarse to be filled by their neighbours alone
 constexpr uint32_t thin_leaf_percent = 62;
 constexpr uint32_t thin_branch_percent = 33;
 constexpr uint32_t merged_percent = 92;  // a fuller result would soon split again
@@ -22,6 +23,11 @@ constexpr uint32_t merged_percent = 92;  // a fuller result would soon split aga
 struct Window {
   uint32_t first;
   uint32_t count;
+};
+
+struct Candidate {
+  Window window;
+  uint32_t used_bytes;
 };
 
 // Node i gets the entries from bounds[i] up to bounds[i + 1].
@@ -67,19 +73,10 @@ class Reshaper {
 
   // Returns whether any node changed.
   bool merge_leaf(uint32_t depth) {
-    const Step& parent = parent_of(depth);
-    const uint32_t index = parent.index;
     if (path_[depth].node.count() == 0) {
       drop_empty_leaf(depth);
-    } else {
-      const uint32_t own = path_[depth].node.used_bytes();
-      const uint32_t left = index > 0 ? used_bytes(depth, index - 1) : 2 * capacity_;
-      const uint32_t right = index < parent.node.count() ? used_bytes(depth, index + 1) : 2 * capacity_;
-      const Window pair{left <= right ? index - 1 : index, 2};
-      const bool merged =
-          (own + std::min(left, right) <= percent(merged_percent) && spread(depth, pair, 1)) ||
-          (own + left + right <= 2 * percent(merged_percent) && spread(depth, {index - 1, 3}, 2));
-      if (!merged) return false;
+    } else if (!merge_with_siblings(depth)) {
+      return false;
     }
     reached("tree.leaf_merged");
     while (--depth > 0 && !parent_split_ && merge_branch(depth)) reached("tree.branch_merged");
@@ -125,14 +122,52 @@ class Reshaper {
     return apply(depth, plan(nodes, entries_.reach_forward(0)));
   }
 
-  // Evens out a full leaf and its emptier sibling. With splits alone, random keys fill leaves to 69%.
-  bool share(uint32_t depth, const Newcomer& newcomer) {
+  // How many siblings on each side are worth reading.
+  uint32_t reach_of(uint32_t depth) {
+    const Node& leaf = path_[depth].node;
+    return leaf.used_bytes() * (few_rows + 1) > capacity_ * leaf.count() ? nodes_max - 1 : 1;
+  }
+
+  // The emptiest window of that width that has the leaf on the path, and none that is out of reach.
+  std::optional<Candidate> emptiest(uint32_t depth, uint32_t width, uint32_t reach) {
     const Step& parent = parent_of(depth);
-    const uint32_t index = parent.index;
-    const uint32_t left = index > 0 ? used_bytes(depth, index - 1) : capacity_;
-    const uint32_t right = index < parent.node.count() ? used_bytes(depth, index + 1) : capacity_;
-    if (std::min(left, right) + percent(share_room_percent) > capacity_) return false;
-    return spread(depth, {left <= right ? index - 1 : index, 2}, 2, &newcomer);
+    reach = std::min(reach, width - 1);
+    const uint32_t lowest = parent.index - std::min(parent.index, reach);
+    const uint32_t end = std::min(parent.index + reach, parent.node.count()) + 1;
+    std::array<uint32_t, 2 * nodes_max> sums{};
+    std::optional<Candidate> best;
+    for (uint32_t seen = 1; lowest + seen <= end; ++seen) {
+      sums[seen] = sums[seen - 1] + used_bytes(depth, lowest + seen - 1);
+      if (seen < width || (best && best->used_bytes <= sums[seen] - sums[seen - width])) continue;
+      best = {{lowest + seen - width, width}, sums[seen] - sums[seen - width]};
+    }
+    return best;
+  }
+
+  bool merge_with_siblings(uint32_t depth) {
+    const uint32_t reach = reach_of(depth);
+    for (uint32_t width = 2; width <= std::min(2 * reach + 1, nodes_max); ++width) {
+      const std::optional<Candidate> found = emptiest(depth, width, reach);
+      if (found && found->used_bytes <= (width - 1) * percent(merged_percent) &&
+          spread(depth, found->window, width - 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Evens out a full leaf and its emptier siblings. With splits alone, random keys fill leaves to 69%.
+  bool share(uint32_t depth, const Newcomer& newcomer) {
+    const uint32_t reach = reach_of(depth);
+    const uint32_t own = path_[depth].node.used_bytes();
+    for (uint32_t width = 2; width <= reach + 1; ++width) {
+      const std::optional<Candidate> found = emptiest(depth, width, reach);
+      if (found && found->used_bytes - own + percent(share_room_percent) <= (width - 1) * capacity_ &&
+          spread(depth, found->window, width, &newcomer)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   bool spread(uint32_t depth, Window window, uint32_t nodes, const Newcomer* newcomer = nullptr) {
@@ -140,12 +175,13 @@ class Reshaper {
     return apply(depth, plan(nodes, std::nullopt));
   }
 
-  // A sorted series is cut where it stands, which leaves full nodes behind it.
+  // A sorted series is cut where it stands, which leaves full nodes behind it. At the right edge a little
+  // room is left for late keys.
   std::optional<uint32_t> choose_cut(uint32_t depth, const Newcomer& newcomer) {
     if (std::abs(newcomer.streak) >= series_streak) return newcomer_index_ + 1;
     const uint32_t nearly_all = entries_.size() * 15 / 16;
-    if (entries_.level() > 0 && path_.on_right_edge(depth) && newcomer_index_ >= nearly_all)
-      return nearly_all;
+    const bool grows_at_end = entries_.level() == 0 ? depth > 0 : newcomer_index_ >= nearly_all;
+    if (grows_at_end && path_.on_right_edge(depth)) return nearly_all;
     return std::nullopt;
   }
 
@@ -186,7 +222,7 @@ class Reshaper {
   }
 
   void drop_empty_leaf(uint32_t depth) {
-    Step& parent = path_[depth - 1];
+    Step& parent = parent_of(depth);
     HeldNode heir = read_child(pages_, parent.node, parent.index == 0 ? 1 : parent.index - 1);
     NodeEditor(pages_, heir.node).touch();
     NodeEditor(pages_, parent.node).remove_child(parent.index);
@@ -320,7 +356,7 @@ class Reshaper {
   }
 
   Node write(PageId id, char* body, uint32_t begin, uint32_t end) {
-    entries_.write(begin, end, body);
+    entries_.write(begin, end, body, id);
     Node node(pages_, id, body);
     begin += entries_.unkeyed();
     if (has_newcomer(begin, end))

@@ -71,6 +71,23 @@ TEST(TreeFill, NearlyAscendingKeysFillTheirLeaves) {
   }
 }
 
+template <class KeyOf>
+uint64_t bytes_changed_by_a_put(const KeyOf& key_of) {
+  OneTable table;
+  Random random(1);
+  for (uint64_t row = 0; row < rows; ++row) table.put(key_of(row), random.bytes(120));
+  return table.pages.counts.changed_bytes / rows;
+}
+
+TEST(TreeFill, RowsThatStayInTheirLeafAreNotWrittenAgain) {
+  Random random(2);
+  const auto late_key = [&](uint64_t row) {
+    return number_key(row * 1000 + random.below(10'000)) + number_key(row);
+  };
+  EXPECT_LT(bytes_changed_by_a_put(late_key), 220);
+  EXPECT_LT(bytes_changed_by_a_put([&](uint64_t) { return random.bytes(16); }), 550);
+}
+
 TEST(TreeFill, RandomKeysFillThreeQuarters) {
   Random random(1);
   EXPECT_GT(fill_after(100, [&](uint64_t) { return random.bytes(16); }), 0.75);
@@ -100,6 +117,7 @@ TEST(TreeTurnover, TheFileStaysWithinOneAndAHalfTimesTheLiveBytes) {
   EXPECT_LT(size_after_turnover(10'000, true, container_key, small), 1.1);
   EXPECT_LT(size_after_turnover(10'000, false, container_key, small), 1.5);
   EXPECT_LT(size_after_turnover(10'000, false, random_key, small), 1.5);
+  EXPECT_LT(size_after_turnover(2000, false, random_key, [] { return 1000; }), 1.5);
   EXPECT_LT(size_after_turnover(2000, false, random_key, [] { return 4096; }), 1.1);
   EXPECT_LT(
       size_after_turnover(2000, false, random_key, [&] { return random.below(16 << random.below(14)); }),
