@@ -53,13 +53,13 @@ Row ReturnedRows::add(uint64_t table, Bytes key, size_t value_bytes) {
     insert({hash_of(table, key), header});
     ++remembered_;
   }
-  std::ranges::copy(key, value + value_bytes);
+  key.copy(value + value_bytes, key.size());
   return {{value + value_bytes, key.size()}, {value, value_bytes}};
 }
 
 Bytes ReturnedRows::copy(Bytes bytes) {
   char* copy = memory_.allocate(bytes.size());
-  std::ranges::copy(bytes, copy);
+  bytes.copy(copy, bytes.size());
   return {copy, bytes.size()};
 }
 

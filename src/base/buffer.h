@@ -21,7 +21,8 @@ class Buffer {
     size_ += bytes;
     return {data() + size_ - bytes, bytes};
   }
-  void append(ByteSpan bytes) { std::ranges::copy(bytes, extend(bytes.size()).data()); }
+  // Unlike std::copy, std::ranges::copy in GCC 12 goes byte by byte.
+  void append(ByteSpan bytes) { std::copy(bytes.begin(), bytes.end(), extend(bytes.size()).data()); }
   void shrink_to(size_t size) { size_ = size; }
   void clear() { size_ = 0; }
 

@@ -1,10 +1,12 @@
 // Copies pages out of the main file.
 //
-// A system call costs about as much as the copy. A mapping avoids it, but takes 2 MB of page tables for
-// each GB touched, in every process. So only a lane that reads pages at a high rate uses one.
+// A system call costs about as much as the copy. A mapping avoids it, but its faults cost as much as hundreds
+// of calls for each zone of 512 pages, and each zone takes a page table in every process. So a lane maps only
+// the zones that it has read often, at times when it was reading at a high rate.
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "pager/page.h"
 #include "platform/file.h"
@@ -33,18 +35,25 @@ class MainReader {
   void read_quickly(PageId id, MutableBytes page);
   void prefetch(PageId first, uint32_t count, uint64_t page_bytes) const;
 
-  bool busy() const { return mapping_ != nullptr; }
+  // Whether it has lately read tens of thousands of pages at a high rate.
+  bool hungry() const;
 
  private:
-  void review();
+  bool is_mapped(PageId id) const;
+  void review(size_t page_bytes);
+  void map_to_end(size_t page_bytes);
+  void note_wait(platform::Nanos start);
 
   const platform::File& file_;
   const MainMapping& shared_;
   std::shared_ptr<const platform::Mapping> mapping_;
-  uint64_t mapped_bytes_ = 0;  // that were in the file
+  uint64_t mapped_pages_ = 0;  // that were in the file
+  std::vector<uint8_t> heat_;  // of each zone of those pages
+  bool read_past_mapping_ = false;
   PageId last_id_ = 0;
   uint32_t calls_ = 0;
-  platform::Nanos window_start_ = 0;
+  platform::Nanos reviewed_at_ = 0;
+  platform::Nanos lead_ = 0;  // over a lane that reads at the rate that counts as high
   uint32_t cold_credit_ = 0;  // above 0 while reads have lately had to wait for the disk
 };
 

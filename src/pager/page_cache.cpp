@@ -8,32 +8,44 @@
 namespace wharf {
 namespace {
 
-constexpr uint32_t busy_growth = 8;  // of the cache, for a lane that reads at a high rate
+constexpr uint32_t hungry_growth = 8;  // of the cache
 constexpr size_t kept_max = 64;
-constexpr size_t cache_line_bytes = 64;
+constexpr size_t huge_page_bytes = 2 << 20;
 constexpr size_t frame_slack_bytes = 32;  // promised by Frame
+constexpr size_t page_start_bytes = 256;  // hold a page's headers, and most of a leaf's slots
 
 }  // namespace
 
-FrameTable::FrameTable(uint32_t expected_frames)
-    : buckets_(std::bit_ceil(std::clamp(expected_frames, 8U, 1U << 24) * 2)),
-      shift_(32 - std::countr_zero(buckets_.size())) {}
+void FrameTable::reserve(size_t frames_max) {
+  if (2 * frames_max <= places_.size()) return;
+  const auto old = std::exchange(places_, std::vector<Place>(std::bit_ceil(2 * frames_max)));
+  mask_ = places_.size() - 1;
+  shift_ = std::countl_zero(mask_);
+  for (const Place& place : old) {
+    if (place.frame != nullptr) places_[place_of(place.id)] = place;
+  }
+}
 
+// Later entries move back into the gap, unless that would put them before their home.
 void FrameTable::erase(const CachedFrame& frame) {
-  CachedFrame** link = &buckets_[bucket_of(frame.id)];
-  while (*link != &frame) link = &(*link)->next;
-  *link = frame.next;
+  size_t gap = place_of(frame.id);
+  for (size_t at = (gap + 1) & mask_; places_[at].frame != nullptr; at = (at + 1) & mask_) {
+    if (((at - home_of(places_[at].id)) & mask_) < ((at - gap) & mask_)) continue;
+    places_[std::exchange(gap, at)] = places_[at];
+  }
+  places_[gap] = {};
 }
 
 PageCache::PageCache(const Session& session)
     : versions_(session),
       page_bytes_(session.page_bytes()),
       capacity_(session.options().geometry.cache_pages),
-      table_(capacity_ * busy_growth),
-      lately_dropped_(std::bit_ceil(std::clamp(capacity_, 2U, 1U << 20) * busy_growth)) {}
+      table_(probation_frames),
+      lately_dropped_(std::bit_ceil(std::clamp(capacity_, 2U, 1U << 20) * hungry_growth)) {}
 
 CachedFrame& PageCache::read(PageId id, Position at, bool registered) {
   CachedFrame* frame = table_.find(id);
+  if (frame != nullptr) preload(reinterpret_cast<const char*>(frame + 1), page_start_bytes);
   if (frame != nullptr && frame->stamp < at) {
     frame->used = true;
     if (at <= frame->checked || planted("stale_private_cache")) return *frame;
@@ -61,7 +73,7 @@ void PageCache::keep_versions_for(Position snapshot) {
 void PageCache::put_on_probation(CachedFrame& frame) {
   CachedFrame*& place = probation_[next_on_probation_++ % probation_.size()];
   if (CachedFrame* oldest = place) {
-    lately_dropped_[oldest->id & (lately_dropped_.size() - 1)] = oldest->id;
+    drop_note(oldest->id) = oldest->id;
     oldest->on_probation = nullptr;
     if (oldest->pins == 0) {
       unlist(*oldest);
@@ -96,10 +108,16 @@ CachedFrame* PageCache::try_refresh(CachedFrame& frame, Position at) {
 }
 
 void PageCache::read_into(PageId id, Position at, bool registered, MutableBytes body) {
-  CachedFrame& frame = blank_frame();
-  versions_.read(id, at, registered, bytes(frame));
-  std::memcpy(body.data(), body_of(bytes(frame)).data(), body.size());
-  recycle(frame);
+  CachedFrame* frame = nullptr;
+  if (table_.find(id) != nullptr || (versions_.main().hungry() && std::exchange(drop_note(id), id) == id)) {
+    reached("cache.value_page_kept");
+    frame = &read(id, at, registered);
+  } else {
+    frame = &blank_frame();
+    versions_.read(id, at, registered, bytes(*frame));
+    recycle(*frame);
+  }
+  std::memcpy(body.data(), body_of(bytes(*frame)).data(), body.size());
 }
 
 void PageCache::adopt(CachedFrame& frame, Position checked) {
@@ -116,7 +134,7 @@ void PageCache::adopt(CachedFrame& frame, Position checked) {
     if (frame.on_probation != nullptr) *frame.on_probation = &frame;
     unlist(*superseded);
     recycle(*superseded);
-  } else if (lately_dropped_[frame.id & (lately_dropped_.size() - 1)] != frame.id) {
+  } else if (drop_note(frame.id) != frame.id) {
     put_on_probation(frame);
   }
   frame.listed = true;
@@ -135,25 +153,41 @@ CachedFrame& PageCache::blank_frame() {
     spare_.pop_back();
     if (frame.pins == 0 && !frame.listed) return frame;
   }
-  if (frames_.size() < size_t{capacity_} * (versions_.main().busy() ? busy_growth : 1)) return add_frame();
+  if (frames_.size() < size_t{capacity_} * (versions_.main().hungry() ? hungry_growth : 1))
+    return add_frames();
   for (size_t step = 0; step < 2 * frames_.size(); ++step) {
     hand_ = hand_ + 1 < frames_.size() ? hand_ + 1 : 0;
-    CachedFrame& frame = frames_[hand_];
+    CachedFrame& frame = *frames_[hand_];
     if (frame.pins > 0 || (frame.listed && std::exchange(frame.used, false))) continue;
     if (frame.listed) unlist(frame);
     return frame;
   }
   capacity_ += capacity_ / 4 + 1;  // all are pinned
-  return add_frame();
+  return add_frames();
 }
 
-CachedFrame& PageCache::add_frame() {
-  spare_.reserve(std::bit_ceil(2 * frames_.size() + 2));  // a frame may be offered twice
-  auto storage = std::make_unique<char[]>(page_bytes_ + cache_line_bytes + frame_slack_bytes);
-  CachedFrame& frame = frames_.emplace_back();
-  frame.storage = std::move(storage);
-  frame.bytes = frame.storage.get() + -reinterpret_cast<uintptr_t>(frame.storage.get()) % cache_line_bytes;
-  return frame;
+// Returns one, and leaves the rest spare. A large cache grows a huge page at a time.
+CachedFrame& PageCache::add_frames() {
+  const size_t frame_bytes = sizeof(CachedFrame) + page_bytes_;
+  const bool huge = versions_.main().hungry() && size_t{capacity_} * page_bytes_ >= huge_page_bytes;
+  const size_t alignment = huge ? huge_page_bytes : alignof(CachedFrame);
+  const size_t slab_bytes = huge ? huge_page_bytes : frame_bytes + frame_slack_bytes;
+  const size_t count = (slab_bytes - frame_slack_bytes) / frame_bytes;
+
+  const size_t room = std::bit_ceil(frames_.size() + count);
+  table_.reserve(room);
+  frames_.reserve(room);
+  spare_.reserve(2 * room);  // a frame may be offered twice
+  char* slab = slabs_.emplace_back(std::make_unique_for_overwrite<char[]>(slab_bytes + alignment)).get();
+  slab += -reinterpret_cast<uintptr_t>(slab) % alignment;
+  if (huge) platform::prefer_huge_pages(slab, slab_bytes);
+  std::memset(slab, 0, slab_bytes);
+  for (size_t index = count; index-- > 0;) {  // so that they are taken in rising order, as a value is read
+    CachedFrame& frame = *frames_.emplace_back(new (slab + index * frame_bytes) CachedFrame);
+    frame.bytes = reinterpret_cast<char*>(&frame + 1);
+    if (index > 0) recycle(frame);
+  }
+  return *frames_.back();
 }
 
 }  // namespace wharf

@@ -22,6 +22,8 @@ void sleep_for(Nanos duration);
 void spin_once();  // one turn of a busy wait
 void yield();
 
+void prefer_huge_pages(void* memory, size_t size);  // a hint, for this process's own memory
+
 // Sleeps while `word` holds `expected`, for at most `timeout`. It may return early for no reason.
 // A wake reaches only waiters whose `channels` share a bit with its own. It returns how many it woke.
 inline constexpr uint32_t all_channels = ~uint32_t{0};

@@ -1,5 +1,7 @@
 #include "tree/node.h"
 
+#include "base/preload.h"
+
 namespace wharf::tree {
 
 Payload::Payload(const Value& value) : front_bytes_(sizeof(Tag)), back_(value.local) {
@@ -44,6 +46,8 @@ uint32_t Node::count_heads_below(uint32_t head) const {
   const auto is_below = [&](size_t index) -> size_t {
     return load<uint32_t>(heads + index * sizeof(Slot)) < head;
   };
+  // The lowest branches are too many to stay in the processor's cache.
+  if (level_ == 1) preload(heads, count_ * sizeof(Slot));
   size_t low = 0;
   size_t size = count_;
   while (size >= ways) {

@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -48,6 +49,10 @@ void spin_once() {
 
 void yield() {
   sched_yield();
+}
+
+void prefer_huge_pages(void* memory, size_t size) {
+  madvise(memory, size, MADV_HUGEPAGE);
 }
 
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {

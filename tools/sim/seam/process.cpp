@@ -104,6 +104,8 @@ void yield() {
   sleep_for(5 * microsecond);
 }
 
+void prefer_huge_pages(void* /*memory*/, size_t /*size*/) {}
+
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {
   World& world = World::current();
   world.step(Step::call);
