@@ -71,6 +71,8 @@ case $2 in
     # What begin saw is durable, unless its handle had deferred a commit, so later snapshots must hold it.
     doctor reads-are-never-stale 'round-0/client-*' \
       '$1 == "call" { kind = $3 } $1 == "attempt" && kind == "begin" { $3 = "9000000000000000000" } 1'
+    doctor reads-see-a-prefix 'round-0/client-*' \
+      '$1 == "call" { kind = $3 } $1 == "read" && kind == "backup" && NF > 5 { NF -= 2 } 1'
     doctor one-commit-order 'round-0/client-*' '$1 == "ordered" { $2 = "9000000000000000000" } 1'
     doctor transactions-see-their-own 'round-0/client-*' '$1 == "echo" { $3 = 7 } 1'
     doctor 'only-overlap-conflicts' 'round-0/client-*' '$1 == "return" { $1 = "fail"; $3 = "conflict" } 1'

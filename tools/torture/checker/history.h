@@ -35,8 +35,11 @@ struct Call {
   // The body of update, and one begun beside a deferred commit, may see commits that a crash undoes.
   bool reads_durable() const {
     if (kind == "begin") return !beside_deferred;
-    return kind == "snapshot" || kind == "reread" || kind == "exclusive" || (kind == "update" && succeeded());
+    return kind == "snapshot" || kind == "reread" || kind == "backup" || kind == "exclusive" ||
+           (kind == "update" && succeeded());
   }
+  bool compacts() const { return kind.starts_with("compact"); }
+  bool may_be_exclusive() const { return kind == "exclusive" || kind == "compact_and_shorten"; }
   bool commits() const {
     return kind.starts_with("update") || kind == "begin" || kind == "exclusive" || kind == "bulk_load";
   }

@@ -152,12 +152,15 @@ void check_echoes(const History& history, const Attempt& attempt, Verdict& verdi
 bool has_cause(const Call& call) {
   if (call.error == "conflict") return call.kind == "begin";
   const bool timed_out = call.time.end - call.time.begin >= call.timeout;
-  if (call.error == "outcome_unknown") return timed_out && (call.commits() || call.kind == "wait");
+  if (call.error == "outcome_unknown")
+    return timed_out && (call.commits() || call.compacts() || call.kind == "wait");
   return call.error.empty() || (call.error == "busy" && timed_out);
 }
 
 void check_errors(const History& history, Verdict& verdict) {
   for (const Call& call : history.calls) {
+    if (call.succeeded() && call.kind == "backup") ++verdict.totals["backups"];
+    if (call.succeeded() && call.compacts()) ++verdict.totals["compactions"];
     if (!call.error.empty()) ++verdict.totals[call.error];
     verdict.expect(call.kind == "reread" ? promise::long_reader : promise::errors, has_cause(call), [&] {
       return fmt::format("client {}'s {} at {} failed after {} us with {}: {}", call.client, call.kind,

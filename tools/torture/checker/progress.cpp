@@ -36,7 +36,7 @@ class Progress {
     }
     std::ranges::sort(acknowledgements_);
     for (const Call& call : history.calls) {
-      if (call.kind != "exclusive" && call.kind != "open") continue;
+      if (!call.may_be_exclusive() && call.kind != "open") continue;
       for (const Fault& stop : history.stops) {
         if (stop.process != call.process() || !overlap(stop.time, call.time)) continue;
         (call.kind == "open" ? stopped_openers_ : stopped_exclusives_).push_back(stop.time);

@@ -4,9 +4,11 @@
 
 #include <deque>
 #include <thread>
+#include <utility>
 
 #include "driver/workload.h"
 #include "platform/instrumented/hooks.h"
+#include "wharf/operations.h"
 
 namespace torture {
 namespace {
@@ -16,6 +18,9 @@ using namespace std::chrono_literals;
 constexpr size_t tickets_max = 8;
 // A bulk load always takes new pages, so endless loading would fill the disk.
 constexpr uint64_t file_bytes_to_stop_loading = 1 << 30;
+// A few clients also back up and compact, while the file is small enough for that to be one quick call.
+constexpr uint32_t operators = 2 * clients_per_process;
+constexpr uint64_t file_bytes_to_stop_operating = 128 << 20;
 
 struct ChangeOfMind {};
 
@@ -59,6 +64,7 @@ class Client {
         write(database);
       }
       collect_tickets(database);
+      if (identity_.client < operators && ++steps_taken_ % 200 == 10) operate(database, options.read_only);
       if (random_.one_in(200)) note_stats(database);
     }
     long_snapshot_.reset();
@@ -164,6 +170,38 @@ class Client {
     });
   }
 
+  void operate(wharf::Database& database, bool read_only) {
+    if (std::filesystem::file_size(settings_.database()) > file_bytes_to_stop_operating) return;
+    if (read_only || next_since_ == 0 || random_.one_in(2)) {
+      call("backup", [&] { update_standby(database); });
+    } else {
+      const bool shorten = random_.one_in(2);
+      call(shorten ? "compact_and_shorten" : "compact", [&] { compact(database, shorten); });
+    }
+  }
+
+  // A life's first backup is full, and the rest are increments. The copy is judged like any snapshot.
+  void update_standby(wharf::Database& database) {
+    const std::filesystem::path standby = settings_.dir / fmt::format("standby-{}.db", identity_.client);
+    const std::filesystem::path file = settings_.dir / fmt::format("backup-{}", identity_.client);
+    const wharf::BackupInfo info =
+        wharf::backup(database, file, {.since = std::exchange(next_since_, 0), .pace = {0}});
+    wharf::restore({file}, standby, {.replace = true});
+    std::filesystem::remove(file);
+    next_since_ = info.next_since;
+    wharf::Snapshot snapshot = wharf::Database::open(standby, settings_.options()).snapshot();
+    recorder_.note("attempt", ++attempt_id_, info.position);
+    Reader(snapshot, recorder_, settings_, Random({random_.next()})).read_everything();
+  }
+
+  static void compact(wharf::Database& database, bool shorten) {
+    try {
+      wharf::compact(database, {.snapshot_wait = 100ms, .shorten_file = shorten, .pace = {0}});
+    } catch (const wharf::Error& error) {  // a long reader may outlast that wait
+      if (std::string_view(error.what()).find("no space was given back") == std::string_view::npos) throw;
+    }
+  }
+
   void acknowledge(wharf::Position position) {
     recorder_.note("ordered", position);
     recorder_.note("durable", attempt_id_, now());
@@ -202,6 +240,8 @@ class Client {
   Recorder recorder_;
   uint64_t attempt_id_;
   Random random_;
+  uint64_t steps_taken_ = 0;
+  wharf::Position next_since_ = 0;
   std::optional<wharf::Snapshot> long_snapshot_;
   std::deque<std::pair<uint64_t, wharf::Ticket>> tickets_;
 };

@@ -109,6 +109,12 @@ void Reader::browse() {
   }
 }
 
+void Reader::read_everything() {
+  for (uint32_t table = 0; table < first_bulk_table + settings_.processes * clients_per_process; ++table) {
+    scan(make_key(table, 0), make_key(table, last_number));
+  }
+}
+
 Writer::Writer(wharf::Transaction& transaction, Recorder& recorder, const Settings& settings, Random random,
                Identity identity, uint64_t attempt_id)
     : Reader(transaction, recorder, settings, random),

@@ -23,6 +23,7 @@ class Reader {
       : snapshot_(snapshot), recorder_(recorder), settings_(settings), random_(random) {}
 
   void browse();
+  void read_everything();
 
  protected:
   using Rows = std::vector<std::pair<Key, Value>>;
