@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "check/shared_state.h"
 #include "world.h"
 
 namespace wharf::sim {
@@ -193,8 +194,9 @@ void Injector::pause(Process& process) {
   const bool first_opener =
       process.opening && (world_.files.locks_exclusively(process) ||
                           (process.read_alone_until == INT64_MAX && disk_full_until_ != 0));
-  pauses_.push_back(
-      {&process, process.paused_until, commits, process.exclusive_transactions > 0, first_opener});
+  const bool exclusive = process.exclusive_transactions > 0 &&
+                         exclusive_holder(world_.files.find(database_path + "-shm")->file) == process.id;
+  pauses_.push_back({&process, process.paused_until, commits, exclusive, first_opener});
 }
 
 void Injector::end_pause(Pause& pause) {

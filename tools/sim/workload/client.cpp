@@ -198,10 +198,11 @@ void Client::transact(const Body& body, bool exclusive) {
   const Position floor = floor_for_writing();
   const Position durable_before = world_.history.durable();
   attempt_.may_conflict = !exclusive;
+  const Sees sees = exclusive && world_.random.one_in(3) ? Sees::ordered : Sees::durable;
   if (exclusive) reached(exclusive_step);
-  Transaction transaction = exclusive ? database_.begin_exclusive() : database_.begin();
+  Transaction transaction = exclusive ? database_.begin_exclusive(sees) : database_.begin();
   const bool pending = handle_.deferring != 0 || handle_.last_deferred > durable_before;
-  Record& record = begin_record(transaction, floor, exclusive || !pending);
+  Record& record = begin_record(transaction, floor, exclusive ? sees == Sees::durable : !pending);
   Writer writer(world_, keys_, transaction, record);
   body(writer);
   if (world_.random.one_in(30)) return transaction.rollback();
@@ -286,12 +287,25 @@ void Client::use_held_snapshot() {
   held_.splice(held_.end(), taken);
 }
 
+// It only watches, so the handle's own thread must flush the commit unless another happens to.
+bool Client::becomes_durable_unaided(Ticket ticket) {
+  const Nanos start = world_.now();
+  for (Nanos nap = world_.plan.sync_time; database_.stats().durable < ticket.position; nap += nap / 2) {
+    if (world_.scheduler.process().paused_until >= start || world_.injector.io_error_since(1)) return false;
+    if (world_.now() - start > patient_timeout) {
+      world_.violate("the deferred commit at ", position_text(ticket.position), " is not becoming durable");
+    }
+    world_.scheduler.sleep(nap);
+  }
+  return true;
+}
+
 void Client::await_ticket() {
   if (!ticket_) return;
   const Ticket ticket = *ticket_;
   if (world_.random.one_in(2)) {
     database_.wait(ticket);
-  } else if (!database_.poll(ticket)) {
+  } else if (world_.random.one_in(4) ? !becomes_durable_unaided(ticket) : !database_.poll(ticket)) {
     return;
   }
   world_.trace(position_text(ticket.position), " is durable");

@@ -43,6 +43,7 @@ class Client {
   void bulk_load();
   void read(bool everything);
   void use_held_snapshot();
+  bool becomes_durable_unaided(Ticket ticket);
   void await_ticket();
 
   // What a write transaction that begins now must see: this client's own deferred commit too.

@@ -1,6 +1,14 @@
 #include "workload/recorder.h"
 
 namespace wharf::sim {
+namespace {
+
+struct StringSink : ValueSink {
+  char* allocate(size_t bytes) override { return value.assign(bytes, '\0').data(); }
+  std::string value;
+};
+
+}  // namespace
 
 void note(World& world, Record& record, NamedTable table, Operation operation) {
   operation.table = table.name;
@@ -28,7 +36,10 @@ void Reader::get(NamedTable table, Key key) {
                  .value = value ? digest(*value) : absent});
   };
   if (world_.random.one_in(2)) return note_value(snapshot_.get(table.table, keys_.bytes(key)));
-  note_value(snapshot_.peek(table.table, keys_.bytes(key)));
+  if (world_.random.one_in(2)) return note_value(snapshot_.peek(table.table, keys_.bytes(key)));
+  StringSink sink;
+  note_value(snapshot_.get_into(table.table, keys_.bytes(key), sink) ? std::optional(sink.value)
+                                                                     : std::nullopt);
 }
 
 Key Reader::note_row(NamedTable table, Cursor& cursor, Operation::Kind kind, Key begin, Key end, bool fetch) {

@@ -1,0 +1,14 @@
+// What a session's shared memory says at one instant. Reading it takes no step.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "machine/stored_file.h"
+
+namespace wharf::sim {
+
+// The process that is in an exclusive transaction, if any is.
+std::optional<int> exclusive_holder(const StoredFile& shared_file);
+
+}  // namespace wharf::sim
