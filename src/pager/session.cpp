@@ -158,6 +158,12 @@ void Session::join(const SessionHeader& header) {
   }
   map_files(header);
   region_->incarnate();
+  // If the members all died as we came, a reader that worked alone may since have served the log's tail.
+  if (const Position head = region()->head.key(); head > region()->durable.load() && !other_users()) {
+    reached("open.flushes_for_the_dead");
+    const OwnSlot slot(region());
+    Appender(log(), slot).await_durable(head, deadline());
+  }
   membership_.enter(header.session);
 }
 

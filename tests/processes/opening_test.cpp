@@ -97,5 +97,44 @@ TEST_F(Opening, AJoinerThatSleptThroughARestoreDoesNotCommitToTheReplacedFile) {
   EXPECT_EQ(open().snapshot().table_names(), std::vector<std::string>{"restored"});
 }
 
+TEST_F(Opening, AJoinerThatOutlivesItsSessionSeesWhatALoneReaderSawMeanwhile) {
+  Child member([&] {
+    bool doomed = false;
+    instrumented::on_step([&](std::string_view step) {
+      if (doomed && step == "flush.before_publish") raise(SIGKILL);
+    });
+    Database database = open();
+    database.table("first");
+    raise(SIGSTOP);
+    doomed = true;
+    database.table("last");
+  });
+  ASSERT_TRUE(member.stops());
+  const auto find_last_table = [&] {
+    if (!open().snapshot().find_table("last")) throw std::runtime_error("the last commit is missing");
+  };
+  Child joiner([&] {
+    instrumented::on_step([](std::string_view step) {
+      if (step == "open.joining") raise(SIGSTOP);
+    });
+    find_last_table();
+  });
+  ASSERT_TRUE(joiner.stops());
+  member.signal(SIGCONT);
+  ASSERT_TRUE(member.is_killed());
+
+  std::filesystem::permissions(dir_.path(), std::filesystem::perms{0755});
+  std::filesystem::permissions(path_, std::filesystem::perms{0444});
+  Child reader([&] {
+    if (geteuid() == 0 && setuid(65534) != 0) _exit(2);
+    options_.read_only = true;
+    find_last_table();
+  });
+  ASSERT_TRUE(reader.succeeds());
+  std::filesystem::permissions(path_, std::filesystem::perms{0644});
+  joiner.signal(SIGCONT);
+  EXPECT_TRUE(joiner.succeeds());
+}
+
 }  // namespace
 }  // namespace wharf::test
