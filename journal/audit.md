@@ -8,7 +8,7 @@ and looked at what failed.
 
 | change | was the old check wrong? | was the new one strict enough? | now |
 |---|---|---|---|
-| Simulator: a snapshot's position may fall across a recovery if no known commit lies between | Slightly. With it restored, 8 of about 100,000 seeds failed by falling from offset 88 to 0, over a generation's opening record | **No.** One more seed fell by 6,704 bytes of log: a reader had served an unsynced tail ([bugs.md](bugs.md), 21). The loose check passes that seed, and met the bug only once in about 6 million | Only the fall from 88 to 0 is allowed |
+| Simulator: a snapshot's position may fall across a recovery if no known commit lies between | Slightly. With it restored, 8 of about 100,000 seeds failed by falling from offset 88 to 0, over a generation's opening record | **No.** One more seed fell by 6,704 bytes of log: a reader had served an unsynced tail ([bugs.md](bugs.md), 21). The loose check passes that seed, and met the bug only once in about 6 million | No fall is allowed. The one from 88 to 0 was a bug too (34) |
 | Simulator: a timeout is excused if pauses and kills left no calm of 1.5 s | **No.** It had seen the inherited back-off, which the torture test found too (24) | No. It excused a real stall | Removed. About 145,000 seeds gave no timeout without it |
 | Simulator: `begin` may see its handle's deferred commits | Yes; the API says so | No. One deferred commit excused that handle for good | Excused only while one is pending |
 | Torture: the same | Yes | No. Every `begin` was excused, and nothing checked that it does see those commits | As in the simulator. A new doctored record passes the old freshness check and fails this one. The planted `miss_own_deferred_commit` passed a 2 s run, and now fails it 295 times |
@@ -19,8 +19,8 @@ and looked at what failed.
 
 The lesson: a check that fails may be right, and most of the allowances were wider than their reasons.
 
-A fall over an opening record is harmless to data. It can make `wait_for_change` or an incremental backup refuse a position
-that was saved before the crash.
+Two more allowances were narrowed later. The simulator excused waits for any process that was paused in a call for an exclusive
+transaction, or while opening with nobody attached. Now it must hold the gate, or the first opener's lock.
 
 ## Each promise and its check
 
@@ -41,10 +41,10 @@ that was saved before the crash.
 | No starvation; priority delays only its keys | sim (24 attempts); `nobody-starves` (10 s); `Concurrency.*` |
 | A long reader keeps its snapshot, holds up nothing, and expires at the cap | sim; `long-readers-keep-their-snapshot`; `LongReader.*` |
 | The log stays under its cap | `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file |
-| Deferred commits are seen by their handle, and durable after `wait` | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
+| Deferred commits are seen by their handle, and durable after `wait`, or by themselves | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
 | Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
 | The main file alone is whole after the last close | sim; every eighth torture round; `PagerTest.*` |
-| Backup, restore, compaction and waiting beside writers and faults | sim; `Backup.*`, `Restore.*`, `Compact*`, `Watch.*`. Not in the torture test |
+| Backup, restore, compaction and waiting beside writers and faults | sim; `Backup.*`, `Restore.*`, `Compact*`, `Watch.*`; all but waiting also by `reads-see-a-prefix` |
 | Damage is reported, not served; salvage | `Damages.*`, `Damaged.*`, `Salvage.*`; the fuzzers |
 | Forks, namespaces, signals, users, mounts and renames | `Processes.*`, `Signals.*`, `Users.*`, `Mounts.*`, `Files.*` |
 | The stated limits | `Limits.*`, `Errors.*` |
@@ -56,14 +56,12 @@ that was saved before the crash.
   measures the first two; no test fails below 2 s. Nor does any test fail on speed, such as 25,000 commits a second.
 - **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
-- **Waits near an exclusive transaction.** Both fault tests excuse any stop during that whole call, even while it only queues.
-- **`Sees::ordered`, `get_into` and `Options::interrupted` under faults.** They have only ordinary tests.
-- **That a deferred commit becomes durable by itself** within any stated time.
+- **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
+- **`Options::interrupted` under faults.** It has only ordinary tests.
 - **A reader with no write access after a failed write-back.** The promises page excepts it.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
 - **Any processor but x86-64**, and so weak memory ordering.
 - **A stable C ABI**, beyond the status numbers. There is no earlier release to compare with.
-- **Bugs 24 to 26** have commands that reproduce them, but no test in `ctest`.
 
 ## Torture runs
 

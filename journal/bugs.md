@@ -1,7 +1,7 @@
 # Bugs found
 
 Every fault in the engine that testing found after the code was first thought to work. Most tests named without
-a prefix are under `sim.regression.`, and keep the old behaviour as a planted bug (`tools/sim/regressions.txt`).
+a prefix are under `sim.regression.`, and keep the old behaviour as a planted bug (`tools/sim/aims.txt`).
 
 | | what went wrong | found by | fix | test |
 |---|---|---|---|---|
@@ -20,26 +20,31 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 13 | A full disk gave `outcome_unknown` where it should give `no_space`: after a power cut, a segment with holes was taken as allocated | simulator, 1 of 11,938 | A claimed segment is allocated afresh unless it is filled | `AFullDiskRefusesACommitBeforeOrderingIt` |
 | 14 | **A database that would not open.** A closer's sync failed; the next session started from the closed mark, which was then evicted; making "the" mark durable read it again and wrote the old one | simulator, 7 of 12,570 seeds focused on a failing disk | As for 15 | `AFailedCloseLeavesTheFileOpenable` |
 | 15 | A session rested on a closed mark that its closer had not synced, and closed cleanly. With the side files then deleted, a power cut left a file that wanted its log | simulator, 2 of 110,280 | A receipt in the header says that the mark is durable; without it the first opener syncs the mark. This replaced separate patches for 10 and 14 | the same two |
-| 16 | The fix for 15 left the floor that 5 lifts in memory only: "older than its log" | simulator, 1 of 4,147 seeds focused on opening, before it was published | A lifted floor is written | none of its own |
+| 16 | The fix for 15 left the floor that 5 lifts in memory only: "older than its log" | simulator, 1 of 4,147 seeds focused on opening, before it was published | A lifted floor is written | `ALiftedFloorSurvivesAPowerCut` |
 | 17 | A merge undid the fixes for 3 and 4 | simulator, 49 of 4,147 | Restored | as for 3 and 4 |
 | 18 | A body that was paused for 4 s earned 12 s of priority, so a second pause gave its waiters `busy` | simulator, 6 seeds in 17 core-hours | The body earns at most 400 ms, and four times more after each claim that runs out. Letting waiters go ahead at their timeout would starve any longer update | `OneStalledRunDoesNotEarnALongPriority` |
 | 19 | A reader that opened on a full disk was refused, as if a writer were attached, while another process was only opening | simulator, in 374,000 seeds; again in 2 of 20,858 | It waits for the opener | `AReaderOnAFullDiskWaitsForAnOpener` |
 | 20 | A closer that was paused past its timeout, while flushing deferred commits, skipped the last checkpoint | simulator, 1 of 750,000 focused seeds | The close goes on | `PagerTest.ACloseThatOutlastsItsTimeout...` |
 | 21 | **A snapshot of commits that a power cut then took.** A reader that worked alone after a crash adopted the log's tail without syncing it | noted in the review and left; simulator, 1 of about 6 million, and 1 of 26,259 with the stricter check of [audit.md](audit.md) | It syncs the tail, and rewrites it if it may | `PagerTest.AReaderWithoutWriteAccessSyncs...` |
 | 22 | **A database that would not open.** Racing closers started a generation at the closed mark's floor, whose header named an earlier horizon. Recovery ignored it and reported damage | simulator, 1 of about 6 million | It is kept if a later header names a horizon in it | `PagerTest.RecoveryKeepsTheGeneration...` |
-| 23 | A restore called a sound backup corrupt when the write-back of its own output had failed | simulator, 1 of about 6 million, and 1 of 22,870 | It syncs before it blames the backup | none; the seeds replay clean |
-| 24 | **Nobody committed for 2.49 s.** Checkpoint takeovers inherited their victim's patience | torture, once in about 9 machine-minutes | A displaced checkpointer keeps its work, and needs no back-off | torture, 16 processes and 140 faults a second; not in `ctest` |
-| 25 | **Nobody committed for 2.45 s.** Flush takeovers did the same | torture, after the fix for 24 | Only a displaced committer asks for more patience | the same |
-| 26 | With everyone killed once a second the log passed its cap: each recovery took a reserve segment, and racing checkpointers carried each other's pages | torture, from 140 faults a second | Neither happens now | torture, 36 processes and 210 faults a second; not in `ctest` |
+| 23 | A restore called a sound backup corrupt when the write-back of its own output had failed | simulator, 1 of about 6 million, and 1 of 22,870 | It syncs before it blames the backup | `AFailedWriteBackIsNotBlamedOnTheBackup` |
+| 24 | **Nobody committed for 2.49 s.** Checkpoint takeovers inherited their victim's patience | torture, once in about 9 machine-minutes | A displaced checkpointer keeps its work, and needs no back-off | `Takeovers.ACheckpointerInheritsNoPatience...` |
+| 25 | **Nobody committed for 2.45 s.** Flush takeovers did the same | torture, after the fix for 24 | Only a displaced committer asks for more patience | `Takeovers.AFlusherInheritsNoPatience...` |
+| 26 | With everyone killed once a second the log passed its cap: each recovery took a reserve segment, and racing checkpointers carried each other's pages | torture, from 140 faults a second | Neither happens now | `Takeovers.CrashesThatLetNoCheckpointFinish...`, `Takeovers.OnlyThePagesOf...` |
 | 27 | A dead reader's space hardly came back while commits went on | `tests/processes/` | It is trimmed under load too | `LongReader.GivesItsSpaceBackWhenItIsKilled` |
-| 28 | Dropping a table and bulk loading it again grows the file without end | torture: the file's size in successive dumps | Not fixed. Compaction gives the space back | none |
+| 28 | Dropping a table and bulk loading it again grew the file without end | torture: the file's size in successive dumps | A load uses free pages | `Large.LoadingADroppedTableAgain...` |
 | 29 | A spoiled log entry made salvage search two billion pages | fuzzer, under the sanitizers | Page numbers are bounded | `fuzz.log` |
 | 30 | Compaction moving a large value made its readers conflict | building compaction ([compaction.md](compaction.md)) | A moved value passes validation | `Compact.MovingWhatATransactionReadIsNoConflict` |
 | 31 | Erasing the first row until none was left took quadratic time | building the drop-in for LMDB | A cursor remembers the gap that it crossed | in `tests/api/basics_test.cpp` |
 | 32 | Exclusive transactions ignored priority, so a stream of them starved an `update` | simulator, 4 seeds in 17 core-hours | They wait for older claims before they begin | `AnExclusiveTransactionGivesWayToPriority` |
 | 33 | A reader that had opened on a full disk kept writers out, even while paused | simulator, 4 seeds in 17 core-hours | Working alone on a full disk is now an option, off by default | the simulator's progress check |
+| 34 | A position fell back at a reopening, so an incremental backup or a wait refused it as one from the future. A process that was still attached had begun a generation after the closed mark, and recovery left that out | simulator, 2 of 28 million. It had seen the fall itself in 8 of 100,000, and been told to allow it | The opener lifts a closed file's floor past such generations | `APositionSeenAfterACloseIsNeverTakenBack` |
+| 35 | **A paused joiner kept every opener out.** It had taken the presence lock for a session that had ended, so others could neither be first nor join | simulator, 1 of 28 million | A joiner vouches for its session and rechecks it before taking that lock; a first opener gives way to one that has vouched | `APausedJoinerKeepsNobodyOut` |
+| 38 | The planted bug `retained_unbounded` survived 186,000 seeds | `scripts/mutants` | The guard is needed: without it a failed write to `-old` gives a wrong read. A scenario shows that in 1 seed of 12 | `AFailedWriteOfAnOldVersionGivesNoWrongRead` |
+| 39 | **Commits to a replaced file.** A joiner that slept through a restore joined the old session, with the old main file and the new one's log | reading, while fixing 35 | A restore empties `-shm` | `Opening.AJoinerThatSleptThroughARestore...` |
+| 40 | A snapshot missed a commit that an earlier one had seen. A reader with no write access served a dead session's tail, and a late joiner then carried that session on from its durable position | reading, while fixing 35 | A joiner that finds no user flushes the tail first | `Opening.AJoinerThatOutlivesItsSession...` |
 
-Nearly half of these (3 to 6, 10, 11, 14 to 17 and 19 to 22) are in creating, opening and closing, which the design's models did not cover.
+Nearly half of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39 and 40) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15 and 21
 are another: what can be read is not always durable. We patched its symptoms twice before fixing the cause.
 
@@ -48,13 +53,9 @@ the border with the host process (signals, failed allocations, `dlclose`), found
 
 ## Open
 
-Found by the last and widest search, on the engine of 7c5a8af. None loses a commit or gives a wrong read. The seeds replay
-only with that search's simulator, which lacked the stricter checks of 9b32673.
+Neither loses a commit or gives a wrong read.
 
 | | what goes wrong | found by | what is known |
 |---|---|---|---|
-| 34 | An incremental backup is refused as "not the database that the earlier backup was taken from" | simulator, 2 of 28 million (`--focus backups`, seed 1012692540; seed 1012371054) | In the one trace read, the earlier backup's position was just past a generation's opening record. A position may fall back over such a record at a reopening, which would make it look like one from the future. |
-| 35 | An opener gets `busy` although nobody is recovering | simulator, 1 of 28 million (`--focus opening`, seed 1034624889) | It could neither lock the file as first opener nor join. Not diagnosed. Suspect: a joiner paused while holding the presence lock for a session that has ended. |
 | 36 | **Nobody commits for up to 4.2 s** | torture: 10 of 30 two-core machines with the default geometry | The backlog had reached the cap. A checkpoint's target is the whole durable log, so no segment is freed until all 500 MB are copied, while 32 committers take the turn from each other. Targets should advance in bounded steps. The hard part is recovery, whose first target must be at least any earlier one. |
-| 37 | The log passes its cap by one segment | torture, once in 699,380 checks, tiny geometry | Not diagnosed. Records for carried pages may use the reserve without bound. |
-| 38 | The planted bug `retained_unbounded` survives | 186,000 seeds | It was caught before later changes. Either the search has a gap or the guard has become redundant. |
+| 37 | The log passes its cap by one segment | torture, once in 699,380 checks, tiny geometry | The reserve has no bound. While one checkpointer sleeps, each successor that dies has carried the same pages again (`--focus full-log`). `Stats` also reads the horizon before the head, so a pause between the two overstates the backlog. |

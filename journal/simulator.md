@@ -37,6 +37,44 @@ had shifted the schedule onto something else, twice a real bug. `scripts/mutants
 
 Focuses found real bugs too. The failing-disk focus hit bug 14 seven times in 12,570 seeds, after some 80,000 of the general search had not.
 
+## Scenarios instead of pinned seeds
+
+Each regression test began as a seed that caught its bug. Any change to the engine moved the seeds, and finding them again took
+up to 7,305 runs of 10 ms. In the general search 23 of the 76 planted bugs survived 600 seeds, the rarest took some 30,000,
+and `retained_unbounded` was never caught, so `scripts/mutants` was run on 19 machines.
+
+| option | verdict |
+|---|---|
+| Keep the catching seed's plan, and vary only the schedule | Not built. It says nothing of why the bug shows, and any change to how plans are drawn moves it |
+| More focuses | A focus makes each step a likely place for any fault. A bug that needs three particular faults in order stays rare |
+| Tests with real processes, stopped at named steps | Used for 24 to 26, 39 and 40. They have no power cuts or failed syncs, and try one schedule |
+| **A script of faults at named steps, in a run of a few dozen actions** | Chosen. Most runs take 1 ms, and everything else still varies |
+
+Seeds for each catch, over the first 25 catches or 1,000 seeds:
+
+| planted bug | pinned seed before | scenario |
+|---|---|---|
+| `recovery_rereads_tail`, `garbage_misses_last_commit`, `reset_not_logged` | 431, 469, 268 | 1 each |
+| `unsynced_closed_mark_trusted`, by a dead creator | 4,121 | 4 |
+| `expiry_reported_as_damage` | 7,305 | 8 |
+| `retained_unbounded` | never in 186,000 | 12 |
+| `lone_reader_refused_early` | 6,647 | 25 |
+| `exclusive_fence_tried_once` | 2,904 | 28 |
+| `segment_taken_as_allocated` | 3,201 | 48 |
+| `trim_without_recheck`, the rarest | | 91 |
+
+Five scripts failed at first, and each failure taught something:
+
+- Two closers are both last only if one pauses between leaving and looking for others. That place needed a name (both scripts with two closers).
+- With four index buckets every leaf looks changed, so validation by stamps never ran, and `moved_leaf_unchanged` was harmless.
+- Taking every unusual path half the time turns small commits into large ones. A scenario now names the choices that it wants.
+- The simulator charged anonymous files to the disk. So a reader could hardly ever work alone on a full one, and that path was barely tested.
+
+A scenario can go stale, when the engine no longer passes its steps in that order. It then stops catching its bug, which fails its test.
+The fence in `exclusive_fence_tried_once` has no named step, so that script counts 8 to 16 steps from the client's call.
+
+The one step that 28 million runs never reached was `restore.recovers_target`: nothing wrote to the standby, so it never had a log.
+
 ## Where the checker was wrong
 
 - It required a snapshot's position never to fall across a recovery. A first opener could start from a closed mark that was not
