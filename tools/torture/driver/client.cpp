@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t tickets_max = 8;
-// A bulk load always takes new pages, so endless loading would fill the disk.
+// So that a leak of pages shows in the dumps, but cannot fill the disk.
 constexpr uint64_t file_bytes_to_stop_loading = 1 << 30;
 // A few clients also back up and compact, while the file is small enough for that to be one quick call.
 constexpr uint32_t operators = 2 * clients_per_process;
