@@ -11,11 +11,12 @@ set -uo pipefail
 : "${BRIEF_S:=10}"       # other situations and single operations
 : "${PAUSE_S:=5}"        # before and after each situation
 : "${FAULTS_S:=600}" "${SNAPSHOT_S:=3600}" "${CROWD_S:=900}"
+: "${RATES:=30000 40000 50000 60000}"
 : "${PEERS:=lmdb sqlite bdb rocksdb}"
 : "${SHAPES:=read-mostly delete-heavy long-keys mixed-sizes many-tables bursts}"
 : "${BASELINE:=}"        # the build/bin of the tag `baseline`
 
-all_series=(steady saturated faults steps groups situations slow-takeovers snapshot snapshot-killed crowds
+all_series=(steady saturated rates faults steps groups situations slow-takeovers snapshot snapshot-killed crowds
   memory reads peers peers-large lmdb-reads loads shapes baseline file-systems operations backup interfaces)
 data=$(realpath -m "${1:-}")
 for series in "${@:2}"; do [[ " ${all_series[*]} " == *" $series "* ]] || set --; done
@@ -51,6 +52,8 @@ rotate() {
 
 steady() { rotate "large --seconds $RUN_S --rate $RATE" "ceiling rate=$RATE"; }
 saturated() { rotate "large --seconds $RUN_S" "ceiling rate=0"; }
+# For the highest rate that keeps p99 within 10 ms.
+rates() { for rate in $RATES; do rotate "large --seconds $RUN_S --rate $rate"; done; }
 
 # Paused, dead and slow processes
 
@@ -157,6 +160,7 @@ peers-large() {
   for engine in $PEERS; do
     settings_of "$engine"
     eval "peer $engine $LARGE_GB ${settings[0]}"
+    if [[ $engine == lmdb ]]; then REPEATS=1 single_operations lmdb "$LARGE_GB"; fi
     remove "$engine-$LARGE_GB"
   done
 }
@@ -232,6 +236,9 @@ backup() {
 }
 
 interfaces() {
+  printf 'drop-in '
+  LD_LIBRARY_PATH=build/lmdb gateway drop-in "$SMALL_GB" --engine lmdb --seconds "$BRIEF_S"
+  remove drop-in
   /usr/bin/python3 tools/interfaces/speed.py build --folder "$data" --rounds "$REPEATS" &&
     PYTHONPATH=build/python /usr/bin/python3 tools/interfaces/gateway.py --folder "$data" --seconds 15 ||
     failures=$((failures + 1))
