@@ -88,7 +88,10 @@ test_rows() {
 
   exits 2 'is required' wharf get db
   exits 0 'Exit codes' wharf --help
-  exits 0 'Examples' wharf backup --help
+  for name in tables get put del scan drop dump load stat top watch backup verify restore check salvage compact \
+    checkpoint; do
+    exits 0 "wharf $name " grep -A 9 ^Examples <(wharf "$name" --help)
+  done
   exits 6 'not a Wharf database' wharf put photo t k v
 }
 
@@ -119,6 +122,8 @@ test_transfer() {
   exits 2 'use --table' wharf load db <bare
   wharf load db --table given <bare
   prints v wharf get db given k
+  exits 2 "jq -c '.[]'" wharf load db <<<'[{"key":"k","value":"v"}]'
+  exits 2 'jq -c .' wharf load db <<<$'{\n  "key": "k",\n  "value": "v"\n}'
   exits 5 'No space left' sh -c "'$command_path' dump db >/dev/full"
 }
 
@@ -165,6 +170,8 @@ test_status() {
   exits 0 'wharf_commits_total 1' wharf stat db --prometheus
   exits 0 "$watcher  wharf" wharf stat db
   exits 0 "$watcher  wharf" wharf top db --interval 0.01 --limit 2
+  wharf backup db backup
+  exits 4 'in use' wharf restore db backup --replace
   wharf put db t watched 2
   wait $watcher
   prints $'changed\t2' cut -f2- changes
@@ -193,6 +200,10 @@ test_maintenance() {
   exits 2 'newer data' wharf restore db full
   exits 3 incomplete wharf verify <(head -c 100000 full)
   exits 2 'left untouched' wharf backup db copy
+
+  # The rate makes it long work. Only a terminal gets a bar.
+  exits 0 'copying [' script --quiet --return --command "'$command_path' backup db slow --rate 1MB" /dev/null
+  prints '' sh -c "'$command_path' backup db slow --rate 1MB 2>&1 >/dev/null"
 
   local before
   before=$(stat -c %s db)

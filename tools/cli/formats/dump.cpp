@@ -33,7 +33,10 @@ void read_dump(const Lines::Source& source, const std::optional<std::string>& de
   try {
     const std::string_view first = lines.text();
     if (first.starts_with("VERSION=")) return read_lmdb_text(lines, default_table, sink);
-    if (first[first.find_first_not_of(" \t")] == '{') return read_json_lines(lines, default_table, sink);
+    const std::string_view json = first.substr(first.find_first_not_of(" \t"));
+    if (json == "{") reject("JSON Lines has one whole object on each line; pipe this through `jq -c .`");
+    if (json.starts_with('[')) reject("this is a JSON array, not JSON Lines; pipe it through `jq -c '.[]'`");
+    if (json.starts_with('{')) return read_json_lines(lines, default_table, sink);
     reject(
         fmt::format("\"{}\" starts neither the output of mdb_dump or db_dump (VERSION=3) nor JSON Lines "
                     "(one object a line), in UTF-8",
