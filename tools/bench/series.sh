@@ -70,10 +70,10 @@ steps() {
 groups() { rotate "play half-stopped@$HOLD_S frozen@$HOLD_S throttled@$HOLD_S"; }
 
 situations() {
-  local brief=("slow-code@$BRIEF_S" "many-keys@$BRIEF_S" "many-bytes@$BRIEF_S" exclusive-killed@1
-    exclusive-killed-with-child@1 exclusive-killed-in-namespace@1)
+  local brief=("slow-code@$BRIEF_S" "many-keys@$BRIEF_S" "many-bytes@$BRIEF_S" exclusive-killed@2
+    exclusive-killed-with-child@2 exclusive-killed-in-namespace@2)
   rotate "play ${brief[*]}" \
-    "large --rate $RATE --timeout 1 --pause 1 --situation=exclusive-stopped@1.5" \
+    "large --rate $RATE --timeout 1 --pause 1 --situation=exclusive-stopped@2.5" \
     "large --pause 0 --situation=hot-key@$BRIEF_S" \
     "measure wharf-$LARGE_GB $LARGE_GB idle --seconds $BRIEF_S"
 }
