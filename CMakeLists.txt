@@ -29,6 +29,9 @@ endif()
 
 include(GNUInstallDirs)
 add_subdirectory(src)
+if(WHARF_SANITIZE)
+  add_compile_options(-Og) # outside the engine, optimizing takes longer than it saves
+endif()
 add_subdirectory(bindings)
 
 if(WHARF_BUILD_TESTS)
