@@ -2,7 +2,7 @@
 
 **The problem.** Most rows about paused processes had never been measured at full size. Each role took a run of its own,
 twelve runs of a minute and more for one repeat, and the two checkpoint steps were "not reached": a run ended at a fixed
-time, and a log reset comes round only every 5 to 30 s. Nothing said so but a line among many.
+time, and a log reset comes round only every ten seconds or so.
 
 ## One run, many situations
 
@@ -23,7 +23,7 @@ Seconds for each GB, on tmpfs and 12 busy cores, one run each.
 
 | | load | check | what changed |
 |---|--:|--:|---|
-| Wharf | 1.6 | 0.24 to 0.11 | The table of move counts is filled and summed by all cores. The second figure is from 2 GB on a loop image, so the two are only roughly comparable. |
+| Wharf | 1.6 | 0.14, on 3 GB | The table of move counts is filled and summed by all cores. The gain was not measured; a profile now has the comparing of bytes first. |
 | SQLite | 4.6 to 2.9 | 1.7 to 0.6 | No journal while loading; no allocation statistics, whose mutex the checking threads shared. |
 | Berkeley DB | 10.3 to 5.0 and 6.5 | 4.0 to 1.6 | Bulk transactions; many rows a call. |
 
