@@ -1,14 +1,17 @@
 // Times one round of each operation through one native interface, checking every answer. speed.py runs it,
 // and does the same work through Python.
 // Usage: wharf-interface-speed cpp|c|lmdb NEW_FILE ROWS VALUE_BYTES. Prints "operation nanoseconds" lines.
+// With c/cpp or cpp/cpp it runs the two in alternation, and prints the ratio of their times.
 #include <lmdb.h>
 #include <wharf/wharf.h>
 #include <wharf/wharf_c.h>
 
 #include <algorithm>
 #include <iostream>
+#include <map>
 #include <numeric>
 #include <random>
+#include <span>
 
 namespace {
 
@@ -16,6 +19,8 @@ using wharf::Bytes;
 
 constexpr size_t rows_per_transaction = 100;
 constexpr size_t commit_count = 500;
+constexpr int read_passes = 8;
+constexpr double comparison_nanoseconds = 150e6;  // for each operation
 
 void expect(bool holds) {
   if (!holds) throw std::runtime_error("an answer was wrong");
@@ -156,60 +161,131 @@ class Rows {
   std::string keys_;
 };
 
-// The fastest of some passes.
-void report(const char* operation, size_t count, int passes, const auto& work) {
-  std::chrono::duration<double, std::nano> fastest = std::chrono::hours(1);
-  for (int pass = 0; pass < passes; ++pass) {
-    const auto start = std::chrono::steady_clock::now();
-    work();
-    fastest = std::min<decltype(fastest)>(fastest, std::chrono::steady_clock::now() - start);
-  }
-  std::cout << operation << ' ' << fastest.count() / static_cast<double>(count) << '\n';
-}
-
+// The operations, on a database of its own. Each takes `count` rows from `first` on, and wraps round.
 template <class Store>
-void measure(const char* path, const Rows& rows) {
-  const size_t count = rows.shuffled.size();
-  std::optional<Store> store(path);
-  const auto put = [&](size_t row) { store->put(rows.key(row), rows.value(row)); };
-  const auto get = [&](size_t row) { expect(store->get(rows.key(row)) == rows.value(row)); };
-  const auto in_batches = [&](const auto& transact, const auto& act) {
-    for (size_t done = 0; done < count;) {
-      const size_t end = std::min(count, done + rows_per_transaction);
-      transact([&] {
-        while (done < end) act(rows.shuffled[done++]);
-      });
-    }
-  };
+class Work {
+ public:
+  Work(std::string path, const Rows& rows) : path_(std::move(path)), rows_(rows) { reopen(); }
+  void reopen() { store_.emplace(path_.c_str()); }
 
-  report("commit", commit_count, 1, [&] {
-    for (size_t done = 0; done < commit_count; ++done) {
-      store->write([&] { store->put(rows.key(done % count), rows.value(done + 1)); });
+  void commit(size_t first, size_t count) {
+    for (size_t at = first; at < first + count; ++at) {
+      store_->write([&] { store_->put(rows_.key(at % rows_.shuffled.size()), rows_.value(at + 1)); });
     }
-  });
-  report("put", count, 1, [&] { in_batches([&](const auto& body) { store->write(body); }, put); });
-  store.emplace(path);
-  report("get", count, 3, [&] { in_batches([&](const auto& body) { store->read(body); }, get); });
-  report("snapshot+get", count, 3, [&] {
-    for (const size_t row : rows.shuffled) store->read([&] { get(row); });
-  });
-  report("scan", count, 3, [&] {
+  }
+  void put(size_t first, size_t count) {
+    in_batches(first, count, rows_per_transaction, [&](auto batch) {
+      store_->write([&] {
+        for (const size_t row : batch) store_->put(rows_.key(row), rows_.value(row));
+      });
+    });
+  }
+  void get(size_t first, size_t count, size_t per_snapshot) {
+    in_batches(first, count, per_snapshot, [&](auto batch) {
+      store_->read([&] {
+        for (const size_t row : batch) expect(store_->get(rows_.key(row)) == rows_.value(row));
+      });
+    });
+  }
+  void scan() {
     size_t row = 0;
-    store->read([&] {
-      store->scan([&](Bytes key, Bytes value) {
-        expect(key == rows.key(row) && value == rows.value(row));
+    store_->read([&] {
+      store_->scan([&](Bytes key, Bytes value) {
+        expect(key == rows_.key(row) && value == rows_.value(row));
         ++row;
       });
     });
-    expect(row == count);
-  });
+    expect(row == rows_.shuffled.size());
+  }
+
+ private:
+  void in_batches(size_t first, size_t count, size_t batch_rows, const auto& act) const {
+    const std::span all(rows_.shuffled);
+    for (size_t at = first % all.size(); count > 0;) {
+      const size_t size = std::min({count, batch_rows, all.size() - at});
+      act(all.subspan(at, size));
+      count -= size;
+      at = at + size < all.size() ? at + size : 0;
+    }
+  }
+
+  std::string path_;
+  const Rows& rows_;
+  std::optional<Store> store_;
+};
+
+double nanoseconds_for(const auto& work) {
+  const auto start = std::chrono::steady_clock::now();
+  work();
+  return std::chrono::duration<double, std::nano>(std::chrono::steady_clock::now() - start).count();
+}
+
+// The fastest of some passes.
+void report(const char* operation, size_t count, int passes, const auto& work) {
+  double fastest = nanoseconds_for(work);
+  while (--passes > 0) fastest = std::min(fastest, nanoseconds_for(work));
+  std::cout << operation << ' ' << fastest / static_cast<double>(count) << '\n';
+}
+
+template <class Store>
+void measure(const std::string& path, const Rows& rows) {
+  const size_t count = rows.shuffled.size();
+  Work<Store> work(path, rows);
+  report("commit", commit_count, 1, [&] { work.commit(0, commit_count); });
+  report("put", count, 1, [&] { work.put(0, count); });
+  work.reopen();
+  report("get", count, read_passes, [&] { work.get(0, count, rows_per_transaction); });
+  report("snapshot+get", count, read_passes, [&] { work.get(0, count, 1); });
+  report("scan", count, read_passes, [&] { work.scan(); });
+}
+
+// Whole runs differ by more than two interfaces do. Slices of a few milliseconds, in the order ABBA, meet
+// the same conditions, and the median leaves out those that were disturbed.
+template <class Store>
+void compare_with_cpp(const std::string& path, const Rows& rows) {
+  const size_t count = rows.shuffled.size();
+  Work<Store> tested(path, rows);
+  Work<Cpp> base(path + "2", rows);
+  const auto report_ratio = [&](const char* operation, const auto& slice) {
+    std::vector<double> ratios;
+    for (double spent = 0; spent < comparison_nanoseconds;) {
+      const size_t index = 2 * ratios.size();
+      double tested_time = nanoseconds_for([&] { slice(tested, index); });
+      double base_time = nanoseconds_for([&] { slice(base, index); });
+      base_time += nanoseconds_for([&] { slice(base, index + 1); });
+      tested_time += nanoseconds_for([&] { slice(tested, index + 1); });
+      ratios.push_back(tested_time / base_time);
+      spent += tested_time + base_time;
+    }
+    std::ranges::sort(ratios);
+    std::cout << operation << ' ' << ratios[ratios.size() / 2] << '\n';
+  };
+  const size_t share = std::max<size_t>(1, count / 100);
+  report_ratio("commit", [&](auto& work, size_t index) { work.commit(index * 5, 5); });
+  const size_t put_rows = std::min(share, rows_per_transaction);
+  report_ratio("put", [&](auto& work, size_t index) { work.put(index * put_rows, put_rows); });
+  const auto prepare_to_read = [&](auto& work) {
+    work.put(0, count);
+    work.reopen();
+    for (int pass = 0; pass < read_passes; ++pass) work.get(0, count, rows_per_transaction);
+  };
+  prepare_to_read(tested);
+  prepare_to_read(base);
+  report_ratio("get",
+               [&](auto& work, size_t index) { work.get(index * share, share, rows_per_transaction); });
+  report_ratio("snapshot+get", [&](auto& work, size_t index) { work.get(index * share, share, 1); });
+  report_ratio("scan", [&](auto& work, size_t /*index*/) { work.scan(); });
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
   if (argc != 5) return std::cerr << "run this through tools/interfaces/speed.py\n", 2;
-  const Bytes interface = argv[1];
-  const Rows rows(std::stoul(argv[3]), std::stoul(argv[4]));
-  (interface == "cpp" ? measure<Cpp> : interface == "c" ? measure<C> : measure<Lmdb>)(argv[2], rows);
+  const std::map<Bytes, void (*)(const std::string&, const Rows&)> runs = {
+      {"cpp", measure<Cpp>},
+      {"c", measure<C>},
+      {"lmdb", measure<Lmdb>},
+      {"c/cpp", compare_with_cpp<C>},
+      {"cpp/cpp", compare_with_cpp<Cpp>}};
+  runs.at(argv[1])(argv[2], Rows(std::stoul(argv[3]), std::stoul(argv[4])));
 }

@@ -1,7 +1,9 @@
 """Times get, put, scan and commit through each interface, in one process, and prints a table.
 
 Each round runs every interface in turn on a new database, and every answer is checked. Puts and gets go in
-random order, 100 to a transaction; a commit holds one put. Reads follow a reopening. The table gives medians.
+random order, 100 to a transaction; a commit holds one put. Reads follow a reopening, and
+count the fastest of their passes. The table gives medians.
+The columns of ratios come from alternating two interfaces in one process. "C++ / C++" shows their noise.
 """
 
 import argparse
@@ -18,7 +20,10 @@ from pathlib import Path
 ROWS_PER_TRANSACTION = 100
 COMMIT_COUNT = 500
 VALUE_BYTES = {"100 B": 100, "100 KB": 100_000}
-INTERFACES = ["C++", "C", "drop-in", "LMDB", "Python", "python3-lmdb"]
+READ_PASSES = 8
+RATIOS = {"C / C++": "c/cpp", "C++ / C++": "cpp/cpp"}
+NATIVE = {"C++": "cpp", "C": "c", "drop-in": "lmdb", "LMDB": "lmdb"} | RATIOS
+INTERFACES = ["C++", "C", "drop-in", "LMDB", "Python", "python3-lmdb", *RATIOS]
 
 
 def expect(holds):
@@ -104,23 +109,28 @@ def measure_python(kind, path, count, value_bytes):
     times = {"commit": fastest_ns(store.put, commits, 1), "put": fastest_ns(store.put, batches, 1)}
     store.db.close()
     store = kind(path)
-    times["get"] = fastest_ns(store.get, batches, 3)
-    times["snapshot+get"] = fastest_ns(store.get, [[row] for row in shuffled], 3)
-    times["scan"] = fastest_ns(store.scan, [rows], 3)
+    times["get"] = fastest_ns(store.get, batches, READ_PASSES)
+    times["snapshot+get"] = fastest_ns(store.get, [[row] for row in shuffled], READ_PASSES)
+    times["scan"] = fastest_ns(store.scan, [rows], READ_PASSES)
     store.db.close()
     return times
 
 
 def measure(interface, build, path, count, value_bytes):
-    if interface in ("Python", "python3-lmdb"):
+    if interface not in NATIVE:
         return measure_python(Wharf if interface == "Python" else Lmdb, path, count, value_bytes)
-    native = {"C++": "cpp", "C": "c"}.get(interface, "lmdb")
     environment = os.environ | ({"LD_LIBRARY_PATH": str(build / "lmdb")} if interface == "drop-in" else {})
-    command = [build / "bin" / "wharf-interface-speed", native, path, str(count), str(value_bytes)]
+    command = [build / "bin" / "wharf-interface-speed", NATIVE[interface], path, str(count), str(value_bytes)]
     output = subprocess.run(command, env=environment, check=True, stdout=subprocess.PIPE, text=True).stdout
     with open(path, "rb") as file:
         expect((b"Wharf" in file.read(8)) == (interface != "LMDB"))
     return {name: float(nanoseconds) for name, nanoseconds in map(str.split, output.splitlines())}
+
+
+def cell(interface, figures):
+    if interface not in RATIOS:
+        return f"{statistics.median(figures):,.1f}"
+    return f"{statistics.median(figures):.3f} ({min(figures):.2f} to {max(figures):.2f})"
 
 
 def main():
@@ -145,7 +155,7 @@ def main():
     print("| ns for each |", " | ".join(arguments.interfaces), "|")
     print("|---|" + "--:|" * len(arguments.interfaces))
     for row, cells in times.items():
-        print(f"| {row} |", " | ".join(f"{statistics.median(cell):,.1f}" for cell in cells.values()), "|")
+        print(f"| {row} |", " | ".join(cell(*item) for item in cells.items()), "|")
 
 
 if __name__ == "__main__":
