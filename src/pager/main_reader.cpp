@@ -22,7 +22,7 @@ constexpr uint8_t mapped_heat = 128;  // a read adds one
 constexpr uint8_t scan_heat = 32;     // or this, if it is next to the last
 
 constexpr Nanos cold_read = 30 * platform::microsecond;
-constexpr uint32_t cold_credit_reads = 1024;  // of those that are timed
+constexpr uint32_t cold_credit_reads = 1024;  // timed reads, and hints
 constexpr uint32_t mapped_reads_per_timed = 16;
 constexpr uint32_t cheap_prefetch_pages = 8;  // so many that the call costs little beside their own calls
 
@@ -113,9 +113,13 @@ void MainReader::map_to_end(size_t page_bytes) {
   }
 }
 
-void MainReader::prefetch(PageId first, uint32_t count, uint64_t page_bytes) const {
+void MainReader::prefetch(PageId first, uint32_t count, uint64_t page_bytes) {
   const bool cheap = count >= cheap_prefetch_pages && !(is_mapped(first) && is_mapped(first + count - 1));
-  if (cheap || cold_credit_ > 0) file_.start_read(first * page_bytes, count * page_bytes);
+  if (!cheap) {
+    if (cold_credit_ == 0) return;
+    --cold_credit_;  // or a lane whose pages are all cached would go on asking for ever
+  }
+  file_.start_read(first * page_bytes, count * page_bytes);
 }
 
 }  // namespace wharf

@@ -33,7 +33,7 @@ class MainReader {
   void read(PageId id, MutableBytes page);
   // The same, but through the mapping if that is worthwhile, where a failure also reads as zeros.
   void read_quickly(PageId id, MutableBytes page);
-  void prefetch(PageId first, uint32_t count, uint64_t page_bytes) const;
+  void prefetch(PageId first, uint32_t count, uint64_t page_bytes);
 
   // Whether it has lately read tens of thousands of pages at a high rate.
   bool hungry() const;

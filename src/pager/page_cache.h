@@ -59,7 +59,7 @@ class PageCache {
   // The same into `body`. Only a hungry lane caches the page, and only when it is read again.
   void read_into(PageId id, Position at, bool registered, MutableBytes body);
 
-  void prefetch(PageId first, uint32_t count) const { versions_.main().prefetch(first, count, page_bytes_); }
+  void prefetch(PageId first, uint32_t count) { versions_.main().prefetch(first, count, page_bytes_); }
 
   // While `snapshot` is not 0, versions that it sees stay at hand when newer ones are read.
   void keep_versions_for(Position snapshot);

@@ -44,7 +44,7 @@ class Versions {
   const std::unordered_map<PageId, Position>& carried(Pair horizon);
 
   RetainedReader& retained() { return retained_; }
-  const MainReader& main() const { return main_; }
+  MainReader& main() { return main_; }
 
  private:
   Link newest_entry(PageId id, Position floor);

@@ -1,5 +1,6 @@
 #include "tree/cursor.h"
 
+#include "base/preload.h"
 #include "tree/space.h"
 
 namespace wharf::tree {
@@ -77,6 +78,7 @@ bool Cursor::leave_leaf(Direction direction) {
   const bool was_on_row = std::exchange(valid_, false);
   if (!path_.step_leaf(direction)) return false;
   Step& at = path_.leaf();
+  preload(at.node.body(), pages_->body_bytes());
   if (was_on_row) {
     // Each leaf must take the walk further, or branches that share children could make it endless.
     for (const uint32_t index : {0U, at.node.count() - 1}) {

@@ -92,8 +92,8 @@ Bytes WorkspaceCursor::value() {
 }
 
 void WorkspaceCursor::value_into(ValueSink& sink) {
-  workspace_.copy_into(merged_.buffered() == nullptr ? merged_.stored() : tree::Value{.local = value()},
-                       sink);
+  if (merged_.buffered() != nullptr) return workspace_.copy_into({.local = value()}, sink);
+  workspace_.copy_into(merged_.stored(), sink);
 }
 
 }  // namespace wharf::txn
