@@ -38,3 +38,11 @@ Training-data loaders keep one read transaction and cycle over the same rows for
 here it would fill any disk. So past the first 32 MiB a read transaction keeps a hash table of its copies, and returns
 the same one again. The table stops growing at two million rows (64 MiB), and then keeps what it has, because a cyclic
 scan larger than a table that evicts would never hit. Past that the file grows with each read. That limit remains.
+
+## Pointers that are used too late
+
+After an unrelated change to the engine's allocations, `postmap -s` printed a heap address in place of its first value.
+The value had been read after its transaction's copies were freed. On LMDB that works, since the pointer leads into the
+map and Postfix holds a lock of its own. Here it had passed by luck. LMDB promises nothing of the kind, but a drop-in has
+to run the programs that exist. So each thread keeps the blocks of the last transaction that it ended, if they come to
+1 MiB or less. Keeping them with the environment would let one thread free another's.

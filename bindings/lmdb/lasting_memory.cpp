@@ -1,5 +1,6 @@
 #include "lmdb/lasting_memory.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -8,7 +9,8 @@ namespace wharf::lmdb {
 namespace {
 
 constexpr size_t heap_bytes_max = 32 << 20;
-constexpr size_t heap_block_bytes_min = 16 << 10;
+constexpr size_t heap_block_bytes_min = 1 << 10;  // enough for most transactions
+constexpr size_t lingering_bytes_max = 1 << 20;
 constexpr size_t huge_page_bytes = 2 << 20;
 constexpr size_t mapped_block_bytes_min = 8 * huge_page_bytes;
 
@@ -18,6 +20,22 @@ char* map(void* address, size_t bytes, int flags, int descriptor, off_t offset) 
   void* mapped = mmap(address, bytes, PROT_READ | PROT_WRITE, flags, descriptor, offset);
   if (mapped == MAP_FAILED) refuse(errno, cannot_keep);  // NOLINT(performance-no-int-to-ptr)
   return static_cast<char*>(mapped);
+}
+
+using Blocks = std::vector<std::unique_ptr<char[]>>;
+
+// Not thread_local: a program may end a transaction at exit, after such an object has been destroyed.
+Blocks& lingering_blocks() {
+  static const pthread_key_t key = [] {
+    pthread_key_t created = 0;
+    const int code = pthread_key_create(&created, [](void* blocks) { delete static_cast<Blocks*>(blocks); });
+    if (code != 0) refuse(code, cannot_keep);
+    return created;
+  }();
+  if (void* existing = pthread_getspecific(key)) return *static_cast<Blocks*>(existing);
+  auto blocks = std::make_unique<Blocks>();
+  if (const int code = pthread_setspecific(key, blocks.get())) refuse(code, cannot_keep);
+  return *blocks.release();
 }
 
 }  // namespace
@@ -52,7 +70,11 @@ void LastingMemory::move_to_file(std::span<char> block) {
 }
 
 void LastingMemory::clear() noexcept {
-  free_ = first_;
+  free_ = {};
+  try {
+    if (!heap_.empty() && heap_bytes_ <= lingering_bytes_max) heap_.swap(lingering_blocks());
+  } catch (...) {  // NOLINT(bugprone-empty-catch): then they last only as long as LMDB promises
+  }
   heap_.clear();
   for (const std::span<char> block : mapped_) munmap(block.data(), block.size());
   mapped_.clear();

@@ -26,11 +26,13 @@ class LastingMemory {
 
   char* allocate(size_t bytes) {
     bytes = (bytes + alignment - 1) & ~(alignment - 1);
-    if (bytes > free_.size()) start_block(bytes);
+    if (bytes > free_.size() || free_.data() == nullptr) start_block(bytes);
     return std::exchange(free_, free_.subspan(bytes)).data();
   }
 
   bool outgrew_heap() const { return !mapped_.empty(); }
+  // A small amount stays readable until this thread next clears any, since Postfix copies a value only after
+  // it has ended the transaction.
   void clear() noexcept;
 
  private:
@@ -38,8 +40,7 @@ class LastingMemory {
   void move_to_file(std::span<char> block);
 
   const std::filesystem::path& folder_;
-  alignas(alignment) char first_[1024];  // enough for most transactions
-  std::span<char> free_ = first_;
+  std::span<char> free_;
   std::vector<std::unique_ptr<char[]>> heap_;
   size_t heap_bytes_ = 0;
   std::vector<std::span<char>> mapped_;

@@ -122,6 +122,23 @@ TEST_F(DropIn, EveryPointerOutlastsAScanLargerThanMemory) {
   mdb_txn_abort(reader);
 }
 
+// Postfix does this, which works on LMDB for as long as nobody writes.
+TEST_F(DropIn, AValueCanBeCopiedJustAfterItsTransactionEnds) {
+  for (const size_t bytes : {40, 5000}) {
+    const std::string value(bytes, 'v');
+    MDB_txn* txn = begin();
+    put(txn, "key", value);
+    ASSERT_EQ(mdb_txn_commit(txn), 0);
+
+    txn = begin(MDB_RDONLY);
+    const std::string_view returned = get(txn, "key");
+    mdb_txn_abort(txn);
+    std::vector<std::string> reusing_free_memory;
+    for (size_t size = 16; size < 20'000; size += 16) reusing_free_memory.emplace_back(size, 'x');
+    EXPECT_TRUE(returned == value) << bytes;
+  }
+}
+
 TEST_F(DropIn, ALongTransactionDoesNotCopyTheSameRowsForever) {
   load(3000);
   MDB_txn* reader = begin(MDB_RDONLY);
