@@ -27,11 +27,19 @@ bool Appender::reset_unlogged() const {
   return region_->horizon.key() > region_->logged_horizon.load() && !planted("reset_not_logged");
 }
 
+// If commits filled a generation that came out of the reserve, each carried page could need another.
+bool Appender::takes_commits(Generation generation) {
+  if (generation == open_to_commits_ || planted("commits_use_the_reserve")) return true;
+  if (!log_.segments().has_room_for_commits()) return false;
+  open_to_commits_ = generation;
+  return true;
+}
+
 bool Appender::try_stage(const Head& head, const RecordEncoder& encode) {
   const std::optional<StagedAt> staged = staging_.find_room(sizeof(RecordHeader));
   if (!staged) return false;
   encode_at(head, *staged, encode);
-  if (!has_room(head, *staged) || reset_unlogged()) return false;
+  if (!has_room(head, *staged) || reset_unlogged() || !takes_commits(generation_of(head.end()))) return false;
   stage(head, RecordKind::commit, head.end(), *staged);
   return true;
 }
@@ -42,6 +50,7 @@ Appender::Outcome Appender::try_append(Head& head, RecordKind kind, Room room, c
       const Outcome outcome = try_open_generation(head, room);
       if (outcome != Outcome::ordered) return outcome;
     }
+    if (room == Room::for_commits && !takes_commits(generation_of(head.end()))) return Outcome::log_full;
     const std::optional<StagedAt> staged = staging_.find_room(bytes);
     if (!staged) return Outcome::staging_full;
 

@@ -48,6 +48,7 @@ class Appender {
   void encode_at(const Head& head, StagedAt staged, const RecordEncoder& encode);
   bool has_room(const Head& head, StagedAt staged);
   bool reset_unlogged() const;
+  bool takes_commits(Generation generation);
   void stage(const Head& head, RecordKind kind, Position position, StagedAt staged);
   Outcome order(Head& head, RecordKind kind, Position position, StagedAt staged);
   bool fits(Position position, size_t bytes) const;
@@ -57,6 +58,7 @@ class Appender {
   Staging staging_;
   Flusher flusher_;
   Buffer record_;
+  Generation open_to_commits_ = 0;
   StagedAt staged_ = 0;  // where record_ was last staged
 };
 

@@ -1,5 +1,7 @@
 #include "log/log.h"
 
+#include <algorithm>
+
 #include "base/fail.h"
 #include "base/hooks.h"
 
@@ -86,31 +88,38 @@ Entry Log::read_entry(const Link& link, Buffer& buffer) const {
   fail_damaged(link.position);
 }
 
-// Goes backwards through the generations, since each opening says where the one before it ended.
-void Log::scan(Position begin, Position end, const std::function<void(ByteSpan)>& visit) const {
-  Buffer buffer;
+// Goes backwards through the generations, since each opening says where the one before it ended. An opening
+// may be below the horizon, but its segment is kept while any of it is above.
+std::vector<Span> Log::spans(Position begin, Position end) const {
+  std::vector<Span> spans;
   while (end > begin) {
     const Position start = start_of(generation_of(end));
-    // The part before `begin` may be below the horizon, but the segment is kept while any of it is above.
     const std::optional<uint32_t> segment = segments_.find(generation_of(end));
-    buffer.clear();
-    const MutableBytes bytes = buffer.extend(offset_of(end) + 1);
-    if (segment) {
-      const uint32_t first = offset_of(std::max(begin, start));
-      if (first != 0) file_.read(segments_.file_offset(*segment), bytes.first(opening_record_bytes));
-      file_.read(segments_.file_offset(*segment) + first, bytes.subspan(first));
-    }
+    std::optional<SegmentHeader> header;
+    if (segment) header = read_segment_header(file_, *segment, region_.header().segment_bytes);
     if (begin < region_->horizon.key()) throw Overtaken{};
-    if (!segment || bytes.size() <= opening_record_bytes) fail_damaged(start);
+    if (!header || header->record.position != start) fail_damaged(start);
+    spans.push_back({std::max(begin, start), end, header->segment, header->opening.salt});
+    end = header->record.previous_end;
+  }
+  std::ranges::reverse(spans);
+  return spans;
+}
 
-    const uint64_t salt = load<Opening>(&bytes[sizeof(RecordHeader)]).salt;
-    for (Position at = std::max(begin, start); at < end;) {
-      const std::optional<RecordHeader> record = parse_record(bytes.subspan(offset_of(at)), at, salt);
+void Log::scan(std::span<const Span> spans, const std::function<void(ByteSpan)>& visit) const {
+  Buffer buffer;
+  for (const Span& span : spans) {
+    buffer.clear();
+    const MutableBytes bytes = buffer.extend(span.end - span.begin + 1);
+    const size_t read = file_.read(segments_.file_offset(span.segment) + offset_of(span.begin), bytes);
+    std::ranges::fill(bytes.subspan(read), 0);
+    if (span.begin < region_->horizon.key()) throw Overtaken{};
+    for (Position at = span.begin; at < span.end;) {
+      const std::optional<RecordHeader> record = parse_record(bytes.subspan(at - span.begin), at, span.salt);
       if (!record) fail_damaged(at);
-      visit(bytes.subspan(offset_of(at), record->bytes));
+      visit(bytes.subspan(at - span.begin, record->bytes));
       at = record->end();
     }
-    end = load<RecordHeader>(bytes.data()).previous_end;
   }
 }
 

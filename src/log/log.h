@@ -37,6 +37,14 @@ struct Entry {
   }
 };
 
+// Consecutive records of one generation.
+struct Span {
+  Position begin;
+  Position end;
+  uint32_t segment;
+  uint64_t salt;
+};
+
 // Thread-safe.
 class Log {
  public:
@@ -52,8 +60,10 @@ class Log {
   // Appends a copy of the entry to `buffer`.
   Entry read_entry(const Link& link, Buffer& buffer) const;
 
-  // Calls `visit(record)` for each record from `begin` to `end`, which is durable.
-  void scan(Position begin, Position end, const std::function<void(ByteSpan)>& visit) const;
+  // The records from `begin` to `end`, which is durable, oldest first.
+  std::vector<Span> spans(Position begin, Position end) const;
+  // Calls `visit(record)` for each of their records.
+  void scan(std::span<const Span> spans, const std::function<void(ByteSpan)>& visit) const;
 
   // Roughly the bytes of log between two positions.
   uint64_t distance(Position begin, Position end) const;

@@ -13,6 +13,20 @@ std::optional<RecordHeader> parse_record(ByteSpan bytes, Position position, uint
   return header;
 }
 
+std::optional<SegmentHeader> read_segment_header(const platform::File& file, uint32_t segment,
+                                                 uint32_t segment_bytes) {
+  std::array<char, opening_record_bytes + 1> bytes{};
+  file.read(uint64_t{segment} * segment_bytes, bytes);
+  const SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
+                             load<Opening>(&bytes[sizeof(RecordHeader)])};
+  const bool intact =
+      header.record.kind == RecordKind::opening && header.record.bytes == opening_record_bytes &&
+      header.record.previous_end < header.record.position &&
+      std::has_single_bit(header.opening.index_buckets) && header.opening.index_buckets <= UINT32_MAX &&
+      parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt);
+  return intact ? std::optional(header) : std::nullopt;
+}
+
 bool is_well_formed(ByteSpan record) {
   const auto header = load<RecordHeader>(record.data());
   if (header.kind != RecordKind::commit && header.kind != RecordKind::carry_list) return true;

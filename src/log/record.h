@@ -69,6 +69,15 @@ inline bool is_sealed(ByteSpan bytes, uint64_t seed) {
 // The header of the intact record that `bytes` start with, if they do and it was written for `position`.
 std::optional<RecordHeader> parse_record(ByteSpan bytes, Position position, uint64_t salt);
 
+struct SegmentHeader {
+  uint32_t segment;
+  RecordHeader record;
+  Opening opening;
+};
+
+std::optional<SegmentHeader> read_segment_header(const platform::File& file, uint32_t segment,
+                                                 uint32_t segment_bytes);
+
 // Calls `visit(offset in the record, header)` for each entry of an intact record.
 template <class Visit>
 void for_each_entry(ByteSpan record, Visit visit) {

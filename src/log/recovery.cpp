@@ -156,6 +156,7 @@ void Recovery::publish() const {
   }
   // An interrupted checkpoint may have written pages as new as any durable position.
   region_->target.store(end_);
+  region_->origin.store(region_->horizon.key());
   region_->durable.store(end_);
   region_->indexed.store(end_);
   region_->head.raise({end_, 0});
@@ -170,20 +171,6 @@ void Recovery::publish() const {
 }
 
 }  // namespace
-
-std::optional<SegmentHeader> read_segment_header(const platform::File& file, uint32_t segment,
-                                                 uint32_t segment_bytes) {
-  std::array<char, opening_record_bytes + 1> bytes{};
-  file.read(uint64_t{segment} * segment_bytes, bytes);
-  const SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
-                             load<Opening>(&bytes[sizeof(RecordHeader)])};
-  const bool intact =
-      header.record.kind == RecordKind::opening && header.record.bytes == opening_record_bytes &&
-      header.record.previous_end < header.record.position &&
-      std::has_single_bit(header.opening.index_buckets) && header.opening.index_buckets <= UINT32_MAX &&
-      parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt);
-  return intact ? std::optional(header) : std::nullopt;
-}
 
 LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_bytes, uint64_t database_id, Position floor)
     : highest_generation(generation_of(floor)), horizon{floor, 0} {

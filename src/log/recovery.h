@@ -12,15 +12,6 @@
 
 namespace wharf {
 
-struct SegmentHeader {
-  uint32_t segment;
-  RecordHeader record;
-  Opening opening;
-};
-
-std::optional<SegmentHeader> read_segment_header(const platform::File& file, uint32_t segment,
-                                                 uint32_t segment_bytes);
-
 // What the segment headers of a log file say.
 struct LogSurvey {
   LogSurvey(const platform::File& file, uint32_t segment_bytes, uint64_t database_id, Position floor);

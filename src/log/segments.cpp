@@ -45,15 +45,21 @@ uint32_t Segments::count_in_use() const {
   return in_use;
 }
 
+uint32_t Segments::count_for_commits() const {
+  const uint32_t cap = region_.header().segments_cap;
+  return cap - std::max(reserve_segments_min, cap / reserve_share);
+}
+
+bool Segments::has_room_for_commits() const {
+  return count_in_use() <= count_for_commits();
+}
+
 bool Segments::assign(Generation generation, Room room) const {
   AtomicPair& entry = region_->segment_of[generation % segments_max];
   const size_t wanted = room == Room::for_commits ? 2 : 1;
   while (entry.key() < generation) {
     const Generation free_below = region_->reusable_below.load();
-    const uint32_t in_use = count_in_use();
-    const uint32_t cap = region_.header().segments_cap;
-    if (room == Room::for_commits && in_use + std::max(reserve_segments_min, cap / reserve_share) >= cap)
-      return false;
+    if (room == Room::for_commits && count_in_use() >= count_for_commits()) return false;
     if (entry.key() >= free_below) return entry.key() >= generation;  // the table has come full circle
     const std::vector<uint32_t> free = pool_.free_blocks(free_below);
     if (free.size() < wanted) {

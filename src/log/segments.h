@@ -19,6 +19,8 @@ class Segments {
 
   // Makes sure that `generation` has a segment. False if that would pass the cap. Throws Errc::no_space.
   bool assign(Generation generation, Room room) const;
+  // False while the log is past what commits may use, as it is when it has had to draw on the reserve.
+  bool has_room_for_commits() const;
   void adopt(Generation generation, uint32_t segment) const;  // for recovery
 
   // Lets segments below a durable horizon be reused.
@@ -31,6 +33,7 @@ class Segments {
   friend class SegmentFiller;
   void allocate(uint32_t segment) const;
   uint32_t count_in_use() const;
+  uint32_t count_for_commits() const;
 
   const Region& region_;
   const platform::File& file_;

@@ -31,7 +31,8 @@ struct Commit {
 std::optional<std::vector<Commit>> commits_between(const Pager& pager, Position begin, Position end) {
   std::vector<Commit> commits;
   try {
-    pager.session().log().scan(begin, end, [&](ByteSpan record) {
+    const Log& log = pager.session().log();
+    log.scan(log.spans(begin, end), [&](ByteSpan record) {
       const auto header = load<RecordHeader>(record.data());
       if (header.kind != RecordKind::commit) return;
       std::vector<PageId>& pages = commits.emplace_back(Commit{header.end()}).pages;

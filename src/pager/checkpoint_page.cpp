@@ -15,13 +15,13 @@ void link_older(MutableBytes page, RetainedAt older) {
 PageCheckpointer::PageCheckpointer(const Session& session, RetainedWriter& retained)
     : versions_(session), retained_(retained), base_(session.page_bytes()), trial_(session.page_bytes()) {}
 
-void PageCheckpointer::build(Link newest, Pair horizon, Position target, MutableBytes image) {
-  const PageId id = newest.page;
+void PageCheckpointer::build(PageId id, Pair horizon, Position target, MutableBytes image) {
   if (id == checkpoint_page) {
     std::ranges::fill(image, 0);
     stamp_page(image, id, target);
     return;
   }
+  const Link newest = versions_.newest_entry(id, horizon.key);
   versions_.find_chain(newest, horizon.key, target);
   if (retained_.snapshots().empty()) {
     if (versions_.needs_base()) versions_.read_base(id, horizon, image);
@@ -33,7 +33,7 @@ void PageCheckpointer::build(Link newest, Pair horizon, Position target, Mutable
   versions_.apply_chain(id, image);
   // A base with the final stamp was carried, or written by another checkpointer, who did the retaining.
   const PageHeader base = header_of(base_);
-  link_older(image, base.stamp == header_of(image).stamp ? base.older : retain(newest, horizon, image));
+  link_older(image, base.stamp == header_of(image).stamp ? base.older : retain(id, newest, horizon, image));
 }
 
 // The link is outside the checksum, so make sure that it belongs with the stamp beside it. A write moves
@@ -53,8 +53,7 @@ PageCheckpointer::Kept& PageCheckpointer::next_kept(ByteSpan page) {
   return kept;
 }
 
-RetainedAt PageCheckpointer::retain(Link newest, Pair horizon, ByteSpan image) {
-  const PageId id = newest.page;
+RetainedAt PageCheckpointer::retain(PageId id, Link newest, Pair horizon, ByteSpan image) {
   const bool base_intact = is_intact(base_, id);
   kept_count_ = 0;
   ByteSpan newer = image;

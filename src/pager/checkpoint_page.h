@@ -12,10 +12,9 @@ class PageCheckpointer {
  public:
   PageCheckpointer(const Session& session, RetainedWriter& retained);
 
-  // `newest` is the page's last entry before `target`, or has position 0 if the page is only carried.
   // The result is not verified: a damaged page stays damaged, is reported to whoever reads it, and does
   // not stop the log from resetting.
-  void build(Link newest, Pair horizon, Position target, MutableBytes image);
+  void build(PageId id, Pair horizon, Position target, MutableBytes image);
 
   Versions& versions() { return versions_; }
 
@@ -27,7 +26,7 @@ class PageCheckpointer {
   };
 
   void read_steady_base(PageId id, Pair horizon);
-  RetainedAt retain(Link newest, Pair horizon, ByteSpan image);
+  RetainedAt retain(PageId id, Link newest, Pair horizon, ByteSpan image);
   RetainedAt link_to_retained(PageId id, Position snapshot, ByteSpan newer);
   Kept& next_kept(ByteSpan page);
 

@@ -8,29 +8,20 @@ namespace {
 
 using platform::Nanos;
 
-constexpr Nanos tick = platform::millisecond;
-constexpr Nanos urgent_patience = 4 * platform::millisecond;
+constexpr Nanos urgent_patience = 20 * platform::millisecond;
 constexpr uint32_t sync_doublings = 3;  // a long sync is not a pause
-constexpr size_t batch_pages_min = 4;
-constexpr size_t batch_pages_max = 128;
 constexpr uint32_t run_pages_max = 16;
-constexpr size_t pages_per_sync = 16'384;
-constexpr uint64_t easy_flush_ns = 400 * platform::microsecond;
-constexpr uint64_t stretch_max = 4;
-constexpr double catch_up_factor = 1.5;
+constexpr size_t pages_per_sync = 4096;
+constexpr size_t pages_per_snapshot_scan = 256;
 
 }  // namespace
-
-uint64_t checkpoint_interval(const Region& region) {
-  return std::max(region.header().checkpoint_bytes, region->stretched_checkpoint_bytes.get());
-}
 
 bool checkpoint_due(const Log& log) {
   const Region& region = log.region();
   const Position horizon = region->horizon.key();
   return region->target.load() > horizon ||
          log.distance(std::max(horizon, start_of(region.header().first_generation)),
-                      region->durable.load()) >= checkpoint_interval(region);
+                      region->durable.load()) >= region.header().checkpoint_bytes;
 }
 
 Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender& appender)
@@ -41,7 +32,8 @@ Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender
       main_file_(session.open_main_writer()),
       turn_(region_->checkpoint_turn, slot.index()),
       retained_(region_, session.retained_file(), slot_),
-      builder_(session, retained_) {}
+      builder_(session, retained_),
+      pacer_(session.log()) {}
 
 Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
   if (target_ != 0 && region_->horizon.key() != horizon_.key) abandon();
@@ -62,14 +54,15 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
       abandon();
       return {Step::idle};
     }
-    const size_t batch = pace == Pace::urgent ? batch_pages_max : pages_owed();
-    copy_batch(std::min(batch, pages_.size() - done_), deadline);
-    if (done_ == pages_.size()) {
+    skip_synced_pages();
+    const size_t count = pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch();
+    const Nanos waited = write_back(copy_batch(std::min(count, band_.pages.size() - done_), deadline));
+    if (done_ == band_.pages.size()) {
       finish(deadline);
     } else if (done_ - synced_ >= pages_per_sync || sometimes("checkpoint.early_sync")) {
       sync_main();
     }
-    return {Step::working, batch == batch_pages_max ? 0 : tick};
+    return {Step::working, pacer_.rest_after(waited)};
   } catch (const Overtaken&) {
     reached("checkpoint.finished_by_another");
     abandon();
@@ -82,8 +75,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
 
 void Checkpointer::abandon() noexcept {
   target_ = 0;
-  pages_ = {};
-  pages_.shrink_to_fit();
+  band_ = {};
   retained_.end();
   turn_.release();
 }
@@ -91,9 +83,13 @@ void Checkpointer::abandon() noexcept {
 bool Checkpointer::begin() {
   horizon_ = region_->horizon.load();
   const Position durable = planted("target_not_durable") ? region_->indexed.load() : region_->durable.load();
-  region_->target.compare_exchange(horizon_.key, durable);
+  if (region_->target.load() == horizon_.key) {
+    region_->origin.raise(horizon_.key);
+    region_->target.compare_exchange(horizon_.key, durable);
+  }
   if (planted("target_moves")) region_->target.raise(durable);
   target_ = region_->target.load();
+  const Position origin = region_->origin.load();
   if (region_->horizon.key() != horizon_.key) throw Overtaken{};
   if (target_ == horizon_.key) return false;
 
@@ -109,64 +105,40 @@ bool Checkpointer::begin() {
       });
   carried_.clear();
   writing_back_ = {};
-  list_pages();
-  paced_to_ = region_->durable.load();
-  pages_due_ = 0;
-  flushes_at_start_ = region_->counters.flushes.get();
-  flush_ns_at_start_ = region_->counters.flush_ns.get();
-
-  const Pair progress = region_->checkpoint_progress.load();
-  done_ = synced_ = progress.key == target_ ? progress.value : 0;
-  if (done_ != 0) reached("checkpoint.resumed");
+  list_pages(origin);
+  done_ = synced_ = 0;
+  pacer_.begin_band(band_.pages.size(), session_.log().distance(horizon_.key, band_.end));
   return true;
 }
 
-void Checkpointer::list_pages() {
-  pages_.push_back({.page = checkpoint_page});
-  for (const auto& [id, position] : builder_.versions().carried(horizon_)) pages_.push_back({.page = id});
-  size_t records = 0;
-  session_.log().scan(horizon_.key, target_, [&](ByteSpan record) {
-    if (++records % 1024 == 0) turn_.renew();
-    const auto header = load<RecordHeader>(record.data());
-    if (header.kind != RecordKind::commit) return;
-    for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
-      pages_.push_back({header.position + offset, 0, entry.page()});
-    });
-  });
+void Checkpointer::list_pages(Position origin) {
+  band_ = find_band(session_.log(), origin, horizon_.key, target_, [this] { turn_.renew(); });
+  std::vector<PageId>& pages = band_.pages;
+  pages.push_back(checkpoint_page);
+  for (const auto& [id, position] : builder_.versions().carried(horizon_)) pages.push_back(id);
   turn_.renew(sync_doublings);
-  std::ranges::sort(pages_, {}, [](const Link& link) { return std::pair(link.page, ~link.position); });
-  const auto same_page = [](const Link& one, const Link& other) { return one.page == other.page; };
-  pages_.erase(std::unique(pages_.begin(), pages_.end(), same_page), pages_.end());
+  std::ranges::sort(pages);
+  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
 }
 
-// Aims to finish a little before the log has grown enough for the next checkpoint. Lost time is made up
-// gently, since every flush behind a burst of pages waits for it, unless the log is far behind.
-size_t Checkpointer::pages_owed() {
-  const Log& log = session_.log();
-  const Position durable = region_->durable.load();
-  const auto interval = static_cast<double>(checkpoint_interval(region_));
-  const auto growth = static_cast<double>(log.distance(target_, durable));
-  if (growth > 2 * interval) return batch_pages_max;
-
-  const auto left = static_cast<double>(pages_.size() - done_);
-  const double fastest = catch_up_factor * static_cast<double>(pages_.size()) / interval;
-  const double pages_per_byte = std::min(left / std::max(0.95 * interval - growth, 1.0), fastest);
-  pages_due_ +=
-      pages_per_byte * static_cast<double>(log.distance(std::exchange(paced_to_, durable), durable));
-  const size_t batch = std::clamp(static_cast<size_t>(pages_due_), batch_pages_min, batch_pages_max);
-  pages_due_ = std::clamp(pages_due_ - static_cast<double>(batch), 0.0, 1.0 * batch_pages_max);
-  return batch;
+// Another checkpointer may have got further with this band, before us or while we were displaced.
+void Checkpointer::skip_synced_pages() {
+  const Pair progress = region_->checkpoint_progress.load();
+  if (progress.key != horizon_.key || progress.value <= band_.pages[done_]) return;
+  reached("checkpoint.resumed");
+  done_ = synced_ = std::ranges::lower_bound(band_.pages, progress.value) - band_.pages.begin();
 }
 
 bool Checkpointer::blocked(PageId id) const {
   return std::ranges::any_of(announced_, [&](const PageRun& run) { return id - run.first < run.count; });
 }
 
-void Checkpointer::copy_batch(size_t count, const Deadline& deadline) {
-  if (count == 0) return;
+// Returns the stretch of the file that it wrote in.
+Checkpointer::PageRun Checkpointer::copy_batch(size_t count, const Deadline& deadline) {
+  if (count == 0) return {};
   const size_t page_bytes = session_.page_bytes();
-  const std::span<const Link> batch = std::span(pages_).subspan(done_, count);
-  if (!retained_.snapshots().empty() && (done_ ^ (done_ + count)) >= 256) retained_.refresh();
+  const std::span<const PageId> batch = std::span(band_.pages).subspan(done_, count);
+  if (!retained_.snapshots().empty() && (done_ ^ (done_ + count)) >= pages_per_snapshot_scan) retained_.refresh();
   images_.clear();
   const MutableBytes images = images_.extend(count * page_bytes);
   for (size_t index = 0; index < count; ++index) {
@@ -176,12 +148,12 @@ void Checkpointer::copy_batch(size_t count, const Deadline& deadline) {
   turn_.renew();
 
   for (size_t index = 0; index < count;) {
-    PageRun run{batch[index].page, 1};
+    PageRun run{batch[index], 1};
     if (blocked(run.first)) {
       carry(run.first, images.subspan(index * page_bytes, page_bytes), deadline);
     } else {
       while (run.count < run_pages_max && index + run.count < count &&
-             batch[index + run.count].page == run.first + run.count && !blocked(run.first + run.count)) {
+             batch[index + run.count] == run.first + run.count && !blocked(run.first + run.count)) {
         ++run.count;
       }
       write_run(run, images.subspan(index * page_bytes, run.count * page_bytes));
@@ -189,7 +161,7 @@ void Checkpointer::copy_batch(size_t count, const Deadline& deadline) {
     index += run.count;
   }
   done_ += count;
-  write_back({batch.front().page, batch.back().page - batch.front().page + 1});
+  return {batch.front(), batch.back() - batch.front() + 1};
 }
 
 void Checkpointer::write_run(PageRun run, ByteSpan images) {
@@ -200,20 +172,29 @@ void Checkpointer::write_run(PageRun run, ByteSpan images) {
   main_file_.write(uint64_t{run.first} * session_.page_bytes(), images);
 }
 
-// Keeps at most two batches in flight, so that a flush of the log never queues behind many pages. It waits
-// through another description, which leaves any failure for our sync to report.
-void Checkpointer::write_back(PageRun batch) {
+// Starts a batch on its way once the last one has arrived, and returns how long that took. It waits through
+// another description, which leaves any failure for our sync to report.
+Nanos Checkpointer::write_back(PageRun batch) {
   const uint64_t page_bytes = session_.page_bytes();
-  main_file_.start_write_back(batch.first * page_bytes, batch.count * page_bytes);
   const PageRun earlier = std::exchange(writing_back_, batch);
+  const Nanos start = platform::now();
   if (earlier.count != 0)
     session_.main_file().await_write_back(earlier.first * page_bytes, earlier.count * page_bytes);
+  const Nanos waited = platform::now() - start;
+  if (batch.count != 0) main_file_.start_write_back(batch.first * page_bytes, batch.count * page_bytes);
+  return waited;
 }
 
 void Checkpointer::carry(PageId id, ByteSpan image, const Deadline& deadline) {
   reached("checkpoint.carried");
   if (carried_.empty()) sync_main();  // the last point at which a successor can resume
   if (planted("skipped_page_not_carried")) return;
+  const auto& earlier = builder_.versions().carried(horizon_);
+  if (const auto found = earlier.find(id); found != earlier.end() && found->second >= target_) {
+    reached("checkpoint.carried_for_this_target");
+    carried_.push_back({found->second, 0, id});
+    return;
+  }
   carried_.push_back({append_entry(RecordKind::carry, id, image, deadline), 0, id});
   region_->counters.carried_pages.add();
   turn_.renew();
@@ -234,24 +215,13 @@ void Checkpointer::sync_main() {
   turn_.renew(sync_doublings);
   if (!planted("skip_main_sync")) main_file_.sync();
   synced_ = done_;
-  if (!carried_.empty()) return;
+  if (!carried_.empty() || done_ == 0) return;
+  const Pair progress{horizon_.key, band_.pages[done_ - 1] + 1};
   for (Pair seen = region_->checkpoint_progress.load();
-       std::pair(seen.key, seen.value) < std::pair(target_, synced_);
+       std::pair(seen.key, seen.value) < std::pair(progress.key, progress.value);
        seen = region_->checkpoint_progress.load()) {
-    region_->checkpoint_progress.compare_exchange(seen, {target_, synced_});
+    region_->checkpoint_progress.compare_exchange(seen, progress);
   }
-}
-
-// Slow flushes mean that the disk is struggling. A longer interval gives it fewer pages for each commit,
-// since more of the changes fall on pages that have changed already.
-void Checkpointer::choose_next_interval() {
-  const SessionHeader& header = region_.header();
-  const uint64_t flushes = std::max<uint64_t>(region_->counters.flushes.get() - flushes_at_start_, 1);
-  const uint64_t mean_ns = (region_->counters.flush_ns.get() - flush_ns_at_start_) / flushes;
-  const uint64_t wanted =
-      header.checkpoint_bytes * std::min(mean_ns, stretch_max * easy_flush_ns) / easy_flush_ns;
-  region_->stretched_checkpoint_bytes.set(
-      std::min(wanted, uint64_t{header.segments_cap} * header.segment_bytes / 3));
 }
 
 void Checkpointer::finish(const Deadline& deadline) {
@@ -263,12 +233,11 @@ void Checkpointer::finish(const Deadline& deadline) {
     if (!planted("carry_not_durable")) appender_.await_durable(carry_list + 1, deadline);
   }
   reached("checkpoint.before_reset");
-  if (region_->horizon.raise({target_, carry_list})) {
-    choose_next_interval();
+  if (region_->horizon.raise({band_.end, carry_list})) {
     region_->counters.log_resets.add();
-    region_->counters.checkpointed_pages.add(pages_.size());
+    region_->counters.checkpointed_pages.add(band_.pages.size());
   }
-  if (planted("reuse_before_horizon_logged")) session_.log().segments().release_below(target_);
+  if (planted("reuse_before_horizon_logged")) session_.log().segments().release_below(band_.end);
   abandon();
 }
 

@@ -1,21 +1,21 @@
 // Copies the log's pages into the main file, a small batch at a time, and then resets the log.
 //
-//  1. Fix the target: the durable position. All checkpointers of one horizon share it, so they write the
-//     same images, and any of them may finish.
+//  1. Fix the target: the durable position. It stays until the horizon reaches it, so all checkpointers
+//     write the same images, and any of them may finish.
 //  2. Note the open snapshots before the target, and the pages announced for an earlier one.
-//  3. For each changed page, in file order: retain what those snapshots see; announce the page, recheck
-//     the horizon, write it. Such an announced page is not written, since its announcer may be
-//     paused just before writing an older image. Its image is carried in the log instead.
-//  4. Sync the main file and the carried images, and raise the horizon. That is the reset. The next segment
-//     header makes it durable, and only then are the segments below it reused.
+//  3. For each page of the next band (checkpoint_band.h), in file order: retain what those snapshots see;
+//     announce the page, recheck the horizon, write it. A page noted in step 2 is not written, since its
+//     announcer may be paused just before writing an older image. Its image is carried in the log instead.
+//  4. Sync the main file and the carried images, and raise the horizon past the band. That is the reset.
+//     The next segment header makes it durable, and only then are the segments below it reused.
 #pragma once
 
 #include "log/appender.h"
+#include "pager/checkpoint_band.h"
+#include "pager/checkpoint_pacer.h"
 #include "pager/checkpoint_page.h"
 
 namespace wharf {
-
-uint64_t checkpoint_interval(const Region& region);  // in bytes of log
 
 // Whether a checkpoint is unfinished, or the log has grown enough for one.
 bool checkpoint_due(const Log& log);
@@ -45,16 +45,15 @@ class Checkpointer {
   };
 
   bool begin();
-  void list_pages();
-  size_t pages_owed();
-  void copy_batch(size_t count, const Deadline& deadline);
+  void list_pages(Position origin);
+  void skip_synced_pages();
+  PageRun copy_batch(size_t count, const Deadline& deadline);
   bool blocked(PageId id) const;
   void write_run(PageRun run, ByteSpan images);
-  void write_back(PageRun batch);
+  platform::Nanos write_back(PageRun batch);
   void carry(PageId id, ByteSpan image, const Deadline& deadline);
   Position append_entry(RecordKind kind, PageId id, ByteSpan payload, const Deadline& deadline);
   void sync_main();
-  void choose_next_interval();
   void finish(const Deadline& deadline);
 
   const Session& session_;
@@ -65,18 +64,15 @@ class Checkpointer {
   Lease turn_;
   RetainedWriter retained_;
   PageCheckpointer builder_;
+  CheckpointPacer pacer_;
   Buffer images_;
 
-  // The checkpoint in progress, if target_ is not 0.
+  // The band in progress, if target_ is not 0.
   Pair horizon_;
   Position target_ = 0;
-  std::vector<Link> pages_;  // each page's last entry before the target, in page order
+  Band band_;  // with the carried pages too, all in order
   size_t done_ = 0;
   size_t synced_ = 0;
-  Position paced_to_ = 0;  // the log's growth up to here is accounted for in pages_due_
-  double pages_due_ = 0;
-  uint64_t flushes_at_start_ = 0;
-  uint64_t flush_ns_at_start_ = 0;
   std::vector<PageRun> announced_;
   std::vector<Link> carried_;
   PageRun writing_back_;

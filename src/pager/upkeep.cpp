@@ -67,7 +67,7 @@ void Upkeep::nudge_if_needed(Lease& watch) noexcept {
 
 void Upkeep::throttle(uint64_t record_bytes) const {
   const uint64_t cap = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes;
-  const uint64_t unthrottled = cap / 3 * 2;  // two of the longest checkpoint intervals
+  const uint64_t unthrottled = unthrottled_backlog_bytes(region_);
   const uint64_t backlog = session_.log().distance(region_->horizon.key(), region_->durable.load());
   if (backlog <= unthrottled) return;
   reached("commit.throttled");
@@ -119,8 +119,9 @@ bool Upkeep::trim_step(Tools& tools, bool log_too) {
     return false;
   }
   const SessionHeader& header = region_.header();
-  const uint32_t working_set =
-      std::min<uint64_t>(4 * checkpoint_interval(region_) / header.segment_bytes + 4, header.segments_cap);
+  const uint64_t backlog = session_.log().distance(region_->horizon.key(), region_->durable.load());
+  const uint32_t working_set = std::min<uint64_t>(
+      std::max(4 * header.checkpoint_bytes, 2 * backlog) / header.segment_bytes + 4, header.segments_cap);
   const bool over_cap = region_->segment_count.load() > header.segments_cap;
   if (trim_retained(region_, session_.retained_file(), *tools.spare_slot, extents_kept)) return true;
   tools.trim_turn.release();
@@ -131,7 +132,10 @@ bool Upkeep::trim_step(Tools& tools, bool log_too) {
 }
 
 void Upkeep::checkpoint(const Deadline& deadline) {
-  const Position wanted = region_->head.key();
+  raise_horizon(region_->head.key(), deadline);
+}
+
+void Upkeep::raise_horizon(Position wanted, const Deadline& deadline) {
   while (region_->horizon.key() < wanted) {
     std::unique_lock lock(mutex_);
     tools().appender.await_durable(wanted, deadline);
@@ -158,7 +162,8 @@ bool Upkeep::release_segments(const Deadline& deadline) {
 void Upkeep::make_room(const Deadline& deadline) {
   reached("commit.log_full");
   if (release_segments(deadline)) return;
-  checkpoint(deadline);
+  const Position horizon = region_->horizon.key();
+  raise_horizon(std::min(horizon + 1, region_->head.key()), deadline);  // one band
   release_segments(deadline);
 }
 

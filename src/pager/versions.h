@@ -34,6 +34,7 @@ class Versions {
 
   // The rest may throw Overtaken, and their results hold only if the horizon has not moved meanwhile.
 
+  Link newest_entry(PageId id, Position floor);  // below `floor` if it has none since
   // Finds the entries in [floor, at), back to the newest whole one, starting from the page's `newest`.
   void find_chain(Link newest, Position floor, Position at);
   bool needs_base() const { return chain_.empty() || !chain_.back().header.whole(); }
@@ -47,7 +48,6 @@ class Versions {
   MainReader& main() { return main_; }
 
  private:
-  Link newest_entry(PageId id, Position floor);
   bool read_carried(PageId id, Pair horizon, MutableBytes page);
   bool try_read(PageId id, Position at, Pair horizon, MutableBytes page, bool quickly = false);
   bool try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page);

@@ -4,7 +4,7 @@
 // Each field changes in one atomic step, so a death or a pause between any two steps leaves nothing to
 // repair. Positions only grow, and always
 //
-//   horizon <= target <= durable <= indexed <= head
+//   origin <= horizon <= target <= durable <= indexed <= head
 #pragma once
 
 #include <array>
@@ -130,6 +130,9 @@ struct SharedState {
   // What the main file is being brought up to. It moves only when the horizon has reached it, so all
   // checkpointers of one horizon write the same images. No new snapshot starts below it.
   Atomic<Position> target;
+  // Where the horizon stood when the target was set; raised just before that. A page with an entry from here
+  // up to the horizon is already as of the target, in the main file or carried.
+  Atomic<Position> origin;
   // Segments of generations below this may be reused: a durable segment header names a horizon past them.
   Atomic<Generation> reusable_below;
   Atomic<Position> logged_horizon;  // the highest that an ordered reset record names
@@ -138,7 +141,6 @@ struct SharedState {
   // log, so the index no longer vouches for what was cached before this.
   Atomic<Position> cut_at;
   // Anyone may raise these. A new block is free, and has no disk space until it is claimed.
-  Counter stretched_checkpoint_bytes;  // replaces the header's when it is larger
   Atomic<uint32_t> segment_count;
   Atomic<uint32_t> extent_count;
   Counter upkeep_wanted;  // nonzero if the log is short of zero-filled segments
@@ -150,7 +152,7 @@ struct SharedState {
 
   alignas(128) LeaseWord checkpoint_turn;
   LeaseWord trim_turn;
-  // A target, and how many of its pages, in order, are written and synced: where a successor resumes.
+  // A horizon, and the page below which its band is written and synced: where a successor resumes.
   AtomicPair checkpoint_progress;
 
   // Numbers the marks in the main file's header; see pager/session.h.
