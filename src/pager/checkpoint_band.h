@@ -1,5 +1,6 @@
-// A checkpoint goes through its log in bands of a few generations, and resets the log after each. So space
-// comes back steadily however long the backlog is.
+// A checkpoint of a long backlog goes through it in bands of a few generations, and resets the log after
+// each, so that commits at the log's cap wait for little. The last band, as a rule the only one, is larger:
+// one pass over the file costs the disk less than several.
 //
 // A page belongs to the band that holds its first entry since the checkpoint's origin, and is written once,
 // as of the target. Its later entries stay above the horizon for a while, and replaying them changes nothing.

@@ -55,7 +55,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
       return {Step::idle};
     }
     skip_synced_pages();
-    const size_t count = pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch();
+    const size_t count = pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch(done_);
     const Nanos waited = write_back(copy_batch(std::min(count, band_.pages.size() - done_), deadline));
     if (done_ == band_.pages.size()) {
       finish(deadline);
@@ -107,7 +107,7 @@ bool Checkpointer::begin() {
   writing_back_ = {};
   list_pages(origin);
   done_ = synced_ = 0;
-  pacer_.begin_band(band_.pages.size(), session_.log().distance(horizon_.key, band_.end));
+  pacer_.begin_band(origin, horizon_.key, target_, band_);
   return true;
 }
 

@@ -67,7 +67,7 @@ void Upkeep::nudge_if_needed(Lease& watch) noexcept {
 
 void Upkeep::throttle(uint64_t record_bytes) const {
   const uint64_t cap = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes;
-  const uint64_t unthrottled = unthrottled_backlog_bytes(region_);
+  const auto unthrottled = static_cast<uint64_t>(unthrottled_share * static_cast<double>(cap));
   const uint64_t backlog = session_.log().distance(region_->horizon.key(), region_->durable.load());
   if (backlog <= unthrottled) return;
   reached("commit.throttled");
