@@ -99,7 +99,7 @@ std::vector<Span> Log::spans(Position begin, Position end) const {
     if (segment) header = read_segment_header(file_, *segment, region_.header().segment_bytes);
     if (begin < region_->horizon.key()) throw Overtaken{};
     if (!header || header->record.position != start) fail_damaged(start);
-    spans.push_back({std::max(begin, start), end, header->segment, header->opening.salt});
+    if (end != start) spans.push_back({std::max(begin, start), end, header->segment, header->opening.salt});
     end = header->record.previous_end;
   }
   std::ranges::reverse(spans);
@@ -121,6 +121,14 @@ void Log::scan(std::span<const Span> spans, const std::function<void(ByteSpan)>&
       at = record->end();
     }
   }
+}
+
+Position Log::first_record_end(std::span<const Span> spans) const {
+  Position end = 0;
+  scan(spans.first(1), [&](ByteSpan record) {
+    if (end == 0) end = load<RecordHeader>(record.data()).end();
+  });
+  return end;
 }
 
 uint64_t Log::distance(Position begin, Position end) const {

@@ -64,6 +64,7 @@ class Log {
   std::vector<Span> spans(Position begin, Position end) const;
   // Calls `visit(record)` for each of their records.
   void scan(std::span<const Span> spans, const std::function<void(ByteSpan)>& visit) const;
+  Position first_record_end(std::span<const Span> spans) const;
 
   // Roughly the bytes of log between two positions.
   uint64_t distance(Position begin, Position end) const;

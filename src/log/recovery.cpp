@@ -156,7 +156,6 @@ void Recovery::publish() const {
   }
   // An interrupted checkpoint may have written pages as new as any durable position.
   region_->target.store(end_);
-  region_->origin.store(region_->horizon.key());
   region_->durable.store(end_);
   region_->indexed.store(end_);
   region_->head.raise({end_, 0});

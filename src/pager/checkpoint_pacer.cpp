@@ -13,8 +13,8 @@ double knob(const char* name, double value) {
   return text != nullptr ? std::atof(text) : value;
 }
 
-// The log's growth during one checkpoint. It holds two such stretches by the end of one.
-const double growth_share = knob("K_GROW", 0.3);
+const double intended_share = knob("K_GROW", 0.72);  // of the log's cap: the backlog when a checkpoint ends
+constexpr double hurry_max = 4;
 const double easy_batch_pages = knob("K_BATCH", 4);
 const Nanos tick = knob("K_TICK", 250) * platform::microsecond;
 const Nanos slow_batch = knob("K_SLOW", 700) * platform::microsecond;
@@ -28,26 +28,37 @@ double CheckpointPacer::share_of_cap(Position begin, Position end) const {
   return static_cast<double>(log_.distance(begin, end)) / header.segments_cap / header.segment_bytes;
 }
 
-void CheckpointPacer::begin_band(Position origin, Position horizon, Position target, const Band& band) {
-  const double stretch = growth_share / share_of_cap(origin, target);
-  target_ = target;
-  unfreed_ = share_of_cap(horizon, target);
-  growth_at_start_ = stretch * share_of_cap(origin, horizon);
-  growth_per_page_ = stretch * share_of_cap(horizon, band.end) / static_cast<double>(band.pages.size());
+// The slowest pace at which every slice, taken in turn, is written before its backlog passes the intended one.
+// A whole backlog gets enough for the next one to go by slice, if the commits keep coming.
+double CheckpointPacer::allowed_growth(const CheckpointPlan& plan) const {
+  constexpr double turns = slice_count + 1;
+  if (!plan.slice) return 2 * share_of_cap(plan.horizon, plan.next_horizon);
+  double allowed = intended_share / turns;
+  int turn = 0;
+  for (const Position begin : slice_backlogs(log_.region(), plan.horizon)) {
+    allowed = std::min(allowed, (intended_share - share_of_cap(begin, plan.target)) / ++turn);
+  }
+  return std::max(allowed, intended_share / turns / 2);
 }
 
-size_t CheckpointPacer::next_batch(size_t pages_done) {
+void CheckpointPacer::begin(const CheckpointPlan& plan, size_t pages) {
+  horizon_ = plan.horizon;
+  pages_per_share_ = static_cast<double>(pages) / allowed_growth(plan);
+  paced_to_ = plan.target;
+}
+
+size_t CheckpointPacer::next_batch() {
   constexpr auto most = static_cast<double>(batch_pages_max);
-  const double growth = share_of_cap(target_, log_.region()->durable.load());
-  const double lag = growth - growth_at_start_ - growth_per_page_ * static_cast<double>(pages_done);
-  const double peak = unfreed_ + growth_share + lag;
-  pressure_ = std::clamp((peak - 2 * growth_share) / (unthrottled_share - 2 * growth_share), 0.0, 1.0);
+  const Position durable = log_.region()->durable.load();
+  pressure_ = std::clamp((share_of_cap(horizon_, durable) - intended_share) / (unthrottled_share - intended_share), 0.0, 1.0);
+  const double growth = share_of_cap(std::exchange(paced_to_, durable), durable);
+  pages_due_ += pressure_ == 1 ? 2 * most : pages_per_share_ * growth * std::pow(hurry_max, pressure_);
 
   const double smallest_window = std::pow(most, pressure_);
   window_ = std::clamp(window_, smallest_window, std::min(most, easy_batch_pages * smallest_window));
-  const double due = pressure_ == 1 ? 2 * most : lag / growth_per_page_;
-  behind_ = due >= 2 * window_;
-  return static_cast<size_t>(std::clamp(due, 1.0, window_));
+  const auto batch = static_cast<size_t>(std::clamp(pages_due_, 1.0, window_));
+  pages_due_ = std::clamp(pages_due_ - static_cast<double>(batch), 0.0, 4 * most);
+  return batch;
 }
 
 Nanos CheckpointPacer::rest_after(Nanos waited) {
@@ -56,7 +67,7 @@ Nanos CheckpointPacer::rest_after(Nanos waited) {
     return std::min(rest_max, static_cast<Nanos>(static_cast<double>(waited) * rest_per_wait * (1 - pressure_)));
   }
   window_ *= 1.125;
-  return behind_ ? 0 : tick;
+  return pages_due_ >= window_ ? 0 : tick;
 }
 
 }  // namespace wharf

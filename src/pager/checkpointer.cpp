@@ -16,14 +16,6 @@ constexpr size_t pages_per_snapshot_scan = 256;
 
 }  // namespace
 
-bool checkpoint_due(const Log& log) {
-  const Region& region = log.region();
-  const Position horizon = region->horizon.key();
-  return region->target.load() > horizon ||
-         log.distance(std::max(horizon, start_of(region.header().first_generation)),
-                      region->durable.load()) >= region.header().checkpoint_bytes;
-}
-
 Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender& appender)
     : session_(session),
       region_(session.region()),
@@ -36,7 +28,7 @@ Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender
       pacer_(session.log()) {}
 
 Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
-  if (target_ != 0 && region_->horizon.key() != horizon_.key) abandon();
+  if (plan_.target != 0 && region_->horizon.key() != horizon_.key) abandon();
   // One that is displaced keeps its work and competes for the turn again. So takeovers from holders that
   // are merely slow waste some effort, but cannot keep the checkpoint from finishing.
   if (!turn_.renew()) {
@@ -50,14 +42,14 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
     }
   }
   try {
-    if (target_ == 0 && !begin()) {
+    if (plan_.target == 0 && !begin(pace)) {
       abandon();
       return {Step::idle};
     }
     skip_synced_pages();
-    const size_t count = pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch(done_);
-    const Nanos waited = write_back(copy_batch(std::min(count, band_.pages.size() - done_), deadline));
-    if (done_ == band_.pages.size()) {
+    const size_t count = pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch();
+    const Nanos waited = write_back(copy_batch(std::min(count, pages_.size() - done_), deadline));
+    if (done_ == pages_.size()) {
       finish(deadline);
     } else if (done_ - synced_ >= pages_per_sync || sometimes("checkpoint.early_sync")) {
       sync_main();
@@ -74,59 +66,63 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
 }
 
 void Checkpointer::abandon() noexcept {
-  target_ = 0;
-  band_ = {};
+  plan_.target = 0;
+  pages_ = {};
+  pages_.shrink_to_fit();
   retained_.end();
   turn_.release();
 }
 
-bool Checkpointer::begin() {
+bool Checkpointer::begin(Pace pace) {
   horizon_ = region_->horizon.load();
-  const Position durable = planted("target_not_durable") ? region_->indexed.load() : region_->durable.load();
-  if (region_->target.load() == horizon_.key) {
-    region_->origin.raise(horizon_.key);
-    region_->target.compare_exchange(horizon_.key, durable);
-  }
-  if (planted("target_moves")) region_->target.raise(durable);
-  target_ = region_->target.load();
-  const Position origin = region_->origin.load();
-  if (region_->horizon.key() != horizon_.key) throw Overtaken{};
-  if (target_ == horizon_.key) return false;
+  const std::optional<CheckpointPlan> plan = agree_on_plan(session_.log(), horizon_.key, pace == Pace::urgent);
+  if (!plan) return false;
+  plan_ = *plan;
 
   // Whoever announces or registers after these two scans fails its recheck.
-  slot_.pages_target.store(target_);
-  retained_.begin(target_);
+  slot_.pages_target.store(plan_.target);
+  retained_.begin(plan_.target);
   announced_.clear();
   region_.for_each_live(
       &Slot::pages, [](uint64_t) { return !planted("write_announced_page"); },
       [&](uint64_t run, const Slot& slot) {
-        if (slot.pages_target.load() == target_) return;  // it writes what we would
+        if (slot.pages_target.load() == plan_.target) return;  // it writes what we would
         announced_.push_back({static_cast<PageId>(run >> 32), static_cast<uint32_t>(run)});
       });
   carried_.clear();
   writing_back_ = {};
-  list_pages(origin);
+  list_pages();
   done_ = synced_ = 0;
-  pacer_.begin_band(origin, horizon_.key, target_, band_);
+  pacer_.begin(plan_, pages_.size());
   return true;
 }
 
-void Checkpointer::list_pages(Position origin) {
-  band_ = find_band(session_.log(), origin, horizon_.key, target_, [this] { turn_.renew(); });
-  std::vector<PageId>& pages = band_.pages;
-  pages.push_back(checkpoint_page);
-  for (const auto& [id, position] : builder_.versions().carried(horizon_)) pages.push_back(id);
+void Checkpointer::list_pages() {
+  pages_ = planned_pages(session_.log(), builder_.versions(), plan_, [this] { turn_.renew(); });
+  pages_.push_back(checkpoint_page);
   turn_.renew(sync_doublings);
-  std::ranges::sort(pages);
-  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
+  std::ranges::sort(pages_);
+  const auto planned = static_cast<ptrdiff_t>(pages_.size());
+  for (const auto& [id, position] : builder_.versions().carried(horizon_)) {
+    const bool still_serves = position >= plan_.next_horizon && (planted("stale_image_still_carried") ||
+                              !std::binary_search(pages_.begin(), pages_.begin() + planned, id));
+    if (still_serves && blocked(id)) {
+      reached("checkpoint.still_carried");
+      carried_.push_back({position, 0, id});
+    } else {
+      pages_.push_back(id);
+    }
+  }
+  if (std::ssize(pages_) != planned) std::ranges::sort(pages_);
+  pages_.erase(std::unique(pages_.begin(), pages_.end()), pages_.end());
 }
 
-// Another checkpointer may have got further with this band, before us or while we were displaced.
+// Another checkpointer may have got further with this plan, before us or while we were displaced.
 void Checkpointer::skip_synced_pages() {
   const Pair progress = region_->checkpoint_progress.load();
-  if (progress.key != horizon_.key || progress.value <= band_.pages[done_]) return;
+  if (progress.key != horizon_.key || progress.value <= pages_[done_]) return;
   reached("checkpoint.resumed");
-  done_ = synced_ = std::ranges::lower_bound(band_.pages, progress.value) - band_.pages.begin();
+  done_ = synced_ = std::ranges::lower_bound(pages_, progress.value) - pages_.begin();
 }
 
 bool Checkpointer::blocked(PageId id) const {
@@ -137,12 +133,12 @@ bool Checkpointer::blocked(PageId id) const {
 Checkpointer::PageRun Checkpointer::copy_batch(size_t count, const Deadline& deadline) {
   if (count == 0) return {};
   const size_t page_bytes = session_.page_bytes();
-  const std::span<const PageId> batch = std::span(band_.pages).subspan(done_, count);
+  const std::span<const PageId> batch = std::span(pages_).subspan(done_, count);
   if (!retained_.snapshots().empty() && (done_ ^ (done_ + count)) >= pages_per_snapshot_scan) retained_.refresh();
   images_.clear();
   const MutableBytes images = images_.extend(count * page_bytes);
   for (size_t index = 0; index < count; ++index) {
-    builder_.build(batch[index], horizon_, target_, images.subspan(index * page_bytes, page_bytes));
+    builder_.build(batch[index], horizon_, plan_.target, images.subspan(index * page_bytes, page_bytes));
   }
   retained_.flush();
   turn_.renew();
@@ -189,12 +185,6 @@ void Checkpointer::carry(PageId id, ByteSpan image, const Deadline& deadline) {
   reached("checkpoint.carried");
   if (carried_.empty()) sync_main();  // the last point at which a successor can resume
   if (planted("skipped_page_not_carried")) return;
-  const auto& earlier = builder_.versions().carried(horizon_);
-  if (const auto found = earlier.find(id); found != earlier.end() && found->second >= target_) {
-    reached("checkpoint.carried_for_this_target");
-    carried_.push_back({found->second, 0, id});
-    return;
-  }
   carried_.push_back({append_entry(RecordKind::carry, id, image, deadline), 0, id});
   region_->counters.carried_pages.add();
   turn_.renew();
@@ -216,7 +206,7 @@ void Checkpointer::sync_main() {
   if (!planted("skip_main_sync")) main_file_.sync();
   synced_ = done_;
   if (!carried_.empty() || done_ == 0) return;
-  const Pair progress{horizon_.key, band_.pages[done_ - 1] + 1};
+  const Pair progress{horizon_.key, pages_[done_ - 1] + 1};
   for (Pair seen = region_->checkpoint_progress.load();
        std::pair(seen.key, seen.value) < std::pair(progress.key, progress.value);
        seen = region_->checkpoint_progress.load()) {
@@ -233,11 +223,13 @@ void Checkpointer::finish(const Deadline& deadline) {
     if (!planted("carry_not_durable")) appender_.await_durable(carry_list + 1, deadline);
   }
   reached("checkpoint.before_reset");
-  if (region_->horizon.raise({band_.end, carry_list})) {
-    region_->counters.log_resets.add();
-    region_->counters.checkpointed_pages.add(band_.pages.size());
+  if (region_->horizon.compare_exchange(horizon_, {plan_.next_horizon, carry_list})) {
+    reached("checkpoint.after_reset");
+    if (plan_.slice) region_->slice_written_to.at(*plan_.slice).raise(plan_.target);
+    if (!plan_.slice || generation_of(plan_.next_horizon) > generation_of(plan_.horizon)) region_->counters.log_resets.add();
+    region_->counters.checkpointed_pages.add(pages_.size());
   }
-  if (planted("reuse_before_horizon_logged")) session_.log().segments().release_below(band_.end);
+  if (planted("reuse_before_horizon_logged")) session_.log().segments().release_below(plan_.next_horizon);
   abandon();
 }
 

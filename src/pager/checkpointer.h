@@ -1,24 +1,20 @@
 // Copies the log's pages into the main file, a small batch at a time, and then resets the log.
 //
-//  1. Fix the target: the durable position. It stays until the horizon reaches it, so all checkpointers
-//     write the same images, and any of them may finish.
+//  1. Agree on a plan (checkpoint_plan.h). Its target is the durable position. All checkpointers of one
+//     horizon share it, so they write the same images, and any of them may finish.
 //  2. Note the open snapshots before the target, and the pages announced for an earlier one.
-//  3. For each page of the next band (checkpoint_band.h), in file order: retain what those snapshots see;
-//     announce the page, recheck the horizon, write it. A page noted in step 2 is not written, since its
-//     announcer may be paused just before writing an older image. Its image is carried in the log instead.
-//  4. Sync the main file and the carried images, and raise the horizon past the band. That is the reset.
-//     The next segment header makes it durable, and only then are the segments below it reused.
+//  3. For each planned page, in file order: retain what those snapshots see; announce the page, recheck
+//     the horizon, write it. A page noted in step 2 is not written, since its announcer may be
+//     paused just before writing an older image. Its image is carried in the log instead.
+//  4. Sync the main file and the carried images, and raise the horizon. That is the reset. The next segment
+//     header makes it durable, and only then are the segments below it reused.
 #pragma once
 
 #include "log/appender.h"
-#include "pager/checkpoint_band.h"
 #include "pager/checkpoint_pacer.h"
 #include "pager/checkpoint_page.h"
 
 namespace wharf {
-
-// Whether a checkpoint is unfinished, or the log has grown enough for one.
-bool checkpoint_due(const Log& log);
 
 inline constexpr platform::Nanos checkpoint_patience = 100 * platform::millisecond;
 
@@ -44,8 +40,8 @@ class Checkpointer {
     uint32_t count = 0;
   };
 
-  bool begin();
-  void list_pages(Position origin);
+  bool begin(Pace pace);
+  void list_pages();
   void skip_synced_pages();
   PageRun copy_batch(size_t count, const Deadline& deadline);
   bool blocked(PageId id) const;
@@ -67,10 +63,10 @@ class Checkpointer {
   CheckpointPacer pacer_;
   Buffer images_;
 
-  // The band in progress, if target_ is not 0.
+  // The checkpoint in progress, if it has a target.
   Pair horizon_;
-  Position target_ = 0;
-  Band band_;  // with the carried pages too, all in order
+  CheckpointPlan plan_;
+  std::vector<PageId> pages_;  // in order
   size_t done_ = 0;
   size_t synced_ = 0;
   std::vector<PageRun> announced_;

@@ -163,7 +163,7 @@ void Upkeep::make_room(const Deadline& deadline) {
   reached("commit.log_full");
   if (release_segments(deadline)) return;
   const Position horizon = region_->horizon.key();
-  raise_horizon(std::min(horizon + 1, region_->head.key()), deadline);  // one band
+  raise_horizon(std::min(horizon + 1, region_->head.key()), deadline);  // one checkpoint
   release_segments(deadline);
 }
 

@@ -4,7 +4,7 @@
 // Each field changes in one atomic step, so a death or a pause between any two steps leaves nothing to
 // repair. Positions only grow, and always
 //
-//   origin <= horizon <= target <= durable <= indexed <= head
+//   horizon <= target <= durable <= indexed <= head
 #pragma once
 
 #include <array>
@@ -26,6 +26,7 @@ using Incarnation = uint64_t;
 inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
 inline constexpr uint32_t shared_layout_version = 1;
 inline constexpr uint32_t lobby_places = 12;
+inline constexpr uint32_t slice_count = 16;
 inline constexpr uint32_t segments_max = 2048;
 inline constexpr uint32_t extents_max = 65'536;
 
@@ -127,12 +128,9 @@ struct SharedState {
   // pages. Value: the record that lists those, or 0. Raising it resets the log: older entries are dead, and
   // nothing is cleared.
   alignas(128) AtomicPair horizon;
-  // What the main file is being brought up to. It moves only when the horizon has reached it, so all
-  // checkpointers of one horizon write the same images. No new snapshot starts below it.
+  // No page in the main file is newer than this, and no new snapshot starts below it. A checkpointer raises
+  // it before it looks for snapshots.
   Atomic<Position> target;
-  // Where the horizon stood when the target was set; raised just before that. A page with an entry from here
-  // up to the horizon is already as of the target, in the main file or carried.
-  Atomic<Position> origin;
   // Segments of generations below this may be reused: a durable segment header names a horizon past them.
   Atomic<Generation> reusable_below;
   Atomic<Position> logged_horizon;  // the highest that an ordered reset record names
@@ -152,8 +150,14 @@ struct SharedState {
 
   alignas(128) LeaseWord checkpoint_turn;
   LeaseWord trim_turn;
-  // A horizon, and the page below which its band is written and synced: where a successor resumes.
-  AtomicPair checkpoint_progress;
+  // The key of each of these is a horizon, and the value is about the checkpoint that starts from it; see
+  // pager/checkpoint_plan.h. The first checkpointer to come sets each, so all write the same images.
+  AtomicPair planned_target;
+  AtomicPair planned_extent;       // the next horizon, and the slice
+  AtomicPair checkpoint_progress;  // the page below which all is written and synced: where a successor resumes
+  // A slice's changes before this are in the main file, or carried. Raised after the horizon; if a death
+  // comes between, the slice is written again.
+  std::array<Atomic<Position>, slice_count> slice_written_to;
 
   // Numbers the marks in the main file's header; see pager/session.h.
   alignas(128) Atomic<uint64_t> closing;  // bumped by a last user before it marks the file closed
