@@ -46,7 +46,7 @@ bool Appender::try_stage(const Head& head, const RecordEncoder& encode) {
 
 Appender::Outcome Appender::try_append(Head& head, RecordKind kind, Room room, const RecordEncoder& encode) {
   for (uint32_t bytes = sizeof(RecordHeader);;) {
-    if (!fits(head.end(), bytes) || sometimes("log.early_generation")) {
+    if (!fits(head.end(), bytes) || (room == Room::for_commits && sometimes("log.early_generation"))) {
       const Outcome outcome = try_open_generation(head, room);
       if (outcome != Outcome::ordered) return outcome;
     }

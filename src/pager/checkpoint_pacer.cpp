@@ -17,9 +17,10 @@ const double intended_share = knob("K_GROW", 0.72);  // of the log's cap: the ba
 constexpr double hurry_max = 4;
 const double easy_batch_pages = knob("K_BATCH", 4);
 const Nanos tick = knob("K_TICK", 250) * platform::microsecond;
-const Nanos slow_batch = knob("K_SLOW", 700) * platform::microsecond;
-const double rest_per_wait = knob("K_REST", 3);
-constexpr Nanos rest_max = 20 * platform::millisecond;
+const Nanos slow_batch = knob("K_SLOW", 900) * platform::microsecond;
+const double rest_per_wait = knob("K_REST", 0.7);
+const double regrowth = knob("K_REGROW", 1.03);
+const Nanos rest_max = knob("K_RESTMAX", 20) * platform::millisecond;
 
 }  // namespace
 
@@ -54,7 +55,7 @@ size_t CheckpointPacer::next_batch() {
   const double growth = share_of_cap(std::exchange(paced_to_, durable), durable);
   pages_due_ += pressure_ == 1 ? 2 * most : pages_per_share_ * growth * std::pow(hurry_max, pressure_);
 
-  const double smallest_window = std::pow(most, pressure_);
+  const double smallest_window = std::pow(most, pressure_ * pressure_);
   window_ = std::clamp(window_, smallest_window, std::min(most, easy_batch_pages * smallest_window));
   const auto batch = static_cast<size_t>(std::clamp(pages_due_, 1.0, window_));
   pages_due_ = std::clamp(pages_due_ - static_cast<double>(batch), 0.0, 4 * most);
@@ -66,7 +67,7 @@ Nanos CheckpointPacer::rest_after(Nanos waited) {
     window_ /= 2;
     return std::min(rest_max, static_cast<Nanos>(static_cast<double>(waited) * rest_per_wait * (1 - pressure_)));
   }
-  window_ *= 1.125;
+  window_ *= regrowth;
   return pages_due_ >= window_ ? 0 : tick;
 }
 

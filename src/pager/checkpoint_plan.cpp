@@ -12,9 +12,9 @@ constexpr uint32_t generations_freed_min = 4;
 constexpr uint32_t steps_per_progress = 256;
 constexpr uint32_t no_slice = slice_count;
 
-// A stripe is as long as a segment.
+// 64 MiB by default. Disks and their caches work in large units, and a stripe should span many.
 uint32_t stripe_pages(const Region& region) {
-  return region.header().segment_bytes / region.header().page_bytes;
+  return std::max(1U, region.header().index_buckets / slice_count / 4);
 }
 
 uint32_t slice_of(const Region& region, PageId id) {

@@ -11,8 +11,13 @@ using platform::Nanos;
 constexpr Nanos urgent_patience = 20 * platform::millisecond;
 constexpr uint32_t sync_doublings = 3;  // a long sync is not a pause
 constexpr uint32_t run_pages_max = 16;
+constexpr size_t overlapped_batch_min = 32;
 constexpr size_t pages_per_sync = 4096;
 constexpr size_t pages_per_snapshot_scan = 256;
+
+AtomicPair& carry_hint(const Region& region, PageId id) {
+  return region->last_carried[id % region->last_carried.size()];
+}
 
 }  // namespace
 
@@ -48,7 +53,9 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
     }
     skip_synced_pages();
     const size_t count = pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch();
-    const Nanos waited = write_back(copy_batch(std::min(count, pages_.size() - done_), deadline));
+    const auto batch = std::span(pages_).subspan(done_, std::min(count, pages_.size() - done_));
+    copy_batch(batch, deadline);
+    const Nanos waited = write_back(batch);
     if (done_ == pages_.size()) {
       finish(deadline);
     } else if (done_ - synced_ >= pages_per_sync || sometimes("checkpoint.early_sync")) {
@@ -129,11 +136,9 @@ bool Checkpointer::blocked(PageId id) const {
   return std::ranges::any_of(announced_, [&](const PageRun& run) { return id - run.first < run.count; });
 }
 
-// Returns the stretch of the file that it wrote in.
-Checkpointer::PageRun Checkpointer::copy_batch(size_t count, const Deadline& deadline) {
-  if (count == 0) return {};
+void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& deadline) {
+  const size_t count = batch.size();
   const size_t page_bytes = session_.page_bytes();
-  const std::span<const PageId> batch = std::span(pages_).subspan(done_, count);
   if (!retained_.snapshots().empty() && (done_ ^ (done_ + count)) >= pages_per_snapshot_scan) retained_.refresh();
   images_.clear();
   const MutableBytes images = images_.extend(count * page_bytes);
@@ -157,7 +162,6 @@ Checkpointer::PageRun Checkpointer::copy_batch(size_t count, const Deadline& dea
     index += run.count;
   }
   done_ += count;
-  return {batch.front(), batch.back() - batch.front() + 1};
 }
 
 void Checkpointer::write_run(PageRun run, ByteSpan images) {
@@ -168,26 +172,48 @@ void Checkpointer::write_run(PageRun run, ByteSpan images) {
   main_file_.write(uint64_t{run.first} * session_.page_bytes(), images);
 }
 
-// Starts a batch on its way once the last one has arrived, and returns how long that took. It waits through
-// another description, which leaves any failure for our sync to report.
-Nanos Checkpointer::write_back(PageRun batch) {
+// Sends a batch on its way, and returns how long the disk kept us waiting. Only a large one is left in flight
+// while the next is built. Waiting through another description leaves any failure for our sync to report.
+Nanos Checkpointer::write_back(std::span<const PageId> batch) {
   const uint64_t page_bytes = session_.page_bytes();
-  const PageRun earlier = std::exchange(writing_back_, batch);
   const Nanos start = platform::now();
-  if (earlier.count != 0)
-    session_.main_file().await_write_back(earlier.first * page_bytes, earlier.count * page_bytes);
-  const Nanos waited = platform::now() - start;
-  if (batch.count != 0) main_file_.start_write_back(batch.first * page_bytes, batch.count * page_bytes);
-  return waited;
+  const auto await = [&] {
+    const PageRun run = std::exchange(writing_back_, {});
+    if (run.count != 0) session_.main_file().await_write_back(run.first * page_bytes, run.count * page_bytes);
+  };
+  await();
+  if (batch.empty()) return 0;
+  writing_back_ = {batch.front(), batch.back() - batch.front() + 1};
+  main_file_.start_write_back(writing_back_.first * page_bytes, writing_back_.count * page_bytes);
+  if (batch.size() < overlapped_batch_min) await();
+  return platform::now() - start;
 }
 
 void Checkpointer::carry(PageId id, ByteSpan image, const Deadline& deadline) {
   reached("checkpoint.carried");
   if (carried_.empty()) sync_main();  // the last point at which a successor can resume
   if (planted("skipped_page_not_carried")) return;
-  carried_.push_back({append_entry(RecordKind::carry, id, image, deadline), 0, id});
-  region_->counters.carried_pages.add();
+  std::optional<Position> position = find_carried(id, image, deadline);
+  if (!position) {
+    position = append_entry(RecordKind::carry, id, image, deadline);
+    carry_hint(region_, id).raise({*position, id});
+    region_->counters.carried_pages.add();
+  }
+  carried_.push_back({*position, 0, id});
   turn_.renew();
+}
+
+// Whoever carried the same version also retained what older snapshots see, so its link will do.
+std::optional<Position> Checkpointer::find_carried(PageId id, ByteSpan image, const Deadline& deadline) {
+  const Pair hint = carry_hint(region_, id).load();
+  if (hint.value != id || hint.key < plan_.next_horizon || planted("carried_again")) return std::nullopt;
+  appender_.await_durable(hint.key + 1, deadline);
+  Buffer buffer;
+  const ByteSpan earlier = session_.log().read_entry({hint.key, 0, id}, buffer).delta(buffer);
+  constexpr size_t link_bytes = sizeof(PageHeader::older);
+  if (!std::ranges::equal(earlier.subspan(link_bytes), image.subspan(link_bytes))) return std::nullopt;
+  reached("checkpoint.carried_already");
+  return hint.key;
 }
 
 // Orders a record of one entry, which holds `payload` in place of a delta, and returns the entry's position.

@@ -43,11 +43,12 @@ class Checkpointer {
   bool begin(Pace pace);
   void list_pages();
   void skip_synced_pages();
-  PageRun copy_batch(size_t count, const Deadline& deadline);
+  void copy_batch(std::span<const PageId> batch, const Deadline& deadline);
   bool blocked(PageId id) const;
   void write_run(PageRun run, ByteSpan images);
-  platform::Nanos write_back(PageRun batch);
+  platform::Nanos write_back(std::span<const PageId> batch);
   void carry(PageId id, ByteSpan image, const Deadline& deadline);
+  std::optional<Position> find_carried(PageId id, ByteSpan image, const Deadline& deadline);
   Position append_entry(RecordKind kind, PageId id, ByteSpan payload, const Deadline& deadline);
   void sync_main();
   void finish(const Deadline& deadline);

@@ -44,9 +44,11 @@ Stats report_stats(const Session& session) {
   const Region& region = session.region();
   const Counters& counters = region->counters;
   Stats stats;
-  stats.horizon = region->horizon.key();
-  stats.durable = region->durable.load();
-  stats.ordered = region->head.key();
+  do {
+    stats.horizon = region->horizon.key();
+    stats.durable = region->durable.load();
+    stats.ordered = region->head.key();
+  } while (region->horizon.key() != stats.horizon);
   stats.generation = generation_of(stats.ordered);
   for (uint32_t index = 0, count = region->slot_count.load(); index < count; ++index) {
     const Slot& slot = region->slots[index];

@@ -158,6 +158,9 @@ struct SharedState {
   // A slice's changes before this are in the main file, or carried. Raised after the horizon; if a death
   // comes between, the slice is written again.
   std::array<Atomic<Position>, slice_count> slice_written_to;
+  // Hints, by page number: the newest entry that carries an image, and its page. They spare the log a copy
+  // for each checkpointer that tries.
+  std::array<AtomicPair, 256> last_carried;
 
   // Numbers the marks in the main file's header; see pager/session.h.
   alignas(128) Atomic<uint64_t> closing;  // bumped by a last user before it marks the file closed
