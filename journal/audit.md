@@ -57,7 +57,6 @@ transaction, or while opening with nobody attached. Now it must hold the gate, o
 - **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
-- **`Options::interrupted` under faults.** It has only ordinary tests.
 - **A reader with no write access after a failed write-back.** The promises page excepts it.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
 - **Any processor but x86-64**, and so weak memory ordering.

@@ -43,6 +43,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 38 | The planted bug `retained_unbounded` survived 186,000 seeds | `scripts/mutants` | The guard is needed: without it a failed write to `-old` gives a wrong read. A scenario shows that in 1 seed of 12 | `AFailedWriteOfAnOldVersionGivesNoWrongRead` |
 | 39 | **Commits to a replaced file.** A joiner that slept through a restore joined the old session, with the old main file and the new one's log | reading, while fixing 35 | A restore empties `-shm` | `Opening.AJoinerThatSleptThroughARestore...` |
 | 40 | A snapshot missed a commit that an earlier one had seen. A reader with no write access served a dead session's tail, and a late joiner then carried that session on from its durable position | reading, while fixing 35 | A joiner that finds no user flushes the tail first | `Opening.AJoinerThatOutlivesItsSession...` |
+| 41 | An interruption that was signalled only once came back as `busy` or `io`, because the engine asked twice | simulator, 8 of its first 811 seeds with interruptions | A deadline remembers the answer | the simulator's check of errors |
 
 Nearly half of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39 and 40) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15 and 21

@@ -24,7 +24,11 @@ class Deadline {
   }
 
   bool passed() const { return platform::now() >= end_; }
-  bool interrupted() const { return interrupted_ != nullptr && *interrupted_ && (*interrupted_)(); }
+  // The application may say so only once, so the answer is kept.
+  bool interrupted() const {
+    was_interrupted_ = was_interrupted_ || (interrupted_ != nullptr && *interrupted_ && (*interrupted_)());
+    return was_interrupted_;
+  }
 
   // Throws Errc::interrupted or Errc::busy if it is time to give up waiting for `what`.
   template <class... Parts>
@@ -39,6 +43,7 @@ class Deadline {
  private:
   platform::Nanos end_;
   const std::function<bool()>* interrupted_;
+  mutable bool was_interrupted_ = false;
 };
 
 }  // namespace wharf

@@ -34,6 +34,7 @@ void choose_workload(Plan& plan, Random& random) {
   plan.processes = random.pick({1, 2, 2, 3, 3, 3, 4, 4, 6});
   plan.threads_max = random.pick({1, 1, 1, 2, 3});
   plan.read_only_one_in = random.pick({0, 0, 0, 4});
+  plan.interrupt_one_in = random.one_in(10) ? random.pick({3, 30}) : 0;
   plan.rounds = random.pick({1, 1, 2, 3, 5});
   plan.actions_per_round = static_cast<int>(random.scaled(40, 300)) / plan.rounds;
   plan.actions = vary<Action>(random, {{Action::update, 20},

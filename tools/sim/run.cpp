@@ -82,11 +82,18 @@ class Director {
     }
   }
 
+  bool interrupt() {
+    if (!world_.random.one_in(plan_.interrupt_one_in)) return false;
+    world_.scheduler.process().interrupted_at = world_.now();
+    return true;
+  }
+
   std::optional<Handle> open(bool read_only, bool patient) {
     Options options = plan_.options;
     options.read_only = read_only;
     options.read_alone_if_full = read_only && world_.random.one_in(2);
     if (patient) options.timeout = std::chrono::nanoseconds(patient_timeout);
+    if (!patient) options.interrupted = [this] { return interrupt(); };
     const Attempt attempt{.start = world_.now(), .opening = true};
     world_.trace(read_only ? "opens, read-only" : "opens");
     main_file_is_whole_ = false;

@@ -21,6 +21,7 @@ struct Process {
   int id = 0;
   bool alive = true;
   Nanos paused_until = 0;
+  Nanos interrupted_at = 0;  // the last time that Options::interrupted said so
   int threads_started = 0;
 
   // Set by the workload, to tell whether a pause may hold others up.

@@ -21,6 +21,7 @@ bool another_read_alone_since(const World& world, Nanos start) {
 
 bool excused(const World& world, Errc code, const Attempt& attempt) {
   const Injector& injector = world.injector;
+  const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
   switch (code) {
     case Errc::busy:
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
@@ -28,7 +29,9 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
              (attempt.opening && another_read_alone_since(world, attempt.start)) ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start));
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
-      return may_time_out(world, attempt);
+      return may_time_out(world, attempt) || interrupted;
+    case Errc::interrupted:
+      return interrupted;
     case Errc::conflict:
       return attempt.may_conflict && attempt.record != nullptr && world.history.overlapped(*attempt.record);
     case Errc::invalid_argument:  // the table has rows again
