@@ -40,7 +40,7 @@ transaction, or while opening with nobody attached. Now it must hold the gate, o
 | An exclusive transaction runs alone | sim; `exclusive-runs-alone` |
 | No starvation; priority delays only its keys | sim (24 attempts); `nobody-starves` (10 s); `Concurrency.*` |
 | A long reader keeps its snapshot, holds up nothing, and expires at the cap | sim; `long-readers-keep-their-snapshot`; `LongReader.*` |
-| The log stays under its cap | `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file |
+| The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file |
 | Deferred commits are seen by their handle, and durable after `wait`, or by themselves | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
 | Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
 | The main file alone is whole after the last close | sim; every eighth torture round; `PagerTest.*` |

@@ -17,6 +17,17 @@ uint64_t peek(const Word& word) {
 
 }  // namespace
 
+uint64_t backlog_bytes(const StoredFile& shared_file) {
+  const SharedState& state = state_of(shared_file);
+  const Position head = peek(state.head);
+  const Position horizon = peek(state.horizon);
+  uint64_t bytes = offset_of(head);
+  for (Generation generation = generation_of(horizon); generation < generation_of(head); ++generation) {
+    if (peek(state.segment_of[generation % segments_max]) == generation) bytes += state.header.segment_bytes;
+  }
+  return bytes - std::min<uint64_t>(bytes, offset_of(horizon));
+}
+
 std::optional<int> exclusive_holder(const StoredFile& shared_file) {
   const SharedState& state = state_of(shared_file);
   const auto slot_plus_one = static_cast<uint32_t>(peek(state.exclusive));

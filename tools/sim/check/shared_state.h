@@ -8,6 +8,9 @@
 
 namespace wharf::sim {
 
+// The bytes of log from the horizon to the head, less the generations that were skipped.
+uint64_t backlog_bytes(const StoredFile& shared_file);
+
 // The process that is in an exclusive transaction, if any is.
 std::optional<int> exclusive_holder(const StoredFile& shared_file);
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "check/shared_state.h"
 #include "world.h"
 
 namespace wharf {
@@ -15,6 +16,8 @@ namespace {
 
 // The engine reaches this once it alone has the files and is about to rebuild the shared state.
 constexpr std::string_view recovery_step = "open.recovering";
+// Every record passes this on its way to the log file.
+constexpr std::string_view flush_step = "flush.before_write";
 
 // On Linux, either fault would be a SIGBUS. Read-only mappings are guarded against it, and give zeros.
 void check_mapped(World& world, const void* address, size_t size) {
@@ -27,6 +30,13 @@ void check_mapped(World& world, const void* address, size_t size) {
   if (world.injector.disk_full() && !file->has_space(offset, size)) {
     world.violate("touched a hole in ", file->name(), " at ", offset, " while the disk is full");
   }
+}
+
+void check_log_cap(World& world) {
+  if (world.scheduler.process().read_alone_until == INT64_MAX) return;  // it may be outside the session
+  const uint64_t backlog = sim::backlog_bytes(world.files.find(sim::database_path + "-shm")->file);
+  const uint64_t cap = world.plan.options.log_bytes_max;
+  if (backlog > cap) world.violate("the log holds ", backlog, " bytes, and its cap is ", cap);
 }
 
 void copy_part(World& world, char* to, const char* from, size_t size) {
@@ -43,6 +53,7 @@ void reached(const char* step) {
   world.trace("  ", step);
   // A process that is attached already is opening the standby.
   if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
+  if (step == flush_step) check_log_cap(world);
   world.injector.at_named_step(step);
   world.step(Step::store);
 }

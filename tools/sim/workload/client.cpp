@@ -104,6 +104,9 @@ void Client::dispatch(Action action) {
       if (const Position known = world_.history.durable(); database_.stats().durable < known) {
         world_.violate("stats has a durable position below ", position_text(known));
       }
+      if (database_.stats().backlog_bytes > world_.plan.options.log_bytes_max) {
+        world_.violate("stats has a backlog above the log's cap");
+      }
       return;
     case Action::back_up:
       return operations.back_up();
