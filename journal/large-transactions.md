@@ -47,6 +47,17 @@ One process, tmpfs, on a 32-core guest busy with other builds; the range of thre
 Beside a 100 MB transaction of 100,000 keys on ext4, eight closed-loop processes on the keys between its own had a p99 of 2.3 ms in one
 run and 4.4 ms in another. The slice size of 96 pages was estimated from the cost of a page, and not tuned.
 
+## Layers built bottom-up
+
+A layer's rows are sorted already, yet they were inserted one by one inside commits, and large values appended in pieces. Now
+the bulk loader's builder lays out the pages outside any commit. That also lets large values bypass the log where they lengthen
+the file, which halves what they write. Small rows do not: their layer is freed as soon as it is drained, so a sync of the main
+file would buy nothing. Nor can values that replace others, since freed pages must go through the log
+([free-space.md](free-space.md)).
+
+On tmpfs, in single runs of `wharf-bench load --random --value-bytes 100000`, that took 625 MB/s to 980, beside LMDB's 987.
+Loads of 200-byte rows did not move: their time goes to loading and copying the table's leaves in the drain.
+
 ## A bug that the simulator found
 
 A hidden tree is garbage if its owner is dead and has no published batch. We asked in that order, so that the answer could not go stale,

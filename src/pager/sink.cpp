@@ -25,7 +25,7 @@ void MainFileSink::write(PageId id, ByteSpan body) {
     run_offset_ = offset;
   }
   const MutableBytes page = run_.extend(page_bytes_);
-  std::fill(std::ranges::copy(body, body_of(page).begin()).out, page.end(), 0);
+  std::fill(std::copy(body.begin(), body.end(), body_of(page).data()), page.data() + page.size(), '\0');
   stamp_page(page, id, stamp_);
 }
 

@@ -15,14 +15,18 @@ namespace {
 // Hands out the pages of reserved runs in order.
 class PageSupply {
  public:
-  explicit PageSupply(Builder::Reserve reserve) : reserve_(std::move(reserve)) {}
+  PageSupply(Builder::Reserve reserve, uint32_t expected_pages)
+      : reserve_(std::move(reserve)), expected_pages_(expected_pages) {}
 
   // Between 1 and `wanted` consecutive pages.
   Run take(uint32_t wanted) {
-    // Each request adds half to those before it, which bounds both their number and the unused share.
+    // Past what is expected, each request adds half to those before it, which bounds both their number and
+    // the unused share.
     constexpr uint32_t request_pages_min = 16;
     if (current_.count == 0) {
-      current_ = reserve_(std::max({wanted, request_pages_min, reserved_pages_ / 2}));
+      const uint32_t ahead = reserved_pages_ < expected_pages_ ? expected_pages_ - reserved_pages_
+                                                               : (reserved_pages_ - expected_pages_) / 2;
+      current_ = reserve_(std::max({wanted, request_pages_min, ahead}));
       reserved_pages_ += current_.count;
     }
     const Run run{current_.first, std::min(wanted, current_.count)};
@@ -34,6 +38,7 @@ class PageSupply {
 
  private:
   Builder::Reserve reserve_;
+  uint32_t expected_pages_;
   Run current_;
   uint32_t reserved_pages_ = 0;
 };
@@ -59,8 +64,8 @@ struct OpenNode {
 
 class Builder::State {
  public:
-  State(const PageReader& pages, PageSink& sink, Reserve reserve)
-      : pages_(pages), sink_(sink), supply_(std::move(reserve)), body_(pages.body_bytes()) {
+  State(const PageReader& pages, PageSink& sink, Reserve reserve, uint32_t expected_pages)
+      : pages_(pages), sink_(sink), supply_(std::move(reserve), expected_pages), body_(pages.body_bytes()) {
     open_.emplace_back(pages.body_bytes(), 0);
   }
 
@@ -163,8 +168,8 @@ class Builder::State {
   uint8_t root_flags_ = 0;
 };
 
-Builder::Builder(const PageReader& pages, PageSink& sink, Reserve reserve)
-    : state_(std::make_unique<State>(pages, sink, std::move(reserve))) {}
+Builder::Builder(const PageReader& pages, PageSink& sink, Reserve reserve, uint32_t expected_pages)
+    : state_(std::make_unique<State>(pages, sink, std::move(reserve), expected_pages)) {}
 
 Builder::~Builder() = default;
 

@@ -26,8 +26,8 @@ class Builder {
   // Returns a new run, at best of that many pages. Requests grow geometrically.
   using Reserve = std::function<Run(uint32_t count)>;
 
-  // Of `pages` it uses only the page size and the path.
-  Builder(const PageReader& pages, PageSink& sink, Reserve reserve);
+  // Of `pages` it uses only the page size and the path. It first asks for `expected_pages`.
+  Builder(const PageReader& pages, PageSink& sink, Reserve reserve, uint32_t expected_pages = 0);
   Builder(const Builder&) = delete;
   Builder& operator=(const Builder&) = delete;
   ~Builder();

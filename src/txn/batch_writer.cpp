@@ -2,14 +2,18 @@
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
+#include "tree/value_pages.h"
 #include "tree/writer.h"
+#include "txn/load_pages.h"
 
 namespace wharf::txn {
 namespace {
 
 // Advancing finds a conflict early, and spares checkpoints from keeping old versions for the snapshot.
 constexpr uint32_t slices_per_advance = 64;
-constexpr uint32_t new_tree_steps = 32;  // what making a tree costs, in rows
+constexpr uint32_t new_tree_steps = 32;      // what making a tree costs, in rows
+constexpr uint32_t row_overhead_bytes = 24;  // a generous share of slots, branches and room left over
+constexpr uint32_t spare_pages = 4;
 
 template <class T>
 Bytes as_bytes(const T& value) {
@@ -23,21 +27,79 @@ bool take_step(const Slice& pages, uint32_t& steps) {
   return true;
 }
 
+bool is_tombstone(const Write& write) {
+  return write.kind == Write::Kind::erase;
+}
+
+// The value that a layer holds for the write.
+Bytes layer_value(const Write& write, const std::vector<Sum>& sums, size_t& next_sum) {
+  return write.kind == Write::Kind::add ? sums[next_sum++].bytes() : write.value;
+}
+
 }  // namespace
 
-void BatchWriter::prepare_sums() {
+void BatchWriter::survey() {
+  const uint32_t body_bytes = workspace_.lane().body_bytes();
   for (const auto& [id, table] : workspace_.writes().tables()) {
     if (table.dropped) continue;
+    Rows& rows = rows_[id] = {.first_sum = sums_.size()};
     for (const auto& [key, write] : table.rows) {
-      if (write.kind != Write::Kind::add) continue;
-      sums_.push_back(workspace_.sum(id, key, write.amount, Read::Kind::counter));
+      if (write.kind == Write::Kind::add)
+        sums_.push_back(workspace_.sum(id, key, write.amount, Read::Kind::counter));
+      if (is_tombstone(write) && !table.created) rows.has_tombstones = true;
+      const uint32_t paged_bytes = tree::paged_bytes_for(body_bytes, key.size(), write.value.size());
+      rows.value_pages += tree::pages_for(paged_bytes, body_bytes);
+      rows.leaf_bytes += row_overhead_bytes + key.size() + write.value.size() - paged_bytes;
     }
   }
 }
 
+// Large values keep their pages when the layer is drained, so only they are worth writing around the log.
+bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
+  // With reads to compare, advancing gives the workspace another lane.
+  Pager& pager = workspace_.pager();
+  const Pager::LanePtr own =
+      workspace_.reads().keys.empty() ? Pager::LanePtr(nullptr, {&pager}) : pager.lane();
+  Lane& lane = own ? *own : workspace_.lane();
+  const bool direct = rows.value_pages >= pager.commit_pages_max() / 2;
+  LoadPages pages(engine_, lane, direct ? LoadPages::Fresh::direct : LoadPages::Fresh::logged);
+  const uint64_t expected_pages = rows.value_pages + rows.leaf_bytes / lane.body_bytes() + spare_pages;
+  tree::Builder builder(
+      lane, pages, [&](uint32_t count) { return pages.take(count); }, expected_pages);
+
+  const uint64_t bytes_per_advance =
+      uint64_t{slices_per_advance} * slicer_.budget_pages() * lane.body_bytes();
+  uint64_t bytes = 0;
+  size_t next_sum = rows.first_sum;
+  for (const auto& [key, write] : table.rows) {
+    if (is_tombstone(write) && table.created) continue;
+    builder.add(key, layer_value(write, sums_, next_sum), is_tombstone(write));
+    bytes += row_overhead_bytes + key.size() + write.value.size();
+    if (bytes < bytes_per_advance) continue;
+    bytes = 0;
+    slicer_.check_interrupt();
+    if (!workspace_.advance(stale_counters_)) return false;
+  }
+  const tree::BuiltTree built = builder.finish();
+  pages.sync();
+  reached("txn.layer_built");
+  hidden_ids_.reserve(hidden_ids_.size() + 1);
+  slicer_.commit(lane, [&](Slice& slice) {
+    pages.claim(slice, built);
+    rows.tree = {.id = tree::add_hidden(slice, built.root, pager.incarnation()).id, .root = built.root};
+  });
+  pages.hand_over();
+  hidden_ids_.push_back(rows.tree.id);
+  return true;
+}
+
 bool BatchWriter::build() {
   const WriteSet& writes = workspace_.writes();
-  prepare_sums();
+  survey();
+  for (auto& [id, rows] : rows_) {
+    const uint64_t pages = rows.value_pages + rows.leaf_bytes / workspace_.lane().body_bytes();
+    if (pages > slicer_.budget_pages() && !build_aside(*writes.find(id), rows)) return false;
+  }
   Progress done{.batch = {.owner = workspace_.pager().incarnation()},
                 .name = writes.names().begin(),
                 .table = writes.tables().begin()};
@@ -112,37 +174,25 @@ void BatchWriter::write_table(Slice& pages, Progress& at) const {
 
 void BatchWriter::start_layer(Slice& pages, Progress& at) const {
   const auto& [id, table] = *at.table;
-  at.layer.rows = new_tree(pages, at);
+  const Rows& rows = rows_.at(id);
+  const bool is_built = rows.tree.root != 0;
+  at.layer.rows = is_built ? rows.tree : new_tree(pages, at);
+  at.layer.has_tombstones = rows.has_tombstones ? 1 : 0;
   if (!table.erased.empty()) at.layer.erased = new_tree(pages, at);
   at.layer.created = table.created ? 1 : 0;
   at.range = table.erased.begin();
-  at.row = table.rows.begin();
+  at.row = is_built ? table.rows.end() : table.rows.begin();
+  at.next_sum = rows.first_sum;
   at.rows_roots.emplace_back(id, at.layer.rows.root);
 }
 
 void BatchWriter::write_rows(Slice& pages, Progress& at) const {
   const TableWrites& table = at.table->second;
   tree::Writer writer(pages, at.layer.rows.root);
-  while (at.row != table.rows.end() && take_step(pages, at.steps)) {
+  for (; at.row != table.rows.end() && take_step(pages, at.steps); ++at.row) {
     const auto& [key, write] = *at.row;
-    if (write.kind == Write::Kind::add) {
-      writer.put(key, sums_[at.sums_used++].bytes());
-    } else if (write.kind == Write::Kind::put) {
-      const size_t room_bytes = size_t{std::max(pages.pages_left(), 1U)} * pages.body_bytes();
-      const Bytes piece = write.value.substr(at.value_offset, room_bytes);
-      if (at.value_offset == 0) {
-        writer.put(key, piece);
-      } else {
-        writer.append(key, piece);
-      }
-      at.value_offset += piece.size();
-      if (at.value_offset < write.value.size()) return;
-      at.value_offset = 0;
-    } else if (!table.created) {
-      writer.put(key, "", true);
-      at.layer.has_tombstones = 1;
-    }
-    ++at.row;
+    if (is_tombstone(write) && table.created) continue;
+    writer.put(key, layer_value(write, sums_, at.next_sum), is_tombstone(write));
   }
 }
 

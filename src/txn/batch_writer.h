@@ -3,8 +3,7 @@
 
 #include <map>
 
-#include "txn/slices.h"
-#include "txn/workspace.h"
+#include "txn/engine.h"
 
 namespace wharf::txn {
 
@@ -12,7 +11,8 @@ namespace wharf::txn {
 // validates those reads has each changed one written again, so adds do not conflict.
 class BatchWriter {
  public:
-  explicit BatchWriter(Workspace& workspace) : workspace_(workspace), slicer_(workspace.pager()) {}
+  BatchWriter(Engine& engine, Workspace& workspace)
+      : engine_(engine), workspace_(workspace), slicer_(workspace.pager()) {}
 
   // Writes the batch. Returns false if the transaction turned out on the way to have a conflict.
   bool build();
@@ -34,14 +34,23 @@ class BatchWriter {
     LayerEntry layer;  // of `table`, once it has one
     TableWrites::Ranges::const_iterator range;
     TableWrites::Rows::const_iterator row;
-    size_t value_offset = 0;  // bytes of the row's value that are written
-    size_t sums_used = 0;
+    size_t next_sum = 0;
     uint32_t steps = 0;                                   // in this slice
     std::vector<uint64_t> new_ids;                        // in this slice
     std::vector<std::pair<uint64_t, PageId>> rows_roots;  // in this slice
   };
 
-  void prepare_sums();
+  // One table's rows. More than a slice of them are built bottom-up, outside any commit.
+  struct Rows {
+    size_t first_sum = 0;
+    uint64_t leaf_bytes = 0;
+    uint64_t value_pages = 0;
+    bool has_tombstones = false;
+    Hidden tree;
+  };
+
+  void survey();
+  bool build_aside(const TableWrites& table, Rows& rows);
   void write_slice(Slice& pages, Progress& at) const;
   void write_table(Slice& pages, Progress& at) const;
   void start_layer(Slice& pages, Progress& at) const;
@@ -50,11 +59,13 @@ class BatchWriter {
   uint64_t amount_of(const Read& counter) const;
   void put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const;
 
+  Engine& engine_;
   Workspace& workspace_;
   Slicer slicer_;
   Batch batch_;
   std::vector<Sum> sums_;  // of every add, in order
   std::vector<size_t> stale_counters_;
+  std::map<uint64_t, Rows> rows_;  // by table
   std::map<uint64_t, PageId> rows_roots_;
   std::vector<uint64_t> hidden_ids_;
 };

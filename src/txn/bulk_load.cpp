@@ -25,7 +25,7 @@ BulkLoad::BulkLoad(Engine& engine, Table table)
     : engine_(engine),
       table_(table),
       workspace_(workspace_for(engine, table)),
-      pages_(engine, workspace_->lane()),
+      pages_(engine, workspace_->lane(), LoadPages::Fresh::direct),
       builder_(workspace_->lane(), pages_, [this](uint32_t count) { return pages_.take(count); }) {}
 
 // Returns nullopt if a published batch has to be drained first.
@@ -40,7 +40,7 @@ std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built) {
     if (!record || shape.layer_count != 0) return false;
     check_empty(pages, shape, Errc::conflict);
 
-    leaves_work = tree::claim_built_tree(pages, pages_.hidden_id(), built);
+    leaves_work = pages_.claim(pages, built);
     tree::discard_tree(pages, std::exchange(record->root, built.root));
     tree::update_table(pages, *record);
     return true;
@@ -51,8 +51,7 @@ std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built) {
 }
 
 Position BulkLoad::commit() {
-  tree::BuiltTree built = builder_.finish();
-  built.unused.insert(built.unused.end(), pages_.untaken().begin(), pages_.untaken().end());
+  const tree::BuiltTree built = builder_.finish();
   if (!planted("publish_bulk_load_before_sync")) pages_.sync();
   reached("txn.bulk_synced");
   for (;; engine_.janitor().finish(workspace_->lane())) {

@@ -67,7 +67,7 @@ class Commit {
 
   Outcome run_large() {
     reached("txn.large");
-    BatchWriter batch(workspace_);
+    BatchWriter batch(engine_, workspace_);
     batch_ = &batch;
     Outcome outcome = Outcome::conflict;
     std::exception_ptr failure;

@@ -5,10 +5,11 @@
 
 namespace wharf::txn {
 
-LoadPages::LoadPages(Engine& engine, Lane& lane) : engine_(engine), lane_(lane), slicer_(engine.pager()) {
+LoadPages::LoadPages(Engine& engine, Lane& lane, Fresh fresh)
+    : engine_(engine), lane_(lane), slicer_(engine.pager()) {
   const Position position = slicer_.commit(
       lane, [&](Slice& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
-  main_file_ = engine.pager().sink(position);
+  if (fresh == Fresh::direct) main_file_ = engine.pager().sink(position);
 }
 
 // The sink goes first: no write of its may come after the pages are freed.
@@ -26,10 +27,11 @@ tree::Run LoadPages::take(uint32_t wanted) {
       if (loan.empty()) fresh = tree::reserve_for_hidden(pages, hidden_id_, wanted);
     });
     if (loan.empty()) {
+      if (!main_file_) return fresh;
       engine_.await_read_durable(lane_, position);
       reached("txn.bulk_reserved");
-      if (reserved_.empty() || reserved_.back().end() != fresh.first) reserved_.push_back({fresh.first, 0});
-      reserved_.back().count += fresh.count;
+      if (direct_.empty() || direct_.back().end() != fresh.first) direct_.push_back({fresh.first, 0});
+      direct_.back().count += fresh.count;
       return fresh;
     }
     reached("txn.bulk_borrowed");
@@ -42,9 +44,10 @@ tree::Run LoadPages::take(uint32_t wanted) {
 }
 
 void LoadPages::write(PageId id, ByteSpan body) {
-  if (tree::contains(reserved_, id) || planted("lent_pages_skip_the_log")) return main_file_->write(id, body);
-  const MutableBytes copy = pending_bodies_.extend(lane_.body_bytes());
-  std::fill(std::ranges::copy(body, copy.begin()).out, copy.end(), 0);
+  if (tree::contains(direct_, id) || (main_file_ && planted("lent_pages_skip_the_log")))
+    return main_file_->write(id, body);
+  char* const copy = pending_bodies_.extend(lane_.body_bytes()).data();
+  std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_.body_bytes(), '\0');
   pending_ids_.push_back(id);
   if (pending_ids_.size() == slicer_.budget_pages()) log_pending();
 }
@@ -56,6 +59,7 @@ void LoadPages::log_pending() {
     for (size_t i = 0; i < pending_ids_.size(); ++i)
       std::memcpy(pages.create(pending_ids_[i]), pending_bodies_.data() + i * size, size);
   });
+  reached("txn.wrote_batch_slice");
   pending_ids_.clear();
   pending_bodies_.clear();
 }
@@ -63,7 +67,12 @@ void LoadPages::log_pending() {
 // The logged pages need no sync of their own: the commit that refers to them follows them in the log.
 void LoadPages::sync() {
   log_pending();
-  main_file_->sync();
+  if (!direct_.empty()) main_file_->sync();
+}
+
+bool LoadPages::claim(PageEditor& pages, tree::BuiltTree built) const {
+  built.unused.insert(built.unused.end(), lent_.begin(), lent_.end());
+  return tree::claim_built_tree(pages, hidden_id_, built);
 }
 
 }  // namespace wharf::txn

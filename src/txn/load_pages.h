@@ -1,21 +1,24 @@
-// The pages of a bulk load, which belong to a hidden tree until a table gets them.
+// The pages of a tree that is being built aside. They belong to a hidden tree until it is complete.
 //
 // Free pages are used first. They have a past that a late checkpoint write, an old snapshot or a cache may
 // still hold, so they go through the log like any other change. Pages from the end of the file have none:
-// they are reserved by a durable commit and written straight to the main file.
+// they can be reserved by a durable commit and written straight to the main file, at the cost of syncing
+// that.
 #pragma once
 
 #include <deque>
 
 #include "base/buffer.h"
-#include "tree/space.h"
+#include "tree/builder.h"
 #include "txn/engine.h"
 
 namespace wharf::txn {
 
 class LoadPages final : public PageSink {
  public:
-  LoadPages(Engine& engine, Lane& lane);
+  enum class Fresh { direct, logged };  // how pages from the end of the file are written
+
+  LoadPages(Engine& engine, Lane& lane, Fresh fresh);
   LoadPages(const LoadPages&) = delete;
   LoadPages& operator=(const LoadPages&) = delete;
   ~LoadPages() override;  // has the pages freed, unless `hand_over` was called
@@ -24,8 +27,8 @@ class LoadPages final : public PageSink {
   void write(PageId id, ByteSpan body) override;
   void sync() override;
 
-  uint64_t hidden_id() const { return hidden_id_; }
-  const std::deque<tree::Run>& untaken() const { return lent_; }
+  // Does claim_built_tree, after `sync`. Once that commit is ordered, call `hand_over`.
+  bool claim(PageEditor& pages, tree::BuiltTree built) const;
   void hand_over() { hidden_id_ = 0; }
 
  private:
@@ -36,10 +39,10 @@ class LoadPages final : public PageSink {
   Slicer slicer_;
   uint64_t hidden_id_ = 0;
   std::unique_ptr<PageSink> main_file_;
-  std::vector<tree::Run> reserved_;
+  std::vector<tree::Run> direct_;
   std::deque<tree::Run> lent_;
   uint32_t loans_ = 0;
-  // Lent pages on their way to the log.
+  // Pages on their way to the log.
   std::vector<PageId> pending_ids_;
   Buffer pending_bodies_;
 };

@@ -17,10 +17,15 @@ void Slicer::leave_room() const {
   if (owed > 0) platform::sleep_for(owed);
 }
 
+void Slicer::check_interrupt() const {
+  const Deadline deadline = pager_.deadline();
+  if (deadline.interrupted()) deadline.check(pager_.path(), "a large transaction to be written");
+}
+
 Position Slicer::commit(Lane& lane, const std::function<void(Slice&)>& work) {
   leave_room();
+  check_interrupt();
   const Deadline deadline(patience_, &pager_.options().interrupted);
-  if (deadline.interrupted()) deadline.check(pager_.path(), "a large transaction to be written");
 
   for (uint32_t budget = sometimes("txn.tiny_slice") ? 1 : budget_pages();; budget /= 2) {
     platform::Nanos started_at = 0;

@@ -43,6 +43,8 @@ class Slicer {
   // each time that it overflows the commit. It must do one step even with no room.
   Position commit(Lane& lane, const std::function<void(Slice&)>& work);
 
+  void check_interrupt() const;  // as `commit` does first
+
  private:
   void leave_room() const;
 

@@ -218,6 +218,22 @@ TEST_F(LargeByDefault, AMegabyteValueTakesOneCommit) {
   EXPECT_TRUE(rows() == (Rows{{"a", value}, {"b", patterned(10 << 20, 2)}}));
 }
 
+TEST_F(LargeByDefault, LargeValuesThatLengthenTheFileBypassTheLog) {
+  const Rows values = numbered_rows(100, 100'000);
+  const auto child = stopped_at("txn.layer_built", [&] { load(values); });
+  child->kill();
+  db().checkpoint();
+  load(values);
+  EXPECT_GT(times_reached("txn.bulk_borrowed"), 0);
+  const uint64_t slices = times_reached("txn.wrote_batch_slice");
+  put("more", patterned(20 << 20, 1));
+  EXPECT_LT(times_reached("txn.wrote_batch_slice") - slices, 5);
+  reopen();
+  Rows expected = values;
+  expected["more"] = patterned(20 << 20, 1);
+  EXPECT_TRUE(rows() == expected);
+}
+
 TEST_F(LargeByDefault, ThousandsOfTablesComeAndGoAtomically) {
   constexpr uint64_t count = 3000;
   const auto create_all = [&](Transaction& transaction) {
