@@ -112,7 +112,8 @@ TEST_F(Concurrency, PriorityCoversTheNamesOfTables) {
     const uint64_t before = times_reached("txn.gave_way");
     const auto child = stopped_at("txn.has_priority", [&] {
       db().update([&](Transaction& writer) {
-        writer.put(table_, "seen", counter(lists ? writer.table_names().size() : !writer.find_table(wanted)));
+        writer.put(table_, "seen",
+                   lists ? writer.table_names().back() : counter(writer.find_table(wanted) ? 1 : 0));
         std::this_thread::sleep_for(std::chrono::milliseconds(100));
         db().update([&](Transaction& rival) {
           const auto found = rival.find_table(wanted);
