@@ -12,7 +12,7 @@ namespace {
 using platform::Nanos;
 
 // A stopped flusher looks like a slow sync, so waiters allow a few typical flushes before taking over.
-const Nanos patience_min = (getenv("K_PAT") ? atoi(getenv("K_PAT")) : 3000) * platform::microsecond;
+constexpr Nanos patience_min = 3 * platform::millisecond;
 constexpr Nanos patience_in_flushes = 4;
 constexpr Nanos stand_by_max = 600 * platform::microsecond;
 constexpr Nanos gather_base = 200 * platform::microsecond;  // about what it takes to wake and to commit

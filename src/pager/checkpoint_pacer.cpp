@@ -1,49 +1,56 @@
 #include "pager/checkpoint_pacer.h"
 
 #include <cmath>
-#include <cstdlib>
 
 namespace wharf {
 namespace {
 
 using platform::Nanos;
 
-double knob(const char* name, double value) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atof(text) : value;
+constexpr double intended_share = 0.7;  // of the log's cap: the backlog when a checkpoint ends
+constexpr double hurry_max = 4;
+constexpr double easy_batch_pages = 4;
+constexpr double regrowth = 1.03;  // of the window, for each batch that was not slow
+constexpr Nanos tick = 250 * platform::microsecond;
+constexpr Nanos slow_batch = 900 * platform::microsecond;
+constexpr double wait_with_equal_rest = 2 * platform::millisecond;
+constexpr double rest_max = 80 * platform::millisecond;  // less than others wait before taking over
+
+// From this pressure on there are no rests, and others soon take over from a checkpointer that is held up.
+constexpr double high_pressure = 0.5;
+constexpr Nanos easy_patience = 100 * platform::millisecond;
+
+double share_of_cap(const Log& log, Position begin, Position end) {
+  const SessionHeader& header = log.region().header();
+  return static_cast<double>(log.distance(begin, end)) / header.segments_cap / header.segment_bytes;
 }
 
-const double intended_share = knob("K_GROW", 0.72);  // of the log's cap: the backlog when a checkpoint ends
-constexpr double hurry_max = 4;
-const double easy_batch_pages = knob("K_BATCH", 4);
-const Nanos tick = knob("K_TICK", 250) * platform::microsecond;
-const Nanos slow_batch = knob("K_SLOW", 900) * platform::microsecond;
-const double rest_per_wait = knob("K_REST", 0.7);
-const double regrowth = knob("K_REGROW", 1.03);
-const Nanos rest_max = knob("K_RESTMAX", 20) * platform::millisecond;
+// 0 up to the intended backlog, and 1 where commits begin to be slowed.
+double backlog_pressure(const Log& log) {
+  const double backlog = share_of_cap(log, log.region()->horizon.key(), log.region()->durable.load());
+  return std::clamp((backlog - intended_share) / (unthrottled_share - intended_share), 0.0, 1.0);
+}
 
 }  // namespace
 
-double CheckpointPacer::share_of_cap(Position begin, Position end) const {
-  const SessionHeader& header = log_.region().header();
-  return static_cast<double>(log_.distance(begin, end)) / header.segments_cap / header.segment_bytes;
+Nanos checkpoint_patience(const Log& log) {
+  return backlog_pressure(log) < high_pressure ? easy_patience : urgent_checkpoint_patience;
 }
 
-// The slowest pace at which every slice, taken in turn, is written before its backlog passes the intended one.
-// A whole backlog gets enough for the next one to go by slice, if the commits keep coming.
+// The slowest pace at which every slice, taken in turn, is written before its backlog passes the intended
+// one. A whole backlog gets enough for the next one to go by slice, if the commits keep coming.
 double CheckpointPacer::allowed_growth(const CheckpointPlan& plan) const {
   constexpr double turns = slice_count + 1;
-  if (!plan.slice) return 2 * share_of_cap(plan.horizon, plan.next_horizon);
+  if (!plan.slice) return 2 * share_of_cap(log_, plan.horizon, plan.next_horizon);
   double allowed = intended_share / turns;
   int turn = 0;
   for (const Position begin : slice_backlogs(log_.region(), plan.horizon)) {
-    allowed = std::min(allowed, (intended_share - share_of_cap(begin, plan.target)) / ++turn);
+    allowed = std::min(allowed, (intended_share - share_of_cap(log_, begin, plan.target)) / ++turn);
   }
   return std::max(allowed, intended_share / turns / 2);
 }
 
 void CheckpointPacer::begin(const CheckpointPlan& plan, size_t pages) {
-  horizon_ = plan.horizon;
   pages_per_share_ = static_cast<double>(pages) / allowed_growth(plan);
   paced_to_ = plan.target;
 }
@@ -51,8 +58,8 @@ void CheckpointPacer::begin(const CheckpointPlan& plan, size_t pages) {
 size_t CheckpointPacer::next_batch() {
   constexpr auto most = static_cast<double>(batch_pages_max);
   const Position durable = log_.region()->durable.load();
-  pressure_ = std::clamp((share_of_cap(horizon_, durable) - intended_share) / (unthrottled_share - intended_share), 0.0, 1.0);
-  const double growth = share_of_cap(std::exchange(paced_to_, durable), durable);
+  pressure_ = backlog_pressure(log_);
+  const double growth = share_of_cap(log_, std::exchange(paced_to_, durable), durable);
   pages_due_ += pressure_ == 1 ? 2 * most : pages_per_share_ * growth * std::pow(hurry_max, pressure_);
 
   const double smallest_window = std::pow(most, pressure_ * pressure_);
@@ -62,10 +69,12 @@ size_t CheckpointPacer::next_batch() {
   return batch;
 }
 
+// After a long wait the commits that queued meanwhile need the disk for longer still.
 Nanos CheckpointPacer::rest_after(Nanos waited) {
   if (waited > slow_batch) {
     window_ /= 2;
-    return std::min(rest_max, static_cast<Nanos>(static_cast<double>(waited) * rest_per_wait * (1 - pressure_)));
+    const double rest = std::min(rest_max, std::pow(static_cast<double>(waited), 2) / wait_with_equal_rest);
+    return static_cast<Nanos>(rest * std::max(0.0, 1 - pressure_ / high_pressure));
   }
   window_ *= regrowth;
   return pages_due_ >= window_ ? 0 : tick;

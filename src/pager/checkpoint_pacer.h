@@ -15,6 +15,10 @@ namespace wharf {
 // The share of the log's cap at which commits begin to be slowed.
 inline constexpr double unthrottled_share = 0.85;
 
+// How long a checkpointer may show no progress before another takes its turn.
+platform::Nanos checkpoint_patience(const Log& log);
+inline constexpr platform::Nanos urgent_checkpoint_patience = 20 * platform::millisecond;
+
 class CheckpointPacer {
  public:
   static constexpr size_t batch_pages_max = 128;
@@ -27,16 +31,14 @@ class CheckpointPacer {
   platform::Nanos rest_after(platform::Nanos waited);
 
  private:
-  double share_of_cap(Position begin, Position end) const;
   double allowed_growth(const CheckpointPlan& plan) const;
 
   const Log& log_;
-  Position horizon_ = 0;
   double pages_per_share_ = 0;  // to write as the log grows by its whole cap
   Position paced_to_ = 0;       // the growth up to here is accounted for in pages_due_
   double pages_due_ = 0;
-  double pressure_ = 0;  // 0 up to the intended backlog, and 1 where commits begin to be slowed
-  double window_ = 1;    // pages in a batch, as far as the disk's recent speed goes
+  double pressure_ = 0;
+  double window_ = 1;  // pages in a batch, as far as the disk's recent speed goes
 };
 
 }  // namespace wharf

@@ -28,8 +28,8 @@ bool is_nearly_full(const Region& region, size_t generations) {
 void propose(const Log& log, bool urgent, CheckpointPlan& plan) {
   const Region& region = log.region();
   const SessionHeader& header = region.header();
-  const uint64_t whole_bytes_max = urgent ? uint64_t{header.segments_cap} * header.segment_bytes / 4
-                                          : header.checkpoint_bytes * 3 / 2;
+  const uint64_t whole_bytes_max =
+      urgent ? uint64_t{header.segments_cap} * header.segment_bytes / 4 : header.checkpoint_bytes * 3 / 2;
   plan.next_horizon = plan.target;
   if (log.distance(plan.horizon, plan.target) <= whole_bytes_max && !sometimes("checkpoint.in_turns")) return;
   if (planted("checkpoint_always_whole")) return;
@@ -72,7 +72,8 @@ void add_slice(const Log& log, Versions& versions, const CheckpointPlan& plan, u
     step();
     const Bucket bucket = load_bucket(region, index);
     add(bucket.newest);
-    if (bucket.newest.position < since || !bucket.has_neighbours || planted("slice_misses_neighbours")) continue;
+    if (bucket.newest.position < since || !bucket.has_neighbours || planted("slice_misses_neighbours"))
+      continue;
     buffer.clear();
     const Entry entry = log.read_entry(bucket.newest, buffer);
     for (size_t at = 0; at < entry.header.neighbours; ++at) add(entry.neighbour(buffer, at));
@@ -87,7 +88,8 @@ bool checkpoint_due(const Log& log) {
   const Position session_start = start_of(region.header().first_generation);
   const bool recovered_backlog = horizon < session_start && region->target.load() > horizon;
   return recovered_backlog || region->planned_target.key() == horizon ||
-         log.distance(std::max(horizon, session_start), region->durable.load()) >= region.header().checkpoint_bytes;
+         log.distance(std::max(horizon, session_start), region->durable.load()) >=
+             region.header().checkpoint_bytes;
 }
 
 std::array<Position, slice_count> slice_backlogs(const Region& region, Position horizon) {
@@ -134,7 +136,8 @@ std::vector<PageId> planned_pages(const Log& log, Versions& versions, const Chec
   std::array<Position, slice_count> written_to{};
   std::ranges::transform(region->slice_written_to, written_to.begin(), &Atomic<Position>::load);
   if (plan.slice) written_to.at(*plan.slice) = plan.target;
-  if (std::ranges::min(written_to) >= plan.next_horizon || (plan.slice && planted("horizon_passes_unwritten_page")))
+  if (std::ranges::min(written_to) >= plan.next_horizon ||
+      (plan.slice && planted("horizon_passes_unwritten_page")))
     return pages;
   log.scan(log.spans(plan.horizon, plan.next_horizon), [&](ByteSpan record) {
     step();

@@ -8,11 +8,10 @@ namespace {
 
 using platform::Nanos;
 
-constexpr Nanos urgent_patience = 20 * platform::millisecond;
 constexpr uint32_t sync_doublings = 3;  // a long sync is not a pause
 constexpr uint32_t run_pages_max = 16;
 constexpr size_t overlapped_batch_min = 32;
-constexpr size_t pages_per_sync = 4096;
+constexpr size_t pages_per_sync = 2048;
 constexpr size_t pages_per_snapshot_scan = 256;
 
 AtomicPair& carry_hint(const Region& region, PageId id) {
@@ -38,7 +37,8 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
   // are merely slow waste some effort, but cannot keep the checkpoint from finishing.
   if (!turn_.renew()) {
     if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
-    const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience;
+    const Nanos patience =
+        pace == Pace::urgent ? urgent_checkpoint_patience : checkpoint_patience(session_.log());
     const Lease::Attempt attempt = turn_.try_take(patience);
     if (attempt == Lease::Attempt::refused) return {Step::waiting_for_another, turn_.wait_left(patience)};
     if (attempt == Lease::Attempt::taken_over) {
@@ -82,7 +82,8 @@ void Checkpointer::abandon() noexcept {
 
 bool Checkpointer::begin(Pace pace) {
   horizon_ = region_->horizon.load();
-  const std::optional<CheckpointPlan> plan = agree_on_plan(session_.log(), horizon_.key, pace == Pace::urgent);
+  const std::optional<CheckpointPlan> plan =
+      agree_on_plan(session_.log(), horizon_.key, pace == Pace::urgent);
   if (!plan) return false;
   plan_ = *plan;
 
@@ -111,8 +112,9 @@ void Checkpointer::list_pages() {
   std::ranges::sort(pages_);
   const auto planned = static_cast<ptrdiff_t>(pages_.size());
   for (const auto& [id, position] : builder_.versions().carried(horizon_)) {
-    const bool still_serves = position >= plan_.next_horizon && (planted("stale_image_still_carried") ||
-                              !std::binary_search(pages_.begin(), pages_.begin() + planned, id));
+    const bool still_serves =
+        position >= plan_.next_horizon && (planted("stale_image_still_carried") ||
+                                           !std::binary_search(pages_.begin(), pages_.begin() + planned, id));
     if (still_serves && blocked(id)) {
       reached("checkpoint.still_carried");
       carried_.push_back({position, 0, id});
@@ -139,7 +141,8 @@ bool Checkpointer::blocked(PageId id) const {
 void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& deadline) {
   const size_t count = batch.size();
   const size_t page_bytes = session_.page_bytes();
-  if (!retained_.snapshots().empty() && (done_ ^ (done_ + count)) >= pages_per_snapshot_scan) retained_.refresh();
+  if (!retained_.snapshots().empty() && (done_ ^ (done_ + count)) >= pages_per_snapshot_scan)
+    retained_.refresh();
   images_.clear();
   const MutableBytes images = images_.extend(count * page_bytes);
   for (size_t index = 0; index < count; ++index) {
@@ -252,7 +255,8 @@ void Checkpointer::finish(const Deadline& deadline) {
   if (region_->horizon.compare_exchange(horizon_, {plan_.next_horizon, carry_list})) {
     reached("checkpoint.after_reset");
     if (plan_.slice) region_->slice_written_to.at(*plan_.slice).raise(plan_.target);
-    if (!plan_.slice || generation_of(plan_.next_horizon) > generation_of(plan_.horizon)) region_->counters.log_resets.add();
+    if (!plan_.slice || generation_of(plan_.next_horizon) > generation_of(plan_.horizon))
+      region_->counters.log_resets.add();
     region_->counters.checkpointed_pages.add(pages_.size());
   }
   if (planted("reuse_before_horizon_logged")) session_.log().segments().release_below(plan_.next_horizon);

@@ -16,8 +16,6 @@
 
 namespace wharf {
 
-inline constexpr platform::Nanos checkpoint_patience = 100 * platform::millisecond;
-
 class Checkpointer {
  public:
   // Paced checkpoints keep step with the commits. Urgent ones go at full speed, start however short the

@@ -13,6 +13,7 @@ using platform::Nanos;
 
 constexpr Nanos fill_interval = millisecond / 2;
 constexpr Nanos trim_interval = 10 * millisecond;
+constexpr Nanos trim_patience = 100 * millisecond;
 constexpr Nanos trim_pause = 500 * millisecond;
 constexpr Nanos throttle_max = 8 * millisecond;
 constexpr uint64_t throttle_unit_bytes = 64 << 10;
@@ -62,7 +63,8 @@ void Upkeep::nudge_if_needed(Lease& watch) noexcept {
     filling_.store(1);
     worker_.nudge();
   }
-  if (checkpoint_due(session_.log()) && watch.wait_left(checkpoint_patience) == 0) worker_.nudge();
+  if (checkpoint_due(session_.log()) && watch.wait_left(checkpoint_patience(session_.log())) == 0)
+    worker_.nudge();
 }
 
 void Upkeep::throttle(uint64_t record_bytes) const {
@@ -115,7 +117,7 @@ bool Upkeep::fill_step(Tools& tools, const Deadline& deadline) {
 }
 
 bool Upkeep::trim_step(Tools& tools, bool log_too) {
-  if (!tools.trim_turn.renew() && tools.trim_turn.try_take(checkpoint_patience) == Lease::Attempt::refused) {
+  if (!tools.trim_turn.renew() && tools.trim_turn.try_take(trim_patience) == Lease::Attempt::refused) {
     return false;
   }
   const SessionHeader& header = region_.header();
@@ -135,13 +137,17 @@ void Upkeep::checkpoint(const Deadline& deadline) {
   raise_horizon(region_->head.key(), deadline);
 }
 
-void Upkeep::raise_horizon(Position wanted, const Deadline& deadline) {
-  while (region_->horizon.key() < wanted) {
+// A long backlog takes several checkpoints, and each gets the whole timeout.
+void Upkeep::raise_horizon(Position wanted, Deadline deadline) {
+  for (Position horizon = region_->horizon.key(); horizon < wanted;) {
     std::unique_lock lock(mutex_);
     tools().appender.await_durable(wanted, deadline);
     const Checkpointer::Step step = tools().checkpointer.step(Checkpointer::Pace::urgent, deadline);
     lock.unlock();
-    if (region_->horizon.key() >= wanted) return;
+    if (const Position raised = region_->horizon.key(); std::exchange(horizon, raised) != raised) {
+      deadline.restart();
+      continue;
+    }
     deadline.check(session_.path(), "a checkpoint");
     if (step.state == Checkpointer::Step::waiting_for_another)
       platform::sleep_for(deadline.nap(std::min(step.nap, millisecond)));

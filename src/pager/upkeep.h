@@ -32,7 +32,7 @@ class Upkeep {
   std::optional<platform::Nanos> background_step();
   bool fill_step(Tools& tools, const Deadline& deadline);
   bool trim_step(Tools& tools, bool log_too);
-  void raise_horizon(Position wanted, const Deadline& deadline);
+  void raise_horizon(Position wanted, Deadline deadline);
   bool release_segments(const Deadline& deadline);
 
   Session& session_;

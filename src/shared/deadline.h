@@ -13,9 +13,11 @@ class Deadline {
  public:
   // `interrupted` may be null or empty, and must outlive this object.
   explicit Deadline(platform::Nanos timeout, const std::function<bool()>* interrupted = nullptr)
-      : end_(platform::now() + std::min(timeout, forever)), interrupted_(interrupted) {}
+      : timeout_(std::min(timeout, forever)), end_(platform::now() + timeout_), interrupted_(interrupted) {}
 
   static constexpr platform::Nanos forever = INT64_MAX / 4;
+
+  void restart() { end_ = platform::now() + timeout_; }
 
   // How long to sleep before the next check, given the longest that the caller wants.
   platform::Nanos nap(platform::Nanos longest) const {
@@ -41,6 +43,7 @@ class Deadline {
   }
 
  private:
+  platform::Nanos timeout_;
   platform::Nanos end_;
   const std::function<bool()>* interrupted_;
   mutable bool was_interrupted_ = false;

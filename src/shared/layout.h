@@ -153,8 +153,9 @@ struct SharedState {
   // The key of each of these is a horizon, and the value is about the checkpoint that starts from it; see
   // pager/checkpoint_plan.h. The first checkpointer to come sets each, so all write the same images.
   AtomicPair planned_target;
-  AtomicPair planned_extent;       // the next horizon, and the slice
-  AtomicPair checkpoint_progress;  // the page below which all is written and synced: where a successor resumes
+  AtomicPair planned_extent;  // the next horizon, and the slice
+  AtomicPair
+      checkpoint_progress;  // the page below which all is written and synced: where a successor resumes
   // A slice's changes before this are in the main file, or carried. Raised after the horizon; if a death
   // comes between, the slice is written again.
   std::array<Atomic<Position>, slice_count> slice_written_to;

@@ -8,7 +8,7 @@ namespace wharf {
 namespace {
 
 constexpr platform::Nanos patience = platform::millisecond;
-constexpr platform::Nanos nap = 25 * platform::millisecond;  // longer than a queue of a thousand takes
+constexpr platform::Nanos nap = 8 * platform::millisecond;  // all that a paused waker can cost
 constexpr platform::Nanos forced_nap = 100 * platform::microsecond;
 constexpr uint32_t sleepers_bit = 1;  // of lobby_signal
 
