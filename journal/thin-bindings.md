@@ -46,3 +46,9 @@ Running signal handlers needs the GIL, and beside a busy thread taking it can co
 `Options::interrupted` takes it only after 20 ms of waiting, and ordinary commits never do. An exiting interpreter
 unwinds any daemon thread that asks for the GIL, which through the engine's destructors would abort the process. Such a
 thread is put to sleep instead.
+
+## Measuring 5%
+
+Timed in separate processes, C and C++ differed by up to 18% in either direction. Now both run in one process, in slices of a few
+milliseconds in the order ABBA, and the median of the ratios counts. C++ against itself then comes to between 0.98 and 1.02, and C
+against C++ to between 0.93 and 1.02. The lowest is the scan of small rows.

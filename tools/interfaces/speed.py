@@ -139,12 +139,14 @@ def main():
     parser.add_argument("--folder", help="where the databases go; by default the temporary folder")
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--megabytes", type=int, default=20, help="of values in each database")
+    parser.add_argument("--sizes", nargs="+", choices=VALUE_BYTES, default=list(VALUE_BYTES))
     parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=INTERFACES)
     arguments = parser.parse_args()
     sys.path.insert(0, str(arguments.build / "python"))
 
     times: dict = collections.defaultdict(lambda: collections.defaultdict(list))
-    for size, value_bytes in VALUE_BYTES.items():
+    for size in arguments.sizes:
+        value_bytes = VALUE_BYTES[size]
         count = arguments.megabytes * 10**6 // value_bytes
         for interface in arguments.interfaces * arguments.rounds:
             with tempfile.TemporaryDirectory(dir=arguments.folder) as folder:
