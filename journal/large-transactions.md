@@ -58,6 +58,16 @@ file would buy nothing. Nor can values that replace others, since freed pages mu
 On tmpfs, in single runs of `wharf-bench load --random --value-bytes 100000`, that took 625 MB/s to 980, beside LMDB's 987.
 Loads of 200-byte rows did not move: their time goes to loading and copying the table's leaves in the drain.
 
+A million keys of 100 bytes, read and rewritten in order beside 25,000 commits a second on tmpfs, went from 2.35 to 2.41 s to
+2.01 to 2.09 s in three alternate runs. Bystanders' p99 rose from 0.8 to 1.0 ms to 1.7 to 2.1 ms. In random order it takes 15 s, of which
+its body, run twice, is 10.
+
+## Slices ahead of the disk
+
+On a disk, bystanders' p99 was 7 to 8 ms, and on tmpfs far less. Slices were ordered as fast as memory allowed, so another commit's
+flush could carry several of them. A slice now waits for the one before it to be durable, if others are committing and the
+backlog is large. That this was the cause is reasoned, not measured.
+
 ## A bug that the simulator found
 
 A hidden tree is garbage if its owner is dead and has no published batch. We asked in that order, so that the answer could not go stale,
