@@ -55,18 +55,19 @@ the file, which halves what they write. Small rows do not: their layer is freed 
 file would buy nothing. Nor can values that replace others, since freed pages must go through the log
 ([free-space.md](free-space.md)).
 
-On tmpfs, in single runs of `wharf-bench load --random --value-bytes 100000`, that took 625 MB/s to 980, beside LMDB's 987.
+On tmpfs, in three alternate runs of `wharf-bench load --gb 0.5 --random --value-bytes 100000`, that took 680 to 714 MB/s to
+1,080 to 1,118, beside LMDB's 1,125 to 1,181. The newer build also had other changes to the pager.
 Loads of 200-byte rows did not move: their time goes to loading and copying the table's leaves in the drain.
 
 A million keys of 100 bytes, read and rewritten in order beside 25,000 commits a second on tmpfs, went from 2.35 to 2.41 s to
 2.01 to 2.09 s in three alternate runs. Bystanders' p99 rose from 0.8 to 1.0 ms to 1.7 to 2.1 ms. In random order it takes 15 s, of which
 its body, run twice, is 10.
 
-## Slices ahead of the disk
+## A wrong guess: slices ahead of the disk
 
-On a disk, bystanders' p99 was 7 to 8 ms, and on tmpfs far less. Slices were ordered as fast as memory allowed, so another commit's
-flush could carry several of them. A slice now waits for the one before it to be durable, if others are committing and the
-backlog is large. That this was the cause is reasoned, not measured.
+On a disk, bystanders' p99 was 7 to 8 ms, and on tmpfs mostly less. We guessed that slices piled up in their flushes, and made each
+wait for the one before it to be durable (commit ad3a62f). Its test passed without it: a slot's staging buffer normally holds one
+slice, so they wait already. It was removed, and the 7 to 8 ms remain unexplained.
 
 ## A bug that the simulator found
 

@@ -40,4 +40,15 @@ class Janitor {
   std::vector<uint64_t> abandoned_;  // under mutex_
 };
 
+// Runs `work`, and says whether it ended without an Error or a failed allocation.
+template <class Work>
+bool succeeds(Work work) {
+  try {
+    work();
+    return true;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
 }  // namespace wharf::txn

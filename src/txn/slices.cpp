@@ -7,18 +7,12 @@ namespace wharf::txn {
 namespace {
 
 constexpr platform::Nanos room_max = platform::millisecond;
-constexpr platform::Nanos flush_wait_max = 100 * platform::millisecond;
 
 }  // namespace
 
 // If others are committing, they get at least as long as the last slice took. Alone, there is no pause.
-// Their flushes also carry every slice before them, so slices must not pile up ahead of the disk.
-void Slicer::leave_room(Lane& lane) const {
+void Slicer::leave_room() const {
   if (!last_position_ || pager_.ordered() == *last_position_) return;
-  if (*last_position_ > pager_.durable() + uint64_t{budget_pages()} * pager_.body_bytes() / 2) {
-    reached("txn.slice_awaited_flush");
-    succeeds([&] { lane.await_durable(*last_position_, Deadline(flush_wait_max)); });
-  }
   const platform::Nanos owed = std::min(last_duration_, room_max) - (platform::now() - last_ended_at_);
   if (owed > 0) platform::sleep_for(owed);
 }
@@ -29,7 +23,7 @@ void Slicer::check_interrupt() const {
 }
 
 Position Slicer::commit(Lane& lane, const std::function<void(Slice&)>& work) {
-  leave_room(lane);
+  leave_room();
   check_interrupt();
   const Deadline deadline(patience_, &pager_.options().interrupted);
 

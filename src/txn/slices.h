@@ -46,7 +46,7 @@ class Slicer {
   void check_interrupt() const;  // as `commit` does first
 
  private:
-  void leave_room(Lane& lane) const;
+  void leave_room() const;
 
   Pager& pager_;
   platform::Nanos patience_;
@@ -57,16 +57,5 @@ class Slicer {
 
 // Reads the leaves of a range into the cache, up to `leaves_max` of them. Returns how many it read.
 uint64_t warm_range(PageReader& pages, PageId root, KeyRange range, uint64_t leaves_max);
-
-// Runs `work`, and says whether it ended without an Error or a failed allocation.
-template <class Work>
-bool succeeds(Work work) {
-  try {
-    work();
-    return true;
-  } catch (const std::exception&) {
-    return false;
-  }
-}
 
 }  // namespace wharf::txn

@@ -234,23 +234,6 @@ TEST_F(LargeByDefault, LargeValuesThatLengthenTheFileBypassTheLog) {
   EXPECT_TRUE(rows() == expected);
 }
 
-TEST_F(LargeByDefault, SlicesDoNotPileUpInOtherCommittersFlushes) {
-  std::unique_ptr<Child> rival;
-  bool flushed = false;
-  at_step("txn.wrote_batch_slice", [&] {
-    // It stops with a commit that is ordered, and that nobody is flushing.
-    rival = stopped_at("txn.published", [&] {
-      db().update([&](Transaction& writer) {
-        for (uint64_t i = 0; i < 100; ++i) writer.create_table(key_of(i));
-      });
-    });
-    at_step("txn.wrote_batch_slice", [&] { flushed = db().snapshot().find_table(key_of(0)).has_value(); });
-  });
-  load(numbered_rows(10'000, 100));
-  EXPECT_TRUE(flushed);
-  rival->kill();
-}
-
 TEST_F(LargeByDefault, ThousandsOfTablesComeAndGoAtomically) {
   constexpr uint64_t count = 3000;
   const auto create_all = [&](Transaction& transaction) {
