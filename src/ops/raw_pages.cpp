@@ -111,7 +111,7 @@ void RawPages::follow_log(const std::map<Generation, SegmentHeader>& segments,
     doubts_.push_back(concat("the log is damaged or cut short at position ", end,
                              ", so later commits are lost, and some may be there in part"));
   }
-  if (dated && horizon_ > floor && header_of(page).stamp < horizon_ && !logged_.contains(checkpoint_page)) {
+  if (dated && horizon_ > floor && horizon_served(page) < horizon_ && !logged_.contains(checkpoint_page)) {
     doubts_.emplace_back("the main file is older than its log, so rows may be out of date or missing");
   }
 }

@@ -15,14 +15,15 @@ void link_older(MutableBytes page, RetainedAt older) {
 PageCheckpointer::PageCheckpointer(const Session& session, RetainedWriter& retained)
     : versions_(session), retained_(retained), base_(session.page_bytes()), trial_(session.page_bytes()) {}
 
-void PageCheckpointer::build(PageId id, Pair horizon, Position target, MutableBytes image) {
+void PageCheckpointer::build(PageId id, Pair horizon, const CheckpointPlan& plan, MutableBytes image) {
   if (id == checkpoint_page) {
     std::ranges::fill(image, 0);
-    stamp_page(image, id, target);
+    store(body_of(image).data(), plan.next_horizon);
+    stamp_page(image, id, plan.target);
     return;
   }
   const Link newest = versions_.newest_entry(id, horizon.key);
-  versions_.find_chain(newest, horizon.key, target);
+  versions_.find_chain(newest, horizon.key, plan.target);
   if (retained_.snapshots().empty()) {
     if (versions_.needs_base()) versions_.read_base(id, horizon, image);
     versions_.apply_chain(id, image);

@@ -11,6 +11,7 @@ namespace {
 constexpr uint32_t generations_freed_min = 4;
 constexpr uint32_t steps_per_progress = 256;
 constexpr uint32_t no_slice = slice_count;
+constexpr uint64_t slice_choices = no_slice + 1;
 
 // 64 MiB by default. Disks and their caches work in large units, and a stripe should span many.
 uint32_t stripe_pages(const Region& region) {
@@ -23,6 +24,15 @@ uint32_t slice_of(const Region& region, PageId id) {
 
 bool is_nearly_full(const Region& region, size_t generations) {
   return generations + 3 >= region.header().segments_cap * 7 / 8;
+}
+
+// Comes before the next plan is set, so that all its checkpointers list the same pages. A page that only one
+// of them listed could be left half written when the target moves on.
+void note_finished_slice(const Region& region, Position horizon) {
+  const Pair extent = region->planned_extent.load();
+  const Pair target = region->planned_target.load();
+  if (extent.key != target.key || extent.key >= horizon || extent.value % slice_choices == no_slice) return;
+  region->slice_written_to.at(extent.value % slice_choices).raise(target.value);
 }
 
 void propose(const Log& log, bool urgent, CheckpointPlan& plan) {
@@ -110,16 +120,17 @@ std::optional<CheckpointPlan> agree_on_plan(const Log& log, Position horizon, bo
   };
   const Position durable = planted("target_not_durable") ? region->indexed.load() : region->durable.load();
   if (durable == horizon) return std::nullopt;
+  note_finished_slice(region, horizon);
   CheckpointPlan plan{.horizon = horizon, .target = agreed(region->planned_target, durable)};
   if (planted("target_moves")) plan.target = durable;
   region->target.raise(plan.target);
 
-  constexpr uint64_t choices = no_slice + 1;
   if (region->planned_extent.key() < horizon) propose(log, urgent, plan);
-  const uint64_t extent =
-      agreed(region->planned_extent, (plan.next_horizon - horizon) * choices + plan.slice.value_or(no_slice));
-  plan.next_horizon = horizon + extent / choices;
-  plan.slice = extent % choices == no_slice ? std::nullopt : std::optional<uint32_t>(extent % choices);
+  const uint64_t extent = agreed(
+      region->planned_extent, (plan.next_horizon - horizon) * slice_choices + plan.slice.value_or(no_slice));
+  plan.next_horizon = horizon + extent / slice_choices;
+  plan.slice =
+      extent % slice_choices == no_slice ? std::nullopt : std::optional<uint32_t>(extent % slice_choices);
   return plan;
 }
 

@@ -88,13 +88,13 @@ bool Checkpointer::begin(Pace pace) {
   plan_ = *plan;
 
   // Whoever announces or registers after these two scans fails its recheck.
-  slot_.pages_target.store(plan_.target);
+  slot_.pages_horizon.store(plan_.horizon);
   retained_.begin(plan_.target);
   announced_.clear();
   region_.for_each_live(
       &Slot::pages, [](uint64_t) { return !planted("write_announced_page"); },
       [&](uint64_t run, const Slot& slot) {
-        if (slot.pages_target.load() == plan_.target) return;  // it writes what we would
+        if (slot.pages_horizon.load() == plan_.horizon) return;  // it writes what we would
         announced_.push_back({static_cast<PageId>(run >> 32), static_cast<uint32_t>(run)});
       });
   carried_.clear();
@@ -146,7 +146,7 @@ void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& dea
   images_.clear();
   const MutableBytes images = images_.extend(count * page_bytes);
   for (size_t index = 0; index < count; ++index) {
-    builder_.build(batch[index], horizon_, plan_.target, images.subspan(index * page_bytes, page_bytes));
+    builder_.build(batch[index], horizon_, plan_, images.subspan(index * page_bytes, page_bytes));
   }
   retained_.flush();
   turn_.renew();
@@ -254,7 +254,6 @@ void Checkpointer::finish(const Deadline& deadline) {
   reached("checkpoint.before_reset");
   if (region_->horizon.compare_exchange(horizon_, {plan_.next_horizon, carry_list})) {
     reached("checkpoint.after_reset");
-    if (plan_.slice) region_->slice_written_to.at(*plan_.slice).raise(plan_.target);
     if (!plan_.slice || generation_of(plan_.next_horizon) > generation_of(plan_.horizon))
       region_->counters.log_resets.add();
     region_->counters.checkpointed_pages.add(pages_.size());

@@ -2,7 +2,7 @@
 //
 //  1. Agree on a plan (checkpoint_plan.h). Its target is the durable position. All checkpointers of one
 //     horizon share it, so they write the same images, and any of them may finish.
-//  2. Note the open snapshots before the target, and the pages announced for an earlier one.
+//  2. Note the open snapshots before the target, and the pages announced for an earlier plan.
 //  3. For each planned page, in file order: retain what those snapshots see; announce the page, recheck
 //     the horizon, write it. A page noted in step 2 is not written, since its announcer may be
 //     paused just before writing an older image. Its image is carried in the log instead.

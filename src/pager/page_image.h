@@ -7,7 +7,8 @@
 namespace wharf {
 
 inline constexpr PageId file_header_page = 0;
-// Every checkpoint stamps this page with its target, which ties the main file to its log.
+// Ties the main file to its log. Every checkpoint stamps this page with its target, and begins its body with
+// the horizon that it is going to set.
 inline constexpr PageId checkpoint_page = 1;
 
 inline PageHeader header_of(ByteSpan page) {
@@ -17,6 +18,11 @@ inline PageHeader header_of(ByteSpan page) {
 template <class Span>
 Span body_of(Span page) {
   return page.subspan(sizeof(PageHeader));
+}
+
+// The highest horizon that the main file with this checkpoint page can serve.
+inline Position horizon_served(ByteSpan page) {
+  return load<Position>(body_of(page).data());
 }
 
 inline uint64_t page_checksum(ByteSpan page, PageId id) {

@@ -112,9 +112,8 @@ void Session::check_main_matches_log() const {
   if (!is_intact(page, checkpoint_page)) {
     fail(Errc::corrupt, path_, "page 1 is damaged; salvage the database or restore a backup");
   }
-  const Position stamp = header_of(page).stamp;
-  const bool older = horizon.key > region_->header().floor && stamp < horizon.key;
-  if (older || stamp > (*region_)->durable.load()) {
+  const bool older = horizon.key > region_->header().floor && horizon_served(page) < horizon.key;
+  if (older || header_of(page).stamp > (*region_)->durable.load()) {
     fail(Errc::incompatible, path_, "is ", older ? "older" : "newer", " than its log ", log_file_->path(),
          ", so one of them is a copy from another time; put back the right one. If the main file was ",
          "closed cleanly and was restored on purpose, delete the log");

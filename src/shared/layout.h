@@ -61,7 +61,7 @@ struct alignas(128) Slot {
   Atomic<uint64_t> extent;   // an extent of the "-old" file, plus one
   Atomic<uint64_t> pages;    // main-file pages: first << 32 | count
 
-  Atomic<Position> pages_target;  // the checkpoint that `pages` is for; set before it
+  Atomic<Position> pages_horizon;  // where the checkpoint that `pages` is for starts; set before it
 
   Atomic<uint64_t> staging;  // this slot's staging buffer, which outlives owners: offset | log2(size)
 
@@ -153,11 +153,10 @@ struct SharedState {
   // The key of each of these is a horizon, and the value is about the checkpoint that starts from it; see
   // pager/checkpoint_plan.h. The first checkpointer to come sets each, so all write the same images.
   AtomicPair planned_target;
-  AtomicPair planned_extent;  // the next horizon, and the slice
-  AtomicPair
-      checkpoint_progress;  // the page below which all is written and synced: where a successor resumes
-  // A slice's changes before this are in the main file, or carried. Raised after the horizon; if a death
-  // comes between, the slice is written again.
+  AtomicPair planned_extent;       // the next horizon, and the slice
+  AtomicPair checkpoint_progress;  // the page below which all is written and synced, for a successor
+  // A slice's changes before this are in the main file, or carried. Raised by whoever begins the next
+  // checkpoint, before its plan is set.
   std::array<Atomic<Position>, slice_count> slice_written_to;
   // Hints, by page number: the newest entry that carries an image, and its page. They spare the log a copy
   // for each checkpointer that tries.

@@ -10,7 +10,10 @@
 #include <thread>
 
 #include "log/recovery.h"
+#include "pager/checkpoint_plan.h"
+#include "pager/session.h"
 #include "platform/instrumented/hooks.h"
+#include "support/child.h"
 #include "support/temp_dir.h"
 
 namespace wharf {
@@ -87,6 +90,21 @@ class PagerTest : public testing::Test {
     }
     Pager twin(dir_.file("twin.db"), tiny_options());  // the same commits, to bring the model along
     commit_many(twin, count);
+  }
+
+  // Leaves a log that is half full, and so is checkpointed slice by slice. Returns the options for it.
+  Options crash_with_long_backlog() {
+    Options options = tiny_options();
+    options.log_bytes_max = 2 << 20;
+    EXPECT_TRUE(test::Child([&] {
+                  instrumented::on_step([](std::string_view step) {
+                    if (step == "checkpoint.before_write") test::sleep_forever();
+                  });
+                  Pager pager(path_, options);
+                  while (pager.stats().backlog_bytes < options.log_bytes_max / 2) commit_many(pager, 10);
+                  _exit(0);
+                }).succeeds());
+    return options;
   }
 
   test::TempDir dir_;
@@ -216,6 +234,41 @@ TEST_F(PagerTest, AnOlderMainFileBesideTheCurrentLogIsRefused) {
   }
   std::filesystem::copy_file(dir_.file("older.db"), path_, std::filesystem::copy_options::overwrite_existing);
   EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
+}
+
+TEST_F(PagerTest, AMainFileFromAnEarlierSliceIsRefused) {
+  const Options options = crash_with_long_backlog();
+  const std::string copy = dir_.file("copy.db");
+  ASSERT_TRUE(test::Child([&] {
+                instrumented::on_step([&](std::string_view step) {
+                  if (step == "checkpoint.after_reset")
+                    std::filesystem::copy_file(path_, copy, std::filesystem::copy_options::skip_existing);
+                });
+                Pager pager(path_, options);
+                pager.checkpoint(pager.deadline());
+                commit_many(pager, 1);
+                _exit(0);
+              }).succeeds());
+  std::filesystem::rename(copy, path_);
+  EXPECT_EQ(error_of([&] { const Pager pager(path_, options); }), Errc::incompatible);
+}
+
+TEST_F(PagerTest, TheNextPlanDoesNotDependOnTheLastFinisher) {
+  const Options options = crash_with_long_backlog();
+  ASSERT_TRUE(test::Child([&] {
+                instrumented::on_step([](std::string_view step) {
+                  if (step == "checkpoint.after_reset") throw Error(Errc::interrupted, "it goes no further");
+                });
+                Pager pager(path_, options);
+                const auto next_slice = [&] {
+                  const Session& session = pager.session();
+                  return agree_on_plan(session.log(), session.region()->horizon.key(), true).value().slice;
+                };
+                EXPECT_EQ(next_slice(), 0U);
+                EXPECT_EQ(error_of([&] { pager.checkpoint(pager.deadline()); }), Errc::interrupted);
+                EXPECT_EQ(next_slice(), 1U);
+                _exit(HasFailure() ? 1 : 0);
+              }).succeeds());
 }
 
 TEST_F(PagerTest, ConcurrentCommitsLoseNoUpdate) {
