@@ -96,6 +96,42 @@ void long_readers(Plan& plan, Random& random) {
   }
 }
 
+// A backlog that is worked off in turns, so that the main file is far newer than the horizon.
+void slices(Plan& plan, Random& random) {
+  Geometry& geometry = plan.options.geometry;
+  geometry.page_bytes = random.pick({512, 1024, 2048});
+  geometry.segment_bytes = 32 * geometry.page_bytes;
+  geometry.index_buckets = random.pick({4, 16, 128});
+  geometry.checkpoint_bytes = geometry.segment_bytes / random.pick({1, 8});
+  plan.options.log_bytes_max = uint64_t{geometry.segment_bytes} * random.pick({8, 12, 16, 32});
+  plan.processes = random.pick({2, 3, 4});
+  plan.rounds = random.pick({1, 2, 4});
+  plan.actions_per_round = 200 / plan.rounds;
+  plan.actions.set({{update, 10},
+                    {update_deferred, random.pick({0, 20})},
+                    {hold_snapshot, random.pick({0, 10, 10})},
+                    {read_everything, 1},
+                    {checkpoint, random.pick({0, 0, 1})},
+                    {bulk_load, random.pick({0, 0, 1})},
+                    {change_tables, random.pick({0, 0, 1})},
+                    {compact, random.pick({0, 0, 0, 1})},
+                    {back_up, random.pick({0, 0, 0, 1})}});
+  plan.endings.set({{Ending::close_and_keep_main_file, 1}, {Ending::kill_all, 1}, {Ending::cut_power, 2}});
+  plan.keys = static_cast<Key>(random.scaled(20, 120));
+  plan.key_bytes_max = std::min(plan.key_bytes_max, geometry.page_bytes / 8);
+  plan.value_bytes_max = geometry.page_bytes / random.pick({1, 4});
+  plan.unusual_one_in = random.pick({0, 1, 2});
+  plan.choices = {"checkpoint.in_turns", "checkpoint.early_sync"};
+  if (plan.unusual_one_in == 2) plan.choices.emplace_back("log.early_generation");
+  plan.split_one_in = random.pick({1, 2});
+  plan.faults.set({{Fault::pause, 8},
+                   {Fault::stall_thread, 4},
+                   {Fault::kill, random.pick({0, 4})},
+                   {Fault::cut_power, random.pick({0, 2})},
+                   {Fault::fail_write_back, random.pick({0, 0, 0, 2})}});
+  plan.targets = {"checkpoint.", "versions.", "retained."};
+}
+
 void contention(Plan& plan, Random& random) {
   plan.processes = random.pick({3, 4});
   plan.rounds = 1;
@@ -216,13 +252,11 @@ void waiting(Plan& plan, Random& random) {
 }
 
 const std::map<std::string, void (*)(Plan&, Random&)> focuses{
-    {"opening", opening},       {"closing", closing},
-    {"recovery", recovery},     {"failing-disk", failing_disk},
-    {"sleepers", sleepers},     {"long-readers", long_readers},
-    {"contention", contention}, {"large", large},
-    {"full-disk", full_disk},   {"deep-trees", deep_trees},
-    {"backups", backups},       {"compaction", compaction},
-    {"waiting", waiting}};
+    {"opening", opening},           {"closing", closing},   {"recovery", recovery},
+    {"failing-disk", failing_disk}, {"sleepers", sleepers}, {"long-readers", long_readers},
+    {"contention", contention},     {"large", large},       {"full-disk", full_disk},
+    {"deep-trees", deep_trees},     {"backups", backups},   {"compaction", compaction},
+    {"waiting", waiting},           {"slices", slices}};
 
 }  // namespace
 

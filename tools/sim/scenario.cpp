@@ -176,7 +176,33 @@ void full_log(Plan& plan) {
   plan.script.resize(12, {.step = "checkpoint.before_reset", .fault = Fault::kill});
 }
 
+// Everyone dies whenever a checkpoint begins to write, until the log is full.
+void long_backlog(Plan& plan) {
+  cast(plan, {2, 1, 120}, {{update, 1}});
+  plan.options.log_bytes_max *= 2;
+  plan.keys = 60;
+  plan.value_bytes_max = 1500;
+  plan.operations_max = 12;
+  plan.script = {{.step = "checkpoint.before_write", .fault = Fault::kill_all}};
+}
+
 // Snapshots.
+
+// A checkpointer stops part-way through a page that a snapshot needs, while the slices go round.
+void half_written_page(Plan& plan) {
+  cast(plan, {3, 1, 120}, {{blind_write, 3}, {hold_snapshot, 8}, {checkpoint, 1}});
+  plan.options.geometry.page_bytes = 2048;
+  plan.options.geometry.segment_bytes = 64 << 10;
+  plan.options.log_bytes_max = 512 << 10;
+  plan.keys = 24;
+  plan.value_bytes_max = 400;
+  plan.split_one_in = 1;
+  plan.unusual_one_in = 2;
+  plan.choices = {"checkpoint.in_turns"};
+  plan.script = {
+      {.step = "checkpoint.before_write", .fault = Fault::pause, .one_in = 3, .delay_min = 3, .delay_max = 5},
+      {.step = "checkpoint.before_write", .fault = Fault::kill, .one_in = 3, .delay_min = 3, .delay_max = 5}};
+}
 
 void failed_retention(Plan& plan) {
   cast(plan, {1, 1, 100}, {{blind_write, 3}, {hold_snapshot, 4}, {checkpoint, 2}});
@@ -301,6 +327,8 @@ const std::map<std::string, void (*)(Plan&)> scenarios{
     {"cut-after-reset", cut_after_reset},
     {"segment-with-holes", segment_with_holes},
     {"full-log", full_log},
+    {"long-backlog", long_backlog},
+    {"half-written-page", half_written_page},
     {"failed-retention", failed_retention},
     {"sleeping-retainer", sleeping_retainer},
     {"expiry-during-checkpoint", expiry_during_checkpoint},

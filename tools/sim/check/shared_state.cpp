@@ -1,5 +1,7 @@
 #include "check/shared_state.h"
 
+#include <algorithm>
+
 #include "shared/layout.h"
 
 namespace wharf::sim {
@@ -15,17 +17,30 @@ uint64_t peek(const Word& word) {
   return load<uint64_t>(reinterpret_cast<const char*>(&word));
 }
 
+uint64_t bytes_between(const SharedState& state, Position begin, Position end) {
+  if (end <= begin) return 0;
+  uint64_t bytes = offset_of(end);
+  for (Generation generation = generation_of(begin); generation < generation_of(end); ++generation) {
+    if (peek(state.segment_of[generation % segments_max]) == generation) bytes += state.header.segment_bytes;
+  }
+  return bytes - std::min<uint64_t>(bytes, offset_of(begin));
+}
+
 }  // namespace
 
 uint64_t backlog_bytes(const StoredFile& shared_file) {
   const SharedState& state = state_of(shared_file);
-  const Position head = peek(state.head);
-  const Position horizon = peek(state.horizon);
-  uint64_t bytes = offset_of(head);
-  for (Generation generation = generation_of(horizon); generation < generation_of(head); ++generation) {
-    if (peek(state.segment_of[generation % segments_max]) == generation) bytes += state.header.segment_bytes;
-  }
-  return bytes - std::min<uint64_t>(bytes, offset_of(horizon));
+  return bytes_between(state, peek(state.horizon), peek(state.head));
+}
+
+uint64_t bytes_reset_at_once(const StoredFile& shared_file) {
+  const SharedState& state = state_of(shared_file);
+  const Position old_horizon = peek(state.planned_target);
+  if (old_horizon == 0) return 0;
+  std::array<Position, slice_count> written_to{};
+  std::ranges::transform(state.slice_written_to, written_to.begin(), peek<Atomic<Position>>);
+  std::ranges::sort(written_to);
+  return bytes_between(state, std::max(old_horizon, written_to[1]), peek(state.horizon));
 }
 
 std::optional<int> exclusive_holder(const StoredFile& shared_file) {

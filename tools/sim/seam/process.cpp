@@ -18,6 +18,7 @@ namespace {
 constexpr std::string_view recovery_step = "open.recovering";
 // Every record passes this on its way to the log file.
 constexpr std::string_view flush_step = "flush.before_write";
+constexpr std::string_view reset_step = "checkpoint.after_reset";
 
 // On Linux, either fault would be a SIGBUS. Read-only mappings are guarded against it, and give zeros.
 void check_mapped(World& world, const void* address, size_t size) {
@@ -39,6 +40,16 @@ void check_log_cap(World& world) {
   if (backlog > cap) world.violate("the log holds ", backlog, " bytes, and its cap is ", cap);
 }
 
+// Commits at the cap wait for one checkpoint. Virtual time cannot show a long wait, so its work is bounded:
+// to a quarter of the cap, or four generations and the unused end of the one before.
+void check_reset_size(World& world) {
+  const Options& options = world.plan.options;
+  const uint64_t bytes = sim::bytes_reset_at_once(world.files.find(sim::database_path + "-shm")->file);
+  if (bytes > std::max<uint64_t>(options.log_bytes_max / 4, 5 * uint64_t{options.geometry.segment_bytes})) {
+    world.violate("one checkpoint copied ", bytes, " bytes of a log whose cap is ", options.log_bytes_max);
+  }
+}
+
 void copy_part(World& world, char* to, const char* from, size_t size) {
   world.step(world.files.mapped_at(to) == nullptr ? Step::load : Step::store);
   check_mapped(world, to, size);
@@ -54,6 +65,7 @@ void reached(const char* step) {
   // A process that is attached already is opening the standby.
   if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
   if (step == flush_step) check_log_cap(world);
+  if (step == reset_step) check_reset_size(world);
   world.injector.at_named_step(step);
   world.step(Step::store);
 }
