@@ -7,7 +7,6 @@ namespace {
 
 using platform::Nanos;
 
-constexpr double intended_share = 0.7;  // of the log's cap: the backlog when a checkpoint ends
 constexpr double hurry_max = 4;
 constexpr double easy_batch_pages = 4;
 constexpr double regrowth = 1.03;  // of the window, for each batch that was not slow
@@ -25,13 +24,17 @@ double share_of_cap(const Log& log, Position begin, Position end) {
   return static_cast<double>(log.distance(begin, end)) / header.segments_cap / header.segment_bytes;
 }
 
-// 0 up to the intended backlog, and 1 where commits begin to be slowed.
+// From 0 to 1.
 double backlog_pressure(const Log& log) {
-  const double backlog = share_of_cap(log, log.region()->horizon.key(), log.region()->durable.load());
-  return std::clamp((backlog - intended_share) / (unthrottled_share - intended_share), 0.0, 1.0);
+  const double range = backlog_shares.all_slowed - backlog_shares.pressed;
+  return std::clamp((backlog_share(log) - backlog_shares.pressed) / range, 0.0, 1.0);
 }
 
 }  // namespace
+
+double backlog_share(const Log& log) {
+  return share_of_cap(log, log.region()->horizon.key(), log.region()->durable.load());
+}
 
 Nanos checkpoint_patience(const Log& log) {
   return backlog_pressure(log) < high_pressure ? easy_patience : urgent_checkpoint_patience;
@@ -42,12 +45,12 @@ Nanos checkpoint_patience(const Log& log) {
 double CheckpointPacer::allowed_growth(const CheckpointPlan& plan) const {
   constexpr double turns = slice_count + 1;
   if (!plan.slice) return 2 * share_of_cap(log_, plan.horizon, plan.next_horizon);
-  double allowed = intended_share / turns;
+  double allowed = backlog_shares.intended / turns;
   int turn = 0;
   for (const Position begin : slice_backlogs(log_.region(), plan.horizon)) {
-    allowed = std::min(allowed, (intended_share - share_of_cap(log_, begin, plan.target)) / ++turn);
+    allowed = std::min(allowed, (backlog_shares.intended - share_of_cap(log_, begin, plan.target)) / ++turn);
   }
-  return std::max(allowed, intended_share / turns / 2);
+  return std::max(allowed, backlog_shares.intended / turns / 2);
 }
 
 void CheckpointPacer::begin(const CheckpointPlan& plan, size_t pages) {

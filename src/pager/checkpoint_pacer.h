@@ -12,8 +12,15 @@
 
 namespace wharf {
 
-// The share of the log's cap at which commits begin to be slowed.
-inline constexpr double unthrottled_share = 0.85;
+// What happens as the backlog grows, in shares of the log's cap.
+inline constexpr struct {
+  double intended = 0.6;          // under load, checkpoints are paced to end here
+  double outsized_slowed = 0.72;  // see throttle.h
+  double pressed = 0.78;          // checkpoints begin to give way less
+  double all_slowed = 0.87;       // and go at full speed
+} backlog_shares;
+
+double backlog_share(const Log& log);
 
 // How long a checkpointer may show no progress before another takes its turn.
 platform::Nanos checkpoint_patience(const Log& log);

@@ -52,8 +52,8 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
       return {Step::idle};
     }
     skip_synced_pages();
-    const size_t count = pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch();
-    const auto batch = std::span(pages_).subspan(done_, std::min(count, pages_.size() - done_));
+    const auto batch =
+        next_runs(pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch());
     copy_batch(batch, deadline);
     const Nanos waited = write_back(batch);
     if (done_ == pages_.size()) {
@@ -132,6 +132,15 @@ void Checkpointer::skip_synced_pages() {
   if (progress.key != horizon_.key || progress.value <= pages_[done_]) return;
   reached("checkpoint.resumed");
   done_ = synced_ = std::ranges::lower_bound(pages_, progress.value) - pages_.begin();
+}
+
+// Consecutive pages cost the disk little more than one does.
+std::span<const PageId> Checkpointer::next_runs(size_t runs) const {
+  const auto rest = std::span(pages_).subspan(done_);
+  const size_t count_max = std::min({rest.size(), runs * run_pages_max, CheckpointPacer::batch_pages_max});
+  size_t count = 0;
+  while (count < count_max && ((count > 0 && rest[count] == rest[count - 1] + 1) || runs-- > 0)) ++count;
+  return rest.first(count);
 }
 
 bool Checkpointer::blocked(PageId id) const {

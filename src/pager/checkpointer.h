@@ -41,6 +41,7 @@ class Checkpointer {
   bool begin(Pace pace);
   void list_pages();
   void skip_synced_pages();
+  std::span<const PageId> next_runs(size_t runs) const;
   void copy_batch(std::span<const PageId> batch, const Deadline& deadline);
   bool blocked(PageId id) const;
   void write_run(PageRun run, ByteSpan images);

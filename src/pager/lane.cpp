@@ -25,6 +25,7 @@ SlotLane::SlotLane(Session& session, Upkeep& upkeep)
       turn_(region_->commit_turn, slot_.index()),
       checkpoint_watch_(region_->checkpoint_turn, slot_.index()),
       gate_(region_, slot_.index()),
+      throttle_(session.log()),
       appender_(session.log(), slot_),
       cache_(session),
       editor_(session, cache_, turn_) {}
@@ -140,6 +141,7 @@ SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacemen
                  : appender_.try_append(head, RecordKind::commit, Room::for_commits, encode)) {
     case Appender::Outcome::ordered:
       ordered = end = head.end();
+      throttle_.after_commit(end, last_record_bytes_);
       return Obstacle::none;
     case Appender::Outcome::displaced:
       return Obstacle::displaced;
@@ -159,7 +161,7 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
                                          const Deadline& deadline) {
   session_.check_writable();
   while (!session_.mark_in_use(appender_, deadline)) make_room(deadline);
-  upkeep_.throttle(last_record_bytes_);
+  throttle_.before_commit();
   const ScopeExit stop_waiting([&]() noexcept { gate_.stop_waiting(); });
   Position end = 0;
   for (uint32_t displacements = 0;;) {

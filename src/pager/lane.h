@@ -10,6 +10,7 @@
 
 #include "pager/editor.h"
 #include "pager/pager.h"
+#include "pager/throttle.h"
 #include "pager/upkeep.h"
 #include "shared/exclusive_gate.h"
 #include "shared/lobby.h"
@@ -55,6 +56,7 @@ class SlotLane final : public Lane {
   Lease turn_;
   Lease checkpoint_watch_;
   ExclusiveGate gate_;
+  Throttle throttle_;
   Appender appender_;
   PageCache cache_;
   Editor editor_;

@@ -15,8 +15,6 @@ constexpr Nanos fill_interval = millisecond / 2;
 constexpr Nanos trim_interval = 10 * millisecond;
 constexpr Nanos trim_patience = 100 * millisecond;
 constexpr Nanos trim_pause = 500 * millisecond;
-constexpr Nanos throttle_max = 8 * millisecond;
-constexpr uint64_t throttle_unit_bytes = 64 << 10;
 constexpr uint32_t extents_kept = 4;
 constexpr uint32_t segments_kept_when_closed = 2;
 constexpr int closing_rounds_max = 4;
@@ -65,18 +63,6 @@ void Upkeep::nudge_if_needed(Lease& watch) noexcept {
   }
   if (checkpoint_due(session_.log()) && watch.wait_left(checkpoint_patience(session_.log())) == 0)
     worker_.nudge();
-}
-
-void Upkeep::throttle(uint64_t record_bytes) const {
-  const uint64_t cap = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes;
-  const auto unthrottled = static_cast<uint64_t>(unthrottled_share * static_cast<double>(cap));
-  const uint64_t backlog = session_.log().distance(region_->horizon.key(), region_->durable.load());
-  if (backlog <= unthrottled) return;
-  reached("commit.throttled");
-  const double excess =
-      std::min(1.0, static_cast<double>(backlog - unthrottled) / static_cast<double>(cap - unthrottled));
-  const uint64_t weight = 1 + record_bytes / throttle_unit_bytes;
-  platform::sleep_for(static_cast<Nanos>(excess * excess * static_cast<double>(throttle_max * weight)));
 }
 
 std::optional<Nanos> Upkeep::background_step() {

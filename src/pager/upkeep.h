@@ -15,8 +15,6 @@ class Upkeep {
 
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
   void nudge_if_needed(Lease& watch) noexcept;
-  // Slows the caller down, more and more, once the log is nearly full.
-  void throttle(uint64_t record_bytes) const;
 
   // Returns once everything ordered so far is in the main file, or carried.
   void checkpoint(const Deadline& deadline);

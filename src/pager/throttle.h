@@ -1,0 +1,27 @@
+// Slows one lane's commits when the log nears its cap, so that checkpoints catch up before it is full.
+//
+// A lane that writes far larger records than those around it is slowed first, and in proportion to their
+// size. So a large transaction does not take the room that small ones need.
+#pragma once
+
+#include "log/log.h"
+
+namespace wharf {
+
+class Throttle {
+ public:
+  explicit Throttle(const Log& log) : log_(log) {}
+
+  void before_commit() const;
+  void after_commit(Position end, uint64_t record_bytes);
+
+ private:
+  const Log& log_;
+  // Of this lane's last commit.
+  Position end_ = 0;
+  uint64_t record_bytes_ = 0;
+  uint64_t records_ = 0;  // in the whole log, by then
+  bool outsized_ = false;
+};
+
+}  // namespace wharf
