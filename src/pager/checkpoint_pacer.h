@@ -14,7 +14,7 @@ namespace wharf {
 
 // What happens as the backlog grows, in shares of the log's cap.
 inline constexpr struct {
-  double intended = 0.6;          // under load, checkpoints are paced to end here
+  double intended = 0.5;          // under load, checkpoints are paced to end here
   double outsized_slowed = 0.72;  // see throttle.h
   double pressed = 0.78;          // checkpoints begin to give way less
   double all_slowed = 0.87;       // and go at full speed

@@ -11,7 +11,7 @@ namespace {
 constexpr uint64_t outsized_factor = 16;
 constexpr double sleep_at_cap = 8 * platform::millisecond;
 constexpr uint64_t weight_unit_bytes = 64 << 10;
-constexpr double outsized_sleep_per_byte = 100;  // nanoseconds, where checkpoints come under pressure
+constexpr double outsized_sleep_per_byte = 30;  // nanoseconds, where checkpoints come under pressure
 constexpr double outsized_sleep_max = 100 * platform::millisecond;
 
 }  // namespace

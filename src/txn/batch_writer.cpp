@@ -96,6 +96,7 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
 bool BatchWriter::build() {
   const WriteSet& writes = workspace_.writes();
   survey();
+  if (!workspace_.advance(stale_counters_)) return false;
   for (auto& [id, rows] : rows_) {
     const uint64_t pages = rows.value_pages + rows.leaf_bytes / workspace_.lane().body_bytes();
     if (pages > slicer_.budget_pages() && !build_aside(*writes.find(id), rows)) return false;
