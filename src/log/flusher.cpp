@@ -46,6 +46,7 @@ void Flusher::await(Position position, const Deadline& deadline) {
 
     const Nanos patience = std::max(patience_min, patience_in_flushes * typical_flush(region_));
     next_in_line = false;
+    if (deadline.nap(patience) < patience) turn_.share_sighting(region_->flush_turn_sighted);
     if (try_flush(patience)) continue;
 
     const uint32_t round = region_->flush_round.load();

@@ -39,6 +39,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
     if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
     const Nanos patience =
         pace == Pace::urgent ? urgent_checkpoint_patience : checkpoint_patience(session_.log());
+    turn_.share_sighting(region_->checkpoint_turn_sighted);
     const Lease::Attempt attempt = turn_.try_take(patience);
     if (attempt == Lease::Attempt::refused) return {Step::waiting_for_another, turn_.wait_left(patience)};
     if (attempt == Lease::Attempt::taken_over) {

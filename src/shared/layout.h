@@ -123,6 +123,7 @@ struct SharedState {
   Counter records_expected;       // `records` once most committers of the last flush are back with another
   Counter gathers_to_skip;
   Counter failed_gathers;
+  AtomicPair flush_turn_sighted;  // by impatient waiters: the word, and when
 
   // Checkpointers raise it. Key: everything before it is durable in the main file, or among the carried
   // pages. Value: the record that lists those, or 0. Raising it resets the log: older entries are dead, and
@@ -149,6 +150,7 @@ struct SharedState {
   Atomic<uint32_t> exclusive_signal;
 
   alignas(128) LeaseWord checkpoint_turn;
+  AtomicPair checkpoint_turn_sighted;
   LeaseWord trim_turn;
   // The key of each of these is a horizon, and the value is about the checkpoint that starts from it; see
   // pager/checkpoint_plan.h. The first checkpointer to come sets each, so all write the same images.

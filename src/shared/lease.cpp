@@ -36,6 +36,14 @@ platform::Nanos Lease::wait_left(platform::Nanos patience) {
   return std::max<platform::Nanos>(0, seen_at_ + wait - looked_at_);
 }
 
+void Lease::share_sighting(platform::AtomicPair& first_sighting) {
+  wait_left(0);
+  if ((seen_ & holder_mask) == 0) return;
+  first_sighting.raise({seen_, static_cast<uint64_t>(seen_at_)});
+  const platform::Pair first = first_sighting.load();
+  if (first.key == seen_) seen_at_ = std::min(seen_at_, static_cast<platform::Nanos>(first.value));
+}
+
 Lease::Attempt Lease::try_take(platform::Nanos patience, uint32_t doublings) {
   if (wait_left(patience) > 0) return Attempt::refused;
   const bool takeover = (seen_ & holder_mask) != 0;

@@ -27,6 +27,9 @@ class Lease {
   Attempt try_take(platform::Nanos patience, uint32_t doublings = 0);
   // How long until try_take would succeed if nothing changes; 0 if it would now.
   platform::Nanos wait_left(platform::Nanos patience);
+  // Counts from when any waiter that calls this first saw the word as it is now. Without it, handles that
+  // give up and close within their patience would never replace a dead holder.
+  void share_sighting(platform::AtomicPair& first_sighting);
   // How long the holder had shown no progress at the last look.
   platform::Nanos stalled_for() const { return looked_at_ - seen_at_; }
 

@@ -41,6 +41,21 @@ class Takeovers : public Bank {
       EXPECT_EQ(patience_asked(), first) << "after takeover " << takeover;
     }
   }
+
+  // No handle waits at all, so none can see for itself that the holder has stopped.
+  void expect_brief_handles_to_get_past(std::string_view step, int signal,
+                                        const std::function<void(Database&)>& work) {
+    const Database idle = open();
+    Child holder(work_until(step, signal));
+    ASSERT_TRUE(signal == SIGKILL ? holder.is_killed() : holder.stops());
+    options_.timeout = {};
+    EXPECT_TRUE(eventually([&] {
+      return !error_of([&] {
+        Database database = open();
+        work(database);
+      });
+    }));
+  }
 };
 
 TEST_F(Takeovers, ACheckpointerInheritsNoPatienceFromItsVictim) {
@@ -49,6 +64,30 @@ TEST_F(Takeovers, ACheckpointerInheritsNoPatienceFromItsVictim) {
 
 TEST_F(Takeovers, AFlusherInheritsNoPatienceFromItsVictim) {
   expect_constant_patience("flush.before_write", &SharedState::flush_turn);
+}
+
+TEST_F(Takeovers, BriefHandlesReplaceADeadFlusher) {
+  expect_brief_handles_to_get_past("flush.before_write", SIGKILL, commit);
+}
+
+TEST_F(Takeovers, BriefHandlesReplaceAStoppedCheckpointer) {
+  expect_brief_handles_to_get_past("checkpoint.before_write", SIGSTOP, &Database::checkpoint);
+}
+
+TEST_F(Takeovers, BriefHandlesReplaceADeadExclusiveHolder) {
+  const Database idle = open();
+  ASSERT_TRUE(Child([&] {
+                Database database = open();
+                const Transaction transaction = database.begin_exclusive();
+                raise(SIGKILL);
+              }).is_killed());
+  options_.timeout = {};
+  EXPECT_TRUE(eventually([&] {
+    return !error_of([&] {
+      Database database = open();
+      commit(database);
+    });
+  }));
 }
 
 TEST_F(Takeovers, CrashesThatLetNoCheckpointFinishKeepTheLogUnderItsCap) {
