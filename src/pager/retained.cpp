@@ -17,6 +17,10 @@ BlockPool extent_pool(const Region& region) {
   return {region, region->extents, region->extent_count, &Slot::extent};
 }
 
+uint32_t extents_cap(const Region& region) {
+  return std::min<uint64_t>(region.header().retained_bytes_max / retained_extent_bytes(region), extents_max);
+}
+
 }  // namespace
 
 std::optional<RetainedHeader> RetainedReader::step_back(PageId id, MutableBytes page) {
@@ -72,8 +76,6 @@ void RetainedWriter::expire_up_to(Position snapshot) {
 }
 
 bool RetainedWriter::claim_extent() {
-  const auto count_max = static_cast<uint32_t>(
-      std::min<uint64_t>(region_.header().retained_bytes_max / extent_bytes_, extents_max));
   while (!snapshots_.empty()) {
     const Position free_below =
         (planted("retained_reused_early") ? snapshots_.front() : snapshots_.back()) + 1;
@@ -90,7 +92,7 @@ bool RetainedWriter::claim_extent() {
       extent_end_ = uint64_t{extent + 1} * extent_bytes_;
       return true;
     }
-    if (pool_.grow(count_max)) continue;
+    if (pool_.grow(extents_cap(region_))) continue;
     const Position oldest = snapshots_.back();
     refresh();
     if (!snapshots_.empty() && snapshots_.back() == oldest) expire_up_to(oldest);
@@ -136,6 +138,15 @@ void RetainedWriter::flush() {
   }
   flushed_offset_ += pending_.size();
   pending_.clear();
+}
+
+void inherit_retained(const Region& region, const platform::File& file, bool after_crash) {
+  const uint64_t bytes = file.status().size;
+  const uint64_t extent_bytes = retained_extent_bytes(region);
+  const uint64_t kept = after_crash ? std::min<uint64_t>(bytes / extent_bytes, extents_cap(region)) : 0;
+  if (bytes > kept * extent_bytes) file.truncate(kept * extent_bytes);
+  for (uint32_t extent = 0; extent < kept; ++extent) region->extents[extent].space.store(Block::allocated);
+  region->extent_count.store(kept);
 }
 
 bool trim_retained(const Region& region, const platform::File& file, Slot& slot, uint32_t keep) {

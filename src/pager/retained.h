@@ -46,6 +46,10 @@ class RetainedReader {
 // The snapshots that a checkpoint of `target` must serve, newest first.
 std::vector<Position> snapshots_before(const Region& region, Position target);
 
+// For the first opener. After a crash the file may hold gigabytes, which are slow to cut off, so they become
+// free extents. No snapshot of the new session is old enough to accept a record in them.
+void inherit_retained(const Region& region, const platform::File& file, bool after_crash);
+
 // Gives the disk space of one free extent back, if more than `keep` have some.
 bool trim_retained(const Region& region, const platform::File& file, Slot& slot, uint32_t keep);
 

@@ -75,6 +75,9 @@ File Session::open_locks() {
     frozen_ = true;
     file = File::open(path_, Access::read);
   }
+  if (!file && options_.create && !options_.read_only) {
+    fail(Errc::not_found, path_, "its directory does not exist; check the path, or make the directory");
+  }
   if (!file) fail_missing();
   return std::move(*file);
 }

@@ -84,9 +84,9 @@ void Session::start_session() {
   header.shared_file_identity = shared_file_->status().identity;
   if (!survey.headers.empty()) header.index_buckets = survey.headers.rbegin()->second.opening.index_buckets;
   header.first_generation = survey.highest_generation + 1;
-  if (retained_file_->status().size != 0) retained_file_->truncate(0);
   shared_file_->allocate(0, Region::fixed_bytes(header));
   map_files(header);
+  inherit_retained(*region_, *retained_file_, file.needs_log());
   reached("open.recovering");
   recover(*log_, survey, log_is_writable_);
   const bool log_is_short = witness.saw_more(file, (*region_)->durable.load());

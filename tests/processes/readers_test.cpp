@@ -96,6 +96,24 @@ TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
   dismiss_all();
 }
 
+TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
+  Child everyone([&] {
+    Database database = open();
+    overwrite_all(database, 'a');
+    const Snapshot snapshot = database.snapshot();
+    overwrite_all(database, 'b');
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(everyone.stops());
+  everyone.kill();
+  {
+    Database database = open();
+    EXPECT_GE(disk_bytes(path_ + "-old"), bulky_bytes / 2);  // the opener did not wait to free it
+    EXPECT_EQ(database.snapshot().get(database.table("bulky"), "0"), std::string(200, 'b'));
+  }
+  EXPECT_LE(disk_bytes(path_ + "-old"), options_.geometry.segment_bytes);
+}
+
 TEST_F(LongReader, ExpiresAtTheCapInsteadOfHoldingUpWritersOrReadingWrong) {
   options_.retained_bytes_max = bulky_bytes / 4;
   Database database = open();
