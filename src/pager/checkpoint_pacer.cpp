@@ -18,6 +18,7 @@ constexpr double rest_max = 80 * platform::millisecond;  // less than others wai
 // From this pressure on there are no rests, and others soon take over from a checkpointer that is held up.
 constexpr double high_pressure = 0.5;
 constexpr Nanos easy_patience = 100 * platform::millisecond;
+constexpr Nanos pressed_patience = 20 * platform::millisecond;
 
 double share_of_cap(const Log& log, Position begin, Position end) {
   const SessionHeader& header = log.region().header();
@@ -37,7 +38,7 @@ double backlog_share(const Log& log) {
 }
 
 Nanos checkpoint_patience(const Log& log) {
-  return backlog_pressure(log) < high_pressure ? easy_patience : urgent_checkpoint_patience;
+  return backlog_pressure(log) < high_pressure ? easy_patience : pressed_patience;
 }
 
 // The slowest pace at which every slice, taken in turn, is written before its backlog passes the intended

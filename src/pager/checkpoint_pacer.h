@@ -24,7 +24,6 @@ double backlog_share(const Log& log);
 
 // How long a checkpointer may show no progress before another takes its turn.
 platform::Nanos checkpoint_patience(const Log& log);
-inline constexpr platform::Nanos urgent_checkpoint_patience = 20 * platform::millisecond;
 
 class CheckpointPacer {
  public:

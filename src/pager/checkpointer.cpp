@@ -8,6 +8,8 @@ namespace {
 
 using platform::Nanos;
 
+// Commits may be waiting, and each holder that stops costs them this much.
+constexpr Nanos urgent_patience = 4 * platform::millisecond;
 constexpr uint32_t sync_doublings = 3;  // a long sync is not a pause
 constexpr uint32_t run_pages_max = 16;
 constexpr size_t overlapped_batch_min = 32;
@@ -37,8 +39,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
   // are merely slow waste some effort, but cannot keep the checkpoint from finishing.
   if (!turn_.renew()) {
     if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
-    const Nanos patience =
-        pace == Pace::urgent ? urgent_checkpoint_patience : checkpoint_patience(session_.log());
+    const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience(session_.log());
     turn_.share_sighting(region_->checkpoint_turn_sighted);
     const Lease::Attempt attempt = turn_.try_take(patience);
     if (attempt == Lease::Attempt::refused) return {Step::waiting_for_another, turn_.wait_left(patience)};
@@ -56,6 +57,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
     const auto batch =
         next_runs(pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch());
     copy_batch(batch, deadline);
+    if (pace == Pace::urgent) turn_.renew(sync_doublings);
     const Nanos waited = write_back(batch);
     if (done_ == pages_.size()) {
       finish(deadline);
@@ -157,6 +159,7 @@ void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& dea
   const MutableBytes images = images_.extend(count * page_bytes);
   for (size_t index = 0; index < count; ++index) {
     builder_.build(batch[index], horizon_, plan_, images.subspan(index * page_bytes, page_bytes));
+    turn_.renew();
   }
   retained_.flush();
   turn_.renew();
