@@ -200,7 +200,12 @@ class Restore {
       lock_out_others(*file);
       check_replaceable(*file);
       const std::optional<FileHeader> header = sound_header(*file);
-      if (!header || !header->needs_log() || !recoverable) return std::move(*file);
+      if (header && header->needs_log() && recoverable) continue;
+      // Its closer may have died before it synced the mark, which is all that lets the log go.
+      if (header && !header->needs_log() && !header->closed_is_durable &&
+          !planted("restore_trusts_closed_mark"))
+        write_mark(*file, MarkKind::closed, header->closed.number, header->closed.floor);
+      return std::move(*file);
     }
     fail(Errc::io, path_, "cannot be closed cleanly, which an atomic restore needs; restore to another name");
   }

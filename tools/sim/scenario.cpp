@@ -271,6 +271,13 @@ void crashed_standby(Plan& plan) {
       {.step = "restore.recovers_target", .fault = Fault::cut_power, .one_in = 2, .delay_max = 1000}};
 }
 
+// The standby's closer dies before it syncs its mark, and the next restore gets as far as emptying the log.
+void restore_after_dead_closer(Plan& plan) {
+  cast(plan, {1, 1, 30}, {{update, 1}, {back_up, 1}, {restore, 3}, {write_standby, 2}});
+  plan.script = {{.step = "close.before_mark", .fault = Fault::kill, .delay_min = 3, .delay_max = 6},
+                 {.step = "pending_file.before_rename", .fault = Fault::cut_power}};
+}
+
 void abandoned_commit(Plan& plan) {
   cast(plan, {2, 1, 40}, {{update, 1}, {wait_for_change, 3}});
   plan.script = {{.step = "flush.before_write", .fault = Fault::kill, .one_in = 2}};
@@ -338,6 +345,7 @@ const std::map<std::string, void (*)(Plan&)> scenarios{
     {"backup-during-load", backup_during_load},
     {"failed-restore", failed_restore},
     {"crashed-standby", crashed_standby},
+    {"restore-after-dead-closer", restore_after_dead_closer},
     {"abandoned-commit", abandoned_commit},
     {"commit-across-compaction", commit_across_compaction},
     {"checkpoint-across-compaction", checkpoint_across_compaction},
