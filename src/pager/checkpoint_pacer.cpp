@@ -15,6 +15,7 @@ constexpr Nanos slow_batch = 900 * platform::microsecond;
 constexpr double wait_with_equal_rest = 2 * platform::millisecond;
 constexpr double rest_max = 80 * platform::millisecond;  // less than others wait before taking over
 
+constexpr double gentle_pressure = 0.45;
 // From this pressure on there are no rests, and others soon take over from a checkpointer that is held up.
 constexpr double high_pressure = 0.5;
 constexpr Nanos easy_patience = 100 * platform::millisecond;
@@ -25,10 +26,15 @@ double share_of_cap(const Log& log, Position begin, Position end) {
   return static_cast<double>(log.distance(begin, end)) / header.segments_cap / header.segment_bytes;
 }
 
-// From 0 to 1.
+// From 0 to 1. It rises gently at first, so that a slow disk is asked for a little more long before it has to
+// give all that it can.
 double backlog_pressure(const Log& log) {
-  const double range = backlog_shares.all_slowed - backlog_shares.pressed;
-  return std::clamp((backlog_share(log) - backlog_shares.pressed) / range, 0.0, 1.0);
+  const double backlog = backlog_share(log);
+  const auto part = [&](double from, double to) {
+    return std::clamp((backlog - from) / (to - from), 0.0, 1.0);
+  };
+  return gentle_pressure * part(backlog_shares.intended, backlog_shares.pressed) +
+         (1 - gentle_pressure) * part(backlog_shares.pressed, backlog_shares.all_slowed);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ namespace wharf {
 inline constexpr struct {
   double intended = 0.5;          // under load, checkpoints are paced to end here
   double outsized_slowed = 0.72;  // see throttle.h
-  double pressed = 0.78;          // checkpoints begin to give way less
+  double pressed = 0.78;          // by here checkpoints have all but stopped resting
   double all_slowed = 0.87;       // and go at full speed
 } backlog_shares;
 
