@@ -1,6 +1,7 @@
 // What a long run of deaths and takeovers must not add up to.
 #include <filesystem>
 
+#include "pager/checkpointer.h"
 #include "pager/pager.h"
 #include "pager/session.h"
 #include "platform/instrumented/hooks.h"
@@ -64,6 +65,18 @@ TEST_F(Takeovers, ACheckpointerInheritsNoPatienceFromItsVictim) {
 
 TEST_F(Takeovers, AFlusherInheritsNoPatienceFromItsVictim) {
   expect_constant_patience("flush.before_write", &SharedState::flush_turn);
+}
+
+// Otherwise 200 faults a second could stop successors faster than they are replaced.
+TEST_F(Takeovers, AnUrgentCheckpointAllowsEachStoppedHolderUnderFiveMilliseconds) {
+  const Pager pager(path_, options_);
+  Child holder(work_until("checkpoint.before_write", SIGSTOP));
+  ASSERT_TRUE(holder.stops());
+  const OwnSlot slot(pager.session().region());
+  Appender appender(pager.session().log(), slot);
+  Checkpointer checkpointer(pager.session(), slot, appender);
+  EXPECT_LT(checkpointer.step(Checkpointer::Pace::urgent, pager.deadline()).nap, 5 * platform::millisecond);
+  checkpointer.abandon();
 }
 
 TEST_F(Takeovers, BriefHandlesReplaceADeadFlusher) {
