@@ -73,6 +73,7 @@ File Session::open_locks() {
   } catch (const Error& error) {
     if (error.code() != Errc::read_only || !options_.read_only) throw;
     frozen_ = true;
+    main_is_writable_ = false;
     file = File::open(path_, Access::read);
   }
   if (!file && options_.create && !options_.read_only) {

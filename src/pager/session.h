@@ -69,6 +69,7 @@ class Session {
   std::string path_;
   Options options_;
   bool frozen_ = false;
+  bool main_is_writable_ = true;
   bool log_is_writable_ = true;
   platform::File locks_;  // first, so that the locks go last
   Membership membership_;

@@ -51,7 +51,8 @@ FileHeader Session::read_or_create_header() {
     if (!planted("floor_ignores_late_generation")) lift_floor_above_log(*header, *log_file_);
     // Its creator or closer may have failed to sync the mark, on which this session is about to rest.
     if (header->closed_is_durable || planted("unsynced_closed_mark_trusted")) return *header;
-    if (frozen_) {  // it cannot write the mark, but can sync what it worked the floor out from
+    if (!main_is_writable_ || (frozen_ && planted("lone_reader_only_syncs_mark"))) {
+      // It cannot write the mark, but can sync what it worked the floor out from.
       locks_.sync();
       log_file_->sync();
     } else {

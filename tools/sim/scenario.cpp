@@ -106,6 +106,15 @@ void reader_on_full_disk(Plan& plan) {
   plan.script = {{.step = "read.mid_copy"}, {.step = "open.first", .fault = Fault::fill_disk}};
 }
 
+// A reader that works alone rests on a closed mark whose sync failed.
+void reader_after_failed_close(Plan& plan) {
+  cast(plan, {1, 8, 4}, {{update, 1}, {read, 1}, {reopen, 2}});
+  plan.read_only_one_in = 2;
+  plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
+                 {.step = "open.first", .fault = Fault::fill_disk},
+                 {.step = "read.mid_copy", .fault = Fault::drop_cache}};
+}
+
 void slow_trim(Plan& plan) {
   cast(plan, {2, 4, 30}, {{update, 6}, {reopen, 1}}, Ending::kill_all);
   open_generations_often(plan);
@@ -327,6 +336,7 @@ const std::map<std::string, void (*)(Plan&)> scenarios{
     {"dead-first-opener", dead_first_opener},
     {"late-joiner", late_joiner},
     {"reader-on-full-disk", reader_on_full_disk},
+    {"reader-after-failed-close", reader_after_failed_close},
     {"slow-trim", slow_trim},
     {"evicted-tail", evicted_tail},
     {"crash-after-carry", crash_after_carry},
