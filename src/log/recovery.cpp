@@ -74,7 +74,6 @@ void Recovery::adopt(const RecordHeader& header, ByteSpan record, uint32_t segme
 
 void Recovery::replay_generation(const SegmentHeader& header, Position stop) {
   const ByteSpan bytes = read_segment(header.segment);
-  log_.segments().adopt(generation_of(end_), header.segment);
   while (end_ < stop) {
     const ByteSpan rest = bytes.subspan(std::min<size_t>(offset_of(end_), bytes.size()));
     const std::optional<RecordHeader> record = parse_record(rest, end_, header.opening.salt);
@@ -85,7 +84,9 @@ void Recovery::replay_generation(const SegmentHeader& header, Position stop) {
     }
     adopt(*record, rest.first(record->bytes), header.segment);
   }
-  if (end_ != header.record.position) adopted_.push_back(&header);
+  if (end_ == header.record.position) return;
+  log_.segments().adopt(generation_of(header.record.position), header.segment);
+  adopted_.push_back(&header);
 }
 
 void Recovery::replay() {
