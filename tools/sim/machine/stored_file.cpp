@@ -118,8 +118,10 @@ void StoredFile::discard(uint64_t offset, uint64_t size) {
       Ranges::interval_type::right_open(round_up(offset, block_bytes), end / block_bytes * block_bytes);
 }
 
+// What lies past a durable size is gone for good, even if its write-back once failed.
 void StoredFile::sync() {
-  std::erase_if(unsynced_, [](const auto& entry) { return entry.second.dirty; });
+  std::erase_if(unsynced_,
+                [&](const auto& entry) { return entry.second.dirty || entry.first * sector_bytes >= size_; });
   durable_size_ = size_;
 }
 
