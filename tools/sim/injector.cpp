@@ -191,9 +191,8 @@ void Injector::pause(Process& process) {
   if (plan_.strike) world_.actions_left += directed_pause_commits;
   stops_.push_back(world_.now());
   process.paused_until = world_.now() + length;
-  const bool first_opener =
-      process.opening && (world_.files.locks_exclusively(process) ||
-                          (process.read_alone_until == INT64_MAX && disk_full_until_ != 0));
+  const bool first_opener = process.opening && (world_.files.locks_exclusively(process) ||
+                                                (process.may_read_alone && disk_full_until_ != 0));
   const bool exclusive = process.exclusive_transactions > 0 &&
                          exclusive_holder(world_.files.find(database_path + "-shm")->file) == process.id;
   pauses_.push_back({&process, process.paused_until, commits, exclusive, first_opener});

@@ -100,8 +100,7 @@ class Director {
     std::optional<Handle> handle;
     Process& process = world_.scheduler.process();
     process.opening = true;
-    const Nanos was_alone_until = process.read_alone_until;
-    if (options.read_alone_if_full) process.read_alone_until = INT64_MAX;
+    process.may_read_alone = options.read_alone_if_full;
     try {
       handle = {Database::open(database_path, options), read_only};
       handle->may_be_alone = options.read_alone_if_full && world_.injector.disk_full_since(attempt.start);
@@ -110,7 +109,7 @@ class Director {
       require_excuse(world_, error, attempt);
     }
     process.opening = false;
-    if (!handle || !handle->may_be_alone) process.read_alone_until = was_alone_until;
+    process.may_read_alone = handle && handle->may_be_alone;
     process.attached = handle.has_value();
     return handle;
   }
@@ -121,6 +120,7 @@ class Director {
     world_.scheduler.process().attached = false;
     const bool may_be_alone = handle && handle->may_be_alone;
     handle.reset();
+    world_.scheduler.process().may_read_alone = false;
     if (may_be_alone) world_.scheduler.process().read_alone_until = world_.now();
     const Injector& injector = world_.injector;
     const bool disturbed = injector.killed_since(start) || injector.io_error_since(start) ||

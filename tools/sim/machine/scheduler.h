@@ -27,8 +27,9 @@ struct Process {
   // Set by the workload, to tell whether a pause may hold others up.
   int exclusive_transactions = 0;
   bool opening = false;
-  int64_t read_alone_until = -1;  // it asked to, and so may have kept openers out
-  bool attached = false;          // from the end of an open to the start of the close
+  bool may_read_alone = false;  // it asked to, and so may be keeping openers out
+  Nanos read_alone_until = 0;   // when it last closed such a handle
+  bool attached = false;        // from the end of an open to the start of the close
 };
 
 struct Thread {

@@ -34,7 +34,7 @@ void check_mapped(World& world, const void* address, size_t size) {
 }
 
 void check_log_cap(World& world) {
-  if (world.scheduler.process().read_alone_until == INT64_MAX) return;  // it may be outside the session
+  if (world.scheduler.process().may_read_alone) return;  // it may be outside the session
   const uint64_t backlog = sim::backlog_bytes(world.files.find(sim::database_path + "-shm")->file);
   const uint64_t cap = world.plan.options.log_bytes_max;
   if (backlog > cap) world.violate("the log holds ", backlog, " bytes, and its cap is ", cap);

@@ -14,8 +14,7 @@ bool may_time_out(const World& world, const Attempt& attempt) {
 
 bool another_read_alone_since(const World& world, Nanos start) {
   return std::ranges::any_of(world.scheduler.processes(), [&](const Process& other) {
-    const bool killed = !other.alive && other.read_alone_until == INT64_MAX;
-    return !killed && !other.opening && other.read_alone_until >= start;
+    return other.read_alone_until > start || (other.may_read_alone && other.alive && !other.opening);
   });
 }
 
