@@ -32,7 +32,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 25 | **Nobody committed for 2.45 s.** Flush takeovers did the same | torture, after the fix for 24 | Only a displaced committer asks for more patience | `Takeovers.AFlusherInheritsNoPatience...` |
 | 26 | With everyone killed once a second the log passed its cap: each recovery took a reserve segment, and racing checkpointers carried each other's pages | torture, from 140 faults a second | Neither happens now | `Takeovers.CrashesThatLetNoCheckpointFinish...`, `Takeovers.OnlyThePagesOf...` |
 | 27 | A dead reader's space hardly came back while commits went on | `tests/processes/` | It is trimmed under load too | `LongReader.GivesItsSpaceBackWhenItIsKilled` |
-| 28 | Dropping a table and bulk loading it again grew the file without end | torture: the file's size in successive dumps | A load uses free pages | `Large.LoadingADroppedTableAgain...` |
+| 28 | Dropping a table and bulk loading it again grew the file without end | torture: the file's size in successive dumps | A load uses free pages first, and writes them through the log | `Large.LoadingADroppedTableAgain...` |
 | 29 | A spoiled log entry made salvage search two billion pages | fuzzer, under the sanitizers | Page numbers are bounded | `fuzz.log` |
 | 30 | Compaction moving a large value made its readers conflict | building compaction ([compaction.md](compaction.md)) | A moved value passes validation | `Compact.MovingWhatATransactionReadIsNoConflict` |
 | 31 | Erasing the first row until none was left took quadratic time | building the drop-in for LMDB | A cursor remembers the gap that it crossed | in `tests/api/basics_test.cpp` |
@@ -40,23 +40,26 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 33 | A reader that had opened on a full disk kept writers out, even while paused | simulator, 4 seeds in 17 core-hours | Working alone on a full disk is now an option, off by default | the simulator's progress check |
 | 34 | A position fell back at a reopening, so an incremental backup or a wait refused it as one from the future. A process that was still attached had begun a generation after the closed mark, and recovery left that out | simulator, 2 of 28 million. It had seen the fall itself in 8 of 100,000, and been told to allow it | The opener lifts a closed file's floor past such generations | `APositionSeenAfterACloseIsNeverTakenBack` |
 | 35 | **A paused joiner kept every opener out.** It had taken the presence lock for a session that had ended, so others could neither be first nor join | simulator, 1 of 28 million | A joiner vouches for its session and rechecks it before taking that lock; a first opener gives way to one that has vouched | `APausedJoinerKeepsNobodyOut` |
+| 36 | **Nobody committed for up to 4.2 s.** A checkpoint's target was the whole log, so at the cap no segment was freed until 500 MB had been copied | torture: 10 of 30 two-core machines with the default geometry | A long backlog is checkpointed by slice, or by age | `AFullLogIsCheckpointedInParts` |
+| 37 | The log passed its cap. While one checkpointer slept, each successor that died carried the same pages again, into a reserve that commits also filled | torture, once in 699,380 checks; then every seed of the scenario `full-log` | Attempts share carried images, and commits keep out of the reserve | `DyingCheckpointersKeepTheLogUnderItsCap`, `CommitsLeaveTheLogsReserveAlone` |
 | 38 | The planted bug `retained_unbounded` survived 186,000 seeds | `scripts/mutants` | The guard is needed: without it a failed write to `-old` gives a wrong read. A scenario shows that in 1 seed of 12 | `AFailedWriteOfAnOldVersionGivesNoWrongRead` |
 | 39 | **Commits to a replaced file.** A joiner that slept through a restore joined the old session, with the old main file and the new one's log | reading, while fixing 35 | A restore empties `-shm` | `Opening.AJoinerThatSleptThroughARestore...` |
 | 40 | A snapshot missed a commit that an earlier one had seen. A reader with no write access served a dead session's tail, and a late joiner then carried that session on from its durable position | reading, while fixing 35 | A joiner that finds no user flushes the tail first | `Opening.AJoinerThatOutlivesItsSession...` |
 | 41 | An interruption that was signalled only once came back as `busy` or `io`, because the engine asked twice | simulator, 8 of its first 811 seeds with interruptions | A deadline remembers the answer | the simulator's check of errors |
+| 42 | A transaction that read a million keys in random order starved. Validation loaded a leaf for each key, and never caught up with other commits | measuring large transactions | It goes leaf by leaf | `Large.ValidatingReadsInRandomOrder...` |
+| 43 | An `update` that listed the tables could starve behind others that created or dropped them | reading | Priority covers the names and the list of tables | `Concurrency.PriorityCoversTheNamesOfTables` |
+| 44 | **The drop-in gave Postfix freed memory**, since it reads a value after ending its transaction | running Postfix on it ([lmdb-pointers.md](lmdb-pointers.md)) | Copies outlive their transaction for a moment | `DropIn.AValueCanBeCopiedJustAfter...` |
+| 45 | **An outdated copy of the main file was accepted beside the log**, and its stale pages would be served. The test compared page 1's stamp with the horizon, and the fix for 36 put that stamp up to 16 checkpoints ahead | reading the fix for 36 | Page 1 holds the horizon too | `PagerTest.AMainFileFromAnEarlierSliceIsRefused` |
+| 46 | Checkpointers of one plan could list different pages, since the last finisher noted its slice after the reset. A page that only one listed could stay half written, and be lost to a snapshot | the same; the simulator never hit it | The slice is noted before the next plan is set | `PagerTest.TheNextPlanDoesNotDependOnTheLastFinisher` |
+| 47 | **A dead flusher was never replaced, and no open succeeded.** Each handle timed the holder's silence by itself, and all timed out and closed sooner | simulator, 1 of about 40,000: a run with no end | Impatient waiters share their first sighting | `Takeovers.BriefHandlesReplace...` |
+| 48 | **Nobody committed for up to 3 s.** With the fix for 36, a full log's checkpointer had 20 ms of patience, so successors were stopped faster than they were replaced | torture at 100 faults a second, 7 machines of 8 ([torture.md](torture.md)) | 4 ms, and progress is shown after each page | `Takeovers.AnUrgentCheckpointAllows...` |
+| 49 | **A power cut during a restore left the old database unopenable.** The restore emptied the log on the strength of a closed mark that a dead closer had not synced | simulator, one seed focused on backups | The restore makes the mark durable first | `ACutDuringARestoreLeavesTheOldDatabaseWhole` |
+| 50 | A position fell back. A reader that worked alone on a full disk only synced a closed mark whose write-back had failed | simulator, 10 of 15.7 million | It rewrites the mark if it may | `ALoneReadersPositionSurvivesAFailedClose` |
+| 51 | Recovery kept a segment for a generation whose header was evicted as it read, so the backlog was overstated | simulator, 1 of 15.7 million | Only an adopted generation keeps its segment | the simulator's bound on one checkpoint |
 
-Nearly half of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39 and 40) are in creating, opening and closing, which the design's models did not cover.
-2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15 and 21
-are another: what can be read is not always durable. We patched its symptoms twice before fixing the cause.
+Two in five of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49 and 50) are in creating, opening and closing, which the design's models did not cover.
+2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50
+are another: what can be read is not always durable. We patched its symptoms twice before fixing the cause, and still missed two callers.
 
 Eight more, found by mistreating real files and by the fuzzers, are in [everyday-trouble.md](everyday-trouble.md). Five at
 the border with the host process (signals, failed allocations, `dlclose`), found by review, are in [review.md](review.md).
-
-## Open
-
-Neither loses a commit or gives a wrong read.
-
-| | what goes wrong | found by | what is known |
-|---|---|---|---|
-| 36 | **Nobody commits for up to 4.2 s** | torture: 10 of 30 two-core machines with the default geometry | The backlog had reached the cap. A checkpoint's target is the whole durable log, so no segment is freed until all 500 MB are copied, while 32 committers take the turn from each other. Targets should advance in bounded steps. The hard part is recovery, whose first target must be at least any earlier one. |
-| 37 | The log passes its cap by one segment | torture, once in 699,380 checks, tiny geometry | The reserve has no bound. While one checkpointer sleeps, each successor that dies has carried the same pages again (`--focus full-log`). `Stats` also reads the horizon before the head, so a pause between the two overstates the backlog. |

@@ -30,7 +30,7 @@ behind a stopped writer, and with syncs off flagged all 13,994 acknowledged comm
 
 ## What it found
 
-No lost commit and no wrong read, in 1,084 cuts of the unmodified engine.
+No lost commit and no wrong read, in any cut of the unmodified engine.
 
 | finding | how | outcome |
 |---|---|---|
@@ -38,8 +38,26 @@ No lost commit and no wrong read, in 1,084 cuts of the unmodified engine.
 | Flush takeovers inherited it too, and nobody committed for up to 2.45 s | the same command, after that fix | Fixed: only a displaced committer asks for more patience |
 | With everyone killed about once a second no checkpoint of a full log finishes, and each recovery adds a segment past the cap: 562 MB of 537 | `--faults-per-second 140` and up | Fixed in two steps: a recovery no longer takes a reserve segment each time, and racing checkpointers no longer carry each other's pages |
 | A dead reader's retained space came back at 4 extents a second while commits went on, because trimming waited for an idle checkpointer | `tests/processes/` | Fixed: it is trimmed under load too |
-| Dropping a table and bulk loading it again never reuses the space: 7 MB to 53 MB in 18 s | the file size in successive dumps | Not fixed. Compaction gives the space back, and the API page says so |
+| Dropping a table and bulk loading it again never reuses the space: 7 MB to 53 MB in 18 s | the file size in successive dumps | Fixed: a load uses free pages first |
 | `begin` after a deferred commit sees commits that are not durable, which the header did not say | 18 "stale" snapshots in the first 4 s | Intended, and now documented. The checker's first allowance for it was too wide ([audit.md](audit.md)) |
+
+### A storm of faults sets a limit on patience
+
+Checkpointing by slice came with 20 ms of patience for a full log's checkpointer, in place of 4. At the default 20 faults a second
+all was well. At 100, with the tiny geometry and 32 processes on 2 cores, commits stalled for seconds.
+
+We first guessed at congestion: too many checkpointers and waiters on 2 cores. But the machines were 90% idle. The record showed
+each successor stopped at a named step, 40 to 70 in a row. Traps were armed 67 times a second, only the checkpointer was passing
+any step, and it was replaced at most 50 times a second.
+
+| 70 s at 100 faults a second | machines | commits | longest stall |
+|---|---|---|---|
+| 20 ms | 2 | 5,311 and 5,559, until they failed | 2.0 and 2.1 s |
+| 20 ms, batches cut short after 1 or 5 ms, waiters polling every 1 or 8 ms | 6 | 406 to 14,379; five failed | 1.5 to 3.1 s |
+| 4 ms, batches cut short after 1 ms | 2 | 102,094 and 112,434 | 0.15 s |
+| **4 ms, progress shown after each page** (60 s) | 2 | 105,388 and 185,403 | 0.14 s |
+
+The last leaves batches whole, so a cold disk still gets large ones. The machines differ in speed by up to a factor of two.
 
 ## What it can and cannot catch
 

@@ -19,6 +19,13 @@ constexpr uint32_t extents_kept = 4;
 constexpr uint32_t segments_kept_when_closed = 2;
 constexpr int closing_rounds_max = 4;
 
+bool pages_are_announced(const Region& region) {
+  bool announced = false;
+  region.for_each_live(
+      &Slot::pages, [](uint64_t) { return true; }, [&](uint64_t, const Slot&) { announced = true; });
+  return announced;
+}
+
 }  // namespace
 
 struct Upkeep::Tools {
@@ -175,7 +182,9 @@ void Upkeep::close() {
   while (region_->extent_count.load() != 0 && !session_.other_users() &&
          trim_retained(region_, session_.retained_file(), *tools().spare_slot, 0)) {
   }
-  for (int round = 0; round < closing_rounds_max && !session_.other_users(); ++round) {
+  for (int round = 0; !session_.other_users(); ++round) {
+    // A paused closer keeps its pages in the log. It comes here too once it wakes.
+    if (round >= closing_rounds_max && pages_are_announced(region_)) return;
     checkpoint(deadline);
     if (session_.mark_closed()) return;
   }
