@@ -16,6 +16,11 @@ constexpr size_t overlapped_batch_min = 32;
 constexpr size_t pages_per_sync = 2048;
 constexpr size_t pages_per_snapshot_scan = 256;
 
+// Each paused checkpointer's pages are carried in the log's reserve, which may be only two segments.
+uint32_t announced_pages_max(const Region& region) {
+  return std::min(run_pages_max, region.header().segment_bytes / region.header().page_bytes / 8);
+}
+
 AtomicPair& carry_hint(const Region& region, PageId id) {
   return region->last_carried[id % region->last_carried.size()];
 }
@@ -169,7 +174,7 @@ void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& dea
     if (blocked(run.first)) {
       carry(run.first, images.subspan(index * page_bytes, page_bytes), deadline);
     } else {
-      while (run.count < run_pages_max && index + run.count < count &&
+      while (run.count < announced_pages_max(region_) && index + run.count < count &&
              batch[index + run.count] == run.first + run.count && !blocked(run.first + run.count)) {
         ++run.count;
       }
@@ -211,6 +216,7 @@ void Checkpointer::carry(PageId id, ByteSpan image, const Deadline& deadline) {
   if (planted("skipped_page_not_carried")) return;
   std::optional<Position> position = find_carried(id, image, deadline);
   if (!position) {
+    if (region_->horizon.key() != horizon_.key) throw Overtaken{};  // it would only waste the log's reserve
     position = append_entry(RecordKind::carry, id, image, deadline);
     carry_hint(region_, id).raise({*position, id});
     region_->counters.carried_pages.add();
