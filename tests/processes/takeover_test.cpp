@@ -124,5 +124,43 @@ TEST_F(Takeovers, OnlyThePagesOfACheckpointerWithAnEarlierTargetAreCarried) {
   EXPECT_GT(database.stats().carried_pages, 0U);
 }
 
+TEST_F(Takeovers, AnOvertakenCheckpointerCarriesNothingMore) {
+  Database database = open();
+  Child sleeper(work_until("checkpoint.before_write", SIGSTOP));
+  ASSERT_TRUE(sleeper.stops());
+  Child overtaken(work_until("checkpoint.carried", SIGSTOP));
+  ASSERT_TRUE(overtaken.stops());
+  commit(database);
+  database.checkpoint();
+  const uint64_t carried = database.stats().carried_pages;
+  overtaken.signal(SIGCONT);
+  ASSERT_TRUE(overtaken.succeeds());
+  EXPECT_EQ(database.stats().carried_pages, carried);
+}
+
+TEST_F(Takeovers, ACloserWhoseObstacleGoesInItsLastRoundMakesTheMainFileWhole) {
+  constexpr int resets_before_giving_up = 5;
+  const auto close_until = [this](std::string_view step, int visit) {
+    return [=, this] {
+      int visits = 0;
+      instrumented::on_step([&](std::string_view reached) {
+        if (reached == step && ++visits == visit) raise(SIGSTOP);
+      });
+      Database database = open();
+      commit(database);
+    };
+  };
+  Child sleeper(close_until("checkpoint.before_write", 1));
+  ASSERT_TRUE(sleeper.stops());
+  Child closer(
+      close_until("checkpoint.before_reset", 1 + resets_before_giving_up));  // the first is the sleeper's
+  ASSERT_TRUE(closer.stops());
+  sleeper.kill();
+  closer.signal(SIGCONT);
+  ASSERT_TRUE(closer.succeeds());
+  std::filesystem::remove(path_ + "-log");
+  EXPECT_EQ(audit(open().snapshot())[0], 2U);
+}
+
 }  // namespace
 }  // namespace wharf::test
