@@ -39,4 +39,5 @@ is too old. So each record says up to which snapshot it is right, and the reader
 reused space safe with no further protocol.
 
 **Left over.** Records for short snapshots stay until every older snapshot ends, because space is freed by whole extents. The
-file's space is punched out, so its apparent size stays at its peak until the next first opener.
+file's space is punched out, so its apparent size stays at its peak until the first opener after a clean close. After a crash
+the opener used to cut it off too, but that took 0.7 s for 5 GB, of the 1 s allowed for reopening. It now takes the extents as free.
