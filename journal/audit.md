@@ -22,6 +22,25 @@ The lesson: a check that fails may be right, and most of the allowances were wid
 Two more allowances were narrowed later. The simulator excused waits for any process that was paused in a call for an exclusive
 transaction, or while opening with nobody attached. Now it must hold the gate, or the first opener's lock.
 
+### Changes made while the checkpoint was redesigned
+
+Another model, which had written none of them, compared these with the tests that they replaced.
+
+| change | as strict? |
+|---|---|
+| Scripted scenarios in place of pinned seeds | Stricter. All 13 regressions are kept, and each now also runs 300 seeds without its bug |
+| The sanitizer build plants 3 bugs, not 23 | Yes. The plain build now plants all of them, and each regression runs 30 seeds under the sanitizers, not one |
+| Anonymous files need no disk space | Stricter. They are memory on Linux too, and a lone reader on a full disk is now simulated, which found 50 |
+| A carry record never opens a generation early | Yes. That choice broke the cap by itself. Carry records still open generations when they fill one |
+| The benchmark's test of a named step | Stricter: three steps in place of one, and a step that never comes fails the run |
+
+That model then changed the simulator twice, after a failure. Nobody else has checked these two.
+
+| change | why the old rule was wrong | what still fails |
+|---|---|---|
+| A sync forgets failed write-backs past the file's size | Sectors that had been durably cut off came back when the file grew again: 1 seed of 15.7 million | Any use of an unsynced truncation |
+| A process that read alone excuses an opener's wait even once it is opening again | The excuse was granted, but forgotten as that process reopened: 3 seeds in about 55 core-hours | A wait that began after it closed, or any wait that is not an opener's |
+
 ## Each promise and its check
 
 *Sim* is [the simulator](../docs/simulator.md). Names with hyphens are verdicts of [the torture test](../docs/torture.md). The rest are tests.
@@ -40,6 +59,9 @@ transaction, or while opening with nobody attached. Now it must hold the gate, o
 | An exclusive transaction runs alone | sim; `exclusive-runs-alone` |
 | No starvation; priority delays only its keys | sim (24 attempts); `nobody-starves` (10 s); `Concurrency.*` |
 | A long reader keeps its snapshot, holds up nothing, and expires at the cap | sim; `long-readers-keep-their-snapshot`; `LongReader.*` |
+| At the cap, commits wait for only a part of the backlog | sim, which bounds the log that one checkpoint copies; `nobody-waits-for-the-paused` on two cores |
+| Handles that give up early still replace a dead holder | sim (every run must end); `Takeovers.BriefHandles*` |
+| A main file and a log from different times are refused | `PagerTest.*IsRefused`, `Files.*` |
 | The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file |
 | Deferred commits are seen by their handle, and durable after `wait`, or by themselves | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
 | Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
@@ -57,6 +79,9 @@ transaction, or while opening with nobody attached. Now it must hold the gate, o
 - **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
+- **The cap with many checkpointers paused at once.** Each pins up to 16 pages in the log's reserve, which nothing else bounds. The default
+  reserve is 32 MiB; the simulator's smallest is 32 KiB, with up to six processes.
+- **A copy of the main file taken during the last checkpoint**, and put back beside the log. It is accepted.
 - **A reader with no write access after a failed write-back.** The promises page excepts it.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
 - **Any processor but x86-64**, and so weak memory ordering.
@@ -77,16 +102,15 @@ repeated or left out, apart from the short ones that tried the checker. There we
 | the same | tiny, 148109 | 180 | 1,028,093 | 3,210, 2,278 | 125 ms | all 16 kept |
 | the same, `--stall-seconds 0.6`, to keep a stall's record | default, 874078 | 30 | 58,404 in its last round | 320, 134 in it | 248 ms in it | failed `nobody-starves`: a `checkpoint()` took 3.3 s, and this setting allows 3 |
 | the same | default, 874079 | 100 | 668,999 | 2,345, 1,310 | 441 ms | passed |
-| **7c5a8af, the final engine** | default, 658201 | 180 | 1,058,712 | 3,703, 2,319 | **1,411 ms** | all 16 kept |
+| 7c5a8af | default, 658201 | 180 | 1,058,712 | 3,703, 2,319 | **1,411 ms** | all 16 kept |
 | the same | tiny, 139743 | 180 | 1,160,766 | 3,928, 2,331 | 222 ms | all 16 kept |
 
 ### The long stalls
 
-One run came within 35 ms of the 2 s limit, so we kept the final run's records and read its two longest stalls. In both the log
+One run came within 35 ms of the 2 s limit, so we kept a later run's records and read its two longest stalls. In both the log
 was at its cap (503 MB) and had not been reset since the last recovery. Commits then wait for a checkpoint of the whole backlog,
 with no room freed until it ends, on 3 cores shared by 48 processes and other work (the guest's load was over 50). Stopped
 checkpointers were replaced; the time went into the checkpoint itself, which kills of everyone interrupted. In all, nobody
 committed for 4.9 s and for 2.3 s, of which the checker counts only the longest part within one call.
 
-This is not fixed. A starved machine at the default cap can therefore fail the progress check with nobody waiting for a paused
-process. The tiny geometry, with its 4 MiB log, never stalled for 0.4 s. Checkpointing a full log in parts should shorten it.
+This became bug 36. A long backlog is now checkpointed in parts, and the longest stall in [the wide runs](../docs/torture.md#results) is under half a second.
