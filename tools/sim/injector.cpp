@@ -140,6 +140,7 @@ void Injector::stall() {
 void Injector::kill(Process& process) {
   if (!process.alive) return;
   process.alive = false;
+  if (process.may_read_alone && !process.opening) process.read_alone_until = world_.now();
   stops_.push_back(last_kill_ = world_.now());
   for (Pause& pause : pauses_) {
     if (pause.process == &process) end_pause(pause);

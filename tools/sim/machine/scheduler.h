@@ -28,7 +28,7 @@ struct Process {
   int exclusive_transactions = 0;
   bool opening = false;
   bool may_read_alone = false;  // it asked to, and so may be keeping openers out
-  Nanos read_alone_until = 0;   // when it last closed such a handle
+  Nanos read_alone_until = 0;   // when it last closed such a handle, or died with one
   bool attached = false;        // from the end of an open to the start of the close
 };
 
