@@ -34,12 +34,13 @@ Another model, which had written none of them, compared these with the tests tha
 | A carry record never opens a generation early | Yes. That choice broke the cap by itself. Carry records still open generations when they fill one |
 | The benchmark's test of a named step | Stricter: three steps in place of one, and a step that never comes fails the run |
 
-That model then changed the simulator twice, after a failure. Nobody else has checked these two.
+That model then changed the simulator three times, after a failure. Nobody else has checked these.
 
 | change | why the old rule was wrong | what still fails |
 |---|---|---|
 | A sync forgets failed write-backs past the file's size | Sectors that had been durably cut off came back when the file grew again: 1 seed of 15.7 million | Any use of an unsynced truncation |
 | A process that read alone excuses an opener's wait even once it is opening again | The excuse was granted, but forgotten as that process reopened: 3 seeds in about 55 core-hours | A wait that began after it closed, or any wait that is not an opener's |
+| It does so even if it is then killed | It had kept openers out for all but a millisecond of their timeout: 2 seeds of 104 million | A wait that began after its death |
 
 ## Each promise and its check
 
@@ -113,4 +114,21 @@ with no room freed until it ends, on 3 cores shared by 48 processes and other wo
 checkpointers were replaced; the time went into the checkpoint itself, which kills of everyone interrupted. In all, nobody
 committed for 4.9 s and for 2.3 s, of which the checker counts only the longest part within one call.
 
-This became bug 36. A long backlog is now checkpointed in parts, and the longest stall in [the wide runs](../docs/torture.md#results) is under half a second.
+This became bug 36. A long backlog is now checkpointed in parts, and no stall in [the wide runs](../docs/torture.md#results) reached the limit.
+
+## The wide runs
+
+Each row used new seeds. None is left out.
+
+| engine | search | found |
+|---|---|---|
+| 7a17e94 | 8 machines, 120 cuts | nothing |
+| after 45 and 46 | under a core-hour of simulation; torture at 100 faults a second | 47 and 48 |
+| edbe78d | 15 core-hours, 15.7 million runs | 50, 51, and one fault of the disk model |
+| edbe78d | 60 machines, 2,580 cuts, 141 million commits; longest stall 0.40 s | nothing |
+| 32483c4 | about 55 core-hours, stopped early | 52, 53, and one false alarm of the checker, in three seeds |
+| 32483c4 | 56 machines, 2,464 cuts, 82 million commits; longest stall 0.32 s | nothing |
+| **34e56a3** | 101 core-hours, 104 million runs | one false alarm, in two seeds |
+| **34e56a3** | 52 machines, 2,286 cuts, 60 million commits; longest stall 1.14 s | nothing |
+
+Bugs 52 and 53 each came once in 55 core-hours, so 101 clean ones do not rule out another of that rarity.
