@@ -74,7 +74,7 @@ class Compaction {
 
  private:
   Position commit(const std::function<void(PageEditor&)>& edit) {
-    return txn::Slicer(pager_).commit(*lane_, [&](txn::Slice& pages) { edit(pages.whole_commit()); });
+    return txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk& pages) { edit(pages.whole_commit()); });
   }
 
   bool commit_and_ask(const std::function<bool(PageEditor&)>& edit) {

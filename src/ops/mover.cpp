@@ -52,7 +52,7 @@ void Mover::Tree::set_root(PageEditor& pages, PageId root) const {
 Mover::Mover(Pager& pager, Lane& lane, Meter& meter, PageId ceiling, PageId scratch_root)
     : lane_(lane),
       snapshot_(pager.lane()),
-      slicer_(pager),
+      chunker_(pager),
       meter_(meter),
       ceiling_(ceiling),
       scratch_root_(scratch_root) {}
@@ -125,7 +125,7 @@ void Mover::flush() {
 
     size_t next = done;
     uint64_t moved = 0;
-    slicer_.commit(lane_, [&](txn::Slice& pages) {
+    chunker_.commit(lane_, [&](txn::Chunk& pages) {
       next = done;
       moved = 0;
       do {
@@ -178,7 +178,7 @@ void Mover::move_long_value(const std::string& key, const tree::Value& value) {
 
   for (Bytes rest = bytes; !rest.empty() && !stopped_;) {
     size_t size = 0;
-    slicer_.commit(lane_, [&](txn::Slice& pages) {
+    chunker_.commit(lane_, [&](txn::Chunk& pages) {
       stopped_ = tree::read_root_record(pages).ceiling != ceiling_;
       size = std::min<size_t>(rest.size(),
                               std::clamp(pages.pages_left(), 1U, 2 * pages_per_commit) * body_bytes);
@@ -188,7 +188,7 @@ void Mover::move_long_value(const std::string& key, const tree::Value& value) {
     count(stopped_ ? 0 : size / body_bytes);
   }
 
-  slicer_.commit(lane_, [&](txn::Slice& pages) {
+  chunker_.commit(lane_, [&](txn::Chunk& pages) {
     tree::Writer scratch(pages, scratch_root_);
     const PageId root = stopped_ ? 0 : tree_.root(pages);
     const tree::Found now = root == 0 ? tree::Found{} : tree::find(pages, root, key);

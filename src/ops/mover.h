@@ -7,7 +7,7 @@
 #include "ops/meter.h"
 #include "tree/node.h"
 #include "tree/space.h"
-#include "txn/slices.h"
+#include "txn/chunks.h"
 
 namespace wharf::ops {
 
@@ -45,7 +45,7 @@ class Mover {
 
   Lane& lane_;
   Pager::LanePtr snapshot_;
-  txn::Slicer slicer_;
+  txn::Chunker chunker_;
   Meter& meter_;
   PageId ceiling_;
   PageId scratch_root_;

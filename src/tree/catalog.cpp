@@ -15,7 +15,7 @@ namespace wharf::tree {
 namespace {
 
 constexpr size_t loan_runs_max = 24;  // which stay in the leaf at any page size
-constexpr uint32_t loans_per_slice_max = 16;
+constexpr uint32_t loans_per_chunk_max = 16;
 
 using RootField = PageId RootRecord::*;
 
@@ -176,7 +176,7 @@ std::optional<Loan> first_loan(PageReader& pages, uint64_t id) {
 // Returns false if the entry had no loans.
 bool free_some_loans(PageEditor& pages, const HiddenTree& hidden) {
   uint32_t done = 0;
-  for (; done < loans_per_slice_max; ++done) {
+  for (; done < loans_per_chunk_max; ++done) {
     Writer rows = writer_of(pages, &RootRecord::hidden_root);
     if (done > 0 && pages.pages_left() < rows.erase_pages_max()) break;
     const std::optional<Loan> loan = first_loan(pages, hidden.id);
@@ -347,7 +347,7 @@ std::optional<uint64_t> discard_tree(PageEditor& pages, PageId root) {
   return std::nullopt;
 }
 
-bool free_hidden_slice(PageEditor& pages, uint64_t id) {
+bool free_hidden_chunk(PageEditor& pages, uint64_t id) {
   const std::optional<HiddenTree> hidden = find_hidden(pages, id);
   if (!hidden) return true;
   if (free_some_loans(pages, *hidden)) {
@@ -359,7 +359,7 @@ bool free_hidden_slice(PageEditor& pages, uint64_t id) {
   if (!hidden->reserved.empty()) {
     for (const Run& run : hidden->reserved) free_run(pages, run);
   } else if (rest.root != 0) {
-    if (destroy_slice(pages, rest.root)) rest.root = 0;
+    if (destroy_chunk(pages, rest.root)) rest.root = 0;
     has_room_to_remove = pages.pages_left() >= writer_of(pages, &RootRecord::hidden_root).erase_pages_max();
   }
   if (rest.root == 0 && has_room_to_remove) {

@@ -78,8 +78,8 @@ bool spend_hidden(PageEditor& pages, uint64_t id);
 // Frees a tree that is one leaf without large values, and registers any other as garbage.
 // Returns the new entry's id, if there is one.
 std::optional<uint64_t> discard_tree(PageEditor& pages, PageId root);
-// Frees a slice of the entry's pages, whoever owns it, and makes it garbage. Returns true once the entry
+// Frees a chunk of the entry's pages, whoever owns it, and makes it garbage. Returns true once the entry
 // is gone. Call it on an editor with few other changes.
-bool free_hidden_slice(PageEditor& pages, uint64_t id);
+bool free_hidden_chunk(PageEditor& pages, uint64_t id);
 
 }  // namespace wharf::tree

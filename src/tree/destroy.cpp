@@ -1,4 +1,4 @@
-// Frees a tree from its right edge. What is left after each slice is a tree with the same root, except that
+// Frees a tree from its right edge. What is left after each chunk is a tree with the same root, except that
 // branches on that edge may have a single child. Freed nodes are not edited, and if the tree never held a
 // large value its leaves are not even read.
 #include "base/hooks.h"
@@ -71,7 +71,7 @@ class Destroyer {
 
 }  // namespace
 
-bool destroy_slice(PageEditor& pages, PageId root, uint32_t frees_max) {
+bool destroy_chunk(PageEditor& pages, PageId root, uint32_t frees_max) {
   HeldNode held = read_node(pages, root);
   if (Destroyer(pages, held.node, frees_max).destroy(held.node)) return true;
   reached("tree.destroy_paused");

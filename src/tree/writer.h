@@ -15,7 +15,7 @@ PageId create_tree(PageEditor& pages);
 
 // Frees a part of a tree that nothing will read again: at least one node or large value, and at most
 // about `frees_max` or what pages_left() allows. Returns true once all is freed, the root too.
-bool destroy_slice(PageEditor& pages, PageId root, uint32_t frees_max = 256);
+bool destroy_chunk(PageEditor& pages, PageId root, uint32_t frees_max = 256);
 
 // Reads the nodes that a put of that size (or with nullopt, an erase) would, to have them in the cache.
 void warm(PageReader& pages, PageId root, std::string_view key, std::optional<uint64_t> value_bytes);

@@ -4,7 +4,7 @@
 #include "tree/catalog.h"
 #include "tree/writer.h"
 #include "txn/merge.h"
-#include "txn/slices.h"
+#include "txn/chunks.h"
 
 namespace wharf::txn {
 namespace {

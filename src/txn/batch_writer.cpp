@@ -10,7 +10,7 @@ namespace wharf::txn {
 namespace {
 
 // Advancing finds a conflict early, and spares checkpoints from keeping old versions for the snapshot.
-constexpr uint32_t slices_per_advance = 64;
+constexpr uint32_t chunks_per_advance = 64;
 constexpr uint32_t new_tree_steps = 32;      // what making a tree costs, in rows
 constexpr uint32_t row_overhead_bytes = 24;  // a generous share of slots, branches and room left over
 constexpr uint32_t spare_pages = 4;
@@ -20,9 +20,9 @@ Bytes as_bytes(const T& value) {
   return {bytes_of(value).data(), sizeof value};
 }
 
-// Counts a step, if the slice has room for it. It always has room for the first.
-bool take_step(const Slice& pages, uint32_t& steps) {
-  if (steps != 0 && (steps >= Slice::rows_max || pages.pages_left() == 0)) return false;
+// Counts a step, if the chunk has room for it. It always has room for the first.
+bool take_step(const Chunk& pages, uint32_t& steps) {
+  if (steps != 0 && (steps >= Chunk::rows_max || pages.pages_left() == 0)) return false;
   ++steps;
   return true;
 }
@@ -68,7 +68,7 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
       lane, pages, [&](uint32_t count) { return pages.take(count); }, expected_pages);
 
   const uint64_t bytes_per_advance =
-      uint64_t{slices_per_advance} * slicer_.budget_pages() * lane.body_bytes();
+      uint64_t{chunks_per_advance} * chunker_.budget_pages() * lane.body_bytes();
   uint64_t bytes = 0;
   size_t next_sum = rows.first_sum;
   for (const auto& [key, write] : table.rows) {
@@ -77,16 +77,16 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
     bytes += row_overhead_bytes + key.size() + write.value.size();
     if (bytes < bytes_per_advance) continue;
     bytes = 0;
-    slicer_.check_interrupt();
+    chunker_.check_interrupt();
     if (!workspace_.advance(stale_counters_)) return false;
   }
   const tree::BuiltTree built = builder.finish();
   pages.sync();
   reached("txn.layer_built");
   hidden_ids_.reserve(hidden_ids_.size() + 1);
-  slicer_.commit(lane, [&](Slice& slice) {
-    pages.claim(slice, built);
-    rows.tree = {.id = tree::add_hidden(slice, built.root, pager.incarnation()).id, .root = built.root};
+  chunker_.commit(lane, [&](Chunk& chunk) {
+    pages.claim(chunk, built);
+    rows.tree = {.id = tree::add_hidden(chunk, built.root, pager.incarnation()).id, .root = built.root};
   });
   pages.hand_over();
   hidden_ids_.push_back(rows.tree.id);
@@ -99,35 +99,35 @@ bool BatchWriter::build() {
   if (!workspace_.advance(stale_counters_)) return false;
   for (auto& [id, rows] : rows_) {
     const uint64_t pages = rows.value_pages + rows.leaf_bytes / workspace_.lane().body_bytes();
-    if (pages > slicer_.budget_pages() && !build_aside(*writes.find(id), rows)) return false;
+    if (pages > chunker_.budget_pages() && !build_aside(*writes.find(id), rows)) return false;
   }
   Progress done{.batch = {.owner = workspace_.pager().incarnation()},
                 .name = writes.names().begin(),
                 .table = writes.tables().begin()};
-  for (uint32_t slices = 1; done.table != writes.tables().end(); ++slices) {
+  for (uint32_t chunks = 1; done.table != writes.tables().end(); ++chunks) {
     Progress next;
-    slicer_.commit(workspace_.lane(), [&](Slice& pages) { write_slice(pages, next = done); });
+    chunker_.commit(workspace_.lane(), [&](Chunk& pages) { write_chunk(pages, next = done); });
     hidden_ids_.insert(hidden_ids_.end(), next.new_ids.begin(), next.new_ids.end());
     rows_roots_.insert(next.rows_roots.begin(), next.rows_roots.end());
     done = std::move(next);
     done.steps = 0;
     done.new_ids.clear();
     done.rows_roots.clear();
-    reached("txn.wrote_batch_slice");
-    if (slices % slices_per_advance == 0 && !workspace_.advance(stale_counters_)) return false;
+    reached("txn.wrote_batch_chunk");
+    if (chunks % chunks_per_advance == 0 && !workspace_.advance(stale_counters_)) return false;
   }
   batch_ = done.batch;
   return true;
 }
 
-Hidden BatchWriter::new_tree(Slice& pages, Progress& at) const {
+Hidden BatchWriter::new_tree(Chunk& pages, Progress& at) const {
   const tree::HiddenTree hidden = tree::add_hidden(pages, tree::create_tree(pages), at.batch.owner);
   at.new_ids.push_back(hidden.id);
   at.steps += new_tree_steps;
   return {.id = hidden.id, .root = hidden.root};
 }
 
-void BatchWriter::write_slice(Slice& pages, Progress& at) const {
+void BatchWriter::write_chunk(Chunk& pages, Progress& at) const {
   const WriteSet& writes = workspace_.writes();
   if (at.batch.directory.root == 0) at.batch.directory = new_tree(pages, at);
   if (at.batch.names_root == 0 && !writes.names().empty()) {
@@ -146,8 +146,8 @@ void BatchWriter::write_slice(Slice& pages, Progress& at) const {
   }
 }
 
-// Goes on to the next table, unless the slice is full first.
-void BatchWriter::write_table(Slice& pages, Progress& at) const {
+// Goes on to the next table, unless the chunk is full first.
+void BatchWriter::write_table(Chunk& pages, Progress& at) const {
   const auto& [id, table] = *at.table;
   if (table.drops_committed_table()) {
     if (!take_step(pages, at.steps)) return;
@@ -173,7 +173,7 @@ void BatchWriter::write_table(Slice& pages, Progress& at) const {
   ++at.table;
 }
 
-void BatchWriter::start_layer(Slice& pages, Progress& at) const {
+void BatchWriter::start_layer(Chunk& pages, Progress& at) const {
   const auto& [id, table] = *at.table;
   const Rows& rows = rows_.at(id);
   const bool is_built = rows.tree.root != 0;
@@ -187,7 +187,7 @@ void BatchWriter::start_layer(Slice& pages, Progress& at) const {
   at.rows_roots.emplace_back(id, at.layer.rows.root);
 }
 
-void BatchWriter::write_rows(Slice& pages, Progress& at) const {
+void BatchWriter::write_rows(Chunk& pages, Progress& at) const {
   const TableWrites& table = at.table->second;
   tree::Writer writer(pages, at.layer.rows.root);
   for (; at.row != table.rows.end() && take_step(pages, at.steps); ++at.row) {
@@ -216,7 +216,7 @@ bool BatchWriter::catch_up() {
     sums_.push_back(workspace_.sum(counter.table, counter.begin, amount_of(counter), std::nullopt));
   }
   for (size_t done = 0, next = 0; done < sums_.size(); done = next) {
-    slicer_.commit(workspace_.lane(), [&](Slice& pages) {
+    chunker_.commit(workspace_.lane(), [&](Chunk& pages) {
       uint32_t steps = 0;
       for (next = done; next < sums_.size() && take_step(pages, steps); ++next) {
         put_counter(pages, reads[stale_counters_[next]], sums_[next]);

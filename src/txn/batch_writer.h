@@ -12,7 +12,7 @@ namespace wharf::txn {
 class BatchWriter {
  public:
   BatchWriter(Engine& engine, Workspace& workspace)
-      : engine_(engine), workspace_(workspace), slicer_(workspace.pager()) {}
+      : engine_(engine), workspace_(workspace), chunker_(workspace.pager()) {}
 
   // Writes the batch. Returns false if the transaction turned out on the way to have a conflict.
   bool build();
@@ -26,7 +26,7 @@ class BatchWriter {
   const std::vector<uint64_t>& hidden_ids() const { return hidden_ids_; }
 
  private:
-  // The next thing to write. A slice works on a copy, which counts once the slice is ordered.
+  // The next thing to write. A chunk works on a copy, which counts once the chunk is ordered.
   struct Progress {
     Batch batch;
     WriteSet::Names::const_iterator name;
@@ -35,12 +35,12 @@ class BatchWriter {
     TableWrites::Ranges::const_iterator range;
     TableWrites::Rows::const_iterator row;
     size_t next_sum = 0;
-    uint32_t steps = 0;                                   // in this slice
-    std::vector<uint64_t> new_ids;                        // in this slice
-    std::vector<std::pair<uint64_t, PageId>> rows_roots;  // in this slice
+    uint32_t steps = 0;                                   // in this chunk
+    std::vector<uint64_t> new_ids;                        // in this chunk
+    std::vector<std::pair<uint64_t, PageId>> rows_roots;  // in this chunk
   };
 
-  // One table's rows. More than a slice of them are built bottom-up, outside any commit.
+  // One table's rows. More than a chunk of them are built bottom-up, outside any commit.
   struct Rows {
     size_t first_sum = 0;
     uint64_t leaf_bytes = 0;
@@ -51,17 +51,17 @@ class BatchWriter {
 
   void survey();
   bool build_aside(const TableWrites& table, Rows& rows);
-  void write_slice(Slice& pages, Progress& at) const;
-  void write_table(Slice& pages, Progress& at) const;
-  void start_layer(Slice& pages, Progress& at) const;
-  void write_rows(Slice& pages, Progress& at) const;
-  Hidden new_tree(Slice& pages, Progress& at) const;
+  void write_chunk(Chunk& pages, Progress& at) const;
+  void write_table(Chunk& pages, Progress& at) const;
+  void start_layer(Chunk& pages, Progress& at) const;
+  void write_rows(Chunk& pages, Progress& at) const;
+  Hidden new_tree(Chunk& pages, Progress& at) const;
   uint64_t amount_of(const Read& counter) const;
   void put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const;
 
   Engine& engine_;
   Workspace& workspace_;
-  Slicer slicer_;
+  Chunker chunker_;
   Batch batch_;
   std::vector<Sum> sums_;  // of every add, in order
   std::vector<size_t> stale_counters_;

@@ -8,7 +8,7 @@
 namespace wharf::txn {
 namespace {
 
-constexpr uint32_t tables_per_slice_max = 16;
+constexpr uint32_t tables_per_chunk_max = 16;
 
 struct Entry {
   DirectoryKey key;
@@ -43,8 +43,8 @@ void discard(PageEditor& pages, uint64_t hidden_id, PageId root) {
   tree::discard_tree(pages, root);
 }
 
-// Nothing new enters the base under a range while that is listed, so each slice can start at its beginning.
-void erase_ranges(Slice& pages, const LayerEntry& layer, PageId base, uint32_t ranges_max) {
+// Nothing new enters the base under a range while that is listed, so each chunk can start at its beginning.
+void erase_ranges(Chunk& pages, const LayerEntry& layer, PageId base, uint32_t ranges_max) {
   for (uint32_t done = 0; done < ranges_max && (done == 0 || pages.pages_left() > 0); ++done) {
     const auto range = first_range(pages, layer);
     if (!range || tree::Writer(pages, base).erase_range(range->begin, view_of(*range).end)) return;
@@ -52,7 +52,7 @@ void erase_ranges(Slice& pages, const LayerEntry& layer, PageId base, uint32_t r
   }
 }
 
-void move_rows(Slice& pages, PageId rows_root, PageId base, uint32_t rows_max) {
+void move_rows(Chunk& pages, PageId rows_root, PageId base, uint32_t rows_max) {
   std::optional<std::string> rest;
   {
     tree::Cursor rows(pages, rows_root);
@@ -74,7 +74,7 @@ void move_rows(Slice& pages, PageId rows_root, PageId base, uint32_t rows_max) {
 }
 
 // Does one step for a table. Returns whether its entry is done with, and its trees are gone.
-bool drain_layer(Slice& pages, const Entry& entry, uint32_t rows_max) {
+bool drain_layer(Chunk& pages, const Entry& entry, uint32_t rows_max) {
   const LayerEntry layer = LayerEntry::parse(pages, entry.value);
   const auto found = layer.created != 0
                          ? tree::create_table(pages, entry.value.substr(sizeof layer), entry.key.table())
@@ -131,7 +131,7 @@ uint32_t warm_drain(PageReader& pages, const Batch& oldest, uint32_t budget_page
   tree::Path path(pages, table->root);
   PageId last_leaf = 0;
   std::string buffer;
-  for (cursor.first(); cursor.valid() && count < Slice::rows_max && leaves < budget_pages; cursor.next()) {
+  for (cursor.first(); cursor.valid() && count < Chunk::rows_max && leaves < budget_pages; cursor.next()) {
     ++count;
     const tree::Value value = cursor.value();
     if (erasing) {
@@ -148,8 +148,8 @@ uint32_t warm_drain(PageReader& pages, const Batch& oldest, uint32_t budget_page
   return std::max(count, 1U);
 }
 
-void drain(Slice& pages, uint32_t rows_max) {
-  for (uint32_t done = 0; done < tables_per_slice_max && (done == 0 || pages.pages_left() > 0); ++done) {
+void drain(Chunk& pages, uint32_t rows_max) {
+  for (uint32_t done = 0; done < tables_per_chunk_max && (done == 0 || pages.pages_left() > 0); ++done) {
     const PublishedBatches published = PublishedBatches::read(pages);
     if (published.count == 0) return;
     const Batch& batch = published.batches[0];

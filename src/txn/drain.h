@@ -5,14 +5,14 @@
 #pragma once
 
 #include "txn/batch.h"
-#include "txn/slices.h"
+#include "txn/chunks.h"
 
 namespace wharf::txn {
 
-// Reads the pages that the next slice will need. Returns how many rows they are good for.
+// Reads the pages that the next chunk will need. Returns how many rows they are good for.
 uint32_t warm_drain(PageReader& pages, const Batch& oldest, uint32_t budget_pages);
 
-// One slice, which moves at most `rows_max` rows of its first table. It does nothing if there is no batch.
-void drain(Slice& pages, uint32_t rows_max);
+// One chunk, which moves at most `rows_max` rows of its first table. It does nothing if there is no batch.
+void drain(Chunk& pages, uint32_t rows_max);
 
 }  // namespace wharf::txn

@@ -12,7 +12,7 @@ constexpr size_t beats_bytes = 64;
 
 }  // namespace
 
-// The upper area holds the count of janitors' slices, in a cache line of its own, and then the claims.
+// The upper area holds the count of janitors' chunks, in a cache line of its own, and then the claims.
 Engine::Engine(const std::string& path, const Options& options)
     : pager_(path, options),
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),

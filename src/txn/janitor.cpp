@@ -15,12 +15,12 @@ namespace {
 constexpr platform::Nanos idle_look_interval = 100 * platform::millisecond;
 constexpr platform::Nanos busy_look_interval = 2 * platform::millisecond;
 constexpr platform::Nanos help_patience = platform::millisecond;
-constexpr size_t trees_per_slice_max = 32;
+constexpr size_t trees_per_chunk_max = 32;
 
 }  // namespace
 
 // Returns false if there was nothing to do.
-bool Janitor::drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t>* only_batches) {
+bool Janitor::drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_batches) {
   lane.pin(Start::ordered);
   const PublishedBatches published = PublishedBatches::read(lane);
   if (published.count == 0) return false;
@@ -28,10 +28,10 @@ bool Janitor::drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t
     return false;
   }
   beats_.add();
-  const uint32_t rows_warmed = warm_drain(lane, published.batches[0], slicer.budget_pages());
+  const uint32_t rows_warmed = warm_drain(lane, published.batches[0], chunker.budget_pages());
   lane.unpin();
-  slicer.commit(lane, [&](Slice& pages) { drain(pages, rows_warmed); });
-  reached("txn.drained_slice");
+  chunker.commit(lane, [&](Chunk& pages) { drain(pages, rows_warmed); });
+  reached("txn.drained_chunk");
   return true;
 }
 
@@ -66,17 +66,17 @@ std::vector<uint64_t> Janitor::find_garbage(Lane& lane) {
 }
 
 // Works from the back of `garbage`, and takes off it the trees that are gone.
-void Janitor::free_slice(Lane& lane, Slicer& slicer, std::vector<uint64_t>& garbage) {
+void Janitor::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage) {
   beats_.add();
   size_t gone = 0;
-  slicer.commit(lane, [&](Slice& pages) {
+  chunker.commit(lane, [&](Chunk& pages) {
     gone = 0;
     do {
       const uint64_t id = garbage[garbage.size() - 1 - gone];
-      if (tree::find_hidden(pages, id) && !tree::free_hidden_slice(pages, id)) return;
-    } while (++gone < std::min(garbage.size(), trees_per_slice_max) && pages.pages_left() > 0);
+      if (tree::find_hidden(pages, id) && !tree::free_hidden_chunk(pages, id)) return;
+    } while (++gone < std::min(garbage.size(), trees_per_chunk_max) && pages.pages_left() > 0);
   });
-  reached("txn.freed_slice");
+  reached("txn.freed_chunk");
 
   const std::lock_guard lock(mutex_);
   for (; gone > 0; --gone) {
@@ -91,17 +91,17 @@ void Janitor::finish(Lane& lane) {
   std::vector<uint64_t> batches;
   for (const Batch& batch : published.oldest_first()) batches.push_back(batch.directory.id);
 
-  Slicer slicer(pager_);
-  while (drain_slice(lane, slicer, &batches)) {
+  Chunker chunker(pager_);
+  while (drain_chunk(lane, chunker, &batches)) {
   }
   for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
-    free_slice(lane, slicer, garbage);
+    free_chunk(lane, chunker, garbage);
   }
 }
 
 void Janitor::try_to_finish(Lane& lane) {
-  if (sometimes("txn.leave_upkeep_to_others")) return;
-  if (!succeeds([&] { finish(lane); })) reached("txn.upkeep_left");
+  if (sometimes("txn.leave_tidying_to_others")) return;
+  if (!succeeds([&] { finish(lane); })) reached("txn.tidying_left");
   lane.unpin();
 }
 
@@ -116,12 +116,12 @@ void Janitor::help(Lane& lane) {
   next_look_at_.set(now + busy_look_interval);
   if (!others_at_work) {
     succeeds([&] {
-      Slicer slicer(pager_, help_patience);
-      worked = drain_slice(lane, slicer, nullptr);
+      Chunker chunker(pager_, help_patience);
+      worked = drain_chunk(lane, chunker, nullptr);
       if (worked) return;
       std::vector<uint64_t> garbage = find_garbage(lane);
       worked = !garbage.empty();
-      if (worked) free_slice(lane, slicer, garbage);
+      if (worked) free_chunk(lane, chunker, garbage);
     });
     lane.unpin();
   }

@@ -1,36 +1,36 @@
 // Work that commits leave behind: draining published batches into their tables, and freeing hidden trees.
 //
-// Every slice reads what is left to do from the pages that it edits, and changes no table's contents. So
-// anyone may do any slice at any time, and nobody has to finish.
+// Every chunk reads what is left to do from the pages that it edits, and changes no table's contents. So
+// anyone may do any chunk at any time, and nobody has to finish.
 #pragma once
 
 #include <vector>
 
 #include "platform/process.h"
-#include "txn/slices.h"
+#include "txn/chunks.h"
 
 namespace wharf::txn {
 
 // Thread-safe. The lanes given to it lose their snapshots.
 class Janitor {
  public:
-  // `beats` is shared by all processes, and counts slices.
+  // `beats` is shared by all processes, and counts chunks.
   Janitor(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
 
   // Does everything that is outstanding at the time of the call.
   void finish(Lane& lane);
   // The same, for a caller whose outcome is settled: after an Error the rest is left to others.
   void try_to_finish(Lane& lane);
-  // Does one slice, if there is work that nobody else is getting on with. As a rule it reads only a clock.
+  // Does one chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
   void help(Lane& lane);
 
   // Gives up hidden trees of this handle's, which nobody else would free while it lives.
   void abandon(const std::vector<uint64_t>& hidden_ids);
 
  private:
-  bool drain_slice(Lane& lane, Slicer& slicer, const std::vector<uint64_t>* only_batches);
+  bool drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_batches);
   std::vector<uint64_t> find_garbage(Lane& lane);
-  void free_slice(Lane& lane, Slicer& slicer, std::vector<uint64_t>& garbage);
+  void free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage);
 
   Pager& pager_;
   platform::Counter& beats_;

@@ -6,9 +6,9 @@
 namespace wharf::txn {
 
 LoadPages::LoadPages(Engine& engine, Lane& lane, Fresh fresh)
-    : engine_(engine), lane_(lane), slicer_(engine.pager()) {
-  const Position position = slicer_.commit(
-      lane, [&](Slice& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
+    : engine_(engine), lane_(lane), chunker_(engine.pager()) {
+  const Position position = chunker_.commit(
+      lane, [&](Chunk& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
   if (fresh == Fresh::direct) main_file_ = engine.pager().sink(position);
 }
 
@@ -22,7 +22,7 @@ tree::Run LoadPages::take(uint32_t wanted) {
   if (lent_.empty()) {
     std::vector<tree::Run> loan;
     tree::Run fresh;
-    const Position position = slicer_.commit(lane_, [&](Slice& pages) {
+    const Position position = chunker_.commit(lane_, [&](Chunk& pages) {
       loan = tree::lend_to_hidden(pages, hidden_id_, loans_, wanted);
       if (loan.empty()) fresh = tree::reserve_for_hidden(pages, hidden_id_, wanted);
     });
@@ -49,17 +49,17 @@ void LoadPages::write(PageId id, ByteSpan body) {
   char* const copy = pending_bodies_.extend(lane_.body_bytes()).data();
   std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_.body_bytes(), '\0');
   pending_ids_.push_back(id);
-  if (pending_ids_.size() == slicer_.budget_pages()) log_pending();
+  if (pending_ids_.size() == chunker_.budget_pages()) log_pending();
 }
 
 void LoadPages::log_pending() {
   if (pending_ids_.empty()) return;
   const size_t size = lane_.body_bytes();
-  slicer_.commit(lane_, [&](Slice& pages) {
+  chunker_.commit(lane_, [&](Chunk& pages) {
     for (size_t i = 0; i < pending_ids_.size(); ++i)
       std::memcpy(pages.create(pending_ids_[i]), pending_bodies_.data() + i * size, size);
   });
-  reached("txn.wrote_batch_slice");
+  reached("txn.wrote_batch_chunk");
   pending_ids_.clear();
   pending_bodies_.clear();
 }

@@ -36,7 +36,7 @@ class LoadPages final : public PageSink {
 
   Engine& engine_;
   Lane& lane_;
-  Slicer slicer_;
+  Chunker chunker_;
   uint64_t hidden_id_ = 0;
   std::unique_ptr<PageSink> main_file_;
   std::vector<tree::Run> direct_;

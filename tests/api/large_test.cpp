@@ -60,7 +60,7 @@ TEST_F(Large, KilledAfterPublishingItIsFinishedByOrdinaryCommits) {
 }
 
 TEST_F(Large, PausedWhileDrainingItWakesAndDoesNoHarm) {
-  const auto child = stopped_at("txn.drained_slice", [&] { commit_change(); });
+  const auto child = stopped_at("txn.drained_chunk", [&] { commit_change(); });
   Rows expected = after();
   put(key_of(700), expected[key_of(700)] = "inside the erased range");
   put(key_of(1900), expected[key_of(1900)] = "over a new row");
@@ -104,7 +104,7 @@ TEST_F(Large, ItsAddsDoNotConflictWithOthersMadeMeanwhile) {
   Transaction transaction = db().begin();
   change(transaction);
   for (const char* key : {"early", "late", "alone"}) transaction.add(table_, key, 1);
-  at_step("txn.wrote_batch_slice", adds("early"));
+  at_step("txn.wrote_batch_chunk", adds("early"));
   at_step("txn.before_publish", adds("late"));
   transaction.commit();
   Snapshot snapshot = db().snapshot();
@@ -225,9 +225,9 @@ TEST_F(LargeByDefault, LargeValuesThatLengthenTheFileBypassTheLog) {
   db().checkpoint();
   load(values);
   EXPECT_GT(times_reached("txn.bulk_borrowed"), 0);
-  const uint64_t slices = times_reached("txn.wrote_batch_slice");
+  const uint64_t chunks = times_reached("txn.wrote_batch_chunk");
   put("more", patterned(20 << 20, 1));
-  EXPECT_LT(times_reached("txn.wrote_batch_slice") - slices, 5);
+  EXPECT_LT(times_reached("txn.wrote_batch_chunk") - chunks, 5);
   reopen();
   Rows expected = values;
   expected["more"] = patterned(20 << 20, 1);

@@ -193,7 +193,7 @@ TEST_F(Salvage, IncludesALargeTransactionThatWasNotYetMerged) {
     transaction.drop_table(transaction.create_table("second"));
   };
   Database database = Database::open(path_, tiny_options());
-  stop_child_at("txn.drained_slice", [&] { database.update(change); })->kill();
+  stop_child_at("txn.drained_chunk", [&] { database.update(change); })->kill();
   database.wait({database.stats().ordered});
   EXPECT_TRUE(salvage(path_, target_).losses.empty());
   EXPECT_TRUE(contents_of(target_) == contents_of(database.snapshot()));

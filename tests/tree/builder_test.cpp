@@ -96,7 +96,7 @@ TEST(Builder, ItsTreeCanBeChangedAndFreedLikeAnyOther) {
     }
     ASSERT_EQ(table.rows(), rows);
     const PageId root = drop_table(table.pages, table.record.id).root;
-    for (bool done = false; !done; table.pages.commit()) done = destroy_slice(table.pages, root);
+    for (bool done = false; !done; table.pages.commit()) done = destroy_chunk(table.pages, root);
     expect_sound(table.pages);
   }
 }
@@ -120,7 +120,7 @@ TEST(Builder, AnAbandonedLoadIsFreedInOneSmallCommitAndItsPagesAreUsedAgain) {
   const std::string value(400, 'v');
   for (uint64_t row = 0; row < 20'000; ++row) load.builder().add(number_key(row), value);
   const uint64_t reserved = expect_sound(table.pages).reserved_pages;
-  EXPECT_TRUE(free_hidden_slice(table.pages, load.hidden_id()));
+  EXPECT_TRUE(free_hidden_chunk(table.pages, load.hidden_id()));
   table.pages.commit();
   EXPECT_GE(expect_sound(table.pages).free_pages, reserved);
 

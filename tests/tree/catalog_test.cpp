@@ -75,7 +75,7 @@ TEST(Catalog, HiddenIdsAreNeverUsedAgain) {
   hidden.owner = HiddenTree::garbage;
   update_hidden(pages, hidden);
   EXPECT_EQ(list_hidden(pages), std::vector{hidden});
-  EXPECT_TRUE(free_hidden_slice(pages, hidden.id));
+  EXPECT_TRUE(free_hidden_chunk(pages, hidden.id));
   EXPECT_EQ(error_of([&] { reserve_for_hidden(pages, hidden.id, 1); }), Errc::not_found);
   EXPECT_GT(add_hidden(pages, 0, 42).id, hidden.id);
   expect_sound(pages);

@@ -121,8 +121,8 @@ TEST_F(Damaged, RandomChangesToPagesNeverCrashOrHang) {
     const bool read_failed = survives([&] { read_everything(); });
     survives([&] { change_rows(); });
     survives([&] { writer().erase_range(key(random.below(300)), std::nullopt); });
-    survives([&] { destroy_slice(pages, record.root, UINT32_MAX); });
-    survives([&] { create_table(pages, "another"), free_hidden_slice(pages, 1); });
+    survives([&] { destroy_chunk(pages, record.root, UINT32_MAX); });
+    survives([&] { create_table(pages, "another"), free_hidden_chunk(pages, 1); });
     const bool reported = !check(pages).damage.empty();
     EXPECT_TRUE(reported || !read_failed);
     noticed += reported ? 1 : 0;

@@ -1,4 +1,4 @@
-#include "txn/slices.h"
+#include "txn/chunks.h"
 
 #include "base/hooks.h"
 #include "tree/writer.h"
@@ -10,31 +10,31 @@ constexpr platform::Nanos room_max = platform::millisecond;
 
 }  // namespace
 
-// If others are committing, they get at least as long as the last slice took. Alone, there is no pause.
-void Slicer::leave_room() const {
+// If others are committing, they get at least as long as the last chunk took. Alone, there is no pause.
+void Chunker::leave_room() const {
   if (!last_position_ || pager_.ordered() == *last_position_) return;
   const platform::Nanos owed = std::min(last_duration_, room_max) - (platform::now() - last_ended_at_);
   if (owed > 0) platform::sleep_for(owed);
 }
 
-void Slicer::check_interrupt() const {
+void Chunker::check_interrupt() const {
   const Deadline deadline = pager_.deadline();
   if (deadline.interrupted()) deadline.check(pager_.path(), "a large transaction to be written");
 }
 
-Position Slicer::commit(Lane& lane, const std::function<void(Slice&)>& work) {
+Position Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work) {
   leave_room();
   check_interrupt();
   const Deadline deadline(patience_, &pager_.options().interrupted);
 
-  for (uint32_t budget = sometimes("txn.tiny_slice") ? 1 : budget_pages();; budget /= 2) {
+  for (uint32_t budget = sometimes("txn.tiny_chunk") ? 1 : budget_pages();; budget /= 2) {
     platform::Nanos started_at = 0;
     try {
       last_position_ = lane.commit(
           [&](PageEditor& pages) {
             started_at = platform::now();
-            Slice slice(pages, budget);
-            work(slice);
+            Chunk chunk(pages, budget);
+            work(chunk);
             return true;
           },
           deadline);
@@ -48,7 +48,7 @@ Position Slicer::commit(Lane& lane, const std::function<void(Slice&)>& work) {
              " pages that a commit can hold; use shorter keys, or a larger Geometry::segment_bytes");
       }
     }
-    reached("txn.slice_overflowed");
+    reached("txn.chunk_overflowed");
   }
 }
 

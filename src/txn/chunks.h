@@ -8,11 +8,11 @@ namespace wharf::txn {
 
 // An editor that reports less room than the commit has, so that work sized by pages_left() stays short.
 // Going somewhat past it is allowed.
-class Slice final : public PageEditor {
+class Chunk final : public PageEditor {
  public:
   static constexpr uint32_t rows_max = 1024;
 
-  Slice(PageEditor& pages, uint32_t budget_pages)
+  Chunk(PageEditor& pages, uint32_t budget_pages)
       : PageEditor(pages.body_bytes(), pages.path()),
         pages_(pages),
         floor_(pages.pages_left() - std::min(budget_pages, pages.pages_left())) {}
@@ -31,17 +31,17 @@ class Slice final : public PageEditor {
   uint32_t floor_;
 };
 
-class Slicer {
+class Chunker {
  public:
-  // `patience` is the longest that one slice waits for its commit.
-  Slicer(Pager& pager, platform::Nanos patience) : pager_(pager), patience_(patience) {}
-  explicit Slicer(Pager& pager) : Slicer(pager, pager.options().timeout.count()) {}
+  // `patience` is the longest that one chunk waits for its commit.
+  Chunker(Pager& pager, platform::Nanos patience) : pager_(pager), patience_(patience) {}
+  explicit Chunker(Pager& pager) : Chunker(pager, pager.options().timeout.count()) {}
 
   uint32_t budget_pages() const { return std::min<uint32_t>(96, pager_.commit_pages_max() / 4); }
 
-  // Commits one slice. `work` may run more than once, the last time for good, and with a smaller budget
+  // Commits one chunk. `work` may run more than once, the last time for good, and with a smaller budget
   // each time that it overflows the commit. It must do one step even with no room.
-  Position commit(Lane& lane, const std::function<void(Slice&)>& work);
+  Position commit(Lane& lane, const std::function<void(Chunk&)>& work);
 
   void check_interrupt() const;  // as `commit` does first
 

@@ -127,27 +127,27 @@ TEST(RangeErase, GoesOnFromWhereItStopped) {
   fill(table, 3000, 2500);
   Rows model = table.rows();
   const std::string end = number_key(11'000);
-  int slices = 0;
-  for (std::optional<std::string> from = number_key(1000); from; ++slices) {
+  int chunks = 0;
+  for (std::optional<std::string> from = number_key(1000); from; ++chunks) {
     const std::optional<std::string> stopped = table.writer().erase_range(*from, end);
     table.pages.commit();
     model.erase(model.lower_bound(*from), model.lower_bound(stopped.value_or(end)));
-    if (slices % 10 == 0 || !stopped) {
+    if (chunks % 10 == 0 || !stopped) {
       ASSERT_EQ(table.rows(), model);
       expect_sound(table.pages);
     }
     from = stopped;
   }
-  EXPECT_GT(slices, 20);
+  EXPECT_GT(chunks, 20);
 }
 
-// Returns the number of slices.
-int drop_in_slices(OneTable& table) {
+// Returns the number of chunks.
+int drop_in_chunks(OneTable& table) {
   const uint64_t id = discard_tree(table.pages, drop_table(table.pages, table.record.id).root).value_or(0);
   table.pages.commit();
-  int slices = 0;
-  for (bool done = false; !done; ++slices) {
-    done = free_hidden_slice(table.pages, id);
+  int chunks = 0;
+  for (bool done = false; !done; ++chunks) {
+    done = free_hidden_chunk(table.pages, id);
     table.pages.commit();
     const MemoryPages::Counts counts = table.pages.counts;
     expect_sound(table.pages);
@@ -155,14 +155,14 @@ int drop_in_slices(OneTable& table) {
   }
   EXPECT_TRUE(list_hidden(table.pages).empty());
   EXPECT_EQ(pages_in_use(table.pages), first_allocated_page + 3);  // the catalogue's roots
-  return slices;
+  return chunks;
 }
 
-TEST(Destroy, FreesEveryPageInSlices) {
+TEST(Destroy, FreesEveryPageInChunks) {
   OneTable table(512, 24);
   fragment(table, 300);
   fill(table, 8000, 1500);
-  EXPECT_GT(drop_in_slices(table), 10);
+  EXPECT_GT(drop_in_chunks(table), 10);
 }
 
 TEST(Destroy, ReadsNoLeafOfATreeWithoutLargeValues) {
@@ -179,7 +179,7 @@ TEST(Destroy, ReadsNoLeafOfATreeWithoutLargeValues) {
   drop_table(table.pages, table.record.id);
   table.pages.commit();
   table.pages.counts = {};
-  for (bool done = false; !done; table.pages.commit()) done = destroy_slice(table.pages, table.record.root);
+  for (bool done = false; !done; table.pages.commit()) done = destroy_chunk(table.pages, table.record.root);
   EXPECT_LT(table.pages.counts.edited, leaves / 10);
   EXPECT_EQ(pages_in_use(table.pages), first_allocated_page + 2);
 }
