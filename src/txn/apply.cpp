@@ -3,8 +3,8 @@
 #include "base/hooks.h"
 #include "tree/catalog.h"
 #include "tree/writer.h"
-#include "txn/merge.h"
 #include "txn/chunks.h"
+#include "txn/merge.h"
 
 namespace wharf::txn {
 namespace {

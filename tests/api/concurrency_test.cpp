@@ -85,7 +85,7 @@ TEST_F(Concurrency, APausedHolderOfPriorityDelaysOnlyItsKeysAndThenLosesIt) {
   EXPECT_EQ(times_reached("txn.claim_expired"), 1);
   const int64_t before = value_of("hot");
   child->resume();
-  EXPECT_TRUE(child->succeeded());
+  EXPECT_TRUE(child->succeeds());
   EXPECT_EQ(value_of("hot"), before + 1000);
 }
 
@@ -173,7 +173,7 @@ TEST_F(Concurrency, AHandleWorksInAForkedChildAndTransactionsDoNot) {
     in_threads(2, [&](int /*thread*/) { increment("child"); });
     reopen();
   });
-  EXPECT_TRUE(child.succeeded());
+  EXPECT_TRUE(child.succeeds());
   EXPECT_TRUE(cursor.first());
   transaction->commit();
   EXPECT_EQ(rows(), (Rows{{"a", "1"}, {"child", counter(2)}, {"parent", "1"}}));

@@ -1,8 +1,5 @@
 #include "api/fixture.h"
 
-#include <sys/wait.h>
-#include <unistd.h>
-
 #include "pager/pager.h"
 #include "tree/catalog.h"
 #include "tree/check.h"
@@ -50,41 +47,6 @@ void put_all(Transaction& transaction, Table table, const Rows& rows) {
 
 Options tiny_options() {
   return {.geometry = Geometry::tiny()};
-}
-
-Child::Child(const std::function<void()>& body) : pid_((std::fflush(nullptr), fork())) {
-  if (pid_ < 0) throw std::runtime_error("cannot fork");
-  if (pid_ > 0) return;
-  EXPECT_NO_THROW(body());
-  std::fflush(nullptr);
-  _exit(testing::Test::HasFailure() ? 1 : 0);
-}
-
-Child::~Child() {
-  kill();
-}
-
-bool Child::succeeded() {
-  int status = -1;
-  waitpid(std::exchange(pid_, 0), &status, 0);
-  return status == 0;
-}
-
-bool Child::stopped() {
-  int status = 0;
-  waitpid(pid_, &status, WUNTRACED);
-  if (!WIFSTOPPED(status)) pid_ = 0;
-  return pid_ != 0;
-}
-
-void Child::resume() const {
-  if (pid_ != 0) ::kill(pid_, SIGCONT);
-}
-
-void Child::kill() {
-  if (pid_ == 0) return;
-  ::kill(pid_, SIGKILL);
-  succeeded();
 }
 
 Api::Api(Options options) : options_(std::move(options)) {
@@ -160,7 +122,7 @@ std::unique_ptr<Child> Api::stopped_at(const std::string& step, const std::funct
     at_step(step, [] { raise(SIGSTOP); });
     body();
   });
-  if (!child->stopped()) throw std::runtime_error("the child never reached " + step);
+  if (!child->stops()) throw std::runtime_error("the child never reached " + step);
   return child;
 }
 

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "platform/instrumented/hooks.h"
+#include "support/child.h"
 #include "support/temp_dir.h"
 #include "wharf/wharf.h"
 
@@ -32,23 +33,6 @@ inline auto FailsWith(Errc code, const std::string& text = "") {
   return testing::Throws<Error>(testing::AllOf(testing::Property(&Error::code, code),
                                                testing::Property(&Error::what, testing::HasSubstr(text))));
 }
-
-// A forked process, which is killed if it outlives this object.
-class Child {
- public:
-  explicit Child(const std::function<void()>& body);
-  Child(const Child&) = delete;
-  Child& operator=(const Child&) = delete;
-  ~Child();
-
-  bool succeeded();  // waits; false if `body` threw or failed an expectation
-  bool stopped();    // waits until it stops or ends
-  void resume() const;
-  void kill();
-
- private:
-  int pid_;
-};
 
 // A new database with one table. Afterwards, every page must be accounted for and no hidden tree left.
 class Api : public testing::Test {

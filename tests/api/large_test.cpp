@@ -66,7 +66,7 @@ TEST_F(Large, PausedWhileDrainingItWakesAndDoesNoHarm) {
   put(key_of(1900), expected[key_of(1900)] = "over a new row");
   db().checkpoint();
   child->resume();
-  EXPECT_TRUE(child->succeeded());
+  EXPECT_TRUE(child->succeeds());
   EXPECT_EQ(rows(), expected);
 }
 

@@ -32,7 +32,7 @@ TEST_F(Limits, FourThousandHandlesAreOpenAtOnceAndEachCommits) {
       while (handles.size() < handles_each) count(handles.emplace_back(Database::open(path())));
       raise(SIGSTOP);
     }));
-    ASSERT_TRUE(children.back()->stopped());
+    ASSERT_TRUE(children.back()->stops());
   }
   EXPECT_EQ(db().attachments().size(), processes * handles_each + 1);
   db().update([&](Transaction& transaction) {

@@ -20,7 +20,7 @@ TEST_F(Signals, ABackgroundThreadSurvivesReadingATruncatedFile) {
     file.value().truncate(0);
     const platform::Thread thread([&] { EXPECT_EQ(mapping.data()[4096], 0); });
   });
-  EXPECT_TRUE(child.succeeded());
+  EXPECT_TRUE(child.succeeds());
 }
 
 // The truncation stands in for a read that the disk fails once.
@@ -51,7 +51,7 @@ TEST_F(Signals, AFastTimerBreaksNoCall) {
     Snapshot snapshot = database.snapshot();
     EXPECT_TRUE(rows_of(snapshot, table) == rows);
   });
-  EXPECT_TRUE(child.succeeded());
+  EXPECT_TRUE(child.succeeds());
 }
 
 }  // namespace

@@ -19,14 +19,14 @@ class Access : public testing::Test {
     EXPECT_TRUE(Child([&] {
                   become_user(id);
                   body();
-                }).succeeded());
+                }).succeeds());
   }
 
   static void with_own_mounts(const std::function<void()>& body) {
     EXPECT_TRUE(Child([&] {
                   enter_private_mounts();
                   body();
-                }).succeeded());
+                }).succeeds());
   }
 
   Database open() const { return Database::open(path_, tiny_options()); }
@@ -89,10 +89,10 @@ TEST_F(Users, TwoWhoMayWriteWorkSideBySideWhateverTheirUmask) {
     raise(SIGSTOP);
     EXPECT_EQ(contents_of(Database(database).snapshot()).count("alice's"), 1U);
   });
-  ASSERT_TRUE(first.stopped());
+  ASSERT_TRUE(first.stops());
   as_user(alice, [&] { put_rows(open(), "alice's", {}); });
   first.resume();
-  EXPECT_TRUE(first.succeeded());
+  EXPECT_TRUE(first.succeeds());
 }
 
 TEST_F(Users, OneWhoMayOnlyReadDoesSoWhileNobodyWritesAndLeavesNothingInTheWay) {
@@ -151,14 +151,14 @@ TEST_F(Mounts, ANetworkFileSystemIsRefusedUnlessAllowed) {
     EXPECT_NO_THROW(body());
     umount2(remote.path().c_str(), MNT_DETACH);
   };
-  if (!Child([&] { on_remote([] {}); }).succeeded()) GTEST_SKIP() << "needs bindfs and /dev/fuse";
+  if (!Child([&] { on_remote([] {}); }).succeeds()) GTEST_SKIP() << "needs bindfs and /dev/fuse";
   EXPECT_TRUE(
       Child([&] {
         on_remote([&] {
           EXPECT_THAT([&] { Database::open(remote.file()); }, FailsWith(Errc::incompatible, "network"));
           put_rows(Database::open(remote.file(), {.allow_network_file_system = true}), "t", expected_["t"]);
         });
-      }).succeeded());
+      }).succeeds());
   EXPECT_TRUE(contents_of(path_) == expected_);
 }
 
@@ -249,7 +249,7 @@ TEST_F(NoRoom, AFileSizeLimitIsAnErrorAndNoSignal) {
                   limit.rlim_cur = bytes;
                   ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
                 });
-              }).succeeded());
+              }).succeeds());
 }
 
 TEST_F(NoRoom, ABackupOrRestoreThatRunsOutLeavesNoFileBehind) {

@@ -226,7 +226,7 @@ TEST_F(Restore, AnOpenerThatWaitedForItDoesNotWriteToTheReplacedFile) {
   Options options;
   options.interrupted = [&] { return restorer->resume(), false; };
   EXPECT_THAT([&] { Database::open(file("target"), options); }, FailsWith(Errc::incompatible, "replaced"));
-  EXPECT_TRUE(restorer->succeeded());
+  EXPECT_TRUE(restorer->succeeds());
   expect_holds("target", now());
 }
 

@@ -132,10 +132,10 @@ TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingToTheTail) {
     });
     db().checkpoint();
   });
-  ASSERT_TRUE(checkpointer.stopped());
+  ASSERT_TRUE(checkpointer.stops());
   EXPECT_THAT([&] { run({.snapshot_wait = 50ms}); }, FailsWith(Errc::busy, "paused checkpointer"));
   checkpointer.resume();
-  EXPECT_TRUE(checkpointer.succeeded());
+  EXPECT_TRUE(checkpointer.succeeds());
   EXPECT_LT(run().file_bytes_after, size_before_ / 2);
   bulk_load("loaded", 6000);
   expect_intact();
@@ -164,7 +164,7 @@ TEST_P(CompactAtStep, OthersGrowTheFileWhileItIsPausedAndItWakesHarmlessly) {
   const auto compactor = stop_child_at(GetParam(), [&] { run(); });
   grow();
   compactor->resume();
-  EXPECT_TRUE(compactor->succeeded());
+  EXPECT_TRUE(compactor->succeeds());
   expect_intact();
 }
 

@@ -72,7 +72,7 @@ void crash_after(const std::string& path, const Options& options,
     body(database);
     _exit(testing::Test::HasFailure() ? 1 : 0);
   });
-  ASSERT_TRUE(child.succeeded());
+  ASSERT_TRUE(child.succeeds());
 }
 
 std::unique_ptr<Child> stop_child_at(const std::string& step, const std::function<void()>& body) {
@@ -84,7 +84,7 @@ std::unique_ptr<Child> stop_child_at(const std::string& step, const std::functio
     });
     body();
   });
-  if (!child->stopped()) throw std::runtime_error("the child never reached " + step);
+  if (!child->stops()) throw std::runtime_error("the child never reached " + step);
   return child;
 }
 
@@ -125,11 +125,11 @@ bool may_mount() {
   return Child([&] {
            _exit(try_private_mounts() && mount("none", dir.path().c_str(), "tmpfs", 0, nullptr) == 0 ? 0 : 1);
          })
-      .succeeded();
+      .succeeds();
 }
 
 bool may_change_user() {
-  return Child([] { _exit(geteuid() == 0 && try_become_user(4001) ? 0 : 1); }).succeeded();
+  return Child([] { _exit(geteuid() == 0 && try_become_user(4001) ? 0 : 1); }).succeeds();
 }
 
 void enter_private_mounts() {

@@ -47,7 +47,7 @@ TEST_F(Processes, AForkedChildUsesTheHandleAndLeavesItsParentsTransactionsAlone)
     reopen();
   });
   increment(db(), 100);
-  EXPECT_TRUE(child.succeeded());
+  EXPECT_TRUE(child.succeeds());
   EXPECT_TRUE(rows_of(*snapshot, table_) == numbered_rows(300, 100));
   transaction->commit();
   EXPECT_EQ(count_in(db()), 200);
@@ -85,12 +85,12 @@ TEST_F(Processes, OpeningTwiceAndStrayClosesDropNoLock) {
     EXPECT_TRUE(Child([&] {
                   EXPECT_THAT([&] { increment(Database::open(path(), {.timeout = 20ms})); },
                               FailsWith(Errc::busy));
-                }).succeeded());
+                }).succeeds());
   }
   EXPECT_TRUE(Child([&] {
                 load(numbered_rows(300, 100, 1));
                 db().checkpoint();
-              }).succeeded());
+              }).succeeds());
   EXPECT_TRUE(rows_of(snapshot, table_) == numbered_rows(300, 100));
 }
 
@@ -99,7 +99,7 @@ TEST_F(Processes, ClosedStandardStreamsDoNotLetOutputIntoTheFiles) {
                 for (const int stream : {0, 1, 2}) close(stream);
                 increment(db());
                 for (const int stream : {0, 1, 2}) EXPECT_EQ(write(stream, "stray output", 12), -1);
-              }).succeeded());
+              }).succeeds());
   EXPECT_EQ(count_in(db()), 1);
 }
 
@@ -118,11 +118,11 @@ TEST_F(Processes, SignalsNeitherFailNorShortenAWait) {
     raise(SIGSTOP);
     increment(db(), 500);
   });
-  ASSERT_TRUE(child.stopped());
+  ASSERT_TRUE(child.stops());
   child.resume();
   exclusive.reset();
   increment(db(), 500);
-  EXPECT_TRUE(child.succeeded());
+  EXPECT_TRUE(child.succeeds());
   EXPECT_EQ(count_in(db()), 1000);
 }
 
@@ -135,7 +135,7 @@ TEST_F(Processes, ExitWithEverythingOpenLosesOnlyWhatWasNotCommitted) {
                   static Transaction open = database.begin_exclusive();
                   open.put(database.table("main"), "count", counter(0));
                   std::exit(0);
-                }).succeeded());
+                }).succeeds());
     EXPECT_EQ(count_in(Database::open(other)), round * 100);
   }
 }
@@ -144,9 +144,9 @@ TEST_F(Processes, ExitWithEverythingOpenLosesOnlyWhatWasNotCommitted) {
 TEST_F(Processes, ContainersThatShareOnlyTheDirectoryLoseNoUpdate) {
   const auto contained = [](const std::function<void()>& body) {
     if (unshare(CLONE_NEWPID | CLONE_NEWIPC | CLONE_NEWNET) != 0) _exit(1);
-    _exit(Child(body).succeeded() ? 0 : 1);
+    _exit(Child(body).succeeds() ? 0 : 1);
   };
-  if (!Child([&] { contained([] {}); }).succeeded()) GTEST_SKIP() << "namespaces are not permitted here";
+  if (!Child([&] { contained([] {}); }).succeeds()) GTEST_SKIP() << "namespaces are not permitted here";
   const std::string other = path() + "2";
   std::deque<Child> containers;
   for (int index = 0; index < 4; ++index) {
@@ -160,7 +160,7 @@ TEST_F(Processes, ContainersThatShareOnlyTheDirectoryLoseNoUpdate) {
       });
     });
   }
-  for (Child& container : containers) EXPECT_TRUE(container.succeeded());
+  for (Child& container : containers) EXPECT_TRUE(container.succeeds());
   EXPECT_EQ(count_in(Database::open(other)), 800);
 }
 
@@ -180,10 +180,11 @@ TEST_P(ShortLived, ThousandsOfProcessesThatCloseOrAreKilledLeaveNothingBehind) {
       if (index % 3 == 0) raise(SIGKILL);
     });
     if (running.size() < 4) continue;
-    EXPECT_EQ(running.front().succeeded(), (index - 3) % 3 != 0);
+    EXPECT_EQ(running.front().succeeds(), (index - 3) % 3 != 0);
     running.pop_front();
   }
-  for (Child& child : running) child.succeeded();
+  for (int index = processes - 3; !running.empty(); ++index, running.pop_front())
+    EXPECT_EQ(running.front().succeeds(), index % 3 != 0);
   Database database = Database::open(other, options_);
   EXPECT_EQ(count_in(database), processes);
   EXPECT_EQ(database.attachments().size(), anchors.size() + 1);
@@ -202,9 +203,9 @@ TEST_F(Processes, RacersToCreateTheFileAllGetTheSameDatabase) {
         increment(Database::open(other, options_));
       });
     }
-    for (Child& racer : racers) ASSERT_TRUE(racer.stopped());
+    for (Child& racer : racers) ASSERT_TRUE(racer.stops());
     for (const Child& racer : racers) racer.resume();
-    for (Child& racer : racers) EXPECT_TRUE(racer.succeeded());
+    for (Child& racer : racers) EXPECT_TRUE(racer.succeeds());
     EXPECT_EQ(count_in(Database::open(other, options_)), 6);
     for (const char* suffix : {"", "-log", "-shm"}) fs::remove(other + suffix);
   }

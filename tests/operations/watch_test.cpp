@@ -25,7 +25,7 @@ TEST_F(Watch, WakesForAnotherProcessesCommit) {
   });
   EXPECT_EQ(wait_for_change(db(), table_, Range::prefix("job/"), before).kind, Kind::certain);
   EXPECT_EQ(wait_for_commit(db(), before).position, position());
-  EXPECT_TRUE(writer.succeeded());
+  EXPECT_TRUE(writer.succeeds());
 }
 
 TEST_F(Watch, SleepsThroughNeighboursSplitsAndRewritesOfTheSameValue) {
@@ -109,7 +109,7 @@ TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
   };
   Child other([&] { play(1); });
   play(0);
-  EXPECT_TRUE(other.succeeded());
+  EXPECT_TRUE(other.succeeds());
   EXPECT_GE(db().stats().log_resets, 2U);
 }
 

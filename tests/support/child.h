@@ -8,6 +8,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <cstdio>
 #include <functional>
 #include <iostream>
 #include <system_error>
@@ -51,20 +52,20 @@ class Shared {
   T* value_;
 };
 
-// Runs `body` in a forked process, which fails if it throws. It dies with this object or this process.
+// Whether this process has failed an expectation. Test programs set it, in expectations.cpp.
+inline bool (*has_failed_expectation)() = nullptr;
+
+// Runs `body` in a forked process, which fails if it throws or fails an expectation. It dies with this
+// object or this process.
 class Child {
  public:
-  explicit Child(const std::function<void()>& body) : id_(fork()) {
+  explicit Child(const std::function<void()>& body) : id_((std::fflush(nullptr), fork())) {
     if (id_ < 0) throw std::system_error(errno, std::generic_category(), "fork");
     if (id_ > 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    try {
-      body();
-    } catch (const std::exception& error) {
-      std::cerr << "child failed: " << error.what() << '\n';
-      _exit(1);
-    }
-    _exit(0);
+    const bool passed = passes(body);
+    std::fflush(nullptr);
+    _exit(passed ? 0 : 1);
   }
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;
@@ -75,6 +76,7 @@ class Child {
   void signal(int number) const {
     if (!ended_) ::kill(id_, number);
   }
+  void resume() const { signal(SIGCONT); }
   // Returns once it is dead.
   void kill() {
     signal(SIGKILL);
@@ -86,8 +88,21 @@ class Child {
   [[nodiscard]] bool stops() { return wait() && WIFSTOPPED(status_); }
   [[nodiscard]] bool is_killed() { return wait() && WIFSIGNALED(status_) && WTERMSIG(status_) == SIGKILL; }
   [[nodiscard]] bool succeeds() { return wait() && status_ == 0; }
+  // Other spellings, which tests/operations/file_trouble_test.cpp uses.
+  [[nodiscard]] bool stopped() { return stops(); }
+  [[nodiscard]] bool succeeded() { return succeeds(); }
 
  private:
+  static bool passes(const std::function<void()>& body) noexcept {
+    try {
+      body();
+    } catch (const std::exception& error) {
+      std::cerr << "child failed: " << error.what() << '\n';
+      return false;
+    }
+    return has_failed_expectation == nullptr || !has_failed_expectation();
+  }
+
   bool wait() {
     if (ended_) return true;
     if (!eventually([&] { return waitpid(id_, &status_, WNOHANG | WUNTRACED) == id_; })) return false;
