@@ -47,7 +47,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 40 | A snapshot missed a commit that an earlier one had seen. A reader with no write access served a dead session's tail, and a late joiner then carried that session on from its durable position | reading, while fixing 35 | A joiner that finds no user flushes the tail first | `Opening.AJoinerThatOutlivesItsSession...` |
 | 41 | An interruption that was signalled only once came back as `busy` or `io`, because the engine asked twice | simulator, 8 of its first 811 seeds with interruptions | A deadline remembers the answer | the simulator's check of errors |
 | 42 | A transaction that read a million keys in random order starved. Validation loaded a leaf for each key, and never caught up with other commits | measuring large transactions | It goes leaf by leaf | `Large.ValidatingReadsInRandomOrder...` |
-| 43 | An `update` that listed the tables could starve behind others that created or dropped them | not recorded | Priority covers the names and the list of tables | `Concurrency.PriorityCoversTheNamesOfTables` |
+| 43 | An `update` that listed the tables could starve behind others that created or dropped them | rereading the transaction code | Priority covers the names and the list of tables | `Concurrency.PriorityCoversTheNamesOfTables` |
 | 44 | **The drop-in gave Postfix freed memory**, since it reads a value after ending its transaction | running Postfix on it ([lmdb-pointers.md](lmdb-pointers.md)) | Copies outlive their transaction for a moment | `DropIn.AValueCanBeCopiedJustAfter...` |
 | 45 | **An outdated copy of the main file was accepted beside the log**, and its stale pages would be served. The test compared page 1's stamp with the horizon, and the fix for 36 put that stamp up to 16 checkpoints ahead | reading the fix for 36 | Page 1 holds the horizon too | `PagerTest.AMainFileFromAnEarlierSliceIsRefused` |
 | 46 | Checkpointers of one plan could list different pages, since the last finisher noted its slice after the reset. A page that only one listed could stay half written, and be lost to a snapshot | the same; the simulator never hit it | The slice is noted before the next plan is set | `PagerTest.TheNextPlanDoesNotDependOnTheLastFinisher` |
@@ -58,6 +58,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 51 | Recovery kept a segment for a generation whose header was evicted as it read, so the backlog was overstated | simulator, 1 of 15.7 million | Only an adopted generation keeps its segment | the simulator's bound on one checkpoint |
 | 52 | Everyone closed, and the main file stayed marked in use. Closers gave up after four rounds, even if the paused closer in their way had just gone | simulator, once in about 55 core-hours | A closer gives up only while another's pages are announced | `Takeovers.ACloserWhoseObstacleGoes...` |
 | 53 | A log of 128 KiB passed its cap. A checkpointer woke after its plan was finished, and went on carrying pages | the same | It rechecks the horizon first, and a run is at most an eighth of a segment | `Takeovers.AnOvertakenCheckpointerCarriesNothingMore` |
+| 54 | **A main file that was copied during the last checkpoint was accepted beside the log**, and gave rows of two different commits. Page 1 was written first, and vouched for pages still to come | auditing the promises | Page 1 is written last. A note in page 0 takes over its other job, of refusing a log that is too old | `LiveCopies.*` |
 
 Two in five of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50

@@ -62,6 +62,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
     const auto batch =
         next_runs(pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch());
     copy_batch(batch, deadline);
+    done_ += batch.size();
     if (pace == Pace::urgent) turn_.renew(sync_doublings);
     const Nanos waited = write_back(batch);
     if (done_ == pages_.size()) {
@@ -81,7 +82,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
 }
 
 void Checkpointer::abandon() noexcept {
-  plan_.target = 0;
+  plan_.target = noted_target_ = 0;
   pages_ = {};
   pages_.shrink_to_fit();
   retained_.end();
@@ -115,11 +116,11 @@ bool Checkpointer::begin(Pace pace) {
 
 void Checkpointer::list_pages() {
   pages_ = planned_pages(session_.log(), builder_.versions(), plan_, [this] { turn_.renew(); });
-  pages_.push_back(checkpoint_page);
   turn_.renew(sync_doublings);
   std::ranges::sort(pages_);
   const auto planned = static_cast<ptrdiff_t>(pages_.size());
   for (const auto& [id, position] : builder_.versions().carried(horizon_)) {
+    if (id == checkpoint_page) continue;
     const bool still_serves =
         position >= plan_.next_horizon && (planted("stale_image_still_carried") ||
                                            !std::binary_search(pages_.begin(), pages_.begin() + planned, id));
@@ -137,7 +138,7 @@ void Checkpointer::list_pages() {
 // Another checkpointer may have got further with this plan, before us or while we were displaced.
 void Checkpointer::skip_synced_pages() {
   const Pair progress = region_->checkpoint_progress.load();
-  if (progress.key != horizon_.key || progress.value <= pages_[done_]) return;
+  if (progress.key != horizon_.key || pages_.empty() || progress.value <= pages_[done_]) return;
   reached("checkpoint.resumed");
   done_ = synced_ = std::ranges::lower_bound(pages_, progress.value) - pages_.begin();
 }
@@ -182,13 +183,16 @@ void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& dea
     }
     index += run.count;
   }
-  done_ += count;
 }
 
 void Checkpointer::write_run(PageRun run, ByteSpan images) {
   const Announcement announcement(
       slot_.pages, planted("checkpoint_unannounced") ? 0 : uint64_t{run.first} << 32 | run.count);
   if (region_->horizon.key() != horizon_.key && !planted("checkpoint_without_recheck")) throw Overtaken{};
+  if (std::exchange(noted_target_, plan_.target) != plan_.target) {
+    reached("checkpoint.before_write");
+    note_target(main_file_, region_.header().database_id, plan_.target);
+  }
   reached("checkpoint.before_write");
   main_file_.write(uint64_t{run.first} * session_.page_bytes(), images);
 }
@@ -263,6 +267,7 @@ void Checkpointer::sync_main() {
 }
 
 void Checkpointer::finish(const Deadline& deadline) {
+  copy_batch({&checkpoint_page, 1}, deadline);
   sync_main();
   Position carry_list = 0;
   if (!carried_.empty()) {
@@ -275,7 +280,7 @@ void Checkpointer::finish(const Deadline& deadline) {
     reached("checkpoint.after_reset");
     if (!plan_.slice || generation_of(plan_.next_horizon) > generation_of(plan_.horizon))
       region_->counters.log_resets.add();
-    region_->counters.checkpointed_pages.add(pages_.size());
+    region_->counters.checkpointed_pages.add(pages_.size() + 1);
   }
   if (planted("reuse_before_horizon_logged")) session_.log().segments().release_below(plan_.next_horizon);
   abandon();

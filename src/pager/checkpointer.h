@@ -6,7 +6,8 @@
 //  3. For each planned page, in file order: retain what those snapshots see; announce the page, recheck
 //     the horizon, write it. A page noted in step 2 is not written, since its announcer may be
 //     paused just before writing an older image. Its image is carried in the log instead.
-//  4. Sync the main file and the carried images, and raise the horizon. That is the reset. The next segment
+//  4. Do the same for page 1, which says that the others are there.
+//  5. Sync the main file and the carried images, and raise the horizon. That is the reset. The next segment
 //     header makes it durable, and only then are the segments below it reused.
 #pragma once
 
@@ -66,7 +67,8 @@ class Checkpointer {
   // The checkpoint in progress, if it has a target.
   Pair horizon_;
   CheckpointPlan plan_;
-  std::vector<PageId> pages_;  // in order
+  Position noted_target_ = 0;  // in the file's header, before our first page
+  std::vector<PageId> pages_;  // in order, and without page 1
   size_t done_ = 0;
   size_t synced_ = 0;
   std::vector<PageRun> announced_;

@@ -16,8 +16,14 @@ constexpr std::array<char, 8> magic = {'\x89', 'W', 'h', 'a', 'r', 'f', '\r', '\
 constexpr size_t sector_bytes = 512;
 // The closed mark's checksum is copied here once the mark is durable. Losing the copy costs one sync.
 constexpr size_t receipt_offset = 192;
+constexpr size_t target_note_offset = 208;
 constexpr uint32_t initial_pages = first_user_page + 1;
 using Sector = std::array<char, sector_bytes>;
+
+struct TargetNote {
+  uint64_t checksum;
+  Position target;
+};
 
 uint64_t checksum_of(const Identity& identity) {
   return checksum(bytes_of(identity).first(offsetof(Identity, checksum)));
@@ -61,17 +67,23 @@ Mark parse_mark(const platform::File& file, const Sector& sector, MarkKind kind,
   return load<Mark>(bytes.data());
 }
 
+Position parse_target_note(const Sector& sector, const Identity& identity) {
+  const auto note = load<TargetNote>(&sector[target_note_offset]);
+  return is_sealed(bytes_of(note), identity.database_id) ? note.target : 0;
+}
+
 Sector read_sector(const platform::File& file) {
   Sector sector{};
   file.read(0, sector);
   return sector;
 }
 
-// A checkpoint with no commit to copy may run while the file is marked closed, and still stamps its page.
-Position floor_above_checkpoint(const platform::File& file, const Identity& identity) {
-  std::vector<char> page(identity.page_bytes);
+// A checkpoint with no commit to copy may run while the file is marked closed, and still leaves its target.
+Position floor_above_checkpoint(const platform::File& file, const FileHeader& header) {
+  std::vector<char> page(header.identity.page_bytes);
   file.read(checkpoint_page * page.size(), page);
-  return is_intact(page, checkpoint_page) ? start_of(generation_of(header_of(page).stamp) + 1) : 0;
+  const Position stamp = is_intact(page, checkpoint_page) ? header_of(page).stamp : 0;
+  return start_of(generation_of(std::max(stamp, header.noted_target)) + 1);
 }
 
 FileHeader write_first_pages(const platform::File& file, const Geometry& geometry, PageId end,
@@ -116,8 +128,9 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
                     parse_mark(file, sector, MarkKind::in_use, *identity)};
   if (header.closed.number != 0) {
     header.closed_is_durable = load<uint64_t>(&sector[receipt_offset]) == header.closed.checksum;
+    header.noted_target = parse_target_note(sector, *identity);
     if (!header.needs_log() && !planted("floor_ignores_late_checkpoint")) {
-      if (const Position floor = floor_above_checkpoint(file, *identity); floor > header.closed.floor) {
+      if (const Position floor = floor_above_checkpoint(file, header); floor > header.closed.floor) {
         header.closed.floor = floor;
         if (!planted("lifted_floor_not_written")) header.closed_is_durable = false;
       }
@@ -146,6 +159,12 @@ void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Posi
   file.write(static_cast<uint64_t>(kind), bytes_of(mark));
   file.sync();
   if (kind == MarkKind::closed) file.write(receipt_offset, bytes_of(mark.checksum));
+}
+
+void note_target(const platform::File& file, uint64_t database_id, Position target) {
+  TargetNote note{0, target};
+  seal(mutable_bytes_of(note), database_id);
+  file.write(target_note_offset, bytes_of(note));
 }
 
 void check_geometry(const Geometry& geometry, const std::string& path) {

@@ -8,7 +8,8 @@ namespace wharf {
 
 inline constexpr PageId file_header_page = 0;
 // Ties the main file to its log. Every checkpoint stamps this page with its target, and begins its body with
-// the horizon that it is going to set.
+// the horizon that it is going to set. It is written after the checkpoint's other pages, so a copy of the
+// file that was read from front to back has them if it has this.
 inline constexpr PageId checkpoint_page = 1;
 
 inline PageHeader header_of(ByteSpan page) {

@@ -64,7 +64,7 @@ class Session {
   // In session_start.cpp.
   void start_session();
   FileHeader read_or_create_header();
-  void check_main_matches_log() const;
+  void check_main_matches_log(const FileHeader& file) const;
 
   std::string path_;
   Options options_;

@@ -92,7 +92,7 @@ void Session::start_session() {
   recover(*log_, survey, log_is_writable_);
   const bool log_is_short = witness.saw_more(file, (*region_)->durable.load());
   if (log_is_short) (*region_)->durable.store(witness.durable);  // for the next opener
-  check_main_matches_log();
+  check_main_matches_log(file);
   if (log_is_short) {
     fail(Errc::corrupt, log_file_->path(), "lacks commits that were durable: it is damaged, cut short or an ",
          "older copy; put back the right log. To go on without those commits, salvage the database");
@@ -106,7 +106,7 @@ void Session::start_session() {
   membership_.enter(header.session);
 }
 
-void Session::check_main_matches_log() const {
+void Session::check_main_matches_log(const FileHeader& file) const {
   const Pair horizon = (*region_)->horizon.load();
   std::vector<char> page(page_bytes());
   Versions(*this).read_base(checkpoint_page, horizon, page);
@@ -114,7 +114,7 @@ void Session::check_main_matches_log() const {
     fail(Errc::corrupt, path_, "page 1 is damaged; salvage the database or restore a backup");
   }
   const bool older = horizon.key > region_->header().floor && horizon_served(page) < horizon.key;
-  if (older || header_of(page).stamp > (*region_)->durable.load()) {
+  if (older || std::max(header_of(page).stamp, file.noted_target) > (*region_)->durable.load()) {
     fail(Errc::incompatible, path_, "is ", older ? "older" : "newer", " than its log ", log_file_->path(),
          ", so one of them is a copy from another time; put back the right one. If the main file was ",
          "closed cleanly and was restored on purpose, delete the log");

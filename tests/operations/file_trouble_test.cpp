@@ -5,6 +5,7 @@
 
 #include "operations/fixture.h"
 #include "pager/file_header.h"
+#include "platform/instrumented/hooks.h"
 #include "shared/layout.h"
 
 namespace wharf::test {
@@ -254,6 +255,105 @@ TEST_F(Files, WhatIsNotADatabaseIsLeftUntouched) {
     EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 1);
   }
   EXPECT_THROW(open(dir_.path()), Error);
+}
+
+// The files as they were at each step of two checkpoints, and after the commits around those. Every commit
+// gives all rows the next round's value, until the last, which changes none.
+class LiveCopies : public Files {
+ protected:
+  static constexpr int rounds = 3;
+
+  void SetUp() override {
+    options_.geometry.checkpoint_bytes = 64 << 20;  // so that none starts by itself
+    ASSERT_TRUE(Child([&] {
+                  instrumented::on_step([&](std::string_view step) {
+                    if (step == "checkpoint.before_write" || step == "checkpoint.before_reset") keep_moment();
+                  });
+                  Database database = open(path_);
+                  for (int round = 1; round <= rounds; ++round) {
+                    put_rows(database, "t", rows_of(round));
+                    keep_moment();
+                    if (round > 1) database.checkpoint();
+                  }
+                  put_rows(database, "last", {});
+                  keep_moment();
+                  _exit(0);
+                }).succeeded());
+    while (fs::exists(moment(moments_))) ++moments_;
+    ASSERT_GT(moments_, 10);
+  }
+
+  static Rows rows_of(int round) {
+    Rows rows;
+    for (uint64_t index = 0; index < 60; ++index) rows[key_of(index)] = patterned(200, round);
+    return rows;
+  }
+
+  std::string moment(int number) const { return file("moment" + std::to_string(number)); }
+
+  // The round that a copy holds, or 0 if it is refused. The first half of its main file is read at the
+  // moment `front`, and the rest at `back`.
+  int round_in_copy(int front, int back, int log) const {
+    std::string main = read_file(moment(front));
+    const std::string later = read_file(moment(back));
+    const size_t half = std::min(main.size(), later.size() / 2);
+    write_file(file("copy"), main.substr(0, half) + later.substr(half));
+    write_file(file("copy-log"), read_file(moment(log) + "-log"));
+    fs::remove(file("copy-shm"));
+    std::optional<Database> copy;
+    try {
+      copy = open(file("copy"));
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("copy from another time"));
+      return 0;
+    }
+    const Rows rows = contents_of(copy->snapshot())["t"];
+    for (int round = 1; round <= rounds; ++round) {
+      if (rows == rows_of(round)) return round;
+    }
+    ADD_FAILURE() << "it holds rows of several rounds";
+    return -1;
+  }
+
+  int moments_ = 0;
+
+ private:
+  void keep_moment() {
+    for (const char* suffix : {"", "-log"}) fs::copy_file(path_ + suffix, moment(moments_) + suffix);
+    ++moments_;
+  }
+};
+
+TEST_F(LiveCopies, AMainFileCopiedDuringTheLastCheckpointIsRefusedBesideTheCurrentLog) {
+  const int now = moments_ - 1;
+  for (int then = 0; then <= now; ++then) {
+    const bool complete = then >= now - 1;  // from the last step of that checkpoint on
+    EXPECT_EQ(round_in_copy(then, then, now), complete ? rounds : 0) << "moment " << then;
+  }
+}
+
+TEST_F(LiveCopies, WithTheMainFileFirstACopyIsACommittedPrefixOrIsRefused) {
+  for (int front = 0; front < moments_; ++front) {
+    const int round_then = round_in_copy(front, front, front);
+    EXPECT_GT(round_then, 0);
+    for (int back = front; back < moments_; ++back) {
+      for (int log = back; log < moments_; ++log) {
+        SCOPED_TRACE(testing::Message() << "moments " << front << ", " << back << " and " << log);
+        EXPECT_THAT(round_in_copy(front, back, log), testing::AnyOf(0, testing::Ge(round_then)));
+      }
+    }
+  }
+}
+
+// A checkpoint that begins after the header has been copied cannot be noticed; see docs/promises.md.
+TEST_F(LiveCopies, WithTheLogFirstACopyIsRefusedOnceACheckpointHasPassedIt) {
+  for (int log = 0; log < moments_; ++log) {
+    const int round_then = round_in_copy(log, log, log);
+    for (int main = log; main < moments_; ++main) {
+      SCOPED_TRACE(testing::Message() << "moments " << log << " and " << main);
+      EXPECT_THAT(round_in_copy(main, main, log), testing::AnyOf(0, round_then));
+    }
+  }
 }
 
 class Damages : public Files {
