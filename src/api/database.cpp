@@ -42,12 +42,6 @@ Position run_update(const DatabasePtr& database, const std::function<void(Transa
   return txn::update(*state->engine, *state->workspace, attempt, wait);
 }
 
-void check_ticket(Pager& pager, Ticket ticket) {
-  if (ticket.position <= pager.ordered()) return;
-  fail(Errc::invalid_argument, pager.path(), "no commit has position ", ticket.position,
-       "; use a ticket that this database gave out");
-}
-
 }  // namespace
 
 Database::State::State(const std::string& path, const Options& options) : reopen_options_(options) {
@@ -122,7 +116,7 @@ Position Database::wait(Ticket ticket) {
 bool Database::poll(Ticket ticket) {
   Pager& pager = engine_of(state_).pager();
   if (ticket.position <= pager.durable()) return true;
-  check_ticket(pager, ticket);
+  txn::check_position(pager, ticket.position);
   return false;
 }
 

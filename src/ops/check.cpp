@@ -5,7 +5,7 @@
 #include "ops/page_runs.h"
 #include "pager/page_image.h"
 #include "pager/session.h"
-#include "txn/janitor.h"
+#include "txn/succeeds.h"
 
 namespace wharf {
 namespace ops {

@@ -46,7 +46,7 @@ void Mover::Tree::set_root(PageEditor& pages, PageId root) const {
   }
   RootRecord record = tree::read_root_record(pages);
   record.*field = root;
-  store(pages.edit(tree::root_page), record);
+  tree::write_root_record(pages, record);
 }
 
 Mover::Mover(Pager& pager, Lane& lane, Meter& meter, PageId ceiling, PageId scratch_root)

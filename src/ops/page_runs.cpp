@@ -4,7 +4,6 @@
 
 #include "tree/catalog.h"
 #include "tree/damage.h"
-#include "tree/run_page.h"
 
 namespace wharf::ops {
 namespace {
@@ -19,11 +18,7 @@ std::vector<Run> joined(PageReader& pages, std::vector<Run> runs) {
     if (!tree::is_within(run, page_count) || (!result.empty() && run.first < result.back().end())) {
       tree::fail_damaged(pages, run.first, "it is listed as unused twice, or lies outside the file");
     }
-    if (!result.empty() && run.first == result.back().end()) {
-      result.back().count += run.count;
-    } else {
-      result.push_back(run);
-    }
+    tree::append_run(result, run);
   }
   return result;
 }

@@ -13,6 +13,7 @@
 #include "pager/membership.h"
 #include "pager/pager.h"
 #include "tree/catalog.h"
+#include "tree/space.h"
 #include "txn/batch.h"
 
 namespace wharf {
@@ -222,8 +223,8 @@ class Salvage {
           const auto record =
               tree::parse_table_row(pages_, held.page, held.node.key(index), held.node.value(index));
           lists_tables =
-              lists_tables || (record.blob.empty() && !record.name.empty() &&
-                               std::ranges::binary_search(orphans, record.root, {}, &Orphan::page));
+              lists_tables ||
+              (!record.name.empty() && std::ranges::binary_search(orphans, record.root, {}, &Orphan::page));
         }
       });
       if (lists_tables) copy_tables_listed_in(orphan.page);

@@ -10,7 +10,7 @@
 #include "api/state.h"
 #include "base/hooks.h"
 #include "pager/session.h"
-#include "txn/merge.h"
+#include "txn/compare.h"
 #include "wharf/operations.h"
 
 namespace wharf {
@@ -142,19 +142,7 @@ class Sight {
 
  private:
   bool differs(Sight& other, KeyRange keys) {
-    txn::MergeCursor ours(*lane_, shape(), keys, nullptr);
-    txn::MergeCursor theirs(*other.lane_, other.shape(), keys, nullptr);
-    bool we_have = ours.seek(keys.begin, tree::Direction::forward);
-    bool they_have = theirs.seek(keys.begin, tree::Direction::forward);
-    std::string our_bytes;
-    std::string their_bytes;
-    for (; we_have && they_have; we_have = ours.step(), they_have = theirs.step()) {
-      if (ours.key() != theirs.key() || tree::read_value(*lane_, ours.stored(), our_bytes) !=
-                                            tree::read_value(*other.lane_, theirs.stored(), their_bytes)) {
-        return true;
-      }
-    }
-    return we_have != they_have;
+    return !txn::same_rows({*lane_, catalog_}, {*other.lane_, other.catalog_}, table_.id, keys);
   }
 
   Pager::LanePtr lane_;
@@ -228,10 +216,7 @@ class Watch {
 
 Change wait(Pager& pager, Position after, std::chrono::nanoseconds timeout,
             const std::function<Change()>& catch_up) {
-  if (after > pager.ordered()) {
-    fail(Errc::invalid_argument, pager.path(), "no commit has position ", after,
-         "; use a position that this database gave out");
-  }
+  txn::check_position(pager, after);
   const Deadline deadline(timeout.count(), &pager.options().interrupted);
   if (after > pager.durable()) pager.lane()->await_durable(after, pager.deadline());
   for (;;) {

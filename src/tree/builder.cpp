@@ -101,11 +101,7 @@ class Builder::State {
         sink_.write(id, piece);
         rest.remove_prefix(piece.size());
       }
-      if (!runs.empty() && runs.back().end() == run.first) {
-        runs.back().count += run.count;
-      } else {
-        runs.push_back(run);
-      }
+      append_run(runs, run);
     }
     value.indexed = runs.size() > 1;
     value.page = value.indexed ? write_run_pages(runs) : runs[0].first;
@@ -182,7 +178,7 @@ BuiltTree Builder::finish() {
 }
 
 // Lent pages must stay below the page count, since all those above it count as never used.
-bool claim_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built) {
+bool take_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built) {
   const std::vector<Run> reserved = find_hidden(pages, hidden_id).value().reserved;
   for (const Run& run : built.unused) {
     if (contains(reserved, run.first)) {

@@ -1,7 +1,7 @@
 // Builds a tree bottom-up from sorted rows, in full pages, into a PageSink.
 //
 // A load goes: add_hidden; a Builder whose `reserve` commits lend_to_hidden or reserve_for_hidden; add each
-// row; finish; PageSink::sync; and one commit that calls claim_built_tree and gives the root to a table.
+// row; finish; PageSink::sync; and one commit that calls take_built_tree and gives the root to a table.
 // Until that commit, the hidden entry owns all the pages.
 #pragma once
 
@@ -42,6 +42,6 @@ class Builder {
 };
 
 // Gives back the load's unused pages. The caller now owns built.root. Returns as spend_hidden does.
-bool claim_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built);
+bool take_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built);
 
 }  // namespace wharf::tree

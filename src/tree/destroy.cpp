@@ -1,10 +1,8 @@
-// Frees a tree from its right edge. What is left after each chunk is a tree with the same root, except that
-// branches on that edge may have a single child. Freed nodes are not edited, and if the tree never held a
-// large value its leaves are not even read.
+#include "tree/destroy.h"
+
 #include "base/hooks.h"
 #include "tree/node_editor.h"
 #include "tree/value_pages.h"
-#include "tree/writer.h"
 
 namespace wharf::tree {
 namespace {

@@ -107,11 +107,11 @@ void Entries::insert(uint32_t index, std::string_view key, const Payload& payloa
                   {copy, copy, 0, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(payload.size())});
 }
 
-uint32_t Entries::reach_forward(uint32_t begin, uint32_t spare_bytes) const {
+uint32_t Entries::reach_forward(uint32_t begin) const {
   Measure measure;
   for (uint32_t index = begin + unkeyed(); index < size(); ++index) {
     measure.include(entries_, index);
-    if (measure.bytes() + spare_bytes > node_capacity(body_bytes_)) return index;
+    if (measure.bytes() > node_capacity(body_bytes_)) return index;
   }
   return size();
 }

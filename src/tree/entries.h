@@ -70,7 +70,7 @@ class Entries {
   uint32_t unkeyed() const { return level_ == 0 ? 0 : 1; }
 
   // The end of the longest range from `begin` that fits in a node, and the start of the longest to `end`.
-  uint32_t reach_forward(uint32_t begin, uint32_t spare_bytes = 0) const;
+  uint32_t reach_forward(uint32_t begin) const;
   uint32_t reach_backward(uint32_t end) const;
   // The end of the first of `parts` ranges of about equal size that make up all from `begin` on.
   uint32_t share(uint32_t begin, uint32_t parts) const;

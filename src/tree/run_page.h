@@ -3,7 +3,7 @@
 #pragma once
 
 #include "tree/node.h"
-#include "tree/space.h"
+#include "tree/run.h"
 
 namespace wharf::tree {
 
@@ -20,10 +20,6 @@ static_assert(sizeof(RunPageHeader) == 16 && sizeof(Run) == 8);
 // One less than fits. The space page uses the last place when it takes in a run page and its runs.
 constexpr uint32_t runs_max(uint32_t body_bytes) {
   return (body_bytes - sizeof(RunPageHeader)) / sizeof(Run) - 1;
-}
-
-inline bool is_within(Run run, uint64_t page_count) {
-  return run.count != 0 && run.first >= first_allocated_page && run.end() <= page_count;
 }
 
 // A view of a run page. Whoever makes it keeps the page in memory.

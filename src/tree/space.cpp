@@ -109,7 +109,7 @@ class Space {
   static RunPageEditor open(PageEditor& pages, RootRecord& root) {
     if (root.has_space_page != 0) return RunPageEditor::edit(pages, space_page);
     root.has_space_page = 1;
-    store(pages.edit(root_page), root);
+    write_root_record(pages, root);
     RunPageEditor page = RunPageEditor::create(pages, space_page);
     page.set_page_count(first_allocated_page);
     return page;
@@ -145,7 +145,7 @@ class Space {
 
   void set(PageId& root_field, PageId value) {
     root_field = value;
-    store(pages_->edit(root_page), root_);
+    write_root_record(*pages_, root_);
   }
 
   // It sorts at most one page, which bounds the commit. If that yields nothing, the file grows a little.
@@ -216,17 +216,6 @@ void walk_chain(PageReader& pages, PageId id, const std::function<void(Run)>& on
 
 }  // namespace
 
-RootRecord read_root_record(PageReader& pages) {
-  const auto root = load<RootRecord>(pages.read(root_page).body());
-  for (const PageId id :
-       {root.names_root, root.tables_root, root.hidden_root, root.ceiling, root.unsorted, root.parked}) {
-    if (id != 0 && (root.has_space_page == 0 || !is_within({id, 1}, limits::pages_max))) {
-      fail_damaged(pages, root_page, "the catalogue's pages are out of range");
-    }
-  }
-  return root;
-}
-
 uint32_t page_count(PageReader& pages) {
   if (read_root_record(pages).has_space_page == 0) return space_page;
   const PageRef held = pages.read(space_page);
@@ -292,13 +281,13 @@ bool unsort_parked_pages(PageEditor& pages) {
   RootRecord root = read_root_record(pages);
   if (root.unsorted != 0) return false;
   root.unsorted = std::exchange(root.parked, 0);
-  store(pages.edit(root_page), root);
+  write_root_record(pages, root);
   return true;
 }
 
 void lift_ceiling(PageEditor& pages) {
   RootRecord root = read_root_record(pages);
-  if (std::exchange(root.ceiling, 0) != 0) store(pages.edit(root_page), root);
+  if (std::exchange(root.ceiling, 0) != 0) write_root_record(pages, root);
 }
 
 std::optional<ParkedTail> find_parked_tail(PageReader& pages) {
@@ -321,7 +310,7 @@ bool take_parked_tail(PageEditor& pages, const ParkedTail& tail) {
   RootRecord root = read_root_record(pages);
   if (root.parked != tail.head || pages.read(tail.head).stamp() != tail.head_stamp) return false;
   root.parked = root.ceiling = 0;
-  store(pages.edit(root_page), root);
+  write_root_record(pages, root);
   return true;
 }
 

@@ -6,50 +6,12 @@
 // the pager keeps the old version for older snapshots.
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <optional>
-#include <vector>
 
-#include "pager/page.h"
+#include "tree/root_record.h"
 
 namespace wharf::tree {
-
-struct Run {
-  PageId first = 0;
-  uint32_t count = 0;
-
-  uint64_t end() const { return uint64_t{first} + count; }
-  bool operator==(const Run&) const = default;
-};
-
-inline bool contains(const std::vector<Run>& runs, PageId id) {
-  return std::ranges::any_of(runs, [id](Run run) { return run.first <= id && id < run.end(); });
-}
-
-inline constexpr PageId root_page = first_user_page;
-inline constexpr PageId space_page = root_page + 1;  // written by the first allocation
-inline constexpr PageId first_allocated_page = space_page + 1;
-
-// The start of root_page. All zeros is an empty database.
-struct RootRecord {
-  uint32_t has_space_page;
-  PageId names_root;  // the catalogue's three trees; 0 until first needed
-  PageId tables_root;
-  PageId hidden_root;
-  uint64_t last_table_id;
-  uint64_t table_count;
-  uint64_t tables_version;
-  PageId ceiling;  // 0 unless the end of the file is being emptied; see below
-  PageId unsorted;
-  PageId parked;
-  uint32_t unused;
-};
-// The rest of root_page, from here on, belongs to the layer above.
-inline constexpr uint32_t root_record_bytes_max = 128;
-static_assert(sizeof(RootRecord) <= root_record_bytes_max);
-
-RootRecord read_root_record(PageReader& pages);
 
 // Every page in use, free or reserved is below this.
 uint32_t page_count(PageReader& pages);

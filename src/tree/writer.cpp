@@ -3,7 +3,6 @@
 #include "tree/entries.h"
 #include "tree/node_editor.h"
 #include "tree/reshape.h"
-#include "tree/run_page.h"
 #include "tree/value_pages.h"
 
 namespace wharf::tree {
@@ -11,8 +10,6 @@ namespace {
 
 // The space page, a run page for it to spill into, and one page for freeing a value.
 constexpr uint32_t space_pages_max = 3;
-// Beyond a put's: a page for the old part page, and the first and the last run page.
-constexpr uint32_t append_extra_pages = 3;
 
 }  // namespace
 
@@ -20,22 +17,6 @@ PageId create_tree(PageEditor& pages) {
   const PageId root = allocate_page(pages);
   Entries(pages.body_bytes(), 0).write(0, 0, pages.create(root));
   return root;
-}
-
-void warm(PageReader& pages, PageId root, std::string_view key, std::optional<uint64_t> value_bytes) {
-  Path path(pages, root);
-  const bool exists = path.seek(key);
-  if (path.depth() == 1) return;
-  const Step& at = path.leaf();
-  const uint64_t overhead = sizeof(Slot) + key.size() + sizeof(Tag);
-  const uint64_t removed = exists ? overhead + at.node.value(at.index).local.size() : 0;
-  const uint64_t added = value_bytes ? overhead + *value_bytes : 0;
-  const uint64_t used = std::max(at.node.used_bytes() + added, removed) - removed;
-  const bool reshapes = added < removed ? is_thin(used, at.node.capacity()) : used > at.node.capacity();
-  if (!reshapes) return;
-  const Step& parent = path[path.depth() - 2];
-  if (parent.index > 0) read_child(pages, parent.node, parent.index - 1);
-  if (parent.index < parent.node.count()) read_child(pages, parent.node, parent.index + 1);
 }
 
 void check_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes) {
@@ -146,18 +127,6 @@ uint32_t Writer::erase_pages_max() {
   const uint32_t depth =
       path_.depth() > 0 ? path_.depth() : read_node(*pages_, path_.root()).node.level() + 1;
   return reshape_pages_max(depth) + space_pages_max;
-}
-
-uint32_t Writer::put_pages_max(uint64_t value_bytes) {
-  const uint32_t data_pages = pages_for(value_bytes, pages_->body_bytes());
-  const uint32_t run_pages = data_pages > 1 ? pages_for(data_pages, runs_max(pages_->body_bytes())) : 0;
-  return erase_pages_max() + data_pages + run_pages;
-}
-
-uint64_t Writer::append_bytes_max() {
-  const uint32_t fixed = erase_pages_max() + append_extra_pages;
-  const uint32_t left = std::max(pages_->pages_left(), fixed) - fixed;
-  return uint64_t{left - pages_for(left, runs_max(pages_->body_bytes()))} * pages_->body_bytes();
 }
 
 }  // namespace wharf::tree

@@ -13,13 +13,6 @@ namespace wharf::tree {
 // Makes an empty tree and returns its root.
 PageId create_tree(PageEditor& pages);
 
-// Frees a part of a tree that nothing will read again: at least one node or large value, and at most
-// about `frees_max` or what pages_left() allows. Returns true once all is freed, the root too.
-bool destroy_chunk(PageEditor& pages, PageId root, uint32_t frees_max = 256);
-
-// Reads the nodes that a put of that size (or with nullopt, an erase) would, to have them in the cache.
-void warm(PageReader& pages, PageId root, std::string_view key, std::optional<uint64_t> value_bytes);
-
 // Errc::limit_exceeded unless a tree can hold such a row.
 void check_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes);
 
@@ -49,12 +42,9 @@ class Writer {
   std::optional<std::string> erase_range(std::string_view begin, std::optional<std::string_view> end,
                                          ValuePages value_pages = ValuePages::free);
 
-  // The most pages that the next call may edit. An adopt under the same key counts as a put of no bytes.
-  // The usual cost is one page, so with a small commit limit and a deep tree, try the first call anyway.
-  uint32_t put_pages_max(uint64_t value_bytes);
+  // The most pages that the next erase may edit, or a put apart from its value's own. The usual cost is one
+  // page, so with a small commit limit and a deep tree, try the first call anyway.
   uint32_t erase_pages_max();
-  // The most bytes that the next put or append can surely take within pages_left(). It may be 0.
-  uint64_t append_bytes_max();
 
  private:
   void store_row(std::string_view key, bool exists, const Value& value);

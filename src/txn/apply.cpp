@@ -2,8 +2,9 @@
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
+#include "tree/warm.h"
 #include "tree/writer.h"
-#include "txn/chunks.h"
+#include "txn/counter.h"
 #include "txn/merge.h"
 
 namespace wharf::txn {
@@ -73,20 +74,7 @@ void warm_row(PageReader& pages, const Shape& shape, Bytes key, const Write& wri
 
 }  // namespace
 
-void fail_not_a_counter(const PageReader& pages) {
-  fail(Errc::invalid_argument, pages.path(), "add found a value that is not a counter of ", counter_bytes,
-       " bytes; put a counter under that key first, or erase it");
-}
-
-Sum::Sum(PageReader& pages, const std::optional<tree::Value>& value, uint64_t amount) : sum_(amount) {
-  if (!value) return;
-  if (value->size() != counter_bytes) fail_not_a_counter(pages);
-  uint64_t old = 0;
-  tree::copy_value(pages, *value, mutable_bytes_of(old));
-  sum_ += old;
-}
-
-bool warm_small(const View& view, const WriteSet& writes, uint32_t commit_pages_max) {
+bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages_max) {
   const uint64_t rows = writes.row_count();
   const uint64_t data_pages = writes.totals().bytes / view.pages.body_bytes();
   if (rows > small_rows_max || writes.names().size() > small_table_changes_max) return false;
@@ -100,7 +88,7 @@ bool warm_small(const View& view, const WriteSet& writes, uint32_t commit_pages_
     const Shape& shape = view.shape(id);
     for (const auto& range : table.erased) {
       for_each_tree(shape, [&](PageId root) {
-        leaves += warm_range(view.pages, root, {range.first, range.second}, leaves_max + 1);
+        leaves += tree::warm_range(view.pages, root, range.first, range.second, leaves_max + 1);
       });
       if (leaves > leaves_max) return false;
     }
@@ -108,7 +96,6 @@ bool warm_small(const View& view, const WriteSet& writes, uint32_t commit_pages_
     PageId last_leaf = 0;
     for (const auto& [key, write] : table.rows) {
       warm_row(view.pages, shape, key, write);
-      if (!counts_leaves) continue;
       const PageId leaf = tree::find(view.pages, shape.base, key).leaf.id();
       if (std::exchange(last_leaf, leaf) != leaf && ++leaves > leaves_max) return false;
     }

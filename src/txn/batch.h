@@ -16,8 +16,9 @@
 #include <vector>
 
 #include "pager/pager.h"
-#include "tree/space.h"
-#include "wharf/wharf.h"
+#include "tree/cursor.h"
+#include "tree/root_record.h"
+#include "txn/key_range.h"
 
 namespace wharf::txn {
 
@@ -38,7 +39,7 @@ struct Batch {
 };
 
 struct PublishedBatches {
-  static constexpr size_t offset = 128;  // in the root page's body
+  static constexpr size_t offset = tree::root_record_bytes_max;  // in the root page's body
 
   static PublishedBatches read(PageReader& pages) {
     return load<PublishedBatches>(pages.read(tree::root_page).body() + offset);
@@ -55,7 +56,7 @@ struct PublishedBatches {
   uint32_t unused = 0;
   std::array<Batch, batches_max> batches;
 };
-static_assert(sizeof(tree::RootRecord) <= PublishedBatches::offset && sizeof(PublishedBatches) == 256);
+static_assert(sizeof(PublishedBatches) == 256);
 
 // Drops sort first, so a drain frees a name before it gives it out again.
 class DirectoryKey {
@@ -85,5 +86,10 @@ struct LayerEntry {
   uint32_t has_tombstones = 0;
 };
 static_assert(sizeof(LayerEntry) == 40);
+
+// The range that a cursor in an erased tree is on. Good until the cursor moves or `buffer` changes.
+KeyRange erased_range_at(PageReader& pages, const tree::Cursor& ranges, std::string& buffer);
+
+[[noreturn]] void fail_batch_damaged(const PageReader& pages);
 
 }  // namespace wharf::txn

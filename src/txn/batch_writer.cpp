@@ -85,7 +85,7 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
   reached("txn.layer_built");
   hidden_ids_.reserve(hidden_ids_.size() + 1);
   chunker_.commit(lane, [&](Chunk& chunk) {
-    pages.claim(chunk, built);
+    pages.settle(chunk, built);
     rows.tree = {.id = tree::add_hidden(chunk, built.root, pager.incarnation()).id, .root = built.root};
   });
   pages.hand_over();

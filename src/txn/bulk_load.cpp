@@ -40,7 +40,7 @@ std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built) {
     if (!record || shape.layer_count != 0) return false;
     check_empty(pages, shape, Errc::conflict);
 
-    leaves_work = pages_.claim(pages, built);
+    leaves_work = pages_.settle(pages, built);
     tree::discard_tree(pages, std::exchange(record->root, built.root));
     tree::update_table(pages, *record);
     return true;

@@ -8,11 +8,6 @@
 namespace wharf::txn {
 namespace {
 
-[[noreturn]] void fail_batch_damaged(const PageReader& pages) {
-  fail(Errc::corrupt, pages.path(),
-       "the directory of a large transaction is damaged; restore the file from a backup");
-}
-
 std::optional<std::string> find_copy(PageReader& pages, PageId root, Bytes key) {
   const tree::Found found = tree::find(pages, root, key);
   if (!found.value) return std::nullopt;
@@ -48,18 +43,6 @@ Shape resolve(PageReader& pages, const PublishedBatches& published, uint64_t tab
 }
 
 }  // namespace
-
-DirectoryKey DirectoryKey::parse(const PageReader& pages, Bytes stored) {
-  DirectoryKey key(Kind::layer, 0);
-  if (stored.size() != key.bytes_.size()) fail_batch_damaged(pages);
-  stored.copy(key.bytes_.data(), stored.size());
-  return key;
-}
-
-LayerEntry LayerEntry::parse(const PageReader& pages, Bytes stored) {
-  if (stored.size() < sizeof(LayerEntry)) fail_batch_damaged(pages);
-  return load<LayerEntry>(stored.data());
-}
 
 void Catalog::refresh(PageReader& pages) {
   const Position stamp = pages.read(tree::root_page).stamp();

@@ -1,7 +1,7 @@
 #include "txn/chunks.h"
 
+#include "base/fail.h"
 #include "base/hooks.h"
-#include "tree/writer.h"
 
 namespace wharf::txn {
 namespace {
@@ -50,19 +50,6 @@ Position Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work) {
     }
     reached("txn.chunk_overflowed");
   }
-}
-
-uint64_t warm_range(PageReader& pages, PageId root, KeyRange range, uint64_t leaves_max) {
-  tree::warm(pages, root, range.begin, std::nullopt);
-  tree::Path path(pages, root);
-  path.seek(range.begin);
-  uint64_t leaves = 1;
-  for (; leaves < leaves_max; ++leaves) {
-    const tree::Node& leaf = path.leaf().node;
-    if (range.end && leaf.count() != 0 && leaf.compare(leaf.count() - 1, *range.end) >= 0) break;
-    if (!path.step_leaf(tree::Direction::forward)) break;
-  }
-  return leaves;
 }
 
 }  // namespace wharf::txn

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "pager/pager.h"
-#include "txn/key_range.h"
 
 namespace wharf::txn {
 
@@ -54,8 +53,5 @@ class Chunker {
   platform::Nanos last_ended_at_ = 0;
   platform::Nanos last_duration_ = 0;
 };
-
-// Reads the leaves of a range into the cache, up to `leaves_max` of them. Returns how many it read.
-uint64_t warm_range(PageReader& pages, PageId root, KeyRange range, uint64_t leaves_max);
 
 }  // namespace wharf::txn

@@ -22,19 +22,26 @@ bool is_ready(uint32_t state) {
 
 }  // namespace
 
+// Whoever sets a slot's bit in `taken` fills the slot, and then makes its state odd. Whoever moves the state
+// on to even ends the claim and clears the bit: the holder, or a waiter that finds it expired or its holder
+// dead. A process that stops between any two of these steps leaves a slot that is taken and not ready, which
+// delays nobody and is ended after unready_duration. If it wakes later it may overwrite or free another's
+// claim, which costs that one its priority and nothing else.
 struct Claims::Shared {
   struct alignas(64) Slot {
     // Odd while the claim counts. It only grows, and waiters sleep on it.
     platform::Atomic<uint32_t> state;
+    // Set by waiters, and cleared by whoever ends the claim. A lost wake-up costs one liveness_interval.
     platform::Counter has_waiters;
+    // These four and the keys are the holder's to write. Others may read a mix of two claims.
     platform::Counter began_at;
     platform::Counter duration;
     platform::Counter summary;
     platform::Counter owner;
   };
 
-  // A bit for each slot that is taken. One whose holder stops half-way is timed out like any other.
-  platform::Atomic<uint64_t> taken;
+  platform::Atomic<uint64_t> taken;  // a bit for each slot
+  // Raised by a holder once its claim counts. If it stops first, commits already under way are not sent back.
   platform::Atomic<uint64_t> long_claims_made;
   Slot slots[slot_count];
   char small_keys[slot_count - large_slots][small_keys_bytes];

@@ -1,6 +1,7 @@
 #include "txn/commit.h"
 
 #include "base/hooks.h"
+#include "txn/apply.h"
 #include "txn/batch_writer.h"
 
 namespace wharf::txn {
@@ -58,7 +59,7 @@ class Commit {
     const Deadline deadline = engine_.pager().deadline();
     give_way(deadline);
     if (worth_advancing() && !workspace_.advance(changed_counters_)) return Outcome::conflict;
-    if (!warm_small(workspace_.view(), workspace_.writes(), engine_.pager().commit_pages_max()) ||
+    if (!looks_small(workspace_.view(), workspace_.writes(), engine_.pager().commit_pages_max()) ||
         sometimes("txn.force_layers")) {
       return Outcome::too_large;
     }

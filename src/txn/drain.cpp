@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "tree/catalog.h"
 #include "tree/cursor.h"
+#include "tree/warm.h"
 #include "tree/writer.h"
 
 namespace wharf::txn {
@@ -27,10 +28,9 @@ std::optional<Range> first_range(PageReader& pages, const LayerEntry& layer) {
   if (layer.erased.root == 0) return std::nullopt;
   tree::Cursor ranges(pages, layer.erased.root);
   if (!ranges.first()) return std::nullopt;
-  Range range{std::string(ranges.key())};
   std::string buffer;
-  if (!ranges.value().flag) range.end = tree::read_value(pages, ranges.value(), buffer);
-  return range;
+  const KeyRange range = erased_range_at(pages, ranges, buffer);
+  return Range{std::string(range.begin), std::optional<std::string>(range.end)};
 }
 
 bool is_empty(PageReader& pages, PageId root) {
@@ -133,13 +133,12 @@ uint32_t warm_drain(PageReader& pages, const Batch& oldest, uint32_t budget_page
   std::string buffer;
   for (cursor.first(); cursor.valid() && count < Chunk::rows_max && leaves < budget_pages; cursor.next()) {
     ++count;
-    const tree::Value value = cursor.value();
     if (erasing) {
-      KeyRange range{cursor.key(), std::nullopt};
-      if (!value.flag) range.end = tree::read_value(pages, value, buffer);
-      leaves += warm_range(pages, table->root, range, budget_pages);
+      const KeyRange range = erased_range_at(pages, cursor, buffer);
+      leaves += tree::warm_range(pages, table->root, range.begin, range.end, budget_pages);
       continue;
     }
+    const tree::Value value = cursor.value();
     path.seek(cursor.key());
     if (std::exchange(last_leaf, path.leaf().page.id()) == path.leaf().page.id()) continue;
     tree::warm(pages, table->root, cursor.key(), value.flag ? std::nullopt : std::optional(value.size()));

@@ -92,4 +92,10 @@ void Engine::await_read_durable(Lane& lane, Position position) {
   }
 }
 
+void check_position(const Pager& pager, Position position) {
+  if (position <= pager.ordered()) return;
+  fail(Errc::invalid_argument, pager.path(), "no commit has position ", position,
+       "; use a ticket or a position that this database gave out");
+}
+
 }  // namespace wharf::txn

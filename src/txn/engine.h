@@ -50,4 +50,7 @@ class Engine {
   std::vector<std::unique_ptr<Workspace>> idle_;  // under mutex_
 };
 
+// Errc::invalid_argument if the position, which came from the caller, lies past the end of the log.
+void check_position(const Pager& pager, Position position);
+
 }  // namespace wharf::txn

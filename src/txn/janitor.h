@@ -8,13 +8,15 @@
 
 #include "platform/process.h"
 #include "txn/chunks.h"
+#include "txn/succeeds.h"
 
 namespace wharf::txn {
 
 // Thread-safe. The lanes given to it lose their snapshots.
 class Janitor {
  public:
-  // `beats` is shared by all processes, and counts chunks.
+  // `beats` is shared by all processes. Each raises it before a chunk, and helps only while it stands still,
+  // so one that stops is replaced at the next look. A lost count costs at most a wasted chunk.
   Janitor(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
 
   // Does everything that is outstanding at the time of the call.
@@ -39,16 +41,5 @@ class Janitor {
   platform::Mutex mutex_;
   std::vector<uint64_t> abandoned_;  // under mutex_
 };
-
-// Runs `work`, and says whether it ended without an Error or a failed allocation.
-template <class Work>
-bool succeeds(Work work) {
-  try {
-    work();
-    return true;
-  } catch (const std::exception&) {
-    return false;
-  }
-}
 
 }  // namespace wharf::txn

@@ -30,8 +30,7 @@ tree::Run LoadPages::take(uint32_t wanted) {
       if (!main_file_) return fresh;
       engine_.await_read_durable(lane_, position);
       reached("txn.bulk_reserved");
-      if (direct_.empty() || direct_.back().end() != fresh.first) direct_.push_back({fresh.first, 0});
-      direct_.back().count += fresh.count;
+      tree::append_run(direct_, fresh);
       return fresh;
     }
     reached("txn.bulk_borrowed");
@@ -70,9 +69,9 @@ void LoadPages::sync() {
   if (!direct_.empty()) main_file_->sync();
 }
 
-bool LoadPages::claim(PageEditor& pages, tree::BuiltTree built) const {
+bool LoadPages::settle(PageEditor& pages, tree::BuiltTree built) const {
   built.unused.insert(built.unused.end(), lent_.begin(), lent_.end());
-  return tree::claim_built_tree(pages, hidden_id_, built);
+  return tree::take_built_tree(pages, hidden_id_, built);
 }
 
 }  // namespace wharf::txn

@@ -27,8 +27,8 @@ class LoadPages final : public PageSink {
   void write(PageId id, ByteSpan body) override;
   void sync() override;
 
-  // Does claim_built_tree, after `sync`. Once that commit is ordered, call `hand_over`.
-  bool claim(PageEditor& pages, tree::BuiltTree built) const;
+  // Does take_built_tree, after `sync`. Once that commit is ordered, call `hand_over`.
+  bool settle(PageEditor& pages, tree::BuiltTree built) const;
   void hand_over() { hidden_id_ = 0; }
 
  private:

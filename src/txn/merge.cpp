@@ -8,8 +8,7 @@ namespace {
 std::optional<KeyRange> find_erased(PageReader& pages, tree::Cursor& ranges, Bytes key, std::string& buffer) {
   const bool begins_there = ranges.seek(key) && ranges.key() == key;
   if (!begins_there && !ranges.seek_before(key)) return std::nullopt;
-  KeyRange range{ranges.key(), std::nullopt};
-  if (!ranges.value().flag) range.end = tree::read_value(pages, ranges.value(), buffer);
+  const KeyRange range = erased_range_at(pages, ranges, buffer);
   return range.ends_after(key) ? std::optional(range) : std::nullopt;
 }
 

@@ -1,55 +1,13 @@
 #include "txn/validation.h"
 
 #include "base/hooks.h"
-#include "tree/value_pages.h"
-#include "txn/merge.h"
+#include "txn/compare.h"
 
 namespace wharf::txn {
 namespace {
 
 bool leaves_unchanged(const Read& read, const Lane& lane, Position snapshot) {
   return std::ranges::all_of(read.leaves, [&](PageId leaf) { return lane.unchanged_since(leaf, snapshot); });
-}
-
-// A large value is never changed in place, so it is the same if it starts at the same version of the
-// same page. Otherwise compaction may have moved it, and its bytes decide: as a rule its first page's.
-bool same_value(PageReader& before, const tree::Value& old, PageReader& after, const tree::Value& now) {
-  if (old.local != now.local || old.paged_bytes != now.paged_bytes) return false;
-  if (!old.is_large()) return true;
-  if (old.page == now.page && before.read(old.page).stamp() == after.read(now.page).stamp()) return true;
-
-  const auto list_pages = [](PageReader& pages, const tree::Value& value) {
-    std::vector<PageId> ids;
-    tree::walk_value(pages, value, [&](tree::Run run) {
-      for (PageId id = run.first; id < run.end(); ++id) ids.push_back(id);
-    });
-    return ids;
-  };
-  return std::ranges::equal(
-      list_pages(before, old), list_pages(after, now), [&](PageId first, PageId second) {
-        const PageRef held = before.read(first);
-        return std::memcmp(held.body(), after.read(second).body(), before.body_bytes()) == 0;
-      });
-}
-
-bool same_point(const View& before, const View& after, const Read& read, Read* notes) {
-  const tree::Found old = find_committed(before.pages, before.shape(read.table), read.begin);
-  const tree::Found now = find_committed(after.pages, after.shape(read.table), read.begin, notes);
-  if (!old.value || !now.value) return old.value.has_value() == now.value.has_value();
-  return same_value(before.pages, *old.value, after.pages, *now.value);
-}
-
-bool same_range(const View& before, const View& after, const Read& read, Read* notes) {
-  LeafNotes observer(notes);
-  MergeCursor old(before.pages, before.shape(read.table), read.range(), nullptr);
-  MergeCursor now(after.pages, after.shape(read.table), read.range(), &observer);
-  bool had_row = old.seek(read.begin, Direction::forward);
-  bool has_row = now.seek(read.begin, Direction::forward);
-  for (; had_row && has_row; had_row = old.step(), has_row = now.step()) {
-    if (old.key() != now.key()) return false;
-    if (!same_value(before.pages, old.stored(), after.pages, now.stored())) return false;
-  }
-  return had_row == has_row;
 }
 
 bool same_catalog(const ReadSet& reads, const View& after) {
@@ -90,9 +48,10 @@ Verdict Validation::check(ReadSet& reads, uint32_t index) {
   if (!spend(read.leaves.size())) return Verdict::over_budget;
 
   reached("txn.validate_by_value");
-  const auto same = read.is_point() ? same_point : same_range;
   Read again(read.table, read.kind, {}, std::pmr::new_delete_resource());
-  if (!same(before, after, read, adopt ? &again : nullptr)) {
+  Read* const notes = adopt ? &again : nullptr;
+  if (read.is_point() ? !same_row(before, after, read.table, read.begin, notes)
+                      : !same_rows(before, after, read.table, read.range(), notes)) {
     if (read.kind != Read::Kind::counter) return Verdict::conflict;
     changed_counters.push_back(index);
   }

@@ -1,7 +1,7 @@
 // One transaction at a time: its snapshot, its writes, and a note of what it has read.
 #pragma once
 
-#include "txn/apply.h"
+#include "txn/counter.h"
 #include "txn/merge.h"
 #include "txn/validation.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
+#include "txn/counter.h"
 
 namespace wharf::txn {
 

@@ -10,8 +10,6 @@
 
 namespace wharf::txn {
 
-inline constexpr size_t counter_bytes = sizeof(uint64_t);
-
 struct Write {
   enum class Kind : uint8_t { put, erase, add };
   Kind kind = Kind::put;

@@ -23,7 +23,7 @@ class Load {
   void publish() {
     const BuiltTree built = builder_.finish();
     expect_sound(table_.pages);
-    claim_built_tree(table_.pages, hidden_id_, built);
+    take_built_tree(table_.pages, hidden_id_, built);
     discard_tree(table_.pages, std::exchange(table_.record.root, built.root));
     update_table(table_.pages, table_.record);
     table_.pages.commit();

@@ -14,13 +14,12 @@ TEST(Catalog, APageOfZerosIsAnEmptyDatabase) {
 
 TEST(Catalog, TablesAreFoundListedUpdatedAndDropped) {
   MemoryPages pages(512);
-  TableRecord second = create_table(pages, std::string(200, 'z'));
-  const TableRecord first = create_table(pages, "");
-  EXPECT_EQ(create_table(pages, ""), first);
+  TableRecord second = create_table(pages, std::string(214, 'z'), 1);  // its row is too long for a leaf
+  const TableRecord first = create_table(pages, "", 2);
+  EXPECT_EQ(create_table(pages, "", 3), first);
   EXPECT_EQ(find_table_id(pages, second.name), second.id);
 
   EXPECT_EQ(discard_tree(pages, std::exchange(second.root, create_tree(pages))), std::nullopt);
-  second.blob = std::string(600, 'b');
   update_table(pages, second);
   EXPECT_EQ(list_tables(pages), (std::vector{first, second}));
 
@@ -28,15 +27,14 @@ TEST(Catalog, TablesAreFoundListedUpdatedAndDropped) {
   EXPECT_EQ(find_table(pages, first.id), std::nullopt);
   EXPECT_EQ(error_of([&] { drop_table(pages, first.id); }), Errc::not_found);
   EXPECT_EQ(error_of([&] { update_table(pages, first); }), Errc::not_found);
-  EXPECT_GT(create_table(pages, "").id, first.id);
+  EXPECT_EQ(create_table(pages, "", 3).id, 3);
   expect_sound(pages);
 }
 
-TEST(Catalog, AnIdChosenByTheCallerIsNotGivenOutAgain) {
+TEST(Catalog, AnIdThatIsTakenIsRefused) {
   MemoryPages pages;
   EXPECT_EQ(create_table(pages, "chosen", 1).id, 1);
-  EXPECT_EQ(create_table(pages, "counted").id, 2);
-  EXPECT_EQ(error_of([&] { create_table(pages, "clash", 2); }), Errc::invalid_argument);
+  EXPECT_EQ(error_of([&] { create_table(pages, "clash", 1); }), Errc::invalid_argument);
 }
 
 TEST(Catalog, TheRootPageChangesWithTableRecordsAndNotWithRows) {
@@ -44,28 +42,27 @@ TEST(Catalog, TheRootPageChangesWithTableRecordsAndNotWithRows) {
   remove_hidden(table.pages, add_hidden(table.pages, 0, 1).id);
   table.pages.commit();
   const Position stamp = table.pages.read(root_page).stamp();
-  const uint64_t version = tables_version(table.pages);
   for (uint64_t row = 0; row < 100; ++row) table.put(number_key(row), std::string(3000, 'v'));
   add_hidden(table.pages, create_tree(table.pages), 1);
   table.pages.commit();
   EXPECT_EQ(table.pages.read(root_page).stamp(), stamp);
 
-  table.record.blob = "changed";
   update_table(table.pages, table.record);
-  EXPECT_NE(tables_version(table.pages), version);
+  table.pages.commit();
+  EXPECT_NE(table.pages.read(root_page).stamp(), stamp);
 }
 
 TEST(Catalog, LimitsAreEnforced) {
   MemoryPages pages(1024);
-  create_table(pages, std::string(limits::table_name_bytes_max, 'n'));
-  EXPECT_EQ(error_of([&] { create_table(pages, std::string(256, 'n')); }), Errc::limit_exceeded);
+  create_table(pages, std::string(limits::table_name_bytes_max, 'n'), limits::tables_max);
+  EXPECT_EQ(error_of([&] { create_table(pages, std::string(256, 'n'), 1); }), Errc::limit_exceeded);
   for (uint64_t table = 1; table < limits::tables_max; ++table) {
-    create_table(pages, std::to_string(table));
+    create_table(pages, std::to_string(table), table);
     if (table % 100 == 0) pages.commit();
   }
-  EXPECT_EQ(error_of([&] { create_table(pages, "one more"); }), Errc::limit_exceeded);
+  EXPECT_EQ(error_of([&] { create_table(pages, "one more", UINT64_MAX); }), Errc::limit_exceeded);
   discard_tree(pages, drop_table(pages, 7).root);
-  EXPECT_EQ(error_of([&] { create_table(pages, "one more"); }), std::nullopt);
+  EXPECT_EQ(error_of([&] { create_table(pages, "one more", UINT64_MAX); }), std::nullopt);
   expect_sound(pages);
 }
 

@@ -88,7 +88,7 @@ TEST(LargeValue, RewrittenInTheSamePagesStillChangesItsLeaf) {
 
 TEST(LargeValue, MovesBetweenTreesWithoutBeingCopied) {
   OneTable source(1024, small_commit);
-  const PageId target = create_table(source.pages, "target").root;
+  const PageId target = create_table(source.pages, "target", 2).root;
   source.pages.commit();
   Rows moved;
   for (const std::string& new_key : {std::string("big"), std::string(450, 'k')}) {

@@ -122,7 +122,7 @@ TEST_F(Damaged, RandomChangesToPagesNeverCrashOrHang) {
     survives([&] { change_rows(); });
     survives([&] { writer().erase_range(key(random.below(300)), std::nullopt); });
     survives([&] { destroy_chunk(pages, record.root, UINT32_MAX); });
-    survives([&] { create_table(pages, "another"), free_hidden_chunk(pages, 1); });
+    survives([&] { create_table(pages, "another", 2), free_hidden_chunk(pages, 1); });
     const bool reported = !check(pages).damage.empty();
     EXPECT_TRUE(reported || !read_failed);
     noticed += reported ? 1 : 0;

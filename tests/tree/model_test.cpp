@@ -125,7 +125,7 @@ class ModelRun {
     } else if (shape_ == Shape::mixed_values && random_.one_in(3)) {
       const std::string key = any_key(80);
       const std::string more = new_value();
-      pages_max = writer.put_pages_max(more.size()) + 3;
+      pages_max = put_pages_max(writer, pages_.body_bytes(), more.size()) + append_extra_pages;
       writer.append(key, more);
       model_[key].value += more;
     } else {
@@ -135,7 +135,7 @@ class ModelRun {
       const bool same_size = old != model_.end() && random_.one_in(2);
       const ModelRow row{same_size ? random_.bytes(old->second.value.size()) : new_value(),
                          random_.one_in(4)};
-      pages_max = writer.put_pages_max(row.value.size());
+      pages_max = put_pages_max(writer, pages_.body_bytes(), row.value.size());
       writer.put(key, row.value, row.flag);
       model_[key] = row;
     }

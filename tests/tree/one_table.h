@@ -10,6 +10,10 @@
 #include "tree/catalog.h"
 #include "tree/check.h"
 #include "tree/cursor.h"
+#include "tree/destroy.h"
+#include "tree/run_page.h"
+#include "tree/value_pages.h"
+#include "tree/warm.h"
 #include "tree/writer.h"
 
 namespace wharf::tree {
@@ -75,10 +79,18 @@ inline uint64_t pages_in_use(PageReader& pages) {
   return report.page_count - report.free_pages;
 }
 
+// What docs/tree-format.md says that a put or an append edits at most.
+inline constexpr uint32_t append_extra_pages = 3;
+inline uint32_t put_pages_max(Writer& writer, uint32_t body_bytes, uint64_t value_bytes) {
+  const uint32_t data_pages = pages_for(value_bytes, body_bytes);
+  const uint32_t run_pages = data_pages > 1 ? pages_for(data_pages, runs_max(body_bytes)) : 0;
+  return writer.erase_pages_max() + data_pages + run_pages;
+}
+
 // Each change is a commit of its own.
 struct OneTable {
   explicit OneTable(uint32_t page_bytes = 4096, uint32_t commit_pages_max = 512)
-      : pages(page_bytes, commit_pages_max), record(create_table(pages, "rows")) {
+      : pages(page_bytes, commit_pages_max), record(create_table(pages, "rows", 1)) {
     pages.commit();
   }
 
@@ -91,9 +103,15 @@ struct OneTable {
     writer().erase(key);
     pages.commit();
   }
+  // The most bytes that surely fit in this commit.
+  uint64_t append_bytes_max() {
+    const uint32_t fixed = writer().erase_pages_max() + append_extra_pages;
+    const uint32_t left = std::max(pages.pages_left(), fixed) - fixed;
+    return uint64_t{left - pages_for(left, runs_max(pages.body_bytes()))} * pages.body_bytes();
+  }
   void put_in_pieces(std::string_view key, std::string_view value) {
     while (!value.empty()) {
-      const std::string_view piece = value.substr(0, writer().append_bytes_max());
+      const std::string_view piece = value.substr(0, append_bytes_max());
       ASSERT_FALSE(piece.empty());
       writer().append(key, piece);
       pages.commit();

@@ -1,0 +1,49 @@
+// The catalogue's hidden trees: those that are being built or freed.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tree/run.h"
+
+namespace wharf::tree {
+
+// A tree that is in no table, or the pages of a bulk load that has no root yet.
+struct HiddenTree {
+  static constexpr uint64_t garbage = 0;
+
+  uint64_t id = 0;  // from 1, never used again
+  PageId root = 0;  // 0 if there is none
+  uint64_t owner = garbage;
+  std::vector<Run> reserved;  // owned as a whole, and not reachable from `root`
+  bool loans_spent = false;   // the pages that its loans list have gone to a table
+
+  bool operator==(const HiddenTree&) const = default;
+};
+
+// A loan is a few runs that a bulk load took from the free list. An entry may have any number of them.
+enum class Loans { left_out, among_reserved };
+
+std::optional<HiddenTree> find_hidden(PageReader& pages, uint64_t id);  // with its loans left out
+std::vector<HiddenTree> list_hidden(PageReader& pages, Loans loans = Loans::among_reserved);  // by id
+
+HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner);
+void update_hidden(PageEditor& pages, const HiddenTree& hidden);
+// Removes the entry alone. The caller now owns its pages.
+void remove_hidden(PageEditor& pages, uint64_t id);
+// Reserves pages at the end of the file and adds them to the entry. Errc::not_found if it is gone.
+Run reserve_for_hidden(PageEditor& pages, uint64_t id, uint32_t count);
+// Lends the entry up to `count` free pages, or none if there are none. They have a past, so they must be
+// written through the log. `number` is how many loans it has had.
+std::vector<Run> lend_to_hidden(PageEditor& pages, uint64_t id, uint32_t number, uint32_t count);
+// The caller now owns the entry's pages. Returns whether its loans' rows are left behind as garbage.
+bool spend_hidden(PageEditor& pages, uint64_t id);
+
+// Frees a tree that is one leaf without large values, and registers any other as garbage.
+// Returns the new entry's id, if there is one.
+std::optional<uint64_t> discard_tree(PageEditor& pages, PageId root);
+// Frees a chunk of the entry's pages, whoever owns it, and makes it garbage. Returns true once the entry
+// is gone. Call it on an editor with few other changes.
+bool free_hidden_chunk(PageEditor& pages, uint64_t id);
+
+}  // namespace wharf::tree

@@ -1,0 +1,32 @@
+// Where everything else in the file is found from.
+#pragma once
+
+#include "tree/run.h"
+
+namespace wharf::tree {
+
+// The start of root_page. All zeros is an empty database.
+struct RootRecord {
+  uint32_t has_space_page;
+  PageId names_root;  // the catalogue's three trees; 0 until first needed
+  PageId tables_root;
+  PageId hidden_root;
+  uint64_t reserved;
+  uint64_t table_count;
+  uint64_t tables_version;  // raised so that the page changes with every table's record
+  PageId ceiling;           // 0 unless the end of the file is being emptied; see space.h
+  PageId unsorted;
+  PageId parked;
+  uint32_t unused;
+};
+// The rest of root_page, from here on, belongs to the layer above.
+inline constexpr uint32_t root_record_bytes_max = 128;
+static_assert(sizeof(RootRecord) <= root_record_bytes_max);
+
+RootRecord read_root_record(PageReader& pages);
+
+inline void write_root_record(PageEditor& pages, const RootRecord& root) {
+  store(pages.edit(root_page), root);
+}
+
+}  // namespace wharf::tree
