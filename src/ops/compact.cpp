@@ -50,7 +50,7 @@ class Compaction {
 
   ~Compaction() {
     lane_->end_exclusive();
-    if (hidden_.id != 0) engine_.janitor().abandon({hidden_.id});
+    if (hidden_.id != 0) engine_.janitor().abandon({&hidden_.id, 1});
     txn::succeeds([&] {
       if (has_ceiling_) commit(tree::lift_ceiling);
       if (hidden_.id != 0) engine_.janitor().finish(*lane_);

@@ -130,9 +130,9 @@ void Janitor::help(Lane& lane) {
   next_look_at_.set(platform::now() + (worked || others_at_work ? busy_look_interval : idle_look_interval));
 }
 
-void Janitor::abandon(const std::vector<uint64_t>& hidden_ids) {
+void Janitor::abandon(std::span<const uint64_t> hidden_ids) noexcept {
   const std::lock_guard lock(mutex_);
-  abandoned_.insert(abandoned_.end(), hidden_ids.begin(), hidden_ids.end());
+  succeeds([&] { abandoned_.insert(abandoned_.end(), hidden_ids.begin(), hidden_ids.end()); });
   std::ranges::sort(abandoned_);
 }
 

@@ -4,6 +4,7 @@
 // anyone may do any chunk at any time, and nobody has to finish.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "platform/process.h"
@@ -26,8 +27,9 @@ class Janitor {
   // Does one chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
   void help(Lane& lane);
 
-  // Gives up hidden trees of this handle's, which nobody else would free while it lives.
-  void abandon(const std::vector<uint64_t>& hidden_ids);
+  // Gives up hidden trees of this handle's, which nobody else would free while it lives. With no memory to
+  // note them, they stay until it has closed.
+  void abandon(std::span<const uint64_t> hidden_ids) noexcept;
 
  private:
   bool drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_batches);

@@ -15,7 +15,7 @@ LoadPages::LoadPages(Engine& engine, Lane& lane, Fresh fresh)
 // The sink goes first: no write of its may come after the pages are freed.
 LoadPages::~LoadPages() {
   main_file_.reset();
-  if (hidden_id_ != 0) engine_.janitor().abandon({hidden_id_});
+  if (hidden_id_ != 0) engine_.janitor().abandon({&hidden_id_, 1});
 }
 
 tree::Run LoadPages::take(uint32_t wanted) {

@@ -53,27 +53,40 @@ void WriteSet::erase(uint64_t table, Bytes key) {
   set_row(writes_to(table), key, {.kind = Write::Kind::erase});
 }
 
-void WriteSet::erase(uint64_t table, KeyRange range) {
-  TableWrites& writes = writes_to(table);
-  for (auto row = writes.rows.lower_bound(range.begin);
-       row != writes.rows.end() && range.ends_after(row->first);) {
-    row = remove(writes.rows, row);
-  }
-  totals_.bytes += range.begin.size() + range.end.value_or("").size();
-  if (writes.created) return;
-
+// Joins the range with those that it touches.
+void WriteSet::add_erased(TableWrites::Ranges& erased, KeyRange range) {
   if (range.end) range.end = arena_.copy(*range.end);
-  auto other = writes.erased.upper_bound(range.begin);
-  if (other != writes.erased.begin()) {
+  const auto is_reached = [&](auto other) {
+    return other != erased.end() && (!range.end || other->first <= *range.end);
+  };
+  auto other = erased.upper_bound(range.begin);
+  if (other != erased.begin()) {
     const auto before = std::prev(other);
     if (!before->second || *before->second >= range.begin) other = before;
   }
-  while (other != writes.erased.end() && (!range.end || other->first <= *range.end)) {
+  for (; is_reached(other); ++other) {
     range.begin = std::min(range.begin, other->first);
     if (range.end && (!other->second || *other->second > *range.end)) range.end = other->second;
-    other = remove(writes.erased, other);
   }
-  assign(writes.erased, range.begin, range.end);
+  assign(erased, range.begin, range.end);
+  for (other = erased.upper_bound(range.begin); is_reached(other);) other = remove(erased, other);
+}
+
+// Removing comes last. It can fail only where there is a savepoint, and then it can be undone.
+void WriteSet::erase(uint64_t table, KeyRange range) {
+  TableWrites& writes = writes_to(table);
+  const size_t undo_count = undo_.size();
+  try {
+    if (!writes.created) add_erased(writes.erased, range);
+    for (auto row = writes.rows.lower_bound(range.begin);
+         row != writes.rows.end() && range.ends_after(row->first);) {
+      row = remove(writes.rows, row);
+    }
+  } catch (...) {
+    undo_to(undo_count);
+    throw;
+  }
+  totals_.bytes += range.begin.size() + range.end.value_or("").size();
 }
 
 bool WriteSet::add(uint64_t table, Bytes key, uint64_t amount) {
@@ -98,8 +111,8 @@ void WriteSet::create_table(uint64_t table, Bytes name) {
   TableWrites& writes = writes_to(table);
   to_undo([&writes] { writes.created = false; });
   writes.name = arena_.copy(name);
-  writes.created = true;
   assign(names_, name, table);
+  writes.created = true;
   ++totals_.tables_added;
 }
 
@@ -107,8 +120,8 @@ void WriteSet::drop_table(uint64_t table, Bytes name) {
   TableWrites& writes = writes_to(table);
   to_undo([&writes] { writes.dropped = false; });
   writes.name = arena_.copy(name);
-  writes.dropped = true;
   assign(names_, name, 0);
+  writes.dropped = true;
   --totals_.tables_added;
 }
 
@@ -116,10 +129,14 @@ void WriteSet::savepoint(uint64_t id) {
   marks_.push_back({id, undo_.size(), totals_});
 }
 
+void WriteSet::undo_to(size_t undo_count) {
+  for (; undo_.size() > undo_count; undo_.pop_back()) undo_.back()();
+}
+
 bool WriteSet::rollback_to(uint64_t id) {
   const auto mark = std::ranges::lower_bound(marks_, id, {}, &Mark::id);
   if (mark == marks_.end() || mark->id != id) return false;
-  for (; undo_.size() > mark->undo_count; undo_.pop_back()) undo_.back()();
+  undo_to(mark->undo_count);
   totals_ = mark->totals;
   marks_.erase(mark + 1, marks_.end());
   ++revivals_;

@@ -34,7 +34,8 @@ struct TableWrites {
   bool dropped = false;
 };
 
-// It copies the bytes that it is given, and they stay where they are until `clear`.
+// It copies the bytes that it is given, and they stay where they are until `clear`. A write that runs out of
+// memory has no effect.
 class WriteSet {
  public:
   using Tables = std::pmr::map<uint64_t, TableWrites>;
@@ -79,6 +80,8 @@ class WriteSet {
 
   TableWrites& writes_to(uint64_t table);
   void set_row(TableWrites& table, Bytes key, const Write& write);
+  void add_erased(TableWrites::Ranges& erased, KeyRange range);
+  void undo_to(size_t undo_count);
   template <class Map>
   void assign(Map& map, Bytes key, const typename Map::mapped_type& value);
   template <class Map>

@@ -121,6 +121,45 @@ TEST_F(Allocation, AFailureAnywhereInAnExclusiveTransactionEndsIt) {
   });
 }
 
+// The caller of a C or Python function may well go on after it has run out of memory.
+TEST_F(Allocation, AWriteThatFailsLeavesItsTransactionAsItWas) {
+  const std::string long_name(200, 'n');
+  const std::vector<std::function<void(Transaction&)>> writes = {
+      [&](Transaction& transaction) {
+        transaction.erase(table_, Range{key_of(5), key_of(25)});
+      },
+      [&](Transaction& transaction) { transaction.drop_table(table_); },
+      [&](Transaction& transaction) { transaction.create_table(long_name); }};
+  Rows expected = numbered_rows(30, 10);
+  expected.erase(expected.find(key_of(10)), expected.find(key_of(20)));
+  expected[key_of(7)] = "changed";
+
+  for (const auto& write : writes) {
+    for (int64_t failing = 0;; ++failing) {
+      load(numbered_rows(30, 10));
+      Transaction transaction = db().begin();
+      transaction.erase(table_, Range{key_of(10), key_of(20)});
+      transaction.put(table_, key_of(7), "changed");
+      std::ignore = transaction.savepoint();  // so that each step of a write allocates
+      allocations_until_failure = failing;
+      const Told told = attempt([&] { write(transaction); });
+      allocations_until_failure = -1;
+      if (told == Told::committed) break;
+      transaction.commit();
+      ASSERT_EQ(rows(), expected) << "allocation " << failing;
+      ASSERT_FALSE(db().snapshot().find_table(long_name)) << "allocation " << failing;
+    }
+  }
+}
+
+TEST_F(Allocation, AbandoningABulkLoadSurvivesAFailure) {
+  std::optional<BulkLoader> loader = db().bulk_load(table_);
+  allocations_until_failure = 0;
+  loader.reset();
+  EXPECT_LT(std::exchange(allocations_until_failure, -1), 0);
+  reopen();  // its pages are freed once this handle has closed
+}
+
 // The queue of a lane's staged records allocates only now and then.
 TEST_F(Allocation, AFailureInAWarmHandleIsToldTruly) {
   int64_t committed = 0;
