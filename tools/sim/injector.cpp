@@ -140,7 +140,6 @@ void Injector::stall() {
 void Injector::kill(Process& process) {
   if (!process.alive) return;
   process.alive = false;
-  if (process.may_read_alone && !process.opening) process.read_alone_until = world_.now();
   stops_.push_back(last_kill_ = world_.now());
   for (Pause& pause : pauses_) {
     if (pause.process == &process) end_pause(pause);
@@ -192,8 +191,7 @@ void Injector::pause(Process& process) {
   if (plan_.strike) world_.actions_left += directed_pause_commits;
   stops_.push_back(world_.now());
   process.paused_until = world_.now() + length;
-  const bool first_opener = process.opening && (world_.files.locks_exclusively(process) ||
-                                                (process.may_read_alone && disk_full_until_ != 0));
+  const bool first_opener = process.opening && world_.files.locks_exclusively(process);
   const bool exclusive = process.exclusive_transactions > 0 &&
                          exclusive_holder(world_.files.find(database_path + "-shm")->file) == process.id;
   pauses_.push_back({&process, process.paused_until, commits, exclusive, first_opener});

@@ -100,16 +100,15 @@ class Director {
     std::optional<Handle> handle;
     Process& process = world_.scheduler.process();
     process.opening = true;
-    process.may_read_alone = options.read_alone_if_full;
+    process.asked_to_read_alone = options.read_alone_if_full;
     try {
       handle = {Database::open(database_path, options), read_only};
-      handle->may_be_alone = options.read_alone_if_full && world_.injector.disk_full_since(attempt.start);
       created_ = true;
     } catch (const Error& error) {
       require_excuse(world_, error, attempt);
     }
     process.opening = false;
-    process.may_read_alone = handle && handle->may_be_alone;
+    if (!handle) process.may_read_alone = false;
     process.attached = handle.has_value();
     return handle;
   }
@@ -118,10 +117,8 @@ class Director {
     const Nanos start = world_.now();
     world_.trace("closes");
     world_.scheduler.process().attached = false;
-    const bool may_be_alone = handle && handle->may_be_alone;
     handle.reset();
-    world_.scheduler.process().may_read_alone = false;
-    if (may_be_alone) world_.scheduler.process().read_alone_until = world_.now();
+    const bool may_be_alone = std::exchange(world_.scheduler.process().may_read_alone, false);
     const Injector& injector = world_.injector;
     const bool disturbed = injector.killed_since(start) || injector.io_error_since(start) ||
                            injector.disk_full_since(start) || plan_.impatient() || may_be_alone;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/record.h"
 #include "shared/layout.h"
 
 namespace wharf::sim {
@@ -26,6 +27,17 @@ uint64_t bytes_between(const SharedState& state, Position begin, Position end) {
   return bytes - std::min<uint64_t>(bytes, offset_of(begin));
 }
 
+// If `position` is the end of its generation, the start of the next one that was used.
+Position past_unused_end(const SharedState& state, const StoredFile& log_file, Position position) {
+  for (uint64_t offset = 0; offset < log_file.size(); offset += state.header.segment_bytes) {
+    const auto opening = load<RecordHeader>(log_file.data() + offset);
+    const Generation generation = generation_of(opening.position);
+    if (opening.previous_end == position && peek(state.segment_of[generation % segments_max]) == generation)
+      return std::max(position, opening.position);
+  }
+  return position;
+}
+
 }  // namespace
 
 uint64_t backlog_bytes(const StoredFile& shared_file) {
@@ -33,14 +45,15 @@ uint64_t backlog_bytes(const StoredFile& shared_file) {
   return bytes_between(state, peek(state.horizon), peek(state.head));
 }
 
-uint64_t bytes_reset_at_once(const StoredFile& shared_file) {
+uint64_t bytes_reset_at_once(const StoredFile& shared_file, const StoredFile& log_file) {
   const SharedState& state = state_of(shared_file);
   const Position old_horizon = peek(state.planned_target);
   if (old_horizon == 0) return 0;
   std::array<Position, slice_count> written_to{};
   std::ranges::transform(state.slice_written_to, written_to.begin(), peek<Atomic<Position>>);
   std::ranges::sort(written_to);
-  return bytes_between(state, std::max(old_horizon, written_to[1]), peek(state.horizon));
+  const Position begin = past_unused_end(state, log_file, std::max(old_horizon, written_to[1]));
+  return bytes_between(state, begin, peek(state.horizon));
 }
 
 std::optional<int> exclusive_holder(const StoredFile& shared_file) {

@@ -66,6 +66,17 @@ bool FileSystem::blocked(int descriptor, uint64_t offset, uint64_t size, LockKin
   });
 }
 
+std::vector<const Process*> FileSystem::sharers(int descriptor, uint64_t offset) {
+  std::vector<const Process*> owners;
+  for (const Lock& lock : locks_) {
+    if (lock.inode == description(descriptor).inode && lock.kind == LockKind::shared &&
+        lock.begin <= offset && offset < lock.end) {
+      owners.push_back(description(lock.descriptor).owner);
+    }
+  }
+  return owners;
+}
+
 bool FileSystem::locks_exclusively(const Process& owner) {
   return std::ranges::any_of(locks_, [&](const Lock& lock) {
     return lock.kind == LockKind::exclusive && description(lock.descriptor).owner == &owner;

@@ -27,9 +27,12 @@ struct Process {
   // Set by the workload, to tell whether a pause may hold others up.
   int exclusive_transactions = 0;
   bool opening = false;
-  bool may_read_alone = false;  // it asked to, and so may be keeping openers out
-  Nanos read_alone_until = 0;   // when it last closed such a handle, or died with one
-  bool attached = false;        // from the end of an open to the start of the close
+  bool asked_to_read_alone = false;
+  bool attached = false;  // from the end of an open to the start of the close
+
+  // Set by its system calls.
+  bool may_read_alone = false;   // it asked to, and then one failed for lack of space while it opened
+  Nanos met_lone_reader_at = 0;  // when it last ran into the lock of such a process
 };
 
 struct Thread {

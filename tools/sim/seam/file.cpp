@@ -1,6 +1,8 @@
 // The simulator's definitions of platform/file.h. Each call is a step, and may be made to fail.
 #include "platform/file.h"
 
+#include <algorithm>
+
 #include "pager/page.h"
 #include "world.h"
 
@@ -11,6 +13,9 @@ using sim::StoredFile;
 using sim::World;
 
 namespace {
+
+// A reader that works alone keeps others out by its lock on this; see pager/membership.h.
+constexpr uint64_t frozen_byte = (uint64_t{1} << 61) + 1;
 
 // Takes the step that starts a system call.
 template <class... Parts>
@@ -36,6 +41,8 @@ StoredFile& writable(int descriptor) {
 [[noreturn]] void fail_call(World& world, Errc code, const std::string& path, const char* call) {
   world.trace("    ", call, " of ", path, " fails with ", to_string(code));
   if (code == Errc::io) world.injector.note_io_error();
+  sim::Process& process = world.scheduler.process();
+  if (code == Errc::no_space && process.opening) process.may_read_alone = process.asked_to_read_alone;
   fail(code, path, "simulated failure of ", call);
 }
 
@@ -46,6 +53,13 @@ void maybe_fail(World& world, const std::string& path, const char* call) {
 void need_space(World& world, const StoredFile& file, uint64_t offset, uint64_t size, const char* call) {
   if (world.injector.disk_full() && !file.has_space(offset, size))
     fail_call(world, Errc::no_space, file.name(), call);
+}
+
+void note_refused_lock(World& world, int descriptor, uint64_t offset, uint64_t size) {
+  if (frozen_byte - offset < size &&
+      std::ranges::any_of(world.files.sharers(descriptor, frozen_byte), &sim::Process::may_read_alone)) {
+    world.scheduler.process().met_lone_reader_at = world.now();
+  }
 }
 
 void take_disk_time(World& world) {
@@ -204,6 +218,7 @@ bool File::try_lock(uint64_t offset, uint64_t size, LockKind kind) const {
   World& world = enter();
   if (kind == LockKind::exclusive) writable(descriptor_);
   const bool taken = world.files.try_lock(descriptor_, offset, size, kind);
+  if (!taken) note_refused_lock(world, descriptor_, offset, size);
   world.trace("    ", taken ? "lock " : "cannot lock ", path_, " at ", offset,
               kind == LockKind::shared ? ", shared" : ", exclusively");
   return taken;

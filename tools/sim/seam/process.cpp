@@ -41,11 +41,12 @@ void check_log_cap(World& world) {
 }
 
 // Commits at the cap wait for one checkpoint. Virtual time cannot show a long wait, so its work is bounded:
-// to a quarter of the cap, or four generations and the unused end of the one before.
+// to a quarter of the cap, or four segments.
 void check_reset_size(World& world) {
   const Options& options = world.plan.options;
-  const uint64_t bytes = sim::bytes_reset_at_once(world.files.find(sim::database_path + "-shm")->file);
-  if (bytes > std::max<uint64_t>(options.log_bytes_max / 4, 5 * uint64_t{options.geometry.segment_bytes})) {
+  const uint64_t bytes = sim::bytes_reset_at_once(world.files.find(sim::database_path + "-shm")->file,
+                                                  world.files.find(sim::database_path + "-log")->file);
+  if (bytes > std::max<uint64_t>(options.log_bytes_max / 4, 4 * uint64_t{options.geometry.segment_bytes})) {
     world.violate("one checkpoint copied ", bytes, " bytes of a log whose cap is ", options.log_bytes_max);
   }
 }

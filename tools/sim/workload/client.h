@@ -12,7 +12,6 @@ namespace wharf::sim {
 struct Handle {
   Database database;
   bool read_only = false;
-  bool may_be_alone = false;  // a reader that met a full disk while opening, and so cannot write at its close
   // While a deferred commit is pending, begin may see commits that are not durable.
   uint32_t deferring = 0;  // calls in progress
   Position last_deferred = 0;

@@ -12,10 +12,10 @@ bool may_time_out(const World& world, const Attempt& attempt) {
          world.injector.io_error_since(attempt.start);
 }
 
-bool another_read_alone_since(const World& world, Nanos start) {
-  return std::ranges::any_of(world.scheduler.processes(), [&](const Process& other) {
-    return other.read_alone_until > start || (other.may_read_alone && other.alive && !other.opening);
-  });
+// A reader that works alone must have been in the way almost to the end of the wait. The rest is for a first
+// opener who recovers once it has gone.
+bool kept_out_by_lone_reader(const World& world, const Attempt& attempt) {
+  return world.scheduler.process().met_lone_reader_at >= attempt.start + patient_timeout * 9 / 10;
 }
 
 bool excused(const World& world, Errc code, const Attempt& attempt) {
@@ -25,7 +25,7 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
     case Errc::busy:
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
-             (attempt.opening && another_read_alone_since(world, attempt.start)) ||
+             (attempt.opening && kept_out_by_lone_reader(world, attempt)) ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start));
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
       return may_time_out(world, attempt) || interrupted;
