@@ -3,7 +3,7 @@ include(GoogleTest)
 
 # Each folder is one test program, linked with the instrumented engine and with support/.
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
-foreach(suite pager tree api processes operations)
+foreach(suite platform pager tree api processes operations)
   file(GLOB sources CONFIGURE_DEPENDS ${suite}/*.cpp)
   if(sources)
     add_executable(${suite}-tests ${sources} ${support_sources})
@@ -13,3 +13,4 @@ foreach(suite pager tree api processes operations)
   endif()
 endforeach()
 target_sources(operations-tests PRIVATE api/fixture.cpp)
+target_sources(platform-tests PRIVATE api/fixture.cpp operations/fixture.cpp)

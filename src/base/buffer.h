@@ -7,11 +7,14 @@
 
 namespace wharf {
 
-// A growing array of bytes that, unlike std::vector, does not clear what it adds.
+inline constexpr size_t disk_sector_bytes = 512;
+
+// A growing array of bytes that, unlike std::vector, does not clear what it adds. Once it can hold a sector
+// it is aligned to one, so that a kill cannot cut a write from it inside a sector; see File::write.
 class Buffer {
  public:
-  char* data() { return bytes_.get(); }
-  const char* data() const { return bytes_.get(); }
+  char* data() { return data_; }
+  const char* data() const { return data_; }
   size_t size() const { return size_; }
   MutableBytes span() { return {data(), size_}; }
 
@@ -28,13 +31,17 @@ class Buffer {
 
  private:
   void reserve(size_t capacity) {
-    auto larger = std::make_unique_for_overwrite<char[]>(capacity);
-    std::copy_n(data(), size_, larger.get());
-    bytes_ = std::move(larger);
+    const size_t alignment = capacity < disk_sector_bytes ? 1 : disk_sector_bytes;
+    auto larger = std::make_unique_for_overwrite<char[]>(capacity + alignment - 1);
+    char* aligned = larger.get() + (-reinterpret_cast<uintptr_t>(larger.get()) & (alignment - 1));
+    std::copy_n(data_, size_, aligned);
+    memory_ = std::move(larger);
+    data_ = aligned;
     capacity_ = capacity;
   }
 
-  std::unique_ptr<char[]> bytes_;
+  std::unique_ptr<char[]> memory_;
+  char* data_ = nullptr;
   size_t size_ = 0;
   size_t capacity_ = 0;
 };

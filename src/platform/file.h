@@ -1,8 +1,10 @@
 // Files, mappings and byte locks. Failures are Errors that name the file: Errc::no_space for a full
-// disk, a quota or a file-size limit, Errc::read_only for a refused open for writing, else Errc::io.
+// disk, a quota or a file-size limit, Errc::read_only for a refused open for writing, Errc::busy for a file
+// on which another program has a lease, else Errc::io.
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -11,12 +13,14 @@
 
 namespace wharf::platform {
 
+class Description;
+
 enum class Access { read, write, create };  // create: write, creating the file if it does not exist
 enum class LockKind { shared, exclusive };
 
 struct FileStatus {
   uint64_t size = 0;
-  uint64_t identity = 0;  // the same for every name of one file
+  uint64_t identity = 0;  // the same for every name of one file, while it is mounted
   uint64_t links = 0;     // 0 once it is deleted
 };
 
@@ -43,11 +47,11 @@ class Mapping {
   size_t size_ = 0;
 };
 
-// One open file description. It is closed on exec, and in the child of a fork.
+// An open file. It is closed on exec, and in the child of a fork.
 class File {
  public:
   // nullopt if the file, or with Access::create its directory, does not exist. The file gets the
-  // owner and mode of `like`, if that is given and as far as this user may.
+  // owner and mode of `like`, if that is given and as far as this user may. Its owner can always write it.
   static std::optional<File> open(const std::string& path, Access access, const File* like = nullptr);
   // An empty file in memory, with no name.
   static File anonymous(const std::string& label);
@@ -56,11 +60,14 @@ class File {
   File& operator=(File&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
     std::swap(path_, other.path_);
+    std::swap(description_, other.description_);
+    std::swap(failed_syncs_seen_, other.failed_syncs_seen_);
     return *this;
   }
   ~File();
 
-  // Another description of this file, even if it has been renamed. Errc::incompatible if it has no name left.
+  // This file, which must be open for writing, with a sync that answers for itself. It is not for locking.
+  // That works even if the name or the right to open it is gone. Errc::incompatible if it was deleted.
   File reopen_for_writing() const;
 
   const std::string& path() const { return path_; }
@@ -69,7 +76,9 @@ class File {
 
   // Returns the number of bytes read, which is short only at the end of the file.
   size_t read(uint64_t offset, MutableBytes into) const;
-  // If it throws, any part of the bytes may have been written.
+  // If it throws, any part of the bytes may have been written. It goes front to back, and a kill can stop it
+  // at any byte, unless it lies within one sector, or goes from the start of a sector and from memory that is
+  // aligned like a Buffer. Then no sector is left half written.
   void write(uint64_t offset, ByteSpan bytes) const;
   // Makes the file's bytes and size durable. It throws if any write-back of the file has failed since
   // this description's last sync. Those bytes then read as new, and may be old on disk until rewritten.
@@ -78,7 +87,7 @@ class File {
   void truncate(uint64_t size) const;
   // Reserves disk space for the range, and grows the file to cover it. Existing bytes are kept.
   void allocate(uint64_t offset, uint64_t size) const;
-  // Gives the range's disk space back, if the file system can. It then reads as zeros.
+  // Gives the range's disk space back, if the file system can. What it gave back reads as zeros.
   void discard(uint64_t offset, uint64_t size) const;
 
   // Hints, which promise nothing and never fail.
@@ -95,12 +104,17 @@ class File {
   bool locked_by_another(uint64_t offset, uint64_t size) const;
 
  private:
-  File(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  File(int descriptor, std::string path, std::shared_ptr<Description> description = nullptr)
+      : descriptor_(descriptor), path_(std::move(path)), description_(std::move(description)) {}
+
   int descriptor_ = -1;
   std::string path_;
+  std::shared_ptr<Description> description_;
+  mutable uint64_t failed_syncs_seen_ = 0;
 };
 
 // The absolute path with every symbolic link resolved. The last part need not exist.
+// Errc::invalid_argument if it holds a zero byte.
 std::string resolve_path(const std::string& path);
 // Gives a file another name in its directory, in one step, in place of any file that has that name.
 void rename_file(const std::string& from, const std::string& to);

@@ -16,10 +16,11 @@ inline constexpr Nanos microsecond = 1000;
 inline constexpr Nanos millisecond = 1000 * microsecond;
 inline constexpr Nanos second = 1000 * millisecond;
 
-// Monotonic. Readings from different processes are compared only for statistics.
+// Monotonic. Processes in different time namespaces disagree on it, so readings are compared
+// between processes only for statistics and hints.
 Nanos now();
-void sleep_for(Nanos duration);
-void spin_once();  // one turn of a busy wait
+void sleep_for(Nanos duration);  // a signal may cut it short
+void spin_once();                // one turn of a busy wait
 void yield();
 
 void prefer_huge_pages(void* memory, size_t size);  // a hint, for this process's own memory

@@ -36,17 +36,24 @@ bool replace_with_zeros(char* address) {
   return false;
 }
 
-void on_bus_error(int signal, siginfo_t* info, void* context) {
-  const bool is_fault = info->si_code > 0;
-  if (is_fault && replace_with_zeros(static_cast<char*>(info->si_addr))) return;
-  if (earlier_action.sa_handler == SIG_DFL || earlier_action.sa_handler == SIG_IGN) {
-    sigaction(signal, &earlier_action, nullptr);
+// Does what the kernel would have done with the earlier action. A fault cannot be ignored.
+void pass_on(int signal, siginfo_t* info, void* context, bool is_fault) {
+  const struct sigaction action = earlier_action;
+  if (action.sa_handler == SIG_IGN && !is_fault) return;
+  if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) {
+    sigaction(signal, &action, nullptr);
     if (!is_fault) raise(signal);  // a fault happens again by itself
-  } else if ((earlier_action.sa_flags & SA_SIGINFO) != 0) {
-    earlier_action.sa_sigaction(signal, info, context);
-  } else {
-    earlier_action.sa_handler(signal);
+    return;
   }
+  if ((action.sa_flags & SA_RESETHAND) != 0) earlier_action.sa_handler = SIG_DFL;
+  if ((action.sa_flags & SA_SIGINFO) != 0) return action.sa_sigaction(signal, info, context);
+  action.sa_handler(signal);
+}
+
+void on_bus_error(int signal, siginfo_t* info, void* context) {
+  const bool is_fault = info->si_code > 0 && info->si_code != BUS_MCEERR_AO;
+  if (!is_fault || !replace_with_zeros(static_cast<char*>(info->si_addr)))
+    pass_on(signal, info, context, is_fault);
 }
 
 void release(Range& range) {
@@ -56,10 +63,12 @@ void release(Range& range) {
 
 void install() {
   page_bytes = sysconf(_SC_PAGESIZE);
+  sigaction(SIGBUS, nullptr, &earlier_action);
   struct sigaction action {};
   action.sa_sigaction = on_bus_error;
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
-  sigaction(SIGBUS, &action, &earlier_action);
+  action.sa_mask = earlier_action.sa_mask;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART | (earlier_action.sa_flags & SA_NODEFER);
+  sigaction(SIGBUS, &action, nullptr);
   pthread_atfork(nullptr, nullptr, [] {  // a child does not inherit the mappings
     for (Range* range = ranges; range != nullptr; range = range->next) release(*range);
   });

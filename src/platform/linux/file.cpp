@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -15,16 +14,21 @@
 #include <cerrno>
 #include <filesystem>
 #include <mutex>
-#include <set>
 #include <system_error>
 #include <vector>
 
+#include "base/buffer.h"
+#include "base/checksum.h"
 #include "base/fail.h"
 #include "platform/linux/bus_guard.h"
+#include "platform/linux/description.h"
 #include "platform/linux/signals_blocked.h"
 
 namespace wharf::platform {
 namespace {
+
+// O_NONBLOCK keeps a named pipe, or another program's lease, from hanging the call.
+constexpr int open_flags = O_CLOEXEC | O_NOCTTY | O_NOFOLLOW | O_NONBLOCK;
 
 [[noreturn]] void fail_with(int error, const std::string& path, const char* action) {
   const std::string cause = concat("cannot ", action, ": ", std::generic_category().message(error));
@@ -32,46 +36,6 @@ namespace {
   if (error == EFBIG) fail(Errc::no_space, path, cause, "; raise the file-size limit (ulimit -f)");
   if (error == EMFILE) fail(Errc::io, path, cause, "; raise the limit on open files (ulimit -n)");
   fail(Errc::io, path, cause);
-}
-
-template <class Call>
-auto uninterrupted(Call call) {
-  for (;;) {
-    const auto result = call();
-    if (result >= 0 || errno != EINTR) return result;
-  }
-}
-
-// Our descriptors. A forked child closes them, or it would keep its parent's locks alive.
-struct Descriptors {
-  std::mutex mutex;
-  std::set<int> open;
-};
-
-Descriptors& descriptors() {
-  static Descriptors* const all = [] {
-    pthread_atfork([] { descriptors().mutex.lock(); }, [] { descriptors().mutex.unlock(); },
-                   [] {
-                     for (const int descriptor : descriptors().open) close(descriptor);
-                     descriptors().open.clear();
-                     descriptors().mutex.unlock();
-                   });
-    return new Descriptors;  // never destroyed: handles may outlive static destructors
-  }();
-  return *all;
-}
-[[maybe_unused]] const Descriptors& set_up_before_any_fork = descriptors();
-
-template <class Call>
-int open_descriptor(Call call) {
-  const std::lock_guard lock(descriptors().mutex);
-  int descriptor = uninterrupted(call);
-  if (descriptor >= 0 && descriptor <= STDERR_FILENO) {  // a stray printf must not land in the database
-    const int low = std::exchange(descriptor, fcntl(descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
-    close(low);
-  }
-  if (descriptor >= 0) descriptors().open.insert(descriptor);
-  return descriptor;
 }
 
 // The kernel answers a write past the file-size limit with SIGXFSZ, which would kill the application.
@@ -89,7 +53,7 @@ struct stat stat_of(int descriptor, const std::string& path) {
 // Only root may give a file away, and only a member may set its group. Where the group cannot be
 // copied, it gets no more rights than everyone has.
 void follow_ownership(int descriptor, const struct stat& own, const struct stat& model) {
-  mode_t mode = model.st_mode & 0666;
+  mode_t mode = (model.st_mode & 0666) | 0600;
   if (own.st_uid == model.st_uid && own.st_gid == model.st_gid && (own.st_mode & 0777) == mode) return;
   if (own.st_nlink != 1) return;  // under another name it may be somebody else's file
   if (fchown(descriptor, model.st_uid, model.st_gid) != 0 &&
@@ -121,25 +85,25 @@ Mapping::~Mapping() {
 }
 
 std::optional<File> File::open(const std::string& path, Access access, const File* like) {
-  // O_NONBLOCK changes nothing for a regular file, and keeps a named pipe from hanging the call.
-  int flags = O_CLOEXEC | O_NOCTTY | O_NOFOLLOW | O_NONBLOCK | (access == Access::read ? O_RDONLY : O_RDWR);
-  const mode_t mode = like != nullptr ? 0600 : 0666;
-  const auto attempt = [&] { return open_descriptor([&] { return ::open(path.c_str(), flags, mode); }); };
-  int descriptor = attempt();
-  if (descriptor < 0 && errno == ENOENT && access == Access::create) {
-    flags |= O_CREAT;
-    descriptor = attempt();
-  }
-  if (descriptor < 0) {
+  const auto description = std::make_shared<Description>();
+  const auto attempt = [&](int flags) {
+    flags |= open_flags | (access == Access::read ? O_RDONLY : O_RDWR);
+    return description->open([&] { return ::open(path.c_str(), flags, like != nullptr ? 0600 : 0666); });
+  };
+  if (!attempt(0) && !(errno == ENOENT && access == Access::create && attempt(O_CREAT))) {
     const int error = errno;
     if (error == ENOENT) return std::nullopt;
+    if (error == EWOULDBLOCK) {
+      fail(Errc::busy, path, "another program has a lease on it, and was asked to give that up; try again");
+    }
     if (access != Access::read && (error == EACCES || error == EPERM || error == EROFS)) {
       fail(Errc::read_only, path, "cannot open for writing: ", std::generic_category().message(error),
            "; get write access, or open the database read-only");
     }
     fail_with(error, path, "open");
   }
-  File file(descriptor, path);
+  const int descriptor = description->descriptor();
+  File file(descriptor, path, description);
   const struct stat status = stat_of(descriptor, path);
   if (!S_ISREG(status.st_mode)) fail(Errc::incompatible, path, "is not a regular file");
   if (like != nullptr) follow_ownership(descriptor, status, stat_of(like->descriptor_, like->path_));
@@ -148,38 +112,41 @@ std::optional<File> File::open(const std::string& path, Access access, const Fil
 }
 
 File File::reopen_for_writing() const {
-  for (const std::string& name : {path_, concat("/proc/self/fd/", descriptor_)}) {
-    const int descriptor =
-        open_descriptor([&] { return ::open(name.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK); });
-    if (descriptor < 0 && errno != ENOENT) fail_with(errno, path_, "open again");
-    if (descriptor < 0) continue;
-    File file(descriptor, path_);
-    if (file.status().identity == status().identity && status().links != 0) return file;
+  const FileStatus own = status();
+  if (own.links == 0)
+    fail(Errc::incompatible, path_, "was deleted or replaced while open; close every handle");
+  const auto fresh = std::make_shared<Description>();
+  if (fresh->open([&] { return ::open(path_.c_str(), open_flags | O_RDWR); })) {
+    File file(fresh->descriptor(), path_, fresh);
+    if (file.status().identity == own.identity) return file;
   }
-  fail(Errc::incompatible, path_, "was deleted or replaced while open; close every handle");
+  File sharer(descriptor_, path_, description_);
+  sharer.failed_syncs_seen_ = description_->failures();
+  return sharer;
 }
 
 File File::anonymous(const std::string& label) {
-  const int descriptor = open_descriptor([] { return memfd_create("wharf", MFD_CLOEXEC); });
-  if (descriptor < 0) fail_with(errno, label, "create a file in memory");
-  return {descriptor, label};
+  const auto description = std::make_shared<Description>();
+  if (!description->open([] { return memfd_create("wharf", MFD_CLOEXEC); })) {
+    fail_with(errno, label, "create a file in memory");
+  }
+  return {description->descriptor(), label, description};
 }
 
-File::~File() {
-  if (descriptor_ < 0) return;
-  const std::lock_guard lock(descriptors().mutex);
-  if (descriptors().open.erase(descriptor_) != 0) close(descriptor_);
-}
+File::~File() = default;
 
 FileStatus File::status() const {
   const struct stat status = stat_of(descriptor_, path_);
-  return {static_cast<uint64_t>(status.st_size), status.st_ino, status.st_nlink};
+  return {static_cast<uint64_t>(status.st_size), checksum(bytes_of(status.st_ino), status.st_dev),
+          status.st_nlink};
 }
 
 bool File::on_network_file_system() const {
-  constexpr std::array<uint32_t, 10> network_types = {
-      NFS_SUPER_MAGIC,  SMB_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC,  CEPH_SUPER_MAGIC,
-      CODA_SUPER_MAGIC, AFS_FS_MAGIC,    V9FS_MAGIC,       OCFS2_SUPER_MAGIC, FUSE_SUPER_MAGIC};
+  constexpr uint32_t lustre = 0x0BD00BD0, gpfs = 0x47504653, gfs2 = 0x01161970, beegfs = 0x19830326;
+  constexpr auto network_types =
+      std::to_array<uint32_t>({NFS_SUPER_MAGIC, SMB_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC,
+                               CEPH_SUPER_MAGIC, CODA_SUPER_MAGIC, AFS_FS_MAGIC, AFS_SUPER_MAGIC, V9FS_MAGIC,
+                               OCFS2_SUPER_MAGIC, FUSE_SUPER_MAGIC, lustre, gpfs, gfs2, beegfs});
   struct statfs status {};
   if (fstatfs(descriptor_, &status) != 0) fail_with(errno, path_, "inspect its file system");
   return std::ranges::count(network_types, static_cast<uint32_t>(status.f_type)) != 0;
@@ -197,8 +164,14 @@ size_t File::read(uint64_t offset, MutableBytes into) const {
   return done;
 }
 
+// The kernel keeps what it has copied when it meets a page of our memory that is not mapped in, and looks for
+// a kill before it goes on. So a small write comes from within one page.
 void File::write(uint64_t offset, ByteSpan bytes) const {
   check_size_limit(path_, offset + bytes.size());
+  alignas(disk_sector_bytes) std::array<char, disk_sector_bytes> in_one_page;
+  if (bytes.size() <= disk_sector_bytes) {
+    bytes = {in_one_page.begin(), std::copy(bytes.begin(), bytes.end(), in_one_page.begin())};
+  }
   for (size_t done = 0; done < bytes.size();) {
     const ssize_t count = uninterrupted([&] {
       return pwrite(descriptor_, bytes.data() + done, bytes.size() - done, as_offset(offset + done));
@@ -209,11 +182,7 @@ void File::write(uint64_t offset, ByteSpan bytes) const {
 }
 
 void File::sync() const {
-  if (uninterrupted([&] { return fdatasync(descriptor_); }) == 0) return;
-  const int error = errno;
-  // File systems that can only be read have no sync, and need none.
-  if (error == EINVAL && (fcntl(descriptor_, F_GETFL) & O_ACCMODE) == O_RDONLY) return;
-  fail_with(error, path_, "sync");
+  if (const int error = description_->sync(failed_syncs_seen_)) fail_with(error, path_, "sync");
 }
 
 void File::truncate(uint64_t size) const {
@@ -242,7 +211,8 @@ void File::allocate(uint64_t offset, uint64_t size) const {
 }
 
 void File::discard(uint64_t offset, uint64_t size) const {
-  fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, as_offset(offset), as_offset(size));
+  constexpr int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+  uninterrupted([&] { return fallocate(descriptor_, mode, as_offset(offset), as_offset(size)); });
 }
 
 void File::start_write_back(uint64_t offset, uint64_t size) const {
@@ -259,8 +229,12 @@ void File::start_read(uint64_t offset, uint64_t size) const {
 
 Mapping File::map(size_t size, Access access) const {
   const int protection = access == Access::read ? PROT_READ : PROT_READ | PROT_WRITE;
-  std::unique_lock no_fork_meanwhile(descriptors().mutex);
+  std::unique_lock no_fork_meanwhile(fork_mutex());
   void* data = mmap(nullptr, size, protection, MAP_SHARED | MAP_NORESERVE, descriptor_, 0);
+  if (data == MAP_FAILED && (errno == ENOMEM || errno == EAGAIN)) {
+    fail(Errc::io, path_, "cannot map ", size >> 20, " MiB; raise the limit on address space (ulimit -v), ",
+         "or after mlockall that on locked memory (ulimit -l)");
+  }
   if (data == MAP_FAILED) fail_with(errno, path_, "map");
   madvise(data, size, MADV_DONTFORK);
   no_fork_meanwhile.unlock();
@@ -295,6 +269,10 @@ bool File::locked_by_another(uint64_t offset, uint64_t size) const {
 std::string resolve_path(const std::string& path) {
   namespace fs = std::filesystem;
   constexpr int links_max = 40;
+  if (path.find('\0') != std::string::npos) {
+    fail(Errc::invalid_argument, path.c_str(),
+         "the path goes on with a zero byte, which no file name can hold");
+  }
   std::error_code error;
   fs::path resolved = fs::absolute(path, error);
   for (int links = 0; !error; ++links) {

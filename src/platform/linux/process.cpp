@@ -36,7 +36,7 @@ Nanos now() {
 
 void sleep_for(Nanos duration) {
   const timespec time = to_timespec(duration);
-  nanosleep(&time, nullptr);  // a signal cuts it short, and every caller rechecks
+  nanosleep(&time, nullptr);
 }
 
 void spin_once() {

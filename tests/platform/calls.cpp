@@ -1,0 +1,30 @@
+#include "platform/calls.h"
+
+#include <sys/statfs.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <utility>
+
+using wharf::test::calls;
+
+extern "C" {
+
+ssize_t pwrite(int descriptor, const void* from, size_t size, off_t offset) {
+  if (calls.on_write) calls.on_write(from, size, offset);
+  return syscall(SYS_pwrite64, descriptor, from, size, offset);
+}
+
+int fdatasync(int descriptor) {
+  if (calls.next_sync_error == 0) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  errno = std::exchange(calls.next_sync_error, 0);
+  return -1;
+}
+
+int fstatfs(int descriptor, struct statfs* status) noexcept {
+  const auto result = static_cast<int>(syscall(SYS_fstatfs, descriptor, status));
+  if (calls.file_system_type != 0) status->f_type = calls.file_system_type;
+  return result;
+}
+}

@@ -1,0 +1,20 @@
+// This program defines some of libc's functions itself, so that a test can watch a call or change its answer.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+
+namespace wharf::test {
+
+// Set them in a child, so that they end with it.
+struct Calls {
+  std::function<void(const void* from, size_t size, off_t offset)> on_write;
+  int next_sync_error = 0;
+  uint32_t file_system_type = 0;  // 0 for the real one
+};
+
+inline Calls calls;
+
+}  // namespace wharf::test
