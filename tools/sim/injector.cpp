@@ -40,7 +40,7 @@ void Injector::at_step(Step step) {
 
 void Injector::at_named_step(const char* name) {
   end_due_pauses();
-  if (last_io_error_ != 0 && plan_.seed % 2 == 0 && random_.one_in(16)) evict();
+  if (has_had_io_error() && plan_.seed % 2 == 0 && random_.one_in(16)) evict();
   const std::string_view text = name;
   if (!plan_.script.empty()) follow_script(text);
   auto& [visits, favourite] = named_steps_[text];

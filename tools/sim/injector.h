@@ -30,6 +30,7 @@ class Injector {
   bool take_call_failure(bool is_sync);
   bool disk_full() const;
   void note_io_error();
+  bool has_had_io_error() const { return last_io_error_ != 0; }
 
   // What has happened since a given time, or is still going on.
   bool disk_full_since(Nanos time) const { return disk_full_until_ >= time; }

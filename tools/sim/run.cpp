@@ -54,6 +54,7 @@ class Director {
 
   void start(const std::function<void()>& main) {
     Process& process = world_.scheduler.add_process();
+    if (world_.random.one_in(4)) process.clock_offset = static_cast<Nanos>(world_.random.below(100 * second));
     world_.scheduler.add_thread(process, [this, &process, main] {
       try {
         main();
@@ -136,8 +137,12 @@ class Director {
       }
       const auto act = [&] { Client(world_, keys_, *handle).run(); };
       std::list<platform::Thread> threads;
-      for (uint64_t more = world_.random.below(plan_.threads_max); more > 0; --more)
-        threads.emplace_back(act);
+      try {
+        for (uint64_t more = world_.random.below(plan_.threads_max); more > 0; --more)
+          threads.emplace_back(act);
+      } catch (const Error&) {
+        world_.trace("cannot start another client");
+      }
       act();
       threads.clear();
       close(handle);

@@ -14,6 +14,7 @@
 namespace wharf::sim {
 
 inline const std::string database_path = "/db";
+inline const std::string standby_path = "/standby";
 
 using Counters = std::map<std::string, uint64_t, std::less<>>;
 
@@ -72,6 +73,7 @@ class World {
 
   uint64_t steps = 0;
   int64_t actions_left = 0;  // in this round
+  Position checked_horizon = 0;
   std::string violation;
 
  private:

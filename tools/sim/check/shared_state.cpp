@@ -45,6 +45,10 @@ uint64_t backlog_bytes(const StoredFile& shared_file) {
   return bytes_between(state, peek(state.horizon), peek(state.head));
 }
 
+Position horizon_of(const StoredFile& shared_file) {
+  return peek(state_of(shared_file).horizon);
+}
+
 uint64_t bytes_reset_at_once(const StoredFile& shared_file, const StoredFile& log_file) {
   const SharedState& state = state_of(shared_file);
   const Position old_horizon = peek(state.planned_target);

@@ -111,17 +111,22 @@ void FileSystem::rename(const std::string& from, const std::string& to) {
   Inode* moved = find(from);
   INVARIANT(moved != nullptr);
   renames_.push_back({moved, from, find(to)});
-  unlink(to);
+  drop_name(to);
   moved->file.rename(to);
 }
 
 void FileSystem::unlink(const std::string& path) {
+  renames_.push_back({nullptr, path, find(path)});
+  drop_name(path);
+}
+
+void FileSystem::drop_name(const std::string& path) {
   if (Inode* inode = find(path)) inode->linked = false;
 }
 
 void FileSystem::undo(const Rename& rename) {
-  unlink(rename.from);
-  rename.moved->file.rename(rename.from);
+  drop_name(rename.from);
+  if (rename.moved != nullptr) rename.moved->file.rename(rename.from);
   if (rename.replaced != nullptr) rename.replaced->linked = true;
 }
 
@@ -139,7 +144,9 @@ void FileSystem::remove(const std::string& path) {
 void FileSystem::cut_power(Random& random) {
   INVARIANT(!in_use());
   for (; !renames_.empty() && random.one_in(2); renames_.pop_back()) undo(renames_.back());
-  for (const Rename& kept : std::exchange(renames_, {})) kept.moved->name_durable = true;
+  for (const Rename& kept : std::exchange(renames_, {})) {
+    if (kept.moved != nullptr) kept.moved->name_durable = true;
+  }
   inodes_.remove_if(
       [&](const Inode& inode) { return !inode.linked || (!inode.name_durable && random.one_in(2)); });
   for (Inode& inode : inodes_) {

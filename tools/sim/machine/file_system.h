@@ -24,6 +24,13 @@ struct Inode {
 };
 
 struct Description {
+  // Whether there is one that it has not been told of.
+  bool take_write_back_error() {
+    if (errors_reported == inode->write_back_errors) return false;
+    errors_reported = inode->errors_reported = inode->write_back_errors;
+    return true;
+  }
+
   Inode* inode = nullptr;
   Process* owner = nullptr;
   bool writable = false;
@@ -73,7 +80,7 @@ class FileSystem {
     platform::LockKind kind;
   };
 
-  // One that a power cut may undo, along with all later ones.
+  // One that a power cut may undo, along with all later ones. In an unlink, nothing is moved.
   struct Rename {
     Inode* moved;
     std::string from;
@@ -81,6 +88,7 @@ class FileSystem {
   };
 
   bool is_open(const Inode& inode) const;
+  void drop_name(const std::string& path);
   void undo(const Rename& rename);
   Inode& create(const std::string& name, bool mapped_for_writing);
   int describe(Inode& inode, Process& owner, bool writable);

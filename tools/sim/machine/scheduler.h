@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "machine/fiber.h"
@@ -23,6 +24,8 @@ struct Process {
   Nanos paused_until = 0;
   Nanos interrupted_at = 0;  // the last time that Options::interrupted said so
   int threads_started = 0;
+  Nanos clock_offset = 0;            // as in a time namespace
+  std::set<const char*> lost_pages;  // of its read-only mappings
 
   // Set by the workload, to tell whether a pause may hold others up.
   int exclusive_transactions = 0;
@@ -33,6 +36,7 @@ struct Process {
   // Set by its system calls.
   bool may_read_alone = false;   // it asked to, and then one failed for lack of space while it opened
   Nanos met_lone_reader_at = 0;  // when it last ran into the lock of such a process
+  Nanos sync_lacked_space_at = 0;
 };
 
 struct Thread {

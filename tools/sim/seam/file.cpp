@@ -55,6 +55,11 @@ void need_space(World& world, const StoredFile& file, uint64_t offset, uint64_t 
     fail_call(world, Errc::no_space, file.name(), call);
 }
 
+// How much of a range a call that fails has already dealt with.
+uint64_t part_done(World& world, uint64_t size) {
+  return world.random.one_in(2) ? 0 : world.random.below(size) / sim::block_bytes * sim::block_bytes;
+}
+
 void note_refused_lock(World& world, int descriptor, uint64_t offset, uint64_t size) {
   if (frozen_byte - offset < size &&
       std::ranges::any_of(world.files.sharers(descriptor, frozen_byte), &sim::Process::may_read_alone)) {
@@ -65,6 +70,17 @@ void note_refused_lock(World& world, int descriptor, uint64_t offset, uint64_t s
 void take_disk_time(World& world) {
   world.scheduler.sleep(static_cast<Nanos>(world.random.between(1, world.plan.sync_time / 2)));
   world.step(Step::call);
+}
+
+// Whether File::write promises that. Addresses differ from run to run, so aligned memory is taken for granted
+// where the engine needs it, and is required there: for the pages of a main file that is in use.
+bool keeps_sectors_whole(World& world, const StoredFile& file, uint64_t offset, ByteSpan bytes) {
+  if (offset % sim::sector_bytes + bytes.size() <= sim::sector_bytes) return true;
+  if (file.name() != sim::database_path && file.name() != sim::standby_path) return false;
+  if (load<PageHeader>(bytes.data()).stamp == 0) return false;  // it is being created
+  if (reinterpret_cast<uintptr_t>(bytes.data()) % sim::sector_bytes != 0)
+    world.violate("wrote pages from memory that is not aligned, so a kill could tear a sector");
+  return true;
 }
 
 // The stamp of the page that the sector at `at` belongs to, in a write of whole pages to the main file.
@@ -120,7 +136,9 @@ File::~File() {
 }
 
 FileStatus File::status() const {
-  const sim::Inode& inode = *enter().files.description(descriptor_).inode;
+  World& world = enter();
+  maybe_fail(world, path_, "stat");
+  const sim::Inode& inode = *world.files.description(descriptor_).inode;
   return {.size = inode.file.size(), .identity = inode.identity, .links = inode.linked ? 1U : 0U};
 }
 
@@ -144,18 +162,19 @@ size_t File::read(uint64_t offset, MutableBytes into) const {
   return done;
 }
 
-// It goes sector by sector, and may be interrupted or fail between any two.
+// It goes front to back, and may be interrupted or fail part-way.
 void File::write(uint64_t offset, ByteSpan bytes) const {
   World& world = enter("write ", bytes.size(), " bytes to ", path_, " at ", offset);
   StoredFile& file = writable(descriptor_);
   const uint64_t end = offset + bytes.size();
-  const uint64_t split =
-      world.random.one_in(world.plan.split_one_in) ? world.random.between(offset, end) : end;
+  uint64_t split = world.random.one_in(world.plan.split_one_in) ? world.random.between(offset, end) : end;
+  if (keeps_sectors_whole(world, file, offset, bytes)) split -= split % sim::sector_bytes;
   const uint64_t failure =
       world.injector.take_call_failure(false) ? world.random.between(offset, end) : UINT64_MAX;
   for (uint64_t at = offset; at < end;) {
-    const uint64_t next = std::min(end, round_up(at + 1, sim::sector_bytes));
-    if (at > offset && at <= split && split < next) world.step(Step::call);
+    const uint64_t next =
+        std::min(at < split ? split : end, std::min(end, round_up(at + 1, sim::sector_bytes)));
+    if (at > offset && at == split) world.step(Step::call);
     if (failure <= next) fail_call(world, Errc::io, path_, "write");
     need_space(world, file, at, next - at, "write");
     file.write(at, bytes.subspan(at - offset, next - at), checked_stamp(world, file, offset, bytes, at));
@@ -173,13 +192,15 @@ void File::sync() const {
     inode.file.fail_write_back(world.random);
     ++inode.write_back_errors;
     world.injector.note_io_error();
-  } else {
-    inode.file.sync();
+  } else if (description.errors_reported == inode.write_back_errors || world.random.one_in(2)) {
+    inode.file.sync();  // with an earlier failure to report, Linux may stop short of flushing the disk
   }
   take_disk_time(world);
-  if (description.errors_reported == inode.write_back_errors) return;
-  description.errors_reported = inode.errors_reported = inode.write_back_errors;
-  fail_call(world, Errc::io, path_, "sync");
+  if (!description.take_write_back_error()) return;
+  if (!world.random.one_in(4)) fail_call(world, Errc::io, path_, "sync");
+  world.injector.note_io_error();  // as on a thinly provisioned disk, which finds out only now
+  world.scheduler.process().sync_lacked_space_at = world.now();
+  fail_call(world, Errc::no_space, path_, "sync");
 }
 
 void File::truncate(uint64_t size) const {
@@ -189,14 +210,17 @@ void File::truncate(uint64_t size) const {
 
 void File::allocate(uint64_t offset, uint64_t size) const {
   World& world = enter("allocate ", size, " bytes of ", path_, " at ", offset);
-  maybe_fail(world, path_, "allocate");
-  need_space(world, stored(descriptor_), offset, size, "allocate");
-  writable(descriptor_).allocate(offset, size);
+  StoredFile& file = writable(descriptor_);
+  const bool fails = world.injector.take_call_failure(false);
+  const bool full = world.injector.disk_full() && !file.has_space(offset, size);
+  if (const uint64_t done = fails || full ? part_done(world, size) : size) file.allocate(offset, done);
+  if (fails || full) fail_call(world, fails ? Errc::io : Errc::no_space, path_, "allocate");
 }
 
 void File::discard(uint64_t offset, uint64_t size) const {
-  enter("discard ", size, " bytes of ", path_, " at ", offset);
-  writable(descriptor_).discard(offset, size);
+  World& world = enter("discard ", size, " bytes of ", path_, " at ", offset);
+  const uint64_t done = world.injector.take_call_failure(false) ? part_done(world, size) : size;
+  writable(descriptor_).discard(offset, done);
 }
 
 void File::start_write_back(uint64_t /*offset*/, uint64_t /*size*/) const {
@@ -204,19 +228,22 @@ void File::start_write_back(uint64_t /*offset*/, uint64_t /*size*/) const {
 }
 
 void File::await_write_back(uint64_t /*offset*/, uint64_t /*size*/) const {
-  take_disk_time(enter());
+  World& world = enter();
+  take_disk_time(world);
+  world.files.description(descriptor_).take_write_back_error();
 }
 
 void File::start_read(uint64_t /*offset*/, uint64_t /*size*/) const {}
 
 Mapping File::map(size_t size, Access access) const {
-  enter();
+  maybe_fail(enter(), path_, "map");
   return {(access == Access::read ? stored(descriptor_) : writable(descriptor_)).data(), size};
 }
 
 bool File::try_lock(uint64_t offset, uint64_t size, LockKind kind) const {
   World& world = enter();
   if (kind == LockKind::exclusive) writable(descriptor_);
+  maybe_fail(world, path_, "lock");
   const bool taken = world.files.try_lock(descriptor_, offset, size, kind);
   if (!taken) note_refused_lock(world, descriptor_, offset, size);
   world.trace("    ", taken ? "lock " : "cannot lock ", path_, " at ", offset,
@@ -225,11 +252,15 @@ bool File::try_lock(uint64_t offset, uint64_t size, LockKind kind) const {
 }
 
 void File::unlock(uint64_t offset, uint64_t size) const {
-  enter("unlock ", path_, " at ", offset).files.unlock(descriptor_, offset, size);
+  World& world = enter("unlock ", path_, " at ", offset);
+  maybe_fail(world, path_, "unlock");
+  world.files.unlock(descriptor_, offset, size);
 }
 
 bool File::locked_by_another(uint64_t offset, uint64_t size) const {
-  return enter().files.blocked(descriptor_, offset, size, LockKind::exclusive);
+  World& world = enter();
+  maybe_fail(world, path_, "lock test");
+  return world.files.blocked(descriptor_, offset, size, LockKind::exclusive);
 }
 
 std::string resolve_path(const std::string& path) {
@@ -243,7 +274,9 @@ void rename_file(const std::string& from, const std::string& to) {
 }
 
 void remove_file(const std::string& path) noexcept {
-  enter("remove ", path).files.unlink(path);
+  World& world = enter("remove ", path);
+  if (world.injector.take_call_failure(false)) return world.injector.note_io_error();
+  world.files.unlink(path);
 }
 
 void sync_directory_of(const std::string& path) {

@@ -44,10 +44,29 @@ void check_log_cap(World& world) {
 // to a quarter of the cap, or four segments.
 void check_reset_size(World& world) {
   const Options& options = world.plan.options;
-  const uint64_t bytes = sim::bytes_reset_at_once(world.files.find(sim::database_path + "-shm")->file,
-                                                  world.files.find(sim::database_path + "-log")->file);
+  const sim::StoredFile& shared_file = world.files.find(sim::database_path + "-shm")->file;
+  const Position horizon = sim::horizon_of(shared_file);
+  if (std::exchange(world.checked_horizon, horizon) == horizon) return;  // the standby's log was reset
+  const uint64_t bytes =
+      sim::bytes_reset_at_once(shared_file, world.files.find(sim::database_path + "-log")->file);
   if (bytes > std::max<uint64_t>(options.log_bytes_max / 4, 4 * uint64_t{options.geometry.segment_bytes})) {
     world.violate("one checkpoint copied ", bytes, " bytes of a log whose cap is ", options.log_bytes_max);
+  }
+}
+
+// A page of a read-only mapping that is missing, or that once could not be read, is zeros from then on.
+void zero_lost_pages(World& world, char* to, const char* from, size_t size) {
+  const sim::StoredFile* file = world.files.mapped_at(from);
+  if (file == nullptr || file->mapped_for_writing()) return;
+  std::set<const char*>& lost = world.scheduler.process().lost_pages;
+  const auto begin = static_cast<uint64_t>(from - file->data());
+  for (uint64_t at = begin; at < begin + size;) {
+    const uint64_t page = at / sim::block_bytes * sim::block_bytes;
+    const uint64_t next = std::min(begin + size, page + sim::block_bytes);
+    if (page >= file->size() || (world.injector.has_had_io_error() && world.random.one_in(100)))
+      lost.insert(file->data() + page);
+    if (lost.contains(file->data() + page)) std::memset(to + (at - begin), 0, next - at);
+    at = next;
   }
 }
 
@@ -56,6 +75,7 @@ void copy_part(World& world, char* to, const char* from, size_t size) {
   check_mapped(world, to, size);
   check_mapped(world, from, size);
   if (size > 0) std::memcpy(to, from, size);
+  zero_lost_pages(world, to, from, size);
 }
 
 }  // namespace
@@ -111,13 +131,14 @@ void copy_shared(void* to, const void* from, size_t size) {
 Nanos now() {
   World& world = World::current();
   world.scheduler.spend(25);
-  return world.now();
+  return world.now() + world.scheduler.process().clock_offset;
 }
 
 void sleep_for(Nanos duration) {
   World& world = World::current();
   world.step(Step::load);
-  world.scheduler.sleep(std::max(duration, microsecond));
+  const bool signalled = world.random.one_in(50);
+  world.scheduler.sleep(signalled ? microsecond : std::max(duration, microsecond));
 }
 
 void spin_once() {
@@ -165,7 +186,12 @@ struct Thread::State {
 };
 
 Thread::Thread(std::function<void()> body) {
-  sim::Scheduler& scheduler = World::current().scheduler;
+  World& world = World::current();
+  if (world.injector.take_call_failure(false)) {
+    world.injector.note_io_error();
+    fail(Errc::io, "wharf", "simulated failure to start a thread");
+  }
+  sim::Scheduler& scheduler = world.scheduler;
   state_ = std::make_unique<State>(State{scheduler.add_thread(scheduler.process(), std::move(body))});
 }
 

@@ -36,7 +36,8 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
     case Errc::invalid_argument:  // the table has rows again
       return attempt.starting_bulk_load && world.history.overlapped(*attempt.record);
     case Errc::no_space:
-      return injector.disk_full_since(attempt.start);
+      return injector.disk_full_since(attempt.start) ||
+             world.scheduler.process().sync_lacked_space_at >= attempt.start;
     case Errc::io:
       return injector.io_error_since(attempt.start);
     case Errc::snapshot_expired:

@@ -10,7 +10,6 @@ namespace wharf::sim {
 namespace {
 
 const std::string backup_path = "/backup";
-const std::string standby_path = "/standby";
 constexpr std::string_view visits_table = "visits";
 constexpr size_t chain_length_max = 5;
 
