@@ -34,13 +34,20 @@ Another model, which had written none of them, compared these with the tests tha
 | A carry record never opens a generation early | Yes. That choice broke the cap by itself. Carry records still open generations when they fill one |
 | The benchmark's test of a named step | Stricter: three steps in place of one, and a step that never comes fails the run |
 
-That model then changed the simulator three times, after a failure. Nobody else has checked these.
+That model then changed the simulator three times after a failure, and a bound had been widened from four segments to five.
+A third model, which wrote none of the engine or the simulator, checked all four with faults that it put into the engine and
+then took out.
 
-| change | why the old rule was wrong | what still fails |
-|---|---|---|
-| A sync forgets failed write-backs past the file's size | Sectors that had been durably cut off came back when the file grew again: 1 seed of 15.7 million | Any use of an unsynced truncation |
-| A process that read alone excuses an opener's wait even once it is opening again | The excuse was granted, but forgotten as that process reopened: 3 seeds in about 55 core-hours | A wait that began after it closed, or any wait that is not an opener's |
-| It does so even if it is then killed | It had kept openers out for all but a millisecond of their timeout: 2 seeds of 104 million | A wait that began after its death |
+| change | was the old rule wrong? | was the new one strict enough? | now |
+|---|---|---|---|
+| A sync forgets failed write-backs past the file's size | Yes. A synced size is durable, and a file that grows again reads as zeros | Yes. A restore that does not sync its truncation of the log fails 34 of 3,000 seeds | Unchanged |
+| A process that read alone excuses an opener's wait even once it is opening again; and even if it is then killed | Yes, both times. Such a reader keeps openers out, as promised. In the two seeds of the second change it died 1 ms before their timeout | **No.** Any overlap with a reader that had asked, on a disk that was full for anyone, excused the whole wait. An opener that never tried again after meeting one failed 1 of 1,000 seeds | The opener must itself have run into that reader's lock, in the last tenth of its wait. That fault fails 73 of 1,000, and the two seeds pass |
+| One checkpoint may copy five segments, not four | Its measure was: it counted the unused end of the generation before the four | **No.** A plan that took five generations failed 43 of 500 seeds | Four segments, without that end. That fault fails 500 of 500 |
+
+The narrower bound raised one false alarm. It had always looked at the database's log whenever *any* log was reset, the
+standby's too, and by then the segment that showed the unused end had been reused. It now looks once at each horizon.
+
+[system-calls.md](system-calls.md) lists the ways in which the simulated machine was kinder than Linux.
 
 ## Each promise and its check
 
@@ -62,7 +69,7 @@ That model then changed the simulator three times, after a failure. Nobody else 
 | A long reader keeps its snapshot, holds up nothing, and expires at the cap | sim; `long-readers-keep-their-snapshot`; `LongReader.*` |
 | At the cap, commits wait for only a part of the backlog | sim, which bounds the log that one checkpoint copies; `nobody-waits-for-the-paused` on two cores |
 | Handles that give up early still replace a dead holder | sim (every run must end); `Takeovers.BriefHandles*` |
-| A main file and a log from different times are refused | `PagerTest.*IsRefused`, `Files.*` |
+| A main file and a log from different times are refused | `PagerTest.*IsRefused`, `Files.*`, `LiveCopies.*` |
 | The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file |
 | Deferred commits are seen by their handle, and durable after `wait`, or by themselves | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
 | Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
@@ -70,6 +77,8 @@ That model then changed the simulator three times, after a failure. Nobody else 
 | Backup, restore, compaction and waiting beside writers and faults | sim; `Backup.*`, `Restore.*`, `Compact*`, `Watch.*`; all but waiting also by `reads-see-a-prefix` |
 | Damage is reported, not served; salvage | `Damages.*`, `Damaged.*`, `Salvage.*`; the fuzzers |
 | Forks, namespaces, signals, users, mounts and renames | `Processes.*`, `Signals.*`, `Users.*`, `Mounts.*`, `Files.*` |
+| What the manual pages allow each system call to do | `FileCalls.*`, `SignalCalls.*`; sim |
+| Files of format 1 stay readable | `Format1.*` |
 | The stated limits | `Limits.*`, `Errors.*` |
 | The same from C, Python and the drop-in | `tests/bindings/`, `tests/packaging/` |
 
@@ -82,7 +91,6 @@ That model then changed the simulator three times, after a failure. Nobody else 
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
 - **The cap with many checkpointers paused at once.** Each pins up to 16 pages in the log's reserve, which nothing else bounds. The default
   reserve is 32 MiB; the simulator's smallest is 32 KiB, with up to six processes.
-- **A copy of the main file taken during the last checkpoint**, and put back beside the log. It is accepted.
 - **A reader with no write access after a failed write-back.** The promises page excepts it.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
 - **Any processor but x86-64**, and so weak memory ordering.
