@@ -39,10 +39,9 @@ class FileCalls : public testing::Test {
 };
 
 // The kernel would take the name of each side file for that of the main file.
-TEST_F(FileCalls, APathWithAZeroByteIsRefusedAndHarmsNoFile) {
-  put_rows(open(), "t", expected_["t"]);
+TEST_F(FileCalls, APathWithAZeroByteIsRefusedAndMakesNoFile) {
   EXPECT_THAT([&] { Database::open(path_ + '\0'); }, FailsWith(Errc::invalid_argument, "zero byte"));
-  EXPECT_TRUE(contents_of(path_) == expected_);
+  EXPECT_TRUE(fs::is_empty(dir_.path()));
 }
 
 // A kill can stop a write wherever its source crosses into another page of memory.
