@@ -61,18 +61,28 @@ bool Segments::assign(Generation generation, Room room) const {
     const Generation free_below = region_->reusable_below.load();
     if (room == Room::for_commits && count_in_use() >= count_for_commits()) return false;
     if (entry.key() >= free_below) return entry.key() >= generation;  // the table has come full circle
+    const uint32_t count = pool_.count();
     const std::vector<uint32_t> free = pool_.free_blocks(free_below);
-    if (free.size() < wanted) {
-      if (!pool_.grow(segments_max)) return false;
-      continue;
+    // Racers share one claim. A second would waste a segment for a whole turn of the log, or lengthen the
+    // file.
+    std::optional<uint32_t> segment = pool_.claimed_for(generation);
+    if (!segment) {
+      if (entry.key() >= generation) break;
+      if (free.size() < wanted) {
+        if (count == segments_max) return false;
+        pool_.grow(count + 1);
+        continue;
+      }
+      for (size_t index = 0; index < wanted; ++index) allocate(free[index]);
+      if (!pool_.claim(free[0], free_below, generation)) continue;
+      reached("segments.claimed");
+      segment = free[0];
     }
-    for (size_t index = 0; index < wanted; ++index) allocate(free[index]);
-    if (!pool_.claim(free[0], free_below, generation)) continue;
     // A trim may have undone the allocation: just before the claim, or partly, before a power cut.
     if (!planted("segment_taken_as_allocated"))
-      pool_[free[0]].space.compare_exchange(Block::allocated, Block::none);
-    allocate(free[0]);
-    entry.raise({generation, free[0]});
+      pool_[*segment].space.compare_exchange(Block::allocated, Block::none);
+    allocate(*segment);
+    entry.raise({generation, *segment});
     if (free.size() <= filled_ahead || pool_[free[filled_ahead]].space.load() != Block::filled) {
       region_->upkeep_wanted.set(1);
     }

@@ -47,6 +47,13 @@ bool BlockPool::claim(uint32_t index, uint64_t free_below, uint64_t tag) const {
   return planted("reuse_announced_block") || announcers(index) == 0;
 }
 
+std::optional<uint32_t> BlockPool::claimed_for(uint64_t tag) const {
+  for (uint32_t index = 0, end = count(); index < end; ++index) {
+    if (blocks_[index].tag.load() == tag && announcers(index) == 0) return index;
+  }
+  return std::nullopt;
+}
+
 bool BlockPool::holds_free(uint32_t index, uint64_t free_below) const {
   return blocks_[index].tag.load() < free_below && announcers(index) == 1;
 }

@@ -31,6 +31,10 @@ class BlockPool {
   // Takes a free block for `tag`. After that no earlier user writes to it.
   bool claim(uint32_t index, uint64_t free_below, uint64_t tag) const;
 
+  // A block that someone has claimed for `tag`, and that no earlier user writes to. Anyone may finish that
+  // claim.
+  std::optional<uint32_t> claimed_for(uint64_t tag) const;
+
   // Whether the caller, who has announced the block, is alone with it and it is free. If so, it may
   // overwrite or discard the block until it withdraws.
   bool holds_free(uint32_t index, uint64_t free_below) const;

@@ -113,6 +113,18 @@ TEST_F(Takeovers, CrashesThatLetNoCheckpointFinishKeepTheLogUnderItsCap) {
   EXPECT_GT(audit(database.snapshot())[0], 1U);
 }
 
+TEST_F(Takeovers, AStoppedOpenerOfAGenerationCostsNoSegment) {
+  const Pager witness(path_, options_);
+  Child sleeper(work_until("segments.claimed", SIGSTOP));
+  ASSERT_TRUE(sleeper.stops());
+  Database database = open();
+  commit(database);
+  const auto holds_the_generation = [&](const Block& segment) {
+    return segment.tag.load() == database.stats().generation;
+  };
+  EXPECT_EQ(std::ranges::count_if(witness.session().region()->segments, holds_the_generation), 1);
+}
+
 TEST_F(Takeovers, OnlyThePagesOfACheckpointerWithAnEarlierTargetAreCarried) {
   Child sleeper(work_until("checkpoint.before_write", SIGSTOP));
   ASSERT_TRUE(sleeper.stops());
