@@ -123,7 +123,10 @@ bool SegmentFiller::choose() {
 }
 
 bool SegmentFiller::step() {
-  if (!held_) return choose();
+  if (!held_) {
+    const bool wanted = choose();
+    if (!held_) return wanted;
+  }
   static constexpr std::array<char, fill_write_bytes> zeros{};
   const uint64_t begin = segments_.file_offset(segment_) + done_bytes_;
   const uint32_t bytes = std::min(fill_step_bytes, segments_.segment_bytes_ - done_bytes_);
