@@ -59,6 +59,8 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 52 | Everyone closed, and the main file stayed marked in use. Closers gave up after four rounds, even if the paused closer in their way had just gone | simulator, once in about 55 core-hours | A closer gives up only while another's pages are announced | `Takeovers.ACloserWhoseObstacleGoes...` |
 | 53 | A log of 128 KiB passed its cap. A checkpointer woke after its plan was finished, and went on carrying pages | the same | It rechecks the horizon first, and a run is at most an eighth of a segment | `Takeovers.AnOvertakenCheckpointerCarriesNothingMore` |
 | 54 | **A main file that was copied during the last checkpoint was accepted beside the log**, and gave rows of two different commits. Page 1 was written first, and vouched for pages still to come | auditing the promises | Page 1 is written last. A note in page 0 takes over its other job, of refusing a log that is too old | `LiveCopies.*` |
+| 55 | The log file passed its cap. Each process that raced to open a generation claimed a segment for it, or added one to the file | `Role.*` on busy cores, 9 runs of 300 | They share one claim | `Takeovers.AStoppedOpenerOfAGeneration...` |
+| 56 | **Paused checkpointers could stop all commits**, or keep an idle database writing. Their carried pages counted as backlog: with 32 of them at the smallest geometry there was no room for a commit, and from about 750 at the default one each checkpoint called for the next | trying the limit, with slots that announce pages | Carried pages are counted apart, and a list that cannot fit fails before any is written | `PausedCheckpointers.*` |
 
 Two in five of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50

@@ -55,7 +55,7 @@ Appender::Outcome Appender::try_append(Head& head, RecordKind kind, Room room, c
     if (!staged) return Outcome::staging_full;
 
     encode_at(head, *staged, encode);
-    if (opening_record_bytes + record_.size() >= region_.header().segment_bytes) return Outcome::too_large;
+    if (!fits_a_segment(record_.size())) return Outcome::too_large;
     bytes = record_.size();
     if (!has_room(head, *staged)) continue;
     if (kind != RecordKind::commit || !reset_unlogged()) return order(head, kind, head.end(), *staged);

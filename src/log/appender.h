@@ -34,6 +34,10 @@ class Appender {
   // records.
   Position append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline);
 
+  bool fits_a_segment(size_t record_bytes) const {
+    return opening_record_bytes + record_bytes < region_.header().segment_bytes;
+  }
+
   // Moves the log on from generation `current`, unless it has moved on already or is at its cap, and
   // waits until that is durable. The new segment's header names the horizon.
   void leave_generation(Generation current, Room room, const Deadline& deadline);

@@ -7,7 +7,6 @@
 namespace wharf {
 namespace {
 
-constexpr uint32_t reserve_segments_min = 2;
 constexpr uint32_t reserve_share = 16;  // of the cap
 constexpr uint32_t filled_ahead = 2;
 constexpr uint32_t fill_step_bytes = 128 << 10;
@@ -45,9 +44,12 @@ uint32_t Segments::count_in_use() const {
   return in_use;
 }
 
+// However many pages are carried, there is room beside them for commits, in proportion.
 uint32_t Segments::count_for_commits() const {
   const uint32_t cap = region_.header().segments_cap;
-  return cap - std::max(reserve_segments_min, cap / reserve_share);
+  const auto carrying = static_cast<uint32_t>(region_->carried_bytes.get() / segment_bytes_);
+  return std::max(cap - std::max(reserve_segments_min, cap / reserve_share),
+                  commit_segments_min + carrying + carrying / 2);
 }
 
 bool Segments::has_room_for_commits() const {

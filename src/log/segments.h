@@ -8,6 +8,8 @@ namespace wharf {
 // Commits leave some room under the cap, and one spare segment on the disk, for the records that a
 // checkpoint needs in order to free the rest.
 enum class Room { for_commits, reserve };
+inline constexpr uint32_t commit_segments_min = 4;
+inline constexpr uint32_t reserve_segments_min = 2;
 
 class Segments {
  public:

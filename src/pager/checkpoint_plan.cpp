@@ -10,6 +10,7 @@ namespace {
 // Freeing generations may take a new one to name the horizon, and more for carried pages.
 constexpr uint32_t generations_freed_min = 4;
 constexpr uint32_t steps_per_progress = 256;
+constexpr uint32_t carry_list_share = 16;  // a list is well under this part of the pages that it lists
 constexpr uint32_t no_slice = slice_count;
 constexpr uint64_t slice_choices = no_slice + 1;
 
@@ -90,6 +91,15 @@ void add_slice(const Log& log, Versions& versions, const CheckpointPlan& plan, u
   }
 }
 
+// A checkpoint's own records must not call for the next one, or it would go on with nobody committing.
+bool has_grown_since(const Log& log, Position begin) {
+  const Region& region = log.region();
+  const Position durable = region->durable.load();
+  const uint64_t carried_bytes = region->carried_bytes.get();
+  return log.distance(begin, durable) >= region.header().checkpoint_bytes + carried_bytes &&
+         log.distance(region->horizon.load().value, durable) >= carried_bytes / carry_list_share;
+}
+
 }  // namespace
 
 bool checkpoint_due(const Log& log) {
@@ -98,8 +108,7 @@ bool checkpoint_due(const Log& log) {
   const Position session_start = start_of(region.header().first_generation);
   const bool recovered_backlog = horizon < session_start && region->target.load() > horizon;
   return recovered_backlog || region->planned_target.key() == horizon ||
-         log.distance(std::max(horizon, session_start), region->durable.load()) >=
-             region.header().checkpoint_bytes;
+         has_grown_since(log, std::max(horizon, session_start));
 }
 
 std::array<Position, slice_count> slice_backlogs(const Region& region, Position horizon) {

@@ -21,21 +21,17 @@ uint32_t announced_pages_max(const Region& region) {
   return std::min(run_pages_max, region.header().segment_bytes / region.header().page_bytes / 8);
 }
 
-AtomicPair& carry_hint(const Region& region, PageId id) {
-  return region->last_carried[id % region->last_carried.size()];
-}
-
 }  // namespace
 
 Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender& appender)
     : session_(session),
       region_(session.region()),
       slot_(*slot),
-      appender_(appender),
       main_file_(session.open_main_writer()),
       turn_(region_->checkpoint_turn, slot.index()),
       retained_(region_, session.retained_file(), slot_),
       builder_(session, retained_),
+      carrier_(session.log(), appender, builder_.versions()),
       pacer_(session.log()) {}
 
 Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
@@ -99,21 +95,16 @@ bool Checkpointer::begin(Pace pace) {
   // Whoever announces or registers after these two scans fails its recheck.
   slot_.pages_horizon.store(plan_.horizon);
   retained_.begin(plan_.target);
-  announced_.clear();
-  region_.for_each_live(
-      &Slot::pages, [](uint64_t) { return !planted("write_announced_page"); },
-      [&](uint64_t run, const Slot& slot) {
-        if (slot.pages_horizon.load() == plan_.horizon) return;  // it writes what we would
-        announced_.push_back({static_cast<PageId>(run >> 32), static_cast<uint32_t>(run)});
-      });
-  carried_.clear();
+  carrier_.begin(horizon_, plan_.next_horizon);
   writing_back_ = {};
   list_pages();
+  carrier_.check_room_for(pages_);
   done_ = synced_ = 0;
   pacer_.begin(plan_, pages_.size());
   return true;
 }
 
+// The planned pages, and those that the horizon carries, unless their images must stay and are still right.
 void Checkpointer::list_pages() {
   pages_ = planned_pages(session_.log(), builder_.versions(), plan_, [this] { turn_.renew(); });
   turn_.renew(sync_doublings);
@@ -124,9 +115,9 @@ void Checkpointer::list_pages() {
     const bool still_serves =
         position >= plan_.next_horizon && (planted("stale_image_still_carried") ||
                                            !std::binary_search(pages_.begin(), pages_.begin() + planned, id));
-    if (still_serves && blocked(id)) {
+    if (still_serves && carrier_.must_carry(id)) {
       reached("checkpoint.still_carried");
-      carried_.push_back({position, 0, id});
+      carrier_.keep(id, position);
     } else {
       pages_.push_back(id);
     }
@@ -152,10 +143,6 @@ std::span<const PageId> Checkpointer::next_runs(size_t runs) const {
   return rest.first(count);
 }
 
-bool Checkpointer::blocked(PageId id) const {
-  return std::ranges::any_of(announced_, [&](const PageRun& run) { return id - run.first < run.count; });
-}
-
 void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& deadline) {
   const size_t count = batch.size();
   const size_t page_bytes = session_.page_bytes();
@@ -172,11 +159,12 @@ void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& dea
 
   for (size_t index = 0; index < count;) {
     PageRun run{batch[index], 1};
-    if (blocked(run.first)) {
+    if (carrier_.must_carry(run.first)) {
       carry(run.first, images.subspan(index * page_bytes, page_bytes), deadline);
     } else {
       while (run.count < announced_pages_max(region_) && index + run.count < count &&
-             batch[index + run.count] == run.first + run.count && !blocked(run.first + run.count)) {
+             batch[index + run.count] == run.first + run.count &&
+             !carrier_.must_carry(run.first + run.count)) {
         ++run.count;
       }
       write_run(run, images.subspan(index * page_bytes, run.count * page_bytes));
@@ -186,8 +174,7 @@ void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& dea
 }
 
 void Checkpointer::write_run(PageRun run, ByteSpan images) {
-  const Announcement announcement(
-      slot_.pages, planted("checkpoint_unannounced") ? 0 : uint64_t{run.first} << 32 | run.count);
+  const Announcement announcement(slot_.pages, planted("checkpoint_unannounced") ? 0 : run.pack());
   if (region_->horizon.key() != horizon_.key && !planted("checkpoint_without_recheck")) throw Overtaken{};
   if (std::exchange(noted_target_, plan_.target) != plan_.target) {
     reached("checkpoint.before_write");
@@ -216,48 +203,16 @@ Nanos Checkpointer::write_back(std::span<const PageId> batch) {
 
 void Checkpointer::carry(PageId id, ByteSpan image, const Deadline& deadline) {
   reached("checkpoint.carried");
-  if (carried_.empty()) sync_main();  // the last point at which a successor can resume
-  if (planted("skipped_page_not_carried")) return;
-  std::optional<Position> position = find_carried(id, image, deadline);
-  if (!position) {
-    if (region_->horizon.key() != horizon_.key) throw Overtaken{};  // it would only waste the log's reserve
-    position = append_entry(RecordKind::carry, id, image, deadline);
-    carry_hint(region_, id).raise({*position, id});
-    region_->counters.carried_pages.add();
-  }
-  carried_.push_back({*position, 0, id});
+  if (carrier_.empty()) sync_main();  // the last point at which a successor can resume
+  carrier_.carry(id, image, deadline);
   turn_.renew();
-}
-
-// Whoever carried the same version also retained what older snapshots see, so its link will do.
-std::optional<Position> Checkpointer::find_carried(PageId id, ByteSpan image, const Deadline& deadline) {
-  const Pair hint = carry_hint(region_, id).load();
-  if (hint.value != id || hint.key < plan_.next_horizon || planted("carried_again")) return std::nullopt;
-  appender_.await_durable(hint.key + 1, deadline);
-  Buffer buffer;
-  const ByteSpan earlier = session_.log().read_entry({hint.key, 0, id}, buffer).delta(buffer);
-  constexpr size_t link_bytes = sizeof(PageHeader::older);
-  if (!std::ranges::equal(earlier.subspan(link_bytes), image.subspan(link_bytes))) return std::nullopt;
-  reached("checkpoint.carried_already");
-  return hint.key;
-}
-
-// Orders a record of one entry, which holds `payload` in place of a delta, and returns the entry's position.
-Position Checkpointer::append_entry(RecordKind kind, PageId id, ByteSpan payload, const Deadline& deadline) {
-  const EntryHeader entry{.previous = {.page = id}, .delta_bytes = static_cast<uint32_t>(payload.size())};
-  const auto encode = [&](Buffer& record, Position position, StagedAt /*staged*/) {
-    record.append(bytes_of(entry));
-    record.append(payload);
-    seal(record.span().subspan(sizeof(RecordHeader)), position + sizeof(RecordHeader));
-  };
-  return appender_.append(kind, encode, deadline) - entry.bytes();
 }
 
 void Checkpointer::sync_main() {
   turn_.renew(sync_doublings);
   if (!planted("skip_main_sync")) main_file_.sync();
   synced_ = done_;
-  if (!carried_.empty() || done_ == 0) return;
+  if (!carrier_.empty() || done_ == 0) return;
   const Pair progress{horizon_.key, pages_[done_ - 1] + 1};
   for (Pair seen = region_->checkpoint_progress.load();
        std::pair(seen.key, seen.value) < std::pair(progress.key, progress.value);
@@ -269,12 +224,7 @@ void Checkpointer::sync_main() {
 void Checkpointer::finish(const Deadline& deadline) {
   copy_batch({&checkpoint_page, 1}, deadline);
   sync_main();
-  Position carry_list = 0;
-  if (!carried_.empty()) {
-    const ByteSpan links(reinterpret_cast<const char*>(carried_.data()), carried_.size() * sizeof(Link));
-    carry_list = append_entry(RecordKind::carry_list, file_header_page, links, deadline);
-    if (!planted("carry_not_durable")) appender_.await_durable(carry_list + 1, deadline);
-  }
+  const Position carry_list = carrier_.finish(deadline);
   reached("checkpoint.before_reset");
   if (region_->horizon.compare_exchange(horizon_, {plan_.next_horizon, carry_list})) {
     reached("checkpoint.after_reset");

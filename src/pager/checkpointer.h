@@ -5,15 +5,15 @@
 //  2. Note the open snapshots before the target, and the pages announced for an earlier plan.
 //  3. For each planned page, in file order: retain what those snapshots see; announce the page, recheck
 //     the horizon, write it. A page noted in step 2 is not written, since its announcer may be
-//     paused just before writing an older image. Its image is carried in the log instead.
+//     paused just before writing an older image. Its image is carried in the log instead (carrier.h).
 //  4. Do the same for page 1, which says that the others are there.
 //  5. Sync the main file and the carried images, and raise the horizon. That is the reset. The next segment
 //     header makes it durable, and only then are the segments below it reused.
 #pragma once
 
-#include "log/appender.h"
+#include "pager/carrier.h"
+#include "pager/checkpoint_image.h"
 #include "pager/checkpoint_pacer.h"
-#include "pager/checkpoint_page.h"
 
 namespace wharf {
 
@@ -34,33 +34,25 @@ class Checkpointer {
   void abandon() noexcept;
 
  private:
-  struct PageRun {
-    PageId first = 0;
-    uint32_t count = 0;
-  };
-
   bool begin(Pace pace);
   void list_pages();
   void skip_synced_pages();
   std::span<const PageId> next_runs(size_t runs) const;
   void copy_batch(std::span<const PageId> batch, const Deadline& deadline);
-  bool blocked(PageId id) const;
   void write_run(PageRun run, ByteSpan images);
   platform::Nanos write_back(std::span<const PageId> batch);
   void carry(PageId id, ByteSpan image, const Deadline& deadline);
-  std::optional<Position> find_carried(PageId id, ByteSpan image, const Deadline& deadline);
-  Position append_entry(RecordKind kind, PageId id, ByteSpan payload, const Deadline& deadline);
   void sync_main();
   void finish(const Deadline& deadline);
 
   const Session& session_;
   const Region& region_;
   Slot& slot_;
-  Appender& appender_;
   platform::File main_file_;
   Lease turn_;
   RetainedWriter retained_;
-  PageCheckpointer builder_;
+  ImageBuilder builder_;
+  Carrier carrier_;
   CheckpointPacer pacer_;
   Buffer images_;
 
@@ -71,8 +63,6 @@ class Checkpointer {
   std::vector<PageId> pages_;  // in order, and without page 1
   size_t done_ = 0;
   size_t synced_ = 0;
-  std::vector<PageRun> announced_;
-  std::vector<Link> carried_;
   PageRun writing_back_;
 };
 

@@ -9,7 +9,7 @@
 namespace wharf {
 namespace {
 
-constexpr uint32_t segments_cap_min = 6;
+constexpr uint32_t segments_cap_min = commit_segments_min + reserve_segments_min;
 
 SessionHeader new_session_header(const FileHeader& file, const Options& options, uint32_t previous_session) {
   SessionHeader header{.magic = shared_magic, .layout_version = shared_layout_version};

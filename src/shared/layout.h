@@ -132,6 +132,9 @@ struct SharedState {
   // No page in the main file is newer than this, and no new snapshot starts below it. A checkpointer raises
   // it before it looks for snapshots.
   Atomic<Position> target;
+  // What the carried pages take of the log. No checkpoint can free that, so it does not count towards the
+  // next one, and commits get room beside it. Set just before the reset; a late setter costs a checkpoint.
+  Counter carried_bytes;
   // Segments of generations below this may be reused: a durable segment header names a horizon past them.
   Atomic<Generation> reusable_below;
   Atomic<Position> logged_horizon;  // the highest that an ordered reset record names

@@ -1,4 +1,4 @@
-#include "pager/checkpoint_page.h"
+#include "pager/checkpoint_image.h"
 
 #include "base/hooks.h"
 #include "pager/session.h"
@@ -12,10 +12,10 @@ void link_older(MutableBytes page, RetainedAt older) {
 
 }  // namespace
 
-PageCheckpointer::PageCheckpointer(const Session& session, RetainedWriter& retained)
+ImageBuilder::ImageBuilder(const Session& session, RetainedWriter& retained)
     : versions_(session), retained_(retained), base_(session.page_bytes()), trial_(session.page_bytes()) {}
 
-void PageCheckpointer::build(PageId id, Pair horizon, const CheckpointPlan& plan, MutableBytes image) {
+void ImageBuilder::build(PageId id, Pair horizon, const CheckpointPlan& plan, MutableBytes image) {
   if (id == checkpoint_page) {
     std::ranges::fill(image, 0);
     store(body_of(image).data(), plan.next_horizon);
@@ -39,14 +39,14 @@ void PageCheckpointer::build(PageId id, Pair horizon, const CheckpointPlan& plan
 
 // The link is outside the checksum, so make sure that it belongs with the stamp beside it. A write moves
 // from the start of a page to its end, so if we saw any of one, a second look at the header shows it.
-void PageCheckpointer::read_steady_base(PageId id, Pair horizon) {
+void ImageBuilder::read_steady_base(PageId id, Pair horizon) {
   do {
     versions_.read_base(id, horizon, base_);
     versions_.read_base(id, horizon, trial_);
   } while (std::memcmp(base_.data(), trial_.data(), sizeof(PageHeader)) != 0);
 }
 
-PageCheckpointer::Kept& PageCheckpointer::next_kept(ByteSpan page) {
+ImageBuilder::Kept& ImageBuilder::next_kept(ByteSpan page) {
   if (kept_count_ == kept_.size()) kept_.emplace_back();
   Kept& kept = kept_[kept_count_];
   kept.page.assign(page.begin(), page.end());
@@ -54,7 +54,7 @@ PageCheckpointer::Kept& PageCheckpointer::next_kept(ByteSpan page) {
   return kept;
 }
 
-RetainedAt PageCheckpointer::retain(PageId id, Link newest, Pair horizon, ByteSpan image) {
+RetainedAt ImageBuilder::retain(PageId id, Link newest, Pair horizon, ByteSpan image) {
   const bool base_intact = is_intact(base_, id);
   kept_count_ = 0;
   ByteSpan newer = image;
@@ -86,7 +86,7 @@ RetainedAt PageCheckpointer::retain(PageId id, Link newest, Pair horizon, ByteSp
 // The snapshot's version was retained by an earlier checkpoint, as a delta from a version that nobody may
 // need now. If that delta also works from `newer`, as it does when the same bytes keep changing, it is
 // linked again. Otherwise it is replaced: by a whole page once it has grown, which then works for good.
-RetainedAt PageCheckpointer::link_to_retained(PageId id, Position snapshot, ByteSpan newer) {
+RetainedAt ImageBuilder::link_to_retained(PageId id, Position snapshot, ByteSpan newer) {
   Kept& kept = next_kept(base_);
   RetainedAt at = 0;
   std::optional<RetainedHeader> record;

@@ -8,9 +8,9 @@
 
 namespace wharf {
 
-class PageCheckpointer {
+class ImageBuilder {
  public:
-  PageCheckpointer(const Session& session, RetainedWriter& retained);
+  ImageBuilder(const Session& session, RetainedWriter& retained);
 
   // The result is not verified: a damaged page stays damaged, is reported to whoever reads it, and does
   // not stop the log from resetting.
