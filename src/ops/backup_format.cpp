@@ -43,11 +43,11 @@ bool BackupReader::next_backup() {
   info_.bytes = 0;
   const size_t count = read_some(bytes);
   if (count == 0 && !first) return false;
-  read_all(bytes.subspan(count));
-  if (header_.magic != backup_magic) {
+  if (count >= offsetof(BackupHeader, version) && header_.magic != backup_magic) {
     fail(Errc::incompatible, name_, first ? "is not" : "goes on with something that is not",
          " a Wharf backup; check the path");
   }
+  read_all(bytes.subspan(count));
   if (header_.version != backup_version || header_.database_version != format_version) {
     fail(Errc::incompatible, name_, "has backup format ", header_.version, " and page format ",
          header_.database_version, ", but this Wharf reads ", backup_version, " and ", format_version,

@@ -46,6 +46,8 @@ class Program {
 
 std::chrono::nanoseconds duration_of(double seconds);
 CLI::Validator seconds_check();
+CLI::Validator whole_number_check();
+CLI::Validator path_check();
 Table existing_table(const Program& program, Snapshot& snapshot, const std::string& name);
 
 void add_row_commands(Program& program);

@@ -48,12 +48,27 @@ Exit complain(const std::exception& error, Exit exit) {
   return exit;
 }
 
+// What is wrong with a command line, and the form that it should have.
+std::string describe_mistake(const CLI::App* app, const CLI::Error& error) {
+  const std::vector<CLI::App*> commands = app->get_subcommands();
+  if (commands.empty()) {
+    const std::vector<std::string> words = app->remaining();
+    const std::string cause =
+        words.empty() ? error.what() : fmt::format("there is no command \"{}\"", escaped(words.front()));
+    return fmt::format("wharf: {}; `wharf --help` lists the commands\n", cause);
+  }
+  const std::string name = "wharf " + commands.front()->get_name();
+  return fmt::format("wharf: {}\n{}`{} --help` has the options, and examples.\n", error.what(),
+                     CLI::Formatter().make_usage(commands.front(), name), name);
+}
+
 }  // namespace
 
 Program::Program() : app_("Reads, changes and looks after a Wharf database.", "wharf") {
   app_.set_version_flag("--version", "wharf " WHARF_VERSION);
   app_.require_subcommand(0, 1);
   app_.footer(overview);
+  app_.failure_message(describe_mistake);
 }
 
 CLI::App& Program::add(const std::string& name, const std::string& summary, const std::string& examples,
@@ -62,7 +77,7 @@ CLI::App& Program::add(const std::string& name, const std::string& summary, cons
   command.group("Commands")->footer("Examples:\n" + examples);
   command.callback([this, run = std::move(run)] { result_ = run(); });
   if (with_database) {
-    command.add_option("DB", path_, "The database's main file")->required();
+    command.add_option("DB", path_, "The database's main file")->required()->check(path_check());
     command.add_option("--timeout", timeout_seconds_, "Seconds to wait if the database is busy")
         ->check(seconds_check())
         ->capture_default_str();
@@ -103,7 +118,24 @@ std::chrono::nanoseconds duration_of(double seconds) {
 }
 
 CLI::Validator seconds_check() {
-  return CLI::Range(0.0, 1e9).description("SECONDS");
+  const auto check = [](const std::string& text) -> std::string {
+    if (CLI::Range(0.0, 1e9)(text).empty()) return {};
+    return fmt::format("\"{}\" is not a number of seconds, such as 0.5", escaped(text));
+  };
+  return {check, "SECONDS"};
+}
+
+// Without it, -1 would wrap around to the largest number.
+CLI::Validator whole_number_check() {
+  const auto check = [](const std::string& text) -> std::string {
+    if (!text.empty() && text.find_first_not_of("0123456789") == std::string::npos) return {};
+    return fmt::format("\"{}\" is not a whole number, 0 or more", escaped(text));
+  };
+  return {check, ""};
+}
+
+CLI::Validator path_check() {
+  return {[](const std::string& text) -> std::string { return text.empty() ? "the path is empty" : ""; }, ""};
 }
 
 Table existing_table(const Program& program, Snapshot& snapshot, const std::string& name) {

@@ -177,17 +177,21 @@ void add_maintenance_commands(Program& program) {
           "  wharf backup port.db monday.bak\n  wharf backup port.db tuesday.bak --since monday.bak\n"
           "  wharf backup port.db - --rate 50MB | zstd > port.bak.zst",
           back_up);
-  backer.add_option("FILE", given->file, "Where to write it; - for standard output")->required();
+  backer.add_option("FILE", given->file, "Where to write it; - for standard output")
+      ->required()
+      ->check(path_check());
   CLI::Option* since =
       backer.add_option("--since", given->since_file, "Make an increment on top of this backup");
   backer.add_option("--since-position", given->since, "The same, by the number that the backup printed")
+      ->check(whole_number_check())
       ->excludes(since);
   add_rate_option(backer, given->read_rate);
 
   add("verify", "Check every byte of backups",
       "  wharf verify monday.bak tuesday.bak\n  zstdcat port.bak.zst | wharf verify -", verify)
       .add_option("FILE", given->files, "Backups; - for standard input")
-      ->required();
+      ->required()
+      ->check(path_check());
 
   CLI::App& restorer = add("restore", "Make DB the database that backups hold, atomically",
                            "  wharf restore new.db monday.bak tuesday.bak\n"
@@ -195,7 +199,8 @@ void add_maintenance_commands(Program& program) {
                            restore_from);
   restorer
       .add_option("FILE", given->files, "A full backup, then its increments in order; - for standard input")
-      ->required();
+      ->required()
+      ->check(path_check());
   restorer.add_flag("--replace", given->replace, "Even if DB holds newer or other data");
 
   add_rate_option(
@@ -205,7 +210,8 @@ void add_maintenance_commands(Program& program) {
   add("salvage", "Copy what is readable to a new database, and list what is lost",
       "  wharf salvage port.db rescued.db", salvage_to)
       .add_option("NEW_DB", given->file, "It must not exist")
-      ->required();
+      ->required()
+      ->check(path_check());
 
   CLI::App& compactor =
       add("compact", "Give free space back to the file system", "  wharf compact port.db", compact_file);

@@ -32,6 +32,7 @@ struct Arguments {
   Range range() const {
     if (key) return {bytes(key), bytes(key) + '\0'};
     if (prefix) return Range::prefix(bytes(prefix));
+    if (to && bytes(from) > bytes(to)) reject("--from is after --to, so no key lies between; swap them");
     return {bytes(from), to ? Text(bytes(to)) : std::nullopt};
   }
 };
@@ -187,7 +188,7 @@ void add_row_commands(Program& program) {
       add("scan", "Print rows in key order: key, tab, value, with other bytes than text as \\xx",
           "  wharf scan port.db ships --prefix Au\n  wharf scan port.db events --reverse --limit 10", scan);
   add_range_options(scanner, *given, nullptr);
-  scanner.add_option("-n,--limit", given->limit, "At most this many rows");
+  scanner.add_option("-n,--limit", given->limit, "At most this many rows")->check(whole_number_check());
   scanner.add_flag("-r,--reverse", given->reverse, "Last key first");
   scanner.add_flag("-k,--keys", given->keys_only, "Leave out the values");
   scanner.add_flag("-c,--count", given->count_only, "Print only the number of rows");
@@ -198,8 +199,9 @@ void add_row_commands(Program& program) {
           "  wharf watch port.db jobs --prefix urgent/ --limit 1 --wait 60",
           watch);
   add_range_options(watcher, *given, add_key(watcher));
-  watcher.add_option("--after", given->after, "Start from this position rather than from now");
-  watcher.add_option("-n,--limit", given->limit, "Stop after this many changes");
+  watcher.add_option("--after", given->after, "Start from this position rather than from now")
+      ->check(whole_number_check());
+  watcher.add_option("-n,--limit", given->limit, "Stop after this many changes")->check(whole_number_check());
   watcher.add_option("--wait", given->seconds, "Give up after this long without a change")
       ->check(seconds_check());
 }

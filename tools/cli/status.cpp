@@ -216,7 +216,7 @@ void add_status_commands(Program& program) {
   live.add_option("-i,--interval", given->interval_seconds, "Time between screens")
       ->check(seconds_check())
       ->capture_default_str();
-  live.add_option("-n,--limit", given->screens, "Stop after this many screens");
+  live.add_option("-n,--limit", given->screens, "Stop after this many screens")->check(whole_number_check());
 }
 
 }  // namespace wharf::cli

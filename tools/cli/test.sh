@@ -72,6 +72,14 @@ test_rows() {
   prints 0a5c wharf get db t --hex 00FF
   prints $'\\00\\ff\t\\0a\\\\' wharf scan db t --limit 1
   exits 2 'hex digits' wharf put db t --hex 0 00
+  exits 2 'no command "gte"' wharf gte db t a
+  exits 2 'Usage: wharf scan [OPTIONS] DB TABLE' wharf scan db t a
+  exits 2 'the path is empty' wharf put '' t a b
+  exits 2 '"-1" is not a whole number' wharf scan db t --limit -1
+  exits 2 '"5s" is not a number of seconds' wharf get db t a --timeout 5s
+  exits 2 '--from is after --to' wharf del db t --from z --to a
+  echo 'These are notes, and no backup.' >notes
+  exits 6 'is not a Wharf backup' wharf verify notes
   wharf put db t '' ''
   prints '' wharf get db t ''
   for odd in '[a,b]' '{}' get 'a b' '"q"'; do
