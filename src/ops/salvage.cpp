@@ -2,7 +2,8 @@
 //
 // A node does not name its table. One that nothing reaches goes back into a table only if its level and
 // its keys fit exactly one gap, and the catalogue and the free list were whole, so that every other
-// owner is ruled out. Otherwise its rows go to a "lost+found" table: kept, but never passed off as a table's.
+// owner is ruled out; and only if no large transaction lay over that table, whose rows are newer. Otherwise
+// its rows go to a "lost+found" table: kept, but never passed off as a table's.
 #include <map>
 #include <set>
 
@@ -65,7 +66,7 @@ class Salvage {
     tree::RootRecord root{};
     catalogue_whole_ = undamaged([&] { root = tree::read_root_record(pages_); });
     copy_tables_listed_in(root.tables_root);
-    if (!undamaged([&] { apply_batches(); }) && catalogue_whole_) {
+    if ((!undamaged([&] { apply_batches(); }) || !layers_whole_) && catalogue_whole_) {
       report_.losses.push_back({{}, {}, "a large transaction is damaged, and may be there only in part"});
     }
     const bool owners_known = account_for_other_pages(root) && catalogue_whole_ && !pages_are_doubtful;
@@ -180,11 +181,14 @@ class Salvage {
       return copy_table({key.table(), layer.rows.root, std::string(stored.substr(sizeof layer))});
     if (found == tables_.end()) return;
     const Destination& to = found->second;
+    overlaid_.insert(to.table.id);
     for_each_row(layer.erased.root, [&](const std::string& begin, Bytes end, bool endless) {
       output_.take(begin.size())
           .erase(to.table, Range{begin, endless ? std::nullopt : std::optional<std::string>(end)});
     });
+    const size_t damage_before = gaps_.size() + report_.losses.size();
     copy_tree(layer.rows.root, {}, to);
+    if (gaps_.size() + report_.losses.size() != damage_before) layers_whole_ = false;
   }
 
   // False if some pages that hold no table's rows could not be told apart.
@@ -231,6 +235,8 @@ class Salvage {
     }
   }
 
+  bool is_overlaid(const TableGap& gap) const { return gap.table && overlaid_.contains(gap.table->table.id); }
+
   void place_orphans(bool owners_known) {
     const size_t gap_count = owners_known ? gaps_.size() : 0;
     uint64_t strays = 0;
@@ -239,7 +245,7 @@ class Salvage {
       for (size_t index = 0; index < gap_count; ++index) {
         if (orphan.fits(gaps_[index])) fitting.push_back(index);
       }
-      if (fitting.size() != 1) {
+      if (fitting.size() != 1 || is_overlaid(gaps_[fitting[0]])) {
         report_.stray_rows +=
             copy_tree(orphan.page, {}, create(concat("lost+found.", strays++ % stray_tables_max)));
       } else if (const TableGap gap = gaps_[fitting[0]]; gap.table) {
@@ -265,7 +271,9 @@ class Salvage {
   std::map<uint64_t, Destination> tables_;  // by the source's ids
   std::set<std::string> names_;
   std::vector<TableGap> gaps_;
+  std::set<uint64_t> overlaid_;  // the target's ids of the tables that had a layer
   bool catalogue_whole_ = true;
+  bool layers_whole_ = true;
 };
 
 void check_absent(const std::string& path) {

@@ -74,6 +74,17 @@ class Damaged : public testing::Test {
     });
   }
 
+  // A large transaction that is published, and of which nothing has been merged into the table.
+  void leave_unmerged(const std::function<void(Transaction&, Table)>& change) {
+    Database database = Database::open(path_, tiny_options());
+    const Table first = database.table("first");
+    stop_child_at("txn.published", [&] {
+      database.update([&](Transaction& transaction) { change(transaction, first); });
+    })->kill();
+    database.wait({database.stats().ordered});
+    expected_ = contents_of(database.snapshot());
+  }
+
   TempDir dir_;
   std::string path_ = dir_.file();
   std::string target_ = dir_.file("rescued.db");
@@ -198,6 +209,24 @@ TEST_F(Salvage, IncludesALargeTransactionThatWasNotYetMerged) {
   EXPECT_TRUE(salvage(path_, target_).losses.empty());
   EXPECT_TRUE(contents_of(target_) == contents_of(database.snapshot()));
   EXPECT_EQ(contents_of(target_).count("third"), 1U);
+}
+
+TEST_F(Salvage, DoesNotPutRowsThatItFindsOverThoseOfALargeTransaction) {
+  leave_unmerged([](Transaction& transaction, Table first) {
+    transaction.erase(first, Range{key_of(1000), key_of(2000)});
+    put_all(transaction, first, numbered_rows(500, 200, 77));
+  });
+  spoil(pages_to("first", key_of(0))[0]);
+  EXPECT_EQ(salvage_honestly().stray_rows, 3000U);
+  EXPECT_TRUE(rescued_["first"] == numbered_rows(500, 200, 77));
+}
+
+TEST_F(Salvage, SaysSoWhenOlderRowsShowThroughADamagedLargeTransaction) {
+  const Rows changed = numbered_rows(500, 200, 77);
+  leave_unmerged([&](Transaction& transaction, Table first) { put_all(transaction, first, changed); });
+  spoil(read_file(path_).find(changed.at(key_of(250))) / page_bytes);
+  EXPECT_THAT(salvage(path_, target_).losses,
+              testing::Contains(testing::Field(&Loss::cause, HasSubstr("may be there only in part"))));
 }
 
 }  // namespace
