@@ -2,7 +2,8 @@
 
 #include <cstdint>
 
-// Past one of these, that one call fails with Errc::limit_exceeded and nothing else is affected.
+// Past one of these, that one call fails with Errc::limit_exceeded and nothing else is affected, except that
+// a bulk load which reaches pages_max ends.
 namespace wharf::limits {
 
 inline constexpr uint64_t key_bytes_max = 2000;  // less when Geometry::page_bytes is below 4096

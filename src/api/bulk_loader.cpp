@@ -39,16 +39,12 @@ BulkLoader::BulkLoader(BulkLoader&&) noexcept = default;
 BulkLoader& BulkLoader::operator=(BulkLoader&&) noexcept = default;
 BulkLoader::~BulkLoader() = default;
 
-// A refused row leaves the load as it was. Any other failure may leave a page half-built, and ends it.
 void BulkLoader::append(Bytes key, Bytes value) {
   txn::BulkLoad& load = open(state_);
   try {
     load.append(key, value);
-  } catch (const Error& error) {
-    if (error.code() != Errc::invalid_argument && error.code() != Errc::limit_exceeded) state_.reset();
-    throw;
   } catch (...) {
-    state_.reset();
+    if (!load.usable()) state_.reset();
     throw;
   }
 }

@@ -77,8 +77,12 @@ class Builder::State {
            "a key of the bulk load is not greater than the one before it; sort the rows and remove "
            "duplicates");
     }
+    usable_ = false;
     add(0, key, Payload(write_value(key.size(), bytes, flag)));
+    usable_ = true;
   }
+
+  bool usable() const { return usable_; }
 
   BuiltTree finish() {
     for (uint32_t level = 0; level + 1 < open_.size(); ++level) close(level, open_[level].entries.size());
@@ -162,6 +166,7 @@ class Builder::State {
   std::vector<char> body_;
   std::deque<OpenNode> open_;  // by level; a deque, since they cannot move
   uint8_t root_flags_ = 0;
+  bool usable_ = true;
 };
 
 Builder::Builder(const PageReader& pages, PageSink& sink, Reserve reserve, uint32_t expected_pages)
@@ -175,6 +180,10 @@ void Builder::add(std::string_view key, std::string_view value, bool flag) {
 
 BuiltTree Builder::finish() {
   return state_->finish();
+}
+
+bool Builder::usable() const {
+  return state_->usable();
 }
 
 // Lent pages must stay below the page count, since all those above it count as never used.

@@ -19,8 +19,7 @@ struct BuiltTree {
   std::vector<Run> unused;  // reserved or lent, and not written
 };
 
-// It holds one node for each level. An Errc::invalid_argument or Errc::limit_exceeded for a row leaves it
-// usable; after any other exception, abandon it.
+// It holds one node for each level. After an exception, abandon it unless it is still usable().
 class Builder {
  public:
   // Returns a new run, at best of that many pages. Requests grow geometrically.
@@ -35,6 +34,8 @@ class Builder {
   // Errc::invalid_argument unless the key is greater than the last.
   void add(std::string_view key, std::string_view value, bool flag = false);
   BuiltTree finish();
+  // A row that is refused leaves it so. Any other failure may leave a node half-built.
+  bool usable() const;
 
  private:
   class State;

@@ -16,6 +16,7 @@ class BulkLoad {
   BulkLoad(Engine& engine, Table table);
 
   void append(Bytes key, Bytes value) { builder_.add(key, value); }
+  bool usable() const { return builder_.usable(); }  // after `append` has failed
   Position commit();
 
  private:

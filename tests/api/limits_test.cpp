@@ -83,19 +83,37 @@ TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
   EXPECT_LT(shared.flush_round.load(), UINT32_MAX / 2);
 }
 
+constexpr uint32_t pages_spare = 2000;
+
 // The file is sparse: all but its last pages are reserved and never written.
+void create_nearly_largest(const std::string& path) {
+  Pager pager(path, {});
+  const auto reserve = [&](PageEditor& pages) {
+    tree::allocate_page(pages);
+    tree::reserve_run(pages, limits::pages_max - pages_spare - tree::page_count(pages));
+    return true;
+  };
+  pager.lane()->commit(reserve, pager.deadline());
+}
+
+TEST(Limit, ABulkLoadThatOutgrowsTheLargestFileEnds) {
+  const TempDir dir;
+  create_nearly_largest(dir.file());
+  Database database = Database::open(dir.file());
+  const Table table = database.table("main");
+  BulkLoader loader = database.bulk_load(table);
+  const auto too_much = [&] {
+    for (const auto& [key, value] : numbered_rows(size_t{4} * pages_spare, 1500)) loader.append(key, value);
+  };
+  EXPECT_THAT(too_much, FailsWith(Errc::limit_exceeded, "grow past its limit"));
+  EXPECT_THAT([&] { loader.commit(); }, FailsWith(Errc::invalid_argument, "has ended"));
+  Snapshot snapshot = database.snapshot();
+  EXPECT_TRUE(rows_of(snapshot, table).empty());
+}
+
 TEST(Limit, RowsAtTheEndOfTheLargestFileSurviveAndTheNextPageIsRefused) {
   const TempDir dir;
-  constexpr uint32_t pages_spare = 2000;
-  {
-    Pager pager(dir.file(), {});
-    const auto reserve = [&](PageEditor& pages) {
-      tree::allocate_page(pages);
-      tree::reserve_run(pages, limits::pages_max - pages_spare - tree::page_count(pages));
-      return true;
-    };
-    pager.lane()->commit(reserve, pager.deadline());
-  }
+  create_nearly_largest(dir.file());
   const Rows rows = numbered_rows(1000, 3000);
   {
     Database database = Database::open(dir.file());
