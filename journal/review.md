@@ -2,7 +2,7 @@
 
 The simulator replaces `src/platform/linux`, never runs out of memory, and runs for simulated seconds on a tiny geometry.
 So this review, by a model that wrote none of the code, looked hardest at those blind spots. It read every line of
-`platform`, `shared`, `log` and `pager`, and most of `txn` and `api`; it did not read `tree`. For each write to a file or to
+`platform`, `shared`, `log` and `pager`, and most of `txn` and `api`; `tree` was left to [the second review](#the-upper-layers). For each write to a file or to
 shared memory it asked what breaks if the process stops just before and wakes ten resets later, or dies just after.
 
 In the protocol that question found one fault: a reader without write access served a recovered tail without syncing it.
@@ -72,9 +72,38 @@ for repeated runs of six lines found none with the same text, and none in the en
 | One constant was unused. | Removed. |
 
 `slot` still names both a process's notice board and a place in the table of claims, and `batch` both a large transaction's
-trees and a checkpoint's handful of pages. Each second use stays inside one class. Two test hooks in `txn` keep `upkeep` in
-their names, because the simulator's seeds depend on those. The tests have two classes for a child process, in
-`tests/support` and `tests/api`.
+trees and a checkpoint's handful of pages. Each second use stays inside one class.
+
+## The upper layers
+
+A second model, which also wrote none of the code, read all of `tree`, `txn`, `api`, `ops`, the bindings and the command.
+It found no wrong answer in the trees, in validation or in draining. The bugs were on paths that the simulator does not
+take. Each test failed before its fix.
+
+| what went wrong | test | fix |
+|---|---|---|
+| Salvage put the rows below a damaged branch back *after* applying an unmerged large transaction, so old values replaced new ones and erased rows returned. | `Salvage.DoesNotPutRowsThatItFindsOver…` | They go to `lost+found`. |
+| With a layer's leaf damaged, salvage kept the older rows under it and reported them only as missing. | `Salvage.SaysSoWhenOlderRowsShowThrough…` | It says that the transaction may be there in part. |
+| A range erase that ran out of memory lost earlier writes of its transaction, and a create or drop took half effect. The commit then succeeded. | `Allocation.AWriteThatFailsLeavesItsTransactionAsItWas` | Allocate first, or undo. |
+| Destroying a bulk loader allocated, and aborted the process if that failed. | `Allocation.AbandoningABulkLoadSurvivesAFailure` | Its pages wait until the handle closes. |
+| A bulk load took the file's size limit for a refused row, and went on with an overfull node. Its commit aborted the process. | `Limit.ABulkLoadThatOutgrowsTheLargestFileEnds` | The builder says whether it is usable. |
+
+| finding | change |
+|---|---|
+| "Slice" named both a sixteenth of the main file and a short commit of a long job. | The second is a *chunk*. |
+| `tree/catalog` held both tables and hidden trees. The root record was in `space.h`, destroying and warming in `writer.h`, counters in `apply.h`. | Each has its own file, and the two documents map the folders. |
+| Comparing rows at two positions, decoding an erased range, joining runs and checking a caller's position were each written two to four times. | Once each. A search for repeated text had found none of them. |
+| A table's blob, counted-out table ids and two size bounds were used only by tests. | Removed, or moved to the tests. |
+| The fields of a claim did not say who writes them. | They do. |
+| The tests had two classes for a child process. One had no time limit, and the other ignored failed expectations. | One, in `tests/support`. |
+| The command answered a wrong command name with a list of unexpected arguments, and accepted `--limit -1` and a range that runs backwards. | It names the cause and shows the usage. |
+| The documents still said that a bulk load never reuses free pages, and that rewriting a large value with equal bytes is a conflict. | Corrected, with several smaller things. |
+
+The split and the merges changed no behaviour: of 400 simulator seeds, 398 gave the same trace before and after. The other
+two wait for a change, which now compares values as validation does.
+
+Left as they are: "claim" also names compaction's hold on the file's tail, inside that one file; Python's `begin_exclusive`
+has no `Sees::ordered`; and `wharf load` cannot tell that `mdb_dump` was run without `-a`.
 
 ## The first full runs of `.ci/run`
 
