@@ -28,7 +28,8 @@ double share_of_cap(const Log& log, Position begin, Position end) {
 
 // From 0 to 1. It rises gently at first, so that a slow disk is asked for a little more long before it has to
 // give all that it can.
-double pressure_at(double backlog) {
+double backlog_pressure(const Log& log) {
+  const double backlog = backlog_share(log);
   const auto part = [&](double from, double to) {
     return std::clamp((backlog - from) / (to - from), 0.0, 1.0);
   };
@@ -43,7 +44,7 @@ double backlog_share(const Log& log) {
 }
 
 Nanos checkpoint_patience(const Log& log) {
-  return pressure_at(backlog_share(log)) < high_pressure ? easy_patience : pressed_patience;
+  return backlog_pressure(log) < high_pressure ? easy_patience : pressed_patience;
 }
 
 // The slowest pace at which every slice, taken in turn, is written before its backlog passes the intended
@@ -59,22 +60,7 @@ double CheckpointPacer::allowed_growth(const CheckpointPlan& plan) const {
   return std::max(allowed, backlog_shares.intended / turns / 2);
 }
 
-// The longest that the backlog gets if each slice takes as long as the last one did. The first round of
-// slices frees nothing until it ends, so the backlog itself would warn too late.
-double CheckpointPacer::foresee_backlog(const CheckpointPlan& plan) const {
-  const auto backlogs = slice_backlogs(log_.region(), plan.horizon);
-  if (!plan.slice || backlogs.back() == plan.horizon) return 0;
-  const double growth_per_turn = share_of_cap(log_, backlogs.back(), plan.target);
-  double longest = 0;
-  int turn = 0;
-  for (const Position begin : backlogs) {
-    longest = std::max(longest, share_of_cap(log_, begin, plan.target) + ++turn * growth_per_turn);
-  }
-  return std::min(longest, backlog_shares.pressed);
-}
-
 void CheckpointPacer::begin(const CheckpointPlan& plan, size_t pages) {
-  foreseen_backlog_ = foresee_backlog(plan);
   pages_per_share_ = static_cast<double>(pages) / allowed_growth(plan);
   paced_to_ = plan.target;
 }
@@ -82,7 +68,7 @@ void CheckpointPacer::begin(const CheckpointPlan& plan, size_t pages) {
 size_t CheckpointPacer::next_batch() {
   constexpr auto most = static_cast<double>(batch_pages_max);
   const Position durable = log_.region()->durable.load();
-  pressure_ = pressure_at(std::max(backlog_share(log_), foreseen_backlog_));
+  pressure_ = backlog_pressure(log_);
   const double growth = share_of_cap(log_, std::exchange(paced_to_, durable), durable);
   pages_due_ += pressure_ == 1 ? 2 * most : pages_per_share_ * growth * std::pow(hurry_max, pressure_);
 

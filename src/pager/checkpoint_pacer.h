@@ -38,13 +38,11 @@ class CheckpointPacer {
 
  private:
   double allowed_growth(const CheckpointPlan& plan) const;
-  double foresee_backlog(const CheckpointPlan& plan) const;
 
   const Log& log_;
   double pages_per_share_ = 0;  // to write as the log grows by its whole cap
   Position paced_to_ = 0;       // the growth up to here is accounted for in pages_due_
   double pages_due_ = 0;
-  double foreseen_backlog_ = 0;
   double pressure_ = 0;
   double window_ = 1;  // pages in a batch, as far as the disk's recent speed goes
 };
