@@ -70,7 +70,7 @@ standby's too, and by then the segment that showed the unused end had been reuse
 | At the cap, commits wait for only a part of the backlog | sim, which bounds the log that one checkpoint copies; `nobody-waits-for-the-paused` on two cores |
 | Handles that give up early still replace a dead holder | sim (every run must end); `Takeovers.BriefHandles*` |
 | A main file and a log from different times are refused | `PagerTest.*IsRefused`, `Files.*`, `LiveCopies.*` |
-| The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file |
+| The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file; `PausedCheckpointers.*` for its exception |
 | Deferred commits are seen by their handle, and durable after `wait`, or by themselves | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
 | Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
 | The main file alone is whole after the last close | sim; every eighth torture round; `PagerTest.*` |
@@ -89,8 +89,6 @@ standby's too, and by then the segment that showed the unused end had been reuse
 - **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
-- **The cap with many checkpointers paused at once.** Each pins up to 16 pages in the log's reserve, which nothing else bounds. The default
-  reserve is 32 MiB; the simulator's smallest is 32 KiB, with up to six processes.
 - **A reader with no write access after a failed write-back.** The promises page excepts it.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
 - **Any processor but x86-64**, and so weak memory ordering.
