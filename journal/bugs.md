@@ -55,7 +55,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 48 | **Nobody committed for up to 3 s.** With the fix for 36, a full log's checkpointer had 20 ms of patience, so successors were stopped faster than they were replaced | torture at 100 faults a second, 7 machines of 8 ([torture.md](torture.md)) | 4 ms, and progress is shown after each page | `Takeovers.AnUrgentCheckpointAllows...` |
 | 49 | **A power cut during a restore left the old database unopenable.** The restore emptied the log on the strength of a closed mark that a dead closer had not synced | simulator, one seed focused on backups | The restore makes the mark durable first | `ACutDuringARestoreLeavesTheOldDatabaseWhole` |
 | 50 | A position fell back. A reader that worked alone on a full disk only synced a closed mark whose write-back had failed | simulator, 10 of 15.7 million | It rewrites the mark if it may | `ALoneReadersPositionSurvivesAFailedClose` |
-| 51 | Recovery kept a segment for a generation whose header was evicted as it read, so the backlog was overstated | simulator, 1 of 15.7 million | Only an adopted generation keeps its segment | the simulator's bound on one checkpoint |
+| 51 | Recovery kept a segment for a generation whose header was evicted as it read, so the backlog was overstated | simulator, 1 of 15.7 million | Only an adopted generation keeps its segment | `PagerTest.RecoveryKeepsNoSegment...` |
 | 52 | Everyone closed, and the main file stayed marked in use. Closers gave up after four rounds, even if the paused closer in their way had just gone | simulator, once in about 55 core-hours | A closer gives up only while another's pages are announced | `Takeovers.ACloserWhoseObstacleGoes...` |
 | 53 | A log of 128 KiB passed its cap. A checkpointer woke after its plan was finished, and went on carrying pages | the same | It rechecks the horizon first, and a run is at most an eighth of a segment | `Takeovers.AnOvertakenCheckpointerCarriesNothingMore` |
 | 54 | **A main file that was copied during the last checkpoint was accepted beside the log**, and gave rows of two different commits. Page 1 was written first, and vouched for pages still to come | auditing the promises | Page 1 is written last. A note in page 0 takes over its other job, of refusing a log that is too old | `LiveCopies.*` |

@@ -40,13 +40,11 @@ void Log::fail_damaged(Position position) const {
 
 void Log::copy_durable(Position position, MutableBytes into, Source source) const {
   const std::optional<uint32_t> segment = segments_.find(generation_of(position));
-  if (segment) {
+  if (segment && source == Source::mapping) {
     const uint64_t offset = segments_.file_offset(*segment) + offset_of(position);
-    if (source == Source::mapping) {
-      platform::copy_shared(into.data(), mapping_.data() + offset, into.size());
-    } else {
-      std::ranges::fill(into.subspan(file_.read(offset, into)), 0);
-    }
+    platform::copy_shared(into.data(), mapping_.data() + offset, into.size());
+  } else if (segment) {
+    segments_.read(*segment, offset_of(position), into);
   }
   if (position < region_->horizon.key() && !planted("read_without_recheck")) {
     reached("log.read_overtaken");
@@ -111,8 +109,7 @@ void Log::scan(std::span<const Span> spans, const std::function<void(ByteSpan)>&
   for (const Span& span : spans) {
     buffer.clear();
     const MutableBytes bytes = buffer.extend(span.end - span.begin + 1);
-    const size_t read = file_.read(segments_.file_offset(span.segment) + offset_of(span.begin), bytes);
-    std::ranges::fill(bytes.subspan(read), 0);
+    segments_.read(span.segment, offset_of(span.begin), bytes);
     if (span.begin < region_->horizon.key()) throw Overtaken{};
     for (Position at = span.begin; at < span.end;) {
       const std::optional<RecordHeader> record = parse_record(bytes.subspan(at - span.begin), at, span.salt);

@@ -11,7 +11,7 @@ namespace wharf {
 enum class RecordKind : uint32_t {
   opening = 1,  // a segment's header, and the first record of its generation: an Opening
   commit,       // one entry for each page that it changes
-  carry,        // entries that hold whole images of pages that a checkpoint had to skip
+  carry,        // one entry, whose delta is the whole image of a page that a checkpoint had to skip
   carry_list,   // one entry, whose delta is the Links to those
   reset,        // the horizon and its carry list, before the first commit whose links stop at that horizon
 };

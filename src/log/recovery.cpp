@@ -44,8 +44,7 @@ class Recovery {
 ByteSpan Recovery::read_segment(uint32_t segment) {
   buffer_.clear();
   const MutableBytes bytes = buffer_.extend(region_.header().segment_bytes);
-  const size_t read = log_.file().read(log_.segments().file_offset(segment), bytes);
-  std::ranges::fill(bytes.subspan(read), 0);
+  log_.segments().read(segment, 0, bytes);
   return bytes;
 }
 

@@ -26,6 +26,10 @@ std::optional<uint32_t> Segments::find(Generation generation) const {
   return entry.key == generation ? std::optional<uint32_t>(entry.value) : std::nullopt;
 }
 
+void Segments::read(uint32_t segment, uint32_t offset, MutableBytes into) const {
+  std::ranges::fill(into.subspan(file_.read(file_offset(segment) + offset, into)), 0);
+}
+
 void Segments::allocate(uint32_t segment) const {
   if (pool_[segment].space.load() != Block::none) return;
   file_.allocate(file_offset(segment), segment_bytes_);

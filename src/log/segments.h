@@ -18,6 +18,8 @@ class Segments {
   // The segment that holds `generation`, or nullopt once the table has forgotten it.
   std::optional<uint32_t> find(Generation generation) const;
   uint64_t file_offset(uint32_t segment) const { return uint64_t{segment} * segment_bytes_; }
+  // What lies past the end of the file reads as zeros.
+  void read(uint32_t segment, uint32_t offset, MutableBytes into) const;
 
   // Makes sure that `generation` has a segment. False if that would pass the cap. Throws Errc::no_space.
   bool assign(Generation generation, Room room) const;

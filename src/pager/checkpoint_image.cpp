@@ -15,15 +15,9 @@ void link_older(MutableBytes page, RetainedAt older) {
 ImageBuilder::ImageBuilder(const Session& session, RetainedWriter& retained)
     : versions_(session), retained_(retained), base_(session.page_bytes()), trial_(session.page_bytes()) {}
 
-void ImageBuilder::build(PageId id, Pair horizon, const CheckpointPlan& plan, MutableBytes image) {
-  if (id == checkpoint_page) {
-    std::ranges::fill(image, 0);
-    store(body_of(image).data(), plan.next_horizon);
-    stamp_page(image, id, plan.target);
-    return;
-  }
+void ImageBuilder::build(PageId id, Pair horizon, Position target, MutableBytes image) {
   const Link newest = versions_.newest_entry(id, horizon.key);
-  versions_.find_chain(newest, horizon.key, plan.target);
+  versions_.find_chain(newest, horizon.key, target);
   if (retained_.snapshots().empty()) {
     if (versions_.needs_base()) versions_.read_base(id, horizon, image);
     versions_.apply_chain(id, image);

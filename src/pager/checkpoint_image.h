@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "pager/checkpoint_plan.h"
+#include "pager/versions.h"
 
 namespace wharf {
 
@@ -14,7 +14,7 @@ class ImageBuilder {
 
   // The result is not verified: a damaged page stays damaged, is reported to whoever reads it, and does
   // not stop the log from resetting.
-  void build(PageId id, Pair horizon, const CheckpointPlan& plan, MutableBytes image);
+  void build(PageId id, Pair horizon, Position target, MutableBytes image);
 
   Versions& versions() { return versions_; }
 

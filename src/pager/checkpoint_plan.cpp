@@ -30,10 +30,10 @@ bool is_nearly_full(const Region& region, size_t generations) {
 // Comes before the next plan is set, so that all its checkpointers list the same pages. A page that only one
 // of them listed could be left half written when the target moves on.
 void note_finished_slice(const Region& region, Position horizon) {
-  const Pair extent = region->planned_extent.load();
+  const Pair reach = region->planned_reach.load();
   const Pair target = region->planned_target.load();
-  if (extent.key != target.key || extent.key >= horizon || extent.value % slice_choices == no_slice) return;
-  region->slice_written_to.at(extent.value % slice_choices).raise(target.value);
+  if (reach.key != target.key || reach.key >= horizon || reach.value % slice_choices == no_slice) return;
+  region->slice_written_to.at(reach.value % slice_choices).raise(target.value);
 }
 
 void propose(const Log& log, bool urgent, CheckpointPlan& plan) {
@@ -134,12 +134,12 @@ std::optional<CheckpointPlan> agree_on_plan(const Log& log, Position horizon, bo
   if (planted("target_moves")) plan.target = durable;
   region->target.raise(plan.target);
 
-  if (region->planned_extent.key() < horizon) propose(log, urgent, plan);
-  const uint64_t extent = agreed(
-      region->planned_extent, (plan.next_horizon - horizon) * slice_choices + plan.slice.value_or(no_slice));
-  plan.next_horizon = horizon + extent / slice_choices;
+  if (region->planned_reach.key() < horizon) propose(log, urgent, plan);
+  const uint64_t reach = agreed(
+      region->planned_reach, (plan.next_horizon - horizon) * slice_choices + plan.slice.value_or(no_slice));
+  plan.next_horizon = horizon + reach / slice_choices;
   plan.slice =
-      extent % slice_choices == no_slice ? std::nullopt : std::optional<uint32_t>(extent % slice_choices);
+      reach % slice_choices == no_slice ? std::nullopt : std::optional<uint32_t>(reach % slice_choices);
   return plan;
 }
 

@@ -41,13 +41,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
   if (!turn_.renew()) {
     if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
     const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience(session_.log());
-    turn_.share_sighting(region_->checkpoint_turn_sighted);
-    const Lease::Attempt attempt = turn_.try_take(patience);
-    if (attempt == Lease::Attempt::refused) return {Step::waiting_for_another, turn_.wait_left(patience)};
-    if (attempt == Lease::Attempt::taken_over) {
-      reached("checkpoint.takeover");
-      region_->counters.checkpoint_takeovers.add();
-    }
+    if (!try_take_turn(patience)) return {Step::waiting_for_another, turn_.wait_left(patience)};
   }
   try {
     if (plan_.target == 0 && !begin(pace)) {
@@ -57,7 +51,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
     skip_synced_pages();
     const auto batch =
         next_runs(pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch());
-    copy_batch(batch, deadline);
+    write_or_carry(batch, build_images(batch), deadline);
     done_ += batch.size();
     if (pace == Pace::urgent) turn_.renew(sync_doublings);
     const Nanos waited = write_back(batch);
@@ -83,6 +77,16 @@ void Checkpointer::abandon() noexcept {
   pages_.shrink_to_fit();
   retained_.end();
   turn_.release();
+}
+
+bool Checkpointer::try_take_turn(Nanos patience) {
+  turn_.share_sighting(region_->checkpoint_turn_sighted);
+  const Lease::Attempt attempt = turn_.try_take(patience);
+  if (attempt == Lease::Attempt::taken_over) {
+    reached("checkpoint.takeover");
+    region_->counters.checkpoint_takeovers.add();
+  }
+  return attempt != Lease::Attempt::refused;
 }
 
 bool Checkpointer::begin(Pace pace) {
@@ -143,26 +147,28 @@ std::span<const PageId> Checkpointer::next_runs(size_t runs) const {
   return rest.first(count);
 }
 
-void Checkpointer::copy_batch(std::span<const PageId> batch, const Deadline& deadline) {
-  const size_t count = batch.size();
+ByteSpan Checkpointer::build_images(std::span<const PageId> batch) {
   const size_t page_bytes = session_.page_bytes();
-  if (!retained_.snapshots().empty() && (done_ ^ (done_ + count)) >= pages_per_snapshot_scan)
-    retained_.refresh();
+  const bool scan_due = done_ / pages_per_snapshot_scan != (done_ + batch.size()) / pages_per_snapshot_scan;
+  if (scan_due && !retained_.snapshots().empty()) retained_.refresh();
   images_.clear();
-  const MutableBytes images = images_.extend(count * page_bytes);
-  for (size_t index = 0; index < count; ++index) {
-    builder_.build(batch[index], horizon_, plan_, images.subspan(index * page_bytes, page_bytes));
+  for (const PageId id : batch) {
+    builder_.build(id, horizon_, plan_.target, images_.extend(page_bytes));
     turn_.renew();
   }
   retained_.flush();
   turn_.renew();
+  return images_.span();
+}
 
-  for (size_t index = 0; index < count;) {
+void Checkpointer::write_or_carry(std::span<const PageId> batch, ByteSpan images, const Deadline& deadline) {
+  const size_t page_bytes = session_.page_bytes();
+  for (size_t index = 0; index < batch.size();) {
     PageRun run{batch[index], 1};
     if (carrier_.must_carry(run.first)) {
       carry(run.first, images.subspan(index * page_bytes, page_bytes), deadline);
     } else {
-      while (run.count < announced_pages_max(region_) && index + run.count < count &&
+      while (run.count < announced_pages_max(region_) && index + run.count < batch.size() &&
              batch[index + run.count] == run.first + run.count &&
              !carrier_.must_carry(run.first + run.count)) {
         ++run.count;
@@ -212,8 +218,11 @@ void Checkpointer::sync_main() {
   turn_.renew(sync_doublings);
   if (!planted("skip_main_sync")) main_file_.sync();
   synced_ = done_;
-  if (!carrier_.empty() || done_ == 0) return;
-  const Pair progress{horizon_.key, pages_[done_ - 1] + 1};
+  if (carrier_.empty() && done_ > 0) publish_progress(pages_[done_ - 1] + 1);
+}
+
+void Checkpointer::publish_progress(PageId end) {
+  const Pair progress{horizon_.key, end};
   for (Pair seen = region_->checkpoint_progress.load();
        std::pair(seen.key, seen.value) < std::pair(progress.key, progress.value);
        seen = region_->checkpoint_progress.load()) {
@@ -222,7 +231,9 @@ void Checkpointer::sync_main() {
 }
 
 void Checkpointer::finish(const Deadline& deadline) {
-  copy_batch({&checkpoint_page, 1}, deadline);
+  images_.clear();
+  make_checkpoint_page(images_.extend(session_.page_bytes()), plan_.target, plan_.next_horizon);
+  write_or_carry({&checkpoint_page, 1}, images_.span(), deadline);
   sync_main();
   const Position carry_list = carrier_.finish(deadline);
   reached("checkpoint.before_reset");

@@ -34,15 +34,18 @@ class Checkpointer {
   void abandon() noexcept;
 
  private:
+  bool try_take_turn(platform::Nanos patience);
   bool begin(Pace pace);
   void list_pages();
   void skip_synced_pages();
   std::span<const PageId> next_runs(size_t runs) const;
-  void copy_batch(std::span<const PageId> batch, const Deadline& deadline);
+  ByteSpan build_images(std::span<const PageId> batch);
+  void write_or_carry(std::span<const PageId> batch, ByteSpan images, const Deadline& deadline);
   void write_run(PageRun run, ByteSpan images);
   platform::Nanos write_back(std::span<const PageId> batch);
   void carry(PageId id, ByteSpan image, const Deadline& deadline);
   void sync_main();
+  void publish_progress(PageId end);
   void finish(const Deadline& deadline);
 
   const Session& session_;

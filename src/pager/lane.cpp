@@ -147,9 +147,11 @@ SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacemen
       return Obstacle::displaced;
     case Appender::Outcome::staging_full:
       return Obstacle::staging_full;
-    default:  // a record is too large only for its links to neighbours, which a checkpoint ends
-      return Obstacle::log_full;
+    case Appender::Outcome::log_full:
+    case Appender::Outcome::too_large:  // only for its links to neighbours, which a checkpoint ends
+      break;
   }
+  return Obstacle::log_full;
 }
 
 void SlotLane::make_room(const Deadline& deadline) {

@@ -1,6 +1,8 @@
 // The pager's view of a page's bytes.
 #pragma once
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "pager/page.h"
 
@@ -21,11 +23,6 @@ Span body_of(Span page) {
   return page.subspan(sizeof(PageHeader));
 }
 
-// The highest horizon that the main file with this checkpoint page can serve.
-inline Position horizon_served(ByteSpan page) {
-  return load<Position>(body_of(page).data());
-}
-
 inline uint64_t page_checksum(ByteSpan page, PageId id) {
   return checksum(page.subspan(offsetof(PageHeader, stamp)), ~uint64_t{id});
 }
@@ -42,6 +39,17 @@ inline uint64_t stamp_page(MutableBytes page, PageId id, Position stamp) {
   header.checksum = page_checksum(page, id);
   store(page.data(), header);
   return header.checksum;
+}
+
+inline void make_checkpoint_page(MutableBytes page, Position target, Position next_horizon) {
+  std::ranges::fill(page, 0);
+  store(body_of(page).data(), next_horizon);
+  stamp_page(page, checkpoint_page, target);
+}
+
+// The highest horizon that the main file with this checkpoint page can serve.
+inline Position horizon_served(ByteSpan page) {
+  return load<Position>(body_of(page).data());
 }
 
 }  // namespace wharf

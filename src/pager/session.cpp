@@ -1,7 +1,5 @@
 #include "pager/session.h"
 
-#include <mutex>
-
 #include "base/hooks.h"
 
 namespace wharf {
@@ -156,9 +154,8 @@ void Session::join(const SessionHeader& header) {
   const bool same_log = header.log_file_identity == log_file_->status().identity;
   if (!same_log || header.shared_file_identity != shared_file_->status().identity) {
     fail(Errc::incompatible, (same_log ? shared_file_ : log_file_)->path(),
-         "was deleted or replaced while in use; close every handle, which saves all commits in the main "
-         "file, ",
-         "and open it again");
+         "was deleted or replaced while in use; close every handle, which saves all commits in the main ",
+         "file, and open it again");
   }
   map_files(header);
   region_->incarnate();
@@ -166,7 +163,7 @@ void Session::join(const SessionHeader& header) {
   if (const Position head = region()->head.key(); head > region()->durable.load() && !other_users()) {
     reached("open.flushes_for_the_dead");
     const OwnSlot slot(region());
-    Appender(log(), slot).await_durable(head, deadline());
+    Flusher(log(), slot).await(head, deadline());
   }
   membership_.enter(header.session);
 }
@@ -201,44 +198,6 @@ void Session::map_files(const SessionHeader& header) {
 
 uint32_t Session::commit_pages_max() const {
   return std::min(commit_pages_limit, region_->header().segment_bytes / page_bytes() / 2);
-}
-
-bool Session::mark_in_use(Appender& appender, const Deadline& deadline) {
-  const Region& region = *region_;
-  if (region->reopened.load() >= region->closing.load()) return true;
-  const std::lock_guard lock(mark_mutex_);
-  const uint64_t closing = region->closing.load();
-  if (region->reopened.load() >= closing) return true;
-
-  const SessionHeader& header = region.header();
-  // The log's name first, or a position that snapshots have seen could be lost with it and used again.
-  if (!planted("log_name_not_durable")) platform::sync_directory_of(path_);
-  // A file marked in use always has a log with a segment header, so a missing log is noticed.
-  appender.leave_generation(header.first_generation - 1, Room::for_commits, deadline);
-  if (generation_of(region->durable.load()) < header.first_generation) return false;
-  reached("open.before_in_use_mark");
-  if (!planted("skip_in_use_mark")) write_mark(locks_, MarkKind::in_use, closing + 1, header.floor);
-  region->reopened.raise(closing);
-  return true;
-}
-
-bool Session::leave() const {
-  if (frozen_) return false;
-  membership_.leave();
-  reached("close.left");
-  return !other_users() && (*region_)->head.key() != region_->header().floor;
-}
-
-bool Session::mark_closed() {
-  const Region& region = *region_;
-  const uint64_t number = region->closing.fetch_add(1) + 1;
-  if (other_users()) return true;
-  const Pair horizon = region->horizon.load();
-  if (horizon.key != region->head.key() || horizon.value != 0) return false;
-  reached("close.before_mark");
-  const Generation unused = std::max(generation_of(horizon.key) + 1, region.header().first_generation);
-  write_mark(locks_, MarkKind::closed, number, start_of(unused));
-  return region->reopened.load() < number;  // else we may just have written over a later closer's mark
 }
 
 }  // namespace wharf

@@ -1,10 +1,9 @@
 // One handle's files, and its part in the session: the time from a first opener's recovery until the last
 // handle is gone.
 //
-// The main file's header says whether the file is whole without its log. A session marks it in use before
-// its first commit, and a last user marks it closed after a final checkpoint. Neither excludes anyone.
-// The closer bumps `closing` and then checks that there is no other user; a newcomer becomes a user and
-// then reads `closing`, and overrides that number with a higher one before it commits.
+//   session.cpp        opens the files, and joins the live session or wins the right to start one
+//   session_start.cpp  the first opener's work
+//   session_marks.cpp  marks the main file as in use, and as closed
 #pragma once
 
 #include "log/appender.h"

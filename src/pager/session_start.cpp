@@ -76,8 +76,8 @@ void Session::start_session() {
   const LogSurvey survey(*log_file_, file.identity.segment_bytes, file.identity.database_id, file.floor());
   if (file.needs_log() && survey.headers.empty()) {
     fail(Errc::incompatible, path_, "was not closed cleanly, and ", log_file_->path(),
-         " is missing or is not ",
-         "the log that it was using; put that log back, or salvage the database without its latest commits");
+         " is missing or is not the log that it was using; put that log back, or salvage the database ",
+         "without its latest commits");
   }
 
   SessionHeader header = new_session_header(file, options_, previous ? previous->session : 0);

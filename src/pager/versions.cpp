@@ -150,7 +150,7 @@ void Versions::fail_unreadable(PageId id, Position at, Pair horizon, MutableByte
          "take a new snapshot");
   }
   fail(Errc::corrupt, region_.path(), "page ", id,
-       " is damaged or missing; check the database, then salvage ", "it or restore a backup");
+       " is damaged or missing; check the database, then salvage it or restore a backup");
 }
 
 bool Versions::find_changes(PageId id, Position since, Position at) {

@@ -28,5 +28,7 @@ struct Witness {
   Position durable = 0;
   uint64_t durable_in = 0;
 };
+static_assert(offsetof(SharedState, durable_in) - offsetof(SharedState, durable) ==
+              offsetof(Witness, durable_in));
 
 }  // namespace wharf

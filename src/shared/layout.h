@@ -50,7 +50,8 @@ struct SessionHeader {
 };
 
 // One transaction's, or one background thread's, notice board. Only its owner writes it. A dead owner's
-// words are ignored, not cleared, since a cleaner might pause and later clear a new owner's.
+// words are ignored until a new owner clears them, since any other cleaner might pause and clear a live
+// one's.
 struct alignas(128) Slot {
   Atomic<Incarnation> owner;  // 0 if free
   Atomic<Position> snapshot;  // 0 if none. Checkpoints retain the versions that it sees
@@ -65,6 +66,7 @@ struct alignas(128) Slot {
 
   Atomic<uint64_t> staging;  // this slot's staging buffer, which outlives owners: offset | log2(size)
 
+  // For reports.
   Counter snapshot_since;
   Counter commits;
   Counter conflicts;
@@ -80,6 +82,7 @@ struct Block {
   Atomic<Space> space;   // written by its claimer, or by one who holds it while free
 };
 
+// For reports. Whoever does the thing adds to them, and a death may lose one count.
 struct Counters {
   Counter flushes, flush_ns, log_resets, checkpointed_pages, carried_pages;
   Counter commit_takeovers, flush_takeovers, checkpoint_takeovers;
@@ -96,14 +99,14 @@ struct SharedState {
   Atomic<uint32_t> lobby_signal;
   alignas(128) LeaseWord commit_turn;
 
-  // The end of the log, which names its generation. The compare-and-swap that moves it orders a record.
-  // The value's low half is where the last record is staged; its high half is bumped to make every
+  // The end of the log, which names its generation. Anyone orders a record by the compare-and-swap that moves
+  // it. The value's low half is where the last record is staged; its high half is bumped to make every
   // committer that read the head before fail.
   alignas(128) AtomicPair head;
   // Every record before this is in the index. Only the last record can be missing from it, and whoever
   // builds on that record or flushes it installs it first.
   Atomic<Position> indexed;
-  Counter records;  // ordered so far
+  Counter records;  // ordered so far, roughly: each orderer adds its own, unless it dies first
 
   // Raised by a flusher, to the end of what it wrote and synced itself. Below it, records are read from
   // the log file and their staging buffers may be reused.
@@ -135,17 +138,23 @@ struct SharedState {
   // What the carried pages take of the log. No checkpoint can free that, so it does not count towards the
   // next one, and commits get room beside it. Set just before the reset; a late setter costs a checkpoint.
   Counter carried_bytes;
-  // Segments of generations below this may be reused: a durable segment header names a horizon past them.
+  // Segments of generations below this may be reused. A flusher raises it once it has synced a segment header
+  // that names a horizon past them, and before it raises `durable`, so a successor repeats what it left
+  // undone.
   Atomic<Generation> reusable_below;
-  Atomic<Position> logged_horizon;  // the highest that an ordered reset record names
-  Atomic<Position> expired_below;   // versions are no longer retained for snapshots below this
-  // Raised before the end of the file is cut off. Pages there may come back without passing through the
-  // log, so the index no longer vouches for what was cached before this.
+  // The highest that a reset record names. Its orderer raises this afterwards; a death costs a second record.
+  Atomic<Position> logged_horizon;
+  // Versions are no longer retained for snapshots below this. Raised by a checkpointer that has no room.
+  Atomic<Position> expired_below;
+  // A compaction raises it before it gives up the end of the file. Pages there may come back without passing
+  // through the log, so the index no longer vouches for what was cached before this.
   Atomic<Position> cut_at;
   // Anyone may raise these. A new block is free, and has no disk space until it is claimed.
   Atomic<uint32_t> segment_count;
   Atomic<uint32_t> extent_count;
-  Counter upkeep_wanted;  // nonzero if the log is short of zero-filled segments
+  // The log is short of zero-filled segments. Set at a new generation, and cleared by the committer who sees
+  // to it. If that one stops, the next generation sets it again.
+  Counter upkeep_wanted;
 
   // See exclusive_gate.h.
   alignas(128) Atomic<uint64_t> exclusive;
@@ -156,20 +165,25 @@ struct SharedState {
   AtomicPair checkpoint_turn_sighted;
   LeaseWord trim_turn;
   // The key of each of these is a horizon, and the value is about the checkpoint that starts from it; see
-  // pager/checkpoint_plan.h. The first checkpointer to come sets each, so all write the same images.
+  // pager/checkpoint_plan.h. The first checkpointer to come sets each of the first two, so all write the
+  // same images. If it stops in between, the next one sets the second.
   AtomicPair planned_target;
-  AtomicPair planned_extent;       // the next horizon, and the slice
-  AtomicPair checkpoint_progress;  // the page below which all is written and synced, for a successor
+  AtomicPair planned_reach;  // the next horizon, and the slice
+  // For a successor: the page below which all is written. Raised by any checkpointer after a sync of its own,
+  // unless it has left a page out. A death loses what was written since.
+  AtomicPair checkpoint_progress;
   // A slice's changes before this are in the main file, or carried. Raised by whoever begins the next
   // checkpoint, before its plan is set.
   std::array<Atomic<Position>, slice_count> slice_written_to;
-  // Hints, by page number: the newest entry that carries an image, and its page. They spare the log a copy
-  // for each checkpointer that tries.
+  // Hints, by page number: the newest entry that carries an image, and its page. Its checkpointer raises one
+  // after ordering the entry, which spares the log a copy for each successor.
   std::array<AtomicPair, 256> last_carried;
 
-  // Numbers the marks in the main file's header; see pager/session.h.
+  // Numbers the marks in the main file's header; see pager/session_marks.cpp.
   alignas(128) Atomic<uint64_t> closing;  // bumped by a last user before it marks the file closed
-  Atomic<uint64_t> reopened;              // the newest such mark that an in-use mark is known to override
+  // The newest such mark that a durable in-use mark overrides. If its writer stops first, another writes it
+  // too.
+  Atomic<uint64_t> reopened;
 
   // Anyone who needs one raises these first. A death wastes what was taken, and no more.
   Atomic<uint32_t> incarnations;
@@ -180,7 +194,7 @@ struct SharedState {
   alignas(128) Counters counters;
 
   // Entry (generation % segments_max): the generation, and the segment that holds it. Set once for each
-  // generation, before its first record is ordered.
+  // generation, by the first who is ready to open it and before its first record is ordered.
   alignas(128) std::array<AtomicPair, segments_max> segment_of;
   std::array<Block, segments_max> segments;
 

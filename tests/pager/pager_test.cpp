@@ -220,6 +220,34 @@ TEST_F(PagerTest, RecoveryKeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHea
   EXPECT_TRUE(LogSurvey(log, segment_bytes, 1, start_of(14)).headers.contains(14));
 }
 
+TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItReads) {
+  ASSERT_TRUE(test::Child([&] {
+                Pager pager(path_, tiny_options());
+                commit_many(pager, 3);
+                const Session& session = pager.session();
+                const OwnSlot slot(session.region());
+                Appender(session.log(), slot)
+                    .leave_generation(pager.stats().generation, Room::for_commits, pager.deadline());
+                _exit(0);
+              }).succeeds());
+  std::filesystem::remove(path_ + "-shm");  // it knows that the new header was durable
+  const auto open_log = [&] { return platform::File::open(path_ + "-log", platform::Access::write).value(); };
+  const uint32_t segment_bytes = tiny_options().geometry.segment_bytes;
+  const uint64_t database_id = read_segment_header(open_log(), 0, segment_bytes).value().opening.database_id;
+  const SegmentHeader last = LogSurvey(open_log(), segment_bytes, database_id, 0).headers.rbegin()->second;
+
+  EXPECT_TRUE(test::Child([&] {
+                instrumented::on_step([&](std::string_view step) {
+                  if (step == "open.recovering")
+                    open_log().write(uint64_t{last.segment} * segment_bytes, bytes_of(RecordHeader{}));
+                });
+                const Pager pager(path_, tiny_options());
+                EXPECT_EQ(pager.durable(), last.record.previous_end);
+                EXPECT_FALSE(pager.session().log().segments().find(generation_of(last.record.position)));
+                _exit(HasFailure() ? 1 : 0);
+              }).succeeds());
+}
+
 TEST_F(PagerTest, ACrashedDatabaseWithoutItsLogIsRefused) {
   commit_and_crash(5);
   std::filesystem::remove(path_ + "-log");
