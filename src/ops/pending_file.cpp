@@ -9,7 +9,6 @@ namespace {
 using platform::Access;
 using platform::File;
 
-constexpr uint64_t write_back_bytes = 1 << 20;
 constexpr uint64_t pending_byte = uint64_t{1} << 60;  // apart from those that a database's handles lock
 
 [[noreturn]] void fail_taken(const std::string& path) {
@@ -48,14 +47,6 @@ PendingFile::PendingFile(std::string path, const File* like)
 
 PendingFile::~PendingFile() {
   if (!published_) platform::remove_file(file_.path());
-}
-
-void PendingFile::write(uint64_t offset, ByteSpan bytes) {
-  file_.write(offset, bytes);
-  if ((unsent_bytes_ += bytes.size()) < write_back_bytes) return;
-  unsent_bytes_ = 0;
-  waiter_.await_write_back(0, offset + bytes.size());
-  file_.start_write_back(0, offset + bytes.size());
 }
 
 void PendingFile::publish() {

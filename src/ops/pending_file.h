@@ -4,7 +4,7 @@
 // is removed by the next attempt.
 #pragma once
 
-#include "platform/file.h"
+#include "pager/bulk_writer.h"
 
 namespace wharf::ops {
 
@@ -17,15 +17,14 @@ class PendingFile {
   ~PendingFile();
 
   const platform::File& file() const { return file_; }
-  // Sends what is written to the disk as it goes, so that no burst at the end stalls other writers.
-  void write(uint64_t offset, ByteSpan bytes);
+  void write(uint64_t offset, ByteSpan bytes) { writer_.write(offset, bytes); }
   void publish();
 
  private:
   std::string path_;
   platform::File file_;
-  platform::File waiter_;  // a second description, so that waiting uses up no failure that sync would report
-  uint64_t unsent_bytes_ = 0;
+  platform::File waiter_;
+  BulkWriter writer_{file_, waiter_};
   bool published_ = false;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/buffer.h"
+#include "pager/bulk_writer.h"
 #include "pager/page_image.h"
 #include "pager/session.h"
 
@@ -18,16 +19,11 @@ class MainFileSink final : public PageSink {
   void write_run();
 
   platform::File file_;
-  const platform::File& waiter_;
+  BulkWriter writer_;
   uint64_t page_bytes_;
   Position stamp_;
   Buffer run_;
   uint64_t run_offset_ = 0;
-  // File ranges that are written, and that are on their way to the disk.
-  struct Range {
-    uint64_t offset = 0;
-    uint64_t bytes = 0;
-  } dirty_, in_flight_;
 };
 
 }  // namespace wharf
