@@ -69,7 +69,7 @@ it again then grew the file by the table's size every time. The torture test sho
 | **free pages through the log, then fresh ones directly** | the pager sees only ordinary commits, and each page is written the fastest way that is safe for it |
 
 A free list can hold millions of single pages, which one catalogue row cannot list. So each loan of up to 24 runs is a row
-of its own, publishing only marks them spent, and they are erased or given back in slices. A large value that is loaded into
+of its own, publishing only marks them spent, and they are erased or given back in chunks. A large value that is loaded into
 scattered pages gets run pages, as any other does.
 
 The simulator catches lent pages that skip the log (`lent_pages_skip_the_log`) within four seeds.

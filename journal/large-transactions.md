@@ -45,7 +45,7 @@ One process, tmpfs, on a 32-core guest busy with other builds; the range of thre
 | erasing all of that as one range | 0.07 to 0.11 |
 
 Beside a 100 MB transaction of 100,000 keys on ext4, eight closed-loop processes on the keys between its own had a p99 of 2.3 ms in one
-run and 4.4 ms in another. The slice size of 96 pages was estimated from the cost of a page, and not tuned.
+run and 4.4 ms in another. The chunk size of 96 pages was estimated from the cost of a page, and not tuned.
 
 ## Layers built bottom-up
 
@@ -63,11 +63,11 @@ A million keys of 100 bytes, read and rewritten in order beside 25,000 commits a
 2.01 to 2.09 s in three alternate runs. Bystanders' p99 rose from 0.8 to 1.0 ms to 1.7 to 2.1 ms. In random order it takes 15 s, of which
 its body, run twice, is 10.
 
-## A wrong guess: slices ahead of the disk
+## A wrong guess: chunks ahead of the disk
 
-On a disk, bystanders' p99 was 7 to 8 ms, and on tmpfs mostly less. We guessed that slices piled up in their flushes, and made each
+On a disk, bystanders' p99 was 7 to 8 ms, and on tmpfs mostly less. We guessed that chunks piled up in their flushes, and made each
 wait for the one before it to be durable (commit ad3a62f). Its test passed without it: a slot's staging buffer normally holds one
-slice, so they wait already. It was removed, and the 7 to 8 ms remain unexplained.
+chunk, so they wait already. It was removed, and the 7 to 8 ms remain unexplained.
 
 ## A bug that the simulator found
 
