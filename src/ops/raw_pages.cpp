@@ -107,6 +107,7 @@ void RawPages::follow_log(const std::map<Generation, SegmentHeader>& segments,
   if (std::any_of(segments.lower_bound(generation_of(end)), segments.end(),
                   [&](const auto& entry) { return has_commit_after(entry.second, end); }) ||
       (dated && header_of(page).stamp > end) ||
+      (header && header->needs_log() && header->noted_target > end) ||
       (header && Witness::read(main_.path()).saw_more(*header, end))) {
     doubts_.push_back(concat("the log is damaged or cut short at position ", end,
                              ", so later commits are lost, and some may be there in part"));

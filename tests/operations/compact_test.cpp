@@ -128,7 +128,8 @@ TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingToTheTail) {
   put(key_of(599), expected_["main"][key_of(599)] = "in the tail");
   Child checkpointer([&] {
     instrumented::on_step([writes = 0](std::string_view step) mutable {
-      if (step == "checkpoint.before_write" && ++writes == 2) raise(SIGSTOP);  // the first is page 1
+      if (step == "checkpoint.before_write" && ++writes == 2)
+        raise(SIGSTOP);  // the first is the header's note
     });
     db().checkpoint();
   });

@@ -36,7 +36,7 @@ class Files : public testing::Test {
     EXPECT_TRUE(Child([&] {
                   for (int attempt = 0; attempt < 2; ++attempt)
                     EXPECT_THAT([&] { open(path); }, FailsWith(code, cause));
-                }).succeeded());
+                }).succeeds());
   }
 
   TempDir dir_;
@@ -78,7 +78,7 @@ TEST_F(Files, ABindMountOfTheDirectoryLeadsToTheSameDatabaseAndOneOfTheFileAlone
                 expect_whole(inside.file());
                 put_rows(open(inside.file()), "inside", {});
                 expect_refused(file("alone"), Errc::incompatible, "another name");
-              }).succeeded());
+              }).succeeds());
   EXPECT_TRUE(database.snapshot().find_table("inside"));
 }
 
@@ -212,7 +212,7 @@ TEST_F(Files, APlainCopyIsADatabaseOfItsOwnIfNobodyWasWriting) {
     put_rows(database, "t", expected_["t"]);
     raise(SIGSTOP);
   });
-  ASSERT_TRUE(idle.stopped());
+  ASSERT_TRUE(idle.stops());
   copy_database(path_, file("idle"));
   fs::copy_file(path_, file("alone"));
   expect_refused(file("alone"), Errc::incompatible, "not closed cleanly");
@@ -278,7 +278,7 @@ class LiveCopies : public Files {
                   put_rows(database, "last", {});
                   keep_moment();
                   _exit(0);
-                }).succeeded());
+                }).succeeds());
     while (fs::exists(moment(moments_))) ++moments_;
     ASSERT_GT(moments_, 10);
   }

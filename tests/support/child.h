@@ -88,9 +88,6 @@ class Child {
   [[nodiscard]] bool stops() { return wait() && WIFSTOPPED(status_); }
   [[nodiscard]] bool is_killed() { return wait() && WIFSIGNALED(status_) && WTERMSIG(status_) == SIGKILL; }
   [[nodiscard]] bool succeeds() { return wait() && status_ == 0; }
-  // Other spellings, which tests/operations/file_trouble_test.cpp uses.
-  [[nodiscard]] bool stopped() { return stops(); }
-  [[nodiscard]] bool succeeded() { return succeeds(); }
 
  private:
   static bool passes(const std::function<void()>& body) noexcept {
