@@ -39,7 +39,7 @@ Numbers refer to the mismatches below.
 | 1 | A path with a zero byte opened the database at the shorter name. If there was none, all four names meant one file, which was left there unusable. Only C++ callers could pass one | it is refused |
 | 2 | **A database that would not open.** We had assumed that a killed write stops at a sector boundary. Linux keeps what it has copied when the *source* runs into a page that is not mapped in: we saw a write stop after 16 bytes. When the simulator cut writes at any byte, page 1 was left torn in 2 of 7,831 seeds, and in a scenario snapshots expired for no cause. No real kill was seen to do it | buffers are aligned to a sector, and a small write is copied into one page. The simulator requires the alignment |
 | 3 | Checkpoints opened the main file again. So they failed for good after `setuid`, or if a directory took a renamed file's name, and commits would have stopped at the log's cap | they then share the handle's description, and a count passes its failed syncs on |
-| 4 | The first commit of a session opened the directory by its path. It failed after a `chroot`, and synced the wrong directory if another had taken the name | none yet |
+| 4 | The first commit of a session opened the directory by its path. It failed after a `chroot`, and synced the wrong directory if another had taken the name | the whole file system is then synced |
 | 5 | A file with the same inode number on another device, as in a snapshot, passed for the main file and was written | the device counts too |
 | 6 | A closed handle's locks stayed with a child that had yet to exec, so a restore was refused as `busy` | unlock, then close |
 | 7 | Salvage failed on a write-protected file, whose mode it copied to its output | the owner of a new file can always write it |

@@ -54,7 +54,7 @@ void PendingFile::publish() {
   reached("pending_file.before_rename");
   platform::rename_file(file_.path(), path_);
   published_ = true;
-  platform::sync_directory_of(path_);
+  file_.sync_directory(path_);
 }
 
 }  // namespace wharf::ops

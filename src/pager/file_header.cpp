@@ -103,7 +103,7 @@ FileHeader write_first_pages(const platform::File& file, const Geometry& geometr
     file.write(uint64_t{id} * page.size(), page);
   }
   file.sync();
-  if (!planted("creation_not_durable")) platform::sync_directory_of(file.path());
+  if (!planted("creation_not_durable")) file.sync_directory(file.path());
   write_mark(file, MarkKind::closed, 1, floor);
   return {identity, {0, 1, floor}, {}};
 }

@@ -18,7 +18,7 @@ bool Session::mark_in_use(Appender& appender, const Deadline& deadline) {
 
   const SessionHeader& header = region.header();
   // The log's name first, or a position that snapshots have seen could be lost with it and used again.
-  if (!planted("log_name_not_durable")) platform::sync_directory_of(path_);
+  if (!planted("log_name_not_durable")) log_file_->sync_directory(log_file_->path());
   // A file marked in use always has a log with a segment header, so a missing log is noticed.
   appender.leave_generation(header.first_generation - 1, Room::for_commits, deadline);
   if (generation_of(region->durable.load()) < header.first_generation) return false;

@@ -83,6 +83,8 @@ class File {
   // Makes the file's bytes and size durable. It throws if any write-back of the file has failed since
   // this description's last sync. Those bytes then read as new, and may be old on disk until rewritten.
   void sync() const;
+  // Makes the names in this file's directory durable. It is quick if `path` still leads to this file.
+  void sync_directory(const std::string& path) const;
 
   void truncate(uint64_t size) const;
   // Reserves disk space for the range, and grows the file to cover it. Existing bytes are kept.
@@ -119,8 +121,5 @@ std::string resolve_path(const std::string& path);
 // Gives a file another name in its directory, in one step, in place of any file that has that name.
 void rename_file(const std::string& from, const std::string& to);
 void remove_file(const std::string& path) noexcept;  // if it can
-
-// Makes the names in the directory that holds `path` durable.
-void sync_directory_of(const std::string& path);
 
 }  // namespace wharf::platform

@@ -22,6 +22,11 @@ int fdatasync(int descriptor) {
   return -1;
 }
 
+int syncfs(int /*descriptor*/) noexcept {
+  ++calls.file_system_syncs;
+  return 0;
+}
+
 int fstatfs(int descriptor, struct statfs* status) noexcept {
   const auto result = static_cast<int>(syscall(SYS_fstatfs, descriptor, status));
   if (calls.file_system_type != 0) status->f_type = calls.file_system_type;

@@ -11,6 +11,7 @@ namespace wharf::test {
 // Set them in a child, so that they end with it.
 struct Calls {
   std::function<void(const void* from, size_t size, off_t offset)> on_write;
+  int file_system_syncs = 0;  // which are only counted
   int next_sync_error = 0;
   uint32_t file_system_type = 0;  // 0 for the real one
 };

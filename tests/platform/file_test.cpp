@@ -88,6 +88,31 @@ TEST_F(FileCalls, ADirectoryAtTheOldNameOfARenamedFileStopsNoCheckpoint) {
   EXPECT_TRUE(contents_of(dir_.file("moved")) == expected_);
 }
 
+TEST_F(FileCalls, AProcessThatChangesItsRootAfterOpeningGoesOnCommitting) {
+  if (!Child([&] { _exit(chroot(dir_.path().c_str()) == 0 ? 0 : 1); }).succeeds())
+    GTEST_SKIP() << "chroot is not permitted here";
+  in_child([&] {
+    Database database = open();
+    ASSERT_EQ(chroot(dir_.path().c_str()), 0);
+    outgrow_the_log(database);
+    EXPECT_EQ(calls.file_system_syncs, 1);
+  });
+  fs::remove(path_ + "-log");
+  EXPECT_TRUE(contents_of(path_) == expected_);
+}
+
+TEST_F(FileCalls, TheLogsNameIsSyncedThoughAnotherDirectoryHasTakenThePlaceOfItsOwn) {
+  in_child([&] {
+    fs::create_directory(dir_.file("before"));
+    const Database database = Database::open(dir_.file("before/db"), tiny_options());
+    EXPECT_EQ(calls.file_system_syncs, 0);
+    fs::rename(dir_.file("before"), dir_.file("after"));
+    fs::create_directory(dir_.file("before"));
+    put_rows(database, "t", expected_["t"]);
+    EXPECT_EQ(calls.file_system_syncs, 1);
+  });
+}
+
 // Linux reports it once to a description, whoever asks first.
 TEST_F(FileCalls, EachWriterThatSharesADescriptionHearsOfAFailedSyncOnce) {
   in_child([&] {

@@ -50,6 +50,10 @@ struct stat stat_of(int descriptor, const std::string& path) {
   return status;
 }
 
+uint64_t identity_of(const struct stat& status) {
+  return checksum(bytes_of(status.st_ino), status.st_dev);
+}
+
 // Only root may give a file away, and only a member may set its group. Where the group cannot be
 // copied, it gets no more rights than everyone has.
 void follow_ownership(int descriptor, const struct stat& own, const struct stat& model) {
@@ -137,8 +141,7 @@ File::~File() = default;
 
 FileStatus File::status() const {
   const struct stat status = stat_of(descriptor_, path_);
-  return {static_cast<uint64_t>(status.st_size), checksum(bytes_of(status.st_ino), status.st_dev),
-          status.st_nlink};
+  return {static_cast<uint64_t>(status.st_size), identity_of(status), status.st_nlink};
 }
 
 bool File::on_network_file_system() const {
@@ -183,6 +186,22 @@ void File::write(uint64_t offset, ByteSpan bytes) const {
 
 void File::sync() const {
   if (const int error = description_->sync(failed_syncs_seen_)) fail_with(error, path_, "sync");
+}
+
+// The directory may have moved, or be out of reach since a chroot or a change of user, and some file systems
+// cannot sync one. Then the whole file system is synced.
+void File::sync_directory(const std::string& path) const {
+  const std::filesystem::path name = path;
+  Description directory;
+  struct stat entry {};
+  if (directory.open(
+          [&] { return ::open(name.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); }) &&
+      fstatat(directory.descriptor(), name.filename().c_str(), &entry, AT_SYMLINK_NOFOLLOW) == 0 &&
+      identity_of(entry) == status().identity) {
+    if (uninterrupted([&] { return fsync(directory.descriptor()); }) == 0) return;
+    if (errno != EINVAL) fail_with(errno, path, "sync its directory");
+  }
+  if (syncfs(descriptor_) != 0) fail_with(errno, path, "sync its file system");
 }
 
 void File::truncate(uint64_t size) const {
@@ -292,16 +311,6 @@ void rename_file(const std::string& from, const std::string& to) {
 
 void remove_file(const std::string& path) noexcept {
   unlink(path.c_str());
-}
-
-void sync_directory_of(const std::string& path) {
-  const std::string directory = std::filesystem::path(path).parent_path();
-  const int descriptor =
-      uninterrupted([&] { return ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
-  if (descriptor < 0) fail_with(errno, directory, "open");
-  const int error = uninterrupted([&] { return fsync(descriptor); }) == 0 ? 0 : errno;
-  close(descriptor);
-  if (error != 0) fail_with(error, directory, "sync");
 }
 
 }  // namespace wharf::platform

@@ -279,7 +279,7 @@ void remove_file(const std::string& path) noexcept {
   world.files.unlink(path);
 }
 
-void sync_directory_of(const std::string& path) {
+void File::sync_directory(const std::string& path) const {
   World& world = enter("sync the directory");
   take_disk_time(world);
   maybe_fail(world, path, "directory sync");
