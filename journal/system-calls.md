@@ -59,7 +59,6 @@ All were found by reading, and none was reproduced.
 - **`pthread_cancel`** of a thread inside Wharf may abort the process. A child made without `fork` must only exec or `_exit`.
 - **A side file has mode 0600 for an instant.** Another user who opens just then, or after its creator died there, gets `read_only`.
 - **Salvage and `mdb_env_copy` look for their target and then rename**, so they replace a file that appears in between.
-- **`mdb_env_copy` does not learn of a failed close**, which would leave a copy that wants its log.
 - **The drop-in's scratch file** can raise `SIGXFSZ` under a file-size limit.
 - **A backup to a device or to standard output** is not synced. Compaction counts a hole as given back even if punching failed.
 

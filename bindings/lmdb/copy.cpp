@@ -31,10 +31,7 @@ class ScratchFolder {
   std::string path_;
 };
 
-// Once the target is closed, its main file alone is the whole database.
-void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
-  if ((flags & ~unsigned{MDB_CP_COMPACT}) != 0) refuse(EINVAL, "a flag is unknown");
-  Snapshot snapshot = env.opened().snapshot();
+void load_new_file(Snapshot snapshot, const fs::path& file) {
   Database target = Database::open(file);
   for (const std::string& name : snapshot.table_names()) {
     BulkLoader loader = target.bulk_load(target.table(name));
@@ -42,6 +39,19 @@ void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
     loader.commit();
   }
   target.checkpoint();  // closing would too, but could not report a failure
+}
+
+// A close reports no failure, but after one the main file does not open without its log.
+void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
+  if ((flags & ~unsigned{MDB_CP_COMPACT}) != 0) refuse(EINVAL, "a flag is unknown");
+  load_new_file(env.opened().snapshot(), file);
+  fs::remove(file.string() + "-log");
+  try {
+    Database::open(file, {.read_only = true});
+  } catch (const Error& error) {
+    if (error.code() != Errc::incompatible) throw;
+    refuse(EIO, "the copy could not be closed cleanly; check the disk, and copy again");
+  }
 }
 
 }  // namespace

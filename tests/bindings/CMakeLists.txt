@@ -44,7 +44,7 @@ if(TARGET wharf_python)
 endif()
 
 if(TARGET wharf_lmdb)
-  add_suite(lmdb wharf_lmdb lmdb_test.cpp)
+  add_suite(lmdb wharf_lmdb lmdb_test.cpp ../platform/calls.cpp ../support/expectations.cpp)
 
   # Linked with the real LMDB, and then run on each library.
   find_library(real_lmdb_library lmdb REQUIRED)

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <thread>
 
+#include "platform/calls.h"
+#include "support/child.h"
 #include "support/temp_dir.h"
 
 namespace wharf::test {
@@ -249,6 +251,23 @@ TEST_F(DropIn, WritersTakeTurnsAndReadersSeeEachCommitAtOnce) {
   MDB_txn* txn = begin(MDB_RDONLY);
   EXPECT_EQ(count(txn), writers * commits_each);
   mdb_txn_abort(txn);
+}
+
+TEST_F(DropIn, ACopyThatCouldNotBeClosedFailsAndLeavesNothing) {
+  mdb_env_close(std::exchange(env, nullptr));
+  const TempDir target;
+  EXPECT_TRUE(Child([&] {
+                ASSERT_EQ(open(folder.path()), 0);
+                MDB_txn* txn = begin();
+                put(txn, "k", "v");
+                ASSERT_EQ(mdb_txn_commit(txn), 0);
+                calls.on_write = [marks = 0](const void*, size_t, off_t offset) mutable {
+                  constexpr off_t closed_mark = 64;  // which creation writes first
+                  if (offset == closed_mark && ++marks == 2) calls.next_write_error = EIO;
+                };
+                EXPECT_EQ(mdb_env_copy(env, target.path().c_str()), EIO);
+              }).succeeds());
+  EXPECT_TRUE(std::filesystem::is_empty(target.path()));
 }
 
 TEST_F(DropIn, AFlippedByteIsReportedAndNotServed) {

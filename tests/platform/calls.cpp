@@ -13,7 +13,9 @@ extern "C" {
 
 ssize_t pwrite(int descriptor, const void* from, size_t size, off_t offset) {
   if (calls.on_write) calls.on_write(from, size, offset);
-  return syscall(SYS_pwrite64, descriptor, from, size, offset);
+  if (calls.next_write_error == 0) return syscall(SYS_pwrite64, descriptor, from, size, offset);
+  errno = std::exchange(calls.next_write_error, 0);
+  return -1;
 }
 
 int fdatasync(int descriptor) {

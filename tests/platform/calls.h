@@ -12,6 +12,7 @@ namespace wharf::test {
 struct Calls {
   std::function<void(const void* from, size_t size, off_t offset)> on_write;
   int file_system_syncs = 0;  // which are only counted
+  int next_write_error = 0;   // which on_write may set
   int next_sync_error = 0;
   uint32_t file_system_type = 0;  // 0 for the real one
 };
