@@ -1,5 +1,6 @@
 #include "operations/fixture.h"
 #include "pager/pager.h"
+#include "platform/instrumented/hooks.h"
 #include "tree/catalog.h"
 #include "tree/cursor.h"
 
@@ -186,6 +187,22 @@ TEST_F(Salvage, SaysSoWhenTheLogWasCutShort) {
   commit_and_crash(50);
   fs::resize_file(path_ + "-log",
                   read_file(path_ + "-log").find(expected_["late"][key_of(30)].substr(8, 16)));
+  EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
+}
+
+TEST_F(Salvage, SaysSoWhenOnlyTheNoteOfACheckpointShowsThatTheLogWasCutShort) {
+  const std::string last = patterned(100, 77'777);
+  expected_["late"] = {{"first", "kept"}, {"last", last}};
+  ASSERT_TRUE(Child([&] {
+                Database database = Database::open(path_);
+                for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
+                instrumented::on_step([writes = 0](std::string_view step) mutable {
+                  if (step == "checkpoint.before_write" && ++writes == 3) raise(SIGKILL);  // after one run
+                });
+                database.checkpoint();
+              }).is_killed());
+  fs::remove(path_ + "-shm");
+  fs::resize_file(path_ + "-log", read_file(path_ + "-log").find(last.substr(8, 16)));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
 }
 
