@@ -105,6 +105,11 @@ two wait for a change, which now compares values as validation does.
 Left as they are: "claim" also names compaction's hold on the file's tail, inside that one file; Python's `begin_exclusive`
 has no `Sees::ordered`; and `wharf load` cannot tell that `mdb_dump` was run without `-a`.
 
+## Shared memory, the log and the pager again
+
+Commits 3c3c21b to 8a38c07 hold another review of `shared`, `log` and `pager`. It found [bugs 54 to 56](bugs.md), and no other
+wrong answer. `Carrier` and `session_marks.cpp` were split out, and three copies of the code that reads a segment became one.
+
 ## The first full runs of `.ci/run`
 
 On 12 cores of a shared 32-core guest, from a fresh clone, it passed in 13 minutes and 117 minutes of processor time:
