@@ -61,10 +61,13 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 54 | **A main file that was copied during the last checkpoint was accepted beside the log**, and gave rows of two different commits. Page 1 was written first, and vouched for pages still to come | auditing the promises | Page 1 is written last. A note in page 0 takes over its other job, of refusing a log that is too old | `LiveCopies.*` |
 | 55 | The log file passed its cap. Each process that raced to open a generation claimed a segment for it, or added one to the file | `Role.*` on busy cores, 9 runs of 300 | They share one claim | `Takeovers.AStoppedOpenerOfAGeneration...` |
 | 56 | **Paused checkpointers could stop all commits**, or keep an idle database writing. Their carried pages counted as backlog: with 32 of them at the smallest geometry there was no room for a commit, and from about 750 at the default one each checkpoint called for the next | trying the limit, with slots that announce pages | Carried pages are counted apart, and a list that cannot fit fails before any is written | `PausedCheckpointers.*` |
+| 57 | **A plain copy served a row that it never held.** Its log was copied first, and a checkpoint began after its header had been read. The newer pages read as `corrupt` only until the copy's own commits had passed their stamps | reviewing the fix for 54 | The in-use mark records which files it was written in. The first opener of any others looks at every page's stamp. Copies of closed databases are spared that, since they are common and may be opened often | `SlowCopy.*` |
 
 Two in five of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50
 are another: what can be read is not always durable. We patched its symptoms twice before fixing the cause, and still missed two callers.
 
 Eight more, found by mistreating real files and by the fuzzers, are in [everyday-trouble.md](everyday-trouble.md). Five at
-the border with the host process (signals, failed allocations, `dlclose`), found by review, are in [review.md](review.md).
+the border with the host process (signals, failed allocations, `dlclose`), found by review, are in [review.md](review.md), and so
+are the five from the [review of the upper layers](review.md#the-upper-layers). Eleven more, found by reading the manual pages, are in
+[system-calls.md](system-calls.md).

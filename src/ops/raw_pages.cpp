@@ -47,7 +47,10 @@ RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
       main_(main),
       page_bytes_(body_bytes() + sizeof(PageHeader)),
       page_limit_(std::min(main.status().size / page_bytes_, limits::pages_max)) {
-  if (header && !header->needs_log()) return;
+  if (header && !header->needs_log()) {
+    end_ = header->floor();
+    return;
+  }
   log_ = File::open(main.path() + "-log", platform::Access::read);
   const std::map<Generation, SegmentHeader> segments = find_segments(header);
   if (!segments.empty()) {
@@ -100,6 +103,7 @@ void RawPages::follow_log(const std::map<Generation, SegmentHeader>& segments,
     if (next == nullptr || next->record.previous_end != end) break;
     end = next->record.position;
   }
+  if (header) end_ = end;
 
   std::vector<char> page(page_bytes_);
   read_main(checkpoint_page, page);
@@ -217,6 +221,11 @@ PageRef RawPages::read(PageId id) {
   }
   if (const auto found = logged_.find(id); found != logged_.end()) replay(found->second, id, page);
   if (!is_intact(page, id)) fail(Errc::corrupt, path(), "page ", id, " is damaged or missing");
+  if (header_of(page).stamp > end_ && doubts_.empty()) {
+    doubts_.emplace_back(
+        "some pages are newer than the log, as in a copy that was made during writes, so rows "
+        "may be from different times, or missing");
+  }
   return PageRef(frame);
 }
 

@@ -24,7 +24,7 @@ class RawPages final : public PageReader {
   void prefetch(PageId first, uint32_t count) override;
 
   PageId page_limit() const { return page_limit_; }  // no page from here on can be read
-  // Why the pages may lack commits, or be from different times.
+  // Why the pages may lack commits, or be from different times. Reading may add one.
   const std::vector<std::string>& doubts() const { return doubts_; }
 
  private:
@@ -56,6 +56,7 @@ class RawPages final : public PageReader {
   uint32_t page_bytes_;
   PageId page_limit_;
   Position horizon_ = 0;
+  Position end_ = UINT64_MAX;  // of the last commit that the files hold, if that is known
   std::unordered_map<PageId, Logged> logged_;
   std::vector<std::string> doubts_;
   std::deque<OwnFrame> frames_;

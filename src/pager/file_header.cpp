@@ -20,6 +20,11 @@ constexpr size_t target_note_offset = 208;
 constexpr uint32_t initial_pages = first_user_page + 1;
 using Sector = std::array<char, sector_bytes>;
 
+struct MarkAndHome {
+  Mark mark;
+  uint64_t home;
+};
+
 struct TargetNote {
   uint64_t checksum;
   Position target;
@@ -129,6 +134,7 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
   if (header.closed.number != 0) {
     header.closed_is_durable = load<uint64_t>(&sector[receipt_offset]) == header.closed.checksum;
     header.noted_target = parse_target_note(sector, *identity);
+    header.home = load<MarkAndHome>(&sector[static_cast<size_t>(MarkKind::in_use)]).home;
     if (!header.needs_log() && !planted("floor_ignores_late_checkpoint")) {
       if (const Position floor = floor_above_checkpoint(file, header); floor > header.closed.floor) {
         header.closed.floor = floor;
@@ -153,10 +159,14 @@ FileHeader finish_database(const platform::File& file, const Geometry& geometry,
   return write_first_pages(file, geometry, first_user_page, floor);
 }
 
-void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor) {
+uint64_t home_of(const platform::File& file, const platform::File& log) {
+  return checksum(bytes_of(std::array{file.birthmark(), log.birthmark()}));
+}
+
+void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor, uint64_t home) {
   Mark mark{0, number, floor};
   seal(mutable_bytes_of(mark), load<Identity>(read_sector(file).data()).database_id);
-  file.write(static_cast<uint64_t>(kind), bytes_of(mark));
+  file.write(static_cast<uint64_t>(kind), bytes_of(MarkAndHome{mark, home}));
   file.sync();
   if (kind == MarkKind::closed) file.write(receipt_offset, bytes_of(mark.checksum));
 }

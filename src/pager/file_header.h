@@ -38,6 +38,7 @@ struct FileHeader {
   Mark in_use;
   bool closed_is_durable = false;  // as far as is known
   Position noted_target = 0;       // see note_target
+  uint64_t home = 0;               // of the files that were marked in use; see home_of
 
   bool needs_log() const { return in_use.number > closed.number; }
   Position floor() const { return needs_log() ? in_use.floor : closed.floor; }
@@ -53,7 +54,11 @@ FileHeader create_database(const platform::File& file, const Geometry& geometry)
 
 // Makes a file whose other pages are in place, with stamps below `floor`, a database of its own, durably.
 FileHeader finish_database(const platform::File& file, const Geometry& geometry, Position floor);
-void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor);  // and syncs
+// Differs once either file is a copy. It needs no checksum: a wrong one only costs a closer look at the file.
+uint64_t home_of(const platform::File& file, const platform::File& log);
+// And syncs. Only the in-use mark has a home.
+void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor,
+                uint64_t home = 0);
 // Notes that pages as new as `target`, which is durable, are about to be written, so that a log which ends
 // sooner is refused. A note that is lost, or replaced by a late one, only lets such a log pass.
 void note_target(const platform::File& file, uint64_t database_id, Position target);

@@ -23,7 +23,9 @@ bool Session::mark_in_use(Appender& appender, const Deadline& deadline) {
   appender.leave_generation(header.first_generation - 1, Room::for_commits, deadline);
   if (generation_of(region->durable.load()) < header.first_generation) return false;
   reached("open.before_in_use_mark");
-  if (!planted("skip_in_use_mark")) write_mark(locks_, MarkKind::in_use, closing + 1, header.floor);
+  if (!planted("skip_in_use_mark")) {
+    write_mark(locks_, MarkKind::in_use, closing + 1, header.floor, home_of(locks_, *log_file_));
+  }
   region->reopened.raise(closing);
   return true;
 }

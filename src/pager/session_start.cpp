@@ -10,6 +10,7 @@ namespace wharf {
 namespace {
 
 constexpr uint32_t segments_cap_min = commit_segments_min + reserve_segments_min;
+constexpr size_t scan_bytes = 1 << 20;
 
 SessionHeader new_session_header(const FileHeader& file, const Options& options, uint32_t previous_session) {
   SessionHeader header{.magic = shared_magic, .layout_version = shared_layout_version};
@@ -41,6 +42,24 @@ void lift_floor_above_log(FileHeader& header, const platform::File& log) {
   reached("open.floor_above_log");
   header.closed.floor = unused;
   header.closed_is_durable = false;
+}
+
+// A copy of a live database may hold pages that were written after its header and its log were read. They
+// would be served once its own commits had passed their stamps. A page that is not intact never is, unless
+// the log mends it. This changes nothing, so every first opener repeats it until a commit renews the mark.
+void check_copy_has_no_later_page(const platform::File& file, uint32_t page_bytes, Position log_end) {
+  std::vector<char> pages(scan_bytes);
+  for (uint64_t offset = 0; const size_t size = file.read(offset, pages); offset += size) {
+    file.start_read(offset + size, 2 * scan_bytes);
+    for (size_t at = 0; at + page_bytes <= size; at += page_bytes) {
+      const ByteSpan page = ByteSpan(pages).subspan(at, page_bytes);
+      const auto id = static_cast<PageId>((offset + at) / page_bytes);
+      if (header_of(page).stamp <= log_end || !is_intact(page, id)) continue;
+      fail(Errc::incompatible, file.path(), "page ", id, " is newer than the log, which is a copy from ",
+           "another time: the files were copied while in use. Copy a live database with `wharf backup`; ",
+           "`wharf salvage` rescues what it can from this one");
+    }
+  }
 }
 
 }  // namespace
@@ -96,6 +115,10 @@ void Session::start_session() {
   if (log_is_short) {
     fail(Errc::corrupt, log_file_->path(), "lacks commits that were durable: it is damaged, cut short or an ",
          "older copy; put back the right log. To go on without those commits, salvage the database");
+  }
+  if (file.needs_log() && (file.home != home_of(locks_, *log_file_) || sometimes("open.as_a_copy"))) {
+    reached("open.checking_copy");
+    check_copy_has_no_later_page(locks_, page_bytes(), (*region_)->durable.load());
   }
   (*region_)->durable_in.store(Witness::log_run(header.database_id, header.floor));
   (*region_)->closing.store(std::max(file.closed.number, file.in_use.number));

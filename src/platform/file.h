@@ -72,6 +72,8 @@ class File {
 
   const std::string& path() const { return path_; }
   FileStatus status() const;
+  // Tells this file from a copy of it. Unlike its identity, it lasts through a reboot on most file systems.
+  uint64_t birthmark() const;
   bool on_network_file_system() const;
 
   // Returns the number of bytes read, which is short only at the end of the file.

@@ -5,6 +5,7 @@
 
 #include "operations/fixture.h"
 #include "pager/file_header.h"
+#include "pager/page.h"
 #include "platform/instrumented/hooks.h"
 #include "shared/layout.h"
 
@@ -235,6 +236,75 @@ TEST_F(Files, ACopyWhoseFilesAreFromDifferentMomentsIsRefused) {
   expect_refused(file("copy"), Errc::incompatible, "copy from another time");
 }
 
+TEST_F(Files, OnlyACopyOfACrashedDatabaseIsReadThroughAndOnlyUntilItsFirstCommit) {
+  const auto is_read_through = [&](const std::string& path) {
+    Child child([&] {
+      instrumented::on_step([](std::string_view step) {
+        if (step == "open.checking_copy") raise(SIGSTOP);
+      });
+      const Database database = Database::open(path);
+      _exit(0);
+    });
+    return child.stops();
+  };
+  add(open(path_));
+  copy_database(path_, file("closed"));
+  EXPECT_FALSE(is_read_through(file("closed")));
+  add_and_crash();
+  EXPECT_FALSE(is_read_through(path_));
+
+  copy_database(path_, file("copy"));
+  EXPECT_TRUE(is_read_through(file("copy")));
+  EXPECT_TRUE(is_read_through(file("copy")));  // the last opener was killed there
+  crash_after(file("copy"), options_, [](Database& database) { put_rows(database, "own", {}); });
+  EXPECT_FALSE(is_read_through(file("copy")));
+}
+
+// As `cp` or `tar` may make it: the log, then the main file's first pages, and its others after a checkpoint.
+class SlowCopy : public Files {
+ protected:
+  void SetUp() override {
+    Database database = open(path_);
+    add(database);
+    database.checkpoint();
+    add(database, 1);
+    write_file(copy_ + "-log", read_file(path_ + "-log"));
+    const std::string front = read_file(path_).substr(0, first_user_page * options_.geometry.page_bytes);
+    put_rows(database, "t", {{key_of(0), patterned(expected_["t"][key_of(0)].size(), 999)}});
+    database.checkpoint();
+    write_file(copy_, front + read_file(path_).substr(front.size()));
+  }
+
+  std::string copy_ = file("copy");
+};
+
+TEST_F(SlowCopy, IsRefusedBeforeItsOwnCommitsCanMakeALaterPageLookRight) {
+  const auto commit_and_read = [&] {
+    Database copy = open(copy_);
+    put_rows(copy, "own", {});
+    EXPECT_TRUE(contents_of(copy.snapshot())["t"] == expected_["t"]) << "it served a row that it never held";
+  };
+  EXPECT_THAT(commit_and_read, FailsWith(Errc::incompatible, "copied while in use"));
+}
+
+TEST_F(SlowCopy, IsRefusedToReadersAndAfterAnOpenerWasKilled) {
+  stop_child_at("open.checking_copy", [&] { open(copy_); })->kill();
+  options_.read_only = true;
+  expect_refused(copy_, Errc::incompatible, "copied while in use");
+
+  fs::permissions(dir_.path(), fs::perms::others_exec, fs::perm_options::add);
+  for (const char* suffix : {"", "-log"}) fs::permissions(copy_ + suffix, fs::perms{0444});
+  EXPECT_TRUE(Child([&] {
+                if (may_change_user()) become_user(1234);
+                expect_refused(copy_, Errc::incompatible, "copied while in use");
+              }).succeeds());
+}
+
+TEST_F(SlowCopy, IsSalvagedWithAWarning) {
+  EXPECT_THAT(salvage(copy_, file("rescued")).losses.at(0).cause, testing::HasSubstr("from different times"));
+  EXPECT_EQ(contents_of(file("rescued"))["t"].size(), expected_["t"].size());
+}
+
 TEST_F(Files, ANewerFormatOrLayoutIsRefusedNamingBothVersions) {
   {
     const Database database = open(path_);
@@ -345,13 +415,14 @@ TEST_F(LiveCopies, WithTheMainFileFirstACopyIsACommittedPrefixOrIsRefused) {
   }
 }
 
-// A checkpoint that begins after the header has been copied cannot be noticed; see docs/promises.md.
 TEST_F(LiveCopies, WithTheLogFirstACopyIsRefusedOnceACheckpointHasPassedIt) {
   for (int log = 0; log < moments_; ++log) {
     const int round_then = round_in_copy(log, log, log);
-    for (int main = log; main < moments_; ++main) {
-      SCOPED_TRACE(testing::Message() << "moments " << log << " and " << main);
-      EXPECT_THAT(round_in_copy(main, main, log), testing::AnyOf(0, round_then));
+    for (int front = log; front < moments_; ++front) {
+      for (int back = front; back < moments_; ++back) {
+        SCOPED_TRACE(testing::Message() << "moments " << log << ", " << front << " and " << back);
+        EXPECT_THAT(round_in_copy(front, back, log), testing::AnyOf(0, round_then));
+      }
     }
   }
 }

@@ -144,6 +144,16 @@ FileStatus File::status() const {
   return {static_cast<uint64_t>(status.st_size), identity_of(status), status.st_nlink};
 }
 
+// A deleted file's inode number is soon used again, so the time of birth counts too, where it is known.
+uint64_t File::birthmark() const {
+  struct statx status {};
+  const bool dated = statx(descriptor_, "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 &&
+                     (status.stx_mask & STATX_BTIME) != 0;
+  const std::array<int64_t, 2> birth = {dated ? status.stx_btime.tv_sec : 0,
+                                        dated ? status.stx_btime.tv_nsec : 0};
+  return checksum(bytes_of(birth), stat_of(descriptor_, path_).st_ino);
+}
+
 bool File::on_network_file_system() const {
   constexpr uint32_t lustre = 0x0BD00BD0, gpfs = 0x47504653, gfs2 = 0x01161970, beegfs = 0x19830326;
   constexpr auto network_types =

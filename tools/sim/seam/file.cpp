@@ -142,6 +142,10 @@ FileStatus File::status() const {
   return {.size = inode.file.size(), .identity = inode.identity, .links = inode.linked ? 1U : 0U};
 }
 
+uint64_t File::birthmark() const {
+  return World::current().files.description(descriptor_).inode->identity;
+}
+
 bool File::on_network_file_system() const {
   return false;
 }
