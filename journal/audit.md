@@ -62,24 +62,30 @@ standby's too, and by then the segment that showed the unused end had been reuse
 | A sleeper never trusts an offset from an older log | sim, with `position_without_generation` and `cache_survives_reset` planted; `Role.*` |
 | A torn record hides no later commit | sim, with `replay_stops_early` planted |
 | A dead holder is replaced within 2 s; nobody waits for a paused one | sim (a 2 s timeout); `dead-holders-are-recovered`, `nobody-waits-for-the-paused`; `Lease.*`, `Exclusive.*` |
-| A refusal means never committed; every error has a cause | sim; `refused-means-never-committed`, `errors-have-a-cause`; `Allocation.*` |
+| A refusal means never committed; every error has a cause; `busy` only after the timeout | sim; `refused-means-never-committed`, `errors-have-a-cause`; `Errors.*` |
+| A call that runs out of memory has no effect | `Allocation.*` |
 | Strict serializability with ranges; only overlap conflicts | sim; `serializable-with-ranges`, `only-overlap-conflicts`; `Isolation.*` |
 | An exclusive transaction runs alone | sim; `exclusive-runs-alone` |
 | No starvation; priority delays only its keys | sim (24 attempts); `nobody-starves` (10 s); `Concurrency.*` |
 | A long reader keeps its snapshot, holds up nothing, and expires at the cap | sim; `long-readers-keep-their-snapshot`; `LongReader.*` |
 | At the cap, commits wait for only a part of the backlog | sim, which bounds the log that one checkpoint copies; `nobody-waits-for-the-paused` on two cores |
 | Handles that give up early still replace a dead holder | sim (every run must end); `Takeovers.BriefHandles*` |
-| A main file and a log from different times are refused | `PagerTest.*IsRefused`, `Files.*`, `LiveCopies.*` |
-| The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*` and `LongReader.*` for the file; `PausedCheckpointers.*` for its exception |
+| A main file and a log from different times are refused; a copy made main file first is a prefix or is refused | `PagerTest.*IsRefused`, `Files.*`, `LiveCopies.*` |
+| The true main file and log are never refused, wherever a crash falls between page 0's note and page 1 | sim, in which `incompatible` has no excuse; `reopening-yields-the-committed-prefix` |
+| The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*`, `LongReader.*` and `Takeovers.AStoppedOpenerOfAGeneration*` for the file |
+| Many paused checkpointers stop no commit, and pass the cap by at most three times what they pin | `PausedCheckpointers.*` |
+| A full disk gives `no_space`, reads go on, and writes resume | sim; `NoRoom.*` |
 | Deferred commits are seen by their handle, and durable after `wait`, or by themselves | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
 | Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
 | The main file alone is whole after the last close | sim; every eighth torture round; `PagerTest.*` |
 | Backup, restore, compaction and waiting beside writers and faults | sim; `Backup.*`, `Restore.*`, `Compact*`, `Watch.*`; all but waiting also by `reads-see-a-prefix` |
 | Damage is reported, not served; salvage | `Damages.*`, `Damaged.*`, `Salvage.*`; the fuzzers |
 | Forks, namespaces, signals, users, mounts and renames | `Processes.*`, `Signals.*`, `Users.*`, `Mounts.*`, `Files.*` |
-| What the manual pages allow each system call to do | `FileCalls.*`, `SignalCalls.*`; sim |
+| A killed write tears no sector | sim, which cuts a write at any byte unless its source is aligned; `FileCalls.NoPageOfMemoryEnds*` |
+| What the manual pages allow each system call to do; other handlers of `SIGBUS` still run | `FileCalls.*`, `SignalCalls.*`; sim |
 | Files of format 1 stay readable | `Format1.*` |
-| The stated limits | `Limits.*`, `Errors.*` |
+| The stated limits | `Limits.*`, `Limit.*`, `Errors.*` |
+| The command's exit codes; a load is all or nothing | `command.*` |
 | The same from C, Python and the drop-in | `tests/bindings/`, `tests/packaging/` |
 
 ### Not checked
@@ -89,8 +95,19 @@ standby's too, and by then the segment that showed the unused end had been reuse
 - **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
-- **A reader with no write access after a failed write-back.** The promises page excepts it.
+- **The plain copies that are not refused.** [promises.md](../docs/promises.md#plain-copies-of-a-live-database) lists five, and
+  some may serve stale pages. They were found by reasoning, so the list may be short. No test says what such a copy gives.
+- **A failed write-back of `-shm`**, which could serve a stale page, and **a reader with no write access after a failed
+  write-back.** Both are among [the assumptions](../docs/promises.md#what-they-rest-on), as is a full copy-on-write file
+  system. Nothing injects the first.
+- **Failed syncs on a real disk.** Only the simulator and the stand-ins of `FileCalls.*` fail one.
+- **Hundreds of paused checkpointers, as processes.** Slots stand in for them, at the smallest geometry and with no crash. That
+  their list always fits a segment of 2 MiB is arithmetic.
+- **The log file's size under random faults.** Those runs judge the backlog; only the scripted tests look at the file.
+- **That a load or a restore reaches the disk in small pieces.** Its bytes are checked, but not the size of its writes.
+- **A handle's two threads and 24 GiB of address space**.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
+- **A power cut on 40 GB.** The largest file that was cut had 6 GB.
 - **Any processor but x86-64**, and so weak memory ordering.
 - **A stable C ABI**, beyond the status numbers. There is no earlier release to compare with.
 
