@@ -71,7 +71,8 @@ standby's too, and by then the segment that showed the unused end had been reuse
 | At the cap, commits wait for only a part of the backlog | sim, which bounds the log that one checkpoint copies; `nobody-waits-for-the-paused` on two cores |
 | Handles that give up early still replace a dead holder | sim (every run must end); `Takeovers.BriefHandles*` |
 | A main file and a log from different times are refused; a copy made main file first is a prefix or is refused | `PagerTest.*IsRefused`, `Files.*`, `LiveCopies.*` |
-| The true main file and log are never refused, wherever a crash falls between page 0's note and page 1 | sim, in which `incompatible` has no excuse; `reopening-yields-the-committed-prefix` |
+| A copy with pages newer than its log is refused; only a copy is read through | `SlowCopy.*`, `Files.OnlyACopy*` |
+| The true main file and log are never refused, wherever a crash falls between page 0's note and page 1 | sim, in which `incompatible` has no excuse, and which sometimes opens them as a copy; `reopening-yields-the-committed-prefix` |
 | The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*`, `LongReader.*` and `Takeovers.AStoppedOpenerOfAGeneration*` for the file |
 | Many paused checkpointers stop no commit, and pass the cap by at most three times what they pin | `PausedCheckpointers.*` |
 | A full disk gives `no_space`, reads go on, and writes resume | sim; `NoRoom.*` |
@@ -95,11 +96,12 @@ standby's too, and by then the segment that showed the unused end had been reuse
 - **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
-- **The plain copies that are not refused.** [promises.md](../docs/promises.md#plain-copies-of-a-live-database) lists five, and
-  some may serve stale pages. They were found by reasoning, so the list may be short. No test says what such a copy gives.
+- **The plain copies that are not refused.** [promises.md](../docs/promises.md#plain-copies-of-a-live-database) lists them, and
+  some may serve stale or later pages. The list may be incomplete: neither the simulator nor torture makes plain copies.
 - **A failed write-back of `-shm`**, which could serve a stale page, and **a reader with no write access after a failed
   write-back.** Both are among [the assumptions](../docs/promises.md#what-they-rest-on), as is a full copy-on-write file
   system. Nothing injects the first.
+- **That files are not taken for a copy after a real reboot.** It would cost a read of the whole file, while others wait.
 - **Failed syncs on a real disk.** Only the simulator and the stand-ins of `FileCalls.*` fail one.
 - **Hundreds of paused checkpointers, as processes.** Slots stand in for them, at the smallest geometry and with no crash. That
   their list always fits a segment of 2 MiB is arithmetic.
@@ -107,7 +109,8 @@ standby's too, and by then the segment that showed the unused end had been reuse
 - **That a load or a restore reaches the disk in small pieces.** Its bytes are checked, but not the size of its writes.
 - **A handle's two threads and 24 GiB of address space**.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
-- **A power cut on 40 GB.** The largest file that was cut had 6 GB.
+- **A power cut on 40 GB.** The largest file that was cut had 6 GB, and with the current engine 109 MB.
+- **The current engine at scale**; see [the wide runs](#the-wide-runs).
 - **Any processor but x86-64**, and so weak memory ordering.
 - **A stable C ABI**, beyond the status numbers. There is no earlier release to compare with.
 
@@ -151,7 +154,16 @@ Each row used new seeds. None is left out.
 | edbe78d | 60 machines, 2,580 cuts, 141 million commits; longest stall 0.40 s | nothing |
 | 32483c4 | about 55 core-hours, stopped early | 52, 53, and one false alarm of the checker, in three seeds |
 | 32483c4 | 56 machines, 2,464 cuts, 82 million commits; longest stall 0.32 s | nothing |
-| **34e56a3** | 101 core-hours, 104 million runs | one false alarm, in two seeds |
-| **34e56a3** | 52 machines, 2,286 cuts, 60 million commits; longest stall 1.14 s | nothing |
+| 34e56a3 | 101 core-hours, 104 million runs | one false alarm, in two seeds |
+| 34e56a3 | 52 machines, 2,286 cuts, 60 million commits; longest stall 1.14 s | nothing |
+| ea61f3a | 0.3 core-hours, 117,707 runs, from seed 610000000000 | nothing |
+| **d3994ee** | 0.8 core-hours, 293,642 runs, from seeds 630000000000, 640000000000 and 650100000000 to 651400000000 | nothing |
+| **d3994ee** | 3 machines, seed 843512, 24 cuts, 728,455 commits; longest stall 0.09 s | nothing |
+| **d3994ee** | 4 runs on tmpfs, seed 194672, no cuts, 4.9 million commits; longest stall 0.59 s | nothing |
 
-Bugs 52 and 53 each came once in 55 core-hours, so 101 clean ones do not rule out another of that rarity.
+Bugs 52 and 53 each came once in 55 core-hours, so 101 clean ones do not rule out another of that rarity. Bugs 54 to 57 were in
+34e56a3, and that search missed them all: it makes no plain copies, does not judge the log file's size, and has too few processes.
+
+**The current engine has had no wide run.** Nineteen commits changed `src/` between 34e56a3 and d3994ee. A search of about 25
+core-hours was planned for it, but its 25 machines failed to start, and the attempt used up the machine time that was left. The short runs
+above would probably miss bugs as rare as 21 to 23, 34, 35 and 50 to 53. Repeating the search is the first thing to do before a release.
