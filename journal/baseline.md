@@ -5,6 +5,8 @@ right. Its one such run lasted 70 s at 25,000/s offered, on a development machin
 It committed only 14,610/s, with p99 28.7 s, 21 log resets, 166 µs of CPU and 6,052 device bytes a commit, and
 reopened in 96 ms.
 
+[docs/performance.md](../docs/performance.md) compares it with the current engine.
+
 ## Against 4403a91
 
 `tools/bench/series.sh DIR baseline`, on a 32-core AMD EPYC virtual machine, ext4 without a journal: 10 GB, 15 s

@@ -55,6 +55,12 @@ On a second machine, with a slower disk, three alternating 65 s runs with faults
 3,020 ms before (the rate did not hold) and 260, 432 and 84 ms after (add9da5). Most of that was one stall, 42 s in: the first
 round of slices had given way until the log was nearly full. Since 668eebe the pressure rises from half the cap.
 
+Three ten-minute runs of 668eebe there had a p99 of 23, 157 and 18 ms, with a median second's at 9 to 10; the ceiling's was over 1 s.
+
+We then tried pressing by the backlog that the slices so far *foretell* (bc31b2c). In three alternating 75 s runs the log's peak fell
+from between 432 and 482 MB to between 415 and 428, but p99 was 13, 90 and 24 ms against 9, 13 and 56. It was taken out. What helped
+was not in the checkpoint at all: see [load-requests.md](load-requests.md).
+
 ## Wrong guesses
 
 - **That a denser pass would end the pauses.** With a pass of 29 s they still filled half the time.
