@@ -36,6 +36,9 @@ processors in the last round. But a typical second fell from about 10 ms to abou
 means that checkpoints no longer had to give way. On A the regular pauses went: needless flush takeovers fell from about 15 a
 second to under one in 3 s.
 
+Three ten-minute runs with faults then gave a p99 of 2.75, 2.49 and 1.65 ms. The cycle of 32 s is still there, with a second's p99 near
+1.5 ms in its good part and 3 to 4 in the rest, but the longest syncs are far shorter.
+
 **A wrong guess:** that 16 KB would remove the slow spells that remain on A. Its one run was worse, so they have another cause.
 
 **The cost.** On B a load takes 1.6 times as long, since each piece is a system call and an exit from the guest. We took that,
