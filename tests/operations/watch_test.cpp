@@ -90,8 +90,13 @@ TEST_F(Watch, CanBeInterruptedAndRefusesAPositionFromTheFuture) {
 using TinyWatch = TinyApi;
 
 // Each side moves only when it sees the other's move, so one missed wake-up would stop the game.
+// Checkpoints run in the background at their own pace, so the game lasts until it has seen enough of them.
 TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
   constexpr int64_t moves = 600;
+  constexpr int64_t game_over = -1;
+  const uint64_t resets = db().stats().log_resets + 20;
+  const auto give_up = std::chrono::steady_clock::now() + 60s;
+  const auto has_seen_resets = [&] { return db().stats().log_resets >= resets; };
   const BusyWriter noise(path(), options_, 1);
   const auto play = [&](int64_t side) {
     for (;;) {
@@ -99,9 +104,10 @@ TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
       const int64_t count = counter_in(*snapshot, table_, "ball");
       const Position seen = snapshot->position();
       snapshot.reset();
-      if (count >= moves) return;
+      if (count == game_over) return;
       if (count % 2 == side) {
-        put("ball", counter(count + 1));
+        const bool last = count >= moves && (has_seen_resets() || std::chrono::steady_clock::now() > give_up);
+        put("ball", counter(last ? game_over : count + 1));
       } else {
         ASSERT_TRUE(wait_for_change(db(), table_, Range::prefix("ball"), seen, 60s));
       }
@@ -110,7 +116,7 @@ TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
   Child other([&] { play(1); });
   play(0);
   EXPECT_TRUE(other.succeeds());
-  EXPECT_GE(db().stats().log_resets, 2U);
+  EXPECT_TRUE(has_seen_resets());
 }
 
 }  // namespace
