@@ -1,0 +1,95 @@
+// Every sleep has a timeout and rechecks, so elsewhere a lost wake-up only costs time. Here it fails a test.
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "pager/checkpoint_plan.h"
+#include "pager/pager.h"
+#include "pager/session.h"
+#include "platform/instrumented/hooks.h"
+#include "support/child.h"
+#include "support/temp_dir.h"
+
+namespace wharf {
+namespace {
+
+bool is_asleep(pid_t process) {
+  std::string status;
+  std::getline(std::ifstream("/proc/" + std::to_string(process) + "/stat"), status);
+  return status.find(") S ") != std::string::npos;
+}
+
+class Waking : public testing::Test {
+ protected:
+  Pager open(const Options& options = {}) const { return {dir_.file(), options}; }
+
+  Position order(Lane& lane, Pager& pager) {
+    const auto fill = [&](PageEditor& editor) {
+      std::fill_n(editor.create(first_user_page), pager.body_bytes(), ++filler_);
+      return true;
+    };
+    return lane.commit(fill, pager.deadline()).value();
+  }
+
+  void commit(Pager& pager) {
+    const Pager::LanePtr lane = pager.lane();
+    lane->await_durable(order(*lane, pager), pager.deadline());
+  }
+
+ private:
+  test::TempDir dir_;
+  uint8_t filler_ = 0;
+};
+
+class Flush : public Waking, public testing::WithParamInterface<bool> {};
+
+// One that leaves commits for the next wakes only some of the sleepers.
+TEST_P(Flush, WakesAWatcherInAnotherProcess) {
+  const bool is_last = GetParam();
+  test::Child committer([&] {
+    std::function<void()> while_flushing;
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "flush.before_sync" && while_flushing) std::exchange(while_flushing, {})();
+    });
+    Pager pager = open();
+    commit(pager);
+    raise(SIGSTOP);
+    if (!is_last) while_flushing = [&] { order(*pager.lane(), pager); };
+    commit(pager);
+    _exit((pager.durable() == pager.ordered()) == is_last ? 0 : 1);
+  });
+  ASSERT_TRUE(committer.stops());
+  const test::Shared<std::atomic<bool>> watching;
+  test::Child watcher([&] {
+    Pager pager = open();
+    const Position seen = pager.durable();
+    *watching = true;
+    while (pager.durable() == seen) pager.await_commit_after(seen, 3600 * platform::second);
+    _exit(0);
+  });
+  ASSERT_TRUE(test::eventually([&] { return *watching && is_asleep(watcher.id()); }));
+  committer.resume();
+  EXPECT_TRUE(committer.succeeds());
+  EXPECT_TRUE(watcher.succeeds());
+}
+
+INSTANTIATE_TEST_SUITE_P(LastOrNot, Flush, testing::Bool());
+
+// Left alone, the background thread looks for work once a second: too seldom for this many checkpoints.
+TEST_F(Waking, ACommitWakesTheBackgroundThreadWhenACheckpointIsDue) {
+  Pager pager = open({.geometry = Geometry::tiny()});
+  const Log& log = pager.session().log();
+  int64_t rounds_left = 3 * test::patience.count();
+  Position passed = 0;
+  EXPECT_TRUE(test::eventually([&] {
+    const Position horizon = log.region()->horizon.key();
+    if (horizon <= passed) return false;
+    passed = horizon;
+    while (log.region()->horizon.key() == horizon && !checkpoint_due(log)) commit(pager);
+    commit(pager);
+    return --rounds_left == 0;
+  }));
+}
+
+}  // namespace
+}  // namespace wharf
