@@ -89,7 +89,7 @@ TEST_F(Watch, CanBeInterruptedAndRefusesAPositionFromTheFuture) {
 
 using TinyWatch = TinyApi;
 
-// Each side moves only when it sees the other's move, so one missed wake-up would stop the game.
+// Each side moves only when it sees the other's move, so one missed change would stop the game.
 // Checkpoints run in the background at their own pace, so the game lasts until it has seen enough of them.
 TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
   constexpr int64_t moves = 600;
@@ -117,6 +117,7 @@ TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
   play(0);
   EXPECT_TRUE(other.succeeds());
   EXPECT_TRUE(has_seen_resets());
+  EXPECT_LT(db().stats().log_file_bytes, options_.log_bytes_max / 2) << "only a full log was reset";
 }
 
 }  // namespace
