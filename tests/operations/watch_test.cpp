@@ -35,9 +35,11 @@ TEST_F(Watch, SleepsThroughNeighboursSplitsAndRewritesOfTheSameValue) {
   for (uint64_t index = 0; index < 1000; index += 3) set(key_of(index), patterned(200, index));
   set(key.begin, "same");
   db().table("unrelated");
+  const Position last = position();
   const Change seen = look(key, before);
   EXPECT_FALSE(seen);
-  EXPECT_EQ(seen.position, position());
+  EXPECT_GE(seen.position, last);  // the background thread may move the log on to a new segment
+  EXPECT_LE(seen.position, position());
 }
 
 TEST_F(Watch, ReportsEachChangeInTurnEvenOnesThatWereUndone) {
