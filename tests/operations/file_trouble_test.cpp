@@ -19,6 +19,9 @@ class Files : public testing::Test {
   Database open(const std::string& path) const { return Database::open(path, options_); }
   std::string file(const std::string& name) const { return dir_.file(name); }
 
+  // Otherwise one may start after any commit: a move to a new segment is enough to make it due.
+  void checkpoint_only_when_asked() { options_.geometry.checkpoint_bytes = 64 << 20; }
+
   // Adds rows to the database and to what is expected of it, a commit for each.
   void add(const Database& database, uint64_t count = 100) {
     for (const auto& row : more_rows(count)) put_rows(database, "t", {row});
@@ -264,6 +267,7 @@ TEST_F(Files, OnlyACopyOfACrashedDatabaseIsReadThroughAndOnlyUntilItsFirstCommit
 class SlowCopy : public Files {
  protected:
   void SetUp() override {
+    checkpoint_only_when_asked();
     Database database = open(path_);
     add(database);
     database.checkpoint();
@@ -334,7 +338,7 @@ class LiveCopies : public Files {
   static constexpr int rounds = 3;
 
   void SetUp() override {
-    options_.geometry.checkpoint_bytes = 64 << 20;  // so that none starts by itself
+    checkpoint_only_when_asked();
     ASSERT_TRUE(Child([&] {
                   instrumented::on_step([&](std::string_view step) {
                     if (step == "checkpoint.before_write" || step == "checkpoint.before_reset") keep_moment();
@@ -467,6 +471,7 @@ TEST_F(Damages, FlippedBytesAndCutsInTheFilesOfACrashedDatabaseAreNeverServed) {
 }
 
 TEST_F(Damages, FilesCutShortWhileInUseRaiseNoSignal) {
+  checkpoint_only_when_asked();
   for (const char* suffix : {"", "-log"}) {
     expected_.clear();
     const std::string path = file(std::string("db") + suffix + "-cut");
