@@ -36,6 +36,25 @@ class Concurrency : public Api {
       increment("hot");
     });
   }
+
+  // On a busy machine a claim could otherwise run out before the test has looked at it.
+  static void make_claims_last() { instrumented::plant("claims_never_expire"); }
+
+  bool gives_way(const std::function<void(Transaction&)>& body) {
+    const uint64_t before = times_reached("txn.gave_way");
+    try {
+      std::ignore = Database::open(path(), {.interrupted = [] { return true; }}).update_deferred(body);
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), Errc::interrupted);
+    }
+    return times_reached("txn.gave_way") != before;
+  }
+  bool put_gives_way(const std::string& key) {
+    return gives_way([&](Transaction& writer) { writer.put(table_, key, counter(1)); });
+  }
+  bool creation_gives_way(const std::string& name) {
+    return gives_way([&](Transaction& writer) { writer.create_table(name); });
+  }
 };
 
 TEST_F(Concurrency, NoIncrementOfOneKeyIsLost) {
@@ -107,9 +126,9 @@ TEST_F(Concurrency, AnExclusiveTransactionGivesWayToPriority) {
 }
 
 TEST_F(Concurrency, PriorityCoversTheNamesOfTables) {
-  for (const bool lists : {true, false}) {
+  make_claims_last();
+  for (const bool lists : {false, true}) {
     const std::string wanted = lists ? "listed" : "sought";
-    const uint64_t before = times_reached("txn.gave_way");
     const auto child = stopped_at("txn.has_priority", [&] {
       db().update([&](Transaction& writer) {
         writer.put(table_, "seen",
@@ -121,15 +140,14 @@ TEST_F(Concurrency, PriorityCoversTheNamesOfTables) {
         });
       });
     });
-    put("other", "row");
-    if (!lists) std::ignore = db().table("other");
-    EXPECT_EQ(times_reached("txn.gave_way"), before);
-    std::ignore = db().table(wanted);
-    EXPECT_EQ(times_reached("txn.gave_way"), before + 1);
+    EXPECT_FALSE(put_gives_way("other"));
+    EXPECT_EQ(creation_gives_way("not " + wanted), lists);
+    EXPECT_TRUE(creation_gives_way(wanted));
   }
 }
 
 TEST_F(Concurrency, ALargeClaimCoversItsKeysAndNotThoseBetween) {
+  make_claims_last();
   const auto child = stopped_at("txn.has_priority", [&] {
     db().update([&](Transaction& writer) {
       for (uint64_t i = 0; i < 20'000; i += 2)
@@ -138,23 +156,13 @@ TEST_F(Concurrency, ALargeClaimCoversItsKeysAndNotThoseBetween) {
       increment(key_of(0));
     });
   });
-  Database impatient = Database::open(path(), {.interrupted = [] { return true; }});
-  const auto gives_way = [&](const std::string& key) {
-    const uint64_t before = times_reached("txn.gave_way");
-    try {
-      std::ignore =
-          impatient.update_deferred([&](Transaction& writer) { writer.put(table_, key, counter(1)); });
-    } catch (const Error& error) {
-      EXPECT_EQ(error.code(), Errc::interrupted);
-    }
-    return times_reached("txn.gave_way") != before;
-  };
-  EXPECT_TRUE(gives_way("range of keys"));
-  for (uint64_t i = 0; i < 20'000; i += 1001) EXPECT_EQ(gives_way(key_of(i)), i % 2 == 0) << i;
-  EXPECT_FALSE(gives_way("ranks"));
+  EXPECT_TRUE(put_gives_way("range of keys"));
+  for (uint64_t i = 0; i < 20'000; i += 1001) EXPECT_EQ(put_gives_way(key_of(i)), i % 2 == 0) << i;
+  EXPECT_FALSE(put_gives_way("ranks"));
 }
 
 TEST_F(Concurrency, ADeadHoldersPriorityEndsEarly) {
+  make_claims_last();
   stopped_at("txn.has_priority", [&] { lose_until_priority(std::chrono::milliseconds(300)); })->kill();
   increment("hot");
   EXPECT_EQ(times_reached("txn.claim_of_dead_holder"), 1);

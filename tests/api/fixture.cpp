@@ -59,6 +59,7 @@ Api::~Api() {
   database_.reset();
   instrumented::on_step(nullptr);
   instrumented::take_unusual_paths(0);
+  instrumented::plant({});
 }
 
 void Api::TearDown() {
