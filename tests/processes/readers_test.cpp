@@ -79,7 +79,6 @@ TEST_F(LongReader, WakesFromAStopToTheSameSnapshot) {
 }
 
 TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
-  hire(1);
   Database database = open();
   overwrite_all(database, 'a');
   Child reader([&] {
@@ -89,6 +88,8 @@ TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
   ASSERT_TRUE(reader.stops());
   overwrite_all(database, 'b');
   ASSERT_GE(database.stats().retained_bytes, bulky_bytes);
+  hire(1);  // no sooner, since each of its checkpoints adds an extent to give back
+  ASSERT_TRUE(commits_more(0));
   reader.kill();
   const uint64_t reserve_bytes = options_.geometry.segment_bytes;  // stays for the next reader
   EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes <= reserve_bytes; }));
