@@ -31,6 +31,14 @@ doctor() {
   expect_broken "$1" "$bin/wharf-torture-check" judge "$dir/doctored" --round 0
 }
 
+# Whether the record has the first client's calls, and a backup that was read back, which comes last of all that
+# is doctored.
+can_be_doctored() {
+  grep -qs ^call "$dir/record/round-0/client-0-1" &&
+    awk '$1 == "call" { kind = $3; rows = 0 } $1 == "read" && NF > 5 { rows = 1 }
+         $1 == "return" && kind == "backup" && rows { found = 1 } END { exit !found }' "$dir"/record/round-0/client-*
+}
+
 # shellcheck disable=SC2016  # the single quotes hold awk programs
 case $2 in
   default_geometry | tiny_geometry)
@@ -62,7 +70,12 @@ case $2 in
     expect_broken 'reads-are-never-stale' torture --geometry tiny --seconds 0.5
     ;;
   catches_doctored_records)
-    torture --seconds 1 --faults-per-second 0 --keep
+    # A busy machine may need longer to get that far. Every run must pass.
+    for seconds in 1 2 4 8 16; do
+      rm -rf "$dir/db" "$dir/record"
+      torture --seconds $seconds --round-seconds $seconds --faults-per-second 0 --keep
+      if can_be_doctored; then break; fi
+    done
     doctor acknowledged-commits-survive dump-1 '$1 != "receipt" || ++n % 2'
     doctor reopening-yields dump-1 '$1 != "row" || ++n != 5'
     doctor refused-means-never 'round-0/client-*' '$1 != "sent" && $1 != "durable"'
