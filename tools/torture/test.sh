@@ -25,7 +25,7 @@ doctor() {
   rm -rf "$dir/doctored"
   cp -r "$dir/record" "$dir/doctored"
   for file in "$dir"/doctored/$2; do
-    awk "$3" "$file" >"$dir/edited"
+    head -n "$(wc -l <"$file")" "$file" | awk "$3" >"$dir/edited" # whole lines only
     mv "$dir/edited" "$file"
   done
   expect_broken "$1" "$bin/wharf-torture-check" judge "$dir/doctored" --round 0
@@ -76,6 +76,7 @@ case $2 in
       torture --seconds $seconds --round-seconds $seconds --faults-per-second 0 --keep
       if can_be_doctored; then break; fi
     done
+    printf 'attempt ' >>"$dir/record/round-0/client-0-1" # as when a kill cuts a write short
     doctor acknowledged-commits-survive dump-1 '$1 != "receipt" || ++n % 2'
     doctor reopening-yields dump-1 '$1 != "row" || ++n != 5'
     doctor refused-means-never 'round-0/client-*' '$1 != "sent" && $1 != "durable"'
