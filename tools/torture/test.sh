@@ -31,12 +31,14 @@ doctor() {
   expect_broken "$1" "$bin/wharf-torture-check" judge "$dir/doctored" --round 0
 }
 
-# Whether the record has the first client's calls, and a backup that was read back, which comes last of all that
-# is doctored.
+# Whether the record has the first client's calls, and a backup that was read back. Of all that is doctored,
+# that comes last.
 can_be_doctored() {
   grep -qs ^call "$dir/record/round-0/client-0-1" &&
-    awk '$1 == "call" { kind = $3; rows = 0 } $1 == "read" && NF > 5 { rows = 1 }
-         $1 == "return" && kind == "backup" && rows { found = 1 } END { exit !found }' "$dir"/record/round-0/client-*
+    awk '$1 == "call" { kind = $3; rows = 0 }
+         $1 == "read" && NF > 5 { rows = 1 }
+         $1 == "return" && kind == "backup" && rows { found = 1 }
+         END { exit !found }' "$dir"/record/round-0/client-*
 }
 
 # shellcheck disable=SC2016  # the single quotes hold awk programs
@@ -57,9 +59,10 @@ case $2 in
       grep -E ' cuts=2 .* rounds_default=4 runs=2 '
     ;;
   catches_stale_cache)
-    # A stale page gives wrong reads, or is built on and spoils the tree.
+    # A stale page gives wrong reads, or is built on and spoils the tree. That needs no faults, which
+    # on a busy machine can strike every opener before it is through.
     expect_broken 'reads-see-a-prefix|serializable|long-readers|reopening-yields' \
-      torture --plant stale_private_cache --seconds 20 --round-seconds 1
+      torture --plant stale_private_cache --seconds 20 --round-seconds 1 --faults-per-second 0
     ;;
   catches_lost_writes)
     torture --geometry tiny --seconds 0.5
