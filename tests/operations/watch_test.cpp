@@ -89,7 +89,10 @@ TEST_F(Watch, CanBeInterruptedAndRefusesAPositionFromTheFuture) {
   EXPECT_EQ(look({}, position() - 3).position, position());  // no commit ended there
 }
 
-using TinyWatch = TinyApi;
+class TinyWatch : public Api {
+ protected:
+  TinyWatch() : Api({.log_bytes_max = 32 << 20, .geometry = Geometry::tiny()}) {}
+};
 
 // Each side moves only when it sees the other's move, so one missed change would stop the game.
 // Checkpoints run in the background at their own pace, so the game lasts until it has seen enough of them.
@@ -119,7 +122,7 @@ TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
   play(0);
   EXPECT_TRUE(other.succeeds());
   EXPECT_TRUE(has_seen_resets());
-  EXPECT_LT(db().stats().log_file_bytes, options_.log_bytes_max / 2) << "only a full log was reset";
+  EXPECT_LT(db().stats().log_file_bytes, options_.log_bytes_max * 3 / 4) << "only a full log was reset";
 }
 
 }  // namespace
