@@ -15,9 +15,11 @@ void BulkWriter::write(uint64_t offset, ByteSpan bytes) {
     file_.start_write_back(offset, size);
     offset += size;
     bytes = bytes.subspan(size);
-    if ((unawaited_bytes_ += size) >= in_flight_bytes_max) {
-      waiter_.await_write_back(0, offset);
-      unawaited_bytes_ = 0;
+    // Only the older half is waited for, so a disk that keeps up never holds us back.
+    if ((newer_bytes_ += size) >= in_flight_bytes_max / 2) {
+      if (older_end_ != 0) waiter_.await_write_back(0, older_end_);
+      older_end_ = offset;
+      newer_bytes_ = 0;
     }
   }
 }

@@ -22,7 +22,8 @@ class BulkWriter {
  private:
   const platform::File& file_;
   const platform::File& waiter_;
-  uint64_t unawaited_bytes_ = 0;
+  uint64_t older_end_ = 0;
+  uint64_t newer_bytes_ = 0;
 };
 
 }  // namespace wharf
