@@ -1,10 +1,13 @@
 #include "pager/bulk_writer.h"
 
+#include "base/hooks.h"
+#include "wharf/error.h"
+
 namespace wharf {
 namespace {
 
-// Few enough pieces to fit in a disk's own queue: those that wait in the kernel's are merged.
-constexpr uint64_t in_flight_bytes_max = 1 << 20;
+// Few enough to fit in a disk's own queue: pieces that wait in the kernel's are merged.
+constexpr size_t batch_pieces = 32;
 
 }  // namespace
 
@@ -12,15 +15,37 @@ void BulkWriter::write(uint64_t offset, ByteSpan bytes) {
   while (!bytes.empty()) {
     const uint64_t size = std::min<uint64_t>(bytes.size(), piece_bytes - offset % piece_bytes);
     file_.write(offset, bytes.first(size));
-    file_.start_write_back(offset, size);
+    unsent_.push_back({offset, size});
     offset += size;
     bytes = bytes.subspan(size);
-    // Only the older half is waited for, so a disk that keeps up never holds us back.
-    if ((newer_bytes_ += size) >= in_flight_bytes_max / 2) {
-      if (older_end_ != 0) waiter_.await_write_back(0, older_end_);
-      older_end_ = offset;
-      newer_bytes_ = 0;
-    }
+    if (unsent_.size() == batch_pieces || sometimes("bulk.small_batch")) send_in_background();
+  }
+}
+
+void BulkWriter::sync() {
+  take_batch();
+  send_batch();
+  file_.sync();
+}
+
+void BulkWriter::take_batch() {
+  sender_.reset();
+  batch_.swap(unsent_);
+  unsent_.clear();
+}
+
+void BulkWriter::send_batch() const {
+  if (batch_.empty()) return;
+  waiter_.await_write_back(0, batch_.back().offset + batch_.back().size);
+  for (const Piece& piece : batch_) file_.start_write_back(piece.offset, piece.size);
+}
+
+void BulkWriter::send_in_background() {
+  take_batch();
+  try {
+    sender_.emplace([this] { send_batch(); });
+  } catch (const Error&) {  // at the limit on threads
+    send_batch();
   }
 }
 

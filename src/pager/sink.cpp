@@ -30,7 +30,7 @@ void MainFileSink::write_run() {
 
 void MainFileSink::sync() {
   write_run();
-  if (!planted("skip_bulk_sync")) file_.sync();
+  if (!planted("skip_bulk_sync")) writer_.sync();
 }
 
 }  // namespace wharf
