@@ -36,7 +36,7 @@ constexpr auto figures = std::to_array<Figure>({
     {"flushes", "Flushes of the log", &Stats::flushes, true},
     {"flush", "Time spent flushing", &Stats::flush_ns, true, Figure::nanoseconds},
     {"longest_sync", "Longest sync of the log", &Stats::longest_sync_ns, false, Figure::nanoseconds},
-    {"log_resets", "Checkpoints finished", &Stats::log_resets, true},
+    {"log_resets", "Resets of the log", &Stats::log_resets, true},
     {"checkpointed_pages", "Pages copied to the main file", &Stats::checkpointed_pages, true},
     {"carried_pages", "Pages kept in the log for a paused process", &Stats::carried_pages, true},
     {"commit_takeovers", "Turns taken from a stalled committer", &Stats::commit_takeovers, true},
