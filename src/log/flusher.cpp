@@ -61,13 +61,11 @@ void Flusher::await(Position position, const Deadline& deadline) {
 // Waking a sleeper takes a good part of a quick flush, so one waiter stays awake to start the next.
 // True if the flush in progress ended meanwhile.
 bool Flusher::stand_by(uint32_t round, uint32_t signal) {
-  if ((platform::experiment & 1) != 0) return false;
   const uint32_t taken = region_->deputy_round.load();
   if (typical_flush(region_) > stand_by_max || taken == round ||
       !region_->deputy_round.compare_exchange(taken, round))
     return false;
-  for (const Nanos until = platform::now() + stand_by_max; platform::now() < until;
-       (platform::experiment & 4) != 0 ? platform::spin_once() : platform::yield()) {
+  for (const Nanos until = platform::now() + stand_by_max; platform::now() < until; platform::yield()) {
     if (region_->flush_signal.load() != signal) return true;
   }
   region_->deputy_round.compare_exchange(round, round - 1);

@@ -88,10 +88,8 @@ void SlotLane::take_turn(uint32_t displacements) {
       region_->counters.commit_takeovers.add();
     }
     if (attempt != Lease::Attempt::refused) return;
-    if (turn_.stalled_for() < turn_spin || (platform::experiment & 8) != 0) {
+    if (turn_.stalled_for() < turn_spin) {
       platform::spin_once();
-    } else if ((platform::experiment & 2) != 0) {
-      platform::sleep_for(20 * microsecond);
     } else {
       platform::yield();
     }
@@ -214,7 +212,6 @@ void SlotLane::await_durable(Position position, const Deadline& deadline) {
          "; it may yet take effect, so read the data to find out");
   }
   slot_->commit_wait_ns.add(platform::now() - start);
-  if ((platform::experiment & 16) != 0) upkeep_.checkpoint_inline(checkpoint_watch_);
 }
 
 }  // namespace wharf

@@ -68,30 +68,15 @@ void Upkeep::nudge_if_needed(Lease& watch) noexcept {
     filling_.store(1);
     worker_.nudge();
   }
-  if ((platform::experiment & 16) != 0) return;
   if (checkpoint_due(session_.log()) && watch.wait_left(checkpoint_patience(session_.log())) == 0)
     worker_.nudge();
-}
-
-// The committer that has the turn writes the pages that are due, after its own commit.
-void Upkeep::checkpoint_inline(Lease& watch) {
-  if (!checkpoint_due(session_.log())) return;
-  if (!checkpointing_ && watch.wait_left(checkpoint_patience(session_.log())) != 0) return;
-  const std::lock_guard lock(mutex_);
-  const Deadline deadline(session_.options().timeout.count());
-  Checkpointer::Step step{Checkpointer::Step::working};
-  while (step.state == Checkpointer::Step::working && step.nap == 0)
-    step = tools().checkpointer.step(Checkpointer::Pace::paced, deadline);
-  checkpointing_ = step.state == Checkpointer::Step::working;
 }
 
 std::optional<Nanos> Upkeep::background_step() {
   const std::lock_guard lock(mutex_);
   Tools& with = tools();
   const Deadline deadline(session_.options().timeout.count());
-  const Checkpointer::Step step = (platform::experiment & 16) != 0
-                                      ? Checkpointer::Step{Checkpointer::Step::idle}
-                                      : with.checkpointer.step(Checkpointer::Pace::paced, deadline);
+  const Checkpointer::Step step = with.checkpointer.step(Checkpointer::Pace::paced, deadline);
   std::optional<Nanos> nap;
   const auto want = [&](Nanos longest) { nap = std::min(nap.value_or(longest), longest); };
   if (step.state == Checkpointer::Step::working) want(step.nap);

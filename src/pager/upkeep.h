@@ -23,10 +23,8 @@ class Upkeep {
 
   // Stops the background thread. If no other user is left, makes the main file whole and shrinks the rest.
   void close();
-  void checkpoint_inline(Lease& watch);
 
  private:
-  bool checkpointing_ = false;
   struct Tools;
   Tools& tools();  // under mutex_
   std::optional<platform::Nanos> background_step();

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdlib>
 #include <functional>
 #include <memory>
 #include <string>
@@ -23,7 +22,6 @@ Nanos now();
 void sleep_for(Nanos duration);  // a signal may cut it short
 void spin_once();                // one turn of a busy wait
 void yield();
-inline const int experiment = std::getenv("WHARF_X") ? std::atoi(std::getenv("WHARF_X")) : 0;
 
 void prefer_huge_pages(void* memory, size_t size);  // a hint, for this process's own memory
 

@@ -46,10 +46,6 @@ wharf::Options options_for(const Store& store, Access access) {
   options.create = access == Access::alone;
   options.read_only = access == Access::observe;
   options.timeout = std::chrono::nanoseconds(from_seconds(store.timeout_seconds));
-  if (const char* bytes = std::getenv("WHARF_PAGE")) {
-    options.geometry.page_bytes = std::stoi(bytes);
-    options.geometry.cache_pages = (4 << 20) / options.geometry.page_bytes;
-  }
   return options;
 }
 
