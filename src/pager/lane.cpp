@@ -11,7 +11,6 @@ using platform::microsecond;
 using platform::Nanos;
 
 constexpr Nanos turn_patience = 200 * microsecond;
-constexpr Nanos turn_spin = 10 * microsecond;  // without progress, before giving the processor away
 
 }  // namespace
 
@@ -88,7 +87,8 @@ void SlotLane::take_turn(uint32_t displacements) {
       region_->counters.commit_takeovers.add();
     }
     if (attempt != Lease::Attempt::refused) return;
-    if (turn_.stalled_for() < turn_spin) {
+    // On a busy machine a yield can cost milliseconds, far more than waiting out the usual patience.
+    if (turn_.stalled_for() < turn_patience) {
       platform::spin_once();
     } else {
       platform::yield();
