@@ -1,5 +1,6 @@
 #include "platform/calls.h"
 
+#include <fcntl.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -22,6 +23,11 @@ int fdatasync(int descriptor) {
   if (calls.next_sync_error == 0) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
   errno = std::exchange(calls.next_sync_error, 0);
   return -1;
+}
+
+int sync_file_range(int descriptor, off_t offset, off_t size, unsigned flags) {
+  if (calls.on_write_back) calls.on_write_back(descriptor, size, flags);
+  return static_cast<int>(syscall(SYS_sync_file_range, descriptor, offset, size, flags));
 }
 
 int syncfs(int /*descriptor*/) noexcept {
