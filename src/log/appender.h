@@ -42,7 +42,6 @@ class Appender {
   // waits until that is durable. The new segment's header names the horizon.
   void leave_generation(Generation current, Room room, const Deadline& deadline);
 
-  bool enlarge_staging() { return staging_.enlarge(); }
   void await_staging(const Deadline& deadline) { flusher_.await(staging_.blocking(), deadline); }
   void await_durable(Position position, const Deadline& deadline) { flusher_.await(position, deadline); }
   Head settled_head() { return log_.settled_head(record_); }

@@ -30,12 +30,6 @@ void Staging::grow(uint32_t bytes) {
   pending_.clear();  // the old buffer is never used again
 }
 
-bool Staging::enlarge() {
-  if (end_ - begin_ >= region_.header().segment_bytes) return false;
-  grow(4 * (end_ - begin_));
-  return true;
-}
-
 std::optional<StagedAt> Staging::find_room(uint32_t bytes) {
   if (bytes > end_ - begin_) grow(bytes);
   const Position durable = region_->durable.load();

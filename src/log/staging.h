@@ -17,8 +17,6 @@ class Staging {
   std::optional<StagedAt> find_room(uint32_t bytes);
   Position blocking() const { return pending_.front().end; }
 
-  bool enlarge();  // false if it is large already
-
   // Keeps the bytes from being reused until `end` is durable.
   void keep(StagedAt at, uint32_t bytes, Position end);
   void forget_last() noexcept { pending_.pop_back(); }  // for a record that was not ordered after all

@@ -33,7 +33,6 @@ void Editor::end(std::optional<Position> ordered_end) noexcept {
     if (ordered_end) {
       cache_.adopt(*change.after, *ordered_end);
     } else {
-      change.after->chain = {};  // another record will have that position
       cache_.recycle(*change.after);
     }
   }
@@ -66,7 +65,6 @@ CachedFrame& Editor::add_change(PageId id, PageRef before) {
   CachedFrame& frame = cache_.blank_frame();
   changes_.push_back({&frame, std::move(before)});
   frame.id = id;
-  frame.chain = {};
   ++frame.pins;
   changed_.insert(frame);
   // No stored version has this stamp, so nobody mistakes the changed page for one.
@@ -77,9 +75,7 @@ CachedFrame& Editor::add_change(PageId id, PageRef before) {
 char* Editor::edit(PageId id) {
   CachedFrame* frame = changed_.find(id);
   if (frame == nullptr) {
-    CachedFrame& before = cache_.read(id, at_, false);
-    frame = &add_change(id, PageRef(before));
-    if (remembers_chains) changes_.back().chain = before.chain;
+    frame = &add_change(id, PageRef(cache_.read(id, at_, false)));
     std::memcpy(frame->bytes + sizeof(PageHeader), changes_.back().before.body(), body_bytes());
   }
   return frame->bytes + sizeof(PageHeader);
@@ -105,9 +101,8 @@ void Editor::encode(Buffer& record, Position position, StagedAt staged) {
 }
 
 // Splits the bucket's links into the page's own previous entry and its neighbours.
-void Editor::find_links(const Change& change, Position horizon, const Buffer& record, Position position,
+void Editor::find_links(PageId id, Position horizon, const Buffer& record, Position position,
                         EntryHeader& entry) {
-  const PageId id = change.after->id;
   const bool in_this_record =
       last_encoded_.newest.position != 0 && &region_.bucket(last_encoded_.newest.page) == &region_.bucket(id);
   const Bucket bucket = in_this_record ? last_encoded_ : load_bucket(region_, id);
@@ -134,10 +129,7 @@ void Editor::find_links(const Change& change, Position horizon, const Buffer& re
   }
   entry.neighbours = neighbours_.size();
   entry.depth = 1;
-  if (entry.previous.position != 0 && entry.previous.position == change.chain.stamp) {
-    entry.base = change.chain.base;
-    entry.depth = change.chain.depth + 1;
-  } else if (entry.previous.position != 0) {
+  if (entry.previous.position != 0) {
     const EntryHeader previous = log_.read_entry(entry.previous, scratch_).header;
     entry.base = previous.whole() ? entry.previous.position : previous.base;
     entry.depth = previous.depth + 1;
@@ -149,10 +141,9 @@ void Editor::encode_entry(const Change& change, Buffer& record, Position positio
   const MutableBytes page = cache_.bytes(*change.after);
   const size_t offset = record.size();
   EntryHeader entry{};
-  find_links(change, region_->horizon.key(), record, position, entry);
+  find_links(id, region_->horizon.key(), record, position, entry);
   if (!change.before || entry.depth > chain_depth_max || sometimes("editor.whole_page")) entry.depth = 0;
   entry.page_checksum = stamp_page(page, id, position + offset);
-  change.after->chain = {position + offset, entry.whole() ? position + offset : entry.base, entry.depth};
 
   char* const bytes = record.extend(entry.delta_offset() + delta_bytes_max(body_bytes()) + 8).data();
   std::ranges::copy(

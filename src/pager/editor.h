@@ -22,22 +22,18 @@ class Editor final : public PageEditor {
   uint32_t pages_left() const override { return pages_max_ - changes_.size(); }
 
   bool empty() const { return changes_.empty(); }
-  bool edited(PageId id) const { return changed_.find(id) != nullptr; }
-  bool remembers_chains = false;
   // A RecordEncoder. May throw Overtaken.
   void encode(Buffer& record, Position position, StagedAt staged);
 
  private:
   struct Change {
     CachedFrame* after;
-    PageRef before;              // empty for a page that was created
-    CachedFrame::Chain chain{};  // of `before`
+    PageRef before;  // empty for a page that was created
   };
 
   CachedFrame& add_change(PageId id, PageRef before);
   void show_progress();
-  void find_links(const Change& change, Position horizon, const Buffer& record, Position position,
-                  EntryHeader& entry);
+  void find_links(PageId id, Position horizon, const Buffer& record, Position position, EntryHeader& entry);
   void encode_entry(const Change& change, Buffer& record, Position position, StagedAt staged);
 
   const Region& region_;

@@ -108,8 +108,8 @@ SlotLane::Obstacle SlotLane::draft(const Build& build, Head& head) {
 SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacements, Position& end) {
   std::optional<Position> ordered;
   // One who lost a conflict has queued already, and while it queued again its reads would go stale again.
-  if (!std::exchange(lost_conflict_, false) && displacements == 0 && !for_others_) lobby_.enter();
-  cache_.keep_versions_for(for_others_ ? 0 : pinned_);
+  if (!std::exchange(lost_conflict_, false) && displacements == 0) lobby_.enter();
+  cache_.keep_versions_for(pinned_);
   const ScopeExit finish([&]() noexcept {
     turn_.release();
     lobby_.leave();
@@ -123,7 +123,7 @@ SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacemen
 
   Head head;
   bool staged = false;
-  if (!for_others_ && !sometimes("commit.no_rehearsal")) {
+  if (!sometimes("commit.no_rehearsal")) {
     if (const Obstacle obstacle = draft(build, head); obstacle != Obstacle::none) return obstacle;
     staged = !editor_.empty() && appender_.try_stage(head, encode);
   }
@@ -141,7 +141,7 @@ SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacemen
                  : appender_.try_append(head, RecordKind::commit, Room::for_commits, encode)) {
     case Appender::Outcome::ordered:
       ordered = end = head.end();
-      if (!for_others_) throttle_.after_commit(end, last_record_bytes_);
+      throttle_.after_commit(end, last_record_bytes_);
       return Obstacle::none;
     case Appender::Outcome::displaced:
       return Obstacle::displaced;
@@ -163,7 +163,7 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
                                          const Deadline& deadline) {
   session_.check_writable();
   while (!session_.mark_in_use(appender_, deadline)) make_room(deadline);
-  if (!for_others_) throttle_.before_commit();
+  throttle_.before_commit();
   const ScopeExit stop_waiting([&]() noexcept { gate_.stop_waiting(); });
   Position end = 0;
   for (uint32_t displacements = 0;;) {
@@ -175,7 +175,7 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
     }
     switch (obstacle) {
       case Obstacle::none:
-        if (!for_others_) slot_->commits.add();
+        slot_->commits.add();
         upkeep_.nudge_if_needed(checkpoint_watch_);
         return end;
       case Obstacle::declined:
@@ -187,46 +187,13 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
         gate_.wait_until_open(deadline);
         break;
       case Obstacle::staging_full:
-        if (!for_others_ || !appender_.enlarge_staging()) appender_.await_staging(deadline);
+        appender_.await_staging(deadline);
         break;
       case Obstacle::log_full:
         make_room(deadline);
         break;
     }
   }
-}
-
-std::optional<Position> SlotLane::commit_for_others(const Build& build, const Deadline& deadline) {
-  for_others_ = editor_.remembers_chains = true;
-  const ScopeExit restore([&]() noexcept { for_others_ = editor_.remembers_chains = false; });
-  return commit(build, deadline);
-}
-
-void SlotLane::export_page(PageId id, ExportedPage& page) {
-  const CachedFrame& frame = cache_.read(id, pinned_, true);
-  page.chain_stamp = 0;
-  const Link newest = load_bucket(region_, id).newest;
-  if (newest.page == id && newest.position == frame.stamp && frame.stamp >= region_->horizon.key()) {
-    try {
-      scratch_.clear();
-      const EntryHeader entry = session_.log().read_entry(newest, scratch_).header;
-      page.chain_stamp = frame.stamp;
-      page.chain_base = entry.whole() ? frame.stamp : entry.base;
-      page.chain_depth = entry.depth;
-    } catch (const Overtaken&) {  // NOLINT(bugprone-empty-catch): then the entry will not be linked to
-    }
-  }
-  std::memcpy(page.bytes.data(), frame.bytes, page.bytes.size());
-}
-
-void SlotLane::import_page(const ExportedPage& page, Position checked) {
-  const PageHeader header = header_of(page.bytes);
-  if (cache_.has_version(header.id, header.stamp)) return;
-  preload(reinterpret_cast<const char*>(&region_.bucket(header.id)), 1);
-  CachedFrame& frame = cache_.blank_frame();
-  std::memcpy(frame.bytes, page.bytes.data(), page.bytes.size());
-  cache_.adopt(frame, checked);
-  frame.chain = {page.chain_stamp, page.chain_base, page.chain_depth};
 }
 
 void SlotLane::await_durable(Position position, const Deadline& deadline) {

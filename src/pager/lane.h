@@ -39,14 +39,6 @@ class SlotLane final : public Lane {
   uint32_t slot() const override { return slot_.index(); }
   void count_conflict() override;
 
-  std::optional<Position> commit_for_others(const std::function<bool(PageEditor&)>& build,
-                                            const Deadline& deadline) override;
-  bool edited(PageId id) const override { return editor_.edited(id); }
-  void throttle() override { throttle_.before_commit(); }
-  void count_commit() override { slot_->commits.add(); }
-  void export_page(PageId id, ExportedPage& page) override;
-  void import_page(const ExportedPage& page, Position checked) override;
-
  private:
   using Build = std::function<bool(PageEditor&)>;
   enum class Obstacle { none, declined, displaced, exclusive, staging_full, log_full };
@@ -70,8 +62,6 @@ class SlotLane final : public Lane {
   Editor editor_;
   Position pinned_ = 0;
   bool lost_conflict_ = false;
-  bool for_others_ = false;
-  Buffer scratch_;
   uint64_t last_record_bytes_ = 0;
 };
 

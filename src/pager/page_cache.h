@@ -19,12 +19,6 @@ struct alignas(cache_line_bytes) CachedFrame : Frame {
   CachedFrame** on_probation = nullptr;  // its place there
   Position stamp = 0;                    // right for snapshots after `stamp`, up to and including `checked`
   Position checked = 0;
-  // What the log entry at `stamp` says, if that is known.
-  struct Chain {
-    Position stamp = 0;
-    Position base = 0;
-    uint16_t depth = 0;
-  } chain;
 };
 
 // Finds frames by page number, without touching any frame. It probes linearly, and is at most half full.
@@ -66,11 +60,6 @@ class PageCache {
   void read_into(PageId id, Position at, bool registered, MutableBytes body);
 
   void prefetch(PageId first, uint32_t count) { versions_.main().prefetch(first, count, page_bytes_); }
-
-  bool has_version(PageId id, Position stamp_at_least) const {
-    const CachedFrame* frame = table_.find(id);
-    return frame != nullptr && frame->stamp >= stamp_at_least;
-  }
 
   // While `snapshot` is not 0, versions that it sees stay at hand when newer ones are read.
   void keep_versions_for(Position snapshot);

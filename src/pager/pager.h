@@ -4,7 +4,6 @@
 // from Pager::upper_area, is behind it.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -28,14 +27,6 @@ enum class Start {
   durable,  // sees every commit that has returned, and only durable ones
   ordered,  // sees commits that are not durable too. Act on what was read only once they are
   settled,  // the same, with even a commit whose process stopped in the instant after ordering it
-};
-
-struct alignas(64) ExportedPage {
-  // Of the log entry that made this version, so that the importer need not read it.
-  Position chain_stamp;
-  Position chain_base;
-  uint16_t chain_depth;
-  std::array<char, 4096> bytes;
 };
 
 // The means for one transaction at a time: a slot in shared memory and a private page cache. Any thread
@@ -73,18 +64,6 @@ class Lane : public PageReader {
 
   virtual uint32_t slot() const = 0;  // below limits::slots_max, and no other live lane has it
   virtual void count_conflict() = 0;
-
-  // The rest is for batched commits; see txn/combiner.h.
-
-  // As commit, with no rehearsal, lobby or throttle, and not counted.
-  virtual std::optional<Position> commit_for_others(const std::function<bool(PageEditor&)>& build,
-                                                    const Deadline& deadline) = 0;
-  virtual bool edited(PageId id) const = 0;  // by the commit being built
-  virtual void throttle() = 0;
-  virtual void count_commit() = 0;
-  // Copies a page at the pinned position, for another lane to cache as right up to that position.
-  virtual void export_page(PageId id, ExportedPage& page) = 0;
-  virtual void import_page(const ExportedPage& page, Position checked) = 0;
 
  protected:
   using PageReader::PageReader;

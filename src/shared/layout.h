@@ -190,7 +190,6 @@ struct SharedState {
   Atomic<uint32_t> slot_count;  // slots ever used
   Atomic<uint32_t> next_slot_to_probe;
   Atomic<uint64_t> staging_bytes;  // handed out so far; never taken back
-  Atomic<uint64_t> mailroom;       // see txn/combiner.h: its offset among the staging buffers, plus one
 
   alignas(128) Counters counters;
 

@@ -169,13 +169,8 @@ class Commit {
 
 }  // namespace
 
-std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank, Wait wait, bool retry) {
+std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank) {
   if (workspace.writes().row_count() == 0) return Ordered{.position = workspace.position()};
-  if (engine.combiner().enabled()) {
-    const Answer answer = engine.combiner().submit(workspace, rank, wait, retry);
-    if (answer.kind == Answer::ordered) return Ordered{.position = answer.position, .wrote = true};
-    if (answer.kind == Answer::conflict) return std::nullopt;
-  }
   return Commit(engine, workspace, rank).run();
 }
 
@@ -198,7 +193,7 @@ Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, 
 }
 
 Position commit(Engine& engine, Workspace& workspace, Wait wait) {
-  if (const auto ordered = order(engine, workspace, {.began_at = workspace.position()}, wait, false)) {
+  if (const auto ordered = order(engine, workspace, {.began_at = workspace.position()})) {
     return complete(engine, workspace, *ordered, wait);
   }
   workspace.end();

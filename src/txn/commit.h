@@ -17,7 +17,9 @@ struct Ordered {
 
 // Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
 // The workspace keeps its reads and writes.
-std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank, Wait wait, bool retry);
+std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank);
+
+enum class Wait { until_durable, deferred };
 
 // Ends the workspace's transaction, does its share of tidying, and waits as asked.
 Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "txn/claims.h"
-#include "txn/combiner.h"
 #include "txn/janitor.h"
 #include "txn/workspace.h"
 
@@ -38,7 +37,6 @@ class Engine {
   Pager& pager() { return pager_; }
   Claims& claims() { return claims_; }
   Janitor& janitor() { return janitor_; }
-  Combiner& combiner() { return combiner_; }
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
  private:
@@ -46,7 +44,6 @@ class Engine {
   Pager pager_;
   Claims claims_;
   Janitor janitor_;
-  Combiner combiner_{pager_, claims_};
   platform::Atomic<Position> last_deferred_{};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without the mutex
   platform::Mutex mutex_;

@@ -36,8 +36,6 @@ class Contender {
 
   Claims::Rank rank() const { return {began_at_, claim_ ? claim_->slot : Claims::slot_count}; }
 
-  bool has_lost() const { return conflicts_ != 0; }
-
   void withdraw() {
     if (claim_ && !engine_.inherited()) engine_.claims().release(*claim_);
     claim_.reset();
@@ -122,7 +120,7 @@ Position update(Engine& engine, Workspace& workspace, const std::function<bool()
     }
 
     const Nanos body_time = platform::now() - started_at;
-    if (const auto ordered = order(engine, workspace, contender.rank(), wait, contender.has_lost())) {
+    if (const auto ordered = order(engine, workspace, contender.rank())) {
       contender.withdraw();
       return complete(engine, workspace, *ordered, wait);
     }
