@@ -23,7 +23,7 @@ second snapshot unnecessary for small transactions.
 
 Doing the work twice took a third *less* CPU, because the others spin for less time. The turn is now 6 to 8 µs, nearly all of it
 cache lines that another core has just written. That bounds the engine at roughly 130,000 commits/s on this machine, whatever
-the disk. Only having one process apply a batch of others' commits would lift it; that was not built.
+the disk. Having one process apply a batch of others' commits lifts it; see [batched-commits.md](batched-commits.md).
 
 ## The flush cycle
 
