@@ -18,6 +18,7 @@ inline constexpr struct {
   double outsized_slowed = 0.72;  // see throttle.h
   double pressed = 0.78;          // by here checkpoints have all but stopped resting
   double all_slowed = 0.87;       // and go at full speed
+  double nearly_full = 0.925;     // just short of what commits may use
 } backlog_shares;
 
 double backlog_share(const Log& log);

@@ -163,7 +163,7 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
                                          const Deadline& deadline) {
   session_.check_writable();
   while (!session_.mark_in_use(appender_, deadline)) make_room(deadline);
-  throttle_.before_commit();
+  throttle_.before_commit(deadline);
   const ScopeExit stop_waiting([&]() noexcept { gate_.stop_waiting(); });
   Position end = 0;
   for (uint32_t displacements = 0;;) {

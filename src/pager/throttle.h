@@ -1,10 +1,14 @@
 // Slows one lane's commits when the log nears its cap, so that checkpoints catch up before it is full.
 //
+// Room comes back only when a checkpoint ends, which may take seconds. So the delay grows in inverse
+// proportion to the room that is left, and the room lasts.
+//
 // A lane that writes far larger records than those around it is slowed first, and in proportion to their
 // size. So a large transaction does not take the room that small ones need.
 #pragma once
 
 #include "log/log.h"
+#include "shared/deadline.h"
 
 namespace wharf {
 
@@ -12,10 +16,12 @@ class Throttle {
  public:
   explicit Throttle(const Log& log) : log_(log) {}
 
-  void before_commit() const;
+  void before_commit(const Deadline& deadline) const;
   void after_commit(Position end, uint64_t record_bytes);
 
  private:
+  platform::Nanos delay() const;
+
   const Log& log_;
   // Of this lane's last commit.
   Position end_ = 0;
