@@ -47,6 +47,22 @@ then took out.
 The narrower bound raised one false alarm. It had always looked at the database's log whenever *any* log was reset, the
 standby's too, and by then the segment that showed the unused end had been reused. It now looks once at each horizon.
 
+### Changes made for busy machines
+
+Eleven commits after c3323e0 changed tests, most of them after a failure on starved cores. A model that wrote none of them read each,
+and put faults into a copy of the engine where the answer was in doubt.
+
+| change | as strict? |
+|---|---|
+| The watch game lasts for 20 resets, and its log must stay under three quarters of a 32 MiB cap | Yes. Old and new both fail when a watcher misses every 20th change, and with no background thread. Both pass when a due checkpoint wakes nobody, which the new `Waking.*` catches |
+| A watcher's position may lie between the last commit and the newest position | Yes. They differ only if the log has moved on |
+| No background checkpoints in two tests of the files | Yes. Each names one cause of refusal, and a checkpoint gave another |
+| Claims never expire in three tests | Stricter. Other tests cover expiry |
+| A killed reader's teller starts late | Yes. The bounds are the same, about as much is retained (9.3 to 9.5 MB, against 9.1 to 9.7), and it fails if nothing is given back. The teller no longer checkpoints beside the reader for long |
+| A torture record is doctored only once it holds a backup, and only in whole lines | Yes. A failing run ends the test, and only the record's contents cause a repeat |
+| The planted stale cache is sought without faults | Slightly weaker: the faults were not wrong, only the assumption that a commit gets through them. It was caught in 5 of 5 runs with them and 5 of 5 without. All ten were caught by the engine's `corrupt`, not by a wrong read |
+| A tortured run must have committed | No weaker, but as written in 68b19a2 it required nothing. `acknowledged-commits-survive` is also checked once at each reopening, so it is `kept` with no commit |
+
 [system-calls.md](system-calls.md) lists the ways in which the simulated machine was kinder than Linux.
 
 ## Each promise and its check
@@ -84,6 +100,7 @@ standby's too, and by then the segment that showed the unused end had been reuse
 | Forks, namespaces, signals, users, mounts and renames | `Processes.*`, `Signals.*`, `Users.*`, `Mounts.*`, `Files.*` |
 | A killed write tears no sector | sim, which cuts a write at any byte unless its source is aligned; `FileCalls.NoPageOfMemoryEnds*` |
 | What the manual pages allow each system call to do; other handlers of `SIGBUS` still run | `FileCalls.*`, `SignalCalls.*`; sim |
+| A load, backup or restore uses one thread, or none at the limit on threads, and uses up no failure of its sync | `WriteBack.*`; sim, through `bulk.small_batch` |
 | Files of format 1 stay readable | `Format1.*` |
 | The stated limits | `Limits.*`, `Limit.*`, `Errors.*` |
 | The command's exit codes; a load is all or nothing | `command.*` |
@@ -94,6 +111,8 @@ standby's too, and by then the segment that showed the unused end had been reuse
 - **Waits in milliseconds**: takeovers, the 100 ms for a dead exclusive holder, the 5 ms for a dead claim. `wharf-bench`
   measures the first two; no test fails below 2 s. Nor does any test fail on speed, such as 25,000 commits a second.
 - **One slow writer among fast ones.** Torture's stall is a time in which *nobody* commits. One call may take 10 s.
+- **Starvation in rounds of the default length.** A round ends after 10 s, which is also the limit on a call, so `nobody-starves` can
+  hardly fail without a longer `--round-seconds`. Three runs below had rounds of 30 s; their longest call took 6.1 s.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
 - **The plain copies that are not refused.** [promises.md](../docs/promises.md#plain-copies-of-a-live-database) lists them, and
@@ -108,8 +127,10 @@ standby's too, and by then the segment that showed the unused end had been reuse
 - **The log file's size under random faults.** Those runs judge the backlog; only the scripted tests look at the file.
 - **That a load or a restore reaches the disk in small pieces.** Its bytes are checked, but not the size of its writes.
 - **A handle's two threads and 24 GiB of address space**.
+- **That a commit is slowed by at most 100 ms near the cap**, and that the room then lasts.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
-- **A power cut on 40 GB.** The largest file that was cut had 6 GB, and with the current engine 109 MB.
+- **A power cut on 40 GB.** The largest file that was cut had 6 GB, and 109 MB with d3994ee.
+- **Any cut of the current engine but a simulated one.** Nor has a real disk failed a write-back beside the thread that sends a load.
 - **The current engine at scale**; see [the wide runs](#the-wide-runs).
 - **Any processor but x86-64**, and so weak memory ordering.
 - **A stable C ABI**, beyond the status numbers. There is no earlier release to compare with.
@@ -157,13 +178,27 @@ Each row used new seeds. None is left out.
 | 34e56a3 | 101 core-hours, 104 million runs | one false alarm, in two seeds |
 | 34e56a3 | 52 machines, 2,286 cuts, 60 million commits; longest stall 1.14 s | nothing |
 | ea61f3a | 0.3 core-hours, 117,707 runs, from seed 610000000000 | nothing |
-| **d3994ee** | 0.8 core-hours, 293,642 runs, from seeds 630000000000, 640000000000 and 650100000000 to 651400000000 | nothing |
-| **d3994ee** | 3 machines, seed 843512, 24 cuts, 728,455 commits; longest stall 0.09 s | nothing |
-| **d3994ee** | 4 runs on tmpfs, seed 194672, no cuts, 4.9 million commits; longest stall 0.59 s | nothing |
+| d3994ee | 0.8 core-hours, 293,642 runs, from seeds 630000000000, 640000000000 and 650100000000 to 651400000000 | nothing |
+| d3994ee | 3 machines, seed 843512, 24 cuts, 728,455 commits; longest stall 0.09 s | nothing |
+| d3994ee | 4 runs on tmpfs, seed 194672, no cuts, 4.9 million commits; longest stall 0.59 s | nothing |
+| 87e17dc | 1.2 core-hours, 315,608 runs, from seeds 1172225330000000 to 1172225830000000; the sweep; 90 of 90 planted bugs | nothing |
+| 87e17dc | 22 runs on tmpfs and 1 to 4 cores, seeds 298690 to 298713, no cuts; 9.6 million commits, 71,073 kills, 57,099 stops, 980 backups; longest stall 0.92 s | nothing |
+| **3ef619e** | 0.2 core-hours, 41,640 runs, from seeds 1172227000000000 to 1172227500000000; the sweep; 90 of 90 planted bugs | nothing |
+| **3ef619e** | 4 runs on tmpfs, seeds 298720 to 298723, no cuts; 1.4 million commits, 179 backups; longest stall 0.56 s | nothing |
+
+The longest call on 87e17dc took 9.7 s, and its round ended first. It was a backup with its restore and reading, among 48 processes on
+2 cores of a busy machine.
+
+The thread that sends a load to the disk was also tried by itself, on 87e17dc, since torture's loads are small. The simulator started it
+early 224,942 times. Real processes loaded, backed up and restored 8 MB tables while they were stopped and killed: 771 kills came part-way, and
+every table and published file was whole or absent. A restore that is killed at its last step can leave an empty file, which opens as no database.
+Forks, a fast timer, exceptions from callbacks and a limit on file size did no harm. ThreadSanitizer reported only `copy_shared` on `-shm`,
+which races by design.
 
 Bugs 52 and 53 each came once in 55 core-hours, so 101 clean ones do not rule out another of that rarity. Bugs 54 to 57 were in
 34e56a3, and that search missed them all: it makes no plain copies, does not judge the log file's size, and has too few processes.
 
-**The current engine has had no wide run.** Nineteen commits changed `src/` between 34e56a3 and d3994ee. A search of about 25
-core-hours was planned for it, but its 25 machines failed to start, and the attempt used up the machine time that was left. The short runs
+**The current engine has had no wide run.** Nineteen commits changed `src/` between 34e56a3 and d3994ee. Since then the write-back of
+loads, the wait for the commit turn and the throttle have changed. A search of about 25
+core-hours was planned for d3994ee, but its 25 machines failed to start, and the attempt used up the machine time that was left. The short runs
 above would probably miss bugs as rare as 21 to 23, 34, 35 and 50 to 53. Repeating the search is the first thing to do before a release.
