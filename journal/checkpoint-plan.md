@@ -77,6 +77,19 @@ was not in the checkpoint at all: see [load-requests.md](load-requests.md).
   0.5 s, but the transaction took 10 s while holding priority on hot keys. We settled on half the cap and 33 MB/s: one such
   transaction passes unnoticed (158 ms; bystanders 1.1 ms), and a stream of them still does not (up to 4.3 s; bystanders 0.6 s).
 
+## A thread, or the committers
+
+Commit ba9cafa has the other side: the committer that holds the checkpoint turn writes the pages that are due, after its own commit is
+durable. Three 15 s runs in turn, at 25,000/s on 4 GB, beside other work:
+
+| | p99, ms | p99.9 | longest wait |
+|---|--:|--:|--:|
+| **a background thread** | 6.2; 2.4; 2.7 | 12; 6.0; 7.1 | 20; 11; 16 |
+| committers | 5.9; 3.8; 5.0 | 13; 8.8; 49 | 83; 58; 244 |
+
+The runs were too short to fill the log, which favours the committers. Even so, listing a checkpoint's pages and syncing the main
+file land on somebody's next commit. Sharing one checkpoint among many committers would spread the writes but not those two, and was not built.
+
 ## Not built
 
 - **Large values written straight over free pages.** That would end the last problem. It needs to know when each page was freed,

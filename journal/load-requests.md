@@ -41,6 +41,19 @@ Three ten-minute runs with faults then gave a p99 of 2.75, 2.49 and 1.65 ms. The
 
 **A wrong guess:** that 16 KB would remove the slow spells that remain on A. Its one run was worse, so they have another cause.
 
-**The cost.** On B a load takes 1.6 times as long, since each piece is a system call and an exit from the guest. We took that,
+**The cost.** On B a load took 1.6 times as long, since each piece is a system call and an exit from the guest. We took that,
 because a file is loaded once and then checkpointed for years. A restore shares the code. A file that grows by ordinary commits is
 written by checkpoints, up to 512 KB at a time when they hurry; that was not measured, and neither was a file made by `cp`.
+
+## Getting the speed back
+
+That left a sorted load slower than LMDB's. In a profile of a load, starting each piece's write-back was the largest part. Loads of
+2 GB on A, in turn, in MB/s:
+
+| option | this option | before | LMDB |
+|---|--:|--:|--:|
+| wait only for the older half of what is in flight (commit e945a90; a busy machine) | 356; 397; 532 | 262; 453; 343 | 446; 658; 635 |
+| **a thread starts the write-back, 32 pieces at a time** | 777; 870; 665 | 403; 436; 515 | 638; 671; 734 |
+
+We first guessed that the loader was waiting for the disk. It was using the processor. The thread gives only hints, and the writes
+stay with the caller, so errors and durability are as they were. The device's requests still average 31.9 KB.
