@@ -1,6 +1,7 @@
 #include "pager/throttle.h"
 
 #include <cmath>
+#include <utility>
 
 #include "base/hooks.h"
 #include "pager/checkpoint_pacer.h"
@@ -42,7 +43,8 @@ Nanos Throttle::delay() const {
 }
 
 // A checkpoint that ends meanwhile shortens the wait.
-void Throttle::before_commit(const Deadline& deadline) const {
+void Throttle::before_commit(const Deadline& deadline) {
+  if (!std::exchange(owes_delay_, false)) return;
   Nanos wanted = delay();
   if (wanted == 0) return;
   reached("commit.throttled");
@@ -60,6 +62,7 @@ void Throttle::after_commit(Position end, uint64_t record_bytes) {
   const uint64_t others_bytes = log_.distance(end_ + record_bytes, end);
   outsized_ =
       record_bytes * others > outsized_factor * others_bytes && others > 2;  // not a reset and an opening
+  owes_delay_ = true;
   end_ = end;
   record_bytes_ = record_bytes;
   records_ = records;

@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "pager/checkpoint_pacer.h"
+#include "pager/pager.h"
+#include "pager/session.h"
+#include "platform/instrumented/hooks.h"
+#include "support/temp_dir.h"
+
+namespace wharf {
+namespace {
+
+// The log is nearly full, and stays so: its checkpoint is held up until the test ends.
+class Throttling : public testing::Test {
+ protected:
+  Throttling() {
+    instrumented::on_step([this](std::string_view step) {
+      if (step == "checkpoint.before_write") ended_.wait();
+      if (step == "commit.throttled") ++delays_;
+    });
+    pager_.emplace(dir_.file(), Options{.log_bytes_max = 8 << 20, .geometry = Geometry::tiny()});
+    filler_.emplace(pager().lane());
+    while (backlog_share(pager().session().log()) <= backlog_shares.all_slowed) commit(filler());
+    delays_ = 0;
+  }
+
+  ~Throttling() override {
+    ended_.count_down();
+    filler_.reset();
+    pager_.reset();
+    instrumented::on_step(nullptr);
+  }
+
+  Pager& pager() { return pager_.value(); }
+  Lane& filler() { return *filler_.value(); }
+
+  void commit(Lane& lane) {
+    const auto fill = [&](PageEditor& editor) {
+      std::fill_n(editor.create(first_user_page), pager().body_bytes(), 'x');
+      return true;
+    };
+    lane.await_durable(lane.commit(fill, pager().deadline()).value(), pager().deadline());
+  }
+
+  int delays_ = 0;
+
+ private:
+  test::TempDir dir_;
+  std::latch ended_{1};
+  std::optional<Pager> pager_;
+  std::optional<Pager::LanePtr> filler_;
+};
+
+// Otherwise short-lived handles would wait for a checkpoint that none of them stays to run.
+TEST_F(Throttling, AFirstCommitIsNotDelayed) {
+  const Pager::LanePtr newcomer = pager().lane();
+  commit(*newcomer);
+  EXPECT_EQ(delays_, 0);
+  commit(*newcomer);
+  EXPECT_EQ(delays_, 1);
+}
+
+TEST_F(Throttling, ACommitIsDelayedOnceHoweverOftenItIsTried) {
+  for (int tries = 0; tries < 5; ++tries) {
+    EXPECT_FALSE(filler().commit([](PageEditor& /*editor*/) { return false; }, pager().deadline()));
+  }
+  commit(filler());
+  EXPECT_EQ(delays_, 1);
+}
+
+}  // namespace
+}  // namespace wharf
