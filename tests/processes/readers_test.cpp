@@ -89,7 +89,7 @@ TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
   overwrite_all(database, 'b');
   ASSERT_GE(database.stats().retained_bytes, bulky_bytes);
   hire(1);  // no sooner, since each of its checkpoints adds an extent to give back
-  ASSERT_TRUE(commits_more(0));
+  ASSERT_TRUE(log_resets(database, 100));
   reader.kill();
   const uint64_t reserve_bytes = options_.geometry.segment_bytes;  // stays for the next reader
   EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes <= reserve_bytes; }));

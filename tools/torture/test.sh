@@ -8,6 +8,16 @@ trap 'rm -rf "$dir"' EXIT
 # The machine may be busy with other tests, so only a lasting stall counts here.
 torture() { "$bin/wharf-torture" --dir "$dir/db" --record "$dir/record" --processes 6 --stall-seconds 10 "$@"; }
 
+# On a busy machine the faults can strike every opener, which tests nothing. Only such a run is repeated.
+torture_until_committed() {
+  for _ in {1..10}; do
+    torture "$@" | tee "$dir/report" || return
+    if grep -Eq '^totals:.* commits=[1-9]' "$dir/report"; then return 0; fi
+  done
+  echo "no run made a commit"
+  return 2
+}
+
 # expect_broken PROMISE_PATTERN COMMAND...
 expect_broken() {
   local pattern=$1 status=0
@@ -44,13 +54,7 @@ can_be_doctored() {
 # shellcheck disable=SC2016  # the single quotes hold awk programs
 case $2 in
   default_geometry | tiny_geometry)
-    # On a busy machine the faults can strike every opener, which tests nothing. Every run must pass.
-    for _ in {1..20}; do
-      torture --geometry "${2%_geometry}" --seconds 2 --round-seconds 1 --faults-per-second 50 | tee "$dir/output"
-      if grep -Eq '^kept +acknowledged-commits-survive' "$dir/output"; then exit 0; fi
-    done
-    echo "no run acknowledged a commit"
-    exit 1
+    torture_until_committed --geometry "${2%_geometry}" --seconds 2 --round-seconds 1 --faults-per-second 50
     ;;
   resumes_and_merges)
     # Killing the supervisor leaves a record like that of a power cut.
@@ -65,10 +69,9 @@ case $2 in
       grep -E ' cuts=2 .* rounds_default=4 runs=2 '
     ;;
   catches_stale_cache)
-    # A stale page gives wrong reads, or is built on and spoils the tree. That needs no faults, which
-    # on a busy machine can strike every opener before it is through.
+    # A stale page gives wrong reads, or is built on and spoils the tree.
     expect_broken 'reads-see-a-prefix|serializable|long-readers|reopening-yields' \
-      torture --plant stale_private_cache --seconds 20 --round-seconds 1 --faults-per-second 0
+      torture_until_committed --plant stale_private_cache --seconds 20 --round-seconds 1
     ;;
   catches_lost_writes)
     torture --geometry tiny --seconds 0.5
