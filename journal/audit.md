@@ -63,6 +63,9 @@ and put faults into a copy of the engine where the answer was in doubt.
 | The planted stale cache is sought without faults | Slightly weaker: the faults were not wrong, only the assumption that a commit gets through them. It was caught in 5 of 5 runs with them and 5 of 5 without. All ten were caught by the engine's `corrupt`, not by a wrong read |
 | A tortured run must have committed | No weaker, but as written in 68b19a2 it required nothing. `acknowledged-commits-survive` is also checked once at each reopening, so it is `kept` with no commit |
 
+Commit dd02c5e made the three repairs that this check proposed. The faults and the teller's long spell are back, and a run is repeated only
+if its totals show no commit.
+
 [system-calls.md](system-calls.md) lists the ways in which the simulated machine was kinder than Linux.
 
 ## Each promise and its check
@@ -183,8 +186,15 @@ Each row used new seeds. None is left out.
 | d3994ee | 4 runs on tmpfs, seed 194672, no cuts, 4.9 million commits; longest stall 0.59 s | nothing |
 | 87e17dc | 1.2 core-hours, 315,608 runs, from seeds 1172225330000000 to 1172225830000000; the sweep; 90 of 90 planted bugs | nothing |
 | 87e17dc | 22 runs on tmpfs and 1 to 4 cores, seeds 298690 to 298713, no cuts; 9.6 million commits, 71,073 kills, 57,099 stops, 980 backups; longest stall 0.92 s | nothing |
-| **3ef619e** | 0.2 core-hours, 41,640 runs, from seeds 1172227000000000 to 1172227500000000; the sweep; 90 of 90 planted bugs | nothing |
-| **3ef619e** | 4 runs on tmpfs, seeds 298720 to 298723, no cuts; 1.4 million commits, 179 backups; longest stall 0.56 s | nothing |
+| 3ef619e | 0.2 core-hours, 41,640 runs, from seeds 1172227000000000 to 1172227500000000; the sweep; 90 of 90 planted bugs | nothing |
+| 3ef619e | 4 runs on tmpfs, seeds 298720 to 298723, no cuts; 1.4 million commits, 179 backups; longest stall 0.56 s | nothing |
+| 3ef619e | 35,648 runs, from seed 8013000000000; 2 runs on tmpfs, 352,277 commits; longest stall 0.73 s | nothing; reading and probes found 58 |
+| **a085a8d** | 0.9 core-hours, 193,961 runs, from seeds 9258513227200 and 9360513227200 to 9360813227200; the sweep | nothing |
+| **a085a8d** | 4 runs on tmpfs, seeds 1673472584, 535317205, 2924677381 and 2387506704, no cuts; 940,261 commits; longest stall 0.39 s | nothing |
+
+Probes of a085a8d with real processes, at a backlog over 87% of the cap: no call was delayed twice, and handles that commit once took 0.5 ms.
+A stopped checkpointer was replaced, and the slowest commit took 100.5 ms. Timeouts cut the delay short, but `Options::interrupted` is not asked
+during it. 1,500 handles that each committed twice and closed were all delayed by 13 to 15 ms, and never finished a checkpoint.
 
 The longest call on 87e17dc took 9.7 s, and its round ended first. It was a backup with its restore and reading, among 48 processes on
 2 cores of a busy machine.

@@ -62,6 +62,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 55 | The log file passed its cap. Each process that raced to open a generation claimed a segment for it, or added one to the file | `Role.*` on busy cores, 9 runs of 300 | They share one claim | `Takeovers.AStoppedOpenerOfAGeneration...` |
 | 56 | **Paused checkpointers could stop all commits**, or keep an idle database writing. Their carried pages counted as backlog: with 32 of them at the smallest geometry there was no room for a commit, and from about 750 at the default one each checkpoint called for the next | trying the limit, with slots that announce pages | Carried pages are counted apart, and a list that cannot fit fails before any is written | `PausedCheckpointers.*` |
 | 57 | **A plain copy served a row that it never held.** Its log was copied first, and a checkpoint began after its header had been read. The newer pages read as `corrupt` only until the copy's own commits had passed their stamps | reviewing the fix for 54 | The in-use mark records which files it was written in. The first opener of any others looks at every page's stamp. Copies of closed databases are spared that, since they are common and may be opened often | `SlowCopy.*` |
+| 58 | **A commit was delayed on every pass near the log's cap**, and one call took 12.6 s. Handles that commit once each waited 100 ms, with no checkpoint running | auditing [a change to the throttle](checkpoint-plan.md#an-overload-stopped-everyone-for-3-s), the day it was made | A delay pays for the lane's last commit, once | `Throttling.*` |
 
 Two in five of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50

@@ -77,6 +77,30 @@ was not in the checkpoint at all: see [load-requests.md](load-requests.md).
   0.5 s, but the transaction took 10 s while holding priority on hot keys. We settled on half the cap and 33 MB/s: one such
   transaction passes unnoticed (158 ms; bystanders 1.1 ms), and a stream of them still does not (up to 4.3 s; bystanders 0.6 s).
 
+## An overload stopped everyone for 3 s
+
+The delete-heavy shape on 10 GB changes ten scattered pages with each commit, far more than the disk can checkpoint. Its p99 was 4.7 ms,
+but its longest wait was 2.2 s. Sampling the backlog showed the log standing at its cap for 2 to 3 s at a time. We had called the throttle
+smooth without ever overloading it. Its delay reached only 2.3 ms where commits must stop, and room comes back 32 MB at a time.
+
+The delay now grows as x²/(1 − x), where x is the share of the last room that is used, so the room lasts as long as the checkpoint does.
+In turn, on 10 GB, beside other work:
+
+| run | | commits/s | p99, ms | longest wait, ms |
+|---|---|--:|--:|--:|
+| delete-heavy, 20 s | before | 16,762; 14,108; 15,999 | 4.7; 7.6; 4.7 | 3,263; 3,379; 3,265 |
+| | after (3ef619e) | 17,901; 15,248; 16,666 | 30; 17; 25 | 59; 65; 76 |
+| gateway with `--deferred 8`, 30 s | before | 73,292; 75,174; 76,229 | 13; 12; 10 | 89; 99; 65 |
+| | after | 71,859; 78,434; 71,128 | 13; 9.3; 11 | 274; 234; 235 |
+
+The first p99 rose because a closed loop counts a stall only once for each worker. The longer waits with deferred commits are a real
+cost: one ticket can sit through several delays. A random load did not change (14.5 and 14.2 MB/s, then 14.7 and 14.9).
+
+**The first form had two bugs,** which the simulator and the torture test both passed and an audit found by reading. Every pass of a commit paid
+the delay again, and a call on a hot key took 12.6 s. And a handle that commits once waited 100 ms for a checkpoint that nobody was running.
+Since a085a8d a delay pays for the lane's last commit, once. Handles that commit twice and close still pay it, and can leave the backlog
+high, since a close gives up its checkpoint.
+
 ## A thread, or the committers
 
 Commit ba9cafa has the other side: the committer that holds the checkpoint turn writes the pages that are due, after its own commit is
