@@ -211,4 +211,4 @@ Bugs 52 and 53 each came once in 55 core-hours, so 101 clean ones do not rule ou
 **The current engine has had no wide run.** Nineteen commits changed `src/` between 34e56a3 and d3994ee. Since then the write-back of
 loads, the wait for the commit turn and the throttle have changed. A search of about 25
 core-hours was planned for d3994ee, but its 25 machines failed to start, and the attempt used up the machine time that was left. The short runs
-above would probably miss bugs as rare as 21 to 23, 34, 35 and 50 to 53. Repeating the search is the first thing to do before a release.
+above would probably miss bugs as rare as 21 to 23, 34, 35 and 50 to 53. Repeating the search is the first thing to do next.
