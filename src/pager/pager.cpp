@@ -32,8 +32,9 @@ struct Pager::State {
     const Position wanted = deferred.load();
     if (wanted <= session.region()->durable.load()) return std::nullopt;
     if (!flush_lane) flush_lane = std::make_unique<SlotLane>(session, upkeep);
-    flush_lane->await_durable(wanted,
-                              Deadline(Deadline::forever));  // a close that gave up would skip the rest
+    // A close that gave up here would lose commits, and could tell nobody. The wait ends all the same: a
+    // flusher that stalls is replaced within a second.
+    flush_lane->await_durable(wanted, Deadline(Deadline::forever));
     return 0;
   }
 
@@ -53,12 +54,13 @@ Pager::Pager(const std::string& path, const Options& options)
 }
 
 Pager::~Pager() {
+  const Deadline limit = deadline();
   state_->deferred_flusher.stop();
   try {
     state_->flush_deferred();
     state_->idle_lanes.clear();
-    state_->upkeep.close();
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    state_->upkeep.close(limit);
+  } catch (...) {  // NOLINT(bugprone-empty-catch)
     // Nothing is lost: the main file stays marked in use, and the next opener recovers from the log.
   }
 }

@@ -83,7 +83,7 @@ class Pager {
   Pager(const std::string& path, const Options& options);
   Pager(const Pager&) = delete;
   Pager& operator=(const Pager&) = delete;
-  ~Pager();  // the last one to close leaves everything in the main file
+  ~Pager();  // the last one to close leaves everything in the main file, if its timeout allows
 
   LanePtr lane();
   std::unique_ptr<Lane> cold_lane();  // with an empty cache, so that it reads what the files hold

@@ -126,21 +126,22 @@ bool Upkeep::trim_step(Tools& tools, bool log_too) {
   return false;
 }
 
-void Upkeep::checkpoint(const Deadline& deadline) {
-  raise_horizon(region_->head.key(), deadline);
+// A long backlog takes several checkpoints. Here they are the work that was asked for, and not a wait for
+// something else, so each gets the whole timeout.
+void Upkeep::checkpoint(Deadline deadline) {
+  const Position wanted = region_->head.key();
+  for (Position horizon; (horizon = region_->horizon.key()) < wanted; deadline.restart())
+    raise_horizon(horizon + 1, deadline);
 }
 
-// A long backlog takes several checkpoints, and each gets the whole timeout.
-void Upkeep::raise_horizon(Position wanted, Deadline deadline) {
-  for (Position horizon = region_->horizon.key(); horizon < wanted;) {
+void Upkeep::raise_horizon(Position wanted, const Deadline& deadline) {
+  const Position ordered = region_->head.key();
+  while (region_->horizon.key() < wanted) {
     std::unique_lock lock(mutex_);
-    tools().appender.await_durable(wanted, deadline);
+    tools().appender.await_durable(ordered, deadline);
     const Checkpointer::Step step = tools().checkpointer.step(Checkpointer::Pace::urgent, deadline);
     lock.unlock();
-    if (const Position raised = region_->horizon.key(); std::exchange(horizon, raised) != raised) {
-      deadline.restart();
-      continue;
-    }
+    if (region_->horizon.key() >= wanted) return;
     deadline.check(session_.path(), "a checkpoint");
     if (step.state == Checkpointer::Step::waiting_for_another)
       platform::sleep_for(deadline.nap(std::min(step.nap, millisecond)));
@@ -166,27 +167,29 @@ void Upkeep::make_room(const Deadline& deadline) {
   release_segments(deadline);
 }
 
-void Upkeep::close() {
+void Upkeep::close(const Deadline& deadline) {
   worker_.stop();
   tools_.reset();
   if (!session_.leave()) return;
-  const Deadline deadline(Deadline::forever);
   reached("close.last");
-  checkpoint(deadline);
-  if (region_->segment_count.load() > segments_kept_when_closed + 1 && !session_.other_users()) {
+  raise_horizon(region_->head.key(), deadline);
+  const auto may_shrink = [&] {
+    return !session_.other_users() && !deadline.passed() && !deadline.interrupted();
+  };
+  if (region_->segment_count.load() > segments_kept_when_closed + 1 && may_shrink()) {
     release_segments(deadline);
-    while (!session_.other_users() &&
-           session_.log().segments().trim(*tools().slot, segments_kept_when_closed)) {
+    while (may_shrink() && session_.log().segments().trim(*tools().slot, segments_kept_when_closed)) {
     }
   }
-  while (region_->extent_count.load() != 0 && !session_.other_users() &&
+  while (region_->extent_count.load() != 0 && may_shrink() &&
          trim_retained(region_, session_.retained_file(), *tools().spare_slot, 0)) {
   }
   for (int round = 0; !session_.other_users(); ++round) {
     // A paused closer keeps its pages in the log. It comes here too once it wakes.
     if (round >= closing_rounds_max && pages_are_announced(region_)) return;
-    checkpoint(deadline);
+    raise_horizon(region_->head.key(), deadline);
     if (session_.mark_closed()) return;
+    deadline.check(session_.path(), "a last checkpoint");
   }
 }
 

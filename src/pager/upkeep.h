@@ -17,12 +17,13 @@ class Upkeep {
   void nudge_if_needed(Lease& watch) noexcept;
 
   // Returns once everything ordered so far is in the main file, or carried.
-  void checkpoint(const Deadline& deadline);
+  void checkpoint(Deadline deadline);
   // Does one thing that frees log segments.
   void make_room(const Deadline& deadline);
 
   // Stops the background thread. If no other user is left, makes the main file whole and shrinks the rest.
-  void close();
+  // At the deadline it throws, and leaves the files as a crash would: the next opener recovers from the log.
+  void close(const Deadline& deadline);
 
  private:
   struct Tools;
@@ -30,7 +31,8 @@ class Upkeep {
   std::optional<platform::Nanos> background_step();
   bool fill_step(Tools& tools, const Deadline& deadline);
   bool trim_step(Tools& tools, bool log_too);
-  void raise_horizon(Position wanted, Deadline deadline);
+  // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it.
+  void raise_horizon(Position wanted, const Deadline& deadline);
   bool release_segments(const Deadline& deadline);
 
   Session& session_;

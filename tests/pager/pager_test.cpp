@@ -153,7 +153,7 @@ TEST_F(PagerTest, AfterTheLastCloseTheMainFileAloneIsWhole) {
   expect_newest_pages(copy, model_);
 }
 
-TEST_F(PagerTest, ACloseThatOutlastsItsTimeoutStillMakesTheMainFileWhole) {
+TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
   Options impatient = tiny_options();
   impatient.timeout = {};
   std::optional<Pager> pager(std::in_place, path_, impatient);
@@ -176,6 +176,30 @@ TEST_F(PagerTest, ACloseThatOutlastsItsTimeoutStillMakesTheMainFileWhole) {
   std::filesystem::remove(path_ + "-log");
   pager.emplace(path_, tiny_options());
   expect_newest_pages(*pager, model_);
+}
+
+TEST_F(PagerTest, ACloseThatIsOutOfTimeOrInterruptedLeavesTheLogAndLosesNothing) {
+  Options patient = tiny_options();
+  patient.log_bytes_max = patient.geometry.checkpoint_bytes = 64 << 20;
+  Options out_of_time = patient;
+  out_of_time.timeout = {};
+  Options interrupted = patient;
+  interrupted.interrupted = [] { return true; };
+  for (const Options& options : {out_of_time, interrupted}) {
+    std::optional<Pager> writer(std::in_place, path_, patient);
+    commit_many(*writer, 400);  // more pages than a checkpoint writes in one step
+    const Stats before = writer->stats();
+    std::optional<Pager> last(std::in_place, path_, options);
+    writer.reset();
+    last.reset();
+
+    Pager reopened(path_, patient);
+    EXPECT_EQ(reopened.stats().horizon, before.horizon);
+    expect_newest_pages(reopened, model_);
+  }
+  std::filesystem::copy_file(path_, dir_.file("copy.db"));
+  Pager copy(dir_.file("copy.db"), patient);
+  expect_newest_pages(copy, model_);
 }
 
 TEST_F(PagerTest, EveryAcknowledgedCommitSurvivesRepeatedCrashes) {

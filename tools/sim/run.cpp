@@ -121,7 +121,10 @@ class Director {
     handle.reset();
     const bool may_be_alone = std::exchange(world_.scheduler.process().may_read_alone, false);
     const Injector& injector = world_.injector;
-    const bool disturbed = injector.killed_since(start) || injector.io_error_since(start) ||
+    const Process& process = world_.scheduler.process();
+    const bool cut_short = process.interrupted_at >= start ||
+                           (process.paused_until >= start && world_.now() - start >= patient_timeout);
+    const bool disturbed = cut_short || injector.killed_since(start) || injector.io_error_since(start) ||
                            injector.disk_full_since(start) || plan_.impatient() || may_be_alone;
     if (disturbed) last_disturbed_close_ = world_.now();
     main_file_is_whole_ = !world_.files.in_use() && last_disturbed_close_ < start;
