@@ -1,5 +1,7 @@
 #include "ops/raw_pages.h"
 
+#include <numeric>
+
 #include "base/fail.h"
 #include "log/delta.h"
 #include "pager/page_image.h"
@@ -37,6 +39,17 @@ uint32_t find_page_bytes(const File& file) {
   fail(Errc::incompatible, file.path(), "holds no page of a Wharf database; check the path");
 }
 
+// Every header lies at a multiple of the true size, so this is one too. If it is larger, no header lies in
+// between, and records that are read past a segment's end are of another generation.
+uint32_t find_segment_bytes(const File& log, uint32_t page_bytes) {
+  const uint32_t stride = segment_pages_min * page_bytes;
+  uint64_t bytes = uint64_t{1} << offset_bits;
+  for (uint32_t index = 0; uint64_t{index} * stride < log.status().size; ++index) {
+    if (read_segment_header(log, index, stride)) bytes = std::gcd(bytes, uint64_t{index} * stride);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 RawPages::RawPages(const File& main) : RawPages(main, header_if_sound(main)) {}
@@ -52,14 +65,8 @@ RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
     return;
   }
   log_ = File::open(main.path() + "-log", platform::Access::read);
-  const std::map<Generation, SegmentHeader> segments = find_segments(header);
-  if (!segments.empty()) {
-    const uint64_t file_pages = page_limit_;
-    follow_log(segments, header);
-    // Numbers may run ahead of the pages that exist, where some were reserved or cut off, but not without
-    // end.
-    page_limit_ = std::min<uint64_t>(page_limit_, 4 * (file_pages + logged_.size()) + unwritten_pages_max);
-  } else if (header) {
+  if (log_ && follow_log(*log_, header)) return;
+  if (header) {
     doubts_.emplace_back(
         "the log is missing or unreadable, so the latest commits are lost, and some may be there in part");
   } else {
@@ -69,81 +76,39 @@ RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
   }
 }
 
-std::map<Generation, SegmentHeader> RawPages::find_segments(const std::optional<FileHeader>& header) const {
-  std::map<Generation, SegmentHeader> segments;
-  const uint32_t stride = segment_pages_min * page_bytes_;
-  for (uint32_t index = 0; log_ && uint64_t{index} * stride < log_->status().size; ++index) {
-    const std::optional<SegmentHeader> segment = read_segment_header(*log_, index, stride);
-    if (!segment) continue;
-    if (header && (segment->opening.database_id != header->identity.database_id ||
-                   segment->opening.horizon < header->floor())) {
-      continue;
-    }
-    segments.emplace(generation_of(segment->record.position), *segment);
-  }
-  return segments;
-}
-
-void RawPages::follow_log(const std::map<Generation, SegmentHeader>& segments,
-                          const std::optional<FileHeader>& header) {
+// False if the log holds nothing for this file.
+bool RawPages::follow_log(const File& log, const std::optional<FileHeader>& header) {
   const Position floor = header ? header->floor() : 0;
-  for (const auto& [generation, segment] : segments) horizon_ = std::max(horizon_, segment.opening.horizon);
-  Position end = horizon_;
-  for (;;) {
-    const SegmentHeader* next = nullptr;
-    for (const auto& [generation, segment] : segments) {
-      if (generation > generation_of(end) &&
-          generation_of(segment.record.previous_end) == generation_of(end)) {
-        next = &segment;
-      }
-    }
-    if (const auto current = segments.find(generation_of(end)); current != segments.end()) {
-      end = index_segment(current->second, end, next != nullptr ? next->record.previous_end : UINT64_MAX);
-    }
-    if (next == nullptr || next->record.previous_end != end) break;
-    end = next->record.position;
-  }
+  const LogSurvey survey(log, header ? header->identity.segment_bytes : find_segment_bytes(log, page_bytes_),
+                         header ? std::optional(header->identity.database_id) : std::nullopt, floor,
+                         LogSurvey::IfForeign::pass_over);
+  if (survey.headers.empty()) return false;
+
+  const uint64_t file_pages = page_limit_;
+  LogScanner scanner(log, survey);
+  scanner.follow(std::bind_front(&RawPages::index_entries, this));
+  // Numbers may run ahead of the pages that exist, where some were reserved or cut off, but not without end.
+  page_limit_ = std::min<uint64_t>(page_limit_, 4 * (file_pages + logged_.size()) + unwritten_pages_max);
+  const Position end = scanner.end();
+  const Position horizon = survey.horizon.key;
   if (header) end_ = end;
 
   std::vector<char> page(page_bytes_);
   read_main(checkpoint_page, page);
   const bool dated = is_intact(page, checkpoint_page) && floor != 0;
-  if (std::any_of(segments.lower_bound(generation_of(end)), segments.end(),
-                  [&](const auto& entry) { return has_commit_after(entry.second, end); }) ||
-      (dated && header_of(page).stamp > end) ||
+  if (scanner.ends_in_damage() || (dated && header_of(page).stamp > end) ||
       (header && header->needs_log() && header->noted_target > end) ||
       (header && Witness::read(main_.path()).saw_more(*header, end))) {
     doubts_.push_back(concat("the log is damaged or cut short at position ", end,
                              ", so later commits are lost, and some may be there in part"));
   }
-  if (dated && horizon_ > floor && horizon_served(page) < horizon_ && !logged_.contains(checkpoint_page)) {
+  if (dated && horizon > floor && horizon_served(page) < horizon && !logged_.contains(checkpoint_page)) {
     doubts_.emplace_back("the main file is older than its log, so rows may be out of date or missing");
   }
+  return true;
 }
 
-ByteSpan RawPages::read_segment(const SegmentHeader& segment) {
-  buffer_.clear();
-  const MutableBytes bytes = buffer_.extend((1 << offset_bits) + 1);
-  const size_t size = log_.value().read(uint64_t{segment.segment} * segment_pages_min * page_bytes_,
-                                        bytes.first(bytes.size() - 1));
-  return bytes.first(size + 1);  // a record is never the last of the bytes that it is parsed from
-}
-
-Position RawPages::index_segment(const SegmentHeader& segment, Position from, Position stop) {
-  const ByteSpan bytes = read_segment(segment);
-  while (from < stop && offset_of(from) < bytes.size()) {
-    const ByteSpan rest = bytes.subspan(offset_of(from));
-    const std::optional<RecordHeader> record = parse_record(rest, from, segment.opening.salt);
-    if (!record || generation_of(record->end()) != generation_of(from)) break;
-    index_entries(rest.first(record->bytes),
-                  uint64_t{segment.segment} * segment_pages_min * page_bytes_ + offset_of(from));
-    from = record->end();
-  }
-  return from;
-}
-
-void RawPages::index_entries(ByteSpan record, uint64_t file_offset) {
-  const auto header = load<RecordHeader>(record.data());
+void RawPages::index_entries(const RecordHeader& header, ByteSpan record, uint64_t file_offset) {
   if (header.kind != RecordKind::commit && header.kind != RecordKind::carry) return;
   for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
     if (offset + entry.bytes() > record.size() || entry.page() >= limits::pages_max) return;
@@ -156,17 +121,6 @@ void RawPages::index_entries(ByteSpan record, uint64_t file_offset) {
       logged.carried = file_offset + offset;
     }
   });
-}
-
-// A torn tail does not count: only a record that was written after `end` had become durable.
-bool RawPages::has_commit_after(const SegmentHeader& segment, Position end) {
-  const ByteSpan bytes = read_segment(segment);
-  for (uint32_t offset = 0; offset + sizeof(RecordHeader) < bytes.size(); offset += 8) {
-    const auto record =
-        parse_record(bytes.subspan(offset), segment.record.position + offset, segment.opening.salt);
-    if (record && record->durable > end) return true;
-  }
-  return false;
 }
 
 // Leaves the entry's delta in buffer_.

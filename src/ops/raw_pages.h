@@ -8,7 +8,7 @@
 #include <unordered_map>
 
 #include "base/buffer.h"
-#include "log/recovery.h"
+#include "log/scanner.h"
 #include "pager/file_header.h"
 #include "pager/page.h"
 
@@ -40,13 +40,8 @@ class RawPages final : public PageReader {
 
   RawPages(const platform::File& main, const std::optional<FileHeader>& header);
 
-  std::map<Generation, SegmentHeader> find_segments(const std::optional<FileHeader>& header) const;
-  void follow_log(const std::map<Generation, SegmentHeader>& segments,
-                  const std::optional<FileHeader>& header);
-  Position index_segment(const SegmentHeader& segment, Position from, Position stop);
-  void index_entries(ByteSpan record, uint64_t file_offset);
-  bool has_commit_after(const SegmentHeader& segment, Position end);
-  ByteSpan read_segment(const SegmentHeader& segment);
+  bool follow_log(const platform::File& log, const std::optional<FileHeader>& header);
+  void index_entries(const RecordHeader& header, ByteSpan record, uint64_t file_offset);
   EntryHeader read_entry(uint64_t offset);
   void read_main(PageId id, MutableBytes page) const;
   void replay(const Logged& logged, PageId id, MutableBytes page);
@@ -55,7 +50,6 @@ class RawPages final : public PageReader {
   std::optional<platform::File> log_;
   uint32_t page_bytes_;
   PageId page_limit_;
-  Position horizon_ = 0;
   Position end_ = UINT64_MAX;  // of the last commit that the files hold, if that is known
   std::unordered_map<PageId, Logged> logged_;
   std::vector<std::string> doubts_;

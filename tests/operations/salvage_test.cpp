@@ -1,4 +1,6 @@
+#include "log/scanner.h"
 #include "operations/fixture.h"
+#include "pager/file_header.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
 #include "tree/catalog.h"
@@ -10,6 +12,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t page_bytes = Geometry::tiny().page_bytes;
+constexpr uint32_t segment_bytes = Geometry::tiny().segment_bytes;
 
 class Damaged : public testing::Test {
  protected:
@@ -73,6 +76,15 @@ class Damaged : public testing::Test {
     crash_after(path_, {}, [&](Database& database) {
       for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
     });
+  }
+
+  LogSurvey survey_log() const {
+    const FileHeader header = read_file_header(open_file(path_)).value();
+    return {open_file(path_ + "-log"), segment_bytes, header.identity.database_id, header.floor()};
+  }
+
+  static platform::File open_file(const std::string& path) {
+    return platform::File::open(path, platform::Access::read).value();
   }
 
   // A large transaction that is published, and of which nothing has been merged into the table.
@@ -181,6 +193,40 @@ TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::corrupt));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is damaged"));
   EXPECT_EQ(rescued_["late"].size(), 30U);
+}
+
+TEST_F(Salvage, KeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) {
+  expected_["late"] = numbered_rows(400, 50);
+  crash_after(path_, {}, [&](Database& database) {
+    for (const auto& row : expected_["late"]) {
+      put_rows(database, "late", {row});
+      if (row.first == key_of(3)) database.checkpoint();
+    }
+  });
+  // Racing closers leave a generation whose header names a horizon from before the floor.
+  const LogSurvey survey = survey_log();
+  const SegmentHeader holder = survey.headers.at(generation_of(survey.horizon.key));
+  ASSERT_LT(holder.opening.horizon, survey.horizon.key);
+  struct {
+    RecordHeader header;
+    Opening opening;
+  } record{holder.record, holder.opening};
+  record.opening.horizon = read_file_header(open_file(path_)).value().floor() - 8;
+  seal(mutable_bytes_of(record), record.opening.salt);
+  overwrite(path_ + "-log", uint64_t{holder.segment} * segment_bytes,
+            std::string(bytes_of(record).data(), sizeof record));
+
+  EXPECT_TRUE(salvage_honestly().losses.empty());
+  EXPECT_TRUE(rescued_ == expected_);
+  EXPECT_TRUE(contents_of(path_) == expected_);
+}
+
+TEST_F(Salvage, SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged) {
+  commit_and_crash(400);
+  fs::remove(path_ + "-shm");
+  overwrite(path_ + "-log", uint64_t{survey_log().headers.rbegin()->second.segment} * segment_bytes, "XXXX");
+  EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::corrupt));
+  EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is damaged"));
 }
 
 TEST_F(Salvage, SaysSoWhenTheLogWasCutShort) {

@@ -1,0 +1,119 @@
+#include "log/scanner.h"
+
+#include "base/fail.h"
+#include "base/hooks.h"
+
+namespace wharf {
+
+LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_size, std::optional<uint64_t> database_id,
+                     Position floor, IfForeign if_foreign)
+    : segment_bytes(segment_size), highest_generation(generation_of(floor)), horizon{floor, 0} {
+  const uint64_t count = round_up(file.status().size, segment_bytes) / segment_bytes;
+  if (count > segments_max && if_foreign == IfForeign::refuse) {
+    fail(Errc::incompatible, file.path(), "is too large to be this database's log");
+  }
+  segment_count = std::min<uint64_t>(count, segments_max);
+  for (uint32_t segment = 0; segment < segment_count; ++segment) {
+    const std::optional<SegmentHeader> header = read_segment_header(file, segment, segment_bytes);
+    if (!header) {
+      headerless.push_back(segment);
+      continue;
+    }
+    if (database_id && header->opening.database_id != *database_id) {
+      if (if_foreign == IfForeign::pass_over) continue;
+      fail(Errc::incompatible, file.path(), "is the log of another database; put back the main file that ",
+           "belongs with it, or delete it if the main file was replaced on purpose");
+    }
+    highest_generation = std::max(highest_generation, generation_of(header->record.position));
+    headers.emplace(generation_of(header->record.position), *header);
+    if (header->opening.horizon > horizon.key)
+      horizon = {header->opening.horizon, header->opening.carry_list};
+  }
+  // A closer may start a generation with an earlier horizon after the floor is set. If a later header names
+  // a horizon inside it, it is part of the log after all.
+  std::erase_if(headers, [&](const auto& entry) {
+    const bool holds_horizon = horizon.key > floor && entry.first >= generation_of(horizon.key);
+    return entry.second.opening.horizon < floor && !holds_horizon;
+  });
+  if (planted("recovery_starts_at_oldest") && !headers.empty()) {
+    horizon = {headers.begin()->second.opening.horizon, headers.begin()->second.opening.carry_list};
+  }
+}
+
+// What lies past the end of the file reads as zeros.
+ByteSpan LogScanner::read_segment(uint32_t segment) {
+  buffer_.clear();
+  const MutableBytes bytes = buffer_.extend(survey_.segment_bytes);
+  std::ranges::fill(bytes.subspan(file_.read(file_offset(segment), bytes)), 0);
+  return bytes;
+}
+
+const SegmentHeader* LogScanner::successor_of(Generation generation) const {
+  const SegmentHeader* successor = nullptr;
+  for (const auto& [number, header] : survey_.headers) {
+    if (generation_of(header.record.previous_end) != generation) continue;
+    if (successor != nullptr) reached("recovery.passed_over_orphan");
+    if (successor == nullptr || !planted("recovery_follows_orphan")) successor = &header;
+  }
+  return successor;
+}
+
+void LogScanner::follow_generation(const SegmentHeader& header, Position stop, const OnRecord& on_record) {
+  const ByteSpan bytes = read_segment(header.segment);
+  while (end_ < stop) {
+    const ByteSpan rest = bytes.subspan(std::min<size_t>(offset_of(end_), bytes.size()));
+    const std::optional<RecordHeader> record = parse_record(rest, end_, header.opening.salt);
+    if (!record) break;
+    on_record(*record, rest.first(record->bytes), file_offset(header.segment) + offset_of(end_));
+    end_ = record->end();
+  }
+}
+
+void LogScanner::follow(const OnRecord& on_record) {
+  for (;;) {
+    const auto current = survey_.headers.find(generation_of(end_));
+    const SegmentHeader* next = successor_of(generation_of(end_));
+    if (current != survey_.headers.end()) {
+      const SegmentHeader& header = current->second;
+      follow_generation(header, next != nullptr ? next->record.previous_end : UINT64_MAX, on_record);
+      if (end_ == header.record.position) {  // its header was evicted since the survey read it
+        end_ = header.record.previous_end;
+        return;
+      }
+      followed_.push_back(&header);
+    }
+    if (next == nullptr || planted("replay_stops_early")) return;
+    if (next->record.previous_end != end_ && !planted("recovery_ignores_links")) {
+      reached("recovery.torn_before_next_generation");
+      return;
+    }
+    end_ = next->record.position;
+  }
+}
+
+// Looks for an intact record anywhere in the segment, since the sizes before it may be lost.
+bool LogScanner::proves_more_durable(uint32_t segment, uint64_t salt, uint32_t from_offset) {
+  const ByteSpan bytes = read_segment(segment);
+  for (uint32_t offset = from_offset; offset + sizeof(RecordHeader) <= bytes.size(); offset += 8) {
+    const auto position = load<Position>(&bytes[offset + offsetof(RecordHeader, position)]);
+    if (offset_of(position) != offset || position <= end_) continue;
+    const std::optional<RecordHeader> record = parse_record(bytes.subspan(offset), position, salt);
+    if (record && record->durable > end_) return true;
+  }
+  return false;
+}
+
+bool LogScanner::ends_in_damage() {
+  if (survey_.headers.empty()) return false;
+  for (auto at = survey_.headers.lower_bound(generation_of(end_)); at != survey_.headers.end(); ++at) {
+    const uint32_t from_offset = at->first == generation_of(end_) ? offset_of(end_) : 0;
+    if (proves_more_durable(at->second.segment, at->second.opening.salt, from_offset)) return true;
+  }
+  // The next segment's own header may be what was damaged. Its salt is then known only if one session
+  // wrote both segments.
+  const uint64_t salt = survey_.headers.rbegin()->second.opening.salt;
+  return std::ranges::any_of(survey_.headerless,
+                             [&](uint32_t segment) { return proves_more_durable(segment, salt, 0); });
+}
+
+}  // namespace wharf

@@ -1,0 +1,69 @@
+// Reads the committed prefix from a log file that nobody is writing. Recovery and salvage both do it here,
+// so that they agree on where the log ends.
+//
+// Start at the highest horizon that any segment header names, and follow the links: a generation's
+// successor is the newest one whose header says that it follows it. Any other claimant is an orphan of an
+// earlier crash. The log ends at the first record that is not intact, unless a later record proves that
+// this one had been durable; that is damage.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/buffer.h"
+#include "log/record.h"
+
+namespace wharf {
+
+// What the segment headers of a log file say.
+struct LogSurvey {
+  // What to do about signs that the file is not this database's log.
+  enum class IfForeign { refuse, pass_over };
+
+  // Without a `database_id`, every segment counts as the database's own.
+  LogSurvey(const platform::File& file, uint32_t segment_size, std::optional<uint64_t> database_id,
+            Position floor, IfForeign if_foreign = IfForeign::refuse);
+
+  // Those that were written since the main file was whole up to `floor`.
+  std::map<Generation, SegmentHeader> headers;
+  std::vector<uint32_t> headerless;  // segments with no intact header
+  uint32_t segment_bytes;
+  uint32_t segment_count = 0;
+  Generation highest_generation;
+  Pair horizon;
+};
+
+class LogScanner {
+ public:
+  // The bytes last until it returns.
+  using OnRecord = std::function<void(const RecordHeader& header, ByteSpan record, uint64_t file_offset)>;
+
+  LogScanner(const platform::File& file, const LogSurvey& survey)
+      : file_(file), survey_(survey), end_(survey.horizon.key) {}
+
+  // Visits each record from the horizon to the log's end, in order.
+  void follow(const OnRecord& on_record);
+
+  // These three are for after follow().
+  Position end() const { return end_; }
+  // The segments from the horizon's to the end's, oldest first.
+  const std::vector<const SegmentHeader*>& followed() const { return followed_; }
+  // Whether some record was written after more than end() had become durable. A torn tail has none.
+  bool ends_in_damage();
+
+ private:
+  const SegmentHeader* successor_of(Generation generation) const;
+  void follow_generation(const SegmentHeader& header, Position stop, const OnRecord& on_record);
+  bool proves_more_durable(uint32_t segment, uint64_t salt, uint32_t from_offset);
+  uint64_t file_offset(uint32_t segment) const { return uint64_t{segment} * survey_.segment_bytes; }
+  ByteSpan read_segment(uint32_t segment);
+
+  const platform::File& file_;
+  const LogSurvey& survey_;
+  Position end_;
+  std::vector<const SegmentHeader*> followed_;
+  Buffer buffer_;
+};
+
+}  // namespace wharf
