@@ -73,8 +73,15 @@ wharf_status wharf_describe_backup(const char* file, const wharf_observer* obser
 }
 
 wharf_status wharf_verify_backup(const char* file, const wharf_observer* observer) {
-  return reporting(observer,
-                   [&] { return verify_backup(std::filesystem::path(file), progress_of(observer)); });
+  return wharf_verify_backups(&file, 1, observer);
+}
+
+wharf_status wharf_verify_backups(const char* const* files, size_t file_count,
+                                  const wharf_observer* observer) {
+  return reporting(observer, [&] {
+    return verify_backups(std::vector<std::filesystem::path>(files, files + file_count),
+                          progress_of(observer));
+  });
 }
 
 wharf_status wharf_verify_backup_stream(wharf_input input, void* context, const wharf_observer* observer) {

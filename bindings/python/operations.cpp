@@ -86,11 +86,12 @@ Ref describe(PyObject& /*module*/, const Arguments& arguments) {
 Ref verify(PyObject& /*module*/, const Arguments& arguments) {
   const auto [source, progress] = arguments.match({"source", "progress"}, 1);
   const OnProgress on_progress = progress_of(progress);
-  const auto run = [&](const auto& input) {
+  if (const Ref read = file_method(source, "read")) {
+    const ReadBytes input = reader_of(read.get());
     return to_python(without_gil([&] { return verify_backup(input, on_progress); }));
-  };
-  const Ref read = file_method(source, "read");
-  return read ? run(reader_of(read.get())) : run(path_of(source));
+  }
+  const std::vector<std::filesystem::path> files = paths_of(source);
+  return to_python(without_gil([&] { return verify_backups(files, on_progress); }));
 }
 
 Ref restore_files(PyObject& /*module*/, const Arguments& arguments) {
@@ -170,7 +171,7 @@ Ref await_change(DatabaseObject& self, const Arguments& arguments) {
 void add_file_operations(PyObject* module) {
   static PyMethodDef functions[] = {
       method<describe>("describe_backup", "What a backup file holds, without reading all of it."),
-      method<verify>("verify_backup", "Check every byte of a backup, in a path or a binary file."),
+      method<verify>("verify_backup", "Check a backup, or a list of them, as restore would."),
       method<restore_files>("restore", "Make the target what a full backup and its increments hold."),
       method<salvage_file>("salvage", "Copy every readable row of a damaged database to a new one."),
       {}};

@@ -62,7 +62,12 @@ WHARF_API BackupInfo backup(Database& database, const std::filesystem::path& fil
 // What a backup says of itself, unverified and without its `pages` and `bytes`.
 WHARF_API BackupInfo describe_backup(const std::filesystem::path& file);
 
-// Reads a backup to its end and checks every byte. Errc::corrupt if it is damaged or incomplete.
+// Checks every byte of a full backup and its increments, and describes the last. It accepts and refuses just
+// what a restore to a new name does, with the same errors. The one exception is an increment that is given
+// alone, of which only its own bytes are checked. Errc::corrupt if a backup is damaged or incomplete.
+WHARF_API BackupInfo verify_backups(const std::vector<std::filesystem::path>& files,
+                                    const OnProgress& on_progress = {});
+// The same for the backups in one file or stream.
 WHARF_API BackupInfo verify_backup(const ReadBytes& input, const OnProgress& on_progress = {});
 WHARF_API BackupInfo verify_backup(const std::filesystem::path& file, const OnProgress& on_progress = {});
 

@@ -161,6 +161,8 @@ wharf_status wharf_backup_stream(wharf_db* db, wharf_output output, void* contex
                                  const wharf_observer* observer);
 wharf_status wharf_describe_backup(const char* file, const wharf_observer* observer);
 wharf_status wharf_verify_backup(const char* file, const wharf_observer* observer);
+wharf_status wharf_verify_backups(const char* const* files, size_t file_count,
+                                  const wharf_observer* observer);
 wharf_status wharf_verify_backup_stream(wharf_input input, void* context, const wharf_observer* observer);
 wharf_status wharf_restore(const char* const* files, size_t file_count, const char* target, int replace,
                            const wharf_observer* observer);

@@ -33,7 +33,7 @@ class BackupWriter {
       start_frame({.kind = kind, .first = page.id()});
     }
     const ByteSpan bytes(page.body() - sizeof(PageHeader), page_bytes);
-    frame_.digest = add_to_digest(frame_.digest, bytes);
+    frame_.digest = add_to_digest(frame_.digest, header_of(bytes).checksum);
     ++frame_.count;
     if (!stored) return;
     unsent_.append(bytes);
@@ -98,18 +98,6 @@ BackupHeader describe(Pager& pager, Lane& lane, Position position, const BackupO
           .page_count = tree::page_count(lane)};
 }
 
-BackupInfo verify(BackupReader reader, const OnProgress& on_progress) {
-  Meter meter(reader.name(), {0, on_progress});
-  BackupInfo last;
-  for (; reader.next_backup(); last = reader.info()) {
-    const BackupHeader& header = reader.header();
-    meter.begin("verifying", header.pages_in_use * header.page_bytes);
-    while (reader.next_frame()) meter.add(uint64_t{reader.frame().count} * header.page_bytes);
-    meter.report();
-  }
-  return last;
-}
-
 // Whether replacing the file would destroy a database, or the side file of an open one.
 bool is_precious(const std::string& path) {
   const std::optional<platform::File> file = platform::File::open(path, platform::Access::read);
@@ -166,20 +154,6 @@ BackupInfo backup(Database& database, const std::filesystem::path& file, const B
   const BackupInfo info = backup(database, append, options);
   pending.publish();
   return info;
-}
-
-BackupInfo describe_backup(const std::filesystem::path& file) {
-  ops::BackupReader reader = ops::read_backup_file(file);
-  reader.next_backup();
-  return ops::info_of(reader.header());
-}
-
-BackupInfo verify_backup(const ReadBytes& input, const OnProgress& on_progress) {
-  return ops::verify({"the backup", input}, on_progress);
-}
-
-BackupInfo verify_backup(const std::filesystem::path& file, const OnProgress& on_progress) {
-  return ops::verify(ops::read_backup_file(file), on_progress);
 }
 
 }  // namespace wharf

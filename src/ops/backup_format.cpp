@@ -6,14 +6,24 @@
 
 namespace wharf::ops {
 
-bool extend_digest(const BackupFrame& frame, uint32_t skipped, ByteSpan pages, uint32_t page_bytes,
-                   uint64_t& digest) {
-  for (PageId id = frame.first + skipped; !pages.empty(); ++id, pages = pages.subspan(page_bytes)) {
+uint64_t digest_of(ByteSpan pages, uint32_t page_bytes) {
+  uint64_t digest = 0;
+  for (; !pages.empty(); pages = pages.subspan(page_bytes)) {
+    digest = add_to_digest(digest, header_of(pages).checksum);
+  }
+  return digest;
+}
+
+bool are_backup_pages(PageId first, ByteSpan pages, uint32_t page_bytes) {
+  for (PageId id = first; !pages.empty(); ++id, pages = pages.subspan(page_bytes)) {
     const ByteSpan page = pages.first(page_bytes);
     if (!is_intact(page, id) || header_of(page).older != 0) return false;
-    digest = add_to_digest(digest, page);
   }
   return true;
+}
+
+Origin origin_of(const BackupHeader& header) {
+  return {0, header.database_id, header.position, header.next_since};
 }
 
 BackupInfo info_of(const BackupHeader& header) {
@@ -85,9 +95,10 @@ bool BackupReader::next_frame() {
   if (!stored) return true;
 
   read_all(pages_.extend(size_t{frame_.count} * header_.page_bytes));
-  uint64_t digest = 0;
-  if (!extend_digest(frame_, 0, pages(), header_.page_bytes, digest) || digest != frame_.digest)
+  if (digest_of(pages(), header_.page_bytes) != frame_.digest ||
+      !are_backup_pages(frame_.first, pages(), header_.page_bytes)) {
     fail_damaged();
+  }
   info_.pages += frame_.count;
   return true;
 }
@@ -107,6 +118,14 @@ BackupReader read_backup_file(const std::filesystem::path& path) {
     return count;
   };
   return {path, read, file.get()};
+}
+
+std::vector<BackupReader> read_backup_files(const std::vector<std::filesystem::path>& paths) {
+  if (paths.empty()) throw Error(Errc::invalid_argument, "no backup was given");
+  std::vector<BackupReader> readers;
+  readers.reserve(paths.size());
+  for (const std::filesystem::path& path : paths) readers.push_back(read_backup_file(path));
+  return readers;
 }
 
 }  // namespace wharf::ops

@@ -2,7 +2,7 @@
 //
 // Every page in use in the snapshot is in one frame: stored after it or, in an increment, named as
 // unchanged. A frame's digest covers its pages' own checksums, and each frame's checksum is seeded with the
-// one before it. So no byte can be changed, moved or cut off unnoticed, and a restore proves that the
+// one before it. So no byte can be changed, moved or cut off unnoticed, and a chain proves that the
 // pages which an increment takes from earlier backups are the very ones that its snapshot held.
 #pragma once
 
@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "ops/meter.h"
+#include "ops/origin.h"
 #include "pager/page_image.h"
 #include "platform/file.h"
 
@@ -47,13 +48,14 @@ struct BackupFrame {
   uint64_t digest = 0;
 };
 
-inline uint64_t add_to_digest(uint64_t digest, ByteSpan page) {
-  return checksum(bytes_of(header_of(page).checksum), digest);
+inline uint64_t add_to_digest(uint64_t digest, uint64_t page_checksum) {
+  return checksum(bytes_of(page_checksum), digest);
 }
 
-// Whether these are the frame's pages, from its `skipped`th on, given the digest of those before them.
-bool extend_digest(const BackupFrame& frame, uint32_t skipped, ByteSpan pages, uint32_t page_bytes,
-                   uint64_t& digest);
+uint64_t digest_of(ByteSpan pages, uint32_t page_bytes);
+
+// Whether these are intact pages from number `first` on, in the form that a backup stores.
+bool are_backup_pages(PageId first, ByteSpan pages, uint32_t page_bytes);
 
 // Reads and verifies the backups in one stream. Nothing in it is trusted.
 class BackupReader {
@@ -89,6 +91,9 @@ class BackupReader {
 };
 
 BackupReader read_backup_file(const std::filesystem::path& path);
+// Opens them all at once, so that a wrong name is found before hours of work.
+std::vector<BackupReader> read_backup_files(const std::vector<std::filesystem::path>& paths);
+Origin origin_of(const BackupHeader& header);
 BackupInfo info_of(const BackupHeader& header);
 
 }  // namespace wharf::ops

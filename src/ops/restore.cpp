@@ -5,8 +5,7 @@
 // without its log, and the log is emptied. So a crash at any point leaves the old database or the new one.
 #include "base/hooks.h"
 #include "log/record.h"
-#include "ops/backup_format.h"
-#include "ops/origin.h"
+#include "ops/backup_chain.h"
 #include "ops/pending_file.h"
 #include "pager/file_header.h"
 #include "pager/membership.h"
@@ -67,6 +66,7 @@ class Restore {
     if (!old_) return;
     lock_out_others(*old_);  // to fail early
     Membership(*old_).withdraw();
+    chain_ = BackupChain(target_as_standby());
   }
 
   void apply_all(BackupReader reader) {
@@ -74,12 +74,11 @@ class Restore {
   }
 
   BackupInfo finish() {
-    if (!new_) fail(Errc::invalid_argument, path_, "no backup was given to restore");
-    const File& file = new_->file();
+    const File& file = new_.value().file();
     file.truncate(last_.page_count * last_.page_bytes);
     const FileHeader header = finish_database(file, {last_.page_bytes, last_.segment_bytes},
                                               start_of(generation_of(last_.position) + 1));
-    Origin origin{0, last_.database_id, last_.position, last_.next_since};
+    Origin origin = origin_of(last_);
     seal(mutable_bytes_of(origin), header.identity.database_id);
     file.write(Origin::offset, bytes_of(origin));
     file.sync();
@@ -112,72 +111,19 @@ class Restore {
     }
   }
 
-  // What the backups so far amount to, or else what the target holds.
-  std::optional<Origin> base() const {
-    if (new_) return Origin{0, last_.database_id, last_.position, last_.next_since};
-    const std::optional<FileHeader> header = old_ ? sound_header(*old_) : std::nullopt;
-    return header ? origin_of(*old_, *header) : std::nullopt;
-  }
-
-  void check_order(const BackupReader& reader) const {
-    const BackupHeader& next = reader.header();
-    const auto refuse = [&](const auto&... cause) {
-      fail(Errc::invalid_argument, reader.name(), cause...,
-           "; give a full backup and then each of its increments, oldest first");
-    };
-    if (next.since == 0) return new_ ? refuse("is a full backup, but does not come first") : void();
-    const std::optional<Origin> under = base();
-    if (!under) return refuse("is an increment, and has no full backup to build on");
-    if (under->database_id != next.database_id) refuse("is an increment of another database");
-    if (next.since > under->next_since || next.position < under->position) {
-      refuse("is out of order: it holds the changes from position ", next.since, " to ", next.position,
-             ", but those from ", under->next_since, " come next");
-    }
+  std::optional<BackupChain::Standby> target_as_standby() const {
+    const std::optional<FileHeader> header = sound_header(old_.value());
+    const std::optional<Origin> origin = header ? origin_of(*old_, *header) : std::nullopt;
+    return origin ? std::optional(BackupChain::Standby{*origin, &*old_}) : std::nullopt;
   }
 
   void apply(BackupReader& reader) {
-    check_order(reader);
-    const bool first = !new_;
+    chain_.check_next(reader);
     last_ = reader.header();
-    if (first) new_.emplace(path_, old_ ? &*old_ : reader.file());
+    PendingFile& file = new_ ? *new_ : new_.emplace(path_, old_ ? &*old_ : reader.file());
     meter_.begin("restoring", last_.pages_in_use * last_.page_bytes);
-    while (reader.next_frame()) {
-      const BackupFrame& frame = reader.frame();
-      if (frame.kind == BackupFrame::stored) {
-        new_->write(uint64_t{frame.first} * last_.page_bytes, reader.pages());
-      } else {
-        keep_pages(reader, first);
-      }
-      meter_.add(uint64_t{frame.count} * last_.page_bytes);
-    }
-    meter_.report();
+    chain_.append(reader, meter_, [&](uint64_t offset, ByteSpan pages) { file.write(offset, pages); });
     info_ = reader.info();
-  }
-
-  void keep_pages(const BackupReader& reader, bool from_target) {
-    const BackupFrame& frame = reader.frame();
-    const File& source = from_target ? old_.value() : new_.value().file();
-    const uint64_t page_bytes = last_.page_bytes;
-    reached("restore.keeps_pages");
-    source.start_read(frame.first * page_bytes, frame.count * page_bytes);
-    uint64_t digest = 0;
-    bool intact = true;
-    for (uint32_t done = 0; done < frame.count && intact; done += BackupFrame::stored_pages_max) {
-      const uint64_t offset = (frame.first + done) * page_bytes;
-      buffer_.clear();
-      const MutableBytes pages =
-          buffer_.extend(std::min(frame.count - done, BackupFrame::stored_pages_max) * page_bytes);
-      intact =
-          source.read(offset, pages) == pages.size() && extend_digest(frame, done, pages, page_bytes, digest);
-      if (from_target) new_.value().write(offset, pages);
-    }
-    if (intact && digest == frame.digest) return;
-    if (!from_target && !planted("restore_blames_backup"))
-      source.sync();  // if the disk lost what we wrote, this says so
-    fail(Errc::corrupt, reader.name(), "needs other versions of pages ", frame.first, " to ",
-         frame.first + frame.count - 1,
-         " than those it is applied to, which are damaged or are from a copy of ",
-         "the database that went its own way; restore from a matching full backup");
   }
 
   // False if it is past recovering, and so has nothing to lose with its log.
@@ -215,9 +161,9 @@ class Restore {
   Meter meter_;
   std::optional<File> old_;
   std::optional<PendingFile> new_;
+  BackupChain chain_;
   BackupHeader last_{};
   BackupInfo info_;
-  Buffer buffer_;
 };
 
 }  // namespace
@@ -225,9 +171,7 @@ class Restore {
 
 BackupInfo restore(const std::vector<std::filesystem::path>& files, const std::filesystem::path& target,
                    const RestoreOptions& options) {
-  std::vector<ops::BackupReader> readers;
-  readers.reserve(files.size());
-  for (const std::filesystem::path& file : files) readers.push_back(ops::read_backup_file(file));
+  std::vector<ops::BackupReader> readers = ops::read_backup_files(files);
   ops::Restore work(target, options);
   for (ops::BackupReader& reader : readers) work.apply_all(std::move(reader));
   return work.finish();

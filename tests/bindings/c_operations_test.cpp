@@ -27,6 +27,9 @@ TEST_F(COperations, ABackupAndItsIncrementRestoreTheDatabase) {
   EXPECT_EQ(wharf_verify_backup(more.c_str(), &observer), WHARF_OK);
   EXPECT_NE(fields["since"], "0");
   const char* files[] = {full.c_str(), more.c_str()};
+  const char* reversed[] = {more.c_str(), full.c_str()};
+  EXPECT_EQ(wharf_verify_backups(files, 2, nullptr), WHARF_OK);
+  EXPECT_EQ(wharf_verify_backups(reversed, 2, nullptr), WHARF_INVALID_ARGUMENT);
   ASSERT_EQ(wharf_restore(files, 2, copy.c_str(), 0, nullptr), WHARF_OK);
   reopen(copy);
   EXPECT_THAT(keys(), ::testing::ElementsAre("a", "b"));

@@ -22,7 +22,10 @@ class Operations(DatabaseTest):
         self.put(b"later")
         increment = self.db.backup(self.folder / "more", since=full["next_since"], bytes_per_second=0)
         self.assertEqual(wharf.verify_backup(self.folder / "more"), increment)
-        wharf.restore([self.folder / "full", self.folder / "more"], self.folder / "restored")
+        chain = [self.folder / "full", self.folder / "more"]
+        self.assertEqual(wharf.verify_backup(chain), increment)
+        self.assertRaisesRegex(wharf.Error, "no full backup", wharf.verify_backup, chain[::-1])
+        wharf.restore(chain, self.folder / "restored")
         self.assertEqual(self.rows_in("restored"), self.rows())
 
     def test_backups_go_through_files_that_take_a_little_at_a_time(self):

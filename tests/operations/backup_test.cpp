@@ -132,6 +132,53 @@ TEST_F(Backup, AnIncrementFromACopyThatWentItsOwnWayIsRefused) {
   EXPECT_THAT([&] { restore_to("copy", {"full", "next"}); }, FailsWith(Errc::corrupt, "went its own way"));
 }
 
+TEST_F(Backup, VerifyingAndRestoringAgreeOnEveryChainOfUpToThree) {
+  load(numbered_rows(500, 100));
+  reopen();
+  fs::copy_file(path(), file("twin"));
+  put(key_of(0), "ours");
+  const Position after_full = back_up("full").next_since;
+  put("a", "x");
+  const Position after_first = back_up("first", after_full).next_since;
+  put("b", "x");
+  back_up("second", after_first);
+  Database twin = Database::open(file("twin"));
+  put_rows(twin, "main", {{key_of(499), "theirs"}});
+  backup(twin, file("parted"), {.since = after_full});
+  Database other = Database::open(file("other"));
+  backup(other, file("foreign"));
+
+  const auto outcome = [](const auto& work) -> std::string {
+    try {
+      return "position " + std::to_string(work().position);
+    } catch (const Error& error) {
+      return error.what();
+    }
+  };
+  const auto restored = [&](const auto& input) {
+    fs::remove(file("copy"));
+    return outcome([&] { return restore(input, file("copy")); });
+  };
+  const std::array names = {"full", "first", "second", "parted", "foreign"};
+  std::vector<std::vector<fs::path>> chains;
+  for (const char* a : names) {
+    for (const char* b : names) {
+      chains.push_back({file(a), file(b)});
+      for (const char* c : names) chains.push_back({file(a), file(b), file(c)});
+    }
+  }
+  int accepted = 0;
+  for (const std::vector<fs::path>& chain : chains) {
+    SCOPED_TRACE(testing::PrintToString(chain));
+    EXPECT_EQ(outcome([&] { return verify_backups(chain); }), restored(chain));
+    std::string joined;
+    for (const fs::path& part : chain) joined += read_file(part);
+    EXPECT_EQ(outcome([&] { return verify_backup(reading(joined)); }), restored(reading(joined)));
+    accepted += fs::exists(file("copy")) ? 1 : 0;
+  }
+  EXPECT_EQ(accepted, 3);  // full and first, then nothing, first again, or second
+}
+
 TEST_F(Backup, AKilledOneNeverLooksCompleteAndSparesTheLastGoodOne) {
   const Contents old = now();
   back_up("nightly");

@@ -53,6 +53,10 @@ ReadBytes read_in_turn(const std::vector<std::string>& names) {
   };
 }
 
+std::vector<fs::path> paths_of(const std::vector<std::string>& names) {
+  return {names.begin(), names.end()};
+}
+
 std::string describe(const BackupInfo& info) {
   return fmt::format("{} at position {}: {} pages, {}; the next increment takes --since-position {}",
                      info.since == 0 ? "full backup" : fmt::format("increment since {}", info.since),
@@ -80,21 +84,19 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
 }
 
 Exit verify(const Program& /*program*/, const Arguments& given, ProgressBar& bar) {
-  for (const std::string& file : given.files) {
-    const BackupInfo info = is_stream(file) ? verify_backup(read_in_turn({file}), bar.callback())
-                                            : verify_backup(fs::path(file), bar.callback());
-    bar.wipe();
-    print("{}: ok: {}\n", file, describe(info));
-  }
+  const BackupInfo info = std::ranges::any_of(given.files, is_stream)
+                              ? verify_backup(read_in_turn(given.files), bar.callback())
+                              : verify_backups(paths_of(given.files), bar.callback());
+  bar.wipe();
+  print("{}: ok: {}\n", given.files.back(), describe(info));
   return success;
 }
 
 Exit restore_from(const Program& program, const Arguments& given, ProgressBar& bar) {
   const RestoreOptions options{given.replace, bar.callback()};
-  const BackupInfo info =
-      std::ranges::any_of(given.files, is_stream)
-          ? restore(read_in_turn(given.files), program.path(), options)
-          : restore(std::vector<fs::path>(given.files.begin(), given.files.end()), program.path(), options);
+  const BackupInfo info = std::ranges::any_of(given.files, is_stream)
+                              ? restore(read_in_turn(given.files), program.path(), options)
+                              : restore(paths_of(given.files), program.path(), options);
   bar.wipe();
   print("restored {} to position {}\n", program.path(), info.position);
   return success;
@@ -187,7 +189,7 @@ void add_maintenance_commands(Program& program) {
       ->excludes(since);
   add_rate_option(backer, given->read_rate);
 
-  add("verify", "Check every byte of backups",
+  add("verify", "Check that a full backup and its increments would restore",
       "  wharf verify monday.bak tuesday.bak\n  zstdcat port.bak.zst | wharf verify -", verify)
       .add_option("FILE", given->files, "Backups; - for standard input")
       ->required()

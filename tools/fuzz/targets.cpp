@@ -136,7 +136,7 @@ void spoil_backups(Mutator& mutator, std::string& stream) {
     } else if (victim >= at && victim < end) {
       const MutableBytes stored(head.data() + head.size(), pages * page_bytes);
       spoil_page(mutator, stored.subspan(mutator.below(pages) * page_bytes, page_bytes));
-      ops::extend_digest(frame, 0, stored, page_bytes, frame.digest = 0);
+      frame.digest = ops::digest_of(stored, page_bytes);
       store(head.data(), frame);
     }
     seal(head, at_header ? 0 : last_checksum);
@@ -228,7 +228,8 @@ bool fuzz_backup(const Samples& samples, Mutator& mutator, const std::string& fo
   write_file(folder + "/backup", stream);
   const bool verified = succeeds([&] { verify_backup(std::filesystem::path(folder + "/backup")); });
   const bool restored = succeeds([&] { restore({folder + "/backup"}, folder + "/db"); });
-  require(verified || !restored, "only a backup that verifies is restored");
+  const bool lone_increment = verified && describe_backup(folder + "/backup").since != 0;
+  require(verified == restored || lone_increment, "just the backups that verify are restored");
   require(restored == std::filesystem::exists(folder + "/db"), "a refused restore leaves no file");
   return restored && exercise(folder + "/db");
 }

@@ -1,0 +1,51 @@
+// Decides whether backups fit one another. Verifying and restoring both read through it, so they accept the
+// same chains.
+#pragma once
+
+#include <unordered_map>
+
+#include "ops/backup_format.h"
+#include "ops/origin.h"
+
+namespace wharf::ops {
+
+class BackupChain {
+ public:
+  // A restored database that has not been written since. Increments may build on it, as on a full backup.
+  struct Standby {
+    Origin origin;
+    const platform::File* file;
+  };
+  // Takes the pages of the resulting database. A later version of a page replaces an earlier one.
+  using Output = std::function<void(uint64_t offset, ByteSpan pages)>;
+
+  explicit BackupChain(std::optional<Standby> standby = std::nullopt) : standby_(standby) {}
+
+  // Refuses the backup whose header `reader` has just read, unless it comes next.
+  void check_next(const BackupReader& reader) const;
+  // Reads that backup to its end, and refuses it unless the chain has every page that it leaves out.
+  void append(BackupReader& reader, Meter& meter, const Output& output);
+
+  // The header of the last backup that was appended.
+  const std::optional<BackupHeader>& last() const { return last_; }
+
+ private:
+  // In runs, so that memory follows the pages that were read and not the page numbers that a header claims.
+  static constexpr uint32_t run_pages = 64;
+  struct Checksums {
+    std::array<uint64_t, run_pages> of;
+    uint64_t known;  // a bit for each
+  };
+
+  void take(PageId first, ByteSpan pages, uint32_t page_bytes, const Output& output);
+  void take_from_standby(const BackupReader& reader, const Output& output);
+  bool has_pages(const BackupFrame& frame) const;
+
+  std::optional<Standby> standby_;
+  std::optional<BackupHeader> last_;
+  std::unordered_map<PageId, Checksums> checksums_;  // of the newest version of each page
+};
+
+[[noreturn]] void fail_without_base(const std::string& increment);
+
+}  // namespace wharf::ops
