@@ -1,7 +1,6 @@
 #include "pager/pager.h"
 
-#include <mutex>
-
+#include "pager/idle_pool.h"
 #include "pager/lane.h"
 #include "pager/report.h"
 #include "pager/sink.h"
@@ -18,14 +17,8 @@ struct Pager::State {
       : session(path, options), upkeep(session), deferred_flusher([this] { return flush_deferred(); }) {}
 
   std::unique_ptr<Lane> take_lane() {
-    std::unique_lock lock(mutex);
-    if (idle_lanes.empty()) {
-      lock.unlock();
-      return std::make_unique<SlotLane>(session, upkeep);
-    }
-    std::unique_ptr<Lane> lane = std::move(idle_lanes.back());
-    idle_lanes.pop_back();
-    return lane;
+    if (std::unique_ptr<Lane> lane = idle_lanes.take()) return lane;
+    return std::make_unique<SlotLane>(session, upkeep);
   }
 
   std::optional<platform::Nanos> flush_deferred() {
@@ -40,8 +33,7 @@ struct Pager::State {
 
   Session session;
   Upkeep upkeep;
-  platform::Mutex mutex;
-  std::vector<std::unique_ptr<Lane>> idle_lanes;
+  IdlePool<Lane> idle_lanes{idle_lanes_max};
   Atomic<Position> deferred{};
   std::unique_ptr<Lane> flush_lane;
   Worker deferred_flusher;
@@ -49,7 +41,6 @@ struct Pager::State {
 
 Pager::Pager(const std::string& path, const Options& options)
     : state_(std::make_unique<State>(path, options)) {
-  state_->idle_lanes.reserve(idle_lanes_max);
   lane();  // a handle always has a slot, so that it counts against the limit and shows in reports
 }
 
@@ -58,7 +49,7 @@ Pager::~Pager() {
   state_->deferred_flusher.stop();
   try {
     state_->flush_deferred();
-    state_->idle_lanes.clear();
+    state_->idle_lanes.close();
     state_->upkeep.close(limit);
   } catch (...) {  // NOLINT(bugprone-empty-catch)
     // Nothing is lost: the main file stays marked in use, and the next opener recovers from the log.
@@ -66,12 +57,9 @@ Pager::~Pager() {
 }
 
 void Pager::ReturnLane::operator()(Lane* lane) const noexcept {
-  std::unique_ptr<Lane> owned(lane);
   lane->unpin();
   lane->end_exclusive();
-  State& state = *pager->state_;
-  const std::lock_guard lock(state.mutex);
-  if (state.idle_lanes.size() < idle_lanes_max) state.idle_lanes.push_back(std::move(owned));
+  pager->state_->idle_lanes.put(std::unique_ptr<Lane>(lane), lane->slot());
 }
 
 Pager::LanePtr Pager::lane() {

@@ -1,8 +1,7 @@
 #include "txn/engine.h"
 
-#include <mutex>
-
 #include "base/hooks.h"
+#include "pager/session.h"
 
 namespace wharf::txn {
 namespace {
@@ -15,10 +14,10 @@ constexpr size_t beats_bytes = 64;
 // The upper area holds the count of janitors' chunks, in a cache line of its own, and then the claims.
 Engine::Engine(const std::string& path, const Options& options)
     : pager_(path, options),
+      file_identity_(pager_.session().main_file().status().identity),
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
-      janitor_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())) {
-  idle_.reserve(idle_workspaces_max);
-}
+      janitor_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
+      idle_(idle_workspaces_max) {}
 
 Engine::~Engine() {
   delete spare_.load();
@@ -27,22 +26,13 @@ Engine::~Engine() {
 void Engine::ReturnWorkspace::operator()(Workspace* workspace) const noexcept {
   workspace->end();
   if (engine->spare_.compare_exchange(nullptr, workspace)) return;
-  std::unique_ptr<Workspace> owned(workspace);
-  const std::lock_guard lock(engine->mutex_);
-  if (engine->idle_.size() < idle_workspaces_max) engine->idle_.push_back(std::move(owned));
+  engine->idle_.put(std::unique_ptr<Workspace>(workspace), workspace->lane().slot());
 }
 
 Engine::WorkspacePtr Engine::workspace() {
   Workspace* spare = spare_.load();
   if (spare != nullptr && spare_.compare_exchange(spare, nullptr)) return {spare, {this}};
-  {
-    const std::lock_guard lock(mutex_);
-    if (!idle_.empty()) {
-      WorkspacePtr workspace(idle_.back().release(), {this});
-      idle_.pop_back();
-      return workspace;
-    }
-  }
+  if (std::unique_ptr<Workspace> idle = idle_.take()) return {idle.release(), {this}};
   return {std::make_unique<Workspace>(pager_).release(), {this}};
 }
 

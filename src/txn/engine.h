@@ -2,8 +2,8 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
+#include "pager/idle_pool.h"
 #include "txn/claims.h"
 #include "txn/janitor.h"
 #include "txn/workspace.h"
@@ -37,17 +37,18 @@ class Engine {
   Pager& pager() { return pager_; }
   Claims& claims() { return claims_; }
   Janitor& janitor() { return janitor_; }
+  uint64_t file_identity() const { return file_identity_; }  // the same for every handle on the database
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
  private:
   uint64_t fork_count_ = platform::fork_count();
   Pager pager_;
+  uint64_t file_identity_;
   Claims claims_;
   Janitor janitor_;
   platform::Atomic<Position> last_deferred_{};
-  platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without the mutex
-  platform::Mutex mutex_;
-  std::vector<std::unique_ptr<Workspace>> idle_;  // under mutex_
+  platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without a lock
+  IdlePool<Workspace> idle_;
 };
 
 // Errc::invalid_argument if the position, which came from the caller, lies past the end of the log.

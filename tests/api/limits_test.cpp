@@ -56,6 +56,26 @@ TEST_F(Limits, PastTheLastSlotOnlyThatCallFails) {
   put("key", "later");
 }
 
+size_t slots_in_use(const Pager& pager) {
+  return std::ranges::count_if(pager.session().region()->slots,
+                               [](const Slot& slot) { return slot.owner.load() != 0; });
+}
+
+TEST_F(Limits, ClosedSnapshotsGiveTheirSlotsBack) {
+  options_.geometry.cache_pages = 8;
+  const Pager observer(path(), options_);
+  const size_t before = slots_in_use(observer);
+  std::vector<Database> handles;
+  while (handles.size() < 60) {
+    Database& handle = handles.emplace_back(Database::open(path(), options_));
+    std::vector<Snapshot> burst;
+    while (burst.size() < 320) burst.push_back(handle.snapshot());
+  }
+  // If they never come back, the test's own timeout ends this.
+  while (slots_in_use(observer) > before + 3 * handles.size()) platform::sleep_for(platform::millisecond);
+  for (Database& handle : handles) EXPECT_EQ(handle.snapshot().get(table_, "key"), std::nullopt);
+}
+
 // At 10,000 flushes a second, a 32-bit word wraps in five days.
 TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
   constexpr int threads = 16;
