@@ -15,7 +15,11 @@ Log::Log(const Region& region, const platform::File& file, const platform::File&
 
 Head Log::settled_head(Buffer& scratch) const {
   const Head head{region_->head.load()};
-  const auto settled = [&] { return region_->indexed.load() >= head.end(); };
+  const auto settled = [&] {
+    const Position indexed = region_->indexed.load();
+    region_.check_quickly();
+    return indexed >= head.end();
+  };
   if (settled() || planted("skip_finishing_index")) return head;
 
   // Not indexed means not durable, and so its staging buffer has not been reused.
@@ -34,6 +38,7 @@ Head Log::settled_head(Buffer& scratch) const {
 }
 
 void Log::fail_damaged(Position position) const {
+  region_.check_exactly();  // or the log would get the blame
   fail(Errc::corrupt, file_.path(), "the record at offset ", offset_of(position), " of generation ",
        generation_of(position), " is damaged; salvage the database or restore a backup");
 }

@@ -32,6 +32,7 @@ void Segments::read(uint32_t segment, uint32_t offset, MutableBytes into) const 
 
 void Segments::allocate(uint32_t segment) const {
   if (pool_[segment].space.load() != Block::none) return;
+  region_.check_exactly();
   file_.allocate(file_offset(segment), segment_bytes_);
   reached("segments.allocated");
   pool_[segment].space.compare_exchange(Block::none, Block::allocated);
@@ -138,6 +139,7 @@ bool SegmentFiller::step() {
   const uint32_t bytes = std::min(fill_step_bytes, segments_.segment_bytes_ - done_bytes_);
   reached("segments.before_fill");
   segments_.allocate(segment_);
+  segments_.region_.check_exactly();
   for (uint32_t at = 0; at < bytes; at += fill_write_bytes) segments_.file_.write(begin + at, zeros);
   segments_.file_.start_write_back(begin, bytes);
   done_bytes_ += bytes;

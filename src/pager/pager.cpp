@@ -45,6 +45,7 @@ Pager::Pager(const std::string& path, const Options& options)
 }
 
 Pager::~Pager() {
+  platform::expect_faults();
   const Deadline limit = deadline();
   state_->deferred_flusher.stop();
   try {
@@ -99,11 +100,18 @@ Deadline Pager::deadline() const {
 }
 
 Position Pager::ordered() const {
-  return state_->session.region()->indexed.load();
+  const Region& region = state_->session.region();
+  const Position position = region->indexed.load();
+  region.check_quickly();
+  return position;
 }
 
+// It is also asked after a commit has been ordered, when an error would wrongly mean "not committed".
 Position Pager::durable() const {
-  return state_->session.region()->durable.load();
+  const Region& region = state_->session.region();
+  platform::expect_faults();
+  const Position position = region->durable.load();
+  return region.spoiled() ? 0 : position;
 }
 
 void Pager::flush_in_background(Position position) {
@@ -111,6 +119,7 @@ void Pager::flush_in_background(Position position) {
 }
 
 void Pager::await_commit_after(Position position, platform::Nanos longest) {
+  state_->session.region().check_quickly();
   await_flush_past(state_->session.region(), position, longest);
 }
 

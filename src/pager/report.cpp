@@ -49,6 +49,7 @@ Stats report_stats(const Session& session) {
     stats.durable = region->durable.load();
     stats.ordered = region->head.key();
   } while (region->horizon.key() != stats.horizon);
+  region.check_quickly();
   stats.generation = generation_of(stats.ordered);
   for (uint32_t index = 0, count = region->slot_count.load(); index < count; ++index) {
     const Slot& slot = region->slots[index];
@@ -91,6 +92,7 @@ std::vector<Attachment> report_attachments(const Session& session) {
       if (holder == index) attachment.roles.emplace_back(role);
     }
   }
+  region.check_quickly();
   std::vector<Attachment> attachments;
   for (auto& [owner, attachment] : by_owner) {
     if (!region.alive(owner)) continue;

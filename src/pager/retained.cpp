@@ -131,6 +131,7 @@ RetainedAt RetainedWriter::keep(ByteSpan page, ByteSpan newer, Position seen_unt
 void RetainedWriter::flush() {
   if (pending_.size() == 0) return;
   reached("retained.before_write");
+  region_.check_exactly();
   try {
     file_.write(flushed_offset_, pending_.span());
   } catch (const Error&) {  // a reader must not hold up the checkpoint

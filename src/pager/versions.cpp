@@ -114,11 +114,14 @@ bool Versions::try_read_retained(PageId id, Position at, Pair horizon, MutableBy
 }
 
 void Versions::read(PageId id, Position at, bool registered, MutableBytes page) {
+  platform::expect_faults();
   std::optional<uint64_t> failed_base;
   for (bool first = true;; first = false) {
     const Pair horizon = region_->horizon.load();
     const auto current = [&] {
-      return region_->horizon.key() == horizon.key || planted("read_without_recheck");
+      const Position now = region_->horizon.key();
+      region_.check_quickly();
+      return now == horizon.key || planted("read_without_recheck");
     };
     try {
       if (try_read(id, at, horizon, page, first)) {
@@ -134,6 +137,7 @@ void Versions::read(PageId id, Position at, bool registered, MutableBytes page) 
       failed_base = base_checksum_;
     } catch (const Overtaken&) {
       reached("versions.restarted");
+      region_.check_quickly();
     }
   }
   throw Overtaken{};
@@ -144,6 +148,7 @@ void Versions::fail_unreadable(PageId id, Position at, Pair horizon, MutableByte
   const bool sound = target > at && try_read(id, target, horizon, page);
   const bool target_moved = region_->target.load() != target && !planted("expiry_reported_as_damage");
   if (region_->horizon.key() != horizon.key || target_moved) throw Overtaken{};
+  region_.check_exactly();  // or the main file would get the blame
   if (sound) {
     fail(Errc::snapshot_expired, region_.path(), "this snapshot's version of page ", id,
          " is gone: old versions outgrew Options::retained_bytes_max, or the disk was full or failed; ",
@@ -154,6 +159,13 @@ void Versions::fail_unreadable(PageId id, Position at, Pair horizon, MutableByte
 }
 
 bool Versions::find_changes(PageId id, Position since, Position at) {
+  platform::expect_faults();
+  const bool found = try_find_changes(id, since, at);
+  region_.check_quickly();
+  return found;
+}
+
+bool Versions::try_find_changes(PageId id, Position since, Position at) {
   chain_.clear();
   if (since < region_->cut_at.load() && !planted("cache_survives_cut")) return false;
   if (region_.bucket(id).key() < since) return true;

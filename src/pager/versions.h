@@ -51,6 +51,7 @@ class Versions {
   bool read_carried(PageId id, Pair horizon, MutableBytes page);
   bool try_read(PageId id, Position at, Pair horizon, MutableBytes page, bool quickly = false);
   bool try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page);
+  bool try_find_changes(PageId id, Position since, Position at);
   [[noreturn]] void fail_unreadable(PageId id, Position at, Pair horizon, MutableBytes page);
 
   const Region& region_;

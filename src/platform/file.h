@@ -85,6 +85,8 @@ class File {
   // Makes the file's bytes and size durable. It throws if any write-back of the file has failed since
   // this description's last sync. Those bytes then read as new, and may be old on disk until rewritten.
   void sync() const;
+  // Whether the disk itself holds those bytes there, whatever the page cache says. For one thread at a time.
+  bool is_on_disk(uint64_t offset, ByteSpan bytes) const;
   // Makes the names in this file's directory durable. It is quick if `path` still leads to this file.
   void sync_directory(const std::string& path) const;
 
@@ -108,6 +110,8 @@ class File {
   bool locked_by_another(uint64_t offset, uint64_t size) const;
 
  private:
+  friend class SharedMemory;
+
   File(int descriptor, std::string path, std::shared_ptr<Description> description = nullptr)
       : descriptor_(descriptor), path_(std::move(path)), description_(std::move(description)) {}
 

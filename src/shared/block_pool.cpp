@@ -69,6 +69,7 @@ bool BlockPool::trim(Slot& slot, uint64_t free_below, uint32_t keep, const platf
   if (!holds_free(index, free_below) && !planted("trim_without_recheck")) return false;
   reached("pool.before_trim");
   blocks_[index].space.store(Block::none);
+  region_.check_exactly();
   file.discard(index * block_bytes, block_bytes);
   blocks_[index].space.store(Block::none);  // a would-be claimer may have allocated it in between
   return true;

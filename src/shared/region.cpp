@@ -8,10 +8,6 @@ namespace {
 
 constexpr uint32_t probes_per_claim = 8;  // so about one slot in eight may stay with a dead owner
 
-uint64_t staging_bytes_max(const SessionHeader& header) {
-  return uint64_t{4096} * header.segment_bytes;
-}
-
 uint64_t index_bytes(const SessionHeader& header) {
   return round_up(uint64_t{header.index_buckets} * sizeof(AtomicPair), 4096);
 }
@@ -27,8 +23,9 @@ bool claim_if_dead(const Region& region, uint32_t index) {
 }
 
 uint32_t claim_slot(const Region& region) {
-  for (;;) {
+  for (platform::expect_faults();;) {
     const uint32_t count = region->slot_count.load();
+    region.check_quickly();
     for (uint32_t index = 0; index < count; ++index) {
       Atomic<Incarnation>& owner = region->slots[index].owner;
       if (owner.load() == 0 && owner.compare_exchange(0, region.incarnation())) return index;
@@ -60,28 +57,42 @@ Region::Region(const platform::File& file, const platform::File& locks, const Se
     : file_(file),
       locks_(locks),
       header_(header),
-      mapping_(file.map(fixed_bytes(header) + staging_bytes_max(header), platform::Access::write)),
-      buckets_(reinterpret_cast<AtomicPair*>(mapping_.data() + sizeof(SharedState))),
-      staging_(mapping_.data() + fixed_bytes(header)) {}
+      staging_bytes_max_(uint64_t{4096} * header.segment_bytes),
+      memory_(file, fixed_bytes(header), fixed_bytes(header) + staging_bytes_max_),
+      buckets_(reinterpret_cast<AtomicPair*>(memory_.data() + sizeof(SharedState))),
+      staging_(memory_.data() + fixed_bytes(header)) {}
 
 uint64_t Region::fixed_bytes(const SessionHeader& header) {
   return round_up(sizeof(SharedState) + index_bytes(header) + upper_area_bytes(header), 4096);
 }
 
 MutableBytes Region::upper_area() const {
-  return {mapping_.data() + sizeof(SharedState) + index_bytes(header_), upper_area_bytes(header_)};
+  return {memory_.data() + sizeof(SharedState) + index_bytes(header_), upper_area_bytes(header_)};
 }
 
 void Region::incarnate() {
   const uint32_t serial = state().incarnations.fetch_add(1) + 1;
+  if (serial == 1) salt().store(header_.salt);  // a handle that works alone has published no header
   if (serial > INT32_MAX) {
     state().incarnations.store(INT32_MAX);
     fail(Errc::limit_exceeded, path(), "was opened 2^31 times without a break; close every handle once");
   }
   incarnation_ = Incarnation{header_.session} << 32 | serial;
+  check_exactly();
   if (!locks_.try_lock(lock_byte(incarnation_), 1, platform::LockKind::shared)) {
     fail(Errc::busy, path(), "another program has locked the file");
   }
+}
+
+// Erasing the header tells every other handle at once, and keeps newcomers out, whom the kernel does not tell
+// of a failure that was reported before they came. If only our own mapping was lost, this reaches nobody,
+// rightly.
+void Region::end_session() const {
+  std::atomic_ref(state().header.magic).store(0);
+  salt().store(0);
+  fail(Errc::io, file_.path(),
+       "can no longer be trusted: it was cut short or overwritten while in use, or the ",
+       "disk is full or failing. No commit is lost; close every handle, and open the database again");
 }
 
 bool Region::alive(Incarnation incarnation) const {
@@ -92,7 +103,8 @@ bool Region::alive(Incarnation incarnation) const {
 uint64_t Region::allocate_staging(uint64_t bytes) const {
   for (;;) {
     const uint64_t offset = state().staging_bytes.load();
-    if (offset + bytes > staging_bytes_max(header_)) {
+    check_exactly();
+    if (offset + bytes > staging_bytes_max_) {
       fail(Errc::limit_exceeded, path(), "too many handles have made large commits; close every handle once");
     }
     file_.allocate(fixed_bytes(header_) + offset, bytes);  // or a full disk would be a SIGBUS

@@ -1,9 +1,10 @@
 // One process's attachment to the shared state: the mapping, its incarnation and its slots.
 #pragma once
 
+#include <algorithm>
 #include <string>
 
-#include "platform/file.h"
+#include "platform/shared_memory.h"
 #include "shared/layout.h"
 
 namespace wharf {
@@ -21,10 +22,23 @@ class Region {
   // The lock bytes of a session's incarnations start here; the first is nobody's.
   static uint64_t lock_byte(Incarnation incarnation) { return (uint64_t{1} << 62) + incarnation; }
 
-  SharedState& state() const { return *reinterpret_cast<SharedState*>(mapping_.data()); }
+  SharedState& state() const { return *reinterpret_cast<SharedState*>(memory_.data()); }
   SharedState* operator->() const { return &state(); }
   const SessionHeader& header() const { return header_; }
   const std::string& path() const { return locks_.path(); }
+
+  // The state lives in a file, and may turn into zeros, garbage or older bytes at any moment; see
+  // platform/shared_memory.h. Both calls vouch for what was read from it before them, or throw Errc::io, as
+  // they then always will. Between reading the state and answering comes the quick one, and between reading
+  // it and changing a file the exact one.
+  void check_quickly() const {  // misses a write-back that failed within the last few milliseconds
+    if (memory_.write_back_failed_lately() || spoiled()) end_session();
+  }
+  void check_exactly() const {  // makes a system call
+    if (memory_.write_back_failed() || spoiled()) end_session();
+  }
+  // Whether the bytes may be anything at all, rather than just old.
+  bool spoiled() const { return memory_.lost() || (incarnation_ != 0 && salt().load() != header_.salt); }
 
   AtomicPair& bucket(uint32_t page) const { return buckets_[page & (header_.index_buckets - 1)]; }
 
@@ -47,13 +61,18 @@ class Region {
 
   // Hands out `bytes` of staging space for good, and returns its offset.
   uint64_t allocate_staging(uint64_t bytes) const;
-  char* staging(StagedAt at) const { return staging_ + uint64_t{at} * 8; }
+  // Garbage leads to somewhere inside the mapping.
+  char* staging(StagedAt at) const { return staging_ + std::min(uint64_t{at} * 8, staging_bytes_max_); }
 
  private:
+  std::atomic_ref<uint64_t> salt() const { return std::atomic_ref(state().header.salt); }
+  [[noreturn]] void end_session() const;
+
   const platform::File& file_;
   const platform::File& locks_;
   SessionHeader header_;
-  platform::Mapping mapping_;
+  uint64_t staging_bytes_max_;
+  platform::SharedMemory memory_;
   AtomicPair* buckets_;
   char* staging_;
   Incarnation incarnation_ = 0;

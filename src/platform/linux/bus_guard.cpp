@@ -9,31 +9,53 @@
 #include <csignal>
 #include <cstdint>
 
+#include "platform/process.h"
+
 namespace wharf::platform {
 namespace {
 
 // A list that only grows, so that the handler can walk it at any moment.
 struct Range {
-  std::atomic<uintptr_t> begin;  // 0 if the entry is free
-  std::atomic<size_t> size;
-  Range* next;
+  std::atomic<bool> taken = true;
+  std::atomic<char*> begin = nullptr;  // set last, and cleared first
+  std::atomic<size_t> size = 0;
+  std::atomic<bool> writable = false;
+  std::atomic<bool> replaced = false;
+  std::atomic<uint64_t> mapped_in = 0;  // a child does not inherit the mappings
+  Range* next = nullptr;
 };
 
 std::atomic<Range*> ranges;
 struct sigaction earlier_action;
 uintptr_t page_bytes;
 
-bool replace_with_zeros(char* address) {
-  const auto number = reinterpret_cast<uintptr_t>(address);
-  for (const Range* range = ranges; range != nullptr; range = range->next) {
-    if (number - range->begin >= range->size) continue;
-    const int saved_errno = errno;
-    const void* zeros = mmap(address - number % page_bytes, page_bytes, PROT_READ,
-                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
-    errno = saved_errno;
-    return zeros != MAP_FAILED;
+Range* range_around(const void* address) {
+  for (Range* range = ranges; range != nullptr; range = range->next) {
+    const char* begin = range->begin;
+    const bool inside =
+        reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(begin) < range->size;
+    // Another thread may have given the entry to another mapping meanwhile.
+    if (begin != nullptr && inside && range->mapped_in == fork_count() && range->begin == begin) return range;
   }
-  return false;
+  return nullptr;
+}
+
+bool map_zeros(char* begin, size_t size, int protection) {
+  const int saved_errno = errno;
+  const void* zeros =
+      mmap(begin, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0);
+  errno = saved_errno;
+  return zeros != MAP_FAILED;
+}
+
+bool replace_with_zeros(char* address) {
+  Range* range = range_around(address);
+  if (range == nullptr) return false;
+  if (!range->writable) {
+    return map_zeros(address - reinterpret_cast<uintptr_t>(address) % page_bytes, page_bytes, PROT_READ);
+  }
+  range->replaced = true;
+  return map_zeros(range->begin, range->size, PROT_READ | PROT_WRITE);
 }
 
 // Does what the kernel would have done with the earlier action. A fault cannot be ignored.
@@ -56,9 +78,14 @@ void on_bus_error(int signal, siginfo_t* info, void* context) {
     pass_on(signal, info, context, is_fault);
 }
 
-void release(Range& range) {
-  range.size = 0;
-  range.begin = 0;
+Range& take_range() {
+  for (Range* range = ranges; range != nullptr; range = range->next) {
+    if (!range->taken.exchange(true)) return *range;
+  }
+  auto* range = new Range{.next = ranges};
+  while (!ranges.compare_exchange_weak(range->next, range)) {
+  }
+  return *range;
 }
 
 void install() {
@@ -69,32 +96,31 @@ void install() {
   action.sa_mask = earlier_action.sa_mask;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART | (earlier_action.sa_flags & SA_NODEFER);
   sigaction(SIGBUS, &action, nullptr);
-  pthread_atfork(nullptr, nullptr, [] {  // a child does not inherit the mappings
-    for (Range* range = ranges; range != nullptr; range = range->next) release(*range);
-  });
 }
 
 }  // namespace
 
-void guard_range(const void* begin, size_t size) {
+void guard_range(void* begin, size_t size, Access access) {
   static pthread_once_t installed = PTHREAD_ONCE_INIT;
   pthread_once(&installed, install);
-  const auto number = reinterpret_cast<uintptr_t>(begin);
-  for (Range* range = ranges; range != nullptr; range = range->next) {
-    if (uintptr_t free = 0; range->begin.compare_exchange_strong(free, number)) {
-      range->size = size;
-      return;
-    }
-  }
-  auto* range = new Range{number, size, ranges};
-  while (!ranges.compare_exchange_weak(range->next, range)) {
-  }
+  Range& range = take_range();
+  range.size = size;
+  range.writable = access != Access::read;
+  range.replaced = false;
+  range.mapped_in = fork_count();
+  range.begin = static_cast<char*>(begin);
 }
 
 void unguard_range(const void* begin) {
-  for (Range* range = ranges; range != nullptr; range = range->next) {
-    if (range->begin == reinterpret_cast<uintptr_t>(begin)) return release(*range);
-  }
+  Range* range = range_around(begin);
+  if (range == nullptr) return;
+  range->begin = nullptr;
+  range->taken = false;
+}
+
+bool was_replaced(const void* begin) {
+  const Range* range = range_around(begin);
+  return range != nullptr && range->replaced;
 }
 
 }  // namespace wharf::platform
