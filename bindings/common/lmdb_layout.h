@@ -6,6 +6,7 @@
 #pragma once
 
 #include <bit>
+#include <cstring>
 
 #include "wharf/wharf.h"
 
@@ -56,10 +57,50 @@ inline void save_order(Transaction& transaction, Bytes table_name, unsigned orde
   }
 }
 
+inline std::string space_key(Bytes table_name) {
+  return "space of " + std::string(table_name);
+}
+
+// For whoever changes a table behind the drop-in's back, so that it measures the table again.
+inline void forget_space(Transaction& transaction, Bytes table_name) {
+  if (const std::optional<Table> notes = transaction.find_table(notes_table_name)) {
+    transaction.erase(*notes, space_key(table_name));
+  }
+}
+
+inline bool can_name_database(Bytes name) {
+  return !name.empty() && name.size() <= limits::table_name_bytes_max && name != notes_table_name;
+}
+
+// Whether this looks like the real LMDB's listing of a named database, which mdb_dump gives as a plain row.
+inline bool is_database_record(Bytes key, Bytes value) {
+  struct {
+    uint32_t padding;
+    uint16_t flags, depth;
+    uint64_t branch_pages, leaf_pages, overflow_pages, rows, root;
+  } record{};
+  if (value.size() != sizeof record || !can_name_database(key)) return false;
+  std::memcpy(&record, value.data(), sizeof record);
+  if (record.padding != 0 || record.flags >= 0x80 || record.depth > 64) return false;
+  return record.depth == 0 ? record.root == UINT64_MAX : record.leaf_pages != 0 && record.rows != 0;
+}
+
 // Whether this row of the table "" only lists a named database. `key` is as the caller sees it.
 inline bool is_listing(Snapshot& snapshot, Bytes key, Bytes value) {
-  return value.empty() && !key.empty() && key.size() <= limits::table_name_bytes_max &&
-         key != notes_table_name && snapshot.find_table(key);
+  const bool has_form = value.empty() ? can_name_database(key) && snapshot.find_table(notes_table_name)
+                                      : is_database_record(key, value);
+  return has_form && snapshot.find_table(key);
+}
+
+// Makes the two tables that every environment has, and lists any table that is not listed yet.
+inline void list_tables(Transaction& transaction) {
+  transaction.create_table(notes_table_name);
+  const Table unnamed = transaction.create_table("");
+  const bool reversed = read_order(transaction, "") != 0;
+  for (const std::string& name : transaction.table_names()) {
+    const StoredKey key(name, reversed);
+    if (can_name_database(name) && !transaction.peek(unnamed, key)) transaction.put(unnamed, key, "");
+  }
 }
 
 }  // namespace wharf::lmdb

@@ -1,7 +1,7 @@
 // tables, get, put, del, drop, scan and watch.
 #include "commands.h"
+#include "environment.h"
 #include "formats/bytes.h"
-#include "formats/dump.h"
 
 namespace wharf::cli {
 namespace {
@@ -60,7 +60,13 @@ Exit get(const Program& program, const Arguments& given) {
 std::string read_all_input() {
   std::string bytes;
   std::vector<char> piece(1 << 16);
-  while (const size_t count = read_from(stdin, "standard input", piece)) bytes.append(piece.data(), count);
+  while (const size_t count = read_from(stdin, "standard input", piece)) {
+    if (bytes.size() + count > limits::value_bytes_max) {
+      reject(fmt::format("the value on standard input is over the limit of {} GiB",
+                         limits::value_bytes_max >> 30));
+    }
+    bytes.append(piece.data(), count);
+  }
   return bytes;
 }
 
@@ -85,7 +91,9 @@ Exit del(const Program& program, const Arguments& given) {
 
 Exit drop(const Program& program, const Arguments& given) {
   program.open(Use::change).update([&](Transaction& transaction) {
-    transaction.drop_table(existing_table(program, transaction, given.table_name()));
+    const Table table = existing_table(program, transaction, given.table_name());
+    forget_table(transaction, given.table_name());
+    transaction.drop_table(table);
   });
   return success;
 }

@@ -60,15 +60,6 @@ void flush_out() {
   if (std::fflush(stdout) != 0) fail_stream("standard output", "write");
 }
 
-std::string_view read_line() {
-  static char* line = nullptr;
-  static size_t capacity = 0;
-  check_not_stopped();
-  const ssize_t size = getline(&line, &capacity, stdin);
-  if (std::ferror(stdin) != 0 || (size < 0 && std::feof(stdin) == 0)) fail_stream("standard input", "read");
-  return size < 0 ? std::string_view() : std::string_view(line, size);
-}
-
 std::string size_text(double bytes) {
   if (bytes < 1024) return fmt::format("{:.0f} B", bytes);
   const char* unit = "KMGT";

@@ -22,7 +22,6 @@ void write_to(std::FILE* stream, const std::string& name, std::string_view bytes
 size_t read_from(std::FILE* stream, const std::string& name, std::span<char> into);
 void write_out(std::string_view bytes);
 void flush_out();
-std::string_view read_line();  // from standard input, with its ending; empty at the end
 
 template <class... Values>
 void print(fmt::format_string<Values...> format, Values&&... values) {

@@ -132,14 +132,113 @@ test_transfer() {
   prints v wharf get db given k
   exits 2 "jq -c '.[]'" wharf load db <<<'[{"key":"k","value":"v"}]'
   exits 2 'jq -c .' wharf load db <<<$'{\n  "key": "k",\n  "value": "v"\n}'
+  exits 2 'carriage return' wharf load db < <(wharf dump db | tr '\n' '\r')
+  exits 2 'blanks were added' wharf load db < <(wharf dump db | sed 's/$/ /')
   exits 5 'No space left' sh -c "'$command_path' dump db >/dev/full"
 }
 
-test_peers() {
+# Usage: endlessly START PIECE
+endlessly() {
+  printf %b "$1"
+  yes "$2" | tr -d '\n'
+}
+
+test_endless() {
+  local header='VERSION=3\nformat=bytevalue\ntype=btree\nHEADER=END\n'
+  exits 2 'line 1: "aaaa' wharf load db < <(endlessly '' a)
+  exits 2 'line 1: "\00' wharf load db </dev/zero
+  exits 2 'line 1: it is over 64 KiB' wharf load db < <(endlessly '' ' ')
+  exits 2 'line 1: it is not one JSON' wharf load db < <(endlessly '' '{"table":"t","key":"k","value":"v"}')
+  exits 2 'line 2: it is over 64 KiB' wharf load db < <(endlessly 'VERSION=3\ndatabase=' a)
+  exits 2 'line 101: expected HEADER=END' wharf load db < <(yes VERSION=3)
+  exits 2 'blank lines' wharf load db < <(yes '')
+  exits 2 'line 5: the key is over' wharf load db < <(endlessly "$header " 61)
+  exits 2 'line 6: expected pairs' wharf load db < <(endlessly "$header 61\n " z)
+  prints '' wharf tables db
+
+  # A long line is cut somewhere in each kind of escape and character, and is still read whole.
+  local value
+  value=$(printf '\001é"😀%.0s' {1..20000})
+  for key in k kk kkk kkkk kkkkk kkkkkk kkkkkkk; do printf %s "$value" | wharf put long t $key --stdin; done
+  for format in lmdb jsonl; do
+    wharf dump long -f $format | wharf load $format
+    cmp <(wharf dump $format -f jsonl) <(wharf dump long -f jsonl)
+  done
+}
+
+needs_peers() {
   if ! command -v mdb_load mdb_dump db5.3_load db5.3_dump >found || [[ $(wc -l <found) != 4 ]]; then
     echo 'skipped: needs lmdb-utils and db5.3-util'
     exit 77
   fi
+}
+
+# Usage: section FIELD KEY...
+section() {
+  printf 'VERSION=3\nformat=bytevalue\ntype=btree\n%b\nHEADER=END\n' "$1"
+  shift
+  for key; do printf ' %s\n 76\n' "$key"; done
+  echo DATA=END
+}
+
+# What the real LMDB holds in its named databases, in its own order.
+named_rows() { mdb_dump -a "$1" | grep -E '^( |database=|.*key=1)'; }
+
+test_orders() {
+  needs_peers
+  mkdir lmdb
+  {
+    section maxreaders=9 76657273696f6e
+    section 'database=hosts\nreversekey=1' 612e7a 622e79 79
+    section 'database=ids\nintegerkey=1' 00010000 01000000 ff000000
+    section database=ships 62 61
+  } | mdb_load lmdb
+  mdb_dump lmdb >unnamed
+  mdb_dump -a lmdb >named
+  exits 0 'named database "ships" but lacks its rows' wharf load partial <unnamed
+
+  for target in plain data.mdb 'bulk.mdb --bulk'; do
+    read -r name bulk <<<"$target"
+    prints '' sh -c "cat unnamed named | '$command_path' load $target 2>&1"
+    prints $'00000001\n000000ff\n00000100' wharf scan "$name" ids --keys --hex
+    wharf dump "$name" -f jsonl | wharf load "second-$name" ${bulk:+"$bulk"}
+    mkdir "back-$name"
+    wharf dump "second-$name" | mdb_load "back-$name"
+    cmp <(named_rows "back-$name") <(named_rows lmdb)
+    exits 0 ' version' mdb_dump -p "back-$name"
+  done
+  prints $'hosts\nids\nships\nversion' wharf scan second-data.mdb '' --keys
+
+  mkdir alone
+  wharf dump data.mdb --table ids | mdb_load alone
+  cmp <(named_rows alone | tail -n +2) <(mdb_dump -s ids lmdb | grep -E '^( |.*key=1)')
+
+  wharf load unnamed.mdb < <(section integerkey=1 00010000 01000000)
+  wharf dump unnamed.mdb | wharf load again.mdb
+  mkdir back
+  wharf dump again.mdb | mdb_load back
+  prints $'integerkey=1\n 01000000\n 00010000' grep -E '^( 0|.*key=1)' <(mdb_dump back)
+
+  exits 2 'in integer order, but these are in byte' wharf load plain < <(section database=ids 02000000)
+  exits 2 'in byte order, but these are in reverse' wharf load plain < <(section 'database=ships\nreversekey=1' 63)
+  wharf drop data.mdb ids
+  prints $'hosts\nships\nversion' wharf scan data.mdb '' --keys
+  wharf put data.mdb ids ab v
+  prints '{"table":"ids","key":"ab","value":"v"}' wharf dump data.mdb -t ids -f jsonl
+
+  # A row is no listing just because a table has its name.
+  wharf put native '' t ''
+  wharf put native t k v
+  prints '{"table":"","key":"t","value":""}' wharf dump native -t '' -f jsonl
+
+  printf 'VERSION=3\nformat=print\ntype=btree\nmapsize=1048576\nHEADER=END\n k\n C:\\42\nDATA=END\n' >printable
+  exits 2 'line 7: this backslash' wharf load db <printable
+  wharf load db --trust-backslashes <printable
+  prints C:B wharf get db '' k
+}
+
+test_peers() {
+  needs_peers
   awkward_database db
   numbered_rows many 20000 | wharf load db
   wharf dump db --format jsonl >expected

@@ -2,7 +2,9 @@
 #include <map>
 
 #include "commands.h"
-#include "formats/dump.h"
+#include "common/lmdb_layout.h"
+#include "environment.h"
+#include "formats/bytes.h"
 #include "wharf/limits.h"
 
 namespace wharf::cli {
@@ -14,6 +16,7 @@ struct Arguments {
   std::string format = "lmdb";
   std::optional<std::string> table;
   bool bulk = false;
+  bool trust_backslashes = false;
 };
 
 // Shows the bytes that have gone by.
@@ -48,11 +51,8 @@ Exit dump(const Program& program, const Arguments& given) {
   const std::unique_ptr<RowSink> writer = given.format == "jsonl"
                                               ? json_lines_writer(write)
                                               : lmdb_text_writer(write, map_bytes_for(database.stats()));
-  for (const std::string& name : given.table ? std::vector{*given.table} : snapshot.table_names()) {
-    const Table table = existing_table(program, snapshot, name);
-    writer->begin_table(name);
-    for (const auto [key, value] : snapshot.scan(table)) writer->row(key, value);
-    writer->end_table();
+  for (const std::string& name : given.table ? std::vector{*given.table} : names_to_dump(snapshot)) {
+    dump_table(snapshot, existing_table(program, snapshot, name), name, *writer);
   }
   return success;
 }
@@ -60,30 +60,68 @@ Exit dump(const Program& program, const Arguments& given) {
 // Nothing that it takes is visible before commit.
 class Loader : public RowSink {
  public:
-  virtual void commit() = 0;
-  void end_table() override {}
+  explicit Loader(const Program& program) : program_(program) {}
+
+  void begin_table(const std::string& name, unsigned order) final {
+    if (!database_) database_ = program_.open(Use::create);
+    begin(name, order);
+    name_ = name;
+    reversed_ = order != 0;
+  }
+
+  void row(Bytes key, Bytes value) final {
+    tables_.note_row(name_, key, value);
+    store(lmdb::StoredKey(key, reversed_), value);
+  }
+
+  void end_table() final {}
+
+  // Returns the names of the databases that the dump mentions and leaves out.
+  virtual std::vector<std::string> commit() = 0;
+
+ protected:
+  virtual void begin(const std::string& name, unsigned order) = 0;
+  virtual void store(Bytes stored_key, Bytes value) = 0;
+
+  Database& database() { return database_.value(); }
+  LoadedTables& tables() { return tables_; }
+  const std::string& path() const { return program_.path(); }
+
+ private:
+  const Program& program_;
+  std::optional<Database> database_;
+  LoadedTables tables_;
+  std::string name_;
+  bool reversed_ = false;
 };
 
 class TransactionLoader final : public Loader {
  public:
-  explicit TransactionLoader(const Program& program) : program_(program) {}
+  using Loader::Loader;
 
-  void begin_table(const std::string& name) override {
-    if (!transaction_) transaction_ = program_.open(Use::create).begin();
+  std::vector<std::string> commit() override {
+    Transaction& transaction = transaction_.value();
+    tables().save_orders(transaction);
+    tables().save_listing(transaction, path());
+    std::vector<std::string> missing = tables().missing(transaction);
+    transaction.commit();
+    return missing;
+  }
+
+ private:
+  void begin(const std::string& name, unsigned order) override {
+    if (!transaction_) transaction_ = database().begin();
+    tables().admit(*transaction_, name, order);
     table_ = transaction_->create_table(name);
   }
 
-  void row(Bytes key, Bytes value) override {
-    if ((bytes_ += key.size() + value.size()) > limits::transaction_bytes_max) {
+  void store(Bytes stored_key, Bytes value) override {
+    if ((bytes_ += stored_key.size() + value.size()) > limits::transaction_bytes_max) {
       reject("the input is too large for one transaction; use --bulk, or split it");
     }
-    transaction_.value().put(table_, key, value);
+    transaction_.value().put(table_, stored_key, value);
   }
 
-  void commit() override { transaction_.value().commit(); }
-
- private:
-  const Program& program_;
   std::optional<Transaction> transaction_;
   Table table_;
   uint64_t bytes_ = 0;
@@ -91,15 +129,15 @@ class TransactionLoader final : public Loader {
 
 class BulkTableLoader final : public Loader {
  public:
-  explicit BulkTableLoader(const Program& program) : program_(program) {}
+  using Loader::Loader;
   BulkTableLoader(const BulkTableLoader&) = delete;
   BulkTableLoader& operator=(const BulkTableLoader&) = delete;
 
   ~BulkTableLoader() override {
     loaders_.clear();
-    if (created_.empty() || !database_) return;
+    if (created_.empty()) return;
     try {
-      database_->update([&](Transaction& transaction) {
+      database().update([&](Transaction& transaction) {
         for (const Table table : created_) {
           if (!transaction.scan(table).first()) transaction.drop_table(table);
         }
@@ -109,27 +147,32 @@ class BulkTableLoader final : public Loader {
     }
   }
 
-  void begin_table(const std::string& name) override {
-    if (!database_) database_ = program_.open(Use::create);
+  std::vector<std::string> commit() override {
+    database().update([&](Transaction& transaction) { tables().save_orders(transaction); });
+    for (auto& [name, loader] : loaders_) loader.commit();
+    created_.clear();
+    std::vector<std::string> missing;
+    database().update([&](Transaction& transaction) {
+      tables().save_listing(transaction, path());
+      missing = tables().missing(transaction);
+    });
+    return missing;
+  }
+
+ private:
+  void begin(const std::string& name, unsigned order) override {
+    Snapshot before = database().snapshot();
+    tables().admit(before, name, order);
     if (!loaders_.contains(name)) {
-      const bool exists = database_->snapshot().find_table(name).has_value();
-      const Table table = database_->table(name);
-      if (!exists) created_.push_back(table);
-      loaders_.emplace(name, database_->bulk_load(table));
+      const Table table = database().table(name);
+      if (!before.find_table(name)) created_.push_back(table);
+      loaders_.emplace(name, database().bulk_load(table));
     }
     current_ = &loaders_.at(name);
   }
 
-  void row(Bytes key, Bytes value) override { current_->append(key, value); }
+  void store(Bytes stored_key, Bytes value) override { current_->append(stored_key, value); }
 
-  void commit() override {
-    for (auto& [name, loader] : loaders_) loader.commit();
-    created_.clear();
-  }
-
- private:
-  const Program& program_;
-  std::optional<Database> database_;
   std::vector<Table> created_;
   std::map<std::string, BulkLoader> loaders_;
   BulkLoader* current_ = nullptr;
@@ -139,17 +182,22 @@ Exit load(const Program& program, const Arguments& given) {
   std::unique_ptr<Loader> loader = std::make_unique<TransactionLoader>(program);
   if (given.bulk) loader = std::make_unique<BulkTableLoader>(program);
   Tally tally("loading");
-  const auto next_line = [&] {
-    const std::string_view line = read_line();
-    tally.add(line.size());
-    return line;
+  const auto read = [&](std::span<char> into) {
+    const size_t count = read_from(stdin, "standard input", into);
+    tally.add(count);
+    return count;
   };
   try {
-    read_dump(next_line, given.table, *loader);
+    read_dump(read, {given.table, given.trust_backslashes}, *loader);
   } catch (const Error& error) {
     throw Error(error.code(), fmt::format("{}. Nothing was loaded", error.what()));
   }
-  loader->commit();
+  for (const std::string& name : loader->commit()) {
+    fmt::print(
+        stderr,
+        "wharf: the dump mentions the named database \"{}\" but lacks its rows; load `mdb_dump -a` too\n",
+        escaped(name));
+  }
   return success;
 }
 
@@ -177,6 +225,8 @@ void add_transfer_commands(Program& program) {
       "--bulk", given->bulk,
       "For sorted rows and empty tables: faster and with no 2 GiB limit. Once all the input is read, "
       "the tables are filled one by one");
+  loader.add_flag("--trust-backslashes", given->trust_backslashes,
+                  "Take each backslash in the output of mdb_dump -p as an escape, as it is from LMDB 0.9.25");
 }
 
 }  // namespace wharf::cli

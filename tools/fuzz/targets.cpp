@@ -53,7 +53,7 @@ void write_rows(Database& database, const char* name, int count, int step) {
 void dump(Database& database, cli::RowSink& sink) {
   Snapshot snapshot = database.snapshot();
   for (const std::string& name : snapshot.table_names()) {
-    sink.begin_table(name);
+    sink.begin_table(name, 0);
     for (const auto [key, value] : snapshot.scan(snapshot.find_table(name).value_or(Table{})))
       sink.row(key, value);
     sink.end_table();
@@ -148,28 +148,28 @@ void spoil_backups(Mutator& mutator, std::string& stream) {
 
 class Collector final : public cli::RowSink {
  public:
-  void begin_table(const std::string& name) override { rows_ = &tables[name]; }
+  void begin_table(const std::string& name, unsigned order) override { rows_ = &tables[{name, order}]; }
   void row(Bytes key, Bytes value) override { (*rows_)[std::string(key)] = value; }
   void end_table() override { rows_ = nullptr; }
 
   void read(std::string_view text) {
-    const auto next_line = [&] {
-      const std::string_view line = text.substr(0, std::min(text.find('\n'), text.size()) + 1);
-      text.remove_prefix(line.size());
-      return line;
+    const auto read = [&](std::span<char> into) {
+      const size_t count = text.copy(into.data(), into.size());
+      text.remove_prefix(count);
+      return count;
     };
-    cli::read_dump(next_line, std::nullopt, *this);
+    cli::read_dump(read, {}, *this);
   }
 
   void write(cli::RowSink& sink) const {
-    for (const auto& [name, rows] : tables) {
-      sink.begin_table(name);
+    for (const auto& [table, rows] : tables) {
+      sink.begin_table(table.first, table.second);
       for (const auto& [key, value] : rows) sink.row(key, value);
       sink.end_table();
     }
   }
 
-  std::map<std::string, std::map<std::string, std::string>> tables;
+  std::map<std::pair<std::string, unsigned>, std::map<std::string, std::string>> tables;
 
  private:
   std::map<std::string, std::string>* rows_ = nullptr;

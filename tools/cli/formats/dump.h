@@ -6,16 +6,18 @@
 #include <optional>
 #include <string>
 
+#include "formats/lines.h"
 #include "wharf/wharf.h"
 
 namespace wharf::cli {
 
-// Takes tables and their rows.
+// Takes tables and their rows. An order is one of LMDB's, or 0 for that of bytes. Keys are as LMDB shows
+// them.
 class RowSink {
  public:
   virtual ~RowSink() = default;
 
-  virtual void begin_table(const std::string& name) = 0;
+  virtual void begin_table(const std::string& name, unsigned order) = 0;
   virtual void row(Bytes key, Bytes value) = 0;
   virtual void end_table() = 0;
 };
@@ -26,32 +28,20 @@ using WriteText = std::function<void(std::string_view)>;
 std::unique_ptr<RowSink> lmdb_text_writer(WriteText write, uint64_t map_bytes);
 std::unique_ptr<RowSink> json_lines_writer(WriteText write);
 
-// Numbers the lines of an input.
-class Lines {
- public:
-  // Gives a line with its ending, good until the next call, or nothing at the end.
-  using Source = std::function<std::string_view()>;
-
-  explicit Lines(Source source) : source_(std::move(source)) {}
-
-  bool advance();      // false at the end
-  bool skip_blanks();  // stays on this line unless it is blank; false at the end
-  std::string_view text() const { return text_; }
-  uint64_t number() const { return number_; }
-
- private:
-  Source source_;
-  std::string_view text_;
-  uint64_t number_ = 0;
+struct ReadOptions {
+  std::optional<std::string> table;  // for rows that name none
+  bool trust_backslashes = false;    // even in the printable form of mdb_dump
 };
 
 // These start on the current line. What they cannot read is Errc::invalid_argument, with `lines` left there.
-// Rows that name no table go to `default_table`.
-void read_lmdb_text(Lines& lines, const std::optional<std::string>& default_table, RowSink& sink);
-void read_json_lines(Lines& lines, const std::optional<std::string>& default_table, RowSink& sink);
+void read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink);
+void read_json_lines(Lines& lines, const ReadOptions& options, RowSink& sink);
 
 // Either format, from its start. Every Error, the sink's too, names the line.
-void read_dump(const Lines::Source& source, const std::optional<std::string>& default_table, RowSink& sink);
+void read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& sink);
+
+// Such as "integer". Empty for the order of bytes.
+std::string order_name(unsigned order);
 
 [[noreturn]] void reject(const std::string& cause);
 

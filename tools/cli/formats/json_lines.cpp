@@ -1,9 +1,11 @@
 // One object a line: {"table": ..., "key": ..., "value": ...}. Bytes that are not UTF-8 go under "table_hex",
 // "key_hex" or "value_hex" instead. An object with a table alone stands for that table, which may be empty.
+// Each object of a table that has one of LMDB's key orders names it, under "order".
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
+#include "common/lmdb_layout.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
 
@@ -21,8 +23,9 @@ class Writer final : public RowSink {
  public:
   explicit Writer(WriteText write) : write_(std::move(write)) {}
 
-  void begin_table(const std::string& name) override {
+  void begin_table(const std::string& name, unsigned order) override {
     table_ = member("table", name);
+    if (order != 0) table_ += ',' + member("order", order_name(order));
     empty_ = true;
   }
 
@@ -41,7 +44,15 @@ class Writer final : public RowSink {
   bool empty_ = true;
 };
 
-json parse_object(std::string_view line) {
+[[noreturn]] void reject_json(const json::exception& error) {
+  constexpr size_t cause_bytes_max = 240;  // it quotes the last token, which may be a whole value
+  const std::string_view cause = error.what();
+  reject("it is not one JSON object in UTF-8:" + escaped(cause.substr(cause.find(':') + 1, cause_bytes_max)));
+}
+
+// Of a line that is cut, it only checks the start, and gives null.
+json parse_object(const Lines& lines) {
+  const std::string_view line = lines.text();
   size_t members = 0;
   const auto count_members = [&](int depth, json::parse_event_t event, json& /*parsed*/) {
     if (depth > 1)
@@ -55,10 +66,19 @@ json parse_object(std::string_view line) {
     if (!object.is_object()) reject("expected one JSON object");
     if (object.size() != members) reject("a member appears twice");
     return object;
+  } catch (const json::parse_error& error) {
+    if (lines.is_cut() && error.byte > line.size()) return nullptr;
+    reject_json(error);
   } catch (const json::exception& error) {
-    const std::string_view cause = error.what();
-    reject("it is not one JSON object in UTF-8:" + escaped(cause.substr(cause.find(':') + 1)));
+    reject_json(error);
   }
+}
+
+json read_object(Lines& lines) {
+  json object = parse_object(lines);
+  if (!lines.is_cut()) return object;
+  lines.read_rest();
+  return parse_object(lines);
 }
 
 // Removes the member from the object.
@@ -76,17 +96,27 @@ std::optional<std::string> take(json& object, const std::string& name) {
   return bytes;
 }
 
+unsigned take_order(json& object) {
+  const std::string name = take(object, "order").value_or("");
+  for (const unsigned order : {0U, lmdb::integer_order, lmdb::reverse_order, lmdb::order_flags}) {
+    if (name == order_name(order)) return order;
+  }
+  reject(R"("order" must be "integer" or "reverse", or be left out)");
+}
+
 }  // namespace
 
 std::unique_ptr<RowSink> json_lines_writer(WriteText write) {
   return std::make_unique<Writer>(std::move(write));
 }
 
-void read_json_lines(Lines& lines, const std::optional<std::string>& default_table, RowSink& sink) {
+void read_json_lines(Lines& lines, const ReadOptions& options, RowSink& sink) {
   std::optional<std::string> current;
+  unsigned current_order = 0;
   do {
-    json object = parse_object(lines.text());
+    json object = read_object(lines);
     std::optional<std::string> table = take(object, "table");
+    const unsigned order = take_order(object);
     const std::optional<std::string> key = take(object, "key");
     const std::optional<std::string> value = take(object, "value");
     if (!object.empty()) {
@@ -95,11 +125,12 @@ void read_json_lines(Lines& lines, const std::optional<std::string>& default_tab
     }
     if (key.has_value() != value.has_value() || (!key && !table))
       reject(R"(a row needs a "key" and a "value")");
-    if (!table) table = default_table;
+    if (!table) table = options.table;
     if (!table) reject(R"(the row has no "table"; add one, or use --table)");
-    if (table != current) {
+    if (table != current || order != current_order) {
       if (current) sink.end_table();
-      sink.begin_table(*table);
+      sink.begin_table(*table, order);
+      current_order = order;
       current = std::move(table);
     }
     if (key && value) sink.row(*key, *value);

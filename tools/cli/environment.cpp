@@ -1,0 +1,91 @@
+#include "environment.h"
+
+#include <fmt/format.h>
+
+#include "common/lmdb_layout.h"
+#include "formats/bytes.h"
+
+namespace wharf::cli {
+namespace {
+
+using lmdb::notes_table_name;
+using lmdb::StoredKey;
+
+std::string describe_order(unsigned order) {
+  return order == 0 ? "byte" : order_name(order);
+}
+
+bool has_notes(Snapshot& snapshot) {
+  return snapshot.find_table(notes_table_name).has_value();
+}
+
+}  // namespace
+
+std::vector<std::string> names_to_dump(Snapshot& snapshot) {
+  std::vector<std::string> names = snapshot.table_names();
+  std::erase(names, notes_table_name);
+  return names;
+}
+
+void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSink& sink) {
+  const unsigned order = lmdb::read_order(snapshot, name);
+  sink.begin_table(name, order);
+  for (const auto [stored, value] : snapshot.scan(table)) {
+    const StoredKey key(stored, order != 0);
+    if (!name.empty() || !lmdb::is_listing(snapshot, key, value)) sink.row(key, value);
+  }
+  sink.end_table();
+}
+
+void forget_table(Transaction& transaction, const std::string& name) {
+  if (const std::optional<Table> unnamed = transaction.find_table("")) {
+    const StoredKey key(name, lmdb::read_order(transaction, "") != 0);
+    const std::optional<std::string> value = transaction.get(*unnamed, key);
+    if (value && lmdb::is_listing(transaction, name, *value)) transaction.erase(*unnamed, key);
+  }
+  lmdb::save_order(transaction, name, 0);
+  lmdb::forget_space(transaction, name);
+}
+
+void LoadedTables::admit(Snapshot& before, const std::string& name, unsigned order) {
+  const auto check = [&](unsigned existing) {
+    if (order == existing) return;
+    reject(fmt::format(R"(table "{}" has its keys in {} order, but these are in {} order; use another table)",
+                       escaped(name), describe_order(existing), describe_order(order)));
+  };
+  if (const auto seen = orders_.find(name); seen != orders_.end()) return check(seen->second.given);
+
+  // A dump that holds the notes themselves has every key as it is stored, and the orders among its rows.
+  const bool as_stored = order == 0 && orders_.contains(std::string(notes_table_name));
+  const unsigned noted = as_stored ? 0 : lmdb::read_order(before, name);
+  const std::optional<Table> table = before.find_table(name);
+  if (table && (noted != 0 || (order != 0 && before.scan(*table).first()))) check(noted);
+  orders_.emplace(name, Order{order, order == noted});
+}
+
+void LoadedTables::note_row(const std::string& table, Bytes key, Bytes value) {
+  if (table.empty() && lmdb::is_database_record(key, value) && mentioned_.size() < limits::tables_max) {
+    mentioned_.emplace(key);
+  }
+}
+
+void LoadedTables::save_orders(Transaction& transaction) const {
+  for (const auto& [name, order] : orders_) {
+    if (!order.is_saved) lmdb::save_order(transaction, name, order.given);
+  }
+}
+
+// The drop-in lists new tables when it opens a database, but cannot if it opens it read-only.
+void LoadedTables::save_listing(Transaction& transaction, const std::filesystem::path& database) const {
+  if (database.extension() != ".mdb" && !has_notes(transaction)) return;
+  for (const auto& [name, order] : orders_) lmdb::forget_space(transaction, name);
+  lmdb::list_tables(transaction);
+}
+
+std::vector<std::string> LoadedTables::missing(Snapshot& after) const {
+  std::vector<std::string> names(mentioned_.begin(), mentioned_.end());
+  std::erase_if(names, [&](const std::string& name) { return after.find_table(name).has_value(); });
+  return names;
+}
+
+}  // namespace wharf::cli

@@ -1,0 +1,42 @@
+// A database as LMDB and a dump see it: tables with key orders, without what the drop-in keeps for itself.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "formats/dump.h"
+
+namespace wharf::cli {
+
+std::vector<std::string> names_to_dump(Snapshot& snapshot);
+void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSink& sink);
+
+// Removes what the drop-in knows of a table that is being dropped.
+void forget_table(Transaction& transaction, const std::string& name);
+
+// The tables that one load fills.
+class LoadedTables {
+ public:
+  // Refuses a table whose keys are in another order already. `before` must not hold the new rows yet.
+  void admit(Snapshot& before, const std::string& name, unsigned order);
+  void note_row(const std::string& table, Bytes key, Bytes value);
+
+  // To be committed with the rows, or before them.
+  void save_orders(Transaction& transaction) const;
+  // To be committed with the rows, or after them. Only a database that is for the drop-in gets a listing.
+  void save_listing(Transaction& transaction, const std::filesystem::path& database) const;
+
+  // The named databases that the dump mentions, but whose rows neither it nor the database holds.
+  std::vector<std::string> missing(Snapshot& after) const;
+
+ private:
+  struct Order {
+    unsigned given;
+    bool is_saved;
+  };
+
+  std::map<std::string, Order> orders_;
+  std::set<std::string> mentioned_;
+};
+
+}  // namespace wharf::cli
