@@ -1,5 +1,7 @@
 #include "pager/lane.h"
 
+#include <bit>
+
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "pager/session.h"
@@ -79,14 +81,18 @@ void SlotLane::begin_exclusive(const Deadline& deadline) {
 }
 
 // One who has been displaced asks for more patience, so a slow commit is not starved.
-void SlotLane::take_turn(uint32_t displacements) {
-  for (;;) {
-    const Lease::Attempt attempt = turn_.try_take(turn_patience, displacements);
+void SlotLane::take_turn(uint32_t doublings, const Deadline& deadline) {
+  for (Nanos poll_at = 0;;) {
+    const Lease::Attempt attempt = turn_.try_take(turn_patience, doublings);
     if (attempt == Lease::Attempt::taken_over) {
       reached("commit.takeover");
       region_->counters.commit_takeovers.add();
     }
     if (attempt != Lease::Attempt::refused) return;
+    const Nanos now = platform::now();
+    if (now >= poll_at && std::exchange(poll_at, now + Deadline::poll_interval) != 0) {
+      deadline.check(path(), "a turn to commit");
+    }
     // On a busy machine a yield can cost milliseconds, far more than waiting out the usual patience.
     if (turn_.stalled_for() < turn_patience) {
       platform::spin_once();
@@ -94,6 +100,16 @@ void SlotLane::take_turn(uint32_t displacements) {
       platform::yield();
     }
   }
+}
+
+void SlotLane::hold_turn(Nanos patience, const Deadline& deadline) {
+  keeps_turn_ = true;
+  if (!turn_.renew()) take_turn(std::bit_width(static_cast<uint64_t>(patience / turn_patience)), deadline);
+}
+
+void SlotLane::release_turn() noexcept {
+  keeps_turn_ = false;
+  turn_.release();
 }
 
 // Builds the commit on the newest pages, which `head` is set to.
@@ -105,13 +121,15 @@ SlotLane::Obstacle SlotLane::draft(const Build& build, Head& head) {
   return build(editor_) ? Obstacle::none : Obstacle::declined;
 }
 
-SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacements, Position& end) {
+SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacements, const Deadline& deadline,
+                                        Position& end) {
   std::optional<Position> ordered;
+  const bool has_turn = turn_.renew();
   // One who lost a conflict has queued already, and while it queued again its reads would go stale again.
-  if (!std::exchange(lost_conflict_, false) && displacements == 0) lobby_.enter();
+  if (!std::exchange(lost_conflict_, false) && displacements == 0 && !has_turn) lobby_.enter();
   cache_.keep_versions_for(pinned_);
   const ScopeExit finish([&]() noexcept {
-    turn_.release();
+    if (!keeps_turn_) turn_.release();
     lobby_.leave();
     cache_.keep_versions_for(0);
     editor_.end(ordered);
@@ -123,11 +141,11 @@ SlotLane::Obstacle SlotLane::try_commit(const Build& build, uint32_t displacemen
 
   Head head;
   bool staged = false;
-  if (!sometimes("commit.no_rehearsal")) {
+  if (!has_turn && !sometimes("commit.no_rehearsal")) {
     if (const Obstacle obstacle = draft(build, head); obstacle != Obstacle::none) return obstacle;
     staged = !editor_.empty() && appender_.try_stage(head, encode);
   }
-  take_turn(displacements);
+  if (!has_turn) take_turn(displacements, deadline);
   staged = staged && region_->head.load() == head.word;
   if (!staged) {
     if (const Obstacle obstacle = draft(build, head); obstacle != Obstacle::none) return obstacle;
@@ -169,7 +187,7 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
   for (uint32_t displacements = 0;;) {
     Obstacle obstacle = Obstacle::displaced;
     try {
-      obstacle = try_commit(build, displacements, end);
+      obstacle = try_commit(build, displacements, deadline, end);
     } catch (const Overtaken&) {
       reached("commit.overtaken");
     }
@@ -184,12 +202,14 @@ std::optional<Position> SlotLane::commit(const std::function<bool(PageEditor&)>&
         if (++displacements > Lease::doublings_max) deadline.check(path(), "a turn to commit");
         break;
       case Obstacle::exclusive:
+        turn_.release();
         gate_.wait_until_open(deadline);
         break;
       case Obstacle::staging_full:
         appender_.await_staging(deadline);
         break;
       case Obstacle::log_full:
+        turn_.release();
         make_room(deadline);
         break;
     }

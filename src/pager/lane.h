@@ -30,6 +30,8 @@ class SlotLane final : public Lane {
   void unpin() noexcept override;
   std::optional<Position> commit(const std::function<bool(PageEditor&)>& build,
                                  const Deadline& deadline) override;
+  void hold_turn(platform::Nanos patience, const Deadline& deadline) override;
+  void release_turn() noexcept override;
   void await_durable(Position position, const Deadline& deadline) override;
   void begin_exclusive(const Deadline& deadline) override;
   void end_exclusive() noexcept override { gate_.release(); }
@@ -44,9 +46,9 @@ class SlotLane final : public Lane {
   enum class Obstacle { none, declined, displaced, exclusive, staging_full, log_full };
 
   void make_room(const Deadline& deadline);
-  void take_turn(uint32_t displacements);
+  void take_turn(uint32_t doublings, const Deadline& deadline);
   Obstacle draft(const Build& build, Head& head);
-  Obstacle try_commit(const Build& build, uint32_t displacements, Position& end);
+  Obstacle try_commit(const Build& build, uint32_t displacements, const Deadline& deadline, Position& end);
 
   Session& session_;
   const Region& region_;
@@ -61,6 +63,7 @@ class SlotLane final : public Lane {
   PageCache cache_;
   Editor editor_;
   Position pinned_ = 0;
+  bool keeps_turn_ = false;
   bool lost_conflict_ = false;
   uint64_t last_record_bytes_ = 0;
 };

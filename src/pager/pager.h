@@ -50,6 +50,11 @@ class Lane : public PageReader {
   virtual std::optional<Position> commit(const std::function<bool(PageEditor&)>& build,
                                          const Deadline& deadline) = 0;
 
+  // Takes the turn to commit, or shows progress in it, and keeps it through commits until release_turn. It
+  // is a hint: others take it once they have seen no progress for about `patience`, and at most 26 ms.
+  virtual void hold_turn(platform::Nanos patience, const Deadline& deadline) = 0;
+  virtual void release_turn() noexcept = 0;
+
   // Returns once `position` is durable, flushing if nobody else is. Else Errc::outcome_unknown.
   virtual void await_durable(Position position, const Deadline& deadline) = 0;
 

@@ -51,6 +51,7 @@ void Throttle::before_commit(const Deadline& deadline) {
   wanted = deadline.nap(wanted);
   const Nanos began = platform::now();
   for (Nanos waited = 0; waited < wanted; waited = platform::now() - began) {
+    deadline.check_interrupted(log_.region().path(), "checkpoints to catch up with the log");
     platform::sleep_for(std::min(wanted - waited, nap_max));
     wanted = std::min(wanted, delay());
   }

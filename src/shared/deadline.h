@@ -8,7 +8,8 @@
 
 namespace wharf {
 
-// When a wait must give up: at a time, or when the application asks.
+// When a call must give up: at a time, or when the application asks. One serves the whole call, so all its
+// waits add up. Work that gets the call nearer to its end is no wait, and the caller discounts it.
 class Deadline {
  public:
   // `interrupted` may be null or empty, and must outlive this object.
@@ -16,36 +17,73 @@ class Deadline {
       : timeout_(std::min(timeout, forever)), end_(platform::now() + timeout_), interrupted_(interrupted) {}
 
   static constexpr platform::Nanos forever = INT64_MAX / 4;
+  // For waits that nap in shorter steps or not at all, since asking the application may be dear.
+  static constexpr platform::Nanos poll_interval = 50 * platform::millisecond;
 
   void restart() { end_ = platform::now() + timeout_; }
+  void discount(platform::Nanos own_work) {
+    end_ += own_work;
+    discounted_ += own_work;
+  }
+  platform::Nanos discounted() const { return discounted_; }
 
+  // For one step of the call, with a limit of its own. An interruption of the step is one of the call, so it
+  // is heard again even if the step's failure is ignored. It must not outlive this object.
+  Deadline for_step(platform::Nanos timeout) const {
+    Deadline step(timeout);
+    step.call_ = this;
+    return step;
+  }
+  // Giving up on a flush leaves the outcome unknown, which is worse than being late. So a commit that was
+  // ordered at the last moment still gets half the timeout.
+  Deadline for_flush() const { return for_step(std::max(left(), timeout_ / 2)); }
+
+  platform::Nanos left() const { return std::max<platform::Nanos>(end_ - platform::now(), 0); }
   // How long to sleep before the next check, given the longest that the caller wants.
   platform::Nanos nap(platform::Nanos longest) const {
-    const platform::Nanos limit = std::min(longest, 100 * platform::millisecond);
-    return std::clamp<platform::Nanos>(end_ - platform::now(), 0, limit);
+    return std::min({longest, left(), 100 * platform::millisecond});
   }
 
   bool passed() const { return platform::now() >= end_; }
   // The application may say so only once, so the answer is kept.
   bool interrupted() const {
+    if (call_ != nullptr) return call_->interrupted();
     was_interrupted_ = was_interrupted_ || (interrupted_ != nullptr && *interrupted_ && (*interrupted_)());
     return was_interrupted_;
+  }
+
+  template <class... Parts>
+  void check_interrupted(std::string_view file, const Parts&... what) const {
+    if (interrupted()) fail(Errc::interrupted, file, "interrupted while waiting for ", what...);
   }
 
   // Throws Errc::interrupted or Errc::busy if it is time to give up waiting for `what`.
   template <class... Parts>
   void check(std::string_view file, const Parts&... what) const {
-    if (interrupted()) fail(Errc::interrupted, file, "interrupted while waiting for ", what...);
+    check_interrupted(file, what...);
     if (passed()) {
       fail(Errc::busy, file, "timed out waiting for ", what...,
            "; nothing was committed, so try again or raise the timeout");
     }
   }
 
+  // Takes back the discount for `work` that others spoilt and that left the call no better placed, and then
+  // checks. One piece may be longer than the timeout through nobody's fault, so it takes several to end a
+  // call.
+  void count_setback(platform::Nanos work, std::string_view file, std::string_view what) {
+    end_ -= std::min(work, timeout_ / setbacks_min);
+    if (++setbacks_ >= setbacks_min) check(file, what);
+  }
+
  private:
+  static constexpr platform::Nanos setbacks_min = 8;
+
   platform::Nanos timeout_;
   platform::Nanos end_;
   const std::function<bool()>* interrupted_;
+  const Deadline* call_ = nullptr;
+  platform::Nanos discounted_ = 0;
+  platform::Nanos setbacks_ = 0;
   mutable bool was_interrupted_ = false;
 };
 

@@ -78,7 +78,7 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
     if (bytes < bytes_per_advance) continue;
     bytes = 0;
     chunker_.check_interrupt();
-    if (!workspace_.advance(stale_counters_)) return false;
+    if (!workspace_.advance(stale_counters_, catch_up_)) return false;
   }
   const tree::BuiltTree built = builder.finish();
   pages.sync();
@@ -96,7 +96,7 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
 bool BatchWriter::build() {
   const WriteSet& writes = workspace_.writes();
   survey();
-  if (!workspace_.advance(stale_counters_)) return false;
+  if (!workspace_.advance(stale_counters_, catch_up_)) return false;
   for (auto& [id, rows] : rows_) {
     const uint64_t pages = rows.value_pages + rows.leaf_bytes / workspace_.lane().body_bytes();
     if (pages > chunker_.budget_pages() && !build_aside(*writes.find(id), rows)) return false;
@@ -114,7 +114,7 @@ bool BatchWriter::build() {
     done.new_ids.clear();
     done.rows_roots.clear();
     reached("txn.wrote_batch_chunk");
-    if (chunks % chunks_per_advance == 0 && !workspace_.advance(stale_counters_)) return false;
+    if (chunks % chunks_per_advance == 0 && !workspace_.advance(stale_counters_, catch_up_)) return false;
   }
   batch_ = done.batch;
   return true;
@@ -207,21 +207,28 @@ void BatchWriter::put_counter(PageEditor& pages, const Read& counter, const Sum&
   tree::Writer(pages, rows_roots_.at(counter.table)).put(counter.begin, sum.bytes());
 }
 
-bool BatchWriter::catch_up() {
-  if (!workspace_.advance(stale_counters_)) return false;
+bool BatchWriter::advance() {
+  if (!workspace_.advance(stale_counters_, catch_up_)) return false;
   const std::vector<Read>& reads = workspace_.reads().keys;
   sums_.clear();
   for (const size_t index : stale_counters_) {
+    catch_up_.pace(workspace_.lane());
     const Read& counter = reads[index];
     sums_.push_back(workspace_.sum(counter.table, counter.begin, amount_of(counter), std::nullopt));
   }
   for (size_t done = 0, next = 0; done < sums_.size(); done = next) {
-    chunker_.commit(workspace_.lane(), [&](Chunk& pages) {
+    const auto rewrite = [&](Chunk& pages) {
       uint32_t steps = 0;
       for (next = done; next < sums_.size() && take_step(pages, steps); ++next) {
         put_counter(pages, reads[stale_counters_[next]], sums_[next]);
       }
-    });
+    };
+    catch_up_.pace(workspace_.lane());
+    if (catch_up_.pressing()) {
+      chunker_.commit_at_once(workspace_.lane(), rewrite);
+    } else {
+      chunker_.commit(workspace_.lane(), rewrite);
+    }
   }
   stale_counters_.clear();
   return true;

@@ -11,13 +11,13 @@ namespace wharf::txn {
 // validates those reads has each changed one written again, so adds do not conflict.
 class BatchWriter {
  public:
-  BatchWriter(Engine& engine, Workspace& workspace)
-      : engine_(engine), workspace_(workspace), chunker_(workspace.pager()) {}
+  BatchWriter(Engine& engine, Workspace& workspace, CatchUp& catch_up, const Deadline& call)
+      : engine_(engine), workspace_(workspace), catch_up_(catch_up), chunker_(workspace.pager(), call) {}
 
   // Writes the batch. Returns false if the transaction turned out on the way to have a conflict.
   bool build();
   // Moves the workspace's snapshot forward, with the counters. Returns false on a conflict.
-  bool catch_up();
+  bool advance();
 
   // Makes the batch visible, within the commit that has validated the transaction at `now`.
   void publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters);
@@ -61,6 +61,7 @@ class BatchWriter {
 
   Engine& engine_;
   Workspace& workspace_;
+  CatchUp& catch_up_;
   Chunker chunker_;
   Batch batch_;
   std::vector<Sum> sums_;  // of every add, in order

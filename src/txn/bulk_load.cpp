@@ -29,7 +29,7 @@ BulkLoad::BulkLoad(Engine& engine, Table table)
       builder_(workspace_->lane(), pages_, [this](uint32_t count) { return pages_.take(count); }) {}
 
 // Returns nullopt if a published batch has to be drained first.
-std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built) {
+std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built, const Deadline& deadline) {
   bool leaves_work = false;
   const auto build = [&](PageEditor& pages) {
     Catalog catalog;
@@ -45,7 +45,7 @@ std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built) {
     tree::update_table(pages, *record);
     return true;
   };
-  const auto position = workspace_->lane().commit(build, engine_.pager().deadline());
+  const auto position = workspace_->lane().commit(build, deadline);
   if (!position) return std::nullopt;
   return Ordered{.position = *position, .wrote = true, .leaves_work = leaves_work};
 }
@@ -54,11 +54,16 @@ Position BulkLoad::commit() {
   const tree::BuiltTree built = builder_.finish();
   if (!planted("publish_bulk_load_before_sync")) pages_.sync();
   reached("txn.bulk_synced");
-  for (;; engine_.janitor().finish(workspace_->lane())) {
-    if (const auto ordered = try_publish(built)) {
+  for (Deadline deadline = engine_.pager().deadline();;) {
+    if (const auto ordered = try_publish(built, deadline)) {
       pages_.hand_over();
-      return complete(engine_, *workspace_, *ordered, Wait::until_durable);
+      return complete(engine_, *workspace_, *ordered, Wait::until_durable, deadline);
     }
+    const platform::Nanos began = platform::now();
+    engine_.janitor().finish(workspace_->lane(), deadline);
+    const platform::Nanos work = platform::now() - began;
+    deadline.discount(work);
+    deadline.count_setback(work, engine_.pager().path(), "large transactions to leave the table alone");
   }
 }
 

@@ -20,7 +20,7 @@ class BulkLoad {
   Position commit();
 
  private:
-  std::optional<Ordered> try_publish(const tree::BuiltTree& built);
+  std::optional<Ordered> try_publish(const tree::BuiltTree& built, const Deadline& deadline);
 
   Engine& engine_;
   Table table_;

@@ -18,14 +18,17 @@ void Chunker::leave_room() const {
 }
 
 void Chunker::check_interrupt() const {
-  const Deadline deadline = pager_.deadline();
-  if (deadline.interrupted()) deadline.check(pager_.path(), "a large transaction to be written");
+  call_.check_interrupted(pager_.path(), "a large transaction to be written");
 }
 
 Position Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work) {
   leave_room();
+  return commit_at_once(lane, work);
+}
+
+Position Chunker::commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work) {
   check_interrupt();
-  const Deadline deadline(patience_, &pager_.options().interrupted);
+  const Deadline deadline = call_.for_step(patience_);
 
   for (uint32_t budget = sometimes("txn.tiny_chunk") ? 1 : budget_pages();; budget /= 2) {
     platform::Nanos started_at = 0;

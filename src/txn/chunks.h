@@ -32,15 +32,20 @@ class Chunk final : public PageEditor {
 
 class Chunker {
  public:
-  // `patience` is the longest that one chunk waits for its commit.
-  Chunker(Pager& pager, platform::Nanos patience) : pager_(pager), patience_(patience) {}
-  explicit Chunker(Pager& pager) : Chunker(pager, pager.options().timeout.count()) {}
+  // As a part of a call. A chunk that is ordered is progress, so each may wait for the whole of `patience`.
+  Chunker(Pager& pager, const Deadline& call, platform::Nanos patience)
+      : pager_(pager), call_(call.for_step(patience)), patience_(patience) {}
+  Chunker(Pager& pager, const Deadline& call) : Chunker(pager, call, call.left()) {}
+  explicit Chunker(Pager& pager)
+      : pager_(pager), call_(pager.deadline()), patience_(pager.options().timeout.count()) {}
 
   uint32_t budget_pages() const { return std::min<uint32_t>(96, pager_.commit_pages_max() / 4); }
 
   // Commits one chunk. `work` may run more than once, the last time for good, and with a smaller budget
   // each time that it overflows the commit. It must do one step even with no room.
   Position commit(Lane& lane, const std::function<void(Chunk&)>& work);
+  // The same with no room left before it, for a caller that sees to that itself.
+  Position commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work);
 
   void check_interrupt() const;  // as `commit` does first
 
@@ -48,6 +53,7 @@ class Chunker {
   void leave_room() const;
 
   Pager& pager_;
+  Deadline call_;  // only for its interruption
   platform::Nanos patience_;
   std::optional<Position> last_position_;
   platform::Nanos last_ended_at_ = 0;

@@ -6,120 +6,149 @@
 namespace wharf::txn {
 namespace {
 
-// Wrong about one key in five million, where there is room for it.
-constexpr size_t filter_bytes_per_key = 4;
-constexpr size_t filter_probes_max = 16;
-constexpr uint64_t multiplier = 0x9E3779B97F4A7C15;
 constexpr uint64_t every_bit = ~uint64_t{0};
 constexpr uint64_t summarized_rows_max = 64;
-constexpr Span no_span{{1}, {0}};
 constexpr uint64_t names_table = 0;
-
-// Cutting and padding keep the order of keys, though they make some equal. No key lies past the end.
-Span::Key key_of(uint64_t table, std::optional<Bytes> key) {
-  Span::Key result;
-  result.fill(key ? 0 : 0xFF);
-  char* bytes = reinterpret_cast<char*>(result.data());
-  store(bytes, __builtin_bswap64(table));
-  if (key) key->copy(bytes + sizeof table, result.size() - sizeof table);
-  return result;
-}
-
-Span span_of(uint64_t table, KeyRange range) {
-  return {key_of(table, range.begin), key_of(table, range.end)};
-}
-
-bool any_overlaps(std::span<const Span> spans, const Span& other) {
-  return std::ranges::any_of(spans, [&](const Span& span) {
-    return span.first <= other.last && other.first <= span.last && span.first <= span.last;
-  });
-}
+constexpr uint32_t bounds_per_block = 32;
 
 // The multiplication spreads keys that differ in a few bits, which a CRC alone maps linearly.
-uint64_t hash_of(uint64_t table, Bytes key) {
-  const uint64_t hash = checksum(key, table) * multiplier;
-  return hash ^ (hash >> 32);
+uint64_t summary_bit(uint64_t table, Bytes key) {
+  return uint64_t{1} << (checksum(key, table) * 0x9E3779B97F4A7C15 >> 58);
 }
 
-uint64_t summary_bit(uint64_t hash) {
-  return uint64_t{1} << (hash >> 58);
+// A cursor's limit may have any length. Cut to one byte more than a key, it has the same keys on each side.
+void set_bound(std::string& bound, uint64_t table, std::optional<Bytes> key) {
+  const uint64_t prefix = __builtin_bswap64(key ? table : table + 1);
+  bound.assign(bytes_of(prefix).data(), sizeof prefix);
+  if (key) bound.append(key->substr(0, limits::key_bytes_max + 1));
 }
 
-// A Bloom filter's size, stored just before its bits.
-struct FilterShape {
-  uint32_t bytes;
-  uint32_t probes;
-
-  static FilterShape for_keys(size_t count, size_t bytes_max) {
-    const size_t bytes = std::min((count + 8) * filter_bytes_per_key, bytes_max);
-    const size_t best_probes = bytes * 11 / 2 / (count + 1);  // ln 2 times the bits for each key
-    return {static_cast<uint32_t>(bytes),
-            static_cast<uint32_t>(std::clamp<size_t>(best_probes, 1, filter_probes_max))};
-  }
-
-  // Whether `test` holds for the byte index and bit mask of each of the key's probes.
-  template <class Test>
-  bool all_probes(uint64_t hash, Test test) const {
-    for (uint32_t probe = 0; probe < probes; ++probe, hash = hash * multiplier + 1) {
-      const uint64_t bit = (hash >> 32) * (uint64_t{bytes} * 8) >> 32;
-      if (!test(bit / 8, 1U << (bit % 8))) return false;
-    }
-    return true;
-  }
+struct BoundHeader {
+  uint16_t shared;
+  uint16_t rest;
 };
 
-// Larger for keys that are further apart.
-size_t gap_between(const Span::Key& low, const Span::Key& high) {
-  const auto [from, to] = std::ranges::mismatch(low, high);
-  return from == low.end() ? 0 : (low.end() - from) * 256 + (*to - *from);
+uint32_t blocks_for(uint32_t bounds) {
+  return bounds / bounds_per_block + (bounds % bounds_per_block != 0 ? 1 : 0);
 }
 
-// Joins the spans into exactly `count`, keeping the widest gaps open.
-std::vector<Span> coalesce(std::vector<Span> spans, size_t count) {
-  const auto by_first = [](const Span& left, const Span& right) { return left.first < right.first; };
-  if (!std::ranges::is_sorted(spans, by_first)) std::ranges::sort(spans, by_first);
-  std::vector<std::pair<size_t, size_t>> gaps;  // width, and the span that follows
-  for (size_t i = 1; i < spans.size(); ++i) {
-    const Span::Key& reach = spans[i - 1].last;
-    if (reach < spans[i].first) gaps.emplace_back(gap_between(reach, spans[i].first), i);
-    spans[i].last = std::max(spans[i].last, reach);
+class BoundsWriter {
+ public:
+  void add(Bytes bound) {
+    if (count_++ % bounds_per_block == 0) {
+      offsets_.push_back(bounds_.size());
+      last_.clear();
+    }
+    const size_t shared = std::ranges::mismatch(last_, bound).in1 - last_.begin();
+    const BoundHeader header{static_cast<uint16_t>(shared), static_cast<uint16_t>(bound.size() - shared)};
+    bounds_.append(bytes_of(header).data(), sizeof header).append(bound.substr(shared));
+    last_ = bound;
   }
-  const auto kept_end = gaps.begin() + static_cast<ptrdiff_t>(std::min(gaps.size(), count - 1));
-  std::partial_sort(gaps.begin(), kept_end, gaps.end(), std::greater());
-  std::vector<size_t> cuts;
-  for (auto gap = gaps.begin(); gap != kept_end; ++gap) cuts.push_back(gap->second);
-  if (!spans.empty()) cuts.push_back(spans.size());
-  std::ranges::sort(cuts);
 
-  std::vector<Span> joined;
-  joined.reserve(count);
-  size_t from = 0;
-  for (const size_t cut : cuts)
-    joined.push_back({spans[std::exchange(from, cut)].first, spans[cut - 1].last});
-  joined.resize(count, no_span);
-  return joined;
-}
+  std::string finish() const {
+    std::string bytes(bytes_of(count_).data(), sizeof count_);
+    for (const uint32_t offset : offsets_) bytes.append(bytes_of(offset).data(), sizeof offset);
+    bytes += bounds_;
+    return bytes;
+  }
+
+ private:
+  uint32_t count_ = 0;
+  std::vector<uint32_t> offsets_;
+  std::string bounds_;
+  std::string last_;
+};
+
+class BoundsReader {
+ public:
+  explicit BoundsReader(ByteSpan bytes) : bytes_(bytes) {
+    count_ = std::min<size_t>(read<uint32_t>(0), bytes.size() / sizeof(BoundHeader));
+  }
+
+  bool covers_any(uint64_t table, KeyRange keys) {
+    if (covers(table, keys.begin)) return true;
+    const auto next = next_covered();
+    return next && keys.ends_after(*next);
+  }
+
+  // Each side skips to the other's next key, so the cost follows whichever has fewer.
+  template <class Map>
+  bool covers_any_key(uint64_t table, const Map& written) {
+    for (auto row = written.begin(); row != written.end();) {
+      if (covers(table, row->first)) return true;
+      const auto next = next_covered();
+      if (!next) return false;
+      row = written.lower_bound(*next);
+    }
+    return false;
+  }
+
+ private:
+  // Leaves bound_ at the first one above the key, or empty if there is none.
+  bool covers(uint64_t table, Bytes key) {
+    set_bound(sought_, table, key);
+    uint32_t block = 0;
+    for (uint32_t end = blocks_for(count_); end - block > 1;) {
+      const uint32_t middle = block + (end - block) / 2;
+      read_bound(block_offset(middle));
+      (bound_ > sought_ ? end : block) = middle;
+    }
+    size_t offset = block_offset(block);
+    const uint32_t end = std::min(count_, (block + 1) * bounds_per_block + 1);
+    for (uint32_t index = block * bounds_per_block; index < end; ++index) {
+      offset = read_bound(offset);
+      if (bound_ > sought_) return index % 2 == 1;
+    }
+    bound_.clear();
+    return false;
+  }
+
+  // After a key that is not covered, the next one in its table that is.
+  std::optional<Bytes> next_covered() const {
+    if (!bound_.starts_with(Bytes(sought_).substr(0, sizeof(uint64_t)))) return std::nullopt;
+    return Bytes(bound_).substr(sizeof(uint64_t));
+  }
+
+  size_t block_offset(uint32_t block) const {
+    return (size_t{1} + blocks_for(count_)) * sizeof(uint32_t) +
+           read<uint32_t>((size_t{1} + block) * sizeof(uint32_t));
+  }
+
+  // Returns the offset of the next.
+  size_t read_bound(size_t offset) {
+    const auto header = read<BoundHeader>(offset);
+    bound_.resize(header.shared + header.rest);
+    copy(bound_.data() + header.shared, offset + sizeof header, header.rest);
+    return offset + sizeof header + header.rest;
+  }
+
+  template <class T>
+  T read(size_t offset) const {
+    T value{};
+    copy(&value, offset, sizeof value);
+    return value;
+  }
+
+  void copy(void* to, size_t offset, size_t size) const {
+    if (offset + size <= bytes_.size()) platform::copy_shared(to, bytes_.data() + offset, size);
+  }
+
+  ByteSpan bytes_;
+  uint32_t count_ = 0;
+  std::string sought_;
+  std::string bound_;
+};
 
 }  // namespace
 
-uint64_t ClaimKeys::describe(const ReadSet& reads) const {
-  const size_t spans_bytes = spans_each * sizeof(Span);
-  char* const filter_at = bytes + 2 * spans_bytes + sizeof(FilterShape);
-  const auto shape = FilterShape::for_keys(reads.keys.size() + reads.names.size(), bytes + size - filter_at);
-  std::vector<unsigned char> filter(shape.bytes);
-  std::vector<Span> ranges;
-  std::vector<Span> points;
-  points.reserve(reads.keys.size());
-  uint64_t summary = 0;
+ClaimedKeys::ClaimedKeys(const ReadSet& reads) {
   const auto add_point = [&](uint64_t table, Bytes key) {
-    points.push_back(span_of(table, {key, key}));
-    const uint64_t hash = hash_of(table, key);
-    summary |= summary_bit(hash);
-    shape.all_probes(hash, [&](size_t index, unsigned mask) { return (filter[index] |= mask) != 0; });
+    stretches_.push_back({table, {.begin = key}, true});
+    summary_ |= summary_bit(table, key);
   };
-  const auto add_range = [&](uint64_t table, KeyRange range) {
-    ranges.push_back(span_of(table, range));
-    summary = every_bit;
+  const auto add_range = [&](uint64_t table, KeyRange keys) {
+    stretches_.push_back({table, keys, false});
+    summary_ = every_bit;
   };
   if (reads.listing) add_range(names_table, {});
   for (const auto& [name, table] : reads.names) add_point(names_table, name);
@@ -130,47 +159,50 @@ uint64_t ClaimKeys::describe(const ReadSet& reads) const {
       add_range(read.table, read.range());
     }
   }
-  platform::copy_shared(bytes, coalesce(std::move(ranges), spans_each).data(), spans_bytes);
-  platform::copy_shared(bytes + spans_bytes, coalesce(std::move(points), spans_each).data(), spans_bytes);
-  platform::copy_shared(filter_at - sizeof shape, &shape, sizeof shape);
-  platform::copy_shared(filter_at, filter.data(), filter.size());
-  return summary;
+  const auto beginning = [](const Stretch& stretch) { return std::pair(stretch.table, stretch.keys.begin); };
+  if (!std::ranges::is_sorted(stretches_, {}, beginning)) std::ranges::sort(stretches_, {}, beginning);
+  encode(1);
 }
 
-bool ClaimKeys::overlaps(const WriteSet& writes) const {
-  const size_t spans_bytes = 2 * spans_each * sizeof(Span);
-  std::array<Span, 2 * spans_max> copy;
-  platform::copy_shared(copy.data(), bytes, spans_bytes);
-  const std::span<const Span> all(copy.data(), 2 * spans_each);
-
-  FilterShape shape{};
-  const char* const filter_at = bytes + spans_bytes + sizeof shape;
-  platform::copy_shared(&shape, filter_at - sizeof shape, sizeof shape);
-  shape.bytes = std::min<size_t>(shape.bytes, bytes + size - filter_at);
-  shape.probes = std::min<size_t>(shape.probes, filter_probes_max);
-  const auto in_filter = [&](uint64_t hash) {
-    return shape.all_probes(hash, [&](size_t index, unsigned mask) {
-      unsigned char byte = 0;
-      platform::copy_shared(&byte, filter_at + index, 1);
-      return (byte & mask) != 0;
-    });
-  };
-  const auto covers = [&](uint64_t table, Bytes key) {
-    const Span point = span_of(table, {key, key});
-    return any_overlaps(all.first(spans_each), point) ||
-           (in_filter(hash_of(table, key)) && any_overlaps(all.last(spans_each), point));
-  };
-  for (const auto& [name, table] : writes.names()) {
-    if (covers(names_table, name)) return true;
+void ClaimedKeys::encode(size_t stretches_per_range) {
+  BoundsWriter bounds;
+  std::string reach;  // the end of the range that is being put together
+  std::string bound;
+  for (size_t i = 0; i < stretches_.size(); ++i) {
+    const auto& [table, keys, is_point] = stretches_[i];
+    set_bound(bound, table, keys.begin);
+    if (i % stretches_per_range == 0 && bound > reach) {
+      if (i != 0) bounds.add(reach);
+      bounds.add(bound);
+    }
+    if (is_point) {
+      bound.push_back('\0');
+    } else {
+      set_bound(bound, table, keys.end);
+    }
+    if (bound > reach) reach.swap(bound);
   }
+  if (!stretches_.empty()) bounds.add(reach);
+  bytes_ = bounds.finish();
+}
+
+bool ClaimedKeys::shrink_to(size_t bytes_max) {
+  for (size_t joined = 1; bytes_.size() > bytes_max && joined < stretches_.size();) {
+    joined *= 1 + bytes_.size() / bytes_max;
+    encode(joined);
+  }
+  return bytes_.size() <= bytes_max;
+}
+
+bool overlaps(ByteSpan claimed, const WriteSet& writes) {
+  BoundsReader bounds(claimed);
+  if (bounds.covers_any_key(names_table, writes.names())) return true;
   for (const auto& [id, table] : writes.tables()) {
-    if (table.dropped && any_overlaps(all, span_of(id, {}))) return true;
+    if (table.dropped && bounds.covers_any(id, {})) return true;
     for (const auto& [begin, end] : table.erased) {
-      if (any_overlaps(all, span_of(id, {begin, end}))) return true;
+      if (bounds.covers_any(id, {begin, end})) return true;
     }
-    for (const auto& [key, write] : table.rows) {
-      if (covers(id, key)) return true;
-    }
+    if (bounds.covers_any_key(id, table.rows)) return true;
   }
   return false;
 }
@@ -180,7 +212,7 @@ uint64_t summary_of(const WriteSet& writes) {
   uint64_t summary = 0;
   for (const auto& [id, table] : writes.tables()) {
     if (!table.erased.empty() || table.rows.size() > summarized_rows_max) return every_bit;
-    for (const auto& [key, write] : table.rows) summary |= summary_bit(hash_of(id, key));
+    for (const auto& [key, write] : table.rows) summary |= summary_bit(id, key);
   }
   return summary;
 }

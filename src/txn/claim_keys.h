@@ -1,37 +1,46 @@
-// The keys that a claim covers, in a bounded space. It may cover more than was read, and never less.
+// The keys that a claim covers, as they lie in shared memory.
 //
-// A key is written as its table's id and its first bytes, so that spans can cross tables. Ranges that
-// were read become a few spans. Points become a few spans too, and within those a Bloom filter decides.
-// The names of tables count as keys of a table with id 0.
-// Another process may be changing these bytes, so any contents at all must be safe to read.
+// They are exactly what was read: a rising list of bounds, each a table's id and a key. The first begins a
+// covered range, the second ends it, and so on. The names of tables count as keys of a table with id 0.
+//
+//   u32 count of bounds | u32 offset of each block of bounds | bounds: u16 shared, u16 rest, the rest's bytes
+//
+// A bound leaves out the bytes that it shares with the one before it in its block.
 #pragma once
-
-#include <array>
-#include <span>
 
 #include "txn/read_set.h"
 #include "txn/write_set.h"
 
 namespace wharf::txn {
 
-struct Span {
-  using Key = std::array<unsigned char, 64>;
-  Key first;
-  Key last;  // included
+// What a claim on some reads is to hold. It must not outlive them.
+class ClaimedKeys {
+ public:
+  explicit ClaimedKeys(const ReadSet& reads);
+
+  // Writes whose own summary shares no bit with this one do not overlap.
+  uint64_t summary() const { return summary_; }
+  const std::string& bytes() const { return bytes_; }
+  // Joins neighbouring ranges, with the keys between them, until the bytes fit. False if one range is too
+  // long.
+  bool shrink_to(size_t bytes_max);
+
+ private:
+  struct Stretch {
+    uint64_t table;
+    KeyRange keys;
+    bool is_point;  // then `keys` has no end
+  };
+
+  void encode(size_t stretches_per_range);
+
+  std::vector<Stretch> stretches_;  // by beginning
+  uint64_t summary_ = 0;
+  std::string bytes_;
 };
 
-// Where one claim's keys lie in shared memory: the spans of ranges, those of points, and the filter.
-struct ClaimKeys {
-  static constexpr size_t spans_max = 32;
-
-  char* bytes;
-  size_t size;
-  size_t spans_each;  // at most spans_max
-
-  // Returns a summary: writes whose own summary shares no bit with it do not overlap.
-  uint64_t describe(const ReadSet& reads) const;
-  bool overlaps(const WriteSet& writes) const;
-};
+// Another process may be changing `claimed`, so any contents at all are safe to read.
+bool overlaps(ByteSpan claimed, const WriteSet& writes);
 
 uint64_t summary_of(const WriteSet& writes);
 

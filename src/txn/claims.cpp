@@ -3,16 +3,18 @@
 #include <bit>
 
 #include "base/hooks.h"
+#include "pager/session.h"
+#include "txn/succeeds.h"
 
 namespace wharf::txn {
 namespace {
 
-constexpr uint32_t large_slots = 2;  // the first ones
-constexpr size_t small_keys_bytes = 1024;
-constexpr size_t small_spans_each = 3;
-constexpr size_t small_reads_max = 64;
+// A buffer outlives its claim, and is replaced only by a larger one. So all the slots together take at most
+// 64 * 2 * 16 segments, which is half of what the shared file may grow by.
+constexpr uint64_t buffer_segments_max = 16;
+constexpr uint64_t size_bits_mask = 63;
 
-// A slot that is being filled delays nobody, and a million keys take a while to describe.
+// A slot that is being filled delays nobody, and a large buffer may take a while to allocate.
 constexpr platform::Nanos unready_duration = 10 * platform::second;
 constexpr platform::Nanos liveness_interval = 5 * platform::millisecond;
 
@@ -38,46 +40,71 @@ struct Claims::Shared {
     platform::Counter duration;
     platform::Counter summary;
     platform::Counter owner;
+    // Where the keys are, as offset | log2(size), or 0 for the slot's first buffer. A holder sets it once the
+    // space exists. That space is never used for anything else, so a late write there spoils only a claim.
+    platform::Atomic<uint64_t> buffer;
   };
 
   platform::Atomic<uint64_t> taken;  // a bit for each slot
   // Raised by a holder once its claim counts. If it stops first, commits already under way are not sent back.
   platform::Atomic<uint64_t> long_claims_made;
   Slot slots[slot_count];
-  char small_keys[slot_count - large_slots][small_keys_bytes];
 };
 
 Claims::Claims(Pager& pager, MutableBytes shared)
     : pager_(pager),
       shared_(*reinterpret_cast<Shared*>(shared.data())),
-      large_keys_(shared.subspan(sizeof(Shared))) {
+      first_buffers_(shared.subspan(sizeof(Shared))) {
   INVARIANT(shared.size() >= 2 * sizeof(Shared));
 }
 
-ClaimKeys Claims::keys_in(uint32_t slot) const {
-  const size_t large_bytes = large_keys_.size() / large_slots;
-  if (slot < large_slots) return {&large_keys_[slot * large_bytes], large_bytes, ClaimKeys::spans_max};
-  return {shared_.small_keys[slot - large_slots], small_keys_bytes, small_spans_each};
+MutableBytes Claims::keys_in(uint32_t slot) const {
+  if (const uint64_t word = shared_.slots[slot].buffer.load(); word != 0) {
+    return {pager_.session().region().staging((word & ~size_bits_mask) / 8),
+            uint64_t{1} << (word & size_bits_mask)};
+  }
+  const size_t bytes = first_buffers_.size() / slot_count;
+  return first_buffers_.subspan(slot * bytes, bytes);
 }
 
+// It may be less than was asked for: at the limit, or on a full disk.
+MutableBytes Claims::room_for_keys(uint32_t slot, size_t bytes) {
+  const Region& region = pager_.session().region();
+  const uint64_t size =
+      std::min(std::bit_ceil(bytes), std::bit_floor(buffer_segments_max * region.header().segment_bytes));
+  if (const size_t held = keys_in(slot).size(); bytes > held && size > held) {
+    succeeds(
+        [&] { shared_.slots[slot].buffer.store(region.allocate_staging(size) | std::countr_zero(size)); });
+  }
+  return keys_in(slot);
+}
+
+// Large claims start from one end and small ones from the other, so that few slots need a large buffer.
 std::optional<uint32_t> Claims::take_slot(bool large) {
-  const uint64_t allowed = ~uint64_t{0} << (large ? 0 : large_slots);
   for (;;) {
     const uint64_t taken = shared_.taken.load();
-    const auto slot = static_cast<uint32_t>(std::countr_zero(~taken & allowed));
-    if (slot == slot_count) return std::nullopt;
+    const uint32_t passed = large ? std::countl_one(taken) : std::countr_one(taken);
+    if (passed >= slot_count) return std::nullopt;
+    const uint32_t slot = large ? slot_count - 1 - passed : passed;
     if (shared_.taken.compare_exchange(taken, taken | uint64_t{1} << slot)) return slot;
   }
 }
 
 std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
                                           std::optional<Held> earlier) {
+  ClaimedKeys keys(reads);
   const auto index = earlier && holds(*earlier)
                          ? earlier->slot
-                         : take_slot(reads.keys.size() + reads.names.size() > small_reads_max);
+                         : take_slot(keys.bytes().size() > first_buffers_.size() / slot_count);
   if (!index) return std::nullopt;
   Shared::Slot& slot = shared_.slots[*index];
-  slot.summary.set(keys_in(*index).describe(reads));
+  const MutableBytes room = room_for_keys(*index, keys.bytes().size());
+  if (!keys.shrink_to(room.size())) {
+    release({*index, slot.state.load()});
+    return std::nullopt;
+  }
+  platform::copy_shared(room.data(), keys.bytes().data(), keys.bytes().size());
+  slot.summary.set(keys.summary());
   slot.began_at.set(began_at);
   slot.duration.set(duration);
   slot.owner.set(pager_.incarnation());
@@ -112,10 +139,6 @@ void Claims::release(Held claim) {
   if (has_waiters) platform::futex_wake(slot.state);
 }
 
-uint64_t Claims::long_claims_made() const {
-  return shared_.long_claims_made.load();
-}
-
 // Ends the claim if it has none left.
 platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
   Sighting& sighting = sightings_[claim.slot];
@@ -136,7 +159,8 @@ platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
 }
 
 // Waiting for the youngest of the elders makes a queue in which each release wakes one transaction.
-std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank rank) {
+std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared) {
+  cleared.long_claims_made = shared_.long_claims_made.load();
   uint64_t taken = shared_.taken.load();
   if (taken == 0) return std::nullopt;
   const platform::Nanos now = platform::now();
@@ -150,7 +174,9 @@ std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank r
     if (index == rank.slot || time_left(claim, now) == 0 || !is_ready(claim.state)) continue;
     const Rank other{slot.began_at.get(), index};
     if (rank < other || (nearest && other < nearest_rank)) continue;
-    if (writes != nullptr && ((slot.summary.get() & summary) == 0 || !keys_in(index).overlaps(*writes))) {
+    if (cleared.states[index] == claim.state) continue;
+    if (writes != nullptr && ((slot.summary.get() & summary) == 0 || !overlaps(keys_in(index), *writes))) {
+      cleared.states[index] = claim.state;
       continue;
     }
     nearest = claim;
@@ -175,14 +201,19 @@ void Claims::await_end(Held claim, const Deadline& deadline) {
   }
 }
 
-bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline) {
+bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, Cleared& cleared) {
   bool waited = false;
-  while (const auto elder = nearest_elder(writes, rank)) {
+  while (const auto elder = nearest_elder(writes, rank, cleared)) {
     reached("txn.gave_way");
     await_end(*elder, deadline);
     waited = true;
   }
   return waited;
+}
+
+bool Claims::has_new_elder(const WriteSet& writes, Rank rank, Cleared& cleared) {
+  return shared_.long_claims_made.load() != cleared.long_claims_made &&
+         nearest_elder(&writes, rank, cleared).has_value();
 }
 
 }  // namespace wharf::txn

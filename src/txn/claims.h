@@ -35,7 +35,13 @@ class Claims {
     }
   };
 
-  // Whatever `shared` has beyond about 70 KB goes to two slots for large claims.
+  // What one commit has found out about the claims, so that it compares its writes with each only once.
+  struct Cleared {
+    uint64_t long_claims_made = 0;
+    std::array<uint32_t, slot_count> states{};
+  };
+
+  // `shared` is divided among the slots. A claim that needs more gets a buffer at the end of the shared file.
   Claims(Pager& pager, MutableBytes shared);
 
   // Claims `reads` in place of `earlier`. There may be no room.
@@ -48,11 +54,14 @@ class Claims {
 
   // Waits until no claim that ranks before `rank` covers `writes`, which is null if they may be any keys.
   // Returns whether it had to wait.
-  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline);
-
-  // Changes with each claim for longer than duration_min. A commit that finds it changed inside the
-  // serial section goes back to await_elders, since losing again would cost such a holder dearly.
-  uint64_t long_claims_made() const;
+  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, Cleared& cleared);
+  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline) {
+    Cleared cleared;
+    return await_elders(writes, rank, deadline, cleared);
+  }
+  // For the serial section: whether to go back to await_elders. As a rule it is one load. It looks only after
+  // a new claim for longer than duration_min, since losing again would cost such a holder dearly.
+  bool has_new_elder(const WriteSet& writes, Rank rank, Cleared& cleared);
 
  private:
   struct Shared;
@@ -61,15 +70,16 @@ class Claims {
     platform::Counter at;
   };
 
-  ClaimKeys keys_in(uint32_t slot) const;
+  MutableBytes keys_in(uint32_t slot) const;
+  MutableBytes room_for_keys(uint32_t slot, size_t bytes);
   std::optional<uint32_t> take_slot(bool large);
   platform::Nanos time_left(Held claim, platform::Nanos now);
-  std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank);
+  std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared);
   void await_end(Held claim, const Deadline& deadline);
 
   Pager& pager_;
   Shared& shared_;
-  MutableBytes large_keys_;
+  MutableBytes first_buffers_;
   std::array<Sighting, slot_count> sightings_{};
 };
 

@@ -7,36 +7,64 @@
 namespace wharf::txn {
 namespace {
 
-// Leaves to compare inside the serial section. It doubles each time that it is too few, so a commit ends.
+using platform::Nanos;
+
+// Leaves to compare inside the serial section. It doubles each time that it is too few, up to a few
+// milliseconds' work.
 constexpr uint64_t first_budget_leaves = 64;
+constexpr uint64_t budget_leaves_max = 4096;
 constexpr size_t few_leaves = 16;
 // A snapshot this far behind the log is a poor guide to the pages that the commit will need.
 constexpr Position stale_log_bytes = 64 << 10;
 // A caller who retries at once would not see a winner that is not durable yet, and would lose again.
 constexpr platform::Nanos winner_wait = 10 * platform::millisecond;
 
-enum class Outcome { ordered, conflict, again, too_large };
+// Why a try did not order the transaction.
+enum class Retry {
+  none,
+  conflict,          // for good
+  priority,          // an older transaction has claimed keys that it writes
+  behind,            // too much has changed since its snapshot to check in the serial section
+  too_large,         // for one commit
+  too_many_batches,  // are published already
+};
 
 class Commit {
  public:
-  Commit(Engine& engine, Workspace& workspace, Claims::Rank rank)
-      : engine_(engine), workspace_(workspace), rank_(rank) {}
+  Commit(Engine& engine, Workspace& workspace, Claims::Rank rank, Deadline& deadline)
+      : engine_(engine), workspace_(workspace), rank_(rank), deadline_(deadline), catch_up_(deadline) {}
+  Commit(const Commit&) = delete;
+  Commit& operator=(const Commit&) = delete;
+  ~Commit() { abandon_batch(); }
 
   std::optional<Ordered> run() {
-    Outcome outcome = Outcome::again;
-    while (outcome == Outcome::again) outcome = try_small();
-    if (outcome == Outcome::too_large) outcome = run_large();
-    if (outcome == Outcome::ordered) return ordered_;
+    for (Retry retry = Retry::none; retry != Retry::conflict;) {
+      catch_up_.let_go();
+      if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline_, cleared_);
+      retry = prepare(retry);
+      if (retry == Retry::none) retry = enter();
+      if (retry != Retry::none) continue;
+      if (batch_) reached("txn.published");
+      batch_.reset();
+      return ordered_;
+    }
+    catch_up_.let_go();
     workspace_.lane().count_conflict();
+    // After an Error this would most likely fail too, and keep the caller waiting. Later commits see to
+    // those.
+    if (abandon_batch()) engine_.janitor().try_to_finish(workspace_.lane(), deadline_);
     return std::nullopt;
   }
 
  private:
   bool exclusive() const { return workspace_.mode() == Mode::exclusive; }
 
-  void give_way(const Deadline& deadline) {
-    long_claims_seen_ = engine_.claims().long_claims_made();
-    if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline);
+  bool abandon_batch() {
+    if (!batch_) return false;
+    engine_.janitor().abandon(batch_->hidden_ids());
+    batch_.reset();
+    reached("txn.abandoned_batch");
+    return true;
   }
 
   // The commit's rehearsal does well enough for these, without a second snapshot.
@@ -55,73 +83,72 @@ class Commit {
            !untouched(workspace_.reads(), workspace_.lane(), workspace_.position());
   }
 
-  Outcome try_small() {
-    const Deadline deadline = engine_.pager().deadline();
-    give_way(deadline);
-    if (worth_advancing() && !workspace_.advance(changed_counters_)) return Outcome::conflict;
-    if (!looks_small(workspace_.view(), workspace_.writes(), engine_.pager().commit_pages_max()) ||
-        sometimes("txn.force_layers")) {
-      return Outcome::too_large;
+  // The transaction's own work, outside the serial section. The timeout is not for that, unless it is futile.
+  Retry prepare(Retry last) {
+    if (last == Retry::behind) budget_leaves_ = std::min(2 * budget_leaves_, budget_leaves_max);
+    const bool futile = last == Retry::behind ? !catch_up_.fell_short(round_)
+                                              : last == Retry::priority || last == Retry::too_many_batches;
+    Nanos began = platform::now();
+    if (last == Retry::too_large) {
+      reached("txn.large");
+      const bool holds = batch_.emplace(engine_, workspace_, catch_up_, deadline_).build();
+      const Nanos built_at = platform::now();
+      deadline_.discount(built_at - std::exchange(began, built_at));
+      if (!holds) return Retry::conflict;
     }
-    return enter(deadline);
+    if (last == Retry::too_many_batches) drain_batches();
+    const Retry retry = batch_ ? prepare_large() : prepare_small(last);
+    round_ = platform::now() - began;
+    deadline_.discount(round_);
+    if (futile) {
+      deadline_.count_setback(round_, engine_.pager().path(),
+                              "other commits to let this transaction catch up");
+    }
+    return retry;
   }
 
-  Outcome run_large() {
-    reached("txn.large");
-    BatchWriter batch(engine_, workspace_);
-    batch_ = &batch;
-    Outcome outcome = Outcome::conflict;
-    std::exception_ptr failure;
-    try {
-      if (batch.build()) outcome = Outcome::again;
-      while (outcome == Outcome::again || outcome == Outcome::too_large) outcome = try_publish();
-    } catch (...) {
-      failure = std::current_exception();
+  Retry prepare_small(Retry last) {
+    if ((last == Retry::behind || worth_advancing()) && !workspace_.advance(changed_counters_, catch_up_)) {
+      return Retry::conflict;
     }
-    batch_ = nullptr;
-    if (outcome == Outcome::ordered) return outcome;
-
-    engine_.janitor().abandon(batch.hidden_ids());
-    reached("txn.abandoned_batch");
-    // A failure would most likely recur, and keep the caller waiting twice. Later commits see to those.
-    if (failure) std::rethrow_exception(failure);
-    engine_.janitor().try_to_finish(workspace_.lane());
-    return outcome;
+    const bool small =
+        looks_small(workspace_.view(), workspace_.writes(), engine_.pager().commit_pages_max());
+    return small && !sometimes("txn.force_layers") ? Retry::none : Retry::too_large;
   }
 
-  Outcome try_publish() {
-    if (std::exchange(needs_drain_, false)) {
-      reached("txn.too_many_batches");
-      // The workspace's own lane must keep its snapshot, and an exclusive one is alone in being able to
-      // commit.
-      if (exclusive()) {
-        engine_.janitor().finish(workspace_.lane());
-      } else {
-        engine_.janitor().finish(*engine_.pager().lane());
-      }
-    }
-    give_way(engine_.pager().deadline());
-    if (!batch_->catch_up()) return Outcome::conflict;
+  Retry prepare_large() {
+    if (!batch_.value().advance()) return Retry::conflict;
     reached("txn.before_publish");
-    const Outcome outcome = enter(engine_.pager().deadline());
-    if (outcome == Outcome::ordered) reached("txn.published");
-    return outcome;
+    return Retry::none;
   }
 
-  Outcome enter(const Deadline& deadline) {
+  // The workspace's own lane must keep its snapshot, but an exclusive one is alone in being able to commit.
+  void drain_batches() {
+    reached("txn.too_many_batches");
+    if (exclusive()) {
+      engine_.janitor().finish(workspace_.lane(), deadline_);
+    } else {
+      engine_.janitor().finish(*engine_.pager().lane(), deadline_);
+    }
+  }
+
+  Retry enter() {
     try {
+      Retry retry = Retry::none;
       const auto position = workspace_.lane().commit(
-          [this](PageEditor& pages) { return (outcome_ = build(pages)) == Outcome::ordered; }, deadline);
+          [&](PageEditor& pages) { return (retry = build(pages)) == Retry::none; }, deadline_);
       if (position) ordered_.position = *position;
-      return outcome_;
+      return retry;
     } catch (const EditorFull&) {
-      return Outcome::too_large;
+      return batch_ ? Retry::behind : Retry::too_large;  // a batch's commit grows only by changed counters
     }
   }
 
   // The serial section.
-  Outcome build(PageEditor& pages) {
-    if (!exclusive() && engine_.claims().long_claims_made() != long_claims_seen_) return Outcome::again;
+  Retry build(PageEditor& pages) {
+    if (!exclusive() && engine_.claims().has_new_elder(workspace_.writes(), rank_, cleared_)) {
+      return Retry::priority;
+    }
     const View now{pages, workspace_.catalog_for(pages)};
     changed_counters_.clear();
     Validation validation{.lane = workspace_.lane(),
@@ -129,63 +156,64 @@ class Commit {
                           .before = workspace_.view(),
                           .after = now,
                           .budget = budget_leaves_,
-                          .changed_counters = changed_counters_};
+                          .changed_counters = changed_counters_,
+                          .on_progress = [this] { catch_up_.keep_turn(); }};
     const Verdict verdict = validation.run(workspace_.reads());
-    if (verdict == Verdict::conflict) return Outcome::conflict;
+    if (verdict == Verdict::conflict) return Retry::conflict;
     if (verdict == Verdict::over_budget) {
       reached("txn.validation_over_budget");
-      budget_leaves_ *= 2;
-      return Outcome::again;
+      return Retry::behind;
     }
-    return batch_ == nullptr ? write_small(pages, now) : write_large(pages, now);
+    return batch_ ? write_large(*batch_, pages, now) : write_small(pages, now);
   }
 
-  Outcome write_small(PageEditor& pages, const View& now) {
+  Retry write_small(PageEditor& pages, const View& now) {
     // The tree's catalogue lies under the batches, so changes to it must queue behind them.
-    if (now.catalog.has_batches() && !workspace_.writes().names().empty()) return Outcome::too_large;
+    if (now.catalog.has_batches() && !workspace_.writes().names().empty()) return Retry::too_large;
     ordered_.leaves_work = apply(pages, now.catalog, workspace_.writes());
-    return Outcome::ordered;
+    return Retry::none;
   }
 
-  Outcome write_large(PageEditor& pages, const View& now) {
-    needs_drain_ = PublishedBatches::read(pages).count >= batches_max;
-    if (needs_drain_) return Outcome::again;
-    batch_->publish(pages, now, changed_counters_);
+  Retry write_large(BatchWriter& batch, PageEditor& pages, const View& now) {
+    if (PublishedBatches::read(pages).count >= batches_max) return Retry::too_many_batches;
+    batch.publish(pages, now, changed_counters_);
     ordered_.leaves_work = true;
-    return Outcome::ordered;
+    return Retry::none;
   }
 
   Engine& engine_;
   Workspace& workspace_;
   Claims::Rank rank_;
-  BatchWriter* batch_ = nullptr;
+  Deadline& deadline_;
+  CatchUp catch_up_;
+  std::optional<BatchWriter> batch_;  // until it is published
   uint64_t budget_leaves_ = first_budget_leaves;
-  uint64_t long_claims_seen_ = 0;
-  bool needs_drain_ = false;
+  Nanos round_ = 0;  // how long the last try took to prepare
+  Claims::Cleared cleared_;
   std::vector<size_t> changed_counters_;
-  Outcome outcome_ = Outcome::again;
   Ordered ordered_{.wrote = true};
 };
 
 }  // namespace
 
-std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank) {
+std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank, Deadline& deadline) {
   if (workspace.writes().row_count() == 0) return Ordered{.position = workspace.position()};
-  return Commit(engine, workspace, rank).run();
+  return Commit(engine, workspace, rank, deadline).run();
 }
 
-Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait) {
+Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
+                  const Deadline& deadline) {
   workspace.end();
   if (ordered.leaves_work) {
-    engine.janitor().try_to_finish(workspace.lane());
+    engine.janitor().try_to_finish(workspace.lane(), deadline);
   } else if (ordered.wrote) {
-    engine.janitor().help(workspace.lane());
+    engine.janitor().help(workspace.lane(), deadline);
   }
 
   if (wait == Wait::deferred) {
     engine.defer(ordered.position);
   } else if (ordered.wrote) {
-    workspace.lane().await_durable(ordered.position, engine.pager().deadline());
+    workspace.lane().await_durable(ordered.position, deadline.for_flush());
   } else {
     engine.await_read_durable(workspace.lane(), ordered.position);
   }
@@ -193,8 +221,9 @@ Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, 
 }
 
 Position commit(Engine& engine, Workspace& workspace, Wait wait) {
-  if (const auto ordered = order(engine, workspace, {.began_at = workspace.position()})) {
-    return complete(engine, workspace, *ordered, wait);
+  Deadline deadline = engine.pager().deadline();
+  if (const auto ordered = order(engine, workspace, {.began_at = workspace.position()}, deadline)) {
+    return complete(engine, workspace, *ordered, wait, deadline);
   }
   workspace.end();
   succeeds([&] { workspace.lane().await_durable(engine.pager().ordered(), Deadline(winner_wait)); });

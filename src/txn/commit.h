@@ -17,12 +17,13 @@ struct Ordered {
 
 // Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
 // The workspace keeps its reads and writes.
-std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank);
+std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank, Deadline& deadline);
 
 enum class Wait { until_durable, deferred };
 
 // Ends the workspace's transaction, does its share of tidying, and waits as asked.
-Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait);
+Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
+                  const Deadline& deadline);
 
 // Both steps, for a transaction that the caller began and would retry. A conflict is an Error.
 Position commit(Engine& engine, Workspace& workspace, Wait wait);

@@ -85,13 +85,13 @@ void Janitor::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& ga
   }
 }
 
-void Janitor::finish(Lane& lane) {
+void Janitor::finish(Lane& lane, const Deadline& call) {
   lane.pin(Start::ordered);
   const PublishedBatches published = PublishedBatches::read(lane);
   std::vector<uint64_t> batches;
   for (const Batch& batch : published.oldest_first()) batches.push_back(batch.directory.id);
 
-  Chunker chunker(pager_);
+  Chunker chunker(pager_, call);
   while (drain_chunk(lane, chunker, &batches)) {
   }
   for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
@@ -99,13 +99,13 @@ void Janitor::finish(Lane& lane) {
   }
 }
 
-void Janitor::try_to_finish(Lane& lane) {
+void Janitor::try_to_finish(Lane& lane, const Deadline& call) {
   if (sometimes("txn.leave_tidying_to_others")) return;
-  if (!succeeds([&] { finish(lane); })) reached("txn.tidying_left");
+  if (!succeeds([&] { finish(lane, call); })) reached("txn.tidying_left");
   lane.unpin();
 }
 
-void Janitor::help(Lane& lane) {
+void Janitor::help(Lane& lane, const Deadline& call) {
   const platform::Nanos now = platform::now();
   const auto look_at = static_cast<platform::Nanos>(next_look_at_.get());
   if (now < look_at && !sometimes("txn.help_early")) return;
@@ -116,7 +116,7 @@ void Janitor::help(Lane& lane) {
   next_look_at_.set(now + busy_look_interval);
   if (!others_at_work) {
     succeeds([&] {
-      Chunker chunker(pager_, help_patience);
+      Chunker chunker(pager_, call, help_patience);
       worked = drain_chunk(lane, chunker, nullptr);
       if (worked) return;
       std::vector<uint64_t> garbage = find_garbage(lane);

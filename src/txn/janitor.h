@@ -21,11 +21,13 @@ class Janitor {
   Janitor(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
 
   // Does everything that is outstanding at the time of the call.
-  void finish(Lane& lane);
+  void finish(Lane& lane, const Deadline& call);
+  void finish(Lane& lane) { finish(lane, pager_.deadline()); }
   // The same, for a caller whose outcome is settled: after an Error the rest is left to others.
-  void try_to_finish(Lane& lane);
+  void try_to_finish(Lane& lane, const Deadline& call);
+  void try_to_finish(Lane& lane) { try_to_finish(lane, pager_.deadline()); }
   // Does one chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
-  void help(Lane& lane);
+  void help(Lane& lane, const Deadline& call);
 
   // Gives up hidden trees of this handle's, which nobody else would free while it lives. With no memory to
   // note them, they stay until it has closed.

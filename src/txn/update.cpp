@@ -29,7 +29,8 @@ Nanos commit_allowance(Workspace& workspace) {
 // One transaction's standing against others, over all its attempts.
 class Contender {
  public:
-  Contender(Engine& engine, Position began_at) : engine_(engine), began_at_(began_at) {}
+  Contender(Engine& engine, Position began_at, Deadline& deadline)
+      : engine_(engine), began_at_(began_at), deadline_(deadline) {}
   Contender(const Contender&) = delete;
   Contender& operator=(const Contender&) = delete;
   ~Contender() { withdraw(); }
@@ -43,10 +44,18 @@ class Contender {
 
   // Returns when it is time for the next attempt.
   void lost(Workspace& workspace, Nanos started_at, Nanos body_time) {
+    deadline_.check_interrupted(engine_.pager().path(), "the next attempt");
+    const Nanos work = deadline_.discounted() - std::exchange(work_before_, deadline_.discounted());
     if (conflicts_++ == 0) first_started_at_ = started_at;
     // The shortest run, because a longer one may have been paused.
     body_time_ = std::min(body_time_, body_time);
-    if (claim_ && !engine_.claims().holds(*claim_)) {
+    const bool expired = claim_ && !engine_.claims().holds(*claim_);
+    // Losing earns priority, and then a longer one. Beyond that it earns nothing, and might never end: the
+    // body may read other keys each time.
+    if (duration_ != 0 && (!expired || duration_ == Claims::duration_max)) {
+      deadline_.count_setback(work, engine_.pager().path(), "an attempt that no other commit defeats");
+    }
+    if (expired) {
       ++expiries_;
       body_allowance_max_ = std::min(body_allowance_max_ * body_allowance_growth, Claims::duration_max);
     }
@@ -56,7 +65,8 @@ class Contender {
                           platform::now() - first_started_at_ >= lost_time_before_priority;
     if (planted("no_priority")) return;
     if (starving || allowance >= dear_work || sometimes("txn.early_priority")) {
-      take_priority(workspace, duration(allowance));
+      duration_ = duration(allowance);
+      take_priority(workspace, duration_);
     }
   }
 
@@ -75,25 +85,29 @@ class Contender {
 
   void take_priority(Workspace& workspace, Nanos duration) {
     Claims& claims = engine_.claims();
-    const Deadline deadline = engine_.pager().deadline();
     workspace.lane().unpin();
+    const Nanos began = platform::now();
     claim_ = claims.claim(workspace.reads(), began_at_, duration, claim_);
-    if (claims.await_elders(&workspace.writes(), rank(), deadline)) {
+    deadline_.discount(platform::now() - began);
+    if (claims.await_elders(&workspace.writes(), rank(), deadline_)) {
       if (claim_) claim_ = claims.renew(*claim_);
       if (!claim_) claim_ = claims.claim(workspace.reads(), began_at_, duration, std::nullopt);
     }
     // An empty commit waits out one that entered the serial section before the claim was there to see.
     if (claim_ && duration > Claims::duration_min) {
-      workspace.lane().commit([](PageEditor& /*pages*/) { return true; }, engine_.pager().deadline());
+      workspace.lane().commit([](PageEditor& /*pages*/) { return true; }, deadline_);
     }
     reached("txn.has_priority");
   }
 
   Engine& engine_;
   Position began_at_;
+  Deadline& deadline_;
   std::optional<Claims::Held> claim_;
+  Nanos duration_ = 0;  // of the last claim asked for
   uint32_t conflicts_ = 0;
   uint32_t expiries_ = 0;
+  Nanos work_before_ = 0;  // the current attempt
   Nanos first_started_at_ = 0;
   Nanos body_time_ = Claims::duration_max;
   Nanos body_allowance_max_ = first_body_allowance_max;
@@ -103,7 +117,8 @@ class Contender {
 
 Position update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait) {
   workspace.begin(Mode::writing, Start::ordered);
-  Contender contender(engine, workspace.position());
+  Deadline deadline = engine.pager().deadline();
+  Contender contender(engine, workspace.position(), deadline);
   for (;; workspace.begin(Mode::writing, Start::ordered)) {
     const Nanos started_at = platform::now();
     std::exception_ptr thrown;
@@ -113,20 +128,17 @@ Position update(Engine& engine, Workspace& workspace, const std::function<bool()
       if (engine.inherited()) throw;
       thrown = std::current_exception();
     }
+    const Nanos body_time = platform::now() - started_at;
+    deadline.discount(body_time);
     if (thrown) {
       contender.withdraw();
-      complete(engine, workspace, {.position = workspace.position()}, Wait::until_durable);
+      complete(engine, workspace, {.position = workspace.position()}, Wait::until_durable, deadline);
       std::rethrow_exception(thrown);
     }
 
-    const Nanos body_time = platform::now() - started_at;
-    if (const auto ordered = order(engine, workspace, contender.rank())) {
+    if (const auto ordered = order(engine, workspace, contender.rank(), deadline)) {
       contender.withdraw();
-      return complete(engine, workspace, *ordered, wait);
-    }
-    const Deadline deadline = engine.pager().deadline();
-    if (deadline.interrupted()) {
-      fail(Errc::interrupted, engine.pager().path(), "interrupted between attempts; nothing was committed");
+      return complete(engine, workspace, *ordered, wait, deadline);
     }
     contender.lost(workspace, started_at, body_time);
   }

@@ -6,6 +6,9 @@
 namespace wharf::txn {
 namespace {
 
+constexpr uint32_t lookups_per_report = 1024;
+constexpr uint32_t reads_per_report = 16;
+
 bool leaves_unchanged(const Read& read, const Lane& lane, Position snapshot) {
   return std::ranges::all_of(read.leaves, [&](PageId leaf) { return lane.unchanged_since(leaf, snapshot); });
 }
@@ -79,11 +82,14 @@ Verdict Validation::run(ReadSet& reads) {
 
   std::optional<std::vector<uint32_t>> suspects;
   if (reads.by_leaf) {
+    uint64_t lookups = 0;
     suspects = reads.by_leaf->reads_of_leaves(reads.keys.size(), [&](PageId leaf) {
+      if (++lookups % lookups_per_report == 0) on_progress();
       return any_reshaped || !lane.unchanged_since(leaf, snapshot);
     });
   }
   for (uint32_t i = 0; i < (suspects ? suspects->size() : reads.keys.size()); ++i) {
+    if ((i + 1) % reads_per_report == 0) on_progress();
     const Verdict verdict = check(reads, suspects ? (*suspects)[i] : i);
     if (verdict != Verdict::holds) return verdict;
   }

@@ -5,6 +5,8 @@
 // holds. Any other is done again at both positions and compared, so sharing a page is no conflict.
 #pragma once
 
+#include <functional>
+
 #include "txn/catalog.h"
 #include "txn/read_set.h"
 
@@ -25,6 +27,7 @@ struct Validation {
   uint64_t budget = no_budget;  // of leaves to compare
   bool adopt = false;           // list the leaves of `after` in the reads, for it to become the snapshot
   std::vector<size_t>& changed_counters;  // gains the indices of such reads, which do not conflict
+  std::function<void()> on_progress;      // called every few microseconds of a long run
 
   // `before.pages` is used only for reads of keys.
   Verdict run(ReadSet& reads);

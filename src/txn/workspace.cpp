@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/hooks.h"
+#include "base/scope_exit.h"
 #include "tree/catalog.h"
 #include "tree/writer.h"
 
@@ -221,7 +222,7 @@ void Workspace::rollback_to(Savepoint savepoint) {
        "the savepoint is not this transaction's, or was undone by a rollback to an earlier one");
 }
 
-bool Workspace::advance(std::vector<size_t>& changed_counters) {
+bool Workspace::advance(std::vector<size_t>& changed_counters, CatchUp& catch_up) {
   found_leaf_ = {};
   if (!reads_.by_leaf && (reads_.keys.size() > unindexed_reads_max || sometimes("txn.index_reads"))) {
     reads_.index_by_leaf();
@@ -229,6 +230,10 @@ bool Workspace::advance(std::vector<size_t>& changed_counters) {
   // Comparing keys takes both snapshots at once, and so a second lane.
   Pager::LanePtr second = reads_.keys.empty() ? Pager::LanePtr(nullptr, {&pager_}) : pager_.lane();
   Lane& later = second ? *second : *lane_;
+  const ScopeExit unless_kept([&]() noexcept {
+    if (lane_.get() != &later) catch_up.let_go();
+  });
+  catch_up.pace(later);
   const Position position = later.pin(Start::ordered);
   later_catalog_->refresh(later);
 
@@ -237,7 +242,8 @@ bool Workspace::advance(std::vector<size_t>& changed_counters) {
                         .before = view(),
                         .after = {later, *later_catalog_},
                         .adopt = true,
-                        .changed_counters = changed_counters};
+                        .changed_counters = changed_counters,
+                        .on_progress = [&] { catch_up.pace(later); }};
   if (validation.run(reads_) != Verdict::holds) return false;
   if (second) lane_.swap(second);
   catalog_.swap(later_catalog_);

@@ -1,6 +1,7 @@
 // One transaction at a time: its snapshot, its writes, and a note of what it has read.
 #pragma once
 
+#include "txn/catch_up.h"
 #include "txn/counter.h"
 #include "txn/merge.h"
 #include "txn/validation.h"
@@ -52,7 +53,7 @@ class Workspace {
 
   // Moves the snapshot to the end of the log. False if a read does not hold there: then it may have
   // stayed, and the transaction must not commit. Counters that changed are added to `changed_counters`.
-  bool advance(std::vector<size_t>& changed_counters);
+  bool advance(std::vector<size_t>& changed_counters, CatchUp& catch_up);
   // The catalogue to go with the pages that a commit is being built on, before any edit.
   Catalog& catalog_for(PageEditor& pages);
 

@@ -1,0 +1,45 @@
+// Lets a commit with many reads or adds catch up with a log that others keep extending.
+//
+// The commit works in rounds, outside the serial section. Each deals with what the others changed during
+// the one before, until little enough is left to do inside. But checking a change can take longer than making
+// it, and then the rounds never shrink. So after a round that did not halve, the commit presses: it holds the
+// commit turn while it works, and lets the others in between slices. Longer slices leave them a smaller
+// share of the time, and none of them waits for more than a few slices. A round that fits one slice ends with
+// the turn in hand, and leaves nothing to do.
+//
+// The turn is a hint, so validation does not rely on this, and a holder that stops loses it.
+#pragma once
+
+#include "pager/pager.h"
+
+namespace wharf::txn {
+
+class CatchUp {
+ public:
+  explicit CatchUp(Deadline& deadline) : deadline_(deadline) {}
+  CatchUp(const CatchUp&) = delete;
+  CatchUp& operator=(const CatchUp&) = delete;
+  ~CatchUp() { let_go(); }
+
+  // Notes a round after which too much was left. False if it shrank too little, and pressing harder cannot
+  // help.
+  bool fell_short(platform::Nanos round);
+  bool pressing() const { return pressure_ != 0; }
+
+  // Call it often during a round, with the lane that will commit. It hears interruptions too.
+  void pace(Lane& lane);
+  // The same inside the serial section, where letting others in would waste the work.
+  void keep_turn();
+  // Call it before any wait, and before the lane is given up.
+  void let_go() noexcept;
+
+ private:
+  Deadline& deadline_;
+  uint32_t pressure_ = 0;
+  platform::Nanos shortest_round_ = Deadline::forever;
+  Lane* holder_ = nullptr;
+  platform::Nanos slice_ends_at_ = 0;
+  platform::Nanos next_poll_at_ = 0;
+};
+
+}  // namespace wharf::txn
