@@ -1,16 +1,14 @@
 #include "ops/mover.h"
 
 #include "base/hooks.h"
-#include "tree/catalog.h"
 #include "tree/cursor.h"
 #include "tree/node_editor.h"
+#include "tree/remains.h"
 #include "tree/value_pages.h"
 #include "tree/writer.h"
 
 namespace wharf::ops {
 namespace {
-
-using tree::RootRecord;
 
 // Other committers wait while a commit is built, so each moves few pages.
 constexpr uint32_t pages_per_commit = 8;
@@ -20,7 +18,7 @@ constexpr uint32_t short_value_pages_max = 4;
 PageId move_node(PageEditor& pages, PageId id) {
   tree::HeldNode old = tree::read_node(pages, id);
   const PageId moved = tree::allocate_page(pages);
-  std::memcpy(pages.create(moved), old.node.body(), pages.body_bytes());
+  tree::copy_without_remains(old.node, {pages.create(moved), pages.body_bytes()});
   if (old.node.is_leaf() && !planted("moved_leaf_unchanged")) tree::NodeEditor(pages, old.node).retire();
   tree::free_run(pages, {id, 1});
   return moved;
@@ -32,23 +30,6 @@ bool is_short(const PageReader& pages, const tree::Value& value) {
 
 }  // namespace
 
-PageId Mover::Tree::root(PageReader& pages) const {
-  if (field != nullptr) return tree::read_root_record(pages).*field;
-  const std::optional<tree::TableRecord> table = tree::find_table(pages, table_id);
-  return table ? table->root : 0;
-}
-
-void Mover::Tree::set_root(PageEditor& pages, PageId root) const {
-  if (field == nullptr) {
-    tree::TableRecord table = tree::find_table(pages, table_id).value();
-    table.root = root;
-    return tree::update_table(pages, table);
-  }
-  RootRecord record = tree::read_root_record(pages);
-  record.*field = root;
-  tree::write_root_record(pages, record);
-}
-
 Mover::Mover(Pager& pager, Lane& lane, Meter& meter, PageId ceiling, PageId scratch_root)
     : lane_(lane),
       snapshot_(pager.lane()),
@@ -59,10 +40,7 @@ Mover::Mover(Pager& pager, Lane& lane, Meter& meter, PageId ceiling, PageId scra
 
 uint64_t Mover::run() {
   snapshot_->pin(Start::ordered);
-  std::vector<Tree> trees{
-      {0, &RootRecord::names_root}, {0, &RootRecord::tables_root}, {0, &RootRecord::hidden_root}};
-  for (const tree::TableRecord& table : tree::list_tables(*snapshot_)) trees.push_back({table.id});
-  for (const Tree& next : trees) {
+  for (const tree::ListedTree& next : tree::list_trees(*snapshot_)) {
     tree_ = next;
     const PageId root = tree_.root(*snapshot_);
     if (root == 0 || stopped_) continue;

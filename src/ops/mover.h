@@ -5,6 +5,7 @@
 #pragma once
 
 #include "ops/meter.h"
+#include "tree/listed_trees.h"
 #include "tree/node.h"
 #include "tree/space.h"
 #include "txn/chunks.h"
@@ -20,15 +21,6 @@ class Mover {
   uint64_t run();
 
  private:
-  // A table, or one of the catalogue's trees.
-  struct Tree {
-    uint64_t table_id = 0;
-    PageId tree::RootRecord::*field = nullptr;
-
-    PageId root(PageReader& pages) const;  // 0 if it is gone
-    void set_root(PageEditor& pages, PageId root) const;
-  };
-
   struct Stray {
     std::string key;
     bool value_too;
@@ -49,7 +41,7 @@ class Mover {
   Meter& meter_;
   PageId ceiling_;
   PageId scratch_root_;
-  Tree tree_;
+  tree::ListedTree tree_;
   std::vector<Stray> strays_;
   uint32_t stray_pages_ = 0;
   uint64_t moved_ = 0;

@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "tree/catalog.h"
-#include "tree/damage.h"
+#include "tree/listed_trees.h"
+#include "tree/node.h"
 
 namespace wharf::ops {
 namespace {
@@ -21,6 +22,26 @@ std::vector<Run> joined(PageReader& pages, std::vector<Run> runs) {
     tree::append_run(result, run);
   }
   return result;
+}
+
+// No page can be marked twice, so the walk is short whatever the pages say.
+void mark_node(const PageReader& pages, PageId id, std::vector<bool>& nodes) {
+  if (id >= nodes.size() || nodes[id])
+    tree::fail_damaged(pages, id, "it has two owners, or lies outside the file");
+  nodes[id] = true;
+}
+
+void mark_subtree(PageReader& pages, const tree::Node& node, uint32_t level_min, const Meter& meter,
+                  std::vector<bool>& nodes) {
+  meter.check_interrupted();
+  if (node.level() >= level_min) mark_node(pages, node.id(), nodes);
+  for (uint32_t index = 0; node.level() > level_min && index <= node.count(); ++index) {
+    if (node.level() == level_min + 1) {
+      mark_node(pages, node.child(index), nodes);
+    } else {
+      mark_subtree(pages, tree::read_child(pages, node, index).node, level_min, meter, nodes);
+    }
+  }
 }
 
 }  // namespace
@@ -55,6 +76,21 @@ uint64_t pages_in(const std::vector<Run>& runs) {
   uint64_t count = 0;
   for (const Run& run : runs) count += run.count;
   return count;
+}
+
+std::vector<PageId> listed_roots(PageReader& pages) {
+  std::vector<PageId> roots;
+  for (const tree::ListedTree& listed : tree::list_trees(pages)) roots.push_back(listed.root(pages));
+  return roots;
+}
+
+std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
+                             const Meter& meter) {
+  std::vector<bool> nodes(tree::page_count(pages));
+  for (const PageId root : roots) {
+    if (root != 0) mark_subtree(pages, tree::read_node(pages, root).node, level_min, meter, nodes);
+  }
+  return nodes;
 }
 
 bool has_bulk_load(PageReader& pages) {

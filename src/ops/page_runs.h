@@ -1,8 +1,9 @@
-// What a snapshot's pages are used for, as runs in file order.
+// What a snapshot's pages are used for. Runs are in file order.
 #pragma once
 
 #include <vector>
 
+#include "ops/meter.h"
 #include "tree/space.h"
 
 namespace wharf::ops {
@@ -12,6 +13,13 @@ std::vector<tree::Run> runs_in_use(PageReader& pages);
 // The pages that could be allocated, with neighbours joined.
 std::vector<tree::Run> free_runs(PageReader& pages);
 uint64_t pages_in(const std::vector<tree::Run>& runs);
+
+// The roots of the tables and the catalogue's trees.
+std::vector<PageId> listed_roots(PageReader& pages);
+// For each page, whether it is a node of one of those trees, at that level or above. A page cannot say so
+// itself, since a large value's pages may hold anything. It reads only the roots and the branches.
+std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
+                             const Meter& meter);
 
 // Whether a bulk load has begun and has been neither published nor cleaned up.
 bool has_bulk_load(PageReader& pages);
