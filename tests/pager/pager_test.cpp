@@ -1,7 +1,6 @@
 #include "pager/pager.h"
 
 #include <gtest/gtest.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -81,13 +80,12 @@ class PagerTest : public testing::Test {
 
   // Commits in a child that exits without closing.
   void commit_and_crash(int count) {
-    if (const pid_t child = fork(); child != 0) {
-      ASSERT_EQ(waitpid(child, nullptr, 0), child);
-    } else {
+    test::Child child([&] {
       Pager pager(path_, tiny_options());
       commit_many(pager, count);
       _exit(0);
-    }
+    });
+    ASSERT_TRUE(child.succeeds());
     Pager twin(dir_.file("twin.db"), tiny_options());  // the same commits, to bring the model along
     commit_many(twin, count);
   }
@@ -158,9 +156,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
   impatient.timeout = {};
   std::optional<Pager> pager(std::in_place, path_, impatient);
   commit_many(*pager, 1);
-  if (const pid_t child = fork(); child != 0) {
-    ASSERT_EQ(waitpid(child, nullptr, 0), child);
-  } else {  // dies with the turn to flush
+  test::Child child([&] {  // dies with the turn to flush
     instrumented::on_step([](std::string_view step) {
       if (step == "flush.before_write") _exit(0);
     });
@@ -169,7 +165,8 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
     const auto touch = [](PageEditor& editor) { return editor.edit(first_user_page) != nullptr; };
     lane->await_durable(lane->commit(touch, doomed.deadline()).value(), doomed.deadline());
     _exit(1);
-  }
+  });
+  child.join();
   pager->flush_in_background(pager->ordered());
   pager.reset();
 

@@ -4,9 +4,9 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <random>
 
 #include "memory_pages.h"
+#include "support/random.h"
 #include "tree/catalog.h"
 #include "tree/check.h"
 #include "tree/cursor.h"
@@ -20,22 +20,7 @@ namespace wharf::tree {
 
 using Rows = std::map<std::string, std::string>;
 
-class Random {
- public:
-  explicit Random(uint64_t seed) : engine_(seed) {}
-
-  uint64_t below(uint64_t limit) { return engine_() % limit; }
-  bool one_in(uint64_t times) { return below(times) == 0; }
-  std::string bytes(size_t size) {
-    std::string result(round_up(size, sizeof(uint64_t)), '\0');
-    for (size_t at = 0; at < size; at += sizeof(uint64_t)) store(result.data() + at, engine_());
-    result.resize(size);
-    return result;
-  }
-
- private:
-  std::mt19937_64 engine_;
-};
+using test::Random;
 
 inline std::string number_key(uint64_t number) {
   const uint64_t big_endian = __builtin_bswap64(number);

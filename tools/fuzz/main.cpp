@@ -1,10 +1,9 @@
 // wharf-fuzz: runs one target over a range of seeds, each in a process of its own.
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <cstring>
 
+#include "support/process.h"
 #include "support/temp_dir.h"
 #include "targets.h"
 
@@ -19,21 +18,14 @@ using Target = bool (*)(const Samples&, Mutator&, const std::string&);
 
 int run_in_child(Target target, const Samples& samples, uint64_t seed) {
   const test::TempDir folder;
-  const pid_t child = fork();
-  if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
-  if (child == 0) {
+  test::Process child([&] {
     alarm(hang_seconds);
-    try {
-      Mutator mutator(seed);
-      _exit(target(samples, mutator, folder.path()) ? exit_accepted : exit_refused);
-    } catch (const std::exception& error) {
-      std::cerr << error.what() << '\n';
-      _exit(1);
-    }
-  }
-  int status = 0;
-  waitpid(child, &status, 0);
-  if (WIFSIGNALED(status)) std::cerr << strsignal(WTERMSIG(status)) << '\n';
+    Mutator mutator(seed);
+    _exit(target(samples, mutator, folder.path()) ? exit_accepted : exit_refused);
+  });
+  child.join();
+  const int status = child.wait_status();
+  if (WIFSIGNALED(status)) std::cerr << child.ending() << '\n';
   return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 

@@ -12,7 +12,7 @@ add_custom_command(OUTPUT ${hook_names} COMMAND ${list_hooks} DEPENDS wharf_simu
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(wharf-sim ${sources} ${hook_names})
-target_include_directories(wharf-sim PRIVATE . ${CMAKE_CURRENT_BINARY_DIR})
+target_include_directories(wharf-sim PRIVATE . ${CMAKE_CURRENT_BINARY_DIR} ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(wharf-sim PRIVATE wharf_simulated Boost::context CLI11::CLI11 nlohmann_json::nlohmann_json)
 if(WHARF_SANITIZE)
   target_compile_definitions(wharf-sim PRIVATE WHARF_SANITIZED)

@@ -4,6 +4,7 @@ find_package(nlohmann_json REQUIRED)
 
 file(GLOB driver_sources CONFIGURE_DEPENDS driver/*.cpp)
 add_executable(wharf-torture ${driver_sources})
+target_include_directories(wharf-torture PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(wharf-torture PRIVATE wharf_instrumented)
 
 # The checker is given neither the engine nor its headers.

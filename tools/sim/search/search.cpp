@@ -1,17 +1,17 @@
 #include "search/search.h"
 
 #include <malloc.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <chrono>
 #include <cstdio>
-#include <iostream>
+#include <list>
 
 #include "run.h"
+#include "support/process.h"
+#include "support/shared_memory.h"
 
 namespace wharf::sim {
 namespace {
@@ -21,21 +21,13 @@ using Clock = std::chrono::steady_clock;
 constexpr long worker_kib_max = 400 << 10;
 constexpr unsigned run_seconds_max = 600;  // a loop with no step in it never returns to the scheduler
 
-// In memory that the workers share with their parent.
-template <class T>
-std::shared_ptr<T> make_shared_with_workers() {
-  void* memory = mmap(nullptr, sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-  return {new (memory) T{}, [](T* object) { munmap(object, sizeof(T)); }};
-}
-
 class Pool {
  public:
   explicit Pool(const Search& search) : search_(search) {}
 
   Report run() {
     while (!finished() || !workers_.empty()) {
-      while (!finished() && workers_.size() < search_.jobs) start_worker();
+      while (!finished() && workers_.size() < search_.jobs) workers_.emplace_back(*this);
       collect_worker();
     }
     return total_;
@@ -47,8 +39,11 @@ class Pool {
     std::atomic<uint64_t> violations;
   };
   struct Worker {
-    std::shared_ptr<uint64_t> number = make_shared_with_workers<uint64_t>();  // what it is running
+    explicit Worker(Pool& pool) : process([&] { pool.work(*this); }) {}
+
+    test::Shared<uint64_t> number;  // what it is running
     std::shared_ptr<FILE> report{std::tmpfile(), std::fclose};
+    test::Process process;  // last, since it uses the others
   };
 
   uint64_t last_index() const { return (search_.last - search_.first) / search_.stride; }
@@ -65,16 +60,7 @@ class Pool {
     report.violations.push_back({number, what, concat(search_.replay, number)});
   }
 
-  void start_worker() {
-    const Worker worker;
-    std::cout.flush();
-    const pid_t child = fork();
-    if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
-    if (child == 0) work(worker);
-    workers_.emplace(child, worker);
-  }
-
-  [[noreturn]] void work(const Worker& worker) noexcept {
+  void work(const Worker& worker) noexcept {
     // Otherwise each run gives its memory back and the next one faults it in again.
     mallopt(M_MMAP_THRESHOLD, 32 << 20);
     mallopt(M_TRIM_THRESHOLD, 1 << 30);
@@ -89,36 +75,30 @@ class Pool {
       if (!outcome.violation.empty()) note_violation(report, *worker.number, outcome.violation);
     }
     const bool saved = std::fputs(nlohmann::json(report).dump().c_str(), worker.report.get()) >= 0;
-    std::cout.flush();
-    _exit(saved && std::fflush(worker.report.get()) == 0 ? 0 : 1);
+    if (!saved || std::fflush(worker.report.get()) != 0) _exit(1);
   }
 
   void collect_worker() {
-    int status = 0;
-    rusage usage{};
-    const auto ended = workers_.extract(wait4(-1, &status, 0, &usage));
-    if (ended.empty()) return;
-    const Worker& worker = ended.mapped();
+    const auto worker = test::Process::join_any(
+        workers_, [](Worker& each) { return &each.process; }, true);
+    if (worker == workers_.end()) return;
     Report report;
-    if (status == 0) {
-      std::rewind(worker.report.get());
-      report = nlohmann::json::parse(worker.report.get());
+    if (worker->process.has_succeeded()) {
+      std::rewind(worker->report.get());
+      report = nlohmann::json::parse(worker->report.get());
     } else {
       report.runs = 1;
-      note_violation(report, *worker.number,
-                     WIFSIGNALED(status) ? concat("crashed: ", strsignal(WTERMSIG(status)))
-                                         : concat("exited with status ", WEXITSTATUS(status)));
+      note_violation(report, *worker->number, worker->process.ending());
     }
-    for (const timeval& time : {usage.ru_utime, usage.ru_stime}) {
-      report.core_seconds += static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
-    }
+    report.core_seconds += std::chrono::duration<double>(worker->process.cpu_time()).count();
     total_.merge(report);
+    workers_.erase(worker);
   }
 
   const Search& search_;
   Clock::time_point start_ = Clock::now();
-  std::shared_ptr<Progress> progress_ = make_shared_with_workers<Progress>();
-  std::map<pid_t, Worker> workers_;
+  test::Shared<Progress> progress_;
+  std::list<Worker> workers_;
   Report total_;
 };
 

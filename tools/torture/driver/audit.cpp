@@ -1,10 +1,8 @@
 #include "driver/audit.h"
 
-#include <sys/wait.h>
-
 #include "driver/dataset.h"
 #include "driver/recorder.h"
-#include "driver/spawn.h"
+#include "support/process.h"
 
 namespace torture {
 namespace {
@@ -68,7 +66,7 @@ void write_dump(const Settings& settings, uint32_t round) {
   const fs::path unfinished = settings.record / "unfinished-dump";
   fs::remove(unfinished);
   Recorder dump(unfinished, settings.sync_record);
-  const pid_t auditor = spawn([&] {
+  wharf::test::Process auditor([&] {
     alarm(audit_seconds_max);
     try {
       audit(settings, round, dump);
@@ -76,10 +74,10 @@ void write_dump(const Settings& settings, uint32_t round) {
       dump.write("unreadable", error.what());
     }
   });
-  int status = 0;
-  waitpid(auditor, &status, 0);
-  if (status != 0)
-    dump.write("unreadable", "the reopening process crashed or hung, with wait status", status);
+  auditor.join();
+  if (!auditor.has_succeeded())
+    dump.write("unreadable", "the reopening process crashed or hung, with wait status",
+               auditor.wait_status());
   fs::rename(unfinished, settings.dump(round));
 }
 

@@ -33,7 +33,7 @@ class Client {
             settings.round_dir(identity.round) / fmt::format("client-{}-{}", identity.client, identity.life),
             settings.sync_record),
         attempt_id_(first_attempt_id(identity.client, identity.life)),
-        random_({settings.seed, settings.shard, identity.round, attempt_id_}) {}
+        random_(mix(settings.seed, settings.shard, identity.round, attempt_id_)) {}
 
   // Whether it succeeded.
   template <typename Body>
@@ -106,7 +106,7 @@ class Client {
 
   void browse(wharf::Snapshot& snapshot) {
     recorder_.note("attempt", ++attempt_id_, snapshot.position());
-    Reader(snapshot, recorder_, settings_, Random({random_.next()})).browse();
+    Reader(snapshot, recorder_, settings_, Random(random_.next())).browse();
   }
 
   Writer start_attempt(wharf::Transaction& transaction, Random random) {
@@ -115,7 +115,7 @@ class Client {
   }
 
   std::function<void(wharf::Transaction&)> update_body() {
-    return [this, random = Random({random_.next()})](wharf::Transaction& transaction) {
+    return [this, random = Random(random_.next())](wharf::Transaction& transaction) {
       start_attempt(transaction, random).change_something(true);
       recorder_.write("sent");
     };
@@ -124,7 +124,7 @@ class Client {
   void throw_from_update(wharf::Database& database) {
     try {
       database.update([&](wharf::Transaction& transaction) {
-        start_attempt(transaction, Random({random_.next()})).change_something(false);
+        start_attempt(transaction, Random(random_.next())).change_something(false);
         throw ChangeOfMind{};
       });
     } catch (const ChangeOfMind&) {
@@ -134,7 +134,7 @@ class Client {
   }
 
   void finish_by_hand(wharf::Transaction transaction, const char* step) {
-    start_attempt(transaction, Random({random_.next()})).change_something(true);
+    start_attempt(transaction, Random(random_.next())).change_something(true);
     recorder_.flush();
     wharf::reached(step);
     if (random_.one_in(20)) return transaction.rollback();
@@ -159,7 +159,7 @@ class Client {
       recorder_.note("attempt", ++attempt_id_, emptied);
       for (uint32_t number = 0, rows = random_.between(1, 1000); number < rows; ++number) {
         const Key key = make_key(table_number, number);
-        const std::string value = random_bytes(random_, random_.between(8, random_.one_in(100) ? 9000 : 200));
+        const std::string value = random_.bytes(random_.between(8, random_.one_in(100) ? 9000 : 200));
         loader.append(encode_key(key), value);
         recorder_.note("put", key, digest(table_number, value), unread);
       }
@@ -191,7 +191,7 @@ class Client {
     next_since_ = info.next_since;
     wharf::Snapshot snapshot = wharf::Database::open(standby, settings_.options()).snapshot();
     recorder_.note("attempt", ++attempt_id_, info.position);
-    Reader(snapshot, recorder_, settings_, Random({random_.next()})).read_everything();
+    Reader(snapshot, recorder_, settings_, Random(random_.next())).read_everything();
   }
 
   static void compact(wharf::Database& database, bool shorten) {
@@ -249,7 +249,7 @@ class Client {
 }  // namespace
 
 void run_clients(const Settings& settings, uint32_t round, uint32_t process, uint32_t life) {
-  Random random({settings.seed, settings.shard, round, process, life});
+  Random random(mix(settings.seed, settings.shard, round, process, life));
   wharf::instrumented::take_unusual_paths(random.one_in(2) ? 0 : random.between(4, 100));
   Client main(settings, {round, process * clients_per_process, life});
   Client helper(settings, {round, process * clients_per_process + 1, life});

@@ -45,15 +45,6 @@ wharf::Range encode_range(Key first, Key last) {
   return {encode_number(number_of(first)), encode_number(number_of(last) + 1)};
 }
 
-std::string random_bytes(Random& random, size_t size) {
-  std::string bytes(size, '\0');
-  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
-    const uint64_t word = random.next();
-    std::memcpy(&bytes[offset], &word, std::min(sizeof word, size - offset));
-  }
-  return bytes;
-}
-
 Value digest(uint32_t table, std::optional<wharf::Bytes> bytes) {
   if (!bytes) return absent;
   if (table == counter_table && bytes->size() == sizeof(Value)) {

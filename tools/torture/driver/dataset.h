@@ -4,11 +4,14 @@
 #include <optional>
 #include <string>
 
-#include "driver/random.h"
 #include "record_format.h"
+#include "support/random.h"
 #include "wharf/wharf.h"
 
 namespace torture {
+
+using wharf::test::mix;
+using wharf::test::Random;
 
 inline constexpr uint32_t last_number = UINT32_MAX - 1;
 inline constexpr const char* receipts_name = "receipts";
@@ -21,7 +24,6 @@ std::string encode_key(Key key);
 Key decode_key(uint32_t table, wharf::Bytes bytes);  // throws for bytes that no client wrote
 wharf::Range encode_range(Key first, Key last);
 
-std::string random_bytes(Random& random, size_t size);
 // A counter's value, or a hash of any other.
 Value digest(uint32_t table, std::optional<wharf::Bytes> bytes);
 

@@ -3,16 +3,16 @@
 // The record folder is the only state, and each step below can be repeated. So after a power cut at any
 // moment the same command goes on: dump what the last round left, have it judged, start the next round.
 #include <sys/file.h>
-#include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
 #include <optional>
 
 #include "driver/audit.h"
 #include "driver/recorder.h"
-#include "driver/spawn.h"
 #include "driver/supervisor.h"
 #include "platform/instrumented/hooks.h"
+#include "support/process.h"
+#include "support/shared_memory.h"
 
 namespace torture {
 namespace {
@@ -62,16 +62,15 @@ std::optional<uint32_t> newest_dump(const Settings& settings) {
 bool run_checker(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(),
                    fs::read_symlink("/proc/self/exe").parent_path() / "wharf-torture-check");
-  const pid_t checker = spawn([&] {
+  wharf::test::Process checker([&] {
     std::vector<char*> pointers(arguments.size() + 1);
     std::ranges::transform(arguments, pointers.begin(),
                            [](std::string& argument) { return argument.data(); });
     execv(pointers[0], pointers.data());
     throw std::system_error(errno, std::generic_category(), "cannot run " + arguments[0]);
   });
-  int status = 0;
-  waitpid(checker, &status, 0);
-  return status == 0;
+  checker.join();
+  return checker.has_succeeded();
 }
 
 // A round that fails keeps its record, so it fails again on every restart and the evidence stays as it is.
@@ -93,14 +92,14 @@ bool run(const Settings& settings) {
   fs::create_directories(settings.record);
   lock_record(settings);
   if (!newest_dump(settings)) write_dump(settings, 0);
-  Traps& traps = Traps::create();
+  const wharf::test::Shared<Traps> traps;
   auto left = static_cast<Nanos>(settings.seconds * second);
   for (uint32_t round = newest_dump(settings).value_or(0);;) {
     if (fs::exists(settings.round_dir(round))) write_dump(settings, ++round);
     if (round > 0 && !judge(settings, round - 1)) return false;
     if (left <= 0) return round == 0 || run_checker({"merge", settings.record / "results.jsonl"});
     const Nanos duration = std::min(left, static_cast<Nanos>(settings.round_seconds * second));
-    run_round(settings, traps, round, duration);
+    run_round(settings, *traps, round, duration);
     left -= duration;
   }
 }

@@ -1,18 +1,19 @@
 #include "driver/supervisor.h"
 
-#include <sys/wait.h>
-
 #include <algorithm>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "driver/client.h"
 #include "driver/recorder.h"
-#include "driver/spawn.h"
 #include "platform/instrumented/hooks.h"
+#include "support/process.h"
 
 namespace torture {
 namespace {
+
+using wharf::test::Process;
 
 constexpr auto poll_interval = std::chrono::milliseconds(2);
 constexpr Nanos lag_worth_noting = 100 * millisecond;
@@ -25,8 +26,8 @@ class Supervisor {
         traps_(traps),
         round_(round),
         faults_(settings.faults(round), settings.sync_record),
-        random_({settings.seed, settings.shard, round}),
-        processes_(settings.processes) {}
+        random_(wharf::test::mix(settings.seed, settings.shard, round)),
+        seats_(settings.processes) {}
 
   void run(Nanos duration) {
     faults_.write("setup", fmt::format("seed-{}-shard-{}", settings_.seed, settings_.shard),
@@ -36,7 +37,7 @@ class Supervisor {
     for (Nanos last = start, time = start; time < start + duration && !crashed_; time = now()) {
       if (time - last > lag_worth_noting) faults_.write("lag", last, time);
       last = time;
-      for (uint32_t index = 0; index < processes_.size(); ++index) tend(index);
+      for (uint32_t index = 0; index < seats_.size(); ++index) tend(index);
       const double due = static_cast<double>(time - start) / second * settings_.faults_per_second;
       if (static_cast<double>(injected + 1) <= due) {
         inject();
@@ -49,33 +50,33 @@ class Supervisor {
   }
 
  private:
-  struct Process {
-    pid_t id = 0;  // 0 while dead
+  struct Seat {
+    std::optional<Process> process;  // none while dead
     uint32_t life = 0;
     Nanos resume_time = 0;  // 0 while running
   };
 
   void tend(uint32_t index) {
-    Process& process = processes_[index];
-    int status = 0;
-    if (process.id == 0) {
+    Seat& seat = seats_[index];
+    if (!seat.process) {
       start(index);
-    } else if (waitpid(process.id, &status, WNOHANG | WUNTRACED) == process.id) {
-      WIFSTOPPED(status) ? on_stop(index) : on_death(index, status);
-    } else if (process.resume_time != 0 && process.resume_time <= now()) {
-      process.resume_time = 0;
+    } else if (seat.process->poll()) {
+      seat.process->has_ended() ? on_death(index, *seat.process) : on_stop(index);
+    } else if (seat.resume_time != 0 && seat.resume_time <= now()) {
+      seat.resume_time = 0;
       if (random_.one_in(10)) {
-        kill(process.id, SIGKILL);
+        seat.process->signal(SIGKILL);
       } else {
-        kill(process.id, SIGCONT);
+        seat.process->resume();
         faults_.write("resume", now(), index);
       }
     }
   }
 
   void start(uint32_t index) {
-    const uint32_t life = ++processes_[index].life;
-    processes_[index].id = spawn([&] {
+    const uint32_t life = ++seats_[index].life;
+    seats_[index].process.emplace([&] {
+      std::signal(SIGHUP, SIG_IGN);  // stopped processes get one when the shell that started us exits
       wharf::instrumented::on_step([&](std::string_view step) { traps_.on_step(index, step); });
       run_clients(settings_, round_, index, life);
     });
@@ -84,8 +85,8 @@ class Supervisor {
   void inject() {
     const int signal = random_.one_in(3) ? SIGKILL : SIGSTOP;
     if (!random_.one_in(3)) return traps_.arm(random_, signal);
-    const Process& victim = processes_[random_.below(processes_.size())];
-    if (victim.id != 0) kill(victim.id, signal);
+    const Seat& victim = seats_[random_.below(seats_.size())];
+    if (victim.process) victim.process->signal(signal);
   }
 
   void note_fault(std::string_view kind, uint32_t index) {
@@ -95,39 +96,43 @@ class Supervisor {
 
   void on_stop(uint32_t index) {
     note_fault("stop", index);
-    processes_[index].resume_time = now() + pick_pause();
+    seats_[index].resume_time = now() + pick_pause();
     // Killing everyone now aims that, too, at a step.
     if (random_.one_in(80)) kill_all();
   }
 
   // Long pauses outlast the stall limit, so that whoever waits for the sleeper is caught.
   Nanos pick_pause() {
-    const size_t stopped =
-        std::ranges::count_if(processes_, [](auto& other) { return other.resume_time != 0; });
-    if (stopped < processes_.size() / 2 && random_.one_in(8)) {
-      return static_cast<Nanos>(settings_.stall_seconds * second) + random_.between(500, 2000) * millisecond;
+    const size_t stopped = std::ranges::count_if(seats_, [](auto& other) { return other.resume_time != 0; });
+    if (stopped < seats_.size() / 2 && random_.one_in(8)) {
+      return static_cast<Nanos>(settings_.stall_seconds * second) + milliseconds_between(500, 2000);
     }
-    return random_.between(1, random_.one_in(4) ? 500 : 50) * millisecond;
+    return milliseconds_between(1, random_.one_in(4) ? 500 : 50);
+  }
+  Nanos milliseconds_between(uint64_t least, uint64_t most) {
+    return static_cast<Nanos>(random_.between(least, most)) * millisecond;
   }
 
-  void on_death(uint32_t index, int status) {
+  void on_death(uint32_t index, const Process& process) {
     note_fault("kill", index);
-    if (!WIFSIGNALED(status) || WTERMSIG(status) != SIGKILL) {
-      faults_.write("crash", now(), index, status);
+    if (!process.was_killed()) {
+      faults_.write("crash", now(), index, process.wait_status());
       crashed_ = true;
     }
-    processes_[index].id = 0;
-    processes_[index].resume_time = 0;
+    seats_[index].process.reset();
+    seats_[index].resume_time = 0;
   }
 
   void kill_all() {
-    for (const Process& process : processes_) {
-      if (process.id != 0) kill(process.id, SIGKILL);
+    for (const Seat& seat : seats_) {
+      if (seat.process) seat.process->signal(SIGKILL);
     }
     faults_.write("kill_all", now());
-    for (uint32_t index = 0; index < processes_.size(); ++index) {
-      int status = 0;
-      if (processes_[index].id != 0 && waitpid(processes_[index].id, &status, 0) > 0) on_death(index, status);
+    for (uint32_t index = 0; index < seats_.size(); ++index) {
+      std::optional<Process>& process = seats_[index].process;
+      if (!process) continue;
+      process->join();
+      on_death(index, *process);
     }
   }
 
@@ -135,8 +140,8 @@ class Supervisor {
   Traps& traps_;
   uint32_t round_;
   Recorder faults_;
-  Random random_;
-  std::vector<Process> processes_;
+  wharf::test::Random random_;
+  std::vector<Seat> seats_;
   bool crashed_ = false;
 };
 

@@ -1,7 +1,5 @@
 #include "driver/traps.h"
 
-#include <sys/mman.h>
-
 #include <csignal>
 #include <vector>
 
@@ -9,13 +7,7 @@
 
 namespace torture {
 
-Traps& Traps::create() {
-  void* memory = mmap(nullptr, sizeof(Traps), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-  return *new (memory) Traps();
-}
-
-void Traps::arm(Random& random, int signal) {
+void Traps::arm(wharf::test::Random& random, int signal) {
   // A sleeper is most dangerous between a check and the write that rests on it.
   const std::string_view wanted = random.one_in(3) ? ".before_" : "";
   std::vector<Step*> unarmed;

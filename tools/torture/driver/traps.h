@@ -6,8 +6,8 @@
 #include <atomic>
 #include <string_view>
 
-#include "driver/random.h"
 #include "record_format.h"
+#include "support/random.h"
 
 namespace torture {
 
@@ -21,10 +21,8 @@ class Traps {
     Nanos time = 0;  // 0 if the process sprang no trap
   };
 
-  static Traps& create();
-
   // The next process to reach a randomly chosen step sends itself `signal` there.
-  void arm(Random& random, int signal);
+  void arm(wharf::test::Random& random, int signal);
   void on_step(uint32_t process, std::string_view name);
   Hit take_hit(uint32_t process);
 

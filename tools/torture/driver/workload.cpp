@@ -121,7 +121,7 @@ Writer::Writer(wharf::Transaction& transaction, Recorder& recorder, const Settin
       transaction_(transaction),
       identity_(identity),
       attempt_id_(attempt_id),
-      filler_({identity.round, attempt_id}) {}
+      filler_(mix(identity.round, attempt_id)) {}
 
 void Writer::change_something(bool may_be_large) {
   const uint32_t draw = random_.below(1000);
@@ -190,7 +190,7 @@ void Writer::modify_owned_keys() {
   const uint32_t index = random_.below(owned_keys_per_client);
   const Key first = owned_key(identity_.client, index);
   const Key last =
-      owned_key(identity_.client, std::min(index + random_.below(100), owned_keys_per_client - 1));
+      owned_key(identity_.client, std::min<uint32_t>(index + random_.below(100), owned_keys_per_client - 1));
   if (random_.one_in(2)) get(first);
   if (random_.one_in(4)) scan(first, last, 10);
   if (random_.one_in(16)) {
@@ -233,7 +233,7 @@ wharf::Table Writer::table(Key key) {
 }
 
 std::string Writer::fresh_value(size_t size) {
-  return random_bytes(filler_, size);
+  return filler_.bytes(size);
 }
 
 size_t Writer::pick_value_bytes() {
