@@ -1,6 +1,6 @@
 #include "harness/syncs.h"
 
-#include <sys/syscall.h>
+#include <dlfcn.h>
 #include <unistd.h>
 
 #include "harness/clock.h"
@@ -11,9 +11,16 @@ namespace {
 uint64_t sync_ns_min = 0;
 std::function<void(int, uint64_t, uint64_t)> sync_observer;
 
-int sync_with(long system_call, int file) {
+// The definition that ours hides: the C library's, or that of a preloaded one which imitates another disk.
+auto hidden(const char* name) {
+  return reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, name));
+}
+const auto hidden_fdatasync = hidden("fdatasync");
+const auto hidden_fsync = hidden("fsync");
+
+int sync_with(int (*sync)(int), int file) {
   const uint64_t begin_ns = now_ns();
-  if (syscall(system_call, file) != 0) return -1;
+  if (sync(file) != 0) return -1;
   if (sync_ns_min != 0) sleep_until(begin_ns + sync_ns_min);
   if (sync_observer) sync_observer(file, begin_ns, now_ns());
   return 0;
@@ -32,9 +39,9 @@ void observe_syncs(std::function<void(int, uint64_t, uint64_t)> observer) {
 }  // namespace bench
 
 extern "C" int fdatasync(int file) {
-  return bench::sync_with(SYS_fdatasync, file);
+  return bench::sync_with(bench::hidden_fdatasync, file);
 }
 
 extern "C" int fsync(int file) {
-  return bench::sync_with(SYS_fsync, file);
+  return bench::sync_with(bench::hidden_fsync, file);
 }
