@@ -5,6 +5,8 @@
 //   dd if=/dev/zero of=DIR/log bs=4k count=64k conv=fsync
 //   dd if=/dev/zero of=DIR/main bs=4k count=4M conv=fsync
 //   wharf-ceiling DIR rate=25000 pages_per_100=35     (rate=0 saturates; `options` lists the keys)
+//
+// With the default pages_per_100=0 it is the bare log, which needs no DIR/main.
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
@@ -29,7 +31,7 @@ namespace {
 std::map<std::string, uint64_t> options{
     {"procs", 48},       {"rate", 0},     {"secs", 4},       {"record", 512},      {"work_ns", 5000},
     {"serial_ns", 1500}, {"flushers", 1}, {"direct", 0},     {"pages_per_100", 0}, {"batch", 32},
-    {"burst", 0},        {"main_gb", 16}, {"tick_us", 1000}, {"spin_us", 0}};
+    {"burst", 0},        {"main_gb", 16}, {"tick_us", 1000}, {"spin_us", 0},       {"run_pages", 1}};
 
 constexpr uint64_t second_ns = 1'000'000'000;
 constexpr uint64_t page_bytes = 4096;
@@ -139,14 +141,15 @@ void run_worker(uint64_t number, const std::string& directory, uint64_t end_ns) 
   }
 }
 
-void write_pages(int file, const std::vector<uint64_t>& pages, uint64_t end_ns) {
-  static char page[page_bytes];
+// Writes `run` at each of `pages`.
+void write_pages(int file, const std::vector<uint64_t>& pages, const std::vector<char>& run,
+                 uint64_t end_ns) {
   for (size_t index = 0, first = 0; index < pages.size() && now_ns() < end_ns; ++index) {
-    if (pwrite(file, page, page_bytes, static_cast<off_t>(pages[index] * page_bytes)) < 0) _exit(1);
-    shared->pages++;
+    if (pwrite(file, run.data(), run.size(), static_cast<off_t>(pages[index] * page_bytes)) < 0) _exit(1);
+    shared->pages += run.size() / page_bytes;
     if (options["burst"] == 0 && (index + 1 - first >= options["batch"] || index + 1 == pages.size())) {
       sync_file_range(file, static_cast<off_t>(pages[first] * page_bytes),
-                      static_cast<off_t>((pages[index] - pages[first] + 1) * page_bytes),
+                      static_cast<off_t>((pages[index] - pages[first]) * page_bytes + run.size()),
                       SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
       first = index + 1;
     }
@@ -155,16 +158,19 @@ void write_pages(int file, const std::vector<uint64_t>& pages, uint64_t end_ns) 
 
 void run_checkpointer(const std::string& directory, uint64_t end_ns) {
   const int file = open((directory + "/main").c_str(), O_RDWR);
-  const uint64_t page_count = options["main_gb"] << 18;
+  const uint64_t run_pages = options["run_pages"];
+  const uint64_t run_count = (options["main_gb"] << 18) / run_pages;
+  const std::vector<char> run(run_pages * page_bytes);
   const uint64_t record_bytes = options["record"];
   const uint64_t pages_per_100 = options["pages_per_100"];
   std::mt19937_64 random(now_ns());
   for (uint64_t synced_ns = now_ns(); now_ns() < end_ns;) {
     usleep(options["burst"] != 0 ? 1'000'000 : options["tick_us"]);
-    std::vector<uint64_t> pages(shared->tail / record_bytes * pages_per_100 / 100 - shared->pages);
-    for (uint64_t& page : pages) page = random() % page_count;
+    std::vector<uint64_t> pages((shared->tail / record_bytes * pages_per_100 / 100 - shared->pages) /
+                                run_pages);
+    for (uint64_t& page : pages) page = random() % run_count * run_pages;
     std::sort(pages.begin(), pages.end());
-    write_pages(file, pages, end_ns);
+    write_pages(file, pages, run, end_ns);
     if (now_ns() - synced_ns > second_ns) {
       fdatasync(file);
       synced_ns = now_ns();
