@@ -17,6 +17,22 @@ which is also a harder test than one at a time.
 The longest sync was one number a run, so a gap could not be set beside the disk's own stall. It is now kept for each tenth
 of a second. A throttled worker's syncs are left out, like a stopped one's.
 
+## One driver
+
+Peers were compared by a shell script of 23 series and by a Python program, each with its own list of peers, their settings
+and the ceiling's. The script could do more, but gave lines of slashes that had to be copied into tables by hand; the program
+made tables and plots, but only of the plain gateway.
+
+Neither was kept as it was. Eight of the 23 series were another's workload on another contender or file system. So the driver
+now crosses a list of workloads with a list of contenders, and any series can be run against an older build.
+
+The C API had its own timing program, with a third adapter for LMDB. It is now an engine of `wharf-bench`, so every workload
+can go through it. What was lost: timing C against C++ in slices within one process, which had settled that they are
+within 5%; and resuming an interrupted comparison.
+
+`wharf-bench` defines `fdatasync` to time and slow it, and used to make the system call itself. That hid any preloaded
+`fdatasync`: under one that takes 20 ms, a lone commit took 0.1 ms. It now calls the next definition, and takes 20.2 ms.
+
 ## Loads and checks
 
 Seconds for each GB, on tmpfs and 12 busy cores, one run each.

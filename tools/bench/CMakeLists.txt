@@ -4,9 +4,9 @@ find_package(nlohmann_json REQUIRED)
 
 # Everything but the engine, which each program adds: plain or instrumented.
 file(GLOB sources CONFIGURE_DEPENDS gateway/*.cpp harness/*.cpp measures/*.cpp shapes/*.cpp situations/*.cpp)
-add_library(bench_core OBJECT ${sources} engines/engine.cpp engines/wharf.cpp)
-target_include_directories(bench_core PUBLIC . ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(bench_core PUBLIC fmt::fmt nlohmann_json::nlohmann_json)
+add_library(bench_core OBJECT ${sources} engines/engine.cpp engines/wharf.cpp engines/wharf_c.cpp)
+target_include_directories(bench_core PUBLIC . ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(bench_core PUBLIC fmt::fmt nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
 target_compile_definitions(bench_core PRIVATE BENCH_WHARF_VERSION="${PROJECT_VERSION}")
 
 # A peer is built if its library is found. CMAKE_PREFIX_PATH can point at newer ones.
@@ -30,15 +30,20 @@ add_library(bench_main OBJECT main.cpp output.cpp)
 target_link_libraries(bench_main PUBLIC bench_core CLI11::CLI11)
 
 add_executable(wharf-bench steps_plain.cpp)
-target_link_libraries(wharf-bench PRIVATE bench_main bench_core wharf)
+target_link_libraries(wharf-bench PRIVATE bench_main bench_core wharf_c_objects wharf)
 add_executable(wharf-bench-instrumented steps_instrumented.cpp)
-target_link_libraries(wharf-bench-instrumented PRIVATE bench_main bench_core wharf_instrumented)
+target_link_libraries(wharf-bench-instrumented PRIVATE bench_main bench_core wharf_c_objects wharf_instrumented)
 
 add_executable(wharf-ceiling ceiling/ceiling.cpp)
 
 find_package(GTest REQUIRED)
 file(GLOB test_sources CONFIGURE_DEPENDS tests/*.cpp)
 add_executable(bench-tests ${test_sources} steps_instrumented.cpp)
-target_include_directories(bench-tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(bench-tests PRIVATE bench_core wharf_instrumented GTest::gtest_main GTest::gmock)
+target_link_libraries(bench-tests PRIVATE bench_core wharf_c_objects wharf_instrumented GTest::gtest_main GTest::gmock)
 gtest_discover_tests(bench-tests TEST_PREFIX bench. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)
+
+# Also covers the programs in python/. Python cannot load a sanitized module without help.
+if(TARGET wharf_lmdb AND TARGET wharf_python AND NOT WHARF_SANITIZE)
+  add_test(NAME bench.series COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/tests/series_test.py)
+  set_tests_properties(bench.series PROPERTIES TIMEOUT 300 ENVIRONMENT WHARF_BUILD=${PROJECT_BINARY_DIR})
+endif()

@@ -10,7 +10,7 @@ namespace fs = std::filesystem;
 
 std::vector<Adapter> adapters() {
   return {
-      wharf_adapter(),
+      wharf_adapter(),   wharf_c_adapter(),
 #ifdef BENCH_SQLITE
       sqlite_adapter(),
 #endif
@@ -65,6 +65,10 @@ void Connection::await_durable(Ticket /*ticket*/) {
 
 void Connection::update_exclusively(const WriteBody& /*body*/) {
   wharf_only("exclusive transactions");
+}
+
+void Connection::watch(TableId /*table*/, Bytes /*key*/, const std::function<uint64_t()>& /*on_wake*/) {
+  wharf_only("watchers");
 }
 
 std::unique_ptr<Connection> Store::connect(Access access) const {

@@ -76,6 +76,8 @@ class Connection {
   virtual bool is_durable(Ticket ticket);
   virtual void await_durable(Ticket ticket);
   virtual void update_exclusively(const WriteBody& body);
+  // Calls `on_wake` at once and after each change of `key`, until the time that it last returned has come.
+  virtual void watch(TableId table, Bytes key, const std::function<uint64_t()>& on_wake);
 };
 
 enum class Access {

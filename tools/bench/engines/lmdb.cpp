@@ -1,5 +1,4 @@
 // LMDB with its default syncs, no read-ahead, a large map and one renewed read transaction.
-#include <fmt/core.h>
 #include <lmdb.h>
 
 #include <utility>
@@ -146,7 +145,8 @@ class LmdbConnection final : public Connection {
 }  // namespace
 
 Adapter lmdb_adapter() {
-  return {"lmdb", fmt::format("{}.{}.{}", MDB_VERSION_MAJOR, MDB_VERSION_MINOR, MDB_VERSION_PATCH),
+  // From the library that was loaded, which may be Wharf's drop-in.
+  return {"lmdb", mdb_version(nullptr, nullptr, nullptr),
           std::make_unique<LmdbConnection, const Store&, Access>};
 }
 

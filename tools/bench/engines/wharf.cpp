@@ -1,4 +1,5 @@
 // Wharf through its public API, with default options.
+#include <wharf/operations.h>
 #include <wharf/wharf.h>
 
 #include "engines/adapter.h"
@@ -86,6 +87,17 @@ class WharfConnection final : public Connection {
     wharf::Transaction transaction = database_.begin_exclusive();
     adapted(body)(transaction);
     transaction.commit();
+  }
+
+  void watch(TableId table, Bytes key, const std::function<uint64_t()>& on_wake) override {
+    const wharf::Range keys{std::string(key), std::string(key) + '\0'};
+    wharf::Position seen = database_.snapshot().position();
+    for (uint64_t end_ns = on_wake(), time_ns = 0; (time_ns = now_ns()) < end_ns;) {
+      const auto left = end_ns == never_ns ? wharf::no_timeout : std::chrono::nanoseconds(end_ns - time_ns);
+      const wharf::Change change = wharf::wait_for_change(database_, tables_[table], keys, seen, left);
+      seen = change.position;
+      if (change) end_ns = on_wake();
+    }
   }
 
   void load(TableId table, const RowSource& rows) override {

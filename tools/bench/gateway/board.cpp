@@ -63,7 +63,7 @@ Board::Board(const Settings& run_settings, std::vector<Role> member_roles, uint6
 }
 
 uint64_t Board::next_arrival_ns(size_t worker, uint64_t due_ns) const {
-  Random random(mix(mix(settings.seed, worker), due_ns - start_ns));
+  Random random = stream_for(mix(settings.seed, worker, due_ns - start_ns));
   const double mean_gap_seconds = static_cast<double>(writer_count) / settings.rate;
   return due_ns + 1 + from_seconds(-std::log1p(-random.fraction()) * mean_gap_seconds);
 }

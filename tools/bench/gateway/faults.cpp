@@ -13,7 +13,7 @@ constexpr uint64_t long_stop_one_in = 20;
 
 Faults::Faults(Run& run)
     : run_(run),
-      random_(run.board().settings.seed),
+      random_(stream_for(run.board().settings.seed)),
       next_stop_ns_(run.board().start_ns + stop_period_ns / 2),
       next_kill_ns_(run.board().start_ns + kill_period_ns / 2) {}
 
@@ -24,7 +24,7 @@ void Faults::tick(uint64_t time_ns) {
   }
   if (time_ns >= next_stop_ns_) {
     next_stop_ns_ += stop_period_ns;
-    const bool is_long = random_.below(long_stop_one_in) == 0;
+    const bool is_long = draw_below(random_, long_stop_one_in) == 0;
     if (const auto worker = pick_running_worker()) {
       run_.stop(*worker, is_long ? "long-stop" : "stop");
       resumptions_.emplace(time_ns + (is_long ? long_stop_ns : short_stop_ns), *worker);
@@ -44,7 +44,7 @@ std::optional<size_t> Faults::pick_running_worker() {
       running.push_back(member);
   }
   if (running.empty()) return std::nullopt;
-  return running[random_.below(running.size())];
+  return running[draw_below(random_, running.size())];
 }
 
 }  // namespace bench::gateway

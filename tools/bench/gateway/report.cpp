@@ -75,8 +75,8 @@ class Report {
         reader_(reader),
         frontier_(sightings_.frontiers.size()),
         rows_(board.container_count),
-        random_(mix(mix(board.settings.seed, worker), frontier_)),
-        next_container_(random_.below(board.container_count)) {
+        random_(stream_for(mix(board.settings.seed, worker, frontier_))),
+        next_container_(draw_below(random_, board.container_count)) {
     for (const uint32_t end : find_frontier(board, reader, before)) sightings_.frontiers.append(end);
   }
 

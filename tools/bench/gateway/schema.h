@@ -8,8 +8,8 @@
 #include <cstring>
 
 #include "engines/engine.h"
+#include "harness/draws.h"
 #include "harness/failure.h"
-#include "harness/random.h"
 
 namespace bench::gateway {
 

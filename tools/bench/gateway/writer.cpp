@@ -17,7 +17,7 @@ class WriterLoop {
         connection_(connection),
         only_container_(only_container),
         rows_(role_ == Role::billing ? account_count : board.container_count),
-        random_(mix(mix(board.settings.seed, worker), slot_.committed.get())) {}
+        random_(stream_for(mix(board.settings.seed, worker, slot_.committed.get()))) {}
 
   [[noreturn]] void saturate() {
     while (true) {
@@ -71,7 +71,7 @@ class WriterLoop {
     const uint64_t row = only_container_ ? *only_container_ : rows_.draw(random_);
     if (role_ == Role::scanner) return commit([&](Writer& writer) { move_container(writer, row, stamp); });
     if (role_ == Role::customs) return commit([&](Writer& writer) { inspect_container(writer, row); });
-    Transfer transfer{row, row, static_cast<int64_t>(1 + random_.below(amount_max))};
+    Transfer transfer{row, row, static_cast<int64_t>(1 + draw_below(random_, amount_max))};
     while (transfer.payee == row) transfer.payee = rows_.draw(random_);
     return commit([&](Writer& writer) { bill(writer, transfer, stamp); });
   }

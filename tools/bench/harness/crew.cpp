@@ -1,12 +1,9 @@
 #include "harness/crew.h"
 
 #include <sys/prctl.h>
-#include <sys/resource.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <cstdio>
 #include <future>
 #include <thread>
 
@@ -20,22 +17,17 @@ namespace {
 constexpr uint64_t start_poll_ns = 10 * millisecond_ns;
 constexpr size_t child_result_bytes_max = 1 << 20;
 
-uint64_t to_ns(timeval time) {
-  return time.tv_sec * second_ns + time.tv_usec * 1000;
-}
-
 }  // namespace
 
 Crew::Crew(size_t size, bool as_threads, Body body)
-    : size_(size), as_threads_(as_threads), body_(std::move(body)), processes_(as_threads ? 1 : size) {}
+    : size_(size), as_threads_(as_threads), body_(std::move(body)), seats_(as_threads ? 1 : size) {}
 
 Crew::~Crew() {
-  for (const pid_t id : process_ids()) kill(id, SIGKILL);
-  for (const pid_t id : process_ids()) waitpid(id, nullptr, 0);
+  for (Seat& seat : seats_) seat.signal(SIGKILL);  // so that they die side by side
 }
 
 uint64_t Crew::start() {
-  for (size_t index = 0; index < processes_.size(); ++index) restart(index);
+  for (size_t index = 0; index < seats_.size(); ++index) restart(index);
   for (; signals_->ready < size_; sleep_for(millisecond_ns)) reap();
   signals_->start_ns.set(now_ns() + 3 * start_poll_ns);
   sleep_until(signals_->start_ns.get());
@@ -50,19 +42,11 @@ uint64_t Crew::await_start() {
 }
 
 void Crew::restart(size_t member) {
-  const pid_t driver = getpid();
-  std::fflush(nullptr);
-  const pid_t child = checked(fork(), "start a process");
-  if (child == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != driver) _exit(1);
-    prctl(PR_SET_TIMERSLACK, 1);  // the default would add 50 µs to every open-loop wait
-    run_process(member);
-  }
-  processes_.at(member) = {child, false};
+  seats_.at(member) = {std::make_unique<wharf::test::Process>([&] { run_process(member); })};
 }
 
 void Crew::run_process(size_t index) {
+  prctl(PR_SET_TIMERSLACK, 1);  // the default would add 50 µs to every open-loop wait
   if (as_threads_) {
     std::vector<std::jthread> threads;
     threads.reserve(size_);
@@ -70,7 +54,6 @@ void Crew::run_process(size_t index) {
   } else {
     run_member(index);
   }
-  _exit(0);
 }
 
 void Crew::run_member(size_t member) {
@@ -85,47 +68,42 @@ void Crew::run_member(size_t member) {
 
 void Crew::send(size_t member, int signal) {
   if (as_threads_) throw std::runtime_error("this engine runs as threads, which cannot be stopped or killed");
-  signal_process(processes_.at(member), signal);
+  seats_.at(member).signal(signal);
 }
 
-void Crew::signal_process(Process& process, int signal) {
-  if (process.id == 0) return;
-  process.killed |= signal == SIGKILL;
-  kill(process.id, signal);
+void Crew::Seat::signal(int number) {
+  if (!process) return;
+  killed |= number == SIGKILL;
+  process->signal(number);
+}
+
+std::optional<size_t> Crew::reap_one(bool wait) {
+  const auto seat = wharf::test::Process::join_any(
+      seats_, [](Seat& each) { return each.process.get(); }, wait);
+  if (seat == seats_.end()) return std::nullopt;
+  const size_t member = seat - seats_.begin();
+  const auto process = std::move(seat->process);
+  ended_cpu_ns_ += std::chrono::nanoseconds(process->cpu_time()).count();
+  seat->killed &= process->was_killed();
+  if (seat->killed || process->has_succeeded()) return member;
+  signals_->failure.offer(fmt::format("worker {} {}", member, process->ending()));
+  throw std::runtime_error(signals_->failure.get());
 }
 
 std::vector<size_t> Crew::reap() {
   std::vector<size_t> killed;
-  int status = 0;
-  rusage usage{};
-  for (pid_t ended = 0; (ended = wait4(-1, &status, WNOHANG, &usage)) > 0;) {
-    const auto process = std::ranges::find(processes_, ended, &Process::id);
-    if (process == processes_.end()) continue;
-    const size_t member = process - processes_.begin();
-    process->id = 0;
-    ended_cpu_ns_ += to_ns(usage.ru_utime) + to_ns(usage.ru_stime);
-    if (process->killed && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) {
-      killed.push_back(member);
-    } else if (status != 0) {
-      signals_->failure.offer(WIFSIGNALED(status)
-                                  ? fmt::format("worker {} died: {}", member, strsignal(WTERMSIG(status)))
-                                  : fmt::format("worker {} exited with {}", member, WEXITSTATUS(status)));
-      throw std::runtime_error(signals_->failure.get());
-    }
+  while (const auto member = reap_one(false)) {
+    if (seats_[*member].killed) killed.push_back(*member);
   }
   return killed;
 }
 
 void Crew::join() {
-  while (!process_ids().empty()) {
-    siginfo_t ended{};
-    waitid(P_ALL, 0, &ended, WEXITED | WNOWAIT);
-    reap();
-  }
+  while (!process_ids().empty()) reap_one(true);
 }
 
 void Crew::kill_all() {
-  for (Process& process : processes_) signal_process(process, SIGKILL);
+  for (Seat& seat : seats_) seat.signal(SIGKILL);
   join();
   // A member may have been killed between noting its failure and exiting.
   if (const std::string failure = signals_->failure.get(); !failure.empty())
@@ -134,8 +112,8 @@ void Crew::kill_all() {
 
 std::vector<pid_t> Crew::process_ids() const {
   std::vector<pid_t> ids;
-  for (const Process& process : processes_) {
-    if (process.id != 0) ids.push_back(process.id);
+  for (const Seat& seat : seats_) {
+    if (seat.process) ids.push_back(seat.id());
   }
   return ids;
 }

@@ -5,12 +5,14 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "harness/figures.h"
 #include "harness/shared_memory.h"
+#include "support/process.h"
 
 namespace bench {
 
@@ -39,14 +41,17 @@ class Crew {
   bool has_ended(size_t member) const {
     return as_threads_ ? returned_[member].get() : process_id(member) == 0;
   }
-  pid_t process_id(size_t member) const { return processes_.at(member).id; }
+  pid_t process_id(size_t member) const { return seats_.at(member).id(); }
   std::vector<pid_t> process_ids() const;
   // CPU time used so far, by ended processes too.
   uint64_t cpu_ns() const;
 
  private:
-  struct Process {
-    pid_t id = 0;  // 0 once it has ended
+  struct Seat {
+    pid_t id() const { return process ? process->id() : 0; }
+    void signal(int number);
+
+    std::unique_ptr<wharf::test::Process> process;  // null once it has ended
     bool killed = false;
   };
   struct Signals {
@@ -55,14 +60,14 @@ class Crew {
     FirstMessage failure;
   };
 
-  static void signal_process(Process& process, int signal);
+  std::optional<size_t> reap_one(bool wait);
   void run_member(size_t member);
-  [[noreturn]] void run_process(size_t index);
+  void run_process(size_t index);
 
   size_t size_;
   bool as_threads_;
   Body body_;
-  std::vector<Process> processes_;
+  std::vector<Seat> seats_;
   uint64_t ended_cpu_ns_ = 0;
   Shared<Signals> signals_;
   SharedArray<Cell<bool>> returned_{size_};

@@ -1,42 +1,21 @@
-// Memory that forked processes share with the driver, and that outlives any of them. Every type here
-// starts as zero bytes, and untouched pages cost nothing.
+// What the processes of a benchmark keep in shared memory. Every type here starts as zero bytes.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <filesystem>
 #include <new>
 #include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 
+#include "support/shared_memory.h"
+
 namespace bench {
 
-// With a `file`, the bytes are that file's, which is created or extended as needed.
-void* map_shared(size_t bytes, const std::filesystem::path& file);
-void unmap_shared(void* memory, size_t bytes);
-
-template <typename Item>
-class SharedArray : public std::span<Item> {
- public:
-  explicit SharedArray(size_t count, const std::filesystem::path& file = {})
-      : std::span<Item>(static_cast<Item*>(map_shared(count * sizeof(Item), file)), count) {}
-  SharedArray(const SharedArray&) = delete;
-  SharedArray& operator=(const SharedArray&) = delete;
-  ~SharedArray() { unmap_shared(this->data(), this->size_bytes()); }
-};
-
-template <typename Item>
-class Shared {
- public:
-  Item* operator->() const { return items_.data(); }
-  Item& operator*() const { return items_[0]; }
-
- private:
-  SharedArray<Item> items_{1};
-};
+using wharf::test::Shared;
+using wharf::test::SharedArray;
 
 // A number with one writer and any readers. No update needs a locked instruction.
 template <typename Number = uint64_t>

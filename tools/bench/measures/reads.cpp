@@ -12,10 +12,10 @@ using gateway::Dataset;
 void read_points(Connection& connection, const PointReadSettings& reads, uint64_t container_count,
                  uint64_t seed, uint64_t end_ns, Histogram& waits) {
   const Zipf zipf(container_count);
-  Random random(seed);
+  Random random = stream_for(seed);
   const ReadBody gets = [&](Reader& reader) {
     for (size_t count = 0; count < reads.gets_per_snapshot; ++count) {
-      Container::get(reader, reads.uniform ? random.below(container_count) : zipf.draw(random));
+      Container::get(reader, reads.uniform ? draw_below(random, container_count) : zipf.draw(random));
     }
   };
   for (uint64_t time_ns = now_ns(); time_ns < end_ns;) {

@@ -49,7 +49,7 @@ Rows::~Rows() {
 }
 
 bool Rows::exists(uint64_t row, uint32_t version) const {
-  return version == 0 || Random(~mix(row, version)).fraction() >= shape_.deleted_share;
+  return version == 0 || stream_for(~mix(row, version)).fraction() >= shape_.deleted_share;
 }
 
 // A place in the order, the row's number, then filler.
@@ -65,7 +65,7 @@ size_t Rows::value_bytes(uint64_t row, uint32_t version) const {
   if (shape_.value_bytes_min == shape_.value_bytes_max) return shape_.value_bytes_min;
   const auto low = static_cast<double>(shape_.value_bytes_min);
   const double spread = static_cast<double>(shape_.value_bytes_max) / low;
-  return static_cast<size_t>(low * std::pow(spread, Random(mix(row, version)).fraction()));
+  return static_cast<size_t>(low * std::pow(spread, stream_for(mix(row, version)).fraction()));
 }
 
 std::string Rows::value(uint64_t row, uint32_t version) const {

@@ -1,9 +1,9 @@
 // Each row has one writer, the worker whose number it is congruent to, so the model needs no lock. That
 // writer raises the row's version after its commit returns, so a reader may find the store one ahead.
 #include "harness/clock.h"
+#include "harness/draws.h"
 #include "harness/failure.h"
 #include "harness/histogram.h"
-#include "harness/random.h"
 #include "harness/store_crew.h"
 #include "shapes/shapes.h"
 
@@ -56,16 +56,16 @@ class Traffic {
   void mix_for_seconds(size_t worker, Connection& connection, uint64_t start_ns) {
     const Shape& shape = rows_.shape();
     const Zipf zipf(rows_per_worker_);
-    Random random(mix(settings_.seed, worker));
+    Random random = stream_for(mix(settings_.seed, worker));
     for (uint64_t elapsed_ns = 0; (elapsed_ns = now_ns() - start_ns) < from_seconds(settings_.seconds);) {
       if (shape.bursts && elapsed_ns % second_ns >= burst_ns) {
         sleep_for(second_ns - elapsed_ns % second_ns);
       } else if (random.fraction() < shape.read_share) {
-        read(worker, connection, row_of(random.below(settings_.processes), zipf.draw(random)));
+        read(worker, connection, row_of(draw_below(random, settings_.processes), zipf.draw(random)));
       } else {
         // Drawing deletes by Zipf's law would keep hitting rows that are already gone.
         write(worker, connection,
-              shape.deleted_share > 0 ? random.below(rows_per_worker_) : zipf.draw(random));
+              shape.deleted_share > 0 ? draw_below(random, rows_per_worker_) : zipf.draw(random));
       }
     }
   }

@@ -39,6 +39,7 @@ std::vector<Entry> catalogue() {
       {"many-keys", "a guest moves 10,000 containers at once, the hottest included", fixed<many_keys>},
       {"many-bytes", "a guest moves the hottest containers and writes 100 MB at once", fixed<many_bytes>},
       {"reads", "guests do point reads: see --readers, or give N or N,uniform", point_reads},
+      {"watchers", "a guest waits for each change of a key, beside N whose key never changes", watchers},
       {"command", "a guest runs a shell command, at least once", command},
       {"open-commit-close", "a guest opens, commits once and closes, over and over",
        fixed<open_commit_close>}};

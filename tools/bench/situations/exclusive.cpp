@@ -1,7 +1,5 @@
 // A guest opens an exclusive transaction, and is killed or stopped inside it.
 #include <sched.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -15,17 +13,12 @@ namespace {
 constexpr uint64_t hold_before_fault_ns = 200 * millisecond_ns;
 constexpr uint64_t poll_ns = 10 * millisecond_ns;
 
-// The caller goes on as the first process of a new PID namespace, and dies with the process it was.
-void enter_pid_namespace() {
+// Runs `body` as the first process of a new PID namespace.
+void run_in_pid_namespace(const std::function<void()>& body) {
   checked(unshare(geteuid() == 0 ? CLONE_NEWPID : CLONE_NEWUSER | CLONE_NEWPID), "make a PID namespace");
-  const pid_t inner = checked(fork(), "start a process");
-  if (inner == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    return;
-  }
-  int status = 0;
-  waitpid(inner, &status, 0);
-  _exit(status == 0 ? 0 : 1);
+  wharf::test::Process inner(body);
+  inner.join();
+  if (!inner.has_succeeded()) throw std::runtime_error("the process in the namespace " + inner.ending());
 }
 
 // The child inherits every descriptor and outlives its parent, but not the situation or the driver.
@@ -70,7 +63,11 @@ class ExclusiveHolder : public WithGuests {
   };
 
   void run_guest(Run& run, size_t /*member*/) override {
-    if (kind_ == HolderKind::in_namespace) enter_pid_namespace();
+    if (kind_ == HolderKind::in_namespace) return run_in_pid_namespace([&] { hold(run); });
+    hold(run);
+  }
+
+  void hold(Run& run) {
     arrive(run)->update_exclusively([&](Writer& writer) {
       writer.put(extras, "exclusive", "held");
       if (kind_ == HolderKind::with_child) fork_lingering_child(end_ns(run.board()));

@@ -23,6 +23,7 @@ SituationPointer slow_code();
 SituationPointer many_keys();
 SituationPointer many_bytes();
 SituationPointer point_reads(const Settings& settings, const std::string& argument);
+SituationPointer watchers(const Settings& settings, const std::string& argument);
 SituationPointer command(const Settings& settings, const std::string& line);
 SituationPointer open_commit_close();
 

@@ -95,9 +95,10 @@ class LargeTransaction final : public WritingGuest {
 
   void write(Writer& writer, uint64_t container_count, const Stamp& first) const {
     const Zipf rows(container_count);
-    Random random(first.filler_seed());
+    Random random = stream_for(first.filler_seed());
     for (uint32_t move = 0; move < moves_; ++move) {
-      const uint64_t number = move < hottest_moved ? rows.row_of_rank(move) : random.below(container_count);
+      const uint64_t number =
+          move < hottest_moved ? rows.row_of_rank(move) : draw_below(random, container_count);
       move_container(writer, number, {first.clock_ns, first.worker, first.sequence + move});
     }
     std::string blob(blob_bytes, 0);

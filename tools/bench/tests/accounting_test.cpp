@@ -8,7 +8,7 @@ TEST(Zipf, DrawsEachRankAsOftenAsTheLawSays) {
   constexpr uint64_t rows = 1000;
   constexpr int draws = 500'000;
   const Zipf zipf(rows);
-  Random random(1);
+  Random random = stream_for(1);
   std::vector<int> counts(rows);
   for (int draw = 0; draw < draws; ++draw) ++counts.at(zipf.draw(random));
   double total_weight = 0;

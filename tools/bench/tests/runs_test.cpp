@@ -100,6 +100,10 @@ TEST_F(Runs, ThePeriodsOfARunAddUpToIt) {
   EXPECT_NEAR(commits, figures["committed"], 3);
 }
 
+TEST_F(Runs, AWatcherIsWokenByEachChange) {
+  EXPECT_GT(play({"watchers@2:3"})["situations"][0]["changes"], 0);
+}
+
 // Those that need no privilege, and nothing to happen within a set time.
 class Situations : public test::SmallGateway, public testing::WithParamInterface<std::string> {};
 

@@ -10,6 +10,8 @@ import matplotlib
 from matplotlib.figure import Figure
 from matplotlib.ticker import FuncFormatter
 
+from tables import number
+
 WHARF_COLOR = "#1f6feb"
 OTHER_COLOR = "#8c959f"
 MARK_STYLES = {"kill": ("x", "#cf222e"), "stop": ("|", OTHER_COLOR), "long-stop": ("s", "#bf8700")}
@@ -17,10 +19,6 @@ MARK_STYLES = {"kill": ("x", "#cf222e"), "stop": ("|", OTHER_COLOR), "long-stop"
 # Text stays text, and the same data gives the same file.
 matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "wharf", "font.size": 10,
                             "axes.spines.top": False, "axes.spines.right": False})
-
-
-def number(value: float) -> str:
-    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
 
 
 def save(figure: Figure, path: Path) -> None:
@@ -34,7 +32,7 @@ def plot_bars(path: Path, title: str, runs_by_name: dict[str, list[float]], loga
     for name, runs in runs_by_name.items():
         median = statistics.median(runs)
         axes.barh(name, median, xerr=[[median - min(runs)], [max(runs) - median]], log=logarithmic,
-                  color=WHARF_COLOR if name == "Wharf" else OTHER_COLOR)
+                  color=WHARF_COLOR if name == "wharf" else OTHER_COLOR)
         axes.annotate(number(median), (max(runs), name), (5, 0), textcoords="offset points", va="center")
     axes.invert_yaxis()
     axes.margins(x=0.12)

@@ -1,4 +1,4 @@
-"""Runs the gateway's transactions at saturation in Python processes, then checks every answer.
+"""Runs the gateway's transactions at saturation in Python processes, checks every answer, and prints JSON.
 
 One process is the report. The others are scanners, billing and customs, in the shares 29 : 11 : 7. Each has
 one durable transaction in flight. A commit is counted once update has returned.
@@ -9,6 +9,7 @@ import array
 import bisect
 import collections
 import itertools
+import json
 import multiprocessing
 import os
 import random
@@ -173,8 +174,9 @@ class Gateway:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--folder", help="where the database goes; by default the temporary folder")
-    parser.add_argument("--scale", type=float, default=1, help="GB of containers")
+    parser.add_argument("--dir", help="where the database goes; by default the temporary folder")
+    parser.add_argument("--engine", choices=["wharf"], default="wharf")
+    parser.add_argument("--gb", type=float, default=1, help="of containers")
     parser.add_argument("--processes", type=int, default=48)
     parser.add_argument("--seconds", type=float, default=30)
     arguments = parser.parse_args()
@@ -182,8 +184,8 @@ def main():
     shares = ["scanner"] * 29 + ["billing"] * 11 + ["customs"] * 7
     writers = arguments.processes - 1
     roles = [shares[(worker + 1) * len(shares) // writers - 1] for worker in range(writers)]
-    with tempfile.TemporaryDirectory(dir=arguments.folder) as folder:
-        gateway = Gateway(os.path.join(folder, "gateway.db"), arguments.scale)
+    with tempfile.TemporaryDirectory(dir=arguments.dir) as folder:
+        gateway = Gateway(os.path.join(folder, "gateway.db"), arguments.gb)
         gateway.load()
         with multiprocessing.Pool(arguments.processes) as pool:
             resets = gateway.db.stats()["log_resets"]
@@ -199,9 +201,8 @@ def main():
 
     waits = sorted(itertools.chain(*waits_of))
     p50, p99 = (waits[int(len(waits) * share)] / 1e6 for share in (0.5, 0.99))
-    print(f"{len(waits) / arguments.seconds:.0f} commits/s, p50 {p50:.2f} ms, p99 {p99:.2f} ms,", end=" ")
-    print(f"{stats['log_resets'] - resets} log resets, backlog {stats['backlog_bytes'] >> 20} MiB")
-    print("Every answer was right.")
+    print(json.dumps({"commits_per_s": len(waits) / arguments.seconds, "p50_ms": p50, "p99_ms": p99,
+                      "log_resets": stats["log_resets"] - resets, "backlog_bytes": stats["backlog_bytes"]}))
 
 
 if __name__ == "__main__":

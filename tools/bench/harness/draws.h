@@ -1,4 +1,4 @@
-// Seeded randomness that is cheap enough not to show in the figures.
+// Rows and filler, drawn cheaply enough not to show in the figures.
 #pragma once
 
 #include <algorithm>
@@ -9,32 +9,22 @@
 #include <span>
 #include <string_view>
 
+#include "support/random.h"
+
 namespace bench {
 
-inline constexpr uint64_t golden_step = 0x9E3779B97F4A7C15;
+using wharf::test::golden_step;
+using wharf::test::mix;
+using wharf::test::Random;
 
-// A bijection whose output looks unrelated to its input (the SplitMix64 finalizer).
-constexpr uint64_t mix(uint64_t word) {
-  word = (word ^ (word >> 30)) * 0xBF58476D1CE4E5B9;
-  word = (word ^ (word >> 27)) * 0x94D049BB133111EB;
-  return word ^ (word >> 31);
+// Builds are compared with each other, so a seed must give the same rows, arrivals and faults in all of them.
+// That fixes how a stream is seeded, and that a draw is scaled to its range where Random::below would divide.
+inline Random stream_for(uint64_t seed) {
+  return Random(mix(seed));
 }
-
-constexpr uint64_t mix(uint64_t first, uint64_t second) {
-  return mix(mix(first + golden_step) + second);
+inline uint64_t draw_below(Random& random, uint64_t end) {
+  return static_cast<uint64_t>(__uint128_t{random.next()} * end >> 64);
 }
-
-class Random {
- public:
-  explicit Random(uint64_t seed) : state_(mix(seed)) {}
-
-  uint64_t next() { return mix(state_ += golden_step); }
-  uint64_t below(uint64_t bound) { return static_cast<uint64_t>((__uint128_t{next()} * bound) >> 64); }
-  double fraction() { return static_cast<double>(next() >> 11) * 0x1p-53; }  // in [0, 1)
-
- private:
-  uint64_t state_;
-};
 
 // Filler is a function of its seed, so a reader can check every byte. It does not compress, and costs
 // one multiplication a word, so that checking it does not hide an engine's speed.
