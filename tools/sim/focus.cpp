@@ -132,6 +132,29 @@ void slices(Plan& plan, Random& random) {
   plan.targets = {"checkpoint.", "versions.", "retained."};
 }
 
+// Commits change pages faster than the disk can write them, so the log stays full and everyone wants a
+// checkpoint.
+void slow_disk(Plan& plan, Random& random) {
+  plan.options = smallest_options();
+  plan.options.log_bytes_max = uint64_t{plan.options.geometry.segment_bytes} * 8;
+  plan.options.geometry.index_buckets = 256;
+  plan.request_time = random.pick({300, 1000, 2000}) * microsecond;
+  plan.sync_time = 100 * microsecond;
+  plan.processes = random.pick({4, 6});
+  plan.read_only_one_in = plan.interrupt_one_in = plan.huge_value_one_in = 0;
+  plan.unusual_one_in = 0;
+  plan.rounds = plan.tables = 1;
+  plan.actions_per_round = 400;
+  plan.actions.set({{blind_write, 20}, {checkpoint, random.pick({0, 1})}});
+  plan.keys = 200;
+  plan.key_bytes_max = 8;
+  plan.value_bytes_max = 400;
+  plan.operations_max = 12;
+  plan.faults.set({{Fault::pause, 1}, {Fault::kill, 1}});
+  plan.faults_max = random.pick({0, 0, 4});
+  plan.targets = {"checkpoint.before_write", "flush.before_sync"};
+}
+
 void contention(Plan& plan, Random& random) {
   plan.processes = random.pick({3, 4});
   plan.rounds = 1;
@@ -256,7 +279,7 @@ const std::map<std::string, void (*)(Plan&, Random&)> focuses{
     {"failing-disk", failing_disk}, {"sleepers", sleepers}, {"long-readers", long_readers},
     {"contention", contention},     {"large", large},       {"full-disk", full_disk},
     {"deep-trees", deep_trees},     {"backups", backups},   {"compaction", compaction},
-    {"waiting", waiting},           {"slices", slices}};
+    {"waiting", waiting},           {"slices", slices},     {"slow-disk", slow_disk}};
 
 }  // namespace
 

@@ -126,15 +126,17 @@ Plan random_plan(uint64_t seed, const std::string& focus) {
 
 std::string to_string(const Plan& plan) {
   const Geometry& geometry = plan.options.geometry;
-  return concat("pages of ", geometry.page_bytes, " bytes, segments of ", geometry.segment_bytes, ", ",
-                geometry.index_buckets, " buckets, a checkpoint every ", geometry.checkpoint_bytes,
-                ", log cap ", plan.options.log_bytes_max, ", retention cap ", plan.options.retained_bytes_max,
-                ", timeout ", plan.options.timeout.count() / millisecond, " ms\n", plan.processes,
-                " processes of up to ", plan.threads_max, " clients, ", plan.rounds, " rounds of ",
-                plan.actions_per_round, " actions, ", plan.tables, " tables of ", plan.keys, " keys, ",
-                plan.schedule.by_priority ? "priority" : "uniform", " turns of ", plan.schedule.turn_steps,
-                " steps\naction weights", weights_text(plan.actions), ", fault weights",
-                weights_text(plan.faults), plan.focus.empty() ? "" : ", focus on ", plan.focus);
+  return concat(
+      "pages of ", geometry.page_bytes, " bytes, segments of ", geometry.segment_bytes, ", ",
+      geometry.index_buckets, " buckets, a checkpoint every ", geometry.checkpoint_bytes, ", log cap ",
+      plan.options.log_bytes_max, ", retention cap ", plan.options.retained_bytes_max, ", timeout ",
+      plan.options.timeout.count() / millisecond, " ms\n", plan.processes, " processes of up to ",
+      plan.threads_max, " clients, ", plan.rounds, " rounds of ", plan.actions_per_round, " actions, ",
+      plan.tables, " tables of ", plan.keys, " keys, ", plan.schedule.by_priority ? "priority" : "uniform",
+      " turns of ", plan.schedule.turn_steps, " steps\naction weights", weights_text(plan.actions),
+      ", fault weights", weights_text(plan.faults),
+      plan.request_time == 0 ? "" : concat(", disk requests of ", plan.request_time / microsecond, " us"),
+      plan.focus.empty() ? "" : ", focus on ", plan.focus);
 }
 
 }  // namespace wharf::sim

@@ -96,6 +96,7 @@ struct Plan {
   Options options;
   Schedule schedule;
   Nanos sync_time = 100 * microsecond;    // the longest; also scales the time that clients think
+  Nanos request_time = 0;                 // see machine/disk.h
   uint32_t unusual_one_in = 0;            // for the engine's `sometimes`
   std::vector<std::string_view> choices;  // if any are named, no other is taken
   uint32_t split_one_in = 4;              // copies and writes that are interrupted part-way

@@ -32,6 +32,7 @@ class Director {
       }
       end_round(plan_.endings.draw(world_.random));
     }
+    check_repeated_writes();
     world_.injector.stop();
     start([this] { check_last_state(); });
     while (running() > 0) wait();
@@ -81,6 +82,17 @@ class Director {
       world_.count("", "main_file_alone");
       for (const char* suffix : {"-log", "-shm", "-old"}) world_.files.remove(database_path + suffix);
     }
+  }
+
+  // With no fault, only a takeover from a checkpointer that was waiting for the disk makes a page be written
+  // twice. A few are allowed, for a holder that was kept waiting by the log.
+  void check_repeated_writes() {
+    if (plan_.request_time == 0 || plan_.faults_max != 0) return;
+    uint64_t writes = 0;
+    for (const auto& [page, count] : world_.page_writes) writes += count;
+    const uint64_t repeats = writes - world_.page_writes.size();
+    if (repeats > writes / 8)
+      world_.violate("checkpointers redid each other's work: ", repeats, " of ", writes, " page writes");
   }
 
   bool interrupt() {

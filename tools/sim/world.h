@@ -7,6 +7,7 @@
 #include "base/fail.h"
 #include "check/history.h"
 #include "injector.h"
+#include "machine/disk.h"
 #include "machine/file_system.h"
 #include "machine/scheduler.h"
 #include "plan.h"
@@ -65,6 +66,7 @@ class World {
   const Settings& settings;
   Random random;
   Scheduler scheduler;
+  Disk disk{scheduler, plan.request_time};
   FileSystem files;
   History history;
   Backups backups;
@@ -74,6 +76,8 @@ class World {
   uint64_t steps = 0;
   int64_t actions_left = 0;  // in this round
   Position checked_horizon = 0;
+  // On a disk with a limited rate: how often each page of the main file was written under each horizon.
+  std::map<std::pair<Position, uint64_t>, uint64_t> page_writes;
   std::string violation;
 
  private:

@@ -118,6 +118,10 @@ void StoredFile::discard(uint64_t offset, uint64_t size) {
       Ranges::interval_type::right_open(round_up(offset, block_bytes), end / block_bytes * block_bytes);
 }
 
+uint64_t StoredFile::take_unsent_writes(uint64_t offset, uint64_t size) {
+  return std::erase_if(unsent_writes_, [&](uint64_t start) { return start - offset < size; });
+}
+
 // What lies past a durable size is gone for good, even if its write-back once failed.
 void StoredFile::sync() {
   std::erase_if(unsynced_,

@@ -9,6 +9,7 @@
 #include <array>
 #include <boost/icl/interval_set.hpp>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,11 @@ class StoredFile {
   void allocate(uint64_t offset, uint64_t size);
   void discard(uint64_t offset, uint64_t size);
 
+  // For Disk. Each call that writes makes one request, unless one for that offset is yet to be sent.
+  void note_unsent_write(uint64_t offset) { unsent_writes_.insert(offset); }
+  uint64_t take_unsent_writes(uint64_t offset, uint64_t size);
+  int64_t written_back_at = 0;  // when the last request that was sent is done
+
   void sync();
   bool dirty() const;
   void fail_write_back(Random& random);
@@ -84,6 +90,7 @@ class StoredFile {
   Ranges allocated_;
   std::vector<Position> stamps_;
   std::map<uint64_t, Unsynced> unsynced_;
+  std::set<uint64_t> unsent_writes_;
   std::map<uint64_t, std::string> written_back_blocks_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "check/shared_state.h"
 #include "pager/page.h"
 #include "world.h"
 
@@ -96,6 +97,8 @@ Position checked_stamp(World& world, const StoredFile& file, uint64_t offset, By
     world.violate("wrote page ", page, " as of ", sim::position_text(header.stamp), " over its image as of ",
                   sim::position_text(newest));
   }
+  if (world.plan.request_time != 0 && at % page_bytes == 0 && world.scheduler.process().attached)
+    ++world.page_writes[{sim::horizon_of(world.files.find(sim::database_path + "-shm")->file), page}];
   if (world.settings.trace && at % page_bytes == 0) {
     world.trace("      page ", page, " as of ", sim::position_text(header.stamp));
   }
@@ -184,10 +187,12 @@ void File::write(uint64_t offset, ByteSpan bytes) const {
     file.write(at, bytes.subspan(at - offset, next - at), checked_stamp(world, file, offset, bytes, at));
     at = next;
   }
+  file.note_unsent_write(offset);
 }
 
 void File::sync() const {
   World& world = enter();
+  world.disk.sync(stored(descriptor_));
   take_disk_time(world);
   world.trace("    sync ", path_);
   sim::Description& description = world.files.description(descriptor_);
@@ -227,12 +232,13 @@ void File::discard(uint64_t offset, uint64_t size) const {
   writable(descriptor_).discard(offset, done);
 }
 
-void File::start_write_back(uint64_t /*offset*/, uint64_t /*size*/) const {
-  enter();
+void File::start_write_back(uint64_t offset, uint64_t size) const {
+  enter().disk.send(stored(descriptor_), offset, size);
 }
 
 void File::await_write_back(uint64_t /*offset*/, uint64_t /*size*/) const {
   World& world = enter();
+  world.disk.await(stored(descriptor_));
   take_disk_time(world);
   world.files.description(descriptor_).take_write_back_error();
 }
