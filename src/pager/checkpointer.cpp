@@ -10,7 +10,8 @@ using platform::Nanos;
 
 // Commits may be waiting, and each holder that stops costs them this much.
 constexpr Nanos urgent_patience = 4 * platform::millisecond;
-constexpr uint32_t sync_doublings = 3;  // a long sync is not a pause
+constexpr Nanos time_to_wake = platform::millisecond;  // for a holder whose wait for the disk has ended
+constexpr uint32_t sync_doublings = 3;                 // a long sync is not a pause
 constexpr uint32_t run_pages_max = 16;
 constexpr size_t overlapped_batch_min = 32;
 constexpr size_t pages_per_sync = 2048;
@@ -36,14 +37,15 @@ Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender
 
 Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
   if (plan_.target != 0 && region_->horizon.key() != horizon_.key) abandon();
-  // One that is displaced keeps its work and competes for the turn again. So takeovers from holders that
-  // are merely slow waste some effort, but cannot keep the checkpoint from finishing.
-  if (!turn_.renew()) {
-    if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
-    const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience(session_.log());
-    if (!try_take_turn(patience)) return {Step::waiting_for_another, turn_.wait_left(patience)};
-  }
   try {
+    // One that is displaced hands on what it has written, so that its successor skips it, and then competes
+    // for the turn again. So a takeover from a holder that was only slow wastes little.
+    if (!turn_.renew()) {
+      if (plan_.target != 0 && done_ > synced_) sync_main();
+      if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
+      const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience(session_.log());
+      if (!try_take_turn(patience)) return {Step::waiting_for_another, turn_.wait_left(patience)};
+    }
     if (plan_.target == 0 && !begin(pace)) {
       abandon();
       return {Step::idle};
@@ -53,7 +55,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
         next_runs(pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch());
     write_or_carry(batch, build_images(batch), deadline);
     done_ += batch.size();
-    if (pace == Pace::urgent) turn_.renew(sync_doublings);
+    turn_.renew();
     const Nanos waited = write_back(batch);
     if (done_ == pages_.size()) {
       finish(deadline);
@@ -79,8 +81,25 @@ void Checkpointer::abandon() noexcept {
   turn_.release();
 }
 
+// A holder that waits for the disk is as silent as a paused one. But its successor would write the same pages
+// to the same disk, wait as long, and be displaced in its turn. So we first queue behind the holder, however
+// long the disk takes: for its pages, which costs the disk nothing, and then for a sync. One that is still
+// silent after both is not waiting for the disk.
 bool Checkpointer::try_take_turn(Nanos patience) {
   turn_.share_sighting(region_->checkpoint_turn_sighted);
+  if (turn_.wait_left(patience) > 0) return false;
+  const auto holder_is_silent = [&] {
+    return turn_.wait_left(patience) == 0 && Lease::holder(region_->checkpoint_turn) &&
+           !planted("takeover_ignores_disk");
+  };
+  if (holder_is_silent()) {
+    session_.main_file().await_write_back(0, INT64_MAX);
+    platform::sleep_for(time_to_wake);
+  }
+  if (holder_is_silent()) {
+    main_file_.sync();
+    platform::sleep_for(time_to_wake);
+  }
   const Lease::Attempt attempt = turn_.try_take(patience);
   if (attempt == Lease::Attempt::taken_over) {
     reached("checkpoint.takeover");
@@ -198,6 +217,7 @@ Nanos Checkpointer::write_back(std::span<const PageId> batch) {
   const auto await = [&] {
     const PageRun run = std::exchange(writing_back_, {});
     if (run.count != 0) session_.main_file().await_write_back(run.first * page_bytes, run.count * page_bytes);
+    turn_.renew();
   };
   await();
   if (batch.empty()) return 0;
@@ -217,6 +237,7 @@ void Checkpointer::carry(PageId id, ByteSpan image, const Deadline& deadline) {
 void Checkpointer::sync_main() {
   turn_.renew(sync_doublings);
   if (!planted("skip_main_sync")) main_file_.sync();
+  turn_.renew();
   synced_ = done_;
   if (carrier_.empty() && done_ > 0) publish_progress(pages_[done_ - 1] + 1);
 }
