@@ -37,7 +37,9 @@ Flusher::Flusher(const Log& log, const OwnSlot& slot)
 void Flusher::await(Position position, const Deadline& deadline) {
   for (bool slept = false, next_in_line = false;; slept = true) {
     const uint32_t signal = region_->flush_signal.load();
-    if (region_->durable.load() >= position) {
+    const Position durable = region_->durable.load();
+    region_.check_quickly();
+    if (durable >= position) {
       // We may have been the one woken to start the next flush.
       if (next_in_line && !Lease::holder(region_->flush_turn)) platform::futex_wake(region_->flush_signal);
       return;
@@ -161,6 +163,7 @@ bool Flusher::list_records(Position from, Head head) {
     piece.staged = piece.header.previous_staged;
     platform::copy_shared(&piece.header, region_.staging(piece.staged), sizeof piece.header);
     if (region_->durable.load() != from) return false;
+    region_.check_quickly();
     pieces_.push_back(piece);
   }
   std::ranges::reverse(pieces_);
@@ -188,6 +191,7 @@ bool Flusher::write_generation(Position from, std::span<const Piece> pieces) {
     return false;
   }
   reached("flush.before_write");
+  region_.check_exactly();
   log_.file().write(log_.segments().file_offset(*segment) + offset_of(first.position), buffer_.span());
   if (first.kind == RecordKind::opening) {
     named_horizon_ = std::max(named_horizon_, load<Opening>(buffer_.data() + sizeof first).horizon);
