@@ -9,6 +9,7 @@ option(WHARF_BUILD_PYTHON "Build the Python package, in python/" ${WHARF_BUILD_T
 option(WHARF_BUILD_LMDB "Build the drop-in for LMDB, in lmdb/" ${WHARF_BUILD_TESTS})
 option(WHARF_INSTALL "Add install and packaging rules" ${PROJECT_IS_TOP_LEVEL})
 option(WHARF_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(WHARF_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -25,11 +26,15 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 if(WHARF_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=address,undefined)
+elseif(WHARF_SANITIZE_THREADS)
+  # GCC warns that it does not model fences. The only ones are around copies that it is told to ignore.
+  add_compile_options(-fsanitize=thread $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+  add_link_options(-fsanitize=thread)
 endif()
 
 include(GNUInstallDirs)
 add_subdirectory(src)
-if(WHARF_SANITIZE)
+if(WHARF_SANITIZE OR WHARF_SANITIZE_THREADS)
   add_compile_options(-Og) # outside the engine, optimizing takes longer than it saves
 endif()
 add_subdirectory(bindings)

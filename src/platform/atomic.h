@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "platform/thread_sanitizer.h"
+
 namespace wharf::platform {
 
 #ifdef WHARF_SIMULATED
@@ -21,7 +23,7 @@ inline void before_shared_access(const void* /*address*/, bool /*is_write*/) {}
 // The fences keep the copy between the atomic accesses that surround it.
 inline void copy_shared(void* to, const void* from, size_t size) {
   std::atomic_thread_fence(std::memory_order_release);
-  std::memcpy(to, from, size);
+  may_race([&] { std::memcpy(to, from, size); });
   std::atomic_thread_fence(std::memory_order_acquire);
 }
 #endif
@@ -81,7 +83,7 @@ class alignas(16) AtomicPair {
   }
   bool compare_exchange(Pair expected, Pair desired) {
     before_shared_access(this, true);
-    return __sync_bool_compare_and_swap(&both_, join(expected), join(desired));
+    return compare_and_swap(both_, join(expected), join(desired));
   }
   // Sets the pair if that increases the key, and says whether it did.
   bool raise(Pair desired) {
@@ -92,7 +94,6 @@ class alignas(16) AtomicPair {
   }
 
  private:
-  __extension__ using Wide = unsigned __int128;
   using Half [[gnu::may_alias]] = uint64_t;
   static Wide join(Pair pair) { return Wide{pair.value} << 64 | pair.key; }
   uint64_t word(int index) const {

@@ -2,10 +2,11 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 function(add_suite name library)
-  add_executable(${name}-tests ${ARGN})
+  add_executable(${name}-tests ${ARGN} ../support/thread_sanitizer.cpp)
   target_include_directories(${name}-tests PRIVATE ..)
   target_link_libraries(${name}-tests PRIVATE ${library} GTest::gtest_main GTest::gmock)
-  gtest_discover_tests(${name}-tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)
+  gtest_discover_tests(${name}-tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       PROPERTIES TIMEOUT 300 LABELS gtest)
 endfunction()
 
 # A program that was not built with the sanitizers needs their runtime loaded first, and leaks by design.
