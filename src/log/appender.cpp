@@ -13,14 +13,20 @@ bool Appender::fits(Position position, size_t bytes) const {
          offset_of(position) + bytes < region_.header().segment_bytes;
 }
 
-void Appender::encode_at(const Head& head, StagedAt staged, const RecordEncoder& encode) {
-  record_.clear();
-  record_.extend(sizeof(RecordHeader));
-  encode(record_, head.end(), staged);
+bool Appender::find_staging(size_t bytes) {
+  const std::optional<StagedAt> staged = staging_.find_room(bytes);
+  if (staged) staged_ = *staged;
+  return staged.has_value();
 }
 
-bool Appender::has_room(const Head& head, StagedAt staged) {
-  return fits(head.end(), record_.size()) && staging_.find_room(record_.size()) == staged;
+Buffer& Appender::begin_record() {
+  record_.clear();
+  record_.extend(sizeof(RecordHeader));
+  return record_;
+}
+
+bool Appender::fits_its_place(const Head& head) {
+  return fits(head.end(), record_.size()) && staging_.find_room(record_.size()) == staged_;
 }
 
 bool Appender::reset_unlogged() const {
@@ -35,66 +41,55 @@ bool Appender::takes_commits(Generation generation) {
   return true;
 }
 
-bool Appender::try_stage(const Head& head, const RecordEncoder& encode) {
-  const std::optional<StagedAt> staged = staging_.find_room(sizeof(RecordHeader));
-  if (!staged) return false;
-  encode_at(head, *staged, encode);
-  if (!has_room(head, *staged) || reset_unlogged() || !takes_commits(generation_of(head.end()))) return false;
-  stage(head, RecordKind::commit, head.end(), *staged);
-  return true;
+Retry Appender::make_room(Head& head, Room room, size_t bytes) {
+  if (!fits(head.end(), bytes) || (room == Room::for_commits && sometimes("log.early_generation"))) {
+    if (const Retry retry = try_open_generation(head, room); retry != Retry::none) return retry;
+  }
+  if (room == Room::for_commits && !takes_commits(generation_of(head.end()))) return Retry::log_full;
+  return find_staging(bytes) ? Retry::none : Retry::staging_full;
 }
 
-Appender::Outcome Appender::try_append(Head& head, RecordKind kind, Room room, const RecordEncoder& encode) {
-  for (uint32_t bytes = sizeof(RecordHeader);;) {
-    if (!fits(head.end(), bytes) || (room == Room::for_commits && sometimes("log.early_generation"))) {
-      const Outcome outcome = try_open_generation(head, room);
-      if (outcome != Outcome::ordered) return outcome;
-    }
-    if (room == Room::for_commits && !takes_commits(generation_of(head.end()))) return Outcome::log_full;
-    const std::optional<StagedAt> staged = staging_.find_room(bytes);
-    if (!staged) return Outcome::staging_full;
-
-    encode_at(head, *staged, encode);
-    if (!fits_a_segment(record_.size())) return Outcome::too_large;
-    bytes = record_.size();
-    if (!has_room(head, *staged)) continue;
-    if (kind != RecordKind::commit || !reset_unlogged()) return order(head, kind, head.end(), *staged);
-    if (const Outcome outcome = try_log_reset(head, *staged); outcome != Outcome::ordered) return outcome;
+Retry Appender::make_room_for_commit(Head& head, size_t bytes) {
+  if (reset_unlogged()) {
+    if (const Retry retry = try_log_reset(head); retry != Retry::none) return retry;
   }
+  return make_room(head, Room::for_commits, bytes);
 }
 
 // A commit's entries link only to entries above the horizon, and rest on that horizon's carried pages. So
-// a recovery that adopts the commit must adopt the horizon too. It takes the room found for the commit.
-Appender::Outcome Appender::try_log_reset(Head& head, StagedAt staged) {
-  const Pair horizon = region_->horizon.load();
-  record_.shrink_to(sizeof(RecordHeader));
-  record_.append(bytes_of(horizon));
-  const Outcome outcome = order(head, RecordKind::reset, head.end(), staged);
-  if (outcome == Outcome::ordered) region_->logged_horizon.raise(horizon.key);
-  return outcome;
+// a recovery that adopts the commit must adopt the horizon too. Encoding read the horizon, so the test for a
+// reset has to come after it.
+bool Appender::try_stage_commit(const Head& head) {
+  if (!fits_its_place(head) || reset_unlogged() || !takes_commits(generation_of(head.end()))) return false;
+  stage(head, RecordKind::commit, head.end());
+  return true;
 }
 
-Appender::Outcome Appender::try_open_generation(Head& head, Room room) {
+Retry Appender::try_log_reset(Head& head) {
+  const Retry room = make_room(head, Room::for_commits, sizeof(RecordHeader) + sizeof(Pair));
+  if (room != Retry::none) return room;
+  const Pair horizon = region_->horizon.load();
+  begin_record().append(bytes_of(horizon));
+  stage(head, RecordKind::reset, head.end());
+  const Retry retry = order_staged(head);
+  if (retry == Retry::none) region_->logged_horizon.raise(horizon.key);
+  return retry;
+}
+
+Retry Appender::try_open_generation(Head& head, Room room) {
   const Generation generation = std::max(generation_of(head.end()) + 1, region_.header().first_generation);
-  const std::optional<StagedAt> staged = staging_.find_room(opening_record_bytes);
-  if (!staged) return Outcome::staging_full;
-  if (!log_.segments().assign(generation, room)) return Outcome::log_full;
+  if (!find_staging(opening_record_bytes)) return Retry::staging_full;
+  if (!log_.segments().assign(generation, room)) return Retry::log_full;
 
   const Pair horizon = region_->horizon.load();
-  record_.clear();
-  record_.extend(sizeof(RecordHeader));
-  record_.append(bytes_of(Opening{region_.header().database_id, region_.header().salt, horizon.key,
-                                  horizon.value, region_.header().index_buckets}));
+  begin_record().append(bytes_of(Opening{region_.header().database_id, region_.header().salt, horizon.key,
+                                         horizon.value, region_.header().index_buckets}));
   reached("log.before_new_generation");
-  return order(head, RecordKind::opening, start_of(generation), *staged);
-}
-
-Appender::Outcome Appender::order(Head& head, RecordKind kind, Position position, StagedAt staged) {
-  stage(head, kind, position, staged);
+  stage(head, RecordKind::opening, start_of(generation));
   return order_staged(head);
 }
 
-void Appender::stage(const Head& head, RecordKind kind, Position position, StagedAt staged) {
+void Appender::stage(const Head& head, RecordKind kind, Position position) {
   const RecordHeader header{.position = position,
                             .previous_end = head.end(),
                             .durable = region_->durable.load(),
@@ -103,11 +98,10 @@ void Appender::stage(const Head& head, RecordKind kind, Position position, Stage
                             .previous_staged = head.last_record()};
   store(record_.data(), header);
   seal(record_.span(), region_.header().salt);
-  platform::copy_shared(region_.staging(staged), record_.data(), record_.size());
-  staged_ = staged;
+  platform::copy_shared(region_.staging(staged_), record_.data(), record_.size());
 }
 
-Appender::Outcome Appender::order_staged(Head& head) {
+Retry Appender::order_staged(Head& head) {
   const auto header = load<RecordHeader>(record_.data());
   const Head next{{header.end(), staged_}};
   if (header.kind == RecordKind::commit) reached("commit.before_order");
@@ -115,24 +109,35 @@ Appender::Outcome Appender::order_staged(Head& head) {
   if (!region_->head.compare_exchange(head.word, next.word)) {
     staging_.forget_last();
     reached("log.displaced");
-    return Outcome::displaced;
+    return Retry::displaced;
   }
   if (header.kind == RecordKind::commit) reached("commit.after_order");
   head = next;
   region_->records.add();
   index_record(region_, record_.span(), staged_);
   region_->indexed.raise(header.end());
-  return Outcome::ordered;
+  return Retry::none;
+}
+
+Retry Appender::try_append(Head& head, RecordKind kind, const RecordEncoder& encode) {
+  for (size_t bytes = sizeof(RecordHeader);; bytes = record_.size()) {
+    if (const Retry retry = make_room(head, Room::reserve, bytes); retry != Retry::none) return retry;
+    encode(begin_record(), head.end(), staged_);
+    if (!fits_a_segment(record_.size())) return Retry::too_large;
+    if (fits_its_place(head)) break;
+  }
+  stage(head, kind, head.end());
+  return order_staged(head);
 }
 
 Position Appender::append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline) {
   for (;;) {
     Head head = settled_head();
-    const Outcome outcome = try_append(head, kind, Room::reserve, encode);
-    if (outcome == Outcome::ordered) return head.end();
-    if (outcome == Outcome::staging_full) {
+    const Retry retry = try_append(head, kind, encode);
+    if (retry == Retry::none) return head.end();
+    if (retry == Retry::staging_full) {
       await_staging(deadline);
-    } else if (outcome != Outcome::displaced) {
+    } else if (retry != Retry::displaced) {
       fail(Errc::no_space, log_.file().path(),
            "has no room for a checkpoint; resume or end stopped processes");
     }
@@ -143,9 +148,9 @@ void Appender::leave_generation(Generation current, Room room, const Deadline& d
   for (;;) {
     Head head = settled_head();
     if (generation_of(head.end()) > current) return await_durable(head.end(), deadline);
-    const Outcome outcome = try_open_generation(head, room);
-    if (outcome == Outcome::log_full) return;
-    if (outcome == Outcome::staging_full) await_staging(deadline);
+    const Retry retry = try_open_generation(head, room);
+    if (retry == Retry::log_full) return;
+    if (retry == Retry::staging_full) await_staging(deadline);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "log/flusher.h"
 #include "log/staging.h"
+#include "shared/retry.h"
 
 namespace wharf {
 
@@ -13,25 +14,21 @@ using RecordEncoder = std::function<void(Buffer& record, Position position, Stag
 
 class Appender {
  public:
-  enum class Outcome {
-    ordered,
-    displaced,     // the head had moved
-    staging_full,  // call await_staging
-    log_full,      // at the cap, until a checkpoint
-    too_large,     // for any segment
-  };
-
   Appender(const Log& log, const OwnSlot& slot);
 
-  // Tries to order a record directly after `head`, opening a new generation first if it does not fit.
-  // `head` follows whatever this orders.
-  Outcome try_append(Head& head, RecordKind kind, Room room, const RecordEncoder& encode);
-  // The same in two steps, for a commit. The first orders nothing, and is false if the record needs
-  // another record before it, or more room. The second needs the same head.
-  bool try_stage(const Head& head, const RecordEncoder& encode);
-  Outcome order_staged(Head& head);
-  // Like try_append, at whatever the head is, until it succeeds; returns the record's end. For the log's own
-  // records.
+  // A commit takes these steps, with `head` following whatever they order. First, either of these finds it
+  // a place directly after `head`. The second orders any record that must come before it.
+  [[nodiscard]] bool find_staging(size_t bytes);
+  [[nodiscard]] Retry make_room_for_commit(Head& head, size_t bytes);
+  // The caller appends the body to this, which has room for the header.
+  Buffer& begin_record();
+  StagedAt staged_at() const { return staged_; }
+  size_t record_bytes() const { return record_.size(); }
+  // False if the record does not fit its place, or needs another before it. Then make room for its size.
+  [[nodiscard]] bool try_stage_commit(const Head& head);
+  [[nodiscard]] Retry order_staged(Head& head);
+
+  // All of that for one of the log's own records, at whatever the head is. Returns the record's end.
   Position append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline);
 
   bool fits_a_segment(size_t record_bytes) const {
@@ -47,14 +44,14 @@ class Appender {
   Head settled_head() { return log_.settled_head(record_); }
 
  private:
-  Outcome try_open_generation(Head& head, Room room);
-  Outcome try_log_reset(Head& head, StagedAt staged);
-  void encode_at(const Head& head, StagedAt staged, const RecordEncoder& encode);
-  bool has_room(const Head& head, StagedAt staged);
+  Retry make_room(Head& head, Room room, size_t bytes);
+  Retry try_append(Head& head, RecordKind kind, const RecordEncoder& encode);
+  Retry try_open_generation(Head& head, Room room);
+  Retry try_log_reset(Head& head);
+  bool fits_its_place(const Head& head);
   bool reset_unlogged() const;
   bool takes_commits(Generation generation);
-  void stage(const Head& head, RecordKind kind, Position position, StagedAt staged);
-  Outcome order(Head& head, RecordKind kind, Position position, StagedAt staged);
+  void stage(const Head& head, RecordKind kind, Position position);
   bool fits(Position position, size_t bytes) const;
 
   const Log& log_;
@@ -63,7 +60,7 @@ class Appender {
   Flusher flusher_;
   Buffer record_;
   Generation open_to_commits_ = 0;
-  StagedAt staged_ = 0;  // where record_ was last staged
+  StagedAt staged_ = 0;  // the place found for record_
 };
 
 }  // namespace wharf

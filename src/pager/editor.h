@@ -22,7 +22,7 @@ class Editor final : public PageEditor {
   uint32_t pages_left() const override { return pages_max_ - changes_.size(); }
 
   bool empty() const { return changes_.empty(); }
-  // A RecordEncoder. May throw Overtaken.
+  // Appends the entries to a record that will be at that position and staged there. May throw Overtaken.
   void encode(Buffer& record, Position position, StagedAt staged);
 
  private:

@@ -20,6 +20,7 @@ namespace wharf {
 // Names one opening of the database by one process. Never 0, and never used again.
 using Incarnation = uint64_t;
 
+class Committer;
 class Session;
 
 // Where a snapshot starts.
@@ -41,19 +42,7 @@ class Lane : public PageReader {
   virtual bool pin_at(Position position) = 0;
   virtual void unpin() noexcept = 0;
 
-  // Calls `build` on the newest pages and orders its edits as one commit, whose position is returned.
-  // If another commit comes first, `build` is called again on newer pages, and then other committers wait
-  // while it runs, so keep it short. The pager may also abandon `build` by throwing through it. If `build`
-  // returns false, or anything throws, nothing is ordered. With no edits, the position that `build` saw is
-  // returned.
-  // It needs no pin, and leaves one as it is. It waits while another lane is exclusive.
-  virtual std::optional<Position> commit(const std::function<bool(PageEditor&)>& build,
-                                         const Deadline& deadline) = 0;
-
-  // Takes the turn to commit, or shows progress in it, and keeps it through commits until release_turn. It
-  // is a hint: others take it once they have seen no progress for about `patience`, and at most 26 ms.
-  virtual void hold_turn(platform::Nanos patience, const Deadline& deadline) = 0;
-  virtual void release_turn() noexcept = 0;
+  virtual Committer& committer() = 0;
 
   // Returns once `position` is durable, flushing if nobody else is. Else Errc::outcome_unknown.
   virtual void await_durable(Position position, const Deadline& deadline) = 0;

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
+#include "txn/commit_loop.h"
 
 namespace wharf::txn {
 namespace {
@@ -45,7 +46,7 @@ std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built, const
     tree::update_table(pages, *record);
     return true;
   };
-  const auto position = workspace_->lane().commit(build, deadline);
+  const auto position = order_edits(workspace_->lane(), build, deadline);
   if (!position) return std::nullopt;
   return Ordered{.position = *position, .wrote = true, .leaves_work = leaves_work};
 }

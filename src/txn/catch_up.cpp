@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/hooks.h"
+#include "pager/committer.h"
 
 namespace wharf::txn {
 namespace {
@@ -36,12 +37,13 @@ void CatchUp::pace(Lane& lane) {
     next_poll_at_ = now + Deadline::poll_interval;
   }
   if (!pressing()) return;
-  if (holder_ == &lane && now < slice_ends_at_) return keep_turn();
+  Committer* const committer = &lane.committer();
+  if (holder_ == committer && now < slice_ends_at_) return keep_turn();
 
-  const bool slice_ended = holder_ == &lane;
+  const bool slice_ended = holder_ == committer;
   let_go();
   if (slice_ended) platform::sleep_for(gap);
-  holder_ = &lane;
+  holder_ = committer;
   keep_turn();
   slice_ends_at_ = platform::now() + slices[pressure_];
 }

@@ -37,7 +37,7 @@ class CatchUp {
   Deadline& deadline_;
   uint32_t pressure_ = 0;
   platform::Nanos shortest_round_ = Deadline::forever;
-  Lane* holder_ = nullptr;
+  Committer* holder_ = nullptr;
   platform::Nanos slice_ends_at_ = 0;
   platform::Nanos next_poll_at_ = 0;
 };

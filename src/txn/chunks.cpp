@@ -2,11 +2,46 @@
 
 #include "base/fail.h"
 #include "base/hooks.h"
+#include "txn/commit_loop.h"
 
 namespace wharf::txn {
 namespace {
 
 constexpr platform::Nanos room_max = platform::millisecond;
+
+class ChunkChange final : public Change {
+ public:
+  ChunkChange(const Pager& pager, Lane& lane, const std::function<void(Chunk&)>& work, uint32_t budget_pages)
+      : pager_(pager), lane_(lane), work_(work), budget_pages_(budget_pages) {}
+
+  Retry prepare(Retry last) override {
+    if (last == Retry::none) return last;
+    if (budget_pages_ == 0) {
+      fail(Errc::limit_exceeded, pager_.path(), "one row needs more than the ", pager_.commit_pages_max(),
+           " pages that a commit can hold; use shorter keys, or a larger Geometry::segment_bytes");
+    }
+    reached("txn.chunk_overflowed");
+    budget_pages_ /= 2;
+    return Retry::none;
+  }
+
+  Retry build(PageEditor& pages) override {
+    built_from_ = platform::now();
+    Chunk chunk(pages, budget_pages_);
+    work_(chunk);
+    return Retry::none;
+  }
+
+  Lane& lane() override { return lane_; }
+  platform::Nanos built_from() const { return built_from_; }
+
+ private:
+  const Pager& pager_;
+  Lane& lane_;
+  const std::function<void(Chunk&)>& work_;
+  uint32_t budget_pages_;
+  platform::Nanos built_from_ = 0;
+};
 
 }  // namespace
 
@@ -28,31 +63,12 @@ Position Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work) {
 
 Position Chunker::commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work) {
   check_interrupt();
-  const Deadline deadline = call_.for_step(patience_);
-
-  for (uint32_t budget = sometimes("txn.tiny_chunk") ? 1 : budget_pages();; budget /= 2) {
-    platform::Nanos started_at = 0;
-    try {
-      last_position_ = lane.commit(
-          [&](PageEditor& pages) {
-            started_at = platform::now();
-            Chunk chunk(pages, budget);
-            work(chunk);
-            return true;
-          },
-          deadline);
-      last_ended_at_ = platform::now();
-      last_duration_ = last_ended_at_ - started_at;
-      INVARIANT(last_position_);
-      return last_position_.value();
-    } catch (const EditorFull&) {
-      if (budget == 0) {
-        fail(Errc::limit_exceeded, pager_.path(), "one row needs more than the ", pager_.commit_pages_max(),
-             " pages that a commit can hold; use shorter keys, or a larger Geometry::segment_bytes");
-      }
-    }
-    reached("txn.chunk_overflowed");
-  }
+  ChunkChange chunk(pager_, lane, work, sometimes("txn.tiny_chunk") ? 1 : budget_pages());
+  last_position_ = order(chunk, call_.for_step(patience_));
+  last_ended_at_ = platform::now();
+  last_duration_ = last_ended_at_ - chunk.built_from();
+  INVARIANT(last_position_);
+  return last_position_.value();
 }
 
 }  // namespace wharf::txn

@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "txn/apply.h"
 #include "txn/batch_writer.h"
+#include "txn/commit_loop.h"
 
 namespace wharf::txn {
 namespace {
@@ -19,36 +20,23 @@ constexpr Position stale_log_bytes = 64 << 10;
 // A caller who retries at once would not see a winner that is not durable yet, and would lose again.
 constexpr platform::Nanos winner_wait = 10 * platform::millisecond;
 
-// Why a try did not order the transaction.
-enum class Retry {
-  none,
-  conflict,          // for good
-  priority,          // an older transaction has claimed keys that it writes
-  behind,            // too much has changed since its snapshot to check in the serial section
-  too_large,         // for one commit
-  too_many_batches,  // are published already
-};
-
-class Commit {
+class Commit final : public Change {
  public:
   Commit(Engine& engine, Workspace& workspace, Claims::Rank rank, Deadline& deadline)
       : engine_(engine), workspace_(workspace), rank_(rank), deadline_(deadline), catch_up_(deadline) {}
   Commit(const Commit&) = delete;
   Commit& operator=(const Commit&) = delete;
-  ~Commit() { abandon_batch(); }
+  ~Commit() override { abandon_batch(); }
 
   std::optional<Ordered> run() {
-    for (Retry retry = Retry::none; retry != Retry::conflict;) {
-      catch_up_.let_go();
-      if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline_, cleared_);
-      retry = prepare(retry);
-      if (retry == Retry::none) retry = enter();
-      if (retry != Retry::none) continue;
+    const std::optional<Position> position = order(*this, deadline_);
+    catch_up_.let_go();
+    if (position) {
+      const bool leaves_work = batch_ || left_garbage_;
       if (batch_) reached("txn.published");
       batch_.reset();
-      return ordered_;
+      return Ordered{.position = *position, .wrote = true, .leaves_work = leaves_work};
     }
-    catch_up_.let_go();
     workspace_.lane().count_conflict();
     // After an Error this would most likely fail too, and keep the caller waiting. Later commits see to
     // those.
@@ -57,6 +45,7 @@ class Commit {
   }
 
  private:
+  Lane& lane() override { return workspace_.lane(); }
   bool exclusive() const { return workspace_.mode() == Mode::exclusive; }
 
   bool abandon_batch() {
@@ -83,8 +72,12 @@ class Commit {
            !untouched(workspace_.reads(), workspace_.lane(), workspace_.position());
   }
 
-  // The transaction's own work, outside the serial section. The timeout is not for that, unless it is futile.
-  Retry prepare(Retry last) {
+  // After giving way it is all the transaction's own work. The timeout is not for that, unless it is futile.
+  Retry prepare(Retry last) override {
+    catch_up_.let_go();
+    if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline_, cleared_);
+    if (last == Retry::too_large && batch_)
+      last = Retry::behind;  // its commit grows only by changed counters
     if (last == Retry::behind) budget_leaves_ = std::min(2 * budget_leaves_, budget_leaves_max);
     const bool futile = last == Retry::behind ? !catch_up_.fell_short(round_)
                                               : last == Retry::priority || last == Retry::too_many_batches;
@@ -132,20 +125,8 @@ class Commit {
     }
   }
 
-  Retry enter() {
-    try {
-      Retry retry = Retry::none;
-      const auto position = workspace_.lane().commit(
-          [&](PageEditor& pages) { return (retry = build(pages)) == Retry::none; }, deadline_);
-      if (position) ordered_.position = *position;
-      return retry;
-    } catch (const EditorFull&) {
-      return batch_ ? Retry::behind : Retry::too_large;  // a batch's commit grows only by changed counters
-    }
-  }
-
   // The serial section.
-  Retry build(PageEditor& pages) {
+  Retry build(PageEditor& pages) override {
     if (!exclusive() && engine_.claims().has_new_elder(workspace_.writes(), rank_, cleared_)) {
       return Retry::priority;
     }
@@ -170,14 +151,13 @@ class Commit {
   Retry write_small(PageEditor& pages, const View& now) {
     // The tree's catalogue lies under the batches, so changes to it must queue behind them.
     if (now.catalog.has_batches() && !workspace_.writes().names().empty()) return Retry::too_large;
-    ordered_.leaves_work = apply(pages, now.catalog, workspace_.writes());
+    left_garbage_ = apply(pages, now.catalog, workspace_.writes());
     return Retry::none;
   }
 
   Retry write_large(BatchWriter& batch, PageEditor& pages, const View& now) {
     if (PublishedBatches::read(pages).count >= batches_max) return Retry::too_many_batches;
     batch.publish(pages, now, changed_counters_);
-    ordered_.leaves_work = true;
     return Retry::none;
   }
 
@@ -191,7 +171,7 @@ class Commit {
   Nanos round_ = 0;  // how long the last try took to prepare
   Claims::Cleared cleared_;
   std::vector<size_t> changed_counters_;
-  Ordered ordered_{.wrote = true};
+  bool left_garbage_ = false;
 };
 
 }  // namespace
@@ -215,7 +195,7 @@ Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, 
   } else if (ordered.wrote) {
     workspace.lane().await_durable(ordered.position, deadline.for_flush());
   } else {
-    engine.await_read_durable(workspace.lane(), ordered.position);
+    engine.await_read_durable(workspace.lane(), ordered.position, deadline.for_flush());
   }
   return ordered.position;
 }

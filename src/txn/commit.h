@@ -1,6 +1,6 @@
 // Giving a transaction its place in the order.
 //
-// A commit validates and writes inside Lane::commit, the database's one serial section. All else comes
+// It validates and writes in its build (commit_loop.h), the database's one serial section. All else comes
 // before it: giving way to claims, validating up to the end of the log if anything read has changed, and
 // loading the pages to be written. Whatever would make the section long sends the commit back out.
 #pragma once

@@ -58,7 +58,7 @@ Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline);
   result->lane().begin_exclusive(deadline);
   result->begin(Mode::exclusive, Start::ordered);
-  if (sees == Sees::durable) await_read_durable(result->lane(), result->position());
+  if (sees == Sees::durable) await_read_durable(result->lane(), result->position(), deadline);
   return result;
 }
 
@@ -68,10 +68,9 @@ Ticket Engine::defer(Position position) {
   return {position};
 }
 
-void Engine::await_read_durable(Lane& lane, Position position) {
+void Engine::await_read_durable(Lane& lane, Position position, const Deadline& deadline) {
   if (position <= pager_.durable() || planted("ack_read_before_durable")) return;
   reached("txn.await_read_durable");
-  const Deadline deadline = pager_.deadline();
   try {
     lane.await_durable(position, deadline);
   } catch (const Error& error) {

@@ -32,7 +32,10 @@ class Engine {
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers.
   Ticket defer(Position position);
   // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
-  void await_read_durable(Lane& lane, Position position);
+  void await_read_durable(Lane& lane, Position position, const Deadline& deadline);
+  void await_read_durable(Lane& lane, Position position) {
+    await_read_durable(lane, position, pager_.deadline());
+  }
 
   Pager& pager() { return pager_; }
   Claims& claims() { return claims_; }

@@ -1,6 +1,7 @@
 #include "txn/update.h"
 
 #include "base/hooks.h"
+#include "txn/commit_loop.h"
 
 namespace wharf::txn {
 namespace {
@@ -95,7 +96,8 @@ class Contender {
     }
     // An empty commit waits out one that entered the serial section before the claim was there to see.
     if (claim_ && duration > Claims::duration_min) {
-      workspace.lane().commit([](PageEditor& /*pages*/) { return true; }, deadline_);
+      order_edits(
+          workspace.lane(), [](PageEditor& /*pages*/) { return true; }, deadline_);
     }
     reached("txn.has_priority");
   }

@@ -9,6 +9,7 @@
 #include "pager/pager.h"
 #include "pager/session.h"
 #include "tree/space.h"
+#include "txn/commit_loop.h"
 
 namespace wharf::test {
 namespace {
@@ -113,7 +114,7 @@ void create_nearly_largest(const std::string& path) {
     tree::reserve_run(pages, limits::pages_max - pages_spare - tree::page_count(pages));
     return true;
   };
-  pager.lane()->commit(reserve, pager.deadline());
+  txn::order_edits(*pager.lane(), reserve, pager.deadline());
 }
 
 TEST(Limit, ABulkLoadThatOutgrowsTheLargestFileEnds) {

@@ -9,6 +9,7 @@
 #include "pager/session.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
+#include "txn/commit_loop.h"
 
 namespace wharf {
 namespace {
@@ -40,7 +41,7 @@ class PausedCheckpointers : public testing::Test {
           store(editor.create(first_user_page + index), round);
         return true;
       };
-      lane->await_durable(lane->commit(build, pager_->deadline()).value(), pager_->deadline());
+      lane->await_durable(txn::order_edits(*lane, build, pager_->deadline()).value(), pager_->deadline());
     }
   }
 

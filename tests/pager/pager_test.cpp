@@ -14,6 +14,7 @@
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
+#include "txn/commit_loop.h"
 
 namespace wharf {
 namespace {
@@ -39,7 +40,8 @@ void commit_random(Pager& pager, Pages& model, std::mt19937& random) {
     changed[id] = body;
   }
   const Pager::LanePtr lane = pager.lane();
-  const std::optional<Position> end = lane->commit(
+  const std::optional<Position> end = txn::order_edits(
+      *lane,
       [&](PageEditor& editor) {
         for (const auto& [id, body] : changed) {
           std::ranges::copy(body, model.contains(id) ? editor.edit(id) : editor.create(id));
@@ -163,7 +165,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
     Pager doomed(path_, tiny_options());
     const Pager::LanePtr lane = doomed.lane();
     const auto touch = [](PageEditor& editor) { return editor.edit(first_user_page) != nullptr; };
-    lane->await_durable(lane->commit(touch, doomed.deadline()).value(), doomed.deadline());
+    lane->await_durable(txn::order_edits(*lane, touch, doomed.deadline()).value(), doomed.deadline());
     _exit(1);
   });
   child.join();
@@ -332,7 +334,7 @@ TEST_F(PagerTest, ConcurrentCommitsLoseNoUpdate) {
       return true;
     };
     for (uint64_t index = 0; index < each; ++index) {
-      const Position end = lane->commit(increment, pager.deadline()).value();
+      const Position end = txn::order_edits(*lane, increment, pager.deadline()).value();
       if (index % 4 == 3) lane->await_durable(end, pager.deadline());
     }
   };

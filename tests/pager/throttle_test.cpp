@@ -7,6 +7,7 @@
 #include "pager/session.h"
 #include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
+#include "txn/commit_loop.h"
 
 namespace wharf {
 namespace {
@@ -40,7 +41,7 @@ class Throttling : public testing::Test {
       std::fill_n(editor.create(first_user_page), pager().body_bytes(), 'x');
       return true;
     };
-    lane.await_durable(lane.commit(fill, pager().deadline()).value(), pager().deadline());
+    lane.await_durable(txn::order_edits(lane, fill, pager().deadline()).value(), pager().deadline());
   }
 
   int delays_ = 0;
@@ -63,7 +64,8 @@ TEST_F(Throttling, AFirstCommitIsNotDelayed) {
 
 TEST_F(Throttling, ACommitIsDelayedOnceHoweverOftenItIsTried) {
   for (int tries = 0; tries < 5; ++tries) {
-    EXPECT_FALSE(filler().commit([](PageEditor& /*editor*/) { return false; }, pager().deadline()));
+    EXPECT_FALSE(txn::order_edits(
+        filler(), [](PageEditor& /*editor*/) { return false; }, pager().deadline()));
   }
   commit(filler());
   EXPECT_EQ(delays_, 1);

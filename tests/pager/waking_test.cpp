@@ -9,6 +9,7 @@
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
+#include "txn/commit_loop.h"
 
 namespace wharf {
 namespace {
@@ -28,7 +29,7 @@ class Waking : public testing::Test {
       std::fill_n(editor.create(first_user_page), pager.body_bytes(), ++filler_);
       return true;
     };
-    return lane.commit(fill, pager.deadline()).value();
+    return txn::order_edits(lane, fill, pager.deadline()).value();
   }
 
   void commit(Pager& pager) {

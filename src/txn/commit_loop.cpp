@@ -1,0 +1,86 @@
+#include "txn/commit_loop.h"
+
+#include "base/hooks.h"
+#include "base/scope_exit.h"
+#include "pager/committer.h"
+
+namespace wharf::txn {
+namespace {
+
+Retry build(Change& change, Committer& committer) {
+  const Retry retry = committer.begin_draft();
+  return retry == Retry::none ? change.build(committer.draft()) : retry;
+}
+
+// The first build is a rehearsal, made before taking the turn. If nobody commits meanwhile, it is ordered as
+// it is. Otherwise it has done the cold reads and warmed the processor's caches for the build that counts.
+Retry build_and_order(Change& change, Committer& committer, const Deadline& deadline) {
+  if (!committer.has_turn()) {
+    if (!sometimes("commit.no_rehearsal")) {
+      if (const Retry retry = build(change, committer); retry != Retry::none) return retry;
+      committer.stage();
+    }
+    committer.take_turn(deadline);
+  }
+  if (!committer.staged_on_head()) {
+    if (const Retry retry = build(change, committer); retry != Retry::none) return retry;
+  }
+  return committer.order();
+}
+
+// Any page read or edit, however deep in a tree, can end a try. Those two reasons arrive as exceptions.
+Retry try_once(Change& change, Committer& committer, const Deadline& deadline) {
+  Retry retry = Retry::conflict;  // should an Error end the commit
+  committer.begin_try();
+  const ScopeExit end([&]() noexcept { committer.end_try(retry); });
+  try {
+    retry = build_and_order(change, committer, deadline);
+  } catch (const Overtaken&) {
+    reached("commit.overtaken");
+    retry = Retry::displaced;
+  } catch (const EditorFull&) {
+    retry = Retry::too_large;
+  }
+  return retry;
+}
+
+class Edits final : public Change {
+ public:
+  Edits(Lane& lane, const std::function<bool(PageEditor&)>& build) : lane_(lane), build_(build) {}
+
+  Retry prepare(Retry last) override {
+    if (last == Retry::none) return last;
+    fail(Errc::limit_exceeded, lane_.path(),
+         "a step needs more pages than a commit can hold; use a larger Geometry::segment_bytes");
+  }
+  Retry build(PageEditor& pages) override { return build_(pages) ? Retry::none : Retry::conflict; }
+  Lane& lane() override { return lane_; }
+
+ private:
+  Lane& lane_;
+  const std::function<bool(PageEditor&)>& build_;
+};
+
+}  // namespace
+
+std::optional<Position> order(Change& change, const Deadline& deadline) {
+  for (Retry retry = change.prepare(Retry::none); retry != Retry::conflict;) {
+    if (needs_preparing(retry)) {
+      retry = change.prepare(retry);
+      continue;
+    }
+    Committer& committer = change.lane().committer();
+    committer.admit(retry, deadline);
+    retry = try_once(change, committer, deadline);
+    if (retry == Retry::none) return committer.position();
+  }
+  return std::nullopt;
+}
+
+std::optional<Position> order_edits(Lane& lane, const std::function<bool(PageEditor&)>& build,
+                                    const Deadline& deadline) {
+  Edits edits(lane, build);
+  return order(edits, deadline);
+}
+
+}  // namespace wharf::txn
