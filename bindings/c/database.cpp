@@ -65,6 +65,11 @@ wharf_status wharf_options_set_interrupted(wharf_options* options, int (*interru
   return guarded([&] { options->interrupted = [=] { return interrupted(context) != 0; }; });
 }
 
+wharf_status wharf_options_set_current_fiber(wharf_options* options, uint64_t (*current_fiber)(void*),
+                                             void* context) {
+  return guarded([&] { options->current_fiber = [=] { return current_fiber(context); }; });
+}
+
 void wharf_options_destroy(wharf_options* options) {
   delete options;
 }

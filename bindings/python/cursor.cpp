@@ -48,8 +48,10 @@ bool advance(CursorObject& self) {
   return cursor.valid();
 }
 
-// `for key, value in ...` lets go of each tuple at once, so the same one can serve again.
+// `for key, value in ...` lets go of each tuple at once, so the same one can serve again. But from 3.14 a
+// tuple remembers its hash, and no public call makes it forget.
 Ref pair(CursorObject& self, Ref first, Ref second) {
+  if (PY_VERSION_HEX >= 0x030E0000) return own(PyTuple_Pack(2, first.get(), second.get()));
   if (!self.row || Py_REFCNT(self.row.get()) != 1) {
     self.row = own(PyTuple_Pack(2, first.get(), second.get()));
     return share(self.row.get());

@@ -12,7 +12,8 @@ constexpr size_t batch_rows_max = 4096;
 
 Options options_of(PyObject* settings) {
   Options options;
-  options.interrupted = &Released::interrupted;
+  options.interrupted = &Released::should_stop;
+  options.current_fiber = &Released::current_greenlet;
   PyObject* name = nullptr;
   PyObject* value = nullptr;
   for (Py_ssize_t place = 0; PyDict_Next(settings, &place, &name, &value) != 0;) {
@@ -46,16 +47,11 @@ Ref reduce(PyObject& object) {
 }
 
 // The last to close checkpoints, which can take a while.
-void let_go(DatabaseObject& self) {
-  std::optional<Database> closing = std::exchange(self.database, std::nullopt);
-  if (!closing) return;
-  const Released released;
-  closing.reset();
-}
-
 Ref close(DatabaseObject& self) {
-  let_go(self);
-  check_raised();
+  std::optional<Database> closing = std::exchange(self.database, std::nullopt);
+  if (!closing) return none();
+  self.closed = true;
+  without_gil([&] { return std::exchange(closing, std::nullopt).has_value(); });
   return none();
 }
 
@@ -81,7 +77,9 @@ Ref begin_exclusive(DatabaseObject& self) {
 }
 
 // What the last run of the body returned, and what `update` did.
-auto run_update(DatabaseObject& self, const Arguments& arguments, auto update) {
+template <class Outcome>
+auto run_update(DatabaseObject& self, const Arguments& arguments,
+                Outcome (Database::*update)(const std::function<void(Transaction&)>&)) {
   PyObject* body = arguments.match({"body"})[0];
   Ref result;
   const auto attempt = [&](Transaction& transaction) {
@@ -92,11 +90,11 @@ auto run_update(DatabaseObject& self, const Arguments& arguments, auto update) {
 }
 
 Ref update(DatabaseObject& self, const Arguments& arguments) {
-  return run_update(self, arguments, &Database::update).first;
+  return run_update<Position>(self, arguments, &Database::update).first;
 }
 
 Ref update_deferred(DatabaseObject& self, const Arguments& arguments) {
-  const auto [result, ticket] = run_update(self, arguments, &Database::update_deferred);
+  const auto [result, ticket] = run_update<Ticket>(self, arguments, &Database::update_deferred);
   return own(Py_BuildValue("Ok", result.get(), ticket.position));
 }
 
@@ -134,9 +132,11 @@ Ref bulk_load(DatabaseObject& self, const Arguments& arguments) {
   const Ref rows = own(PyObject_GetIter(iterable));
   return to_int(waiting(self, [&](Database& database) {
     BulkLoader loader = database.bulk_load(target);
-    for (Batch batch; !(batch = with_gil([&] { return next_batch(rows.get()); })).empty();) {
+    Batch batch;
+    do {
+      with_gil([&] { batch = next_batch(rows.get()); });
       for (const auto& [key, value] : batch) loader.append(key, value);
-    }
+    } while (!batch.empty());
     return loader.commit();
   }));
 }
@@ -157,7 +157,7 @@ Ref attachments(DatabaseObject& self) {
 }  // namespace
 
 DatabaseObject::~DatabaseObject() {
-  let_go(*this);
+  if (database) close_without_gil(database);
 }
 
 Database DatabaseObject::handle() const {
@@ -185,7 +185,7 @@ void add_database_type(PyObject* module) {
       method<await_commit>("wait_for_commit",
                            "Sleep until a commit after the position. See wait_for_change."),
       method<await_change>("wait_for_change", "Sleep until keys change. Returns (kind or None, position)."),
-      method<close>("close", "Close this handle. Transactions that are open go on working."),
+      method<close>("close", "Close this handle, and end its waits. Open transactions go on working."),
       method<itself>("__enter__"),
       method<exit>("__exit__"),
       method<reduce>("__reduce__"),

@@ -1,34 +1,56 @@
-// Waiting without the GIL, and noticing Ctrl-C meanwhile.
+// Calling the engine without the GIL, and being called back by it.
 //
-// A call that may wait runs in without_gil. The engine asks `interrupted` during waits, which takes the GIL
+// A call that may wait runs in without_gil. The engine asks `should_stop` during waits, which takes the GIL
 // back now and then to run signal handlers. If one raises, its exception stays set and the wait ends.
+//
+// Python code that runs in the middle of such a call, as a callback or a signal handler, may
+//   - switch greenlets, which swaps the stack out. So nothing points into the stack while the GIL is held.
+//   - fork. The child lacks the mappings, files and threads that the engine's frames rely on, and their
+//     destructors would remove the parent's unfinished files. So the child jumps over those frames, and
+//     abandons what they own, like everything else that it inherits from the engine.
 #pragma once
+
+#include <atomic>
+#include <csetjmp>
 
 #include "python/support.h"
 
 namespace wharf::python {
 
-// The GIL is released for as long as one of these lives, except inside with_gil.
+// One call of the engine. The GIL is released for as long as it lives, except inside with_gil.
 class Released {
  public:
-  Released();
+  explicit Released(const std::atomic<bool>* closed);  // whether its handle is; null if it has none
   Released(const Released&) = delete;
   Released& operator=(const Released&) = delete;
-  ~Released();
+  ~Released() { take_gil(); }
 
-  // This thread's innermost one.
   static Released& current();
-  // Options::interrupted. False on a thread that holds the GIL or is not Python's.
-  static bool interrupted();
+  // Runs signal handlers if it is time to, and says whether one has raised.
+  static bool signalled();
+  static bool should_stop();           // Options::interrupted
+  static uint64_t current_greenlet();  // Options::current_fiber
+
+  // Not inlined, so that the jump lands in a frame with no variables of its own.
+  [[gnu::noinline]] void run(const auto& call) {
+    if (setjmp(way_out_) != 0) fail_forked();
+    call();
+  }
 
   void take_gil();
-  void give_gil();
+  void give_gil();  // in a child that was forked since the call began, it leaves `run` instead of returning
 
  private:
-  Released* outer_;
-  PyThreadState* saved_ = nullptr;  // null while the GIL is held
+  [[noreturn]] static void fail_forked();
+
+  const std::atomic<bool>* closed_;
+  uint64_t greenlet_;
+  uint64_t forks_;
+  PyThreadState* saved_ = nullptr;
   std::chrono::steady_clock::time_point next_check_;
+  std::optional<std::chrono::steady_clock::time_point> stop_at_;
   bool signalled_ = false;
+  std::jmp_buf way_out_;
 };
 
 inline void check_raised() {
@@ -36,28 +58,34 @@ inline void check_raised() {
 }
 
 // Returns what `call` does, which must touch no Python object except through with_gil.
-auto without_gil(const auto& call) {
-  auto result = [&] {
-    const Released released;
-    return call();
-  }();
+auto without_gil(const auto& call, const std::atomic<bool>* closed = nullptr) {
+  std::optional<decltype(call())> result;
+  Released(closed).run([&] { result.emplace(call()); });
   check_raised();  // a signal handler may have raised just as the wait ended
-  return result;
+  return *std::move(result);
 }
 
 // For the engine's callbacks, inside without_gil.
-auto with_gil(const auto& call) {
-  struct Held {
-    ~Held() { released.give_gil(); }
-    Released& released;
-  };
-  const Held held{Released::current()};
-  held.released.take_gil();
-  check_raised();
-  return call();
+void with_gil(const auto& call) {
+  Released& released = Released::current();
+  std::exception_ptr thrown;
+  released.take_gil();
+  try {
+    const ExitGuard guard;
+    check_raised();
+    call();
+  } catch (...) {
+    thrown = std::current_exception();
+  }
+  released.give_gil();
+  if (thrown) std::rethrow_exception(thrown);
 }
 
-// Calls Python code from inside with_gil.
+// For destructors. Unlike without_gil, it runs no signal handlers, which would have nowhere to raise.
+void close_without_gil(std::optional<Database>& database) noexcept;
+
+// Calls Python code from inside with_gil. TypeError if it only returns something that would do the work
+// later.
 Ref call_back(PyObject* function, std::initializer_list<PyObject*> arguments);
 
 }  // namespace wharf::python

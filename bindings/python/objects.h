@@ -16,13 +16,23 @@ struct DatabaseObject {
   Database handle() const;
 
   std::optional<Database> database;
+  std::atomic<bool> closed = false;  // for its calls that are under way, which lack the GIL
   Ref reopen_arguments;
 };
 
 // Returns `call(Database&)`, run without the GIL.
 auto waiting(const DatabaseObject& self, const auto& call) {
   Database database = self.handle();
-  return without_gil([&] { return call(database); });
+  const auto with_own_copy = [&] {
+    Database copy = std::move(database);  // if it turns out to be the last, closing takes a while
+    return call(copy);
+  };
+  try {
+    return without_gil(with_own_copy, &self.closed);
+  } catch (const Error& error) {
+    if (!self.closed || error.code() != Errc::interrupted) throw;
+    throw Error(error.code(), std::string(error.what()) + "; the handle was closed");
+  }
 }
 
 struct CursorObject;
@@ -44,7 +54,8 @@ struct TransactionObject {
 
   Snapshot* reader = nullptr;
   Transaction* writer = nullptr;
-  // At most one of these is set. Neither is in the body of an update, whose transaction is borrowed.
+  bool in_update = false;
+  // At most one of these is set.
   std::optional<Snapshot> snapshot;
   std::optional<Transaction> transaction;
   std::list<CursorObject*> cursors;

@@ -1,5 +1,7 @@
 #include "python/operations.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "python/reports.h"
@@ -10,7 +12,7 @@ namespace {
 // It also lets Ctrl-C end work that has no handle, and so no Options::interrupted.
 OnProgress progress_of(PyObject* callback) {
   return [callback](const Progress& progress) {
-    if (Released::interrupted()) throw Raised{};
+    if (Released::signalled()) throw Raised{};
     if (callback == Py_None) return;
     with_gil([&] {
       call_back(callback, {to_str(progress.phase).get(), to_int(progress.done_bytes).get(),
@@ -37,14 +39,34 @@ Ref file_method(PyObject* object, const char* name) {
   return PyObject_HasAttrString(object, name) != 0 ? own(PyObject_GetAttrString(object, name)) : Ref();
 }
 
-// An unbuffered file may take only some of the bytes, and says how many.
-WriteBytes writer_of(PyObject* write) {
-  return [write](Bytes bytes) {
+[[noreturn]] void fail_would_block() {
+  PyErr_SetString(PyExc_BlockingIOError,
+                  "the file is not ready, and a backup cannot be resumed; make it blocking");
+  throw Raised{};
+}
+
+// To a raw file, and so to any wrapper of a non-blocking one, a write that returns None took nothing.
+bool none_means_nothing_written(PyObject* file) {
+  const Ref raw = own(PyObject_GetAttrString(own(PyImport_ImportModule("io")).get(), "RawIOBase"));
+  const int is_raw = PyObject_IsInstance(file, raw.get());
+  if (is_raw < 0) throw Raised{};
+  const int descriptor = PyObject_AsFileDescriptor(file);
+  if (descriptor < 0 && PyErr_ExceptionMatches(PyExc_Exception) == 0) throw Raised{};
+  PyErr_Clear();  // it need not have one
+  const int flags = fcntl(descriptor, F_GETFL);
+  return is_raw != 0 || (flags >= 0 && (flags & O_NONBLOCK) != 0);
+}
+
+// An unbuffered file may take only some of the bytes, and says how many. Others need not say.
+WriteBytes writer_of(PyObject* file, PyObject* write) {
+  return [write, none_is_refusal = none_means_nothing_written(file)](Bytes bytes) {
     with_gil([&] {
       while (!bytes.empty()) {
         const Ref count = call_back(write, {to_bytes(bytes).get()});
-        bytes.remove_prefix(PyLong_Check(count.get()) ? std::min(bytes.size(), number_of(count.get()))
-                                                      : bytes.size());
+        const bool counted = PyIndex_Check(count.get()) != 0 && count.get() != Py_True;
+        const size_t taken = counted ? number_of(own(PyNumber_Index(count.get())).get()) : bytes.size();
+        if (taken == 0 || (count.get() == Py_None && none_is_refusal)) fail_would_block();
+        bytes.remove_prefix(std::min(taken, bytes.size()));
       }
     });
   };
@@ -52,14 +74,17 @@ WriteBytes writer_of(PyObject* write) {
 
 ReadBytes reader_of(PyObject* read) {
   return [read](std::span<char> buffer) {
-    return with_gil([&] {
+    size_t size = 0;
+    with_gil([&] {
       const Ref chunk = call_back(read, {to_int(buffer.size()).get()});
+      if (chunk.get() == Py_None) fail_would_block();
       const BytesArgument held(chunk.get());
       const Bytes bytes = held;
       if (bytes.size() > buffer.size())
         throw Error(Errc::invalid_argument, "read gave more than was asked for");
-      return bytes.copy(buffer.data(), buffer.size());
+      size = bytes.copy(buffer.data(), buffer.size());
     });
+    return size;
   };
 }
 
@@ -125,7 +150,7 @@ Ref back_up(DatabaseObject& self, const Arguments& arguments) {
     return to_python(waiting(self, [&](Database& database) { return backup(database, output, options); }));
   };
   const Ref write = file_method(target, "write");
-  return write ? run(writer_of(write.get())) : run(path_of(target));
+  return write ? run(writer_of(target, write.get())) : run(path_of(target));
 }
 
 Ref check_database(DatabaseObject& self, const Arguments& arguments) {

@@ -1,5 +1,7 @@
 #include "python/support.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace wharf::python {
@@ -47,6 +49,13 @@ void raise_error(const Error& error) {
 }
 
 }  // namespace
+
+// PyGILState_Check would say yes to every thread once the interpreter is gone.
+void ExitGuard::sleep_without_gil() {
+  const PyThreadState* holder = _PyThreadState_UncheckedGet();
+  if (holder != nullptr && holder == PyGILState_GetThisThreadState()) return;
+  for (;;) pause();
+}
 
 Ref to_str(std::string_view text) {
   return own(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "surrogateescape"));
@@ -109,7 +118,7 @@ void add_exceptions(PyObject* module) {
   }
 }
 
-void raise_current_exception() noexcept {
+void raise_current_exception() {
   try {
     throw;
   } catch (const Error& error) {
@@ -125,11 +134,14 @@ PyTypeObject* add_type(PyObject* module, const char* name, size_t object_bytes,
                        std::vector<PyType_Slot> slots, PyTypeObject* base) {
   unsigned flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_IMMUTABLETYPE;
   if (std::ranges::find(slots, Py_tp_new, &PyType_Slot::slot) == slots.end()) {
-    flags |= Py_TPFLAGS_DISALLOW_INSTANTIATION | Py_TPFLAGS_BASETYPE;
+    flags |= Py_TPFLAGS_DISALLOW_INSTANTIATION;
   }
+  // Only for this moment: Python could make instances of a subclass of its own, with no C++ object inside.
+  if (base != nullptr) base->tp_flags |= Py_TPFLAGS_BASETYPE;
   slots.emplace_back();
   PyType_Spec spec{name, static_cast<int>(object_bytes), 0, flags, slots.data()};
   PyObject* created = own(PyType_FromSpecWithBases(&spec, reinterpret_cast<PyObject*>(base))).release();
+  if (base != nullptr) base->tp_flags &= ~Py_TPFLAGS_BASETYPE;
   auto* type = reinterpret_cast<PyTypeObject*>(created);
   if (PyModule_AddType(module, type) != 0) throw Raised{};
   return type;

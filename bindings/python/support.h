@@ -15,8 +15,39 @@ namespace wharf::python {
 // Thrown when a Python exception is set.
 struct Raised {};
 
+// An exiting interpreter before 3.14 ends any daemon thread that asks for the GIL, as any Python code may, by
+// unwinding its stack. That would run destructors without the GIL, or abort at the first noexcept function or
+// catch (...). One of these stops the unwinding by putting the thread to sleep for good.
+struct ExitGuard {
+  ExitGuard() = default;
+  ExitGuard(const ExitGuard&) = delete;
+  ExitGuard& operator=(const ExitGuard&) = delete;
+  ~ExitGuard() { sleep_if_ended(); }
+
+  static void sleep_if_ended() {
+#if PY_VERSION_HEX < 0x030D0000
+    if (_Py_IsFinalizing() != 0) sleep_without_gil();
+#elif PY_VERSION_HEX < 0x030E0000
+    if (Py_IsFinalizing() != 0) sleep_without_gil();
+#endif
+  }
+
+ private:
+  static void sleep_without_gil();  // returns at once on the thread that is ending the interpreter
+};
+
+// Calls `release`, which needs the GIL and may run finalizers, from a destructor. Not inlined, because a
+// noexcept caller may abort without running the guard.
+[[gnu::noinline]] void release_safely(const auto& release) {
+  ExitGuard::sleep_if_ended();
+  const ExitGuard guard;
+  release();
+}
+
 struct DropReference {
-  void operator()(PyObject* object) const { Py_DECREF(object); }
+  void operator()(PyObject* object) const {
+    release_safely([object] { Py_DECREF(object); });
+  }
 };
 using Ref = std::unique_ptr<PyObject, DropReference>;
 
@@ -89,7 +120,7 @@ class BytesArgument {
   BytesArgument(const BytesArgument&) = delete;
   BytesArgument& operator=(const BytesArgument&) = delete;
   ~BytesArgument() {
-    if (buffer_.obj != nullptr) PyBuffer_Release(&buffer_);
+    if (buffer_.obj != nullptr) release_safely([this] { PyBuffer_Release(&buffer_); });
   }
 
   operator Bytes() const { return bytes_; }
@@ -126,7 +157,7 @@ Range range_of(PyObject* begin, PyObject* end, PyObject* prefix);
 
 void add_exceptions(PyObject* module);
 // For use in a catch block.
-void raise_current_exception() noexcept;
+void raise_current_exception();
 
 PyObject* guarded(const auto& call) {
   try {

@@ -32,7 +32,7 @@ Ref position(TransactionObject& self) {
 }
 
 Ref close(TransactionObject& self) {
-  if (self.writer != nullptr && !self.transaction) self.writer->rollback();
+  if (self.writer != nullptr) self.writer->rollback();
   self.end();
   return none();
 }
@@ -93,7 +93,7 @@ Ref rollback_to(TransactionObject& self, const Arguments& arguments) {
 
 Ref commit_with(TransactionObject& self, const auto& commit) {
   Transaction& writer = self.writing();
-  if (!self.transaction) return to_int(commit(writer));  // in the body of an update, so the engine refuses
+  if (self.in_update) return to_int(commit(writer));  // the engine refuses, and the body may go on
   Transaction taken = std::move(writer);
   self.end();
   return to_int(without_gil([&] { return commit(taken); }));
@@ -142,12 +142,15 @@ Ref wrap_transaction(Transaction transaction) {
 
 Ref run_body(PyObject* body, Transaction& transaction) {
   struct Loan {
-    ~Loan() { Holder::of(object.get()).end(); }
+    ~Loan() {
+      ExitGuard::sleep_if_ended();
+      Holder::of(object.get()).end();
+    }
     Ref object;
   };
-  const Loan loan{Holder::create(transaction_type)};
-  TransactionObject& self = Holder::of(loan.object.get());
-  self.reader = self.writer = &transaction;
+  // Moved off the stack, since the body may hand it to another greenlet.
+  const Loan loan{wrap_transaction(std::move(transaction))};
+  Holder::of(loan.object.get()).in_update = true;
   return call_back(body, {loan.object.get()});
 }
 

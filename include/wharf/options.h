@@ -43,6 +43,10 @@ struct Options {
   // Lets a read-only first opener go on when the disk has no room for the side files, rather than fail with
   // Errc::no_space. It then keeps writers out until it closes, so it suits short-lived programs.
   bool read_alone_if_full = false;
+
+  // For programs that switch fibers inside the body of an update: a number for the one that is running, or 0
+  // if unknown. Without it, a commit by another fiber of that thread is refused as if the body had made it.
+  std::function<uint64_t()> current_fiber;
 };
 
 }  // namespace wharf

@@ -5,6 +5,7 @@
 // open. After fork, a Database and its Tables work in the child; snapshots and transactions do not.
 #pragma once
 
+#include <coroutine>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -182,6 +183,12 @@ enum class Sees {
   ordered,  // all, so that such transactions can share a flush. Trust its reads once its commit returns
 };
 
+// A body that may return before its work is done.
+template <class Body>
+concept CoroutineBody = requires {
+  typename std::coroutine_traits<std::invoke_result_t<Body&, Transaction&>, Transaction&>::promise_type;
+};
+
 // A handle on one database. Copies share it; it closes when the last copy and transaction are gone.
 class WHARF_API Database {
  public:
@@ -194,12 +201,16 @@ class WHARF_API Database {
   [[nodiscard]] Snapshot snapshot();
 
   // Runs `body` in a transaction and commits it, again and again until there is no conflict. So `body`
-  // must have no effect outside the transaction that a rerun does not replace, and must not commit.
+  // must have no effect outside the transaction that a rerun does not replace. A commit to this database
+  // from inside it, through any handle, fails with Errc::invalid_argument.
   // It may see commits that are not durable yet: update returns, or passes on what `body` throws, only
   // once they are. After repeated conflicts it gets priority over transactions on the same keys.
   Position update(const std::function<void(Transaction&)>& body);
   // The same without the wait for the disk. Trust nothing that `body` read until the ticket is durable.
   [[nodiscard]] Ticket update_deferred(const std::function<void(Transaction&)>& body);
+  // A coroutine would be committed before it had run. Pass a plain function.
+  Position update(CoroutineBody auto&& body) = delete;
+  Ticket update_deferred(CoroutineBody auto&& body) = delete;
 
   // A transaction that the caller commits, and retries on Errc::conflict. It sees only durable commits,
   // unless this handle has deferred ones pending: then it sees all that are ordered, and what it read

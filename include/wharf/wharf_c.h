@@ -66,6 +66,8 @@ wharf_status wharf_options_set(wharf_options* options, const char* name, uint64_
 /* `interrupted` returns nonzero to end a wait. */
 wharf_status wharf_options_set_interrupted(wharf_options* options, int (*interrupted)(void* context),
                                            void* context);
+wharf_status wharf_options_set_current_fiber(wharf_options* options, uint64_t (*current_fiber)(void* context),
+                                             void* context);
 void wharf_options_destroy(wharf_options* options); /* accepts NULL */
 
 /* `options` may be NULL, and may be destroyed afterwards. */

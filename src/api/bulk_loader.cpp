@@ -1,3 +1,4 @@
+#include "api/running_body.h"
 #include "api/state.h"
 #include "txn/bulk_load.h"
 
@@ -31,6 +32,7 @@ txn::BulkLoad& open(const std::unique_ptr<BulkLoader::State>& state) {
 
 BulkLoader Database::bulk_load(Table table) {
   if (!state_) fail_ended("database handle");
+  check_outside_update(state_->engine());
   return BulkLoader(std::make_unique<BulkLoader::State>(state_, table));
 }
 
@@ -52,6 +54,7 @@ void BulkLoader::append(Bytes key, Bytes value) {
 Position BulkLoader::commit() {
   txn::BulkLoad& load = open(state_);
   const std::unique_ptr<State> ending = std::move(state_);
+  check_outside_update(ending->engine);
   return load.commit();
 }
 

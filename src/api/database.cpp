@@ -1,3 +1,4 @@
+#include "api/running_body.h"
 #include "api/state.h"
 #include "txn/update.h"
 
@@ -21,6 +22,7 @@ std::shared_ptr<Snapshot::State> begin_with(const DatabasePtr& database, Begin b
 Position run_update(const DatabasePtr& database, const std::function<void(Transaction&)>& body,
                     txn::Wait wait) {
   engine_of(database).check_writable();
+  check_outside_update(engine_of(database));
   const auto state = begin_with(database, &txn::Engine::workspace);
   state->in_update = true;
 
@@ -35,6 +37,7 @@ Position run_update(const DatabasePtr& database, const std::function<void(Transa
     const Closer after_run{*state, &Snapshot::State::close};
     Transaction transaction(state);
     state->open = true;
+    const RunningBody running(*state->engine);
     body(transaction);
     if (state->engine->inherited()) fail_inherited("transaction", *state->engine);
     return state->open;

@@ -1,3 +1,4 @@
+#include "api/running_body.h"
 #include "api/state.h"
 #include "txn/commit.h"
 
@@ -28,6 +29,7 @@ Position commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait
   txn::Engine& engine = *state->engine;
   const txn::Engine::WorkspacePtr owned = std::move(state->workspace);
   state->end();
+  if (workspace.writes().row_count() != 0) check_outside_update(engine);
   return txn::commit(engine, workspace, wait);
 }
 

@@ -11,6 +11,7 @@
 //     the end of a file. So this alone takes an exclusive transaction.
 //  6. Take the tail off the page count. Its pages now count as never used, and a bulk load may write them
 //     without the log; so private caches are first told not to trust what they knew of them.
+#include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
@@ -284,6 +285,7 @@ class Compaction {
 CompactReport compact(Database& database, const CompactOptions& options) {
   txn::Engine& engine = Database::State::engine_behind(database);
   engine.check_writable();
+  check_outside_update(engine);
   return ops::Compaction(engine, options).run();
 }
 

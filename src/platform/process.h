@@ -42,6 +42,9 @@ std::string program_name();
 // Changes in the child of a fork, and only there.
 uint64_t fork_count();
 
+// One pointer for each thread, null at first. It is api/running_body.cpp's.
+void*& thread_pointer();
+
 // Runs `body` with all signals but faults blocked. Destruction waits for it to return.
 class Thread {
  public:

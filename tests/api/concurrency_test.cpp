@@ -33,7 +33,7 @@ class Concurrency : public Api {
       writer.put(table_, "hot", counter(counter_in(writer, table_, "hot") + 1000));
       if (times_reached("txn.has_priority") != before) return;
       std::this_thread::sleep_for(work);
-      increment("hot");
+      std::jthread([&] { increment("hot"); }).join();
     });
   }
 
@@ -134,10 +134,12 @@ TEST_F(Concurrency, PriorityCoversTheNamesOfTables) {
         writer.put(table_, "seen",
                    lists ? writer.table_names().back() : counter(writer.find_table(wanted) ? 1 : 0));
         std::this_thread::sleep_for(std::chrono::milliseconds(100));
-        db().update([&](Transaction& rival) {
-          const auto found = rival.find_table(wanted);
-          found ? rival.drop_table(*found) : void(rival.create_table(wanted));
-        });
+        std::jthread([&] {
+          db().update([&](Transaction& rival) {
+            const auto found = rival.find_table(wanted);
+            found ? rival.drop_table(*found) : void(rival.create_table(wanted));
+          });
+        }).join();
       });
     });
     EXPECT_FALSE(put_gives_way("other"));
@@ -153,7 +155,7 @@ TEST_F(Concurrency, ALargeClaimCoversItsKeysAndNotThoseBetween) {
       for (uint64_t i = 0; i < 20'000; i += 2)
         writer.put(table_, key_of(i), counter(counter_in(writer, table_, key_of(i))));
       rows_of(writer, table_, Range::prefix("range"));
-      increment(key_of(0));
+      std::jthread([&] { increment(key_of(0)); }).join();
     });
   });
   EXPECT_TRUE(put_gives_way("range of keys"));

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "bindings/c_fixture.h"
 
 namespace wharf::test {
@@ -44,12 +46,35 @@ TEST_F(CApi, UpdateRerunsItsBodyAfterAConflict) {
     wharf_bytes value = bytes("none");
     wharf_get(txn, table, bytes("k"), &value);
     const std::string seen = text(value);
-    if (++runs == 1) put("k", "other");
+    if (++runs == 1) std::thread([&] { put("k", "other"); }).join();
     return wharf_put(txn, table, bytes("k"), bytes(seen + "+"));
   };
   EXPECT_EQ(wharf_update(db, call<decltype(body), wharf_txn*>, &body, nullptr), WHARF_OK);
   EXPECT_EQ(runs, 2);
   EXPECT_EQ(get("k"), "other+");
+}
+
+TEST_F(CApi, OnlyAnotherFiberCommitsFromInsideAnUpdate) {
+  uint64_t fiber = 1;
+  wharf_options* options = nullptr;
+  wharf_db* handle = nullptr;
+  ASSERT_EQ(wharf_options_create(&options), WHARF_OK);
+  wharf_options_set_current_fiber(
+      options, [](void* now) { return *static_cast<uint64_t*>(now); }, &fiber);
+  ASSERT_EQ(wharf_open(path.c_str(), options, &handle), WHARF_OK);
+  wharf_options_destroy(options);
+  auto inner = [&](wharf_txn* txn) {
+    return wharf_put(txn, table, bytes("k"), bytes(std::to_string(fiber)));
+  };
+  auto outer = [&](wharf_txn* /*txn*/) {
+    fiber = 2;
+    EXPECT_EQ(wharf_update(handle, call<decltype(inner), wharf_txn*>, &inner, nullptr), WHARF_OK);
+    fiber = 1;
+    return wharf_update(handle, call<decltype(inner), wharf_txn*>, &inner, nullptr);
+  };
+  EXPECT_EQ(wharf_update(handle, call<decltype(outer), wharf_txn*>, &outer, nullptr), WHARF_INVALID_ARGUMENT);
+  EXPECT_EQ(get("k"), "2");
+  wharf_close(handle);
 }
 
 TEST_F(CApi, ABodysOwnStatusRollsBackAndIsReturned) {

@@ -2,6 +2,7 @@ import gc
 import sys
 import tracemalloc
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import wharf
 from python_fixture import DatabaseTest
@@ -48,7 +49,8 @@ class Writing(DatabaseTest):
         def body(txn):
             seen = txn.get(self.table, b"k")
             if seen is None:
-                self.put(b"k")
+                with ThreadPoolExecutor() as rival:
+                    rival.submit(self.put, b"k").result()
             txn.put(self.table, b"copy", seen or b"")
             return seen
 

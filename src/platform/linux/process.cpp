@@ -84,6 +84,11 @@ uint64_t fork_count() {
   return forks.load(std::memory_order_relaxed);
 }
 
+void*& thread_pointer() {
+  thread_local void* pointer = nullptr;
+  return pointer;
+}
+
 struct Thread::State {
   std::thread thread;
 };

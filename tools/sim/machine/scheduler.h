@@ -48,6 +48,7 @@ struct Thread {
   uint32_t channels = 0;
   uint64_t priority = 0;
   uint32_t steps_until_fault = 0;  // 0 unless a fault is aimed at it
+  void* pointer = nullptr;         // platform::thread_pointer
 };
 
 struct Schedule {

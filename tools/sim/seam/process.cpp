@@ -181,6 +181,10 @@ uint64_t fork_count() {
   return 0;
 }
 
+void*& thread_pointer() {
+  return World::current().scheduler.thread().pointer;
+}
+
 struct Thread::State {
   const sim::Thread& thread;
 };

@@ -1,0 +1,107 @@
+// What the body of an update may not be, and may not do.
+#include <thread>
+
+#include "api/fixture.h"
+#include "wharf/operations.h"
+
+namespace wharf::test {
+namespace {
+
+struct Task {
+  struct promise_type;  // NOLINT(readability-identifier-naming): the language chooses the name
+};
+
+template <class Body>
+concept Accepted = requires(Database database, Body body) {
+  database.update(body);
+}
+|| requires(Database database, Body body) {
+  database.update_deferred(std::move(body));
+};
+
+static_assert(Accepted<void (*)(Transaction&)> && Accepted<int (*)(Transaction&)>);
+static_assert(!Accepted<Task (*)(Transaction&)> && !Accepted<std::function<Task(Transaction&)>>);
+
+class Nesting : public Api {
+ protected:
+  void count(Database& handle) {
+    handle.update([&](Transaction& transaction) { transaction.add(table_, "count", 1); });
+  }
+  int64_t counted() {
+    Snapshot snapshot = db().snapshot();
+    return counter_in(snapshot, table_, "count");
+  }
+  static auto refused() { return FailsWith(Errc::invalid_argument, "in the body of an update"); }
+};
+
+TEST_F(Nesting, NoKindOfCommitThroughAnyHandleIsMadeFromInsideAnUpdate) {
+  std::filesystem::create_symlink(path(), path() + ".link");
+  const Table empty = db().table("empty");
+  for (Database handle : {db(), Database::open(path() + ".link")}) {
+    const auto written = [&](Transaction transaction) {
+      transaction.add(table_, "count", 100);
+      return transaction;
+    };
+    Transaction earlier = written(handle.begin());
+    BulkLoader loader = handle.bulk_load(empty);
+    loader.append("key", "value");
+    const std::vector<std::function<void()>> commits = {
+        [&] { count(handle); },
+        [&] { std::ignore = handle.update_deferred([](Transaction& /*unused*/) {}); },
+        [&] { earlier.commit(); },
+        [&] { std::ignore = written(handle.begin()).commit_deferred(); },
+        [&] { written(handle.begin_exclusive()).commit(); },
+        [&] { handle.table("new"); },
+        [&] { std::ignore = handle.bulk_load(empty); },
+        [&] { loader.commit(); },
+        [&] { compact(handle); }};
+    db().update([&](Transaction& transaction) {
+      for (const auto& commit : commits) EXPECT_THAT(commit, refused());
+      transaction.add(table_, "count", 1);
+    });
+  }
+  EXPECT_EQ(counted(), 2);
+  EXPECT_THAT(db().snapshot().table_names(), testing::Not(testing::Contains("new")));
+  db().checkpoint();
+}
+
+TEST_F(Nesting, ABodyMayReadAndMayCommitToAnotherDatabase) {
+  Database other = Database::open(path() + ".other");
+  db().update([&](Transaction& /*unused*/) {
+    EXPECT_EQ(counted(), 0);
+    db().begin().commit();
+    other.update([&](Transaction& transaction) {
+      transaction.create_table("made");
+      EXPECT_THAT([&] { count(db()); }, refused());
+    });
+  });
+  EXPECT_TRUE(other.snapshot().find_table("made"));
+}
+
+TEST_F(Nesting, ABodyThatThrewNoLongerCounts) {
+  EXPECT_THAT([&] { db().update([&](Transaction& /*unused*/) { count(db()); }); }, refused());
+  count(db());
+  EXPECT_EQ(counted(), 1);
+}
+
+TEST_F(Nesting, OtherThreadsProcessesAndFibersCommitMeanwhile) {
+  uint64_t fiber = 1;
+  Database handle = Database::open(path(), {.current_fiber = [&] { return fiber; }});
+  handle.update([&](Transaction& /*unused*/) {
+    std::thread([&] { count(handle); }).join();
+    Child child([&] {
+      count(handle);
+      raise(SIGSTOP);
+    });
+    EXPECT_TRUE(child.stops());
+    fiber = 2;
+    count(handle);
+    EXPECT_THAT([&] { count(db()); }, refused());  // that handle cannot tell fibers apart
+    fiber = 1;
+    EXPECT_THAT([&] { count(handle); }, refused());
+  });
+  EXPECT_EQ(counted(), 3);
+}
+
+}  // namespace
+}  // namespace wharf::test

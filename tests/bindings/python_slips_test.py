@@ -1,0 +1,126 @@
+"""Easy mistakes are refused, and do not pass for success."""
+
+import asyncio
+import contextlib
+import functools
+import io
+import os
+import unittest
+
+import wharf
+from python_fixture import DatabaseTest
+
+
+class Bodies(DatabaseTest):
+    def test_a_body_that_will_not_run_now_is_refused(self):
+        def plain(txn):
+            txn.put(self.table, b"k", b"v")
+
+        async def coroutine(txn):
+            plain(txn)
+
+        def generator(txn):
+            yield plain(txn)
+
+        async def async_generator(txn):
+            yield plain(txn)
+
+        loop = asyncio.new_event_loop()
+        self.addCleanup(loop.close)
+        bodies = [
+            coroutine,
+            generator,
+            async_generator,
+            functools.partial(coroutine),
+            contextlib.contextmanager(generator),
+            contextlib.asynccontextmanager(async_generator),
+            lambda txn: plain(txn) or coroutine(txn),
+            lambda txn: plain(txn) or loop.create_future(),
+            lambda txn: (plain(txn) for _ in range(1)),
+            lambda txn: map(plain, [txn]),
+        ]
+        for update in self.db.update, self.db.update_deferred:
+            for body in bodies:
+                with self.subTest(body), self.assertRaisesRegex(TypeError, "plain function"):
+                    update(body)
+        self.db.checkpoint()
+        self.assertEqual(self.rows(), {})
+
+    def test_other_results_are_returned(self):
+        for result in [1], iter([1]), range(1), int, self.db:
+            self.assertIs(self.db.update(lambda txn: result), result)
+
+    def test_no_commit_is_made_from_inside_an_update(self):
+        def commits(db):
+            yield lambda: db.update(lambda txn: txn.put(self.table, b"inner", b""))
+            yield lambda: db.update_deferred(lambda txn: txn.put(self.table, b"inner", b""))
+            yield lambda: db.bulk_load(self.table, [(b"inner", b"")])
+            yield lambda: db.table("new")
+            yield lambda: self.put(b"inner")
+            yield db.compact
+
+        def body(txn):
+            for commit in [*commits(self.db), *commits(other)]:
+                self.assertRaisesRegex(wharf.InvalidArgumentError, "body of an update", commit)
+            txn.put(self.table, b"outer", b"")
+
+        with wharf.open(self.path) as other:
+            self.db.update(body)
+        self.assertEqual(self.rows(), {b"outer": b""})
+
+
+class Files(DatabaseTest):
+    def setUp(self):
+        super().setUp()
+        self.db.bulk_load(self.table, ((b"%04d" % i, bytes(1000)) for i in range(2000)))
+
+    @staticmethod
+    def writing(write):
+        return type("File", (), {"write": staticmethod(write)})()
+
+    def pipe(self):
+        ends = [open(end, mode, buffering=0) for end, mode in zip(os.pipe(), ["rb", "wb"])]
+        for end in ends:
+            self.addCleanup(end.close)
+            os.set_blocking(end.fileno(), False)
+        return ends
+
+    def test_a_file_that_would_block_is_an_error(self):
+        source, sink = self.pipe()
+        wrapper = self.writing(sink.write)
+        wrapper.fileno = sink.fileno
+        self.assertRaises(BlockingIOError, wharf.verify_backup, source)
+        for file in sink, wrapper, self.writing(lambda _: 0):
+            self.assertRaises(BlockingIOError, self.db.backup, file)
+
+    def test_a_backup_is_whole_however_the_file_counts(self):
+        for write in (
+            lambda data: copy.write(data[:1000]),
+            lambda data: copy.write(data) and None,
+            lambda data: copy.write(data) > 0,
+        ):
+            copy = io.BytesIO()
+            size = self.db.backup(self.writing(write))["bytes"]
+            self.assertEqual(copy.tell(), size)
+            wharf.verify_backup(io.BytesIO(copy.getvalue()))
+
+    def test_callbacks_that_will_not_run_now_are_refused(self):
+        async def later(*_):
+            pass
+
+        self.assertRaisesRegex(TypeError, "plain function", self.db.backup, self.writing(later))
+        self.assertRaisesRegex(TypeError, "plain function", self.db.check, progress=later)
+
+
+class Objects(DatabaseTest):
+    def test_rows_hash_as_their_contents_do(self):
+        self.put(b"a", b"b", b"c")
+        self.assertEqual(list(map(hash, self.db.snapshot().scan(self.table))), list(map(hash, self.rows().items())))
+
+    def test_no_class_can_be_subclassed(self):
+        for base in wharf.Database, wharf.Snapshot, wharf.Transaction, wharf.Cursor:
+            self.assertRaises(TypeError, type, "Derived", (base,), {})
+
+
+if __name__ == "__main__":
+    unittest.main()
