@@ -1,4 +1,6 @@
-// Compaction empties the end of the file, the tail, and gives it back.
+// Compaction empties the end of the file, the tail, and gives it back. What erased rows have left in the rest
+// of the file is cleared (scrubber.h): in the nodes beforehand, and afterwards in the pages that are still
+// free.
 //
 //  1. Set a ceiling, so that nobody allocates in the tail, and move what is in use there (mover.h).
 //  2. Reserve the tail for a hidden tree of ours. Nobody else uses it while we live, however long we pause,
@@ -17,6 +19,7 @@
 #include "base/scope_exit.h"
 #include "ops/mover.h"
 #include "ops/page_runs.h"
+#include "ops/scrubber.h"
 #include "pager/session.h"
 #include "pager/versions.h"
 #include "tree/catalog.h"
@@ -61,7 +64,11 @@ class Compaction {
   CompactReport run() {
     report_.file_bytes_before = session_.main_file().status().size;
     engine_.janitor().finish(*lane_);
-    if (const std::optional<Run> tail = empty_tail()) {
+    Scrubber scrubber(pager_, *lane_, meter_);
+    meter_.begin("clearing erased rows", 0);
+    scrubber.scrub_trees();
+    const std::optional<Run> tail = empty_tail();
+    if (tail) {
       await_quiet(*tail);
       punch(*tail);
       if (options_.shorten_file) shorten(*tail);
@@ -69,6 +76,10 @@ class Compaction {
     } else if (options_.shorten_file && lies_past_page_count()) {
       shorten({in_snapshot(tree::page_count), 0});
     }
+    meter_.begin("clearing free pages", 0);
+    engine_.janitor().finish(*lane_);
+    scrubber.scrub_free_pages(tail.value_or(Run{}));  // writing to a hole would take its space back
+    engine_.await_read_durable(*lane_, pager_.ordered());
     report_.file_bytes_after = session_.main_file().status().size;
     return report_;
   }
@@ -252,7 +263,7 @@ class Compaction {
   // A bulk load that is under way has an old stamp, which must not appear on a page with a past.
   void give_up(Run tail) {
     session_.region()->cut_at.raise(claimed_at_);
-    const Position position = commit([&](PageEditor& pages) {
+    commit([&](PageEditor& pages) {
       if (has_bulk_load(pages)) {
         tree::free_run(pages, tail);
       } else {
@@ -263,8 +274,6 @@ class Compaction {
     });
     hidden_ = {};
     reached("compact.gave_up_tail");
-    engine_.janitor().try_to_finish(*lane_);
-    engine_.await_read_durable(*lane_, position);
   }
 
   txn::Engine& engine_;

@@ -396,4 +396,34 @@ void rebalance(PageEditor& pages, Path& path) {
   if (Reshaper(pages, path).merge_leaf(path.depth() - 1)) path.clear();
 }
 
+bool has_stale_separator(const Node& leaf, std::string_view separator) {
+  return leaf.count() > 0 && !leaf.key(0).starts_with(separator);
+}
+
+void renew_separator(PageEditor& pages, Path& path) {
+  uint32_t depth = path.depth() - 1;
+  while (depth > 0 && path[depth - 1].index == 0) --depth;
+  if (depth-- == 0) return;  // the first leaf has none
+  Node& branch = path[depth].node;
+  Node& leaf = path.leaf().node;
+  const uint32_t slot = path[depth].index - 1;
+  if (!has_stale_separator(leaf, branch.key(slot))) return;
+
+  HeldNode before = read_child(pages, branch, slot);
+  while (!before.node.is_leaf()) before.read_child(pages, before.node, before.node.count());
+  if (before.node.count() == 0) before.node.damaged("it is an empty leaf below a branch");
+  const std::string last = before.node.key(before.node.count() - 1);
+  std::string separator = leaf.key(0);
+  separator.resize(std::ranges::mismatch(separator, last).in1 - separator.begin() + 1);
+
+  reached("tree.separator_renewed");
+  NodeEditor(pages, before.node).touch();  // the key ranges of both change
+  NodeEditor(pages, leaf).touch();
+  const Payload child(branch.child(slot + 1));
+  NodeEditor editor(pages, branch);
+  editor.remove(slot, slot + 1);
+  if (!editor.try_insert(slot, separator, child)) Reshaper(pages, path).insert(depth, slot, separator, child);
+  path.clear();
+}
+
 }  // namespace wharf::tree

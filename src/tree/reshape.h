@@ -23,4 +23,10 @@ bool is_thin(uint32_t used_bytes, uint32_t capacity);
 // Merges the path's leaf away, after it has shrunk, if its siblings have room. The path may be cleared.
 void rebalance(PageEditor& pages, Path& path);
 
+// Whether the separator below a leaf is more than the start of its first key, and so is part of a key that
+// has been erased.
+bool has_stale_separator(const Node& leaf, std::string_view separator);
+// Replaces the separator below the path's leaf, if it is stale. The path may be cleared.
+void renew_separator(PageEditor& pages, Path& path);
+
 }  // namespace wharf::tree

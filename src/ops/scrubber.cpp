@@ -1,0 +1,156 @@
+#include "ops/scrubber.h"
+
+#include "base/hooks.h"
+#include "ops/page_runs.h"
+#include "tree/remains.h"
+#include "tree/reshape.h"
+
+namespace wharf::ops {
+namespace {
+
+constexpr int sweeps_max = 16;
+constexpr uint32_t nodes_per_snapshot = 64;
+constexpr size_t paths_per_commit = 8;  // other committers wait while a commit is built
+
+// Adds the path's nodes to `cleared`.
+void scrub_path(PageEditor& pages, PageId root, const std::string& key, std::vector<PageId>& cleared) {
+  tree::Path path(pages, root);
+  path.seek(key);
+  for (uint32_t depth = 0; depth < path.depth(); ++depth) {
+    tree::clear_remains(pages, path[depth].node);
+    cleared.push_back(path[depth].node.id());
+  }
+  path.clear();  // it holds the versions from before the edits
+  path.seek(key);
+  tree::renew_separator(pages, path);
+}
+
+}  // namespace
+
+// A separator that is replaced leaves remains of its own, so the branches are gone over again.
+void Scrubber::scrub_trees() {
+  pending_ = current_nodes(0);
+  sweep(Leaves::all);
+  finish_pending();
+  pending_ = current_nodes(1);
+  finish_pending();
+}
+
+std::vector<bool> Scrubber::current_nodes(uint32_t level_min) {
+  lane_.pin(Start::ordered);
+  std::vector<bool> nodes = find_nodes(lane_, listed_roots(lane_), level_min, meter_);
+  lane_.unpin();
+  return nodes;
+}
+
+// A sweep goes by keys, and writers can shift a node's keys to behind it. So the work is done only when a
+// snapshot shows no node that is still pending.
+void Scrubber::finish_pending() {
+  for (int sweeps = 0; sweeps < sweeps_max; ++sweeps) {
+    const std::vector<bool> nodes = current_nodes(0);
+    for (PageId id = 0; id < pending_.size(); ++id) {
+      if (id >= nodes.size() || !nodes[id]) cross_off(id);
+    }
+    if (std::find(pending_.begin(), pending_.end(), true) == pending_.end()) return;
+    sweep(Leaves::pending);
+  }
+  fail(Errc::busy, lane_.path(),
+       "some pages could not be reached to clear them; check the database, and compact again");
+}
+
+void Scrubber::sweep(Leaves leaves) {
+  lane_.pin(Start::ordered);
+  for (const tree::ListedTree& listed : tree::list_trees(lane_)) {
+    for (std::optional<std::string> next = ""; next;) {
+      Stretch stretch{.leaves = leaves, .begin = *next};
+      lane_.pin(Start::ordered);
+      if (const PageId root = listed.root(lane_)) survey(tree::read_node(lane_, root).node, "", stretch);
+      lane_.unpin();
+      meter_.check_interrupted();
+      scrub_paths(listed, stretch.keys);
+      next = std::move(stretch.end);
+    }
+  }
+}
+
+void Scrubber::survey(const tree::Node& node, const std::string& lower_bound, Stretch& stretch) {
+  ++stretch.nodes_read;
+  const bool needs_work =
+      (is_pending(node.id()) && tree::has_remains(node)) ||
+      (stretch.leaves == Leaves::all && node.is_leaf() && tree::has_stale_separator(node, lower_bound));
+  if (!needs_work) {
+    cross_off(node.id());
+  } else if (stretch.keys.empty() || stretch.keys.back() != lower_bound) {
+    stretch.keys.push_back(lower_bound);
+  }
+  if (node.is_leaf()) return;
+
+  const uint32_t first = node.child_index(stretch.begin);
+  for (uint32_t index = first; index <= node.count() && !stretch.end; ++index) {
+    if (node.level() == 1 && stretch.leaves == Leaves::pending && !is_pending(node.child(index))) continue;
+    const std::string bound = index == 0 ? lower_bound : node.key(index - 1);
+    if (stretch.nodes_read >= nodes_per_snapshot && bound > stretch.begin) {
+      stretch.end = bound;
+    } else {
+      survey(tree::read_child(lane_, node, index).node, bound, stretch);
+    }
+  }
+}
+
+void Scrubber::scrub_paths(const tree::ListedTree& listed, std::span<const std::string> keys) {
+  while (!keys.empty()) {
+    size_t done = 0;
+    std::vector<PageId> cleared;
+    chunker_.commit(lane_, [&](txn::Chunk& pages) {
+      done = 0;
+      cleared.clear();
+      const PageId root = listed.root(pages);
+      do {
+        if (root != 0) scrub_path(pages, root, keys[done], cleared);
+      } while (++done < std::min(keys.size(), paths_per_commit) && pages.pages_left() > 0);
+    });
+    reached("compact.scrubbed_nodes");
+    for (const PageId id : cleared) cross_off(id);
+    keys = keys.subspan(done);
+    count(done);
+  }
+}
+
+// A page that is taken meanwhile needs nothing, since whoever takes a page starts it from zeros.
+void Scrubber::scrub_free_pages(tree::Run spared) {
+  lane_.pin(Start::ordered);
+  const std::vector<tree::Run> runs = free_runs(lane_);
+  lane_.unpin();
+  std::vector<PageId> ids;
+  for (const tree::Run& run : runs) {
+    for (PageId id = run.first; id < run.end(); ++id) {
+      if (id < spared.first || id >= spared.end()) ids.push_back(id);
+      if (ids.size() == chunker_.budget_pages()) zero_if_free(std::exchange(ids, {}));
+    }
+  }
+  if (!ids.empty()) zero_if_free(ids);
+}
+
+void Scrubber::zero_if_free(const std::vector<PageId>& sorted_ids) {
+  chunker_.commit(lane_, [&](txn::Chunk& pages) {
+    const auto zero = [&](tree::Run run) {
+      for (auto id = std::ranges::lower_bound(sorted_ids, run.first);
+           id != sorted_ids.end() && *id < run.end(); ++id) {
+        pages.create(*id);
+      }
+    };
+    tree::walk_free_pages(pages, zero, [](PageId /*run_page*/) {});
+  });
+  reached("compact.scrubbed_free_pages");
+  count(sorted_ids.size());
+}
+
+void Scrubber::cross_off(PageId id) {
+  if (id < pending_.size()) pending_[id] = false;
+}
+
+void Scrubber::count(uint64_t pages) {
+  meter_.add(pages * (lane_.body_bytes() + sizeof(PageHeader)));
+}
+
+}  // namespace wharf::ops
