@@ -1,6 +1,8 @@
 // What lies behind the C handles, and the one place where exceptions become statuses.
 #pragma once
 
+#include <exception>
+
 #include "common/fields.h"
 #include "wharf/wharf.h"
 #include "wharf/wharf_c.h"
@@ -30,7 +32,7 @@ wharf_status status_of_current_exception() noexcept;
 
 // `call` returns nothing, or whether it found what it looked for.
 template <class Call>
-wharf_status guarded(const Call& call) noexcept {
+wharf_status guarded(const Call& call) {
   try {
     if constexpr (std::is_void_v<std::invoke_result_t<Call>>) {
       call();
@@ -39,6 +41,7 @@ wharf_status guarded(const Call& call) noexcept {
       return call() ? WHARF_OK : WHARF_ABSENT;
     }
   } catch (...) {
+    if (!std::current_exception()) throw;  // a callback's thread is being cancelled, or is exiting
     return status_of_current_exception();
   }
 }

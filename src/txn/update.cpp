@@ -127,8 +127,8 @@ Position update(Engine& engine, Workspace& workspace, const std::function<bool()
     try {
       if (!body()) workspace.forget();
     } catch (...) {
-      if (engine.inherited()) throw;
-      thrown = std::current_exception();
+      thrown = std::current_exception();  // none if the thread is being cancelled
+      if (!thrown || engine.inherited()) throw;
     }
     const Nanos body_time = platform::now() - started_at;
     deadline.discount(body_time);

@@ -15,6 +15,7 @@
 
 #include "base/fail.h"
 #include "platform/linux/signals_blocked.h"
+#include "platform/linux/uncancellable.h"
 
 namespace wharf::platform {
 namespace {
@@ -23,8 +24,20 @@ timespec to_timespec(Nanos time) {
   return {time / second, time % second};
 }
 
-std::atomic<uint64_t> forks;
-[[maybe_unused]] const int fork_handler = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+// A word that is zero in each new child. The kernel clears it even in one that runs no fork handlers, such as
+// that of _Fork or a bare clone. The handler is for where it cannot.
+std::atomic<uint64_t>& word_cleared_by_fork() {
+  static std::atomic<uint64_t>* const word = [] {
+    static std::atomic<uint64_t> plain;
+    pthread_atfork(nullptr, nullptr, [] { word_cleared_by_fork() = 0; });
+    void* page = mmap(nullptr, sizeof plain, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (page == MAP_FAILED) return &plain;
+    madvise(page, sizeof plain, MADV_WIPEONFORK);
+    return static_cast<std::atomic<uint64_t>*>(page);
+  }();
+  return *word;
+}
+[[maybe_unused]] const uint64_t set_up_before_any_fork = fork_count();
 
 }  // namespace
 
@@ -36,6 +49,7 @@ Nanos now() {
 
 void sleep_for(Nanos duration) {
   const timespec time = to_timespec(duration);
+  const Uncancellable uncancellable;
   nanosleep(&time, nullptr);
 }
 
@@ -66,6 +80,7 @@ int futex_wake(const Atomic<uint32_t>& word, int waiters, uint32_t channels) {
 
 uint64_t random_u64() {
   uint64_t value = 0;
+  const Uncancellable uncancellable;
   if (getentropy(&value, sizeof value) != 0) {
     fail(Errc::io, "getentropy", std::generic_category().message(errno));
   }
@@ -81,7 +96,11 @@ std::string program_name() {
 }
 
 uint64_t fork_count() {
-  return forks.load(std::memory_order_relaxed);
+  static std::atomic<uint64_t> last;  // inherited, so a child's count is above all its ancestors'
+  std::atomic<uint64_t>& current = word_cleared_by_fork();
+  if (uint64_t none = 0; current.load(std::memory_order_relaxed) == 0)
+    current.compare_exchange_strong(none, ++last);
+  return current.load(std::memory_order_relaxed);
 }
 
 void*& thread_pointer() {
@@ -103,6 +122,7 @@ Thread::Thread(std::function<void()> body) : state_(std::make_unique<State>()) {
 }
 
 Thread::~Thread() {
+  const Uncancellable uncancellable;
   state_->thread.join();
 }
 
