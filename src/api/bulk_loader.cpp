@@ -1,5 +1,6 @@
 #include "api/running_body.h"
 #include "api/state.h"
+#include "platform/shared_memory.h"
 #include "txn/bulk_load.h"
 
 namespace wharf {
@@ -12,6 +13,7 @@ struct [[gnu::visibility("hidden")]] BulkLoader::State {
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
+    platform::expect_faults();
     if (engine.inherited()) std::ignore = load.release();
   }
 
@@ -25,6 +27,7 @@ namespace {
 txn::BulkLoad& open(const std::unique_ptr<BulkLoader::State>& state) {
   if (!state) fail_ended("bulk load");
   if (state->engine.inherited()) fail_inherited("bulk load", state->engine);
+  platform::expect_faults();
   return *state->load;
 }
 

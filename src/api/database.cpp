@@ -1,5 +1,6 @@
 #include "api/running_body.h"
 #include "api/state.h"
+#include "platform/shared_memory.h"
 #include "txn/update.h"
 
 namespace wharf {
@@ -55,12 +56,14 @@ Database::State::State(const std::string& path, const Options& options) : reopen
 }
 
 Database::State::~State() {
+  platform::expect_faults();
   txn::Engine* engine = engine_.load();
   if (!engine->inherited()) delete engine;
 }
 
 // It takes no lock, since one might have been held by another thread at the fork.
 txn::Engine& Database::State::engine() {
+  platform::expect_faults();
   txn::Engine* current = engine_.load();
   if (!current->inherited()) return *current;
   auto fresh = std::make_unique<txn::Engine>(path_, reopen_options_);

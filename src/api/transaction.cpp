@@ -1,5 +1,6 @@
 #include "api/running_body.h"
 #include "api/state.h"
+#include "platform/shared_memory.h"
 #include "txn/commit.h"
 
 namespace wharf {
@@ -19,6 +20,7 @@ txn::Workspace& writing(const std::shared_ptr<Snapshot::State>& state) {
 }
 
 Position commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait wait) {
+  platform::expect_faults();
   txn::Workspace& workspace = writing(state);
   if (state->in_update) {
     fail(Errc::invalid_argument, workspace.pager().path(),
@@ -56,6 +58,7 @@ void Snapshot::State::close() noexcept {
 }
 
 void Snapshot::State::end() noexcept {
+  platform::expect_faults();
   close();
   if (engine != nullptr && engine->inherited()) std::ignore = workspace.release();
   workspace.reset();

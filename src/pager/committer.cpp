@@ -141,14 +141,15 @@ Retry Committer::order() {
 }
 
 void Committer::await_durable(Position position, const Deadline& deadline) {
-  if (position <= region_->durable.load()) return;
-  if (position > region_->head.key())
+  const auto is_durable = [&] { return position <= region_->durable.load() && !region_.spoiled(); };
+  if (is_durable()) return;
+  if (position > region_->head.key() && !region_.spoiled())
     fail(Errc::invalid_argument, session_.path(), "no commit has position ", position);
   const Nanos start = platform::now();
   try {
     appender_.await_durable(position, deadline);
   } catch (const std::exception& error) {
-    if (position <= region_->durable.load()) return;
+    if (is_durable()) return;
     const auto* ours = dynamic_cast<const Error*>(&error);
     const bool failed = ours == nullptr || (ours->code() != Errc::busy && ours->code() != Errc::interrupted);
     fail(Errc::outcome_unknown, session_.path(), "the commit was ordered, but ",

@@ -31,10 +31,13 @@ void SlotLane::prefetch(PageId first, uint32_t count) {
 Position SlotLane::pin(Start start) {
   if (start == Start::settled) committer_.settle_head();
   const bool ordered = start != Start::durable || planted("snapshot_not_durable");
+  Position target = 0;
   do {
     pinned_ = ordered ? region_->indexed.load() : region_->durable.load();
     slot_->snapshot.store(pinned_);
-  } while (region_->target.load() > pinned_ && !planted("snapshot_without_recheck"));
+    target = region_->target.load();
+    region_.check_quickly();
+  } while (target > pinned_ && !planted("snapshot_without_recheck"));
   slot_->snapshot_since.set(platform::now());
   return pinned_;
 }

@@ -11,7 +11,8 @@ namespace {
 // The space of the extents that were filled for targets after `position`.
 uint64_t retained_bytes_after(const Region& region, Position position) {
   uint64_t extents = 0;
-  for (uint32_t index = 0, count = region->extent_count.load(); index < count; ++index) {
+  for (uint32_t index = 0, count = std::min(region->extent_count.load(), extents_max); index < count;
+       ++index) {
     const Block& extent = region->extents[index];
     if (extent.space.load() != Block::none && extent.tag.load() > position) ++extents;
   }
@@ -51,7 +52,7 @@ Stats report_stats(const Session& session) {
   } while (region->horizon.key() != stats.horizon);
   region.check_quickly();
   stats.generation = generation_of(stats.ordered);
-  for (uint32_t index = 0, count = region->slot_count.load(); index < count; ++index) {
+  for (uint32_t index = 0, count = region.slot_count(); index < count; ++index) {
     const Slot& slot = region->slots[index];
     stats.commits += slot.commits.get();
     stats.conflicts += slot.conflicts.get();
@@ -82,7 +83,7 @@ std::vector<Attachment> report_attachments(const Session& session) {
       {ExclusiveGate::holder(region), "exclusive"},
   }};
   std::map<Incarnation, Attachment> by_owner;
-  for (uint32_t index = 0, count = region->slot_count.load(); index < count; ++index) {
+  for (uint32_t index = 0, count = region.slot_count(); index < count; ++index) {
     const Slot& slot = region->slots[index];
     Attachment& attachment = by_owner[slot.owner.load()];
     attachment.process_id = static_cast<int>(slot.process_id.get());

@@ -20,7 +20,7 @@ class BlockPool {
       : region_(region), blocks_(blocks), count_(count), announcement_(announcement) {}
 
   Block& operator[](uint32_t index) const { return blocks_[index]; }
-  uint32_t count() const { return count_.load(); }
+  uint32_t count() const { return std::min<uint32_t>(count_.load(), blocks_.size()); }
 
   // The free blocks that nobody has announced: filled ones first, then allocated ones, each in file order.
   std::vector<uint32_t> free_blocks(uint64_t free_below) const;

@@ -48,10 +48,13 @@ class Region {
   Incarnation incarnation() const { return incarnation_; }
   bool alive(Incarnation incarnation) const;
 
+  // Bounded, as every index that comes from the state must be, since it is used before it is checked.
+  uint32_t slot_count() const { return std::min<uint32_t>(state().slot_count.load(), limits::slots_max); }
+
   // Calls `visit(value, slot)` for each slot of a live owner whose `word` is nonzero and is `wanted(value)`.
   template <class Wanted, class Visit>
   void for_each_live(Atomic<uint64_t> Slot::*word, Wanted wanted, Visit visit) const {
-    for (uint32_t index = 0, count = state().slot_count.load(); index < count; ++index) {
+    for (uint32_t index = 0, count = slot_count(); index < count; ++index) {
       const Slot& slot = state().slots[index];
       // The word first: then an owner found dead is the one that wrote it, or a later one.
       const uint64_t value = (slot.*word).load();
