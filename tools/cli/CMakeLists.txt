@@ -18,7 +18,7 @@ if(WHARF_INSTALL)
 endif()
 
 if(WHARF_BUILD_TESTS)
-  foreach(part rows transfer endless orders peers status maintenance)
+  foreach(part rows transfer endless orders peers status maintenance neighbours)
     add_test(NAME command.${part} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/test.sh $<TARGET_FILE:wharf-command> ${part})
     set_tests_properties(command.${part} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
   endforeach()

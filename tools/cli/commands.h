@@ -34,6 +34,7 @@ class Program {
 
   const std::string& path() const { return path_; }
   Database open(Use use) const;
+  void check_output(const std::string& name) const;  // refuses a file of the database
 
   int run(int argument_count, char** arguments);
 

@@ -75,7 +75,10 @@ CLI::App& Program::add(const std::string& name, const std::string& summary, cons
                        std::function<Exit()> run, bool with_database) {
   CLI::App& command = *app_.add_subcommand(name, summary);
   command.group("Commands")->footer("Examples:\n" + examples);
-  command.callback([this, run = std::move(run)] { result_ = run(); });
+  command.callback([this, run = std::move(run)] {
+    check_output("/dev/stdout");
+    result_ = run();
+  });
   if (with_database) {
     command.add_option("DB", path_, "The database's main file")->required()->check(path_check());
     command.add_option("--timeout", timeout_seconds_, "Seconds to wait if the database is busy")
@@ -83,6 +86,17 @@ CLI::App& Program::add(const std::string& name, const std::string& summary, cons
         ->capture_default_str();
   }
   return command;
+}
+
+void Program::check_output(const std::string& name) const {
+  std::error_code absent_yet;
+  const std::string main_file = std::filesystem::canonical(path_, absent_yet);
+  for (const char* suffix : {"", "-log", "-shm"}) {
+    if (main_file.empty() || !std::filesystem::equivalent(name, main_file + suffix, absent_yet)) continue;
+    throw Error(
+        Errc::invalid_argument,
+        fmt::format("{}: is part of the database, and was left untouched; send the output elsewhere", name));
+  }
 }
 
 Database Program::open(Use use) const {

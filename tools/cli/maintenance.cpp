@@ -34,8 +34,9 @@ bool is_stream(const std::string& name) {
          name.starts_with("/dev/std");
 }
 
+// Output is appended, since /dev/stdout may stand for a file that already holds something.
 Stream open_stream(const std::string& name, std::FILE* standard) {
-  std::FILE* file = name == "-" ? standard : std::fopen(name.c_str(), standard == stdin ? "rb" : "wb");
+  std::FILE* file = name == "-" ? standard : std::fopen(name.c_str(), standard == stdin ? "rb" : "ab");
   if (file == nullptr) throw Error(Errc::io, fmt::format("{}: cannot open: {}", name, std::strerror(errno)));
   Stream stream(file, [standard](std::FILE* open) { return open == standard ? 0 : std::fclose(open); });
   if (isatty(fileno(file)) != 0) reject("a backup is binary data; use a file or a pipe, not the terminal");
@@ -73,6 +74,7 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
     options.since = earlier.next_since;
     options.database_id = earlier.database_id;
   }
+  if (given.file != "-") program.check_output(given.file);
   Database database = program.open(Use::read);
   const Stream stream = is_stream(given.file) ? open_stream(given.file, stdout) : nullptr;
   const WriteBytes write = [&](Bytes bytes) { write_to(stream.get(), given.file, bytes); };

@@ -327,4 +327,33 @@ test_maintenance() {
   exits 0 'ok: 2 tables, 22000 rows' wharf check db
 }
 
+test_neighbours() {
+  wharf put db t k v
+  wharf put other t k w
+  wharf backup db full
+  "$command_path" watch other 2>started &
+  until_file_has started watching
+  wharf put other t k 'only in the log'
+  kill -KILL $!
+  wait $! || true
+  echo 'Dear all' >letter
+  ln -s letter link
+  local files=(db other other-log other-shm letter link)
+  sha256sum "${files[@]}" full >sums
+  for file in "${files[@]}"; do
+    exits 2 "$(realpath "$file")" wharf salvage db "$file"
+    [[ $file == db ]] || exits 2 'another name' wharf restore "$file" full
+  done
+  for command in 'dump db' 'scan db t' 'backup db -' 'backup db /dev/stdout' 'backup db /dev/fd/1' 'restore db full'; do
+    exits 2 'left untouched' sh -c "'$command_path' $command >>db"
+  done
+  sha256sum --check --quiet sums
+  prints 'only in the log' wharf get other t k
+
+  wharf backup db /dev/stdout >>letter 2>said
+  prints 'Dear all' head -n 1 letter
+  wharf backup db full
+  wharf backup db "$(mktemp -p .)"
+}
+
 "test_$2"
