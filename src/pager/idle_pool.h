@@ -33,10 +33,12 @@ class IdlePool {
 
   // Keeps the item, or destroys it.
   void put(std::unique_ptr<Item> item, uint32_t slot) noexcept {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (items_.size() == items_max_ || (slot >= idle_slots_max && !items_.empty())) return;
     items_.push_back(std::move(item));
-    if (items_.size() > 1) trimmer_.nudge();
+    if (items_.size() == 1) return;
+    lock.unlock();
+    trimmer_.nudge();
   }
 
   // For good.

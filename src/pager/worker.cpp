@@ -1,11 +1,15 @@
 #include "pager/worker.h"
 
+#include <mutex>
+
 #include "base/hooks.h"
 
 namespace wharf {
 namespace {
 
 constexpr platform::Nanos nap_after_error = 100 * platform::millisecond;
+constexpr platform::Nanos stand_in_max =
+    50 * platform::millisecond;  // it holds up one of the application's calls
 
 }  // namespace
 
@@ -18,10 +22,30 @@ void Worker::nudge() noexcept {
     if (state != unstarted) return;
     try {
       thread_.emplace([this] { run(); });
+      return;
     } catch (const std::exception&) {
+      // Before the work, which therefore covers every nudge that found this one under way and left.
       state_.store(unstarted);
     }
-    return;
+    return stand_in();
+  }
+}
+
+// It stops where the thread would sleep. What is left then waits for the next nudge.
+void Worker::stand_in() noexcept {
+  reached("worker.stand_in");
+  const platform::Nanos until = platform::now() + stand_in_max;
+  while (step() == 0 && platform::now() < until) {
+  }
+}
+
+std::optional<platform::Nanos> Worker::step() noexcept {
+  const std::lock_guard lock(step_mutex_);
+  try {
+    return step_();
+  } catch (const std::exception&) {
+    reached("worker.error");
+    return nap_after_error;
   }
 }
 
@@ -34,12 +58,7 @@ void Worker::stop() noexcept {
 void Worker::run() {
   for (uint32_t state = state_.load(); state != stopping; state = state_.load()) {
     if (!state_.compare_exchange(state, busy)) continue;
-    std::optional<platform::Nanos> nap = nap_after_error;
-    try {
-      nap = step_();
-    } catch (const std::exception&) {
-      reached("worker.error");
-    }
+    const std::optional<platform::Nanos> nap = step();
     if (!nap) {
       if (state_.compare_exchange(busy, idle)) platform::futex_wait(state_, idle, platform::second);
     } else if (*nap > 0) {

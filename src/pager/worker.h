@@ -8,6 +8,7 @@
 namespace wharf {
 
 // A background thread that starts when it is first needed, and looks for work once a second or when nudged.
+// While the process may start no more threads, whoever nudges does the work instead.
 class Worker {
  public:
   // `step` returns how long to sleep before it is called again, or nullopt if there is nothing to do.
@@ -17,14 +18,17 @@ class Worker {
   Worker& operator=(const Worker&) = delete;
   ~Worker() { stop(); }
 
-  void nudge() noexcept;
-  void stop() noexcept;  // for good
+  void nudge() noexcept;  // the caller must hold no lock that `step` takes
+  void stop() noexcept;   // for good
 
  private:
   enum State : uint32_t { unstarted, idle, busy, nudged, stopping };
   void run();
+  void stand_in() noexcept;
+  std::optional<platform::Nanos> step() noexcept;
 
   std::function<std::optional<platform::Nanos>()> step_;
+  platform::Mutex step_mutex_;  // between stand-ins, and a thread that starts meanwhile
   platform::Atomic<uint32_t> state_{};
   std::optional<platform::Thread> thread_;
 };
