@@ -1,6 +1,7 @@
 #include "shared/exclusive_gate.h"
 
 #include "base/hooks.h"
+#include "shared/sighting.h"
 
 namespace wharf {
 namespace {
@@ -101,8 +102,10 @@ void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) 
 void ExclusiveGate::make_way_for_heir() {
   const uint64_t heir = region_->exclusive_heir.load();
   if (heir == 0 || heir == name_) return;
-  const Nanos until = platform::now() + heir_patience;
-  while (region_->exclusive_heir.load() == heir && platform::now() < until) platform::yield();
+  Sighting sighting;
+  while (region_->exclusive_heir.load() == heir &&
+         sighting.unchanged_for(heir, platform::now()) < heir_patience)
+    platform::yield();
   region_->exclusive_heir.compare_exchange(heir, 0);
 }
 

@@ -26,22 +26,19 @@ uint64_t Lease::successor(uint64_t word, uint32_t doublings) const {
 }
 
 platform::Nanos Lease::wait_left(platform::Nanos patience) {
-  const uint64_t word = word_.load();
-  const bool changed = word != seen_;
-  seen_ = word;
-  if ((word & holder_mask) == 0) return 0;
-  looked_at_ = platform::now();
-  if (changed) seen_at_ = looked_at_;
-  const platform::Nanos wait = std::min(patience << doublings_of(word), patience_max);
-  return std::max<platform::Nanos>(0, seen_at_ + wait - looked_at_);
+  seen_ = word_.load();
+  if ((seen_ & holder_mask) == 0) return 0;
+  stalled_for_ = sighting_.unchanged_for(seen_, platform::now());
+  const platform::Nanos wait = std::min(patience << doublings_of(seen_), patience_max);
+  return std::max<platform::Nanos>(0, wait - stalled_for_);
 }
 
 void Lease::share_sighting(platform::AtomicPair& first_sighting) {
   wait_left(0);
   if ((seen_ & holder_mask) == 0) return;
-  first_sighting.raise({seen_, static_cast<uint64_t>(seen_at_)});
+  first_sighting.raise({seen_, static_cast<uint64_t>(sighting_.since())});
   const platform::Pair first = first_sighting.load();
-  if (first.key == seen_) seen_at_ = std::min(seen_at_, static_cast<platform::Nanos>(first.value));
+  if (first.key == seen_) sighting_.backdate(static_cast<platform::Nanos>(first.value));
 }
 
 Lease::Attempt Lease::try_take(platform::Nanos patience, uint32_t doublings) {

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "platform/process.h"
+#include "shared/sighting.h"
 
 namespace wharf {
 
@@ -31,7 +31,7 @@ class Lease {
   // give up and close within their patience would never replace a dead holder.
   void share_sighting(platform::AtomicPair& first_sighting);
   // How long the holder had shown no progress at the last look.
-  platform::Nanos stalled_for() const { return looked_at_ - seen_at_; }
+  platform::Nanos stalled_for() const { return stalled_for_; }
 
   // Shows progress, and asks for `extra_doublings` more until the next call. False if the lease is lost.
   bool renew(uint32_t extra_doublings = 0);
@@ -47,9 +47,9 @@ class Lease {
   uint32_t slot_;
   uint64_t mine_ = 0;  // the word as we last wrote it, while we hold the lease
   uint32_t doublings_ = 0;
-  uint64_t seen_ = 0;
-  platform::Nanos seen_at_ = 0;
-  platform::Nanos looked_at_ = 0;
+  Sighting sighting_;
+  uint64_t seen_ = 0;  // the word at the last look
+  platform::Nanos stalled_for_ = 0;
 };
 
 }  // namespace wharf

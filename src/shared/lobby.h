@@ -4,7 +4,7 @@
 // stale while they wait. Each place is a lease, so one that a stopped process holds is soon taken over.
 #pragma once
 
-#include <vector>
+#include <deque>
 
 #include "shared/region.h"
 
@@ -22,7 +22,7 @@ class Lobby {
   uint32_t places_taken() const;
 
   const Region& region_;
-  std::vector<Lease> places_;
+  std::deque<Lease> places_;
   size_t place_;
 };
 

@@ -141,16 +141,10 @@ void Claims::release(Held claim) {
 
 // Ends the claim if it has none left.
 platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
-  Sighting& sighting = sightings_[claim.slot];
-  const uint64_t seen = uint64_t{claim.state} + 1;  // never the 0 of no sighting
-  if (sighting.state.get() != seen) {
-    sighting.at.set(now);
-    sighting.state.set(seen);
-  }
   const auto stated = static_cast<platform::Nanos>(shared_.slots[claim.slot].duration.get());
   const auto duration =
       is_ready(claim.state) ? std::clamp(stated, duration_min, duration_max) : unready_duration;
-  const platform::Nanos left = static_cast<platform::Nanos>(sighting.at.get()) + duration - now;
+  const platform::Nanos left = duration - sightings_[claim.slot].unchanged_for(claim.state, now);
   if (left > 0) return left;
   if (planted("claims_never_expire")) return duration;
   reached("txn.claim_expired");

@@ -11,6 +11,7 @@
 #include <array>
 
 #include "pager/pager.h"
+#include "shared/sighting.h"
 #include "txn/claim_keys.h"
 
 namespace wharf::txn {
@@ -65,10 +66,6 @@ class Claims {
 
  private:
   struct Shared;
-  struct Sighting {
-    platform::Counter state;
-    platform::Counter at;
-  };
 
   MutableBytes keys_in(uint32_t slot) const;
   MutableBytes room_for_keys(uint32_t slot, size_t bytes);

@@ -111,7 +111,7 @@ void Janitor::help(Lane& lane, const Deadline& call) {
   if (now < look_at && !sometimes("txn.help_early")) return;
 
   // A new handle has seen no beat, and may be the only one that there will be.
-  const bool others_at_work = look_at != 0 && beats_.get() != beats_seen_.get();
+  const bool others_at_work = look_at != 0 && last_beat_.unchanged_for(beats_.get(), now) == 0;
   bool worked = false;
   next_look_at_.set(now + busy_look_interval);
   if (!others_at_work) {
@@ -126,8 +126,9 @@ void Janitor::help(Lane& lane, const Deadline& call) {
     lane.unpin();
   }
   if (worked) reached("txn.helped");
-  beats_seen_.set(beats_.get());
-  next_look_at_.set(platform::now() + (worked || others_at_work ? busy_look_interval : idle_look_interval));
+  const platform::Nanos done_at = platform::now();
+  last_beat_.unchanged_for(beats_.get(), done_at);  // so that our own beat is not taken for another's
+  next_look_at_.set(done_at + (worked || others_at_work ? busy_look_interval : idle_look_interval));
 }
 
 void Janitor::abandon(std::span<const uint64_t> hidden_ids) noexcept {

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "platform/process.h"
+#include "shared/sighting.h"
 #include "txn/chunks.h"
 #include "txn/succeeds.h"
 
@@ -41,7 +41,7 @@ class Janitor {
   Pager& pager_;
   platform::Counter& beats_;
   platform::Counter next_look_at_{};
-  platform::Counter beats_seen_{};
+  Sighting last_beat_;
   platform::Mutex mutex_;
   std::vector<uint64_t> abandoned_;  // under mutex_
 };
