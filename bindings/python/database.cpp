@@ -115,6 +115,11 @@ Batch next_batch(PyObject* rows) {
   for (size_t bytes = 0; bytes < batch_bytes_max && batch.size() < batch_rows_max;) {
     const Ref row(PyIter_Next(rows));
     if (!row) break;
+    if (PyAnySet_Check(row.get()) || PyDict_Check(row.get())) {
+      PyErr_Format(PyExc_TypeError, "a row must be a (key, value) pair, not a %s",
+                   Py_TYPE(row.get())->tp_name);
+      throw Raised{};
+    }
     const Ref pair = own(PySequence_Tuple(row.get()));
     PyObject* key = nullptr;
     PyObject* value = nullptr;

@@ -29,9 +29,10 @@ uint64_t running_greenlet() {
   if (Py_IsInitialized() == 0) return 0;  // sys.modules may be gone
   PyObject* module = PyDict_GetItem(PyImport_GetModuleDict(), module_name);
   if (module == nullptr) return 0;
-  const Ref greenlet(PyObject_CallMethodNoArgs(module, function_name));
-  if (!greenlet) PyErr_Clear();  // it is half imported, or is another module of that name
-  return reinterpret_cast<uintptr_t>(greenlet.get());
+  PyObject* greenlet = PyObject_CallMethodNoArgs(module, function_name);
+  const Ref held(greenlet);
+  if (!held) PyErr_Clear();  // it is half imported, or is another module of that name
+  return reinterpret_cast<uintptr_t>(greenlet);
 }
 
 // Generators and coroutines, compiled ones included, have `throw`. contextlib wraps them in a class of its

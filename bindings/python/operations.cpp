@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "python/reports.h"
 
@@ -30,6 +31,8 @@ std::chrono::nanoseconds duration_of(PyObject* seconds, std::chrono::nanoseconds
   if (seconds == Py_None) return usual;
   const double nanoseconds = PyFloat_AsDouble(seconds) * 1e9;
   check_raised();
+  if (std::isnan(nanoseconds))
+    throw Error(Errc::invalid_argument, "a time to wait is NaN; give seconds, or None");
   return nanoseconds < 0x1p63 ? bindings::to_duration(static_cast<uint64_t>(std::max(nanoseconds, 0.0)))
                               : no_timeout;
 }

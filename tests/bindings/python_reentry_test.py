@@ -8,7 +8,7 @@ import subprocess
 import sys
 import threading
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import greenlet
 
@@ -56,7 +56,7 @@ class Greenlets(DatabaseTest):
 
 
 class Forks(DatabaseTest):
-    """The child either raises or returns from the callback. Then it must get an error, and a working handle."""
+    """The child raises or returns from the callback. It must get an error, and keep a working handle."""
 
     def setUp(self):
         super().setUp()
@@ -65,7 +65,8 @@ class Forks(DatabaseTest):
 
     def check_fork_in(self, call):
         for raises in False, True:
-            parent, statuses = os.getpid(), []
+            parent = os.getpid()
+            statuses: list[int] = []
 
             def fork_once(*_):
                 if statuses:
@@ -87,7 +88,7 @@ class Forks(DatabaseTest):
             self.assertEqual(statuses, [0])
 
     def test_in_a_body(self):
-        self.check_fork_in(lambda fork: self.db.update(lambda txn: (fork(), txn.add(self.table, b"n", 1))))
+        self.check_fork_in(lambda fork: self.db.update(lambda txn: txn.add(self.table, fork() or b"n", 1)))
         self.assertEqual(self.rows()[b"n"], (2).to_bytes(8, "little"))
 
     def test_in_the_rows_of_a_load(self):
@@ -102,7 +103,7 @@ class Forks(DatabaseTest):
         backup = self.folder / "backup"
         self.check_fork_in(lambda fork: self.db.backup(backup, progress=fork))
         self.check_fork_in(lambda fork: wharf.verify_backup(backup, progress=fork))
-        self.check_fork_in(lambda fork: wharf.restore(backup, self.folder / "copy", replace=True, progress=fork))
+        self.check_fork_in(lambda fork: wharf.restore(backup, self.folder / "copy", True, progress=fork))
         self.check_fork_in(lambda fork: wharf.salvage(self.folder / "copy", next(self.names), progress=fork))
         self.check_fork_in(lambda fork: self.assertEqual(self.db.check(progress=fork)["damage"], []))
         with wharf.open(self.folder / "copy", create=False) as copy:
@@ -122,7 +123,7 @@ class Forks(DatabaseTest):
     def test_in_a_file(self):
         def round_trip(fork):
             class File(io.BytesIO):
-                def read(self, size):
+                def read(self, size=-1):
                     return fork() or super().read(size)
 
             file = File()
@@ -160,12 +161,12 @@ class Closing(DatabaseTest):
         empty = db.table("empty")
         with self.db.begin_exclusive() as holder, ThreadPoolExecutor(8) as pool:
             position = holder.position()
-            waits = [
+            waits: list[Future] = [
                 pool.submit(db.wait_for_change, self.table, position),
                 pool.submit(db.wait_for_commit, position),
                 pool.submit(db.begin_exclusive),
                 pool.submit(db.table, "new"),
-                pool.submit(db.update, lambda txn: txn.put(self.table, b"k", b"v")),
+                pool.submit(lambda: db.update(lambda txn: txn.put(self.table, b"k", b"v"))),
                 pool.submit(db.bulk_load, empty, [(b"k", b"v")]),
                 pool.submit(db.check, bytes_per_second=1, progress=lambda *_: None),
                 pool.submit(db.backup, io.BytesIO(), bytes_per_second=1),
@@ -175,8 +176,12 @@ class Closing(DatabaseTest):
                 self.assertRaisesRegex(wharf.Error, "closed", wait.result)
 
     def test_an_update_that_nothing_holds_up_outlives_its_handle(self):
+        def body(txn):
+            db.close()
+            txn.put(self.table, b"k", b"v")
+
         db = wharf.open(self.path)
-        db.update(lambda txn: (db.close(), txn.put(self.table, b"k", b"v")))
+        db.update(body)
         self.assertEqual(self.rows(), {b"k": b"v"})
 
 
@@ -224,7 +229,8 @@ class Exit(DatabaseTest):
             "wharf.open(Spinner())",
         ]:
             with self.subTest(call):
-                self.assertEqual(subprocess.run([sys.executable, "-c", self.PROGRAM % call, self.path]).returncode, 42)
+                run = subprocess.run([sys.executable, "-c", self.PROGRAM % call, self.path])
+                self.assertEqual(run.returncode, 42)
 
 
 if __name__ == "__main__":

@@ -39,10 +39,10 @@ class Bodies(DatabaseTest):
             lambda txn: (plain(txn) for _ in range(1)),
             lambda txn: map(plain, [txn]),
         ]
-        for update in self.db.update, self.db.update_deferred:
+        for update in "update", "update_deferred":
             for body in bodies:
                 with self.subTest(body), self.assertRaisesRegex(TypeError, "plain function"):
-                    update(body)
+                    getattr(self.db, update)(body)
         self.db.checkpoint()
         self.assertEqual(self.rows(), {})
 
@@ -94,12 +94,13 @@ class Files(DatabaseTest):
             self.assertRaises(BlockingIOError, self.db.backup, file)
 
     def test_a_backup_is_whole_however_the_file_counts(self):
+        copy = io.BytesIO()
         for write in (
             lambda data: copy.write(data[:1000]),
             lambda data: copy.write(data) and None,
             lambda data: copy.write(data) > 0,
         ):
-            copy = io.BytesIO()
+            copy.truncate(copy.seek(0))
             size = self.db.backup(self.writing(write))["bytes"]
             self.assertEqual(copy.tell(), size)
             wharf.verify_backup(io.BytesIO(copy.getvalue()))
@@ -115,7 +116,16 @@ class Files(DatabaseTest):
 class Objects(DatabaseTest):
     def test_rows_hash_as_their_contents_do(self):
         self.put(b"a", b"b", b"c")
-        self.assertEqual(list(map(hash, self.db.snapshot().scan(self.table))), list(map(hash, self.rows().items())))
+        hashes = list(map(hash, self.db.snapshot().scan(self.table)))
+        self.assertEqual(hashes, list(map(hash, self.rows().items())))
+
+    def test_a_row_must_be_an_ordered_pair(self):
+        for row in {b"k", b"v"}, {b"key": b"k", b"value": b"v"}:
+            self.assertRaisesRegex(TypeError, "pair", self.db.bulk_load, self.table, [row])
+
+    def test_a_timeout_must_be_a_time(self):
+        self.assertRaisesRegex(ValueError, "timeout", wharf.open, self.path, timeout=-1)
+        self.assertRaises(wharf.InvalidArgumentError, self.db.wait_for_commit, 0, timeout=float("nan"))
 
     def test_no_class_can_be_subclassed(self):
         for base in wharf.Database, wharf.Snapshot, wharf.Transaction, wharf.Cursor:

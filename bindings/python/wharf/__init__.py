@@ -35,6 +35,8 @@ def open(
     log_bytes_max, retained_bytes_max, cache_pages, checkpoint_bytes, index_buckets, page_bytes and
     segment_bytes.
     """
+    if timeout is not None and not timeout >= 0:
+        raise ValueError(f"timeout must be 0 or more seconds, or None, not {timeout!r}")
     timeout_ns = _FOREVER_NS if timeout is None else int(min(timeout * 1e9, _FOREVER_NS))
     switches = {
         "create": create,
