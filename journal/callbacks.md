@@ -24,6 +24,9 @@ Greenlets share one stack, and copy it out. The binding kept a thread-local chai
 transaction that lay on it. Now the one pointer is set only while the GIL is released, when no switch can happen, and the
 transaction is moved into its Python object.
 
+Eight gevent tasks on one counter then stalled for over 30 s: a task waited for the priority of one that was suspended on the
+same thread, whose claims doubled each time they ran out. A commit now takes the rank of its thread's eldest claim.
+
 ## It forks
 
 The child has no mappings, so unwinding crashed, and destructors removed the parent's unfinished backup. Making every

@@ -50,12 +50,14 @@ void raise_error(const Error& error) {
 
 }  // namespace
 
+#if PY_VERSION_HEX < 0x030E0000
 // PyGILState_Check would say yes to every thread once the interpreter is gone.
 void ExitGuard::sleep_without_gil() {
   const PyThreadState* holder = _PyThreadState_UncheckedGet();
   if (holder != nullptr && holder == PyGILState_GetThisThreadState()) return;
   for (;;) pause();
 }
+#endif
 
 Ref to_str(std::string_view text) {
   return own(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "surrogateescape"));

@@ -22,6 +22,12 @@ bool is_ready(uint32_t state) {
   return state % 2 == 1;
 }
 
+// Tells threads apart, over all processes. A rare mix-up costs only some priority.
+uint64_t this_thread() {
+  return reinterpret_cast<uintptr_t>(&platform::thread_pointer()) ^
+         std::rotr<uint64_t>(platform::process_id(), 16);
+}
+
 }  // namespace
 
 // Whoever sets a slot's bit in `taken` fills the slot, and then makes its state odd. Whoever moves the state
@@ -43,7 +49,20 @@ struct Claims::Shared {
     // Where the keys are, as offset | log2(size), or 0 for the slot's first buffer. A holder sets it once the
     // space exists. That space is never used for anything else, so a late write there spoils only a claim.
     platform::Atomic<uint64_t> buffer;
+    platform::Counter thread;  // the holder's to write, like `owner`
   };
+
+  // A fiber that holds a claim cannot run while another on its thread waits. So the waiter takes the rank of
+  // that claim, and neither waits for it nor for one that is waiting for it.
+  Rank inherited_rank(uint64_t among, Rank rank) const {
+    for (const uint64_t thread = this_thread(); among != 0; among &= among - 1) {
+      const auto index = static_cast<uint32_t>(std::countr_zero(among));
+      if (slots[index].thread.get() == thread && is_ready(slots[index].state.load())) {
+        rank = std::min(rank, Rank{slots[index].began_at.get(), index});
+      }
+    }
+    return rank;
+  }
 
   platform::Atomic<uint64_t> taken;  // a bit for each slot
   // Raised by a holder once its claim counts. If it stops first, commits already under way are not sent back.
@@ -108,6 +127,7 @@ std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Position began_a
   slot.began_at.set(began_at);
   slot.duration.set(duration);
   slot.owner.set(pager_.incarnation());
+  slot.thread.set(this_thread());
   const uint32_t state = (slot.state.load() + 1) | 1;
   slot.state.store(state);
   reached("txn.claimed");
@@ -157,6 +177,7 @@ std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank r
   cleared.long_claims_made = shared_.long_claims_made.load();
   uint64_t taken = shared_.taken.load();
   if (taken == 0) return std::nullopt;
+  rank = shared_.inherited_rank(taken, rank);
   const platform::Nanos now = platform::now();
   const uint64_t summary = writes != nullptr ? summary_of(*writes) : 0;
   std::optional<Held> nearest;

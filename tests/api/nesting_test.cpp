@@ -103,5 +103,24 @@ TEST_F(Nesting, OtherThreadsProcessesAndFibersCommitMeanwhile) {
   EXPECT_EQ(counted(), 3);
 }
 
+// The holder could not run until the wait was over, and would then ask for a longer claim.
+TEST_F(Nesting, AFiberDoesNotWaitForThePriorityOfOneOnItsOwnThread) {
+  uint64_t fiber = 1;
+  Database holder = Database::open(path(), {.current_fiber = [&] { return fiber; }});
+  Database rival = Database::open(path(), {.current_fiber = [&] { return fiber; }});
+  int64_t rivals = 0;
+  bool lost_with_priority = false;
+  holder.update([&](Transaction& transaction) {
+    transaction.put(table_, "count", counter(counter_in(transaction, table_, "count") + 1));
+    if (std::exchange(lost_with_priority, times_reached("txn.has_priority") != 0)) return;
+    fiber = 2;
+    count(rival);
+    ++rivals;
+    fiber = 1;
+  });
+  EXPECT_EQ(times_reached("txn.gave_way"), 0);
+  EXPECT_EQ(counted(), rivals + 1);
+}
+
 }  // namespace
 }  // namespace wharf::test
