@@ -133,6 +133,29 @@ Position Log::first_record_end(std::span<const Span> spans) const {
   return end;
 }
 
+// Only this session's records count: an earlier one may have left a torn tail.
+bool Log::file_goes_past(Position end) const {
+  const SessionHeader& session = region_.header();
+  for (uint64_t segment = 0, size = file_.status().size; segments_.file_offset(segment) < size; ++segment) {
+    const std::optional<SegmentHeader> header = read_segment_header(file_, segment, session.segment_bytes);
+    if (!header || header->opening.salt != session.salt) continue;
+    if (header->record.position >= end) return true;
+    if (generation_of(header->record.position) != generation_of(end)) continue;
+    RecordHeader next{};
+    segments_.read(segment, offset_of(end), mutable_bytes_of(next));
+    if (next.position != end) continue;
+    std::vector<char> record(std::min(next.bytes, session.segment_bytes) + 1);
+    segments_.read(segment, offset_of(end), record);
+    if (parse_record(record, end, session.salt)) return true;
+  }
+  return false;
+}
+
+void Log::check_head_is_current() const {
+  const Position end = region_->head.key();
+  if (file_goes_past(end) && region_->head.key() <= end) region_.end_session();
+}
+
 uint64_t Log::distance(Position begin, Position end) const {
   const auto linear = [&](Position position) {
     return generation_of(position) * region_.header().segment_bytes + offset_of(position);

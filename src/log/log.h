@@ -66,6 +66,10 @@ class Log {
   void scan(std::span<const Span> spans, const std::function<void(ByteSpan)>& visit) const;
   Position first_record_end(std::span<const Span> spans) const;
 
+  // For a newcomer, whom the kernel does not tell if the shared state went back in time before it came. The
+  // file then holds records that the head has not ordered, and this ends the session.
+  void check_head_is_current() const;
+
   // Roughly the bytes of log between two positions.
   uint64_t distance(Position begin, Position end) const;
 
@@ -79,6 +83,7 @@ class Log {
   std::optional<Entry> try_read_entry(const Link& link, Buffer& buffer, Source source) const;
   void copy(const Link& link, uint32_t offset, MutableBytes into, Source source) const;
   void copy_durable(Position position, MutableBytes into, Source source) const;
+  bool file_goes_past(Position end) const;
   [[noreturn]] void fail_damaged(Position position) const;
 
   const Region& region_;

@@ -30,7 +30,7 @@ class SharedMemory {
   bool lost() const { return canary_->load(std::memory_order_relaxed) != canary_value; }
 
   // True for good once a write-back has failed. The kernel notes that before it can evict the page, so
-  // "false" vouches for all that was read before the call.
+  // "false" vouches for all that was read before the call. On an overlay it may be a second late.
   bool write_back_failed() const;
   // The same, but it asks the kernel only once in each tick of its clock, which is 1 to 10 ms.
   bool write_back_failed_lately() const;
@@ -42,6 +42,7 @@ class SharedMemory {
   Mapping mapping_;
   std::atomic<uint64_t>* canary_ = nullptr;
   mutable std::mutex asking_;
+  mutable Nanos next_sync_ = INT64_MAX;  // under asking_
   mutable std::atomic<bool> failed_ = false;
   mutable std::atomic<Nanos> asked_in_tick_ = 0;
 };

@@ -39,6 +39,7 @@ class Region {
   }
   // Whether the bytes may be anything at all, rather than just old.
   bool spoiled() const { return memory_.lost() || (incarnation_ != 0 && salt().load() != header_.salt); }
+  [[noreturn]] void end_session() const;  // for every handle
 
   AtomicPair& bucket(uint32_t page) const { return buckets_[page & (header_.index_buckets - 1)]; }
 
@@ -69,7 +70,6 @@ class Region {
 
  private:
   std::atomic_ref<uint64_t> salt() const { return std::atomic_ref(state().header.salt); }
-  [[noreturn]] void end_session() const;
 
   const platform::File& file_;
   const platform::File& locks_;

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -25,18 +27,30 @@ Nanos tick() {
   return time.tv_sec * second + time.tv_nsec;
 }
 
+// The other errors say that the call could not be made.
+bool reports_failure(int result) {
+  return result != 0 && (errno == EIO || errno == ENOSPC || errno == EDQUOT);
+}
+
 // Waiting for a range past the end waits for nothing, but reports a failure anywhere in the file, once to
-// each description. The other errors say that the call could not be made.
+// each description.
 bool take_write_back_error(int descriptor) {
-  const Uncancellable uncancellable;
-  if (sync_file_range(descriptor, off_t{1} << 62, 1, SYNC_FILE_RANGE_WAIT_BEFORE) == 0) return false;
-  return errno == EIO || errno == ENOSPC || errno == EDQUOT;
+  return reports_failure(sync_file_range(descriptor, off_t{1} << 62, 1, SYNC_FILE_RANGE_WAIT_BEFORE));
+}
+
+// An overlay does not pass that call on to the file beneath it. Only a sync gets there, and waits for the
+// disk.
+bool on_overlay(int descriptor) {
+  struct statfs status {};
+  return fstatfs(descriptor, &status) == 0 && status.f_type == OVERLAYFS_SUPER_MAGIC;
 }
 
 }  // namespace
 
 void SharedMemory::prepare(const File& file) {
+  const Uncancellable uncancellable;
   take_write_back_error(file.descriptor_);
+  if (on_overlay(file.descriptor_)) fdatasync(file.descriptor_);
   int flags = 0;
   if (ioctl(file.descriptor_, FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_NOCOW_FL) != 0) return;
   flags = (flags | FS_NOCOW_FL) & ~FS_COMPR_FL;
@@ -46,6 +60,7 @@ void SharedMemory::prepare(const File& file) {
 // The canary is in a private copy of the last fixed page. Cutting a file drops even private copies of what
 // was cut off, and nothing else does. It lies at the end of the guarded range, so a fault wipes it too.
 SharedMemory::SharedMemory(const File& file, size_t fixed_bytes, size_t bytes_max) : file_(file) {
+  if (on_overlay(file.descriptor_)) next_sync_ = 0;
   const size_t page_bytes = sysconf(_SC_PAGESIZE);
   const size_t shared_bytes = round_up(bytes_max, page_bytes);
   mapping_ = file.map(shared_bytes + page_bytes, Access::write);
@@ -64,9 +79,16 @@ SharedMemory::SharedMemory(const File& file, size_t fixed_bytes, size_t bytes_ma
 
 // One thread at a time, or a second could hear "no" before the first had noted its "yes".
 bool SharedMemory::write_back_failed() const {
+  const Uncancellable uncancellable;
   const std::lock_guard lock(asking_);
   const Nanos asked_at = tick();
   if (take_write_back_error(file_.descriptor_)) failed_ = true;
+  if (asked_at >= next_sync_) {  // of the page that is mapped last, which nobody writes
+    const size_t page_bytes = sysconf(_SC_PAGESIZE);
+    if (reports_failure(msync(reinterpret_cast<char*>(canary_) - page_bytes, page_bytes, MS_SYNC)))
+      failed_ = true;
+    next_sync_ = asked_at + second;
+  }
   asked_in_tick_ = asked_at;
   return failed_;
 }
