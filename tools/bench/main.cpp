@@ -138,7 +138,7 @@ class Program {
     add_seconds(reads, 10);
     add("scans", "Scan the gateway's containers in both directions",
         [this] { return measure_scans(settings_); });
-    add_seconds(add("single-writer", "One process commits alone, in turn with a bare write and sync",
+    add_seconds(add("single-writer", "One process commits alone",
                     [this] { return measure_single_writer(settings_); }),
                 10);
     add_seconds(add("open-commit-close", "Open the gateway's data, commit once and close, over and over",

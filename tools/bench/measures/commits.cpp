@@ -1,6 +1,3 @@
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "gateway/dataset.h"
 #include "harness/clock.h"
 #include "harness/store_crew.h"
@@ -12,47 +9,12 @@ namespace {
 
 using gateway::Dataset;
 
-// The cheapest durable write: one block of a file that is already written and synced.
-class BareSync {
- public:
-  explicit BareSync(const std::filesystem::path& directory)
-      : file_(checked(open(directory.c_str(), O_RDWR | O_TMPFILE, 0600),
-                      "make a file in " + directory.string())) {
-    for (size_t block = 0; block < block_count; ++block) write_block();
-    checked(fsync(file_), "sync a file");
-  }
-  BareSync(const BareSync&) = delete;
-  BareSync& operator=(const BareSync&) = delete;
-  ~BareSync() { close(file_); }
-
-  void write_and_sync() {
-    write_block();
-    checked(fdatasync(file_), "sync a file");
-  }
-
- private:
-  static constexpr size_t block_count = 4096;
-
-  void write_block() {
-    const auto offset = static_cast<off_t>(writes_++ % block_count * block_.size());
-    checked(pwrite(file_, block_.data(), block_.size(), offset), "write a file");
-  }
-
-  int file_;
-  uint64_t writes_ = 0;
-  std::array<char, 4096> block_{};
-};
-
-// Returns the time that it took.
-uint64_t repeat_timed(uint64_t end_ns, Histogram& waits, const std::function<void()>& action) {
-  const uint64_t first_ns = now_ns();
-  uint64_t time_ns = first_ns;
-  while (time_ns < end_ns) {
+void repeat_timed(uint64_t end_ns, Histogram& waits, const std::function<void()>& action) {
+  for (uint64_t time_ns = now_ns(); time_ns < end_ns;) {
     action();
     const uint64_t begin_ns = std::exchange(time_ns, now_ns());
     waits.record(time_ns - begin_ns);
   }
-  return time_ns - first_ns;
 }
 
 struct Usage {
@@ -70,28 +32,17 @@ std::vector<Usage> usage_of(const std::vector<pid_t>& processes) {
 
 }  // namespace
 
-// Commits and bare syncs take turns, so that both meet the same moods of the disk.
 Json measure_single_writer(const CommonSettings& settings) {
-  constexpr uint64_t turn_ns = 100 * millisecond_ns;
   const Dataset dataset(settings.directory, settings.store, settings.gb);
   return run_in_child([&] {
     const auto connection = dataset.store().connect(Access::alone);
-    BareSync bare(settings.directory);
     Counter counter("single-writer");
-    Histogram commits;
-    Histogram syncs;
-    uint64_t commit_ns = 0;
-    uint64_t sync_ns = 0;
-    while (commit_ns + sync_ns < from_seconds(settings.seconds)) {
-      commit_ns += repeat_timed(now_ns() + turn_ns, commits, [&] { counter.commit_increment(*connection); });
-      sync_ns += repeat_timed(now_ns() + turn_ns, syncs, [&] { bare.write_and_sync(); });
-    }
-    Json figures = {{"commits_per_s", per_second(commits.count(), commit_ns)}};
-    figures.update(commits.figures());
-    figures.update(
-        {{"bare_syncs_per_s", per_second(syncs.count(), sync_ns)},
-         {"bare_sync", syncs.figures()},
-         {"commit_to_sync_ratio", ratio(ratio(commit_ns, commits.count()), ratio(sync_ns, syncs.count()))}});
+    Histogram waits;
+    const uint64_t begin_ns = now_ns();
+    repeat_timed(begin_ns + from_seconds(settings.seconds), waits,
+                 [&] { counter.commit_increment(*connection); });
+    Json figures = {{"commits_per_s", per_second(waits.count(), now_ns() - begin_ns)}};
+    figures.update(waits.figures());
     return figures;
   });
 }

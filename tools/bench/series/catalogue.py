@@ -2,7 +2,7 @@
 
 from argparse import Namespace
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Optional
 
 WHARF_ONLY = ("wharf",)
@@ -99,6 +99,12 @@ def reads(options: Namespace) -> list[Workload]:
     return [bench(f"{line} --seconds {options.brief_seconds}") for line in lines] + [bench("scans")]
 
 
+def alone(options: Namespace) -> list[Workload]:
+    writer, *others = (bench(f"{name} --seconds {options.brief_seconds}")
+                       for name in ("single-writer", "open-commit-close", "idle"))
+    return [replace(writer, bare_log=["procs=1"]), *others]
+
+
 def python(options: Namespace) -> list[Workload]:
     """These keep their rows in memory too, so they get a small share of the scale."""
     calls = [bench(f"calls.py --value-bytes {size} --gb {options.gb / 500:g}", ("wharf", "lmdb"))
@@ -119,8 +125,7 @@ SERIES: dict[str, Callable[[Namespace], list[Workload]]] = {
     "snapshot": snapshot,
     "operations": operations,
     "reads": reads,
-    "alone": lambda options: [bench(f"{name} --seconds {options.brief_seconds}")
-                              for name in ("single-writer", "open-commit-close", "idle")],
+    "alone": alone,
     "loads": lambda options: [bench(line) for line in (
         "load", "load --random", "load --value-bytes 1000000", "load --random --value-bytes 100000",
         "turnover")],

@@ -10,7 +10,9 @@ namespace {
 
 class Command final : public WithGuests {
  public:
-  Command() : WithGuests(1) {}
+  Command(const Settings& /*settings*/, const std::string& line) : WithGuests(1) {
+    if (line.empty()) throw std::runtime_error("give the command, as in 'command@0:wharf check DB'");
+  }
 
   Json figures(const Run& run) const override {
     const Histogram times = guest_waits(run.board());
@@ -66,9 +68,8 @@ class Command final : public WithGuests {
 
 }  // namespace
 
-SituationPointer command(const Settings& /*settings*/, const std::string& line) {
-  if (line.empty()) throw std::runtime_error("give the command, as in 'command@0:wharf check DB'");
-  return std::make_unique<Command>();
+Catalogue command_situations() {
+  return {{"command", entry<Command>("a guest runs a shell command, at least once")}};
 }
 
 }  // namespace bench::gateway

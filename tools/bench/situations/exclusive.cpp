@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t hold_before_fault_ns = 200 * millisecond_ns;
 constexpr uint64_t poll_ns = 10 * millisecond_ns;
 
+enum class HolderKind { plain, with_child, in_namespace };
+
 // Runs `body` as the first process of a new PID namespace.
 void run_in_pid_namespace(const std::function<void()>& body) {
   checked(unshare(geteuid() == 0 ? CLONE_NEWPID : CLONE_NEWUSER | CLONE_NEWPID), "make a PID namespace");
@@ -125,12 +127,14 @@ class Stopped final : public ExclusiveHolder {
 
 }  // namespace
 
-SituationPointer exclusive_killed(HolderKind kind) {
-  return std::make_unique<Killed>(kind);
-}
-
-SituationPointer exclusive_stopped() {
-  return std::make_unique<Stopped>();
+Catalogue exclusive_situations() {
+  return {{"exclusive-killed",
+           entry<Killed, HolderKind::plain>("the holder of an exclusive transaction is killed")},
+          {"exclusive-killed-with-child",
+           entry<Killed, HolderKind::with_child>("the same, and a child that it forked lives on")},
+          {"exclusive-killed-in-namespace",
+           entry<Killed, HolderKind::in_namespace>("the same, in another PID namespace")},
+          {"exclusive-stopped", entry<Stopped>("the holder of an exclusive transaction is stopped")}};
 }
 
 }  // namespace bench::gateway

@@ -33,7 +33,7 @@ class HalfStopped final : public Group {
 
 class InCgroup : public Group {
  public:
-  InCgroup(Cgroup::Purpose purpose, const Settings& settings)
+  InCgroup(const Settings& settings, const std::string& /*argument*/, Cgroup::Purpose purpose)
       : Group(4), group_(purpose, settings.cgroup_parent) {}
   void prepare(Run& run) override {
     if (run.store().needs_threads())
@@ -47,7 +47,7 @@ class InCgroup : public Group {
 
 class Frozen final : public InCgroup {
  public:
-  explicit Frozen(const Settings& settings) : InCgroup(Cgroup::Purpose::freeze, settings) {}
+  using InCgroup::InCgroup;
   void begin(Run& run) override {
     for_each_victim(run, [&](size_t worker) { run.board().slots[worker].absences.begin(now_ns()); });
     group_.set_frozen(true);
@@ -62,7 +62,7 @@ class Frozen final : public InCgroup {
 
 class Throttled final : public InCgroup {
  public:
-  explicit Throttled(const Settings& settings) : InCgroup(Cgroup::Purpose::cpu, settings) {}
+  using InCgroup::InCgroup;
   void begin(Run& run) override {
     for_each_victim(run, [&](size_t worker) { run.board().slots[worker].throttled.set(true); });
     group_.limit_cpu(throttled_cores);
@@ -77,16 +77,11 @@ class Throttled final : public InCgroup {
 
 }  // namespace
 
-SituationPointer half_stopped() {
-  return std::make_unique<HalfStopped>();
-}
-
-SituationPointer frozen_group(const Settings& settings, const std::string& /*argument*/) {
-  return std::make_unique<Frozen>(settings);
-}
-
-SituationPointer throttled_group(const Settings& settings, const std::string& /*argument*/) {
-  return std::make_unique<Throttled>(settings);
+Catalogue group_situations() {
+  return {{"half-stopped", entry<HalfStopped>("every second writer is stopped")},
+          {"frozen", entry<Frozen, Cgroup::Purpose::freeze>("every fourth writer is frozen by cgroup")},
+          {"throttled", entry<Throttled, Cgroup::Purpose::cpu>(
+                            "every fourth writer is in a cgroup held to 10% of a core")}};
 }
 
 }  // namespace bench::gateway

@@ -54,8 +54,20 @@ class HeldSnapshot final : public WithGuests {
   bool until_killed_;
 };
 
+PointReadSettings with_argument(PointReadSettings reads, const std::string& argument) {
+  if (argument.empty()) return reads;
+  const std::string_view rest(
+      std::from_chars(argument.data(), argument.data() + argument.size(), reads.readers).ptr);
+  reads.uniform = rest == ",uniform";
+  if (reads.readers == 0 || (!reads.uniform && !rest.empty()))
+    throw std::runtime_error("give the number of readers, as in reads:32 or reads:32,uniform");
+  return reads;
+}
+
 class PointReads final : public WithGuests {
  public:
+  PointReads(const Settings& settings, const std::string& argument)
+      : PointReads(with_argument(settings.reads, argument)) {}
   explicit PointReads(const PointReadSettings& reads) : WithGuests(reads.readers), reads_(reads) {}
 
   Json figures(const Run& run) const override {
@@ -76,20 +88,12 @@ class PointReads final : public WithGuests {
 
 }  // namespace
 
-SituationPointer held_snapshot(bool until_killed) {
-  return std::make_unique<HeldSnapshot>(until_killed);
-}
-
-SituationPointer point_reads(const Settings& settings, const std::string& argument) {
-  PointReadSettings reads = settings.reads;
-  if (!argument.empty()) {
-    const std::string_view rest(
-        std::from_chars(argument.data(), argument.data() + argument.size(), reads.readers).ptr);
-    reads.uniform = rest == ",uniform";
-    if (reads.readers == 0 || (!reads.uniform && !rest.empty()))
-      throw std::runtime_error("give the number of readers, as in reads:32 or reads:32,uniform");
-  }
-  return std::make_unique<PointReads>(reads);
+Catalogue reader_situations() {
+  return {{"held-snapshot",
+           entry<HeldSnapshot, false>("one more report keeps its snapshot, beside overlapping short ones")},
+          {"held-snapshot-killed",
+           entry<HeldSnapshot, true>("the same, and the run ends with that snapshot open")},
+          {"reads", entry<PointReads>("guests do point reads: see --readers, or give N or N,uniform")}};
 }
 
 }  // namespace bench::gateway

@@ -1,31 +1,36 @@
-// The makers of every situation, and what they share. catalogue.cpp gives them their names.
+// What the situations share. Each file lists its own by name.
 #pragma once
 
 #include "gateway/run.h"
 
 namespace bench::gateway {
 
-using SituationPointer = std::unique_ptr<Situation>;
+struct Entry {
+  std::string summary;
+  std::function<std::unique_ptr<Situation>(const Settings&, const std::string& argument)> make;
+};
+using Catalogue = std::map<std::string, Entry>;
 
-SituationPointer half_stopped();
-SituationPointer frozen_group(const Settings& settings, const std::string& argument);
-SituationPointer throttled_group(const Settings& settings, const std::string& argument);
-SituationPointer stopped_at_steps(const Settings& settings, const std::string& steps);
-SituationPointer killed_at_steps(const Settings& settings, const std::string& steps);
+// An entry whose situation is constructed from `fixed`, after the settings and the argument if it takes them.
+template <typename Kind, auto... fixed>
+Entry entry(const std::string& summary) {
+  return {summary,
+          []([[maybe_unused]] const Settings& settings, [[maybe_unused]] const std::string& argument) {
+            if constexpr (std::is_constructible_v<Kind, decltype(fixed)...>) {
+              return std::make_unique<Kind>(fixed...);
+            } else {
+              return std::make_unique<Kind>(settings, argument, fixed...);
+            }
+          }};
+}
 
-enum class HolderKind { plain, with_child, in_namespace };
-SituationPointer exclusive_killed(HolderKind kind);
-SituationPointer exclusive_stopped();
-
-SituationPointer held_snapshot(bool until_killed);
-SituationPointer hot_key();
-SituationPointer slow_code();
-SituationPointer many_keys();
-SituationPointer many_bytes();
-SituationPointer point_reads(const Settings& settings, const std::string& argument);
-SituationPointer watchers(const Settings& settings, const std::string& argument);
-SituationPointer command(const Settings& settings, const std::string& line);
-SituationPointer open_commit_close();
+Catalogue command_situations();
+Catalogue exclusive_situations();
+Catalogue group_situations();
+Catalogue reader_situations();
+Catalogue step_situations();
+Catalogue watcher_situations();
+Catalogue writer_situations();
 
 // A situation that adds processes. They come after the standard workers.
 class WithGuests : public Situation {

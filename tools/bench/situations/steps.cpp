@@ -26,7 +26,8 @@ std::vector<std::string> split_at_commas(const std::string& list) {
 
 class AtSteps final : public Situation {
  public:
-  AtSteps(const std::string& steps, bool kills) : steps_(split_at_commas(steps)), kills_(kills) {
+  AtSteps(const Settings& /*settings*/, const std::string& steps, bool kills)
+      : steps_(split_at_commas(steps)), kills_(kills) {
     if (steps_.empty()) throw std::runtime_error("name the steps, as in stopped-at-step:flush.before_sync");
     on_engine_step({});  // throws if this build has no steps
   }
@@ -152,12 +153,9 @@ class AtSteps final : public Situation {
 
 }  // namespace
 
-SituationPointer stopped_at_steps(const Settings& /*settings*/, const std::string& steps) {
-  return std::make_unique<AtSteps>(steps, false);
-}
-
-SituationPointer killed_at_steps(const Settings& /*settings*/, const std::string& steps) {
-  return std::make_unique<AtSteps>(steps, true);
+Catalogue step_situations() {
+  return {{"stopped-at-step", entry<AtSteps, false>("a worker is stopped at each of the steps STEP,STEP...")},
+          {"killed-at-step", entry<AtSteps, true>("a worker is killed at each of them")}};
 }
 
 }  // namespace bench::gateway

@@ -12,9 +12,19 @@ constexpr const char* watched_key = "watched";
 constexpr uint64_t interval_ns = 5 * millisecond_ns;
 constexpr uint64_t patience_ns = 60 * second_ns;
 
+size_t idle_count(const std::string& argument) {
+  uint16_t count = 0;
+  const char* const end = argument.data() + argument.size();
+  const auto [rest, error] = std::from_chars(argument.data(), end, count);
+  if (!argument.empty() && (rest != end || error != std::errc()))
+    throw std::runtime_error("give the number of idle watchers, as in watchers:100");
+  return count;
+}
+
 class Watchers final : public WithGuests {
  public:
-  explicit Watchers(size_t idle) : WithGuests(2 + idle) {}
+  Watchers(const Settings& /*settings*/, const std::string& argument)
+      : WithGuests(2 + idle_count(argument)) {}
 
   // The waits run from the return of a commit to the return of its waiter, or are 0 if that came first.
   Json figures(const Run& run) const override {
@@ -79,13 +89,9 @@ class Watchers final : public WithGuests {
 
 }  // namespace
 
-SituationPointer watchers(const Settings& /*settings*/, const std::string& argument) {
-  uint16_t idle = 0;
-  const char* const end = argument.data() + argument.size();
-  const auto [rest, error] = std::from_chars(argument.data(), end, idle);
-  if (!argument.empty() && (rest != end || error != std::errc()))
-    throw std::runtime_error("give the number of idle watchers, as in watchers:100");
-  return std::make_unique<Watchers>(idle);
+Catalogue watcher_situations() {
+  return {{"watchers",
+           entry<Watchers>("a guest waits for each change of a key, beside N whose key never changes")}};
 }
 
 }  // namespace bench::gateway

@@ -129,24 +129,15 @@ class OpenCommitClose final : public WritingGuest {
 
 }  // namespace
 
-SituationPointer hot_key() {
-  return std::make_unique<HotKey>();
-}
-
-SituationPointer slow_code() {
-  return std::make_unique<SlowCode>();
-}
-
-SituationPointer many_keys() {
-  return std::make_unique<LargeTransaction>(10'000, 0);
-}
-
-SituationPointer many_bytes() {
-  return std::make_unique<LargeTransaction>(10, 100);
-}
-
-SituationPointer open_commit_close() {
-  return std::make_unique<OpenCommitClose>();
+Catalogue writer_situations() {
+  return {
+      {"hot-key", entry<HotKey>("every writer moves the same container, for the whole run")},
+      {"slow-code", entry<SlowCode>("a guest spends 1 ms to 1 s inside each write transaction")},
+      {"many-keys",
+       entry<LargeTransaction, 10'000, 0>("a guest moves 10,000 containers at once, the hottest included")},
+      {"many-bytes",
+       entry<LargeTransaction, 10, 100>("a guest moves the hottest containers and writes 100 MB at once")},
+      {"open-commit-close", entry<OpenCommitClose>("a guest opens, commits once and closes, over and over")}};
 }
 
 }  // namespace bench::gateway

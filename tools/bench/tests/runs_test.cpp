@@ -50,7 +50,7 @@ TEST_F(Runs, SingleOperationsAreMeasured) {
   settings_.seconds = 0.2;
   EXPECT_EQ(measure_point_reads(settings_, {.readers = 2})["readers"], 2);
   EXPECT_GT(measure_scans(settings_)["backward_rows_per_s"], 0);
-  EXPECT_GT(measure_single_writer(settings_)["commit_to_sync_ratio"], 0);
+  EXPECT_GT(measure_single_writer(settings_)["commits_per_s"], 0);
   EXPECT_GT(measure_open_commit_close(settings_)["commits"], 0);
 }
 
