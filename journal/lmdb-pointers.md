@@ -44,5 +44,10 @@ scan larger than a table that evicts would never hit. Past that the file grows w
 After an unrelated change to the engine's allocations, `postmap -s` printed a heap address in place of its first value.
 The value had been read after its transaction's copies were freed. On LMDB that works, since the pointer leads into the
 map and Postfix holds a lock of its own. Here it had passed by luck. LMDB promises nothing of the kind, but a drop-in has
-to run the programs that exist. So each thread keeps the blocks of the last transaction that it ended, if they come to
-1 MiB or less. Keeping them with the environment would let one thread free another's.
+to run the programs that exist. So each thread keeps the blocks that its last transaction had in memory, and 256 KiB of
+earlier ones. Keeping them with the environment would let one thread free another's.
+
+## Limits on files
+
+One growing file passed `ulimit -f`, and `SIGXFSZ` killed a program that only read. Now each 16 MiB block has a file of
+its own, and a block that no file can take stays in memory.

@@ -1,4 +1,4 @@
-# Making LMDB's write transactions share flushes
+# Why LMDB's write transactions do not share flushes
 
 An LMDB program cannot run a transaction again, so its write transactions map to exclusive ones. The plan assumed that
 they would share flushes, since an exclusive transaction ends when its commit is ordered. They did not:
@@ -11,10 +11,19 @@ Six threads, one put in each transaction, ext4, three runs of half a second each
 | what is durable | 3,564 to 4,762 | 1.00 |
 | what is ordered | 21,736 to 22,672 | 3.49 |
 
-So the engine gained `Sees::ordered`, and the drop-in uses it. The price is that a write transaction may read a commit
-that a power cut would still undo. Its own commit comes later in the log, so it cannot outlive what it read, and
-`mdb_txn_abort` waits until what it read is durable. Only a program that acts outside the database before it ends its
-write transaction can tell. Read transactions see only durable commits.
+So the engine gained `Sees::ordered`, and at first the drop-in used it. I argued that only a program that acts outside
+the database before it ends its write transaction could tell. That was wrong: a read transaction sees only durable
+commits, so one begun under the write lock missed commits that the writer saw. Four processes that each read a counter
+that way, and stored it plus one, lost increments.
+
+| Option | Verdict |
+|---|---|
+| A reader waits for the flush if its own process holds the write lock | Wrong when the writer asks another process to read, and the writer can still act on a commit that a power cut undoes |
+| Every reader waits for all that is ordered | Right for readers, but each pays a flush beside any writer, where LMDB's never wait |
+| The writer starts from what is durable | Right in every case, and it is what LMDB does. Writers no longer share flushes |
+
+The drop-in takes the last. On the gateway (48 processes, 0.05 GB, two runs of 3 s each, in turn) that cost it two thirds of
+its rate: from 10,237 and 10,856 commits/s to 3,154 and 3,284. LMDB made 2,534 and 3,039.
 
 `MDB_NOSYNC` could have become a deferred commit. But under LMDB every process sees such a commit at once, and Wharf's
 snapshots see it only when it is durable. Serving older data is worse than being slower, so those commits wait too.
@@ -23,7 +32,5 @@ snapshots see it only when it is durable. Serving older data is worse than being
 
 - I had a cursor stay "deleted" across `MDB_GET_CURRENT`, so that `MDB_NEXT` returned the same row. LMDB moves on. Its
   manual says only that both return the same record after a delete; python3-lmdb's `testDeleteDuringIteration` failed.
-- Postfix takes `fcntl` locks on the descriptor from `mdb_env_get_fd`. Wharf locks bytes of the data file to prove that a
-  process is alive, so the two would collide. The drop-in gives out a separate lock file.
 - The random comparison found one difference that is LMDB's own: in 0.9.24, a cursor that has been at the last row can
   miss that row after deleting the one before it. The drop-in returns the row, and the comparison steps around the case.

@@ -1,5 +1,6 @@
 // The mdb_env_copy functions. A copy is one snapshot, bulk loaded into a new database, so it is always
 // compact.
+#include <cstdio>
 #include <cstdlib>
 #include <fstream>
 
@@ -54,16 +55,24 @@ void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
   }
 }
 
+// Never replaces a file, even one that appeared during the copy. Not every file system has both ways.
+void publish(const fs::path& from, const fs::path& to) {
+  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return;
+  if (errno != EINVAL || link(from.c_str(), to.c_str()) != 0) refuse(errno, to.c_str());
+}
+
 }  // namespace
 
 int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
   return guarded([&] {
-    const fs::path given = fs::absolute(&required(path));
-    const fs::path file = (required(env).flags & MDB_NOSUBDIR) != 0 ? given : given / "data.mdb";
-    if (fs::exists(file)) refuse(EEXIST, file.c_str());
+    required(env).opened();
+    const fs::path file = data_file_of(path, env->flags);
+    if (fs::exists(fs::symlink_status(file))) refuse(EEXIST, file.c_str());
     const ScratchFolder scratch(file.parent_path());
     copy_to_new_file(*env, scratch.file(), flags);
-    fs::rename(scratch.file(), file);
+    fs::permissions(scratch.file(),
+                    fs::status(scratch.file()).permissions() & fs::perms{env->files->permissions()});
+    publish(scratch.file(), file);
     if (fsync(Descriptor::open(file.parent_path(), O_RDONLY).number()) != 0) refuse(errno, file.c_str());
   });
 }
@@ -74,7 +83,7 @@ int mdb_env_copyfd2(MDB_env* env, mdb_filehandle_t fd, unsigned flags) {
     copy_to_new_file(required(env), scratch.file(), flags);
     std::ifstream input(scratch.file(), std::ios::binary);
     for (std::string buffer(1 << 20, '\0'); input.read(buffer.data(), std::ssize(buffer)).gcount() > 0;) {
-      write_all(fd, Bytes(buffer).substr(0, input.gcount()), "cannot write the copy");
+      if (!try_write_all(fd, Bytes(buffer).substr(0, input.gcount()))) refuse(errno, "cannot write the copy");
     }
     if (!input.eof()) refuse(EIO, "cannot read the copy back");
   });

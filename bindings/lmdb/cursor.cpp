@@ -1,127 +1,144 @@
 // The mdb_cursor_ functions.
-//
-// A cursor's place is a key, which need not have a row: the row may have been deleted, or never found. As in
-// LMDB, both MDB_GET_CURRENT and MDB_NEXT then go to the next row, and a step that finds no row leaves the
-// place as it was. The engine's cursor only saves a seek, while it happens to be at the place.
+#include "lmdb/cursor.h"
+
 #include "lmdb/transaction.h"
 
 using namespace wharf;
 using namespace wharf::lmdb;
+using enum Place::Kind;
 
-struct MDB_cursor {
-  MDB_txn* txn;
-  MDB_dbi dbi;
-  std::optional<std::list<MDB_cursor*>::iterator> listed;  // in txn->closed_with_it
+Cursor& MDB_cursor::engine(Table table) {
+  engine_at_place = false;
+  if (!engine_cursor || engine_table != table || engine_renewals != txn->family.renewals) {
+    engine_cursor = txn->reading().scan(table);
+    engine_table = table;
+    engine_renewals = txn->family.renewals;
+  }
+  return *engine_cursor;
+}
 
-  uint64_t renewals = 0;  // the transaction's, when the fields below were set
-  Bytes place;            // as the caller knows it, in lasting memory; empty if there is none
-  std::optional<Cursor> engine_cursor;
-  Table engine_table;
-  bool engine_at_place = false;
-};
+void MDB_cursor::go_to(Bytes stored_key) {
+  place.key = stored_key;
+  place.kind = at_key;
+  place.unsettled = engine_at_place = false;
+}
+
+void MDB_cursor::settle(Table table) {
+  if (!place.unsettled) return;
+  Cursor& rows = engine(table);
+  if (place.kind == at_key && rows.seek(place.key)) return go_to(rows.key());
+  place.kind = rows.last() ? past_end : nowhere;
+  place.unsettled = false;
+}
+
+void MDB_cursor::notice_deletion(Bytes stored_key) {
+  if (place.kind == at_key && place.key == stored_key) place.deleted = place.unsettled = true;
+  if (place.kind == past_end) place.unsettled = true;
+}
+
+void MDB_cursor::reset(Place to) {
+  place = std::move(to);
+  engine_cursor.reset();
+  engine_at_place = false;
+}
 
 namespace {
-
-void forget_place(MDB_cursor& cursor) {
-  cursor.renewals = cursor.txn->family.renewals;
-  cursor.place = {};
-  cursor.engine_cursor.reset();
-  cursor.engine_at_place = false;
-}
-
-void set_place(MDB_cursor& cursor, Bytes lasting_key) {
-  cursor.place = lasting_key;
-  cursor.engine_at_place = false;
-}
 
 // One call of mdb_cursor_get.
 class Move {
  public:
   Move(MDB_cursor& cursor, const Handle& handle, Table table, MDB_val* key, MDB_val* data)
-      : cursor_(cursor), txn_(*cursor.txn), handle_(handle), table_(table), key_(key), data_(data) {
-    Snapshot& snapshot = txn_.reading();
-    if (cursor.renewals != txn_.family.renewals) forget_place(cursor);
-    if (cursor.engine_cursor && cursor.engine_table == table) return;
-    cursor.engine_at_place = false;
-    cursor.engine_cursor = snapshot.scan(table);
-    cursor.engine_table = table;
-  }
+      : cursor_(cursor),
+        place_(cursor.place),
+        handle_(handle),
+        table_(table),
+        key_(key),
+        data_(data),
+        was_deleted_(std::exchange(place_.deleted, false)) {}
 
   int run(MDB_cursor_op operation) {
+    const int code = attempt(operation);
+    if (cursor_.writes) cursor_.settle(table_);  // or it would not notice its row's deletion
+    return code;
+  }
+
+ private:
+  int attempt(MDB_cursor_op operation) {
     switch (operation) {
       case MDB_FIRST:
         return arrive(engine().first());
       case MDB_LAST:
         return arrive(engine().last());
+      case MDB_NEXT_DUP:  // LMDB too steps to the next key, where there are no duplicates
+        return arrive(!was_deleted_ && next());
       case MDB_NEXT:
       case MDB_NEXT_NODUP:
-      case MDB_NEXT_DUP:  // LMDB too steps to the next key, where there are no duplicates
         return arrive(next());
       case MDB_PREV:
       case MDB_PREV_NODUP:
       case MDB_PREV_DUP:
         return arrive(previous());
       case MDB_GET_CURRENT:
-        return current();
+        return arrive(current());
       case MDB_SET:
       case MDB_SET_KEY:
         return set(operation == MDB_SET_KEY);
       case MDB_SET_RANGE:
-        return engine().seek(stored(key_from_lmdb(key_))) ? arrive(true) : miss();
+        return engine().seek(sought()) ? arrive(true) : miss(past_end);
       default:
         refuse(operation <= MDB_PREV_MULTIPLE ? MDB_INCOMPATIBLE : EINVAL, "it needs sorted duplicates");
     }
   }
 
- private:
-  // For a move that takes it away from the place.
-  Cursor& engine() {
-    cursor_.engine_at_place = false;
-    return *cursor_.engine_cursor;
+  Cursor& engine() { return cursor_.engine(table_); }
+  StoredKey sought() const { return {key_from_lmdb(key_), handle_.is_reversed()}; }
+
+  // A cursor keeps its place across mdb_txn_renew, but the engine's does not.
+  bool can_step() const {
+    return cursor_.engine_at_place && cursor_.engine_table == table_ &&
+           cursor_.engine_renewals == cursor_.txn->family.renewals;
   }
-  StoredKey stored(Bytes key) const { return {key, handle_.is_reversed()}; }
 
   bool next() {
-    if (cursor_.engine_at_place) return engine().next();
-    if (cursor_.place.empty()) return engine().first();
-    const StoredKey place = stored(cursor_.place);
-    return engine().seek(place) && (engine().key() != place || engine().next());
+    if (can_step() && engine().next()) return true;
+    cursor_.settle(table_);
+    if (place_.kind != at_key) return place_.kind == nowhere && engine().first();
+    return engine().seek(place_.key) && (was_deleted_ || engine().key() != place_.key || engine().next());
   }
 
   bool previous() {
-    if (cursor_.engine_at_place) return engine().previous();
-    return cursor_.place.empty() ? engine().last() : engine().seek_before(stored(cursor_.place));
+    if (can_step()) return engine().previous();
+    return place_.kind == at_key ? engine().seek_before(place_.key) : engine().last();
   }
 
-  int current() {
-    if (cursor_.place.empty()) refuse(EINVAL, "the cursor has no place yet");
-    return arrive(engine().seek(stored(cursor_.place)));
+  bool current() {
+    cursor_.settle(table_);
+    if (place_.kind == nowhere) refuse(EINVAL, "the cursor has no place yet");
+    return place_.kind == at_key && engine().seek(place_.key);
   }
 
   int set(bool returns_key) {
-    const std::optional<Row> row = txn_.get(handle_, table_, key_from_lmdb(key_));
-    if (!row) return miss();
-    set_place(cursor_, row->key);
+    const std::optional<Row> row = cursor_.txn->get(handle_, table_, key_from_lmdb(key_));
+    if (!row) return miss(at_key);
+    cursor_.go_to(sought());
     if (!returns_key) key_ = nullptr;
     return deliver(*row);
   }
 
-  int miss() {
-    set_place(cursor_, txn_.family.returned.copy(from_lmdb(key_)));
+  int miss(Place::Kind kind) {
+    cursor_.go_to(sought());
+    place_.kind = kind;
+    place_.unsettled = true;
     return MDB_NOTFOUND;
   }
 
   int arrive(bool on_row) {
     if (!on_row) return MDB_NOTFOUND;
-    const Row row = engine_row();
-    cursor_.place = row.key;
+    Cursor& rows = *cursor_.engine_cursor;
+    cursor_.go_to(rows.key());
     cursor_.engine_at_place = true;
-    return deliver(row);
-  }
-
-  Row engine_row() {
-    if (data_ != nullptr) return txn_.row_at(handle_, table_, engine());
-    return {txn_.family.returned.copy(stored(engine().key()))};
+    if (data_ != nullptr) return deliver(cursor_.txn->row_at(handle_, table_, rows));
+    return deliver({cursor_.txn->family.returned.copy(StoredKey(place_.key, handle_.is_reversed()))});
   }
 
   int deliver(const Row& row) {
@@ -131,17 +148,36 @@ class Move {
   }
 
   MDB_cursor& cursor_;
-  MDB_txn& txn_;
+  Place& place_;
   const Handle& handle_;
   Table table_;
   MDB_val* key_;
   MDB_val* data_;
+  bool was_deleted_;
 };
 
-int move(MDB_cursor& cursor, MDB_val* key, MDB_val* data, MDB_cursor_op operation) {
-  Handle& handle = cursor.txn->handle(cursor.dbi);
-  return cursor.txn->with_table(
-      handle, [&](Table table) { return Move(cursor, handle, table, key, data).run(operation); });
+MDB_txn& txn_of(MDB_cursor* cursor) {
+  if (required(cursor).txn == nullptr) refuse(EINVAL, "the cursor's transaction has ended");
+  return *cursor->txn;
+}
+
+int move(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_op operation) {
+  MDB_txn& txn = txn_of(cursor);
+  txn.reading();
+  Handle& handle = txn.handle(cursor->dbi);
+  return txn.with_table(handle,
+                        [&](Table table) { return Move(*cursor, handle, table, key, data).run(operation); });
+}
+
+// LMDB ignores a wrong key if the value keeps its size. Otherwise it stores that key, in or out of order.
+int replace_current(MDB_cursor* cursor, Bytes key, MDB_val* data) {
+  MDB_val current_key{};
+  MDB_val current_value{};
+  if (const int code = move(cursor, &current_key, &current_value, MDB_GET_CURRENT)) return code;
+  if (key != from_lmdb(&current_key) && required(data).mv_size != current_value.mv_size) {
+    refuse(EINVAL, "with MDB_CURRENT, the key must be the cursor's");
+  }
+  return cursor->txn->put(cursor->dbi, &current_key, data, 0);
 }
 
 }  // namespace
@@ -151,25 +187,31 @@ int mdb_cursor_open(MDB_txn* txn, MDB_dbi dbi, MDB_cursor** cursor) {
     MDB_cursor*& result = required(cursor);
     required(txn).handle(dbi);
     txn->reading();
-    auto created = std::make_unique<MDB_cursor>(MDB_cursor{txn, dbi});
-    if (!txn->read_only)
-      created->listed = txn->closed_with_it.insert(txn->closed_with_it.end(), created.get());
+    auto created = std::make_unique<MDB_cursor>(MDB_cursor{txn, dbi, !txn->read_only});
+    if (created->writes) txn->family.cursors[dbi].push_back(created.get());
     result = created.release();
   });
 }
 
-// A read transaction may have ended already.
+// A read cursor's transaction may be gone. A write cursor that came from a parent is left for the parent to
+// end.
 void mdb_cursor_close(MDB_cursor* cursor) {
-  if (cursor != nullptr && cursor->listed) cursor->txn->closed_with_it.erase(*cursor->listed);
+  if (cursor == nullptr) return;
+  if (cursor->writes) {
+    if (cursor->txn == nullptr || cursor->txn->inherited_places.contains(cursor)) return;
+    std::vector<MDB_cursor*>& listed = cursor->txn->family.cursors[cursor->dbi];
+    listed.erase(std::find(listed.rbegin(), listed.rend(), cursor).base() - 1);
+  }
   delete cursor;
 }
 
 int mdb_cursor_renew(MDB_txn* txn, MDB_cursor* cursor) {
   return guarded([&] {
-    if (required(cursor).listed || !required(txn).read_only) refuse(EINVAL, "only read cursors are renewed");
+    if (required(cursor).writes || !required(txn).read_only) refuse(EINVAL, "only read cursors are renewed");
+    txn->handle(cursor->dbi);
     txn->reading();
     cursor->txn = txn;
-    forget_place(*cursor);
+    cursor->reset();
   });
 }
 
@@ -182,21 +224,23 @@ MDB_dbi mdb_cursor_dbi(MDB_cursor* cursor) {
 }
 
 int mdb_cursor_get(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_op op) {
-  return guarded([&] { return move(required(cursor), key, data, op); });
+  return guarded([&] { return move(cursor, key, data, op); });
 }
 
 int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned flags) {
   return guarded([&] {
+    MDB_txn& txn = txn_of(cursor);
     if ((flags & MDB_MULTIPLE) != 0) refuse(MDB_INCOMPATIBLE, "it needs sorted duplicates");
-    MDB_val target = key != nullptr ? *key : MDB_val{};
-    if ((flags & MDB_CURRENT) != 0) {
-      if (const int code = move(required(cursor), &target, nullptr, MDB_GET_CURRENT)) return code;
-    }
-    const int code = required(cursor).txn->put(cursor->dbi, &target, data, flags);
+    txn.writing();
+    const Bytes given = key_from_lmdb(key);
+    // Together with any other flag, LMDB ignores this one.
+    if (flags == MDB_CURRENT) return replace_current(cursor, given, data);
+    const int code = txn.put(cursor->dbi, key, data, flags);
     if (code == MDB_KEYEXIST && (flags & MDB_APPEND) != 0) {
-      move(*cursor, nullptr, nullptr, MDB_LAST);
+      move(cursor, nullptr, nullptr, MDB_LAST);
     } else {
-      set_place(*cursor, cursor->txn->family.returned.copy(from_lmdb(&target)));
+      cursor->go_to(StoredKey(given, txn.handle(cursor->dbi).is_reversed()));
+      if (code == MDB_SUCCESS) cursor->place.deleted = false;
     }
     return code;
   });
@@ -204,11 +248,10 @@ int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned fla
 
 int mdb_cursor_del(MDB_cursor* cursor, unsigned /*flags*/) {
   return guarded([&] {
-    required(cursor).txn->writing();
+    txn_of(cursor).writing();
     MDB_val key{};
-    if (const int code = move(*cursor, &key, nullptr, MDB_GET_CURRENT)) return code;
-    set_place(*cursor, from_lmdb(&key));
-    return cursor->txn->erase(cursor->dbi, cursor->place);
+    if (const int code = move(cursor, &key, nullptr, MDB_GET_CURRENT)) return code;
+    return cursor->txn->erase(cursor->dbi, from_lmdb(&key));
   });
 }
 

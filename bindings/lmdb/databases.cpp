@@ -17,13 +17,14 @@ void check_order(Bytes name, unsigned stored, unsigned asked) {
 void set_unnamed_order(MDB_txn& txn, unsigned asked) {
   Handle& handle = txn.env.handles[unnamed_dbi];
   if (!handle.open) handle.open = true;
-  const unsigned stored = txn.env.order_of(txn.reading(), "");
+  const unsigned stored = read_order(txn.reading(), "");
   if (stored != 0 && stored != handle.order) handle.order = stored;
   if (handle.order == 0 && asked != 0) {
     const auto first_row = [&](Table table) { return txn.reading().scan(table).first() ? 0 : MDB_NOTFOUND; };
     if (txn.with_table(handle, first_row) == MDB_NOTFOUND) {
       handle.order = asked;
       txn.env.unnamed_order_unsaved = true;
+      txn.wrote = !txn.read_only;
     }
   }
   check_order("", handle.order, asked);
@@ -33,8 +34,13 @@ Table create(MDB_txn& txn, Bytes name, unsigned order) {
   MDB_val key = to_lmdb(name);
   MDB_val value = to_lmdb("");
   txn.put(unnamed_dbi, &key, &value, 0);
-  txn.env.save_order(txn.writing(), name, order);
-  return txn.writing().create_table(name);
+  Table table;
+  txn.change([&] {
+    save_order(txn.writing(), name, order);
+    table = txn.writing().create_table(name);
+    txn.family.ledger->change(name, {}, {});
+  });
+  return table;
 }
 
 Table find_or_create(MDB_txn& txn, Bytes name, unsigned flags) {
@@ -60,7 +66,7 @@ int open_named(MDB_txn& txn, Bytes name, unsigned flags, MDB_dbi& dbi) {
 
   const Table table = find_or_create(txn, name, flags);
   if (table.id == 0) return MDB_NOTFOUND;
-  const unsigned order = txn.env.order_of(txn.reading(), name);
+  const unsigned order = read_order(txn.reading(), name);
   check_order(name, order, flags & order_flags);
   dbi = &*handle - all.data();
   handle->table_id = table.id;
@@ -73,10 +79,27 @@ int open_named(MDB_txn& txn, Bytes name, unsigned flags, MDB_dbi& dbi) {
   return MDB_SUCCESS;
 }
 
-void delete_named(MDB_txn& txn, const Handle& handle, Table table) {
-  txn.writing().drop_table(table);
-  txn.env.save_order(txn.writing(), handle.name, 0);
-  txn.erase(unnamed_dbi, handle.name);
+void delete_named(MDB_txn& txn, Bytes name) {
+  Transaction& transaction = txn.writing();
+  const Table table = *transaction.find_table(name);
+  txn.family.ledger->remove(name);
+  txn.family.lent.forget(table);
+  transaction.drop_table(table);
+  save_order(transaction, name, 0);
+  txn.erase(unnamed_dbi, name);
+}
+
+// The unnamed database holds the named ones, so they go with its rows.
+void empty(MDB_txn& txn, Bytes name, Table table) {
+  Transaction& transaction = txn.writing();
+  if (name.empty()) {
+    for (const std::string& named : transaction.table_names()) {
+      if (!named.empty() && named != notes_table_name) delete_named(txn, named);
+    }
+  }
+  txn.family.ledger->change(name, txn.family.ledger->of(name), {});
+  txn.family.lent.forget(table);
+  transaction.erase(table, Range{});
 }
 
 // Programs seldom check these results, so the transaction and the handle fail too, before any misuse.
@@ -112,14 +135,19 @@ int mdb_dbi_flags(MDB_txn* txn, MDB_dbi dbi, unsigned* flags) {
   return guarded([&] { required(flags) = required(txn).handle(dbi).order; });
 }
 
-// Wharf keeps no count of a table's rows, so this walks its keys. It has no page counts to give.
+// Any Wharf program may add rows, so an exact count takes a walk over the keys.
 int mdb_stat(MDB_txn* txn, MDB_dbi dbi, MDB_stat* stat) {
   return guarded([&] {
-    required(stat) = {.ms_psize = Geometry{}.page_bytes};
+    required(stat) = Space{}.stat(0);
     if (dbi < unnamed_dbi) return;
-    txn->with_table(required(txn).handle(dbi), [&](Table table) {
+    Handle& handle = required(txn).handle(dbi);
+    txn->with_table(handle, [&](Table table) {
+      size_t entries = 0;
       Cursor cursor = txn->reading().scan(table);
-      for (bool on_row = cursor.first(); on_row; on_row = cursor.next()) ++stat->ms_entries;
+      for (bool on_row = cursor.first(); on_row; on_row = cursor.next()) ++entries;
+      const std::optional<Ledger>& ledger = txn->family.ledger;
+      *stat = (ledger ? ledger->of(handle.name) : space_of(txn->reading(), txn->env.notes, handle.name))
+                  .stat(entries);
       return MDB_SUCCESS;
     });
   });
@@ -129,16 +157,13 @@ int mdb_drop(MDB_txn* txn, MDB_dbi dbi, int del) {
   return guarded([&] {
     if (del != 0 && del != 1) refuse(EINVAL, "del must be 0 or 1");
     Handle& handle = required(txn).handle(dbi);
-    Transaction& transaction = txn->writing();
-    txn->with_table(handle, [&](Table table) {
-      if (del == 1 && dbi != unnamed_dbi) {
-        delete_named(*txn, handle, table);
-      } else {
-        transaction.erase(table, Range{});
-      }
-      return MDB_SUCCESS;
+    txn->writing();
+    const Table table = *txn->look_up_again(handle);
+    txn->change([&] {
+      for (MDB_cursor* cursor : txn->family.cursors[dbi]) cursor->reset();
+      if (del == 1 && dbi != unnamed_dbi) return delete_named(*txn, handle.name);
+      empty(*txn, handle.name, table);
     });
-    txn->wrote = true;
     txn->family.appended = {};
     if (del == 1) mdb_dbi_close(&txn->env, dbi);
   });

@@ -15,6 +15,13 @@ namespace wharf::lmdb {
 class Descriptor {
  public:
   Descriptor() = default;
+  // Takes over what a call returned. It avoids the standard streams' numbers, where a stray printf would
+  // land.
+  explicit Descriptor(int number) : number_(number) {
+    if (number < 0 || number > STDERR_FILENO) return;
+    number_ = fcntl(number, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+    close(number);
+  }
   Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
   Descriptor& operator=(Descriptor&& other) noexcept {
     std::swap(number_, other.number_);
@@ -26,9 +33,7 @@ class Descriptor {
 
   // None on failure, with errno set.
   static Descriptor try_open(const std::filesystem::path& path, int flags, mode_t mode = 0600) {
-    Descriptor result;
-    result.number_ = ::open(path.c_str(), flags | O_CLOEXEC, mode);
-    return result;
+    return Descriptor(::open(path.c_str(), flags | O_CLOEXEC, mode));
   }
   static Descriptor open(const std::filesystem::path& path, int flags, mode_t mode = 0600) {
     Descriptor result = try_open(path, flags, mode);
@@ -43,12 +48,14 @@ class Descriptor {
   int number_ = -1;
 };
 
-inline void write_all(int descriptor, std::string_view bytes, const char* what) {
+// Sets errno if it returns false.
+inline bool try_write_all(int descriptor, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t written = TEMP_FAILURE_RETRY(write(descriptor, bytes.data(), bytes.size()));
-    if (written < 0) refuse(errno, what);
+    if (written < 0) return false;
     bytes.remove_prefix(written);
   }
+  return true;
 }
 
 }  // namespace wharf::lmdb

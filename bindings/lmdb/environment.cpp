@@ -15,65 +15,74 @@ constexpr unsigned changeable_flags = MDB_NOSYNC | MDB_NOMETASYNC | MDB_MAPASYNC
 constexpr unsigned opening_flags =
     changeable_flags | MDB_NOSUBDIR | MDB_RDONLY | MDB_WRITEMAP | MDB_NOTLS | MDB_NOLOCK | MDB_NORDAHEAD;
 
-std::string order_key(Bytes name) {
-  return "order of " + std::string(name);
+constexpr size_t default_map_bytes = 1 << 20;
+// For rows that came from `wharf load` or another Wharf program, with no word of their map.
+constexpr size_t unknown_map_bytes = size_t{1} << 40;
+
+size_t noted_map_bytes(MDB_env& env, Snapshot& snapshot) {
+  return map_size_note.read(snapshot, env.notes).value_or(unknown_map_bytes);
 }
 
-void refuse_lmdb_file(const Descriptor& file, const std::string& path, unsigned flags) {
-  constexpr off_t magic_offset = 8 + sizeof(size_t);
-  uint32_t magic = 0;
-  if (pread(file.number(), &magic, sizeof magic, magic_offset) < 0) refuse(errno, path.c_str());
-  if (magic != 0xBEEFC0DE) return;
-  const bool one_file = (flags & MDB_NOSUBDIR) != 0;
-  refuse(MDB_INVALID, path + " is in LMDB's own format, and was left untouched. With the real LMDB, run: " +
-                          (one_file ? "mdb_dump -n " : "mdb_dump ") + path + " | wharf load " +
-                          (one_file ? "NEW" : "NEW/data.mdb") + "; add -a to mdb_dump for named databases");
-}
-
-// Also lists any table that `wharf load` or another Wharf program has made.
-void prepare(MDB_env& env, Transaction& transaction) {
-  env.notes = transaction.create_table(notes_table_name);
-  const Table unnamed = transaction.create_table("");
-  const bool reversed = env.order_of(transaction, "") != 0;
-  for (const std::string& name : transaction.table_names()) {
+// Named tables that `wharf load` or another Wharf program has made, as keys of the unnamed one.
+std::vector<std::string> missing_listings(Snapshot& snapshot, Table unnamed) {
+  const bool reversed = read_order(snapshot, "") != 0;
+  std::vector<std::string> missing;
+  for (const std::string& name : snapshot.table_names()) {
     if (name.empty() || name == notes_table_name) continue;
     const StoredKey key(name, reversed);
-    if (!transaction.peek(unnamed, key)) transaction.put(unnamed, key, "");
+    if (!snapshot.peek(unnamed, key)) missing.emplace_back(key);
   }
+  return missing;
 }
 
-// Programs lock the descriptor that mdb_env_get_fd gives them, as Postfix does, and a lock on the whole data
-// file would collide with Wharf's own. So they get a file that Wharf does not use.
-void open_lock_file(MDB_env& env) {
-  if (!env.lock_file) env.lock_file = Descriptor::try_open(env.lock_path, O_RDWR | O_CREAT, env.mode);
-  if (!env.lock_file) env.lock_file = Descriptor::try_open(env.lock_path, O_RDONLY);
+bool is_prepared(Snapshot snapshot) {
+  const std::optional<Table> notes = snapshot.find_table(notes_table_name);
+  const std::optional<Table> unnamed = snapshot.find_table("");
+  const auto counted = [&](Bytes name) {
+    return name == notes_table_name || is_counted(snapshot, *notes, name);
+  };
+  return notes && unnamed && std::ranges::all_of(snapshot.table_names(), counted) &&
+         missing_listings(snapshot, *unnamed).empty();
 }
 
-void open(MDB_env& env, const std::string& path, unsigned flags, mode_t mode) {
-  const bool one_file = (flags & MDB_NOSUBDIR) != 0;
-  const bool read_only = (flags & MDB_RDONLY) != 0;
-  const auto data_path = std::filesystem::absolute(one_file ? path : path + "/data.mdb");
-  // Creating it here gives it the caller's mode, which Wharf passes on to the side files.
-  refuse_lmdb_file(Descriptor::open(data_path, read_only ? O_RDONLY : O_RDWR | O_CREAT, mode), path, flags);
+void prepare(Transaction transaction, size_t map_bytes) {
+  const bool is_new = transaction.table_names().empty();
+  const Table notes = transaction.create_table(notes_table_name);
+  const Table unnamed = transaction.create_table("");
+  if (is_new) map_size_note.write(transaction, notes, map_bytes != 0 ? map_bytes : default_map_bytes);
+  Ledger ledger(transaction, notes);
+  ledger.recount();
+  for (const std::string& key : missing_listings(transaction, unnamed)) {
+    ledger.change("", {}, Space::of_row(key.size(), 0));
+    transaction.put(unnamed, key, "");
+  }
+  ledger.save();
+  transaction.commit();
+}
 
-  Database database =
-      Database::open(data_path, {.read_only = read_only, .timeout = std::chrono::nanoseconds::max()});
-  if (!read_only) database.update([&](Transaction& transaction) { prepare(env, transaction); });
+// As in LMDB, 0 asks for the size in the file, and too small a size is rounded up.
+void set_map(MDB_env& env, Snapshot& snapshot, size_t bytes) {
+  env.map_bytes = std::max(bytes != 0 ? bytes : noted_map_bytes(env, snapshot), env.used_bytes(snapshot));
+}
+
+void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
+  Database database = env.files.emplace(path, flags, mode).open_database();
+  // Only if need be, since opening must not wait for a writer.
+  if ((flags & MDB_RDONLY) == 0 && !is_prepared(database.snapshot())) {
+    prepare(database.begin_exclusive(), env.map_bytes);
+  }
   Snapshot snapshot = database.snapshot();
   env.notes = snapshot.find_table(notes_table_name);
   env.handles = std::vector<Handle>(size_t{env.named_max} + unnamed_dbi + 1);
   Handle& unnamed = env.handles[unnamed_dbi];
   unnamed.open = true;
-  unnamed.order = env.order_of(snapshot, "");
+  unnamed.order = read_order(snapshot, "");
   unnamed.table_id = snapshot.find_table("").value_or(Table{}).id;
 
   env.path = path;
-  env.folder = data_path.parent_path();
-  env.lock_path = one_file ? std::filesystem::path(data_path.string() + "-lock") : env.folder / "lock.mdb";
-  env.mode = mode;
   env.flags |= flags;
-  if ((flags & MDB_NOLOCK) == 0) open_lock_file(env);
   env.database = database;
+  set_map(env, snapshot, env.map_bytes);
 }
 
 MDB_env& unopened(MDB_env* env) {
@@ -81,26 +90,30 @@ MDB_env& unopened(MDB_env* env) {
   return *env;
 }
 
-// Runs a function that returns an LMDB code, in a read transaction of its own.
+// Runs a function that returns an LMDB code, in a read transaction of its own, whatever the map's size.
 int reading(MDB_env* env, const auto& read) {
-  MDB_txn* txn = nullptr;
-  int code = mdb_txn_begin(env, nullptr, MDB_RDONLY, &txn);
-  if (code == MDB_SUCCESS) code = guarded([&] { return read(txn); });
-  mdb_txn_abort(txn);
-  return code;
+  return guarded([&] {
+    Database& database = required(env).opened();
+    MDB_txn txn(*env, true);
+    txn.family.reader = &txn.family.snapshot.emplace(database.snapshot());
+    return read(&txn);
+  });
 }
 
 }  // namespace
 
-unsigned MDB_env::order_of(Snapshot& snapshot, Bytes name) const {
-  const std::optional<Table> table = notes ? notes : snapshot.find_table(notes_table_name);
-  const std::optional<Bytes> order = table ? snapshot.peek(*table, order_key(name)) : std::nullopt;
-  return order && !order->empty() ? order->front() & order_flags : 0;
+size_t MDB_env::used_bytes(Snapshot& snapshot) {
+  const std::optional<TotalSpace> total = total_space_note.read(snapshot, notes);
+  return total ? total->pages_max * lmdb_page_bytes : opened().stats().main_file_bytes;
 }
 
-void MDB_env::save_order(Transaction& transaction, Bytes name, unsigned order) const {
-  if (order == 0) return transaction.erase(*notes, order_key(name));
-  transaction.put(*notes, order_key(name), std::string(1, static_cast<char>(order)));
+void MDB_env::check_map(Snapshot& snapshot) {
+  if (map_checked_at == snapshot.position()) return;
+  const std::optional<TotalSpace> total = total_space_note.read(snapshot, notes);
+  if (total && total->pages_max * lmdb_page_bytes > map_bytes) {
+    refuse(MDB_MAP_RESIZED, "call mdb_env_set_mapsize with 0 to take over its size");
+  }
+  map_checked_at = snapshot.position();
 }
 
 int mdb_env_create(MDB_env** env) {
@@ -111,7 +124,7 @@ int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode
   return guarded([&] {
     if ((flags & MDB_FIXEDMAP) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support MDB_FIXEDMAP");
     if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
-    open(unopened(env), &required(path), flags, mode);
+    open(unopened(env), path, flags, mode);
   });
 }
 
@@ -124,14 +137,15 @@ int mdb_env_stat(MDB_env* env, MDB_stat* stat) {
 }
 
 int mdb_env_info(MDB_env* env, MDB_envinfo* stat) {
-  size_t last_id = 0;
-  const int code = reading(env, [&](MDB_txn* txn) { last_id = txn->id(); });
-  return code != MDB_SUCCESS ? code : guarded([&] {
+  return reading(env, [&](MDB_txn* txn) {
     unsigned readers = 0;
     for (const Attachment& attachment : env->opened().attachments()) readers += attachment.snapshots;
-    const size_t pages = env->opened().stats().main_file_bytes / Geometry{}.page_bytes;
-    required(stat) = {nullptr, env->map_bytes,   std::max<size_t>(pages, 1) - 1,
-                      last_id, env->readers_max, readers};
+    required(stat) = {
+        .me_mapsize = env->map_bytes,
+        .me_last_pgno = std::max<size_t>(env->used_bytes(txn->reading()) / lmdb_page_bytes, 1) - 1,
+        .me_last_txnid = txn->id(),
+        .me_maxreaders = env->readers_max,
+        .me_numreaders = readers - 1};  // all but this call's own
   });
 }
 
@@ -158,17 +172,14 @@ int mdb_env_get_path(MDB_env* env, const char** path) {
 }
 
 int mdb_env_get_fd(MDB_env* env, mdb_filehandle_t* fd) {
-  return guarded([&] {
-    required(env).opened();
-    const std::lock_guard lock(env->handles_mutex);
-    open_lock_file(*env);
-    if (!env->lock_file) refuse(errno, env->lock_path.c_str());
-    required(fd) = env->lock_file.number();
+  return reading(env, [&](MDB_txn* txn) {
+    required(fd) = env->files->descriptor(commit_time_note.read(txn->reading(), env->notes));
   });
 }
 
 int mdb_env_set_mapsize(MDB_env* env, size_t size) {
-  return guarded([&] { required(env).map_bytes = size != 0 ? size : required(env).map_bytes; });
+  if (env == nullptr || !env->database) return guarded([&] { required(env).map_bytes = size; });
+  return reading(env, [&](MDB_txn* txn) { set_map(*env, txn->reading(), size); });
 }
 
 int mdb_env_set_maxreaders(MDB_env* env, unsigned readers) {
@@ -187,7 +198,7 @@ int mdb_env_set_maxdbs(MDB_env* env, MDB_dbi dbs) {
 }
 
 int mdb_env_get_maxkeysize(MDB_env* /*env*/) {
-  return limits::key_bytes_max;
+  return lmdb_key_bytes_max;
 }
 
 int mdb_env_set_userctx(MDB_env* env, void* ctx) {

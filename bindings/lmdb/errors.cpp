@@ -69,8 +69,8 @@ int code_of(Errc code) {
       return ENOENT;
     case Errc::read_only:
       return EACCES;
-    case Errc::incompatible:
-      return MDB_INVALID;
+    case Errc::incompatible:  // not MDB_INVALID, for which programs delete the file
+      return ENOTSUP;
     default:
       return EIO;
   }

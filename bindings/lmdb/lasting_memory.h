@@ -2,7 +2,7 @@
 //
 // LMDB hands out pointers into its map. Wharf overwrites pages in place, so the drop-in hands out copies,
 // and a long scan makes more copies than memory holds. The first few blocks come from the heap. Each later
-// one is written, once it is full, to a file with no name, and that part of the file is mapped over it.
+// one is written, once it is full, to a file with no name, and that file is mapped over it.
 // The addresses and the bytes stay the same, at every instant, and the kernel may now evict them.
 #pragma once
 
@@ -14,11 +14,19 @@
 
 namespace wharf::lmdb {
 
+struct FreeBlock {
+  void operator()(char* block) const;
+
+  size_t bytes;
+  bool mapped;
+};
+using Block = std::unique_ptr<char, FreeBlock>;
+
 class LastingMemory {
  public:
   static constexpr size_t alignment = 8;
 
-  // The file goes in `folder` if it can, since a temporary folder may itself be memory.
+  // The files go in `folder` if it can, since a temporary folder may itself be memory.
   explicit LastingMemory(const std::filesystem::path& folder) : folder_(folder) {}
   LastingMemory(const LastingMemory&) = delete;
   LastingMemory& operator=(const LastingMemory&) = delete;
@@ -30,23 +38,22 @@ class LastingMemory {
     return std::exchange(free_, free_.subspan(bytes)).data();
   }
 
-  bool outgrew_heap() const { return !mapped_.empty(); }
-  // A small amount stays readable until this thread next clears any, since Postfix copies a value only after
-  // it has ended the transaction.
+  bool outgrew_heap() const { return !blocks_.empty() && blocks_.back().get_deleter().mapped; }
+  // The newest bytes stay readable for a while, since programs such as Postfix copy a value only after they
+  // have ended the transaction.
   void clear() noexcept;
 
  private:
   void start_block(size_t bytes_min);
-  void move_to_file(std::span<char> block);
+  void evict(std::span<char> block);
+  bool move_to_file(std::span<char> block) const;
 
   const std::filesystem::path& folder_;
   std::span<char> free_;
-  std::vector<std::unique_ptr<char[]>> heap_;
+  std::vector<Block> blocks_;
   size_t heap_bytes_ = 0;
-  std::vector<std::span<char>> mapped_;
-  size_t moved_blocks_ = 0;  // the first so many of mapped_ are in the file
-  Descriptor file_;
-  off_t file_bytes_ = 0;
+  size_t stranded_bytes_ = 0;  // of full blocks that no file could take
+  bool last_is_evictable_ = false;
 };
 
 }  // namespace wharf::lmdb

@@ -25,18 +25,56 @@ class RowCopy final : public ValueSink {
   Row row_;
 };
 
+// LMDB's pointers can be written through if the whole map can, or if the transaction has changed their page.
+bool lends_values(const MDB_txn& txn) {
+  if (txn.read_only) return false;
+  return txn.wrote || (txn.env.flags & MDB_WRITEMAP) != 0 ||
+         (txn.parent != nullptr && lends_values(*txn.parent));
+}
+
 // `read` copies the value to a sink, and returns whether there was one.
-std::optional<Row> lasting_row(Family& family, Table table, Bytes key, Bytes stored_key, const auto& read) {
-  if (const auto& reserved = family.reserved; reserved && reserved->table == table) {
-    if (reserved->stored_key == stored_key) return Row{family.returned.copy(key), reserved->value};
+std::optional<Row> lasting_row(MDB_txn& txn, Table table, Bytes key, Bytes stored_key, const auto& read) {
+  Family& family = txn.family;
+  const bool lends = lends_values(txn);
+  if (const std::optional<Bytes> lent = lends ? family.lent.find(table, stored_key) : std::nullopt) {
+    return Row{family.returned.copy(key), *lent};
   }
   if (const std::optional<Row> earlier = family.returned.find(table.id, key)) return earlier;
   RowCopy copy(family.returned, table, key);
   try {
-    return read(copy) ? std::optional(copy.row()) : std::nullopt;
+    if (!read(copy)) return std::nullopt;
   } catch (...) {
     family.returned.forget();  // a half-filled copy must not be found later
     throw;
+  }
+  if (lends) family.lent.lend(table, stored_key, copy.row().value);
+  return copy.row();
+}
+
+// The bytes last until the next call on the engine's transaction.
+std::optional<Bytes> peek_value(Family& family, Table table, Bytes stored_key) {
+  const std::optional<Bytes> lent = family.lent.find(table, stored_key);
+  return lent ? lent : family.transaction->peek(table, stored_key);
+}
+
+// As in LMDB, a value that keeps its size keeps its bytes. Any other starts as zeros, so that what the caller
+// leaves unfilled cannot carry this process's memory into the file.
+char* reserve(Family& family, size_t bytes, std::optional<Bytes> old) {
+  char* const room = family.returned.allocate(bytes);
+  if (old && old->size() == bytes) {
+    old->copy(room, bytes);
+  } else {
+    std::memset(room, 0, bytes);
+  }
+  return room;
+}
+
+void take_space(MDB_txn& txn, const Handle& handle, const Space& from, const Space& to) {
+  Ledger& ledger = *txn.family.ledger;
+  ledger.change(handle.name, from, to);
+  const bool grows = to.leaf_bytes > from.leaf_bytes || to.overflow_pages > from.overflow_pages;
+  if (grows && ledger.total().pages() * lmdb_page_bytes > txn.env.map_bytes) {
+    refuse(MDB_MAP_FULL, "raise the limit with mdb_env_set_mapsize");
   }
 }
 
@@ -56,13 +94,13 @@ std::optional<Row> MDB_txn::get(const Handle& handle, Table table, Bytes key) {
   Snapshot& snapshot = reading();
   if (key.size() > limits::key_bytes_max) return std::nullopt;
   const StoredKey stored(key, handle.is_reversed());
-  return lasting_row(family, table, key, stored,
+  return lasting_row(*this, table, key, stored,
                      [&](ValueSink& sink) { return snapshot.get_into(table, stored, sink); });
 }
 
 Row MDB_txn::row_at(const Handle& handle, Table table, Cursor& cursor) {
   const Bytes stored = cursor.key();
-  return *lasting_row(family, table, StoredKey(stored, handle.is_reversed()), stored, [&](ValueSink& sink) {
+  return *lasting_row(*this, table, StoredKey(stored, handle.is_reversed()), stored, [&](ValueSink& sink) {
     cursor.value_into(sink);
     return true;
   });
@@ -72,7 +110,7 @@ int MDB_txn::put(MDB_dbi dbi, const MDB_val* key, MDB_val* data, unsigned flags)
   Handle& target = handle(dbi);
   Transaction& transaction = writing();
   const Bytes given = key_from_lmdb(key);
-  if (given.size() > limits::key_bytes_max) refuse(MDB_BAD_VALSIZE, "the key is too long");
+  if (given.size() > lmdb_key_bytes_max) refuse(MDB_BAD_VALSIZE, "the key is over 511 bytes");
   if (required(data).mv_size > limits::value_bytes_max) refuse(MDB_BAD_VALSIZE, "the value is over 1 GiB");
   const StoredKey stored(given, target.is_reversed());
 
@@ -84,15 +122,19 @@ int MDB_txn::put(MDB_dbi dbi, const MDB_val* key, MDB_val* data, unsigned flags)
       return MDB_KEYEXIST;
     }
     protect_listing(*this, dbi, given);
-    if ((flags & MDB_RESERVE) != 0) {
-      transaction.put(table, stored, "");
-      // Zeroed, so that what the caller leaves unfilled cannot carry this process's memory into the file.
-      data->mv_data = std::memset(family.returned.allocate(data->mv_size), 0, data->mv_size);
-      family.reserved = {table, std::string(stored), from_lmdb(data)};
-    } else {
-      transaction.put(table, stored, from_lmdb(data));
-    }
-    wrote = true;
+    const bool reserves = (flags & MDB_RESERVE) != 0;
+    const std::optional<Bytes> old = append ? std::nullopt : peek_value(family, table, stored);
+    const Space old_space = old ? Space::of_row(given.size(), old->size()) : Space{};
+    change([&] {
+      if (reserves) data->mv_data = reserve(family, data->mv_size, old);
+      take_space(*this, target, old_space, Space::of_row(given.size(), data->mv_size));
+      if (!old) {
+        for (MDB_cursor* cursor : family.cursors[dbi]) cursor->settle(table);
+      }
+      transaction.put(table, stored, reserves ? Bytes() : from_lmdb(data));
+      family.lent.forget(table, stored);
+      if (reserves) family.lent.lend(table, stored, from_lmdb(data));
+    });
     family.appended.table_id = append ? table.id : 0;
     if (append) family.appended.stored_key = stored;
     return MDB_SUCCESS;
@@ -104,10 +146,15 @@ int MDB_txn::erase(MDB_dbi dbi, Bytes key) {
   Transaction& transaction = writing();
   const StoredKey stored(key, target.is_reversed());
   return with_table(target, [&](Table table) {
-    if (key.size() > limits::key_bytes_max || !transaction.peek(table, stored)) return MDB_NOTFOUND;
-    protect_listing(*this, dbi, key);
-    transaction.erase(table, stored);
-    wrote = true;
+    const auto old = key.size() <= limits::key_bytes_max ? peek_value(family, table, stored) : std::nullopt;
+    if (!old) return MDB_NOTFOUND;
+    change([&] {
+      protect_listing(*this, dbi, key);
+      family.ledger->change(target.name, Space::of_row(key.size(), old->size()), {});
+      transaction.erase(table, stored);
+      family.lent.forget(table, stored);
+      for (MDB_cursor* cursor : family.cursors[dbi]) cursor->notice_deletion(stored);
+    });
     family.appended = {};
     return MDB_SUCCESS;
   });
@@ -115,10 +162,11 @@ int MDB_txn::erase(MDB_dbi dbi, Bytes key) {
 
 int mdb_get(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
   return guarded([&] {
+    MDB_val& result = required(data);
     Handle& handle = required(txn).handle(dbi);
     return txn->with_table(handle, [&](Table table) {
       const std::optional<Row> row = txn->get(handle, table, key_from_lmdb(key));
-      if (row) required(data) = to_lmdb(row->value);
+      if (row) result = to_lmdb(row->value);
       return row ? MDB_SUCCESS : MDB_NOTFOUND;
     });
   });
@@ -134,7 +182,11 @@ int mdb_put(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data, unsigned fla
 }
 
 int mdb_del(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* /*data*/) {
-  return guarded([&] { return required(txn).erase(dbi, key_from_lmdb(key)); });
+  return guarded([&] {
+    required(txn).handle(dbi);
+    txn->writing();
+    return txn->erase(dbi, key_from_lmdb(key));
+  });
 }
 
 int mdb_cmp(MDB_txn* txn, MDB_dbi dbi, const MDB_val* a, const MDB_val* b) {

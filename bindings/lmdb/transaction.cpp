@@ -1,7 +1,7 @@
 // The mdb_txn_ functions.
 #include "lmdb/transaction.h"
 
-#include <cstring>
+#include <array>
 
 using namespace wharf;
 using namespace wharf::lmdb;
@@ -9,29 +9,66 @@ using namespace wharf::lmdb;
 namespace {
 
 void start_reading(MDB_txn& txn) {
-  txn.family.reader = &txn.family.snapshot.emplace(txn.env.opened().snapshot());
+  Snapshot snapshot = txn.env.opened().snapshot();
+  txn.env.check_map(snapshot);
+  txn.family.reader = &txn.family.snapshot.emplace(std::move(snapshot));
 }
 
-// It starts from commits that may still be on their way to the disk, so that writers share flushes.
+// Only what is durable: a reader that begins under this lock must see all that the writer sees.
 void start_writing(MDB_txn& txn) {
-  txn.family.reader = &txn.family.transaction.emplace(txn.env.opened().begin_exclusive(Sees::ordered));
+  Family& family = txn.family;
+  Transaction& transaction = family.transaction.emplace(txn.env.opened().begin_exclusive(Sees::durable));
+  family.reader = &transaction;
+  family.ledger.emplace(transaction, *txn.env.notes);
+  txn.env.check_map(transaction);
 }
 
+// As in LMDB, the parent's cursors pass to the child for as long as it lasts.
 MDB_txn* begin_nested(MDB_txn& parent, bool read_only) {
-  if (read_only || parent.read_only) refuse(EINVAL, "only write transactions nest");
+  if (parent.read_only) refuse(EINVAL, "only write transactions nest");
+  if (read_only || (parent.env.flags & MDB_WRITEMAP) != 0) {
+    refuse(MDB_BAD_TXN, "a nested transaction cannot have MDB_RDONLY or MDB_WRITEMAP");
+  }
   auto txn = std::make_unique<MDB_txn>(&parent);
   txn->savepoint = parent.writing().savepoint();
+  txn->inherited_ledger = parent.family.ledger;
+  for (const auto& [dbi, cursors] : parent.family.cursors) {
+    for (MDB_cursor* cursor : cursors) txn->inherited_places.emplace(cursor, cursor->place);
+  }
+  parent.family.lent.begin_nested();
+  for (const auto& [cursor, place] : txn->inherited_places) cursor->txn = txn.get();
   return parent.child = txn.release();
 }
 
 MDB_txn* begin(MDB_env& env, bool read_only) {
+  env.opened();
+  env.files->show_replacement();
   auto txn = std::make_unique<MDB_txn>(env, read_only);
   (read_only ? start_reading : start_writing)(*txn);
   return txn.release();
 }
 
-void close_cursors(MDB_txn& txn) {
-  while (!txn.closed_with_it.empty()) mdb_cursor_close(txn.closed_with_it.back());
+// LMDB survives a close of a write cursor after its transaction has freed it, so programs do that. Here such
+// a cursor stays until a thousand more have ended. There is no lock that a fork could leave held.
+void retire(MDB_cursor* cursor) {
+  static std::array<std::atomic<MDB_cursor*>, 1024> recent;
+  static std::atomic<size_t> count;
+  cursor->txn = nullptr;
+  cursor->reset();
+  delete recent[count++ % recent.size()].exchange(cursor);
+}
+
+void end_cursors(MDB_txn& txn) {
+  for (auto& [dbi, cursors] : txn.family.cursors) {
+    std::erase_if(cursors, [&](MDB_cursor* cursor) {
+      if (txn.inherited_places.contains(cursor)) {
+        cursor->txn = txn.parent;
+        return false;
+      }
+      retire(cursor);
+      return true;
+    });
+  }
 }
 
 void close_opened_handles(MDB_txn& txn) {
@@ -40,63 +77,66 @@ void close_opened_handles(MDB_txn& txn) {
 }
 
 void commit_nested(MDB_txn& txn, MDB_txn& parent) {
-  txn.writing();
   parent.wrote |= txn.wrote;
   parent.opened_handles.insert(parent.opened_handles.end(), txn.opened_handles.begin(),
                                txn.opened_handles.end());
-  parent.child = nullptr;
+  txn.family.lent.commit_nested();
+}
+
+void abort_nested(MDB_txn& txn, MDB_txn& parent) {
+  Family& family = txn.family;
+  const bool was_doomed = std::exchange(parent.doomed, true);  // in case the writes are not undone
+  for (auto& [cursor, place] : txn.inherited_places) cursor->reset(std::move(place));
+  family.appended = {};
+  family.ledger = std::move(txn.inherited_ledger);
+  family.lent.abort_nested();
+  family.transaction->rollback_to(txn.savepoint);
+  parent.doomed = was_doomed;
+}
+
+void write_notes(MDB_txn& txn, Transaction& transaction, Table notes) {
+  using namespace std::chrono;
+  txn.family.ledger->save();
+  commit_count_note.write(transaction, notes, txn.id());
+  commit_time_note.write(transaction, notes, nanoseconds(system_clock::now().time_since_epoch()).count());
+  const size_t map_bytes = txn.env.map_bytes;
+  if (map_size_note.read(transaction, notes) < map_bytes) map_size_note.write(transaction, notes, map_bytes);
 }
 
 void commit_outermost(MDB_txn& txn) {
   Transaction& transaction = txn.writing();
-  const bool saves_order = txn.wrote && txn.env.unnamed_order_unsaved;
-  if (saves_order) txn.env.save_order(transaction, "", txn.handle(unnamed_dbi).order);
-  if (txn.wrote) transaction.add(*txn.env.notes, commit_count_key, 1);
+  txn.wrote |= txn.family.lent.store(transaction);
+  if (!txn.wrote) return;
+  const bool saves_order = txn.env.unnamed_order_unsaved;
+  if (saves_order) save_order(transaction, "", txn.handle(unnamed_dbi).order);
+  write_notes(txn, transaction, *txn.env.notes);
   transaction.commit();
   if (saves_order) txn.env.unnamed_order_unsaved = false;
+  txn.env.files->show_commit();
 }
 
-void roll_back(MDB_txn& txn) {
-  Family& family = txn.family;
-  family.reserved.reset();
-  family.appended = {};
-  if (txn.parent != nullptr) {
-    txn.parent->child = nullptr;
-    const bool was_doomed = std::exchange(txn.parent->doomed, true);  // in case the writes are not undone
-    family.transaction->rollback_to(txn.savepoint);
-    txn.parent->doomed = was_doomed;
-    return;
-  }
-  // The caller may act on what it read, so that must be durable first.
-  const Ticket seen{family.transaction->position()};
-  family.transaction->rollback();
-  txn.env.opened().wait(seen);
+void end(MDB_txn* txn) {
+  end_cursors(*txn);
+  if (txn->parent != nullptr) txn->parent->child = nullptr;
+  delete txn;
 }
 
 }  // namespace
 
 void MDB_txn::refuse_use() const {
-  if (doomed) refuse(MDB_BAD_TXN, "an earlier call in it was refused; abort it");
+  if (doomed) refuse(MDB_BAD_TXN, "an earlier call in it failed; abort it");
   refuse(MDB_BAD_TXN, child != nullptr ? "it has a nested transaction" : "it was reset; renew it");
 }
 
-Transaction& MDB_txn::writing() {
+Transaction& MDB_txn::writing() const {
   if (read_only) refuse(EACCES, "the transaction is read-only");
   reading();
-  if (const auto& reserved = family.reserved) {
-    family.transaction->put(reserved->table, reserved->stored_key, reserved->value);
-    family.reserved.reset();
-  }
   return *family.transaction;
 }
 
 size_t MDB_txn::id() const {
   if (family.reader == nullptr) refuse_use();
-  const std::optional<Table> notes = env.notes ? env.notes : family.reader->find_table(notes_table_name);
-  uint64_t commits = 0;
-  if (const auto count = notes ? family.reader->peek(*notes, commit_count_key) : std::nullopt) {
-    std::memcpy(&commits, count->data(), std::min(count->size(), sizeof commits));
-  }
+  const uint64_t commits = commit_count_note.read(*family.reader, env.notes).value_or(0);
   return read_only ? commits : commits + 1;
 }
 
@@ -104,7 +144,7 @@ size_t MDB_txn::id() const {
 std::optional<Table> MDB_txn::look_up_again(Handle& handle) const {
   const std::optional<Table> table = reading().find_table(handle.name);
   if (!table && handle.name.empty() && read_only) return std::nullopt;
-  if (!table || env.order_of(reading(), handle.name) != handle.order) {
+  if (!table || read_order(reading(), handle.name) != handle.order) {
     refuse(MDB_BAD_DBI, "\"" + handle.name + "\" was dropped, or is newer than this transaction");
   }
   handle.table_id.store(table->id, std::memory_order_relaxed);
@@ -131,10 +171,9 @@ size_t mdb_txn_id(MDB_txn* txn) {
 
 int mdb_txn_commit(MDB_txn* txn) {
   if (txn == nullptr) return EINVAL;
-  int code = txn->child != nullptr ? mdb_txn_commit(txn->child) : MDB_SUCCESS;
+  int code = txn->child != nullptr ? mdb_txn_commit(std::exchange(txn->child, nullptr)) : MDB_SUCCESS;
   if (code == MDB_SUCCESS) {
     code = guarded([&] {
-      close_cursors(*txn);
       if (txn->doomed) txn->refuse_use();
       if (txn->parent != nullptr) {
         commit_nested(*txn, *txn->parent);
@@ -143,26 +182,17 @@ int mdb_txn_commit(MDB_txn* txn) {
       }
     });
   }
-  if (code == MDB_SUCCESS) {
-    delete txn;
-  } else if (txn->parent != nullptr) {
-    mdb_txn_abort(txn);
-  } else {
-    // Not mdb_txn_abort, whose own failure would replace the message.
-    close_cursors(*txn);
-    close_opened_handles(*txn);
-    delete txn;
-  }
+  if (code != MDB_SUCCESS && txn->parent != nullptr) txn->parent->doomed = true;
+  (code == MDB_SUCCESS ? end : mdb_txn_abort)(txn);
   return code;
 }
 
 void mdb_txn_abort(MDB_txn* txn) {
   if (txn == nullptr) return;
-  mdb_txn_abort(txn->child);
-  close_cursors(*txn);
+  mdb_txn_abort(std::exchange(txn->child, nullptr));
   close_opened_handles(*txn);
-  if (!txn->read_only) guarded([&] { roll_back(*txn); });
-  delete txn;
+  if (MDB_txn* parent = txn->parent) guarded([txn, parent] { abort_nested(*txn, *parent); });
+  end(txn);
 }
 
 void mdb_txn_reset(MDB_txn* txn) {
@@ -179,6 +209,7 @@ void mdb_txn_reset(MDB_txn* txn) {
 int mdb_txn_renew(MDB_txn* txn) {
   return guarded([&] {
     if (required(txn).family.reader != nullptr) refuse(EINVAL, "the transaction was not reset");
+    txn->env.files->show_replacement();
     start_reading(*txn);
   });
 }

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <algorithm>
-#include <list>
+#include <map>
 
-#include "lmdb/environment.h"
-#include "lmdb/returned_rows.h"
+#include "lmdb/cursor.h"
+#include "lmdb/lent_values.h"
 
 namespace wharf::lmdb {
 
@@ -22,45 +22,27 @@ inline Bytes key_from_lmdb(const MDB_val* key) {
   return from_lmdb(key);
 }
 
-// Turns a caller's key into the one that is stored, or back again.
-class StoredKey {
- public:
-  StoredKey(Bytes key, bool reversed) : bytes_(key) {
-    if (reversed) bytes_ = reversed_.assign(key.rbegin(), key.rend());
-  }
-  StoredKey(const StoredKey&) = delete;
-  StoredKey& operator=(const StoredKey&) = delete;
-
-  operator Bytes() const { return bytes_; }
-
- private:
-  std::string reversed_;
-  Bytes bytes_;
-};
-
 // What a transaction shares with those nested in it.
 struct Family {
-  // A row from MDB_RESERVE, whose value the caller may fill in until the next write.
-  struct Reserved {
-    Table table;
-    std::string stored_key;
-    Bytes value;
-  };
   // After an MDB_APPEND, and until any other write, the last key is known without looking.
   struct Appended {
     uint64_t table_id = 0;
     std::string stored_key;
   };
 
-  Family(const MDB_env& env, bool read_only) : returned(env.folder, read_only) {}
+  Family(const MDB_env& env, bool read_only) : returned(env.files->folder(), read_only) {}
 
   Snapshot* reader = nullptr;  // null while reset
   std::optional<Snapshot> snapshot;
   std::optional<Transaction> transaction;
   uint64_t renewals = 0;
   ReturnedRows returned;
-  std::optional<Reserved> reserved;
+
+  // Only for write transactions.
+  LentValues lent{returned};
+  std::optional<Ledger> ledger;
   Appended appended;
+  std::map<MDB_dbi, std::vector<MDB_cursor*>> cursors;
 };
 
 }  // namespace wharf::lmdb
@@ -76,9 +58,9 @@ struct MDB_txn {
     if (family.reader == nullptr || child != nullptr || doomed) refuse_use();
     return *family.reader;
   }
-  // Checks that it can write, and stores any reserved row.
-  wharf::Transaction& writing();
+  wharf::Transaction& writing() const;
   Handle& handle(MDB_dbi dbi) const {
+    if (family.reader == nullptr) wharf::lmdb::refuse(EINVAL, "the transaction was reset; renew it");
     if (dbi >= env.handles.size() || !env.handles[dbi].open) {
       wharf::lmdb::refuse(EINVAL, "that database handle is not open");
     }
@@ -87,6 +69,7 @@ struct MDB_txn {
   size_t id() const;
   [[noreturn]] void refuse_use() const;
 
+  std::optional<wharf::Table> look_up_again(Handle& handle) const;
   // Returns `use(table)`, an LMDB code, with the table that has the handle's name in this transaction.
   int with_table(Handle& handle, const auto& use) {
     try {
@@ -96,6 +79,17 @@ struct MDB_txn {
     }
     const std::optional<wharf::Table> table = look_up_again(handle);
     return table ? use(*table) : MDB_NOTFOUND;
+  }
+
+  // Runs `steps`, which must happen whole. As in LMDB, after a failure the transaction can only be aborted.
+  void change(const auto& steps) {
+    try {
+      steps();
+    } catch (...) {
+      doomed = true;
+      throw;
+    }
+    wrote = true;
   }
 
   // Rows come back as the caller knows them, in memory that lasts as long as the transaction.
@@ -111,12 +105,12 @@ struct MDB_txn {
   wharf::lmdb::Family& family;
 
   MDB_txn* child = nullptr;
-  wharf::Savepoint savepoint;  // where a nested one began
   bool wrote = false;
-  bool doomed = false;                    // it asked for something unsupported, and must not go on without it
-  std::vector<MDB_dbi> opened_handles;    // closed again unless it commits
-  std::list<MDB_cursor*> closed_with_it;  // a write transaction's cursors
+  bool doomed = false;                  // a call failed that it must not go on without
+  std::vector<MDB_dbi> opened_handles;  // closed again unless it commits
 
- private:
-  std::optional<wharf::Table> look_up_again(Handle& handle) const;
+  // What an abort of a nested one goes back to.
+  wharf::Savepoint savepoint;
+  std::optional<wharf::lmdb::Ledger> inherited_ledger;
+  std::map<MDB_cursor*, wharf::lmdb::Place> inherited_places;
 };

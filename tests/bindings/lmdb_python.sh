@@ -14,8 +14,7 @@ cd "$work"
 export LD_LIBRARY_PATH=$1
 /usr/bin/python3 -c "import lmdb, sys; sys.exit('$1/' not in open('/proc/self/maps').read())"
 
-listed() { sed -n "s/^$1 //p" "$here/lmdb_python_exceptions.txt" | sort; }
-mapfile -t endless < <(listed endless | sed 's/^/--deselect=/')
-/usr/bin/python3 -m pytest --quiet --tb=line -rfE -p no:cacheprovider "${endless[@]}" >results.txt || true
+/usr/bin/python3 -m pytest --quiet --tb=line -rfE -p no:cacheprovider >results.txt || true
 cat results.txt
-diff <(listed fails) <(awk '/^(FAILED|ERROR) / { print $2 }' results.txt | sort)
+diff <(sed -n 's/^fails //p' "$here/lmdb_python_exceptions.txt" | sort) \
+  <(awk '/^(FAILED|ERROR) / { print $2 }' results.txt | sort)

@@ -1,7 +1,9 @@
 // What the drop-in promises beyond LMDB's answers, which lmdb_compare.sh covers.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <lmdb.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -25,6 +27,11 @@ std::string_view text_of(MDB_val value) {
   return {static_cast<const char*>(value.mv_data), value.mv_size};
 }
 
+std::string contents_of(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
 struct DropIn : ::testing::Test {
   void SetUp() override { ASSERT_EQ(open(folder.path()), 0); }
   void TearDown() override { mdb_env_close(env); }
@@ -33,7 +40,7 @@ struct DropIn : ::testing::Test {
     mdb_env_close(env);
     mdb_env_create(&env);
     mdb_env_set_maxdbs(env, 4);
-    mdb_env_set_mapsize(env, 4096);
+    mdb_env_set_mapsize(env, map_bytes);
     return mdb_env_open(env, path.c_str(), flags, 0600);
   }
   MDB_txn* begin(unsigned flags = 0) const {
@@ -53,6 +60,33 @@ struct DropIn : ::testing::Test {
     return text_of(value);
   }
 
+  void store(std::string_view key, std::string_view value) const {
+    MDB_txn* txn = begin();
+    EXPECT_EQ(put(txn, key, value), 0);
+    EXPECT_EQ(mdb_txn_commit(txn), 0);
+  }
+  std::string look_up(std::string_view key) const {
+    MDB_txn* txn = begin(MDB_RDONLY);
+    std::string value(get(txn, key));
+    mdb_txn_abort(txn);
+    return value;
+  }
+  MDB_envinfo info() const {
+    MDB_envinfo info{};
+    EXPECT_EQ(mdb_env_info(env, &info), 0);
+    return info;
+  }
+  int descriptor() const {
+    int number = -1;
+    EXPECT_EQ(mdb_env_get_fd(env, &number), 0);
+    return number;
+  }
+  struct stat status() const {
+    struct stat status {};
+    EXPECT_EQ(fstat(descriptor(), &status), 0);
+    return status;
+  }
+
   static constexpr size_t row_bytes = 16'000;
   static std::string key_of(size_t row) { return std::to_string(1'000'000'000 + row); }
   static std::string value_of(size_t row) {
@@ -62,7 +96,7 @@ struct DropIn : ::testing::Test {
     for (size_t row = 0; row < rows;) {
       MDB_txn* txn = begin();
       for (const size_t end = std::min(rows, row + 1000); row < end; ++row) {
-        ASSERT_EQ(put(txn, key_of(row), value_of(row), MDB_APPEND), 0);
+        EXPECT_EQ(put(txn, key_of(row), value_of(row), MDB_APPEND), 0);
       }
       ASSERT_EQ(mdb_txn_commit(txn), 0);
     }
@@ -81,6 +115,7 @@ struct DropIn : ::testing::Test {
   }
 
   TempDir folder;
+  size_t map_bytes = size_t{1} << 36;
   MDB_env* env = nullptr;
   MDB_dbi dbi = 1;
 };
@@ -126,7 +161,7 @@ TEST_F(DropIn, EveryPointerOutlastsAScanLargerThanMemory) {
 
 // Postfix does this, which works on LMDB for as long as nobody writes.
 TEST_F(DropIn, AValueCanBeCopiedJustAfterItsTransactionEnds) {
-  for (const size_t bytes : {40, 5000}) {
+  for (const size_t bytes : {40, 5000, 3'000'000, 40'000'000}) {
     const std::string value(bytes, 'v');
     MDB_txn* txn = begin();
     put(txn, "key", value);
@@ -138,6 +173,21 @@ TEST_F(DropIn, AValueCanBeCopiedJustAfterItsTransactionEnds) {
     std::vector<std::string> reusing_free_memory;
     for (size_t size = 16; size < 20'000; size += 16) reusing_free_memory.emplace_back(size, 'x');
     EXPECT_TRUE(returned == value) << bytes;
+  }
+}
+
+TEST_F(DropIn, ALimitOnFileSizesDoesNotStopAScan) {
+  load(6000);
+  for (const rlim_t bytes : {1 << 20, 20 << 20}) {
+    EXPECT_TRUE(Child([&] {
+                  MDB_txn* reader = begin(MDB_RDONLY);
+                  const rlimit limit{bytes, bytes};
+                  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+                  const auto rows = scan(reader);
+                  ASSERT_EQ(rows.size(), 6000);
+                  for (size_t row = 0; row < rows.size(); ++row)
+                    ASSERT_TRUE(text_of(rows[row].second) == value_of(row));
+                }).succeeds());
   }
 }
 
@@ -251,6 +301,118 @@ TEST_F(DropIn, WritersTakeTurnsAndReadersSeeEachCommitAtOnce) {
   MDB_txn* txn = begin(MDB_RDONLY);
   EXPECT_EQ(count(txn), writers * commits_each);
   mdb_txn_abort(txn);
+}
+
+TEST_F(DropIn, AReaderBegunUnderTheWriteLockSeesEveryEarlierCommit) {
+  Child writer([&] {
+    MDB_txn* txn = begin();
+    put(txn, "k", "ordered");
+    calls.on_write = [](const void*, size_t, off_t) { raise(SIGSTOP); };
+    mdb_txn_commit(txn);
+  });
+  ASSERT_TRUE(writer.stops());
+  MDB_txn* txn = begin();
+  EXPECT_EQ(get(txn, "k"), "ordered");
+  EXPECT_EQ(look_up("k"), "ordered");
+  mdb_txn_abort(txn);
+}
+
+TEST_F(DropIn, OpeningDoesNotWaitForAWriter) {
+  MDB_txn* txn = begin();
+  MDB_env* first = std::exchange(env, nullptr);
+  EXPECT_EQ(open(folder.path()), 0);
+  mdb_txn_abort(txn);
+  mdb_env_close(first);
+}
+
+TEST_F(DropIn, AWriteCursorCanBeClosedAfterItsTransactionAndEnvironment) {
+  MDB_txn* txn = begin();
+  MDB_cursor* cursor = nullptr;
+  ASSERT_EQ(mdb_cursor_open(txn, dbi, &cursor), 0);
+  ASSERT_EQ(mdb_txn_commit(txn), 0);
+  ASSERT_EQ(open(folder.path()), 0);
+  EXPECT_EQ(mdb_cursor_get(cursor, nullptr, nullptr, MDB_FIRST), EINVAL);
+  mdb_cursor_close(cursor);
+}
+
+TEST_F(DropIn, AFullMapTakesRowsAgainAfterDeletesAndAnotherProcessLearnsOfItsGrowth) {
+  const TempDir small;
+  map_bytes = 80 * 4096;  // a row takes four pages
+  ASSERT_EQ(open(small.path()), 0);
+  load(19);
+  MDB_txn* txn = begin();
+  EXPECT_EQ(put(txn, "one more", value_of(0)), MDB_MAP_FULL);
+  EXPECT_EQ(mdb_txn_commit(txn), MDB_BAD_TXN);
+  txn = begin();
+  const std::string first = key_of(0);
+  MDB_val key = to_lmdb(first);
+  EXPECT_EQ(mdb_del(txn, dbi, &key, nullptr), 0);
+  EXPECT_EQ(put(txn, "one more", value_of(0)), 0);
+  EXPECT_EQ(mdb_txn_commit(txn), 0);
+
+  EXPECT_TRUE(Child([&] {
+                ASSERT_EQ(mdb_env_set_mapsize(env, 1 << 20), 0);
+                store("and another", value_of(0));
+              }).succeeds());
+  EXPECT_EQ(mdb_txn_begin(env, nullptr, MDB_RDONLY, &txn), MDB_MAP_RESIZED);
+  EXPECT_EQ(mdb_txn_begin(env, nullptr, 0, &txn), MDB_MAP_RESIZED);
+  ASSERT_EQ(mdb_env_set_mapsize(env, 0), 0);
+  EXPECT_EQ(info().me_mapsize, 1 << 20);
+  EXPECT_EQ(look_up("and another"), value_of(0));
+}
+
+TEST_F(DropIn, OnlyAFileThatIsNobodysDatabaseIsCalledInvalid) {
+  const std::string path = folder.file("other");
+  const auto open_with = [&](const std::string& start) {
+    const std::string contents = start + std::string(8192, 'x');
+    std::ofstream(path) << contents;
+    const int code = open(path, MDB_NOSUBDIR);
+    EXPECT_EQ(contents_of(path), contents);
+    return code;
+  };
+  for (const size_t offset : {12, 16}) {
+    EXPECT_EQ(open_with(std::string(offset, '\0') + "\xDE\xC0\xEF\xBE"), ENOTSUP);
+    EXPECT_THAT(mdb_strerror(ENOTSUP), HasSubstr("wharf load"));
+  }
+  mdb_env_close(std::exchange(env, nullptr));
+  EXPECT_EQ(open_with(contents_of(folder.file("data.mdb")).substr(0, 8) + "a later version"), ENOTSUP);
+  EXPECT_EQ(open_with("text"), MDB_INVALID);
+}
+
+TEST_F(DropIn, TheDescriptorShowsEachCommitsTimeAndCanBeLockedUnderNoLock) {
+  constexpr std::array<timespec, 2> long_ago{{{1000, 0}, {1000, 0}}};
+  for (const unsigned flags : {0, MDB_NOLOCK}) {
+    ASSERT_EQ(open(folder.path(), flags), 0);
+    ASSERT_EQ(futimens(descriptor(), long_ago.data()), 0);
+    store("k", "v");
+    EXPECT_GT(status().st_mtime, 1000);
+  }
+  struct flock whole {};
+  whole.l_type = F_WRLCK;
+  EXPECT_EQ(fcntl(descriptor(), F_SETLK, &whole), 0);
+  store("k", "under the lock");
+}
+
+TEST_F(DropIn, FilesThatAreInTheWayAreLeftAlone) {
+  const TempDir target;
+  const std::string path = target.file("map");
+  std::ofstream(path + "-lock") << "mine";
+  std::filesystem::create_symlink(path + "-lock", path + "-wharf-lock");
+  std::filesystem::create_symlink(target.file("nothing"), target.file("copy"));
+  const auto written = std::filesystem::last_write_time(path + "-lock") - std::chrono::hours(1);
+  std::filesystem::last_write_time(path + "-lock", written);
+  for (const unsigned flags : {0, MDB_NOLOCK}) {
+    ASSERT_EQ(open(path, MDB_NOSUBDIR | flags), 0);
+    store("k", "v");
+  }
+  int number = -1;
+  EXPECT_EQ(mdb_env_get_fd(env, &number), ELOOP);
+  EXPECT_EQ(mdb_env_copy(env, (path + "-lock").c_str()), EEXIST);
+  EXPECT_EQ(mdb_env_copy(env, target.file("copy").c_str()), EEXIST);
+  EXPECT_TRUE(std::filesystem::is_symlink(target.file("copy")));
+  EXPECT_EQ(contents_of(path + "-lock"), "mine");
+  EXPECT_EQ(std::filesystem::last_write_time(path + "-lock"), written);
+  mdb_env_close(std::exchange(env, nullptr));
 }
 
 TEST_F(DropIn, ACopyThatCouldNotBeClosedFailsAndLeavesNothing) {

@@ -1,0 +1,114 @@
+#include "lmdb/files.h"
+
+#include <sys/mman.h>
+
+#include <array>
+
+namespace wharf::lmdb {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int64_t second_ns = 1'000'000'000;
+
+enum class Format { wharf, lmdb, other };
+
+Format format_of(const Descriptor& file, const fs::path& path) {
+  std::array<char, 20> start{};
+  const ssize_t bytes = pread(file.number(), start.data(), start.size(), 0);
+  if (bytes < 0) refuse(errno, path.c_str());
+  const Bytes seen(start.data(), bytes);
+  if (seen.empty() || seen.starts_with("\x89Wharf")) return Format::wharf;
+  // LMDB's magic number, whose offset and byte order depend on the machine that wrote it.
+  const bool has_magic =
+      seen.find("\xDE\xC0\xEF\xBE") != Bytes::npos || seen.find("\xBE\xEF\xC0\xDE") != Bytes::npos;
+  return has_magic ? Format::lmdb : Format::other;
+}
+
+}  // namespace
+
+fs::path data_file_of(const char* path, unsigned flags) {
+  const fs::path given = fs::absolute(&required(path));
+  return (flags & MDB_NOSUBDIR) != 0 ? given : given / "data.mdb";
+}
+
+// Creating the data file here gives it the caller's mode, which Wharf passes on to the side files.
+Files::Files(const char* path, unsigned flags, mode_t mode)
+    : given_path_(&required(path)),
+      flags_(flags),
+      data_path_(data_file_of(path, flags)),
+      folder_(data_path_.parent_path()),
+      data_(Descriptor::open(data_path_, (flags & MDB_RDONLY) != 0 ? O_RDONLY : O_RDWR | O_CREAT, mode)) {}
+
+// Programs delete a file that gives MDB_INVALID, so that is only for one that is nobody's database.
+Database Files::open_database() const {
+  const bool one_file = (flags_ & MDB_NOSUBDIR) != 0;
+  const Format format = format_of(data_, data_path_);
+  if (format == Format::lmdb) {
+    refuse(ENOTSUP,
+           given_path_ + " is in LMDB's own format, and was left untouched. With the real LMDB, run: " +
+               (one_file ? "mdb_dump -n " : "mdb_dump ") + given_path_ + " | wharf load " +
+               (one_file ? "NEW" : "NEW/data.mdb") + "; then again with mdb_dump -a, for named databases");
+  }
+  try {
+    Database database = Database::open(
+        data_path_, {.read_only = (flags_ & MDB_RDONLY) != 0, .timeout = std::chrono::nanoseconds::max()});
+    if ((flags_ & MDB_NOLOCK) == 0) {  // nothing uses it, but programs expect it
+      Descriptor::try_open(one_file ? fs::path(data_path_.string() + "-lock") : folder_ / "lock.mdb",
+                           O_RDWR | O_CREAT | O_EXCL, permissions());
+    }
+    return database;
+  } catch (const Error& error) {
+    if (format == Format::other && error.code() == Errc::incompatible) refuse(MDB_INVALID, error.what());
+    throw;
+  }
+}
+
+struct stat Files::status() const {
+  struct stat status {};
+  if (fstat(data_.number(), &status) != 0) refuse(errno, data_path_.c_str());
+  return status;
+}
+
+mode_t Files::permissions() const {
+  return status().st_mode & 0666;
+}
+
+Descriptor Files::open_stand_in(bool create) const {
+  const std::string path = data_path_.string() + "-wharf-lock";
+  constexpr int careful = O_NOFOLLOW | O_NONBLOCK;
+  Descriptor file =
+      Descriptor::try_open(path, careful | O_RDWR | (create ? O_CREAT : 0), create ? permissions() : 0);
+  if (file || !create) return file;
+  return Descriptor::open(path, careful | O_RDONLY);
+}
+
+int Files::descriptor(std::optional<int64_t> commit_time_ns) {
+  if ((flags_ & MDB_NOLOCK) == 0) return data_.number();
+  const std::lock_guard lock(stand_in_mutex_);
+  if (stand_in_) return stand_in_.number();
+  stand_in_ = open_stand_in(true);
+  stand_in_is_linked_ = true;
+  const timespec time =
+      commit_time_ns ? timespec{*commit_time_ns / second_ns, *commit_time_ns % second_ns} : status().st_mtim;
+  const std::array times = {time, time};
+  futimens(stand_in_.number(), times.data());  // only its owner may, and commits keep it right for the rest
+  return stand_in_.number();
+}
+
+// The commit has succeeded, so nothing here is an error.
+void Files::show_commit() const {
+  futimens(data_.number(), nullptr);
+  if ((flags_ & MDB_NOLOCK) == 0) return;
+  if (const Descriptor stand_in = open_stand_in(false)) futimens(stand_in.number(), nullptr);
+}
+
+// The stand-in now belongs to the new database, so it keeps its name, and the descriptor gets a file with
+// none.
+void Files::show_replacement() {
+  if (!stand_in_is_linked_ || status().st_nlink != 0) return;
+  const Descriptor nameless(memfd_create("replaced", MFD_CLOEXEC));
+  if (nameless && dup3(nameless.number(), stand_in_.number(), O_CLOEXEC) >= 0) stand_in_is_linked_ = false;
+}
+
+}  // namespace wharf::lmdb

@@ -1,0 +1,48 @@
+// An environment's files, as a program sees them by name and through mdb_env_get_fd.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "lmdb/descriptor.h"
+#include "wharf/wharf.h"
+
+namespace wharf::lmdb {
+
+std::filesystem::path data_file_of(const char* path, unsigned flags);
+
+class Files {
+ public:
+  // Takes mdb_env_open's arguments, and creates the data file as it would.
+  Files(const char* path, unsigned flags, mode_t mode);
+
+  Database open_database() const;
+  const std::filesystem::path& folder() const { return folder_; }
+  mode_t permissions() const;
+
+  // The data file's, unless the program does its own locking. A lock on the whole data file would collide
+  // with Wharf's, so under MDB_NOLOCK it is a stand-in's, which is given the time of the last commit.
+  int descriptor(std::optional<int64_t> commit_time_ns);
+  // Programs watch the file's time, and a commit changes only the log.
+  void show_commit() const;
+  // Programs learn of a rename over their database from their descriptor's count of links.
+  void show_replacement();
+
+ private:
+  struct stat status() const;
+  Descriptor open_stand_in(bool create) const;
+
+  std::string given_path_;
+  unsigned flags_;
+  std::filesystem::path data_path_;
+  std::filesystem::path folder_;
+  Descriptor data_;
+
+  std::mutex stand_in_mutex_;
+  Descriptor stand_in_;
+  std::atomic<bool> stand_in_is_linked_ = false;
+};
+
+}  // namespace wharf::lmdb

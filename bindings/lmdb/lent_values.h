@@ -1,0 +1,48 @@
+// The values that a write transaction's caller may change through a pointer.
+//
+// LMDB's pointers lead into the pages that it will commit. So a program can fill several reservations in any
+// order, or edit a value that it got. Here such a copy stands for its row until the row is next put or
+// deleted, and is stored at the commit.
+#pragma once
+
+#include <map>
+#include <memory_resource>
+
+#include "lmdb/returned_rows.h"
+
+namespace wharf::lmdb {
+
+class LentValues final : std::pmr::memory_resource {
+ public:
+  explicit LentValues(ReturnedRows& memory) : memory_(memory) {}
+
+  std::optional<Bytes> find(Table table, Bytes stored_key) const;
+  void lend(Table table, Bytes stored_key, Bytes lasting_value);
+  void forget(Table table, Bytes stored_key);
+  void forget(Table table);
+  // Puts those that differ from the transaction's rows, and returns whether any did.
+  bool store(Transaction& transaction) const;
+
+  // These pair up, around each nested transaction.
+  void begin_nested() { marks_.push_back(undo_.size()); }
+  void commit_nested() noexcept;
+  void abort_nested();
+
+ private:
+  using Key = std::pair<uint64_t, Bytes>;
+  using Values = std::pmr::map<Key, Bytes>;
+
+  Values::iterator erase(Values::iterator entry);
+
+  // The map has an entry for each row read, so it must be as evictable as the copies are.
+  void* do_allocate(size_t bytes, size_t /*alignment*/) override { return memory_.allocate(bytes); }
+  void do_deallocate(void* /*block*/, size_t /*bytes*/, size_t /*alignment*/) override {}
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+
+  ReturnedRows& memory_;
+  Values values_{this};
+  std::vector<std::pair<Key, std::optional<Bytes>>> undo_;  // what each key had before
+  std::vector<size_t> marks_;                               // into undo_
+};
+
+}  // namespace wharf::lmdb

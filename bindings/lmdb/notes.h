@@ -1,0 +1,32 @@
+// The rows that the drop-in keeps in the table of notes, besides the key orders.
+#pragma once
+
+#include <cstring>
+
+#include "common/lmdb_layout.h"
+
+namespace wharf::lmdb {
+
+// A row whose value is the bytes of a `Value`.
+template <class Value>
+struct Note {
+  std::optional<Value> read(Snapshot& snapshot, std::optional<Table> notes) const {
+    if (!notes) notes = snapshot.find_table(notes_table_name);
+    const std::optional<Bytes> bytes = notes ? snapshot.peek(*notes, key) : std::nullopt;
+    if (!bytes || bytes->size() != sizeof(Value)) return std::nullopt;
+    Value value;
+    std::memcpy(&value, bytes->data(), sizeof value);
+    return value;
+  }
+  void write(Transaction& transaction, Table notes, const Value& value) const {
+    transaction.put(notes, key, {reinterpret_cast<const char*>(&value), sizeof value});
+  }
+
+  Bytes key;
+};
+
+inline constexpr Note<uint64_t> commit_count_note{"commits"};
+inline constexpr Note<int64_t> commit_time_note{"time"};    // of the last, in nanoseconds since 1970
+inline constexpr Note<uint64_t> map_size_note{"map size"};  // the largest that a writer has had
+
+}  // namespace wharf::lmdb
