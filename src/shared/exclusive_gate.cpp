@@ -89,7 +89,7 @@ void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) 
     wake_sleepers(region_);
     return;
   }
-  const Slot& slot = region_->slots[slot_of(holder)];
+  const Slot& slot = region_->slots[slot_of(holder) % limits::slots_max];
   try {
     deadline.check(region_.path(), "the exclusive transaction of process ", slot.process_id.get(), " (",
                    program_of(slot), ")");
