@@ -16,6 +16,7 @@ import wharf
 from python_fixture import DatabaseTest
 
 
+@unittest.skipIf("libasan" in os.getenv("LD_PRELOAD", ""), "greenlet copies stacks, red zones included")
 class Greenlets(DatabaseTest):
     def interleave(self, *functions):
         tasks = [greenlet.greenlet(function) for function in functions]
