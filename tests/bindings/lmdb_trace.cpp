@@ -63,6 +63,7 @@ class Trace {
         one_page_(seed % 2 == 1),
         key_count_(one_page_ ? 2 + below(20) : 200),
         write_map_(below(4) == 0) {
+    if (below(3) == 0) databases_[0].flags = MDB_REVERSEKEY;
     reopen(roomy_map_bytes);
   }
   ~Trace() { mdb_env_close(env_); }
@@ -72,6 +73,8 @@ class Trace {
       below(4) == 0 ? run_reader() : run_writer(nullptr, 0);
       if (below(12) == 0) reopen(below(2) * (roomy_map_bytes + (below(8) << 20)));
       if (below(20) == 0) wipe();
+      if (below(20) == 0) read_beside_a_writer();
+      if (below(30) == 0) move_to_a_copy();
     }
     count_under_the_write_lock();
     fill_the_map();
@@ -114,6 +117,14 @@ class Trace {
     must(stat((folder_ + "/data.mdb").c_str(), &named));
     say("environment", info.me_mapsize, info.me_last_txnid, mdb_env_get_maxkeysize(env_),
         opened.st_ino == named.st_ino);
+  }
+
+  // LMDB's compacting copy starts the transaction ids again, so this one is plain.
+  void move_to_a_copy() {
+    must(mkdir((folder_ += "/copy").c_str(), 0700));
+    say("copy", mdb_env_copy(env_, folder_.c_str()));
+    say("again", mdb_env_copy(env_, folder_.c_str()));
+    reopen(0);
   }
 
   void wipe() {
@@ -197,6 +208,16 @@ class Trace {
     for (const Cursor& cursor : std::exchange(cursors_, {})) mdb_cursor_close(cursor.handle);
   }
 
+  void read_beside_a_writer() {
+    MDB_txn* reader = begin(MDB_RDONLY);
+    count(reader, databases_[0]);
+    MDB_txn* writer = begin();
+    for (int call = 0; call < 20; ++call) put(writer, any(databases_), nullptr);
+    must(mdb_txn_commit(writer));
+    for (const Database& database : databases_) count(reader, database);
+    mdb_txn_abort(reader);
+  }
+
   // A nested one also uses its parent's cursors.
   void run_writer(MDB_txn* parent, int depth) {
     MDB_txn* txn = begin(0, parent);
@@ -236,6 +257,7 @@ class Trace {
       if (kind >= 9) erase(txn, database, below(2) == 0 ? &cursor : nullptr);
     }
     count(txn, *any(cursors_).database);
+    compare(txn, any(databases_));
   }
 
   // ---- Rows
@@ -266,6 +288,14 @@ class Trace {
     MDB_val value{};
     const int code = mdb_get(txn, database.dbi, &key, &value);
     say("get", code, digest(value));
+  }
+
+  void compare(MDB_txn* txn, const Database& database) {
+    std::array texts = {random_key(database), random_key(database)};
+    const std::array keys = {to_lmdb(texts[0]), to_lmdb(texts[1])};
+    unsigned flags = 0;
+    must(mdb_dbi_flags(txn, database.dbi, &flags));
+    say("order", flags, std::clamp(mdb_cmp(txn, database.dbi, &keys[0], &keys[1]), -1, 1));
   }
 
   // The pages must hold the rows.
@@ -354,7 +384,10 @@ class Trace {
     MDB_val key{};
     MDB_val value{};
     cursor.saw_deletion = false;
-    if (mdb_cursor_get(cursor.handle, &key, &value, MDB_GET_CURRENT) != MDB_SUCCESS) return;
+    const int code = mdb_cursor_get(cursor.handle, &key, &value, MDB_GET_CURRENT);
+    say("current", &cursor - cursors_.data(), code);
+    cursor.met_end |= code != MDB_SUCCESS;
+    if (code != MDB_SUCCESS) return;
     std::string text(static_cast<const char*>(key.mv_data), key.mv_size);
     std::string contents = random_value(text);
     key = to_lmdb(text);
