@@ -57,8 +57,9 @@ Ref pair(CursorObject& self, Ref first, Ref second) {
     return share(self.row.get());
   }
   PyObject* row = self.row.get();
-  const Ref old_first(PyTuple_GET_ITEM(row, 0));
-  const Ref old_second(PyTuple_GET_ITEM(row, 1));
+  // Freeing bytes runs no Python code, so these need not pay for a Ref's guard.
+  Py_DECREF(PyTuple_GET_ITEM(row, 0));
+  Py_DECREF(PyTuple_GET_ITEM(row, 1));
   PyTuple_SET_ITEM(row, 0, first.release());
   PyTuple_SET_ITEM(row, 1, second.release());
   return share(row);
