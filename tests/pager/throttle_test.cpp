@@ -71,5 +71,17 @@ TEST_F(Throttling, ACommitIsDelayedOnceHoweverOftenItIsTried) {
   EXPECT_EQ(delays_, 1);
 }
 
+TEST_F(Throttling, AnInterruptionEndsTheDelay) {
+  const std::function<bool()> always = [] { return true; };
+  const auto nothing = [](PageEditor& /*editor*/) { return true; };
+  try {
+    txn::order_edits(filler(), nothing, Deadline(Deadline::forever, &always));
+    ADD_FAILURE() << "it was not interrupted";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.code(), Errc::interrupted);
+  }
+  EXPECT_EQ(delays_, 1);
+}
+
 }  // namespace
 }  // namespace wharf

@@ -1,0 +1,171 @@
+// Every call ends, and priority delays nobody without cause.
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "api/fixture.h"
+#include "shared/deadline.h"
+
+namespace wharf::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Progress : public TinyApi {
+ protected:
+  // From another thread, since the body of an update may not commit.
+  void rival_puts(const std::string& key) {
+    std::jthread([&] { put(key, counter(++rival_puts_)); }).join();
+  }
+
+  // A process that is stopped with a lasting claim on "lost" + `name` and on whatever `read` reads.
+  std::unique_ptr<Child> claimant(const std::string& name, const std::function<void(Transaction&)>& read) {
+    instrumented::plant("claims_never_expire");
+    return stopped_at("txn.has_priority", [&] {
+      db().update([&](Transaction& writer) {
+        read(writer);
+        writer.put(table_, "won", counter(counter_in(writer, table_, "lost" + name)));
+        std::this_thread::sleep_for(5ms);
+        rival_puts("lost" + name);
+      });
+    });
+  }
+
+  bool put_gives_way(const std::string& key) {
+    const uint64_t before = times_reached("txn.gave_way");
+    Database impatient = Database::open(path(), {.interrupted = [] { return true; }});
+    try {
+      std::ignore = impatient.update_deferred([&](Transaction& writer) { writer.put(table_, key, ""); });
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), Errc::interrupted);
+    }
+    return times_reached("txn.gave_way") != before;
+  }
+
+  // Runs `work` while other threads commit `step` as fast as they can. Returns how often they did.
+  int64_t beside_load(const std::function<void(Transaction&, uint64_t)>& step,
+                      const std::function<void()>& work) {
+    std::atomic<int64_t> steps = 0;
+    {
+      std::vector<std::jthread> others;
+      others.reserve(3);
+      for (int seed = 0; seed < 3; ++seed) {
+        others.emplace_back([&, seed](const std::stop_token& stop) {
+          for (std::mt19937 random(seed); !stop.stop_requested(); ++steps) {
+            const uint64_t choice = random();
+            std::ignore = db().update_deferred([&](Transaction& writer) { step(writer, choice); });
+          }
+        });
+      }
+      while (steps < 100) std::this_thread::yield();
+      work();
+    }
+    return steps;
+  }
+
+ private:
+  int64_t rival_puts_ = 0;
+};
+
+TEST_F(Progress, AClaimOnOtherKeysDoesNotSendACommitBack) {
+  std::unique_ptr<Child> child;
+  at_step("txn.before_publish",
+          [&] { std::jthread([&] { child = claimant("", [](Transaction&) {}); }).join(); });
+  load(numbered_rows(3000, 8));
+  ASSERT_NE(child, nullptr);
+  EXPECT_EQ(times_reached("txn.before_publish"), 1);
+}
+
+TEST_F(Progress, PriorityTellsApartKeysThatShareALongPrefix) {
+  const std::string prefix(100, 'p');
+  const auto child = claimant("", [&](Transaction& writer) {
+    rows_of(writer, table_, {prefix + "b", prefix + "d"});
+  });
+  EXPECT_FALSE(put_gives_way(prefix + "a"));
+  EXPECT_TRUE(put_gives_way(prefix + "c"));
+  EXPECT_FALSE(put_gives_way(prefix + "d"));
+}
+
+TEST_F(Progress, ManyLargeClaimsEachCoverOnlyTheirOwnScans) {
+  std::vector<std::unique_ptr<Child>> children;
+  children.reserve(4);
+  for (uint64_t own = 0; own < 4; ++own) {
+    children.push_back(claimant(key_of(own), [&](Transaction& writer) {
+      for (uint64_t i = 2 * own; i < 30'000; i += 10) rows_of(writer, table_, {key_of(i), key_of(i + 1)});
+    }));
+  }
+  for (uint64_t i = 0; i < 30'000; i += 1001) {
+    EXPECT_EQ(put_gives_way(key_of(i)), i % 2 == 0 && i % 10 < 8) << i;
+  }
+}
+
+TEST_F(Progress, AnUpdateThatPriorityCannotHelpEndsAtItsTimeout) {
+  Database impatient = Database::open(path(), {.timeout = 50ms});
+  uint64_t attempts = 0;
+  const auto read_a_new_key = [&](Transaction& writer) {
+    const std::string key = key_of(attempts++);
+    writer.put(table_, "won", counter(counter_in(writer, table_, key)));
+    rival_puts(key);
+  };
+  EXPECT_THAT([&] { impatient.update(read_a_new_key); }, FailsWith(Errc::busy));
+  EXPECT_FALSE(rows().contains("won"));
+}
+
+TEST_F(Progress, ABodyThatOutlastsTheTimeoutMayLoseAndRunAgain) {
+  Database impatient = Database::open(path(), {.timeout = 20ms});
+  uint64_t attempts = 0;
+  std::ignore = impatient.update_deferred([&](Transaction& writer) {
+    const std::string key = key_of(attempts++);
+    writer.put(table_, "won", counter(counter_in(writer, table_, key)));
+    std::this_thread::sleep_for(30ms);
+    if (attempts < 5) rival_puts(key);
+  });
+  EXPECT_EQ(attempts, 5);
+}
+
+TEST_F(Progress, ManyAddsCommitBesideFullLoadAndAllCount) {
+  constexpr int64_t counters = 20'000;
+  const int64_t small_adds = beside_load(
+      [&](Transaction& writer, uint64_t choice) { writer.add(table_, key_of(choice % counters), 1); },
+      [&] {
+        db().update([&](Transaction& writer) {
+          for (int64_t i = 0; i < counters; ++i) writer.add(table_, key_of(i), 1);
+        });
+      });
+  int64_t total = 0;
+  db().update([&](Transaction& reader) {
+    for (int64_t i = 0; i < counters; ++i) total += counter_in(reader, table_, key_of(i));
+  });
+  EXPECT_EQ(total, counters + small_adds);
+}
+
+TEST_F(Progress, ManyReadsCommitBesideFullLoadOnTheKeysBetween) {
+  constexpr uint64_t keys = 60'000;
+  load(numbered_rows(keys, 8));
+  int attempts = 0;
+  beside_load(
+      [&](Transaction& writer, uint64_t choice) {
+        writer.put(table_, key_of(choice % keys | 1), counter(static_cast<int64_t>(choice)));
+      },
+      [&] {
+        db().update([&](Transaction& writer) {
+          ++attempts;
+          int64_t found = 0;
+          for (uint64_t i = 0; i < keys; i += 2) found += writer.get(table_, key_of(i)) ? 1 : 0;
+          writer.put(table_, "found", counter(found));
+        });
+      });
+  EXPECT_EQ(attempts, 1);
+  EXPECT_EQ(rows().at("found"), counter(keys / 2));
+}
+
+TEST(Deadlines, AnInterruptionOfAStepIsHeardByTheWholeCall) {
+  bool said = false;
+  const std::function<bool()> once = [&] { return !std::exchange(said, true); };
+  const Deadline call(Deadline::forever, &once);
+  EXPECT_TRUE(call.for_step(0).interrupted());
+  EXPECT_TRUE(call.for_flush().interrupted());
+}
+
+}  // namespace
+}  // namespace wharf::test
