@@ -22,7 +22,7 @@ bool CatchUp::fell_short(Nanos round) {
     shortest_round_ = round;
     return true;
   }
-  if (pressure_ + 1 == slices.size()) return false;
+  if (pressure_ + 1 == slices.size() || planted("catch_up_never_presses")) return false;
   reached("txn.pressing");
   ++pressure_;
   shortest_round_ = Deadline::forever;  // the next round still has all that came during this one

@@ -68,6 +68,7 @@ Position Chunker::commit_at_once(Lane& lane, const std::function<void(Chunk&)>& 
   last_ended_at_ = platform::now();
   last_duration_ = last_ended_at_ - chunk.built_from();
   INVARIANT(last_position_);
+  reached("txn.chunk_ordered");
   return last_position_.value();
 }
 

@@ -1,6 +1,7 @@
 #include "txn/claim_keys.h"
 
 #include "base/checksum.h"
+#include "base/hooks.h"
 #include "platform/atomic.h"
 
 namespace wharf::txn {
@@ -161,7 +162,7 @@ ClaimedKeys::ClaimedKeys(const ReadSet& reads) {
   }
   const auto beginning = [](const Stretch& stretch) { return std::pair(stretch.table, stretch.keys.begin); };
   if (!std::ranges::is_sorted(stretches_, {}, beginning)) std::ranges::sort(stretches_, {}, beginning);
-  encode(1);
+  encode(planted("claim_covers_gaps") ? stretches_.size() + 1 : 1);
 }
 
 void ClaimedKeys::encode(size_t stretches_per_range) {

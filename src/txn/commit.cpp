@@ -74,6 +74,7 @@ class Commit final : public Change {
 
   // After giving way it is all the transaction's own work. The timeout is not for that, unless it is futile.
   Retry prepare(Retry last) override {
+    if (last != Retry::none) reached("txn.sent_back");
     catch_up_.let_go();
     if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline_, cleared_);
     if (last == Retry::too_large && batch_)
@@ -167,7 +168,7 @@ class Commit final : public Change {
   Deadline& deadline_;
   CatchUp catch_up_;
   std::optional<BatchWriter> batch_;  // until it is published
-  uint64_t budget_leaves_ = first_budget_leaves;
+  uint64_t budget_leaves_ = sometimes("txn.no_budget") ? 0 : first_budget_leaves;
   Nanos round_ = 0;  // how long the last try took to prepare
   Claims::Cleared cleared_;
   std::vector<size_t> changed_counters_;

@@ -173,6 +173,23 @@ void contention(Plan& plan, Random& random) {
   plan.targets = {"txn.has_priority", "txn.gave_way"};
 }
 
+// Commits that have much to check, beside a stream of small ones that keeps changing their leaves.
+void catching_up(Plan& plan, Random& random) {
+  contention(plan, random);
+  plan.options = smallest_options();
+  plan.options.geometry.index_buckets = 256;
+  plan.options.log_bytes_max = 1 << 20;
+  plan.keys = static_cast<Key>(random.scaled(16, 100));
+  plan.key_bytes_max = 24;
+  plan.slow_one_in = 0;
+  plan.actions.set({{count_one, 200}, {tally, 2}, {update, random.pick({0, 4})}});
+  plan.unusual_one_in = random.pick({1, 2});
+  plan.choices = {"txn.no_budget"};
+  if (plan.unusual_one_in == 2)
+    plan.choices.insert(plan.choices.end(), {"txn.force_layers", "txn.index_reads"});
+  plan.targets = {"txn.pressing", "txn.before_publish", "txn.rewrote"};
+}
+
 void large(Plan& plan, Random& random) {
   plan.processes = random.pick({2, 3});
   plan.actions_per_round = 60 / plan.rounds;
@@ -279,7 +296,8 @@ const std::map<std::string, void (*)(Plan&, Random&)> focuses{
     {"failing-disk", failing_disk}, {"sleepers", sleepers}, {"long-readers", long_readers},
     {"contention", contention},     {"large", large},       {"full-disk", full_disk},
     {"deep-trees", deep_trees},     {"backups", backups},   {"compaction", compaction},
-    {"waiting", waiting},           {"slices", slices},     {"slow-disk", slow_disk}};
+    {"waiting", waiting},           {"slices", slices},     {"slow-disk", slow_disk},
+    {"catching-up", catching_up}};
 
 }  // namespace
 

@@ -50,6 +50,8 @@ enum class Action {
   write_standby,
   compact,
   wait_for_change,
+  count_one,
+  tally,
   count
 };
 

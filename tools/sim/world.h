@@ -6,6 +6,7 @@
 
 #include "base/fail.h"
 #include "check/history.h"
+#include "check/progress.h"
 #include "injector.h"
 #include "machine/disk.h"
 #include "machine/file_system.h"
@@ -69,6 +70,7 @@ class World {
   Disk disk{scheduler, plan.request_time};
   FileSystem files;
   History history;
+  Progress progress{*this};
   Backups backups;
   Injector injector;
   Process& director;  // starts the clients' processes; no fault touches it

@@ -65,6 +65,13 @@ std::string to_string(const Operation& operation) {
   return {};
 }
 
+bool writes_what_it_read(const Record& writer, const Record& reader) {
+  return std::ranges::any_of(writer.operations, [&](const Operation& write) {
+    return std::ranges::any_of(reader.operations,
+                               [&](const Operation& read) { return disturbs(write, read); });
+  });
+}
+
 Record& History::begin(int process, std::optional<Position> snapshot) {
   highest_known_ = std::max(highest_known_, snapshot.value_or(0));
   return records_.emplace_back(Record{.id = records_.size(),
@@ -108,10 +115,7 @@ bool History::overlapped(const Record& record) const {
     if (&other == &record || other.epoch != record.epoch || other.outcome == Record::uncommitted)
       return false;
     if (other.outcome == Record::ordered && other.position <= record.changes_since) return false;
-    return std::ranges::any_of(other.operations, [&](const Operation& write) {
-      return std::ranges::any_of(record.operations,
-                                 [&](const Operation& own) { return disturbs(write, own); });
-    });
+    return writes_what_it_read(other, record);
   });
 }
 

@@ -77,6 +77,9 @@ struct Record {
   Tick commit_ended = never;
 };
 
+// Whether `writer` changes any key or table that `reader` looked at.
+bool writes_what_it_read(const Record& writer, const Record& reader);
+
 // An epoch lasts from one recovery to the next. Commits that are ordered but not durable may be lost
 // between epochs, and nowhere else.
 class History {

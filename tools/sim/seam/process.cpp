@@ -87,6 +87,7 @@ void reached(const char* step) {
   if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
   if (step == flush_step) check_log_cap(world);
   if (step == reset_step) check_reset_size(world);
+  world.progress.at_step(step);
   world.injector.at_named_step(step);
   world.step(Step::store);
 }
@@ -138,7 +139,9 @@ void sleep_for(Nanos duration) {
   World& world = World::current();
   world.step(Step::load);
   const bool signalled = world.random.one_in(50);
-  world.scheduler.sleep(signalled ? microsecond : std::max(duration, microsecond));
+  const Nanos nap = signalled ? microsecond : std::max(duration, microsecond);
+  world.scheduler.sleep(nap);
+  world.progress.waited(nap);
 }
 
 void spin_once() {
@@ -155,7 +158,10 @@ void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, 
   World& world = World::current();
   world.step(Step::call);
   if (word.load() != expected || world.random.one_in(50)) return;
+  const Nanos began = world.now();
   world.scheduler.wait(&word, std::max(timeout, microsecond), channels);
+  // Any more was a pause. So may some of this be, but not much, since the engine's naps are short.
+  world.progress.waited(std::min(world.now() - began, timeout));
   world.step(Step::load);
 }
 

@@ -97,4 +97,17 @@ void Bodies::change_tables(Writer& writer) {
   if (!table || random_.one_in(2)) write_only(writer, writer.create_table(name));
 }
 
+void Bodies::count_one(Writer& writer) {
+  Key key = any_key();
+  while (!KeySpace::is_counter(key)) key = any_key();
+  writer.add(open_table(writer), key, 1);
+}
+
+void Bodies::tally(Writer& writer) {
+  const NamedTable table = open_table(writer);
+  for (Key key = 0; key < plan_.keys; ++key) {
+    KeySpace::is_counter(key) ? writer.add(table, key, 1) : writer.get(table, key);
+  }
+}
+
 }  // namespace wharf::sim

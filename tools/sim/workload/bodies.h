@@ -14,6 +14,9 @@ class Bodies {
   void write_only(Writer& writer, NamedTable table);
   void write_much(Writer& writer);  // often more than one pager commit holds
   void change_tables(Writer& writer);
+  // These two never conflict, though they share every leaf.
+  void count_one(Writer& writer);  // adds to a counter
+  void tally(Writer& writer);      // adds to them all, and reads every other key
 
   int any_table_name() { return static_cast<int>(random_.below(plan_.tables)); }
   std::string value_for(Key key);

@@ -25,6 +25,16 @@ class DeferringScope {
   uint32_t count_;
 };
 
+// Has the progress of a call that commits checked.
+class CallScope {
+ public:
+  explicit CallScope(World& world) : progress_(world.progress) { progress_.begin_call(); }
+  ~CallScope() { progress_.end_call(); }
+
+ private:
+  Progress& progress_;
+};
+
 bool only_reads(Action action) {
   return action == Action::read || action == Action::read_everything || action == Action::hold_snapshot ||
          action == Action::inspect || action == Action::back_up || action == Action::restore ||
@@ -89,6 +99,10 @@ void Client::dispatch(Action action) {
       return either_way(large);
     case Action::change_tables:
       return either_way([&](Writer& writer) { bodies_.change_tables(writer); });
+    case Action::count_one:
+      return update([&](Writer& writer) { bodies_.count_one(writer); }, true);
+    case Action::tally:
+      return either_way([&](Writer& writer) { bodies_.tally(writer); });
     case Action::bulk_load:
       return bulk_load();
     case Action::read:
@@ -187,8 +201,10 @@ void Client::update(const Body& body, bool deferred) {
     if (slow) dawdle(writer, ++slow_attempts);
     if (!deferred && !slow && world_.random.one_in(30)) throw ChangeOfMind();
     history.call_commit(record);
+    world_.progress.commits(record, true);
   };
   try {
+    const CallScope call(world_);
     commit_record(deferred ? database_.update_deferred(run_body).position : database_.update(run_body),
                   !deferred);
   } catch (const ChangeOfMind&) {
@@ -212,6 +228,8 @@ void Client::transact(const Body& body, bool exclusive) {
   const bool deferred = world_.plan.actions[Action::update_deferred] != 0 && world_.random.one_in(4);
   const DeferringScope deferring(handle_, deferred);
   world_.history.call_commit(record);
+  const CallScope call(world_);
+  world_.progress.commits(record, false);
   commit_record(deferred ? transaction.commit_deferred().position : transaction.commit(), !deferred);
 }
 

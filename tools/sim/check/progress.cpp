@@ -1,0 +1,73 @@
+#include "check/progress.h"
+
+#include <algorithm>
+
+#include "world.h"
+
+namespace wharf::sim {
+namespace {
+
+constexpr uint32_t rounds_max = 40;
+// For the short waits that the timeout does not cut: the lobby, the turn, and the gaps between slices.
+constexpr Nanos waiting_slack = 250 * millisecond;
+
+}  // namespace
+
+Progress::Call* Progress::current() {
+  const auto found = under_way_.find(&world_.scheduler.thread());
+  return found == under_way_.end() ? nullptr : found->second;
+}
+
+void Progress::begin_call() {
+  under_way_[&world_.scheduler.thread()] = &calls_.emplace_back(Call{.began = world_.now()});
+}
+
+void Progress::end_call() {
+  if (Call* call = current()) call->ended = world_.now();
+  under_way_.erase(&world_.scheduler.thread());
+}
+
+void Progress::commits(const Record& record, bool retries) {
+  Call* call = current();
+  if (call == nullptr) return;
+  call->committing = &record;
+  call->rounds = 0;
+  if (retries) call->may_claim.push_back(&record);
+}
+
+// A call that was killed never ends, and so its claim may linger.
+bool Progress::has_cause_to_give_way(const Call& call) const {
+  return std::ranges::any_of(calls_, [&](const Call& other) {
+    return &other != &call && other.ended >= call.began &&
+           std::ranges::any_of(other.may_claim, [&](const Record* claimant) {
+             return writes_what_it_read(*call.committing, *claimant);
+           });
+  });
+}
+
+void Progress::at_step(std::string_view step) {
+  Call* call = current();
+  if (call == nullptr || call->committing == nullptr) return;
+  const size_t id = call->committing->id;
+  if (step == "txn.chunk_ordered") {
+    call->waited = 0;
+  } else if (step == "txn.sent_back") {
+    if (++call->rounds > rounds_max && world_.scheduler.process().paused_until < call->began) {
+      world_.violate("transaction ", id, " is starving: its commit was sent back ", call->rounds, " times");
+    }
+  } else if (step == "txn.gave_way" && !has_cause_to_give_way(*call)) {
+    world_.violate("transaction ", id, " gave way, but writes nothing that one with priority has read");
+  }
+}
+
+// A commit that is ordered at the last moment gets half the timeout for its flush.
+void Progress::waited(Nanos time) {
+  Call* call = current();
+  if (call == nullptr) return;
+  call->waited += time;
+  if (call->waited > world_.plan.options.timeout.count() * 3 / 2 + waiting_slack) {
+    world_.violate("one call has waited for ", call->waited / millisecond, " ms, far past its timeout");
+  }
+}
+
+}  // namespace wharf::sim

@@ -1,0 +1,48 @@
+// Whether each call that commits gets on. Runs are finite, so one that starves ends when the others do, and
+// no timeout shows it. This watches the call itself: how often it goes round, how long it waits, and for
+// whom.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string_view>
+
+#include "check/history.h"
+#include "machine/scheduler.h"
+
+namespace wharf::sim {
+
+class World;
+
+// Each method is about the calling thread, and ignores one that is in no such call.
+class Progress {
+ public:
+  explicit Progress(World& world) : world_(world) {}
+
+  void begin_call();
+  void end_call();
+  // The call is about to commit this attempt. It may claim the reads afterwards if it `retries`.
+  void commits(const Record& record, bool retries);
+
+  void at_step(std::string_view step);
+  void waited(Nanos time);
+
+ private:
+  struct Call {
+    Nanos began = 0;
+    Nanos ended = INT64_MAX;
+    const Record* committing = nullptr;
+    std::vector<const Record*> may_claim;
+    uint32_t rounds = 0;  // of the attempt
+    Nanos waited = 0;     // since its last chunk
+  };
+
+  Call* current();
+  bool has_cause_to_give_way(const Call& call) const;
+
+  World& world_;
+  std::deque<Call> calls_;
+  std::map<const Thread*, Call*> under_way_;
+};
+
+}  // namespace wharf::sim
