@@ -25,8 +25,9 @@ struct Options {
   bool create = true;      // create the database if the path does not exist
   bool read_only = false;  // refuse writes; never creates
 
-  // The longest that any one wait lasts: for an opener's recovery, an exclusive transaction, log space
-  // or a flush.
+  // The longest that one call waits, in all: for an opener's recovery, priority, an exclusive transaction,
+  // log space or a flush. The call's own work does not count. An ordered commit gets at least half of this
+  // for its flush.
   std::chrono::nanoseconds timeout = std::chrono::seconds(10);
   // If set, asked at least every 100 ms of a wait, on the waiting thread. True ends the wait with
   // Errc::interrupted, or Errc::outcome_unknown once a commit is ordered.
