@@ -62,7 +62,7 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
       workspace_.reads().keys.empty() ? Pager::LanePtr(nullptr, {&pager}) : pager.lane();
   Lane& lane = own ? *own : workspace_.lane();
   const bool direct = rows.value_pages >= pager.commit_pages_max() / 2;
-  LoadPages pages(engine_, lane, direct ? LoadPages::Fresh::direct : LoadPages::Fresh::logged);
+  LoadPages pages(engine_, lane, direct ? LoadPages::Fresh::direct : LoadPages::Fresh::logged, chunker_);
   const uint64_t expected_pages = rows.value_pages + rows.leaf_bytes / lane.body_bytes() + spare_pages;
   tree::Builder builder(
       lane, pages, [&](uint32_t count) { return pages.take(count); }, expected_pages);

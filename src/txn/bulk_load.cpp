@@ -26,7 +26,7 @@ BulkLoad::BulkLoad(Engine& engine, Table table)
     : engine_(engine),
       table_(table),
       workspace_(workspace_for(engine, table)),
-      pages_(engine, workspace_->lane(), LoadPages::Fresh::direct),
+      pages_(engine, workspace_->lane(), LoadPages::Fresh::direct, Chunker(engine.pager())),
       builder_(workspace_->lane(), pages_, [this](uint32_t count) { return pages_.take(count); }) {}
 
 // Returns nullopt if a published batch has to be drained first.

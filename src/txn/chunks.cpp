@@ -64,7 +64,7 @@ Position Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work) {
 Position Chunker::commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work) {
   check_interrupt();
   ChunkChange chunk(pager_, lane, work, sometimes("txn.tiny_chunk") ? 1 : budget_pages());
-  last_position_ = order(chunk, call_.for_step(patience_));
+  last_position_ = order(chunk, deadline());
   last_ended_at_ = platform::now();
   last_duration_ = last_ended_at_ - chunk.built_from();
   INVARIANT(last_position_);

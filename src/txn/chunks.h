@@ -47,7 +47,8 @@ class Chunker {
   // The same with no room left before it, for a caller that sees to that itself.
   Position commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work);
 
-  void check_interrupt() const;  // as `commit` does first
+  Deadline deadline() const { return call_.for_step(patience_); }  // for one chunk, from now
+  void check_interrupt() const;                                    // as `commit` does first
 
  private:
   void leave_room() const;

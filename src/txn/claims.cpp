@@ -112,9 +112,11 @@ std::optional<uint32_t> Claims::take_slot(bool large) {
 std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
                                           std::optional<Held> earlier) {
   ClaimedKeys keys(reads);
-  const auto index = earlier && holds(*earlier)
-                         ? earlier->slot
-                         : take_slot(keys.bytes().size() > first_buffers_.size() / slot_count);
+  // The earlier claim stops counting first, so that nobody gives way to a mix of its keys and the new ones.
+  const bool reuses = earlier && holds(*earlier) &&
+                      shared_.slots[earlier->slot].state.compare_exchange(earlier->state, earlier->state + 1);
+  const auto index =
+      reuses ? earlier->slot : take_slot(keys.bytes().size() > first_buffers_.size() / slot_count);
   if (!index) return std::nullopt;
   Shared::Slot& slot = shared_.slots[*index];
   const MutableBytes room = room_for_keys(*index, keys.bytes().size());
@@ -219,6 +221,7 @@ void Claims::await_end(Held claim, const Deadline& deadline) {
 bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, Cleared& cleared) {
   bool waited = false;
   while (const auto elder = nearest_elder(writes, rank, cleared)) {
+    if (!holds(*elder)) continue;  // its keys may have been changing
     reached("txn.gave_way");
     await_end(*elder, deadline);
     waited = true;

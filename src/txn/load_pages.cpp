@@ -5,8 +5,8 @@
 
 namespace wharf::txn {
 
-LoadPages::LoadPages(Engine& engine, Lane& lane, Fresh fresh)
-    : engine_(engine), lane_(lane), chunker_(engine.pager()) {
+LoadPages::LoadPages(Engine& engine, Lane& lane, Fresh fresh, const Chunker& chunker)
+    : engine_(engine), lane_(lane), chunker_(chunker) {
   const Position position = chunker_.commit(
       lane, [&](Chunk& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
   if (fresh == Fresh::direct) main_file_ = engine.pager().sink(position);
@@ -28,7 +28,7 @@ tree::Run LoadPages::take(uint32_t wanted) {
     });
     if (loan.empty()) {
       if (!main_file_) return fresh;
-      engine_.await_read_durable(lane_, position);
+      engine_.await_read_durable(lane_, position, chunker_.deadline());
       reached("txn.bulk_reserved");
       tree::append_run(direct_, fresh);
       return fresh;

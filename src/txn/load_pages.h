@@ -18,7 +18,7 @@ class LoadPages final : public PageSink {
  public:
   enum class Fresh { direct, logged };  // how pages from the end of the file are written
 
-  LoadPages(Engine& engine, Lane& lane, Fresh fresh);
+  LoadPages(Engine& engine, Lane& lane, Fresh fresh, const Chunker& chunker);
   LoadPages(const LoadPages&) = delete;
   LoadPages& operator=(const LoadPages&) = delete;
   ~LoadPages() override;  // has the pages freed, unless `hand_over` was called

@@ -160,8 +160,7 @@ void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, 
   if (word.load() != expected || world.random.one_in(50)) return;
   const Nanos began = world.now();
   world.scheduler.wait(&word, std::max(timeout, microsecond), channels);
-  // Any more was a pause. So may some of this be, but not much, since the engine's naps are short.
-  world.progress.waited(std::min(world.now() - began, timeout));
+  if (world.scheduler.process().paused_until < began) world.progress.waited(world.now() - began);
   world.step(Step::load);
 }
 
