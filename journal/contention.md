@@ -34,6 +34,8 @@ would cost more than the queue does.
 
 ## What a claim covers
 
+Claims have since become exact ([catching-up.md](catching-up.md#exact-claims)). This is how the need for that first showed.
+
 Only reads can be invalidated, so a claim lists reads, as a few spans and a Bloom filter. Here the bystanders write the keys between the
 large transaction's own, so only the filter can tell them apart.
 
