@@ -2,7 +2,7 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 function(add_suite name library)
-  add_executable(${name}-tests ${ARGN} ../support/thread_sanitizer.cpp)
+  add_executable(${name}-tests ${ARGN} ../support/sanitizer_fork.cpp ../support/thread_sanitizer.cpp)
   target_include_directories(${name}-tests PRIVATE ..)
   target_link_libraries(${name}-tests PRIVATE ${library} GTest::gtest_main GTest::gmock)
   gtest_discover_tests(${name}-tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST

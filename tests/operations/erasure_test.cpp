@@ -232,14 +232,17 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomErasure, testing::Range(0, 4));
 
 TEST_F(Erasure, CompactionClearsATableThatIsReshapedBetweenItsCommits) {
   Contents contents;
+  std::function<void()> between_commits;
+  instrumented::on_step([&](std::string_view step) {
+    if (step == "compact.scrubbed_nodes") between_commits();
+  });
   {
     Database database = open();
     Churn churn(database, 1);
     churn.run(100);
     // Rows with no mark come and go among the others, which splits, shares and merges the nodes.
     std::mt19937_64 random(1);
-    instrumented::on_step([&](std::string_view step) {
-      if (step != "compact.scrubbed_nodes") return;
+    between_commits = [&] {
       for (const auto& [name, rows] : churn.contents()) {
         if (rows.empty()) continue;
         const std::string key = std::next(rows.begin(), static_cast<int>(random() % rows.size()))->first;
@@ -251,11 +254,11 @@ TEST_F(Erasure, CompactionClearsATableThatIsReshapedBetweenItsCommits) {
           for (const auto& row : passing) transaction.erase(transaction.create_table(table), row.first);
         });
       }
-    });
+    };
     compact(database, {.pace = full_speed});
-    instrumented::on_step({});
     contents = churn.contents();
   }
+  instrumented::on_step({});
   expect_no_remains(path_, contents);
 }
 

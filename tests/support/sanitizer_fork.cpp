@@ -1,7 +1,7 @@
 // GCC 12's AddressSanitizer does not lock its allocator around fork, so a child hangs if another thread was
-// inside it. Under that sanitizer, a fork therefore first waits a moment for the other threads to fall
-// asleep.
-#ifdef __SANITIZE_ADDRESS__
+// inside it. Its ThreadSanitizer does not support a fork beside running threads at all. Under either, a fork
+// therefore first waits a moment for the other threads to fall asleep.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 
 #include <pthread.h>
 #include <unistd.h>

@@ -113,7 +113,7 @@ int main(int argc, char** argv) {
   torture::add_options(app, settings);
   CLI11_PARSE(app, argc, argv);
   if (settings.record.empty()) settings.record = settings.dir / "record";
-  wharf::instrumented::plant(settings.plant);
+  wharf::instrumented::plant(settings.plant.c_str());
   try {
     return torture::run(settings) ? 0 : 1;
   } catch (const std::exception& error) {
