@@ -92,15 +92,15 @@ inline bool is_listing(Snapshot& snapshot, Bytes key, Bytes value) {
   return has_form && snapshot.find_table(key);
 }
 
-// Makes the two tables that every environment has, and lists any table that is not listed yet.
-inline void list_tables(Transaction& transaction) {
-  transaction.create_table(notes_table_name);
-  const Table unnamed = transaction.create_table("");
-  const bool reversed = read_order(transaction, "") != 0;
-  for (const std::string& name : transaction.table_names()) {
+// The stored keys that would list the tables which are not listed yet, such as those of a Wharf program.
+inline std::vector<std::string> missing_listings(Snapshot& snapshot, Table unnamed) {
+  const bool reversed = read_order(snapshot, "") != 0;
+  std::vector<std::string> missing;
+  for (const std::string& name : snapshot.table_names()) {
     const StoredKey key(name, reversed);
-    if (can_name_database(name) && !transaction.peek(unnamed, key)) transaction.put(unnamed, key, "");
+    if (can_name_database(name) && !snapshot.peek(unnamed, key)) missing.emplace_back(key);
   }
+  return missing;
 }
 
 }  // namespace wharf::lmdb

@@ -23,18 +23,6 @@ size_t noted_map_bytes(MDB_env& env, Snapshot& snapshot) {
   return map_size_note.read(snapshot, env.notes).value_or(unknown_map_bytes);
 }
 
-// Named tables that `wharf load` or another Wharf program has made, as keys of the unnamed one.
-std::vector<std::string> missing_listings(Snapshot& snapshot, Table unnamed) {
-  const bool reversed = read_order(snapshot, "") != 0;
-  std::vector<std::string> missing;
-  for (const std::string& name : snapshot.table_names()) {
-    if (name.empty() || name == notes_table_name) continue;
-    const StoredKey key(name, reversed);
-    if (!snapshot.peek(unnamed, key)) missing.emplace_back(key);
-  }
-  return missing;
-}
-
 bool is_prepared(Snapshot snapshot) {
   const std::optional<Table> notes = snapshot.find_table(notes_table_name);
   const std::optional<Table> unnamed = snapshot.find_table("");

@@ -42,6 +42,7 @@ void forget_table(Transaction& transaction, const std::string& name) {
     const StoredKey key(name, lmdb::read_order(transaction, "") != 0);
     const std::optional<std::string> value = transaction.get(*unnamed, key);
     if (value && lmdb::is_listing(transaction, name, *value)) transaction.erase(*unnamed, key);
+    lmdb::forget_space(transaction, "");
   }
   lmdb::save_order(transaction, name, 0);
   lmdb::forget_space(transaction, name);
@@ -79,7 +80,11 @@ void LoadedTables::save_orders(Transaction& transaction) const {
 void LoadedTables::save_listing(Transaction& transaction, const std::filesystem::path& database) const {
   if (database.extension() != ".mdb" && !has_notes(transaction)) return;
   for (const auto& [name, order] : orders_) lmdb::forget_space(transaction, name);
-  lmdb::list_tables(transaction);
+  transaction.create_table(notes_table_name);
+  const Table unnamed = transaction.create_table("");
+  for (const std::string& key : lmdb::missing_listings(transaction, unnamed))
+    transaction.put(unnamed, key, "");
+  lmdb::forget_space(transaction, "");
 }
 
 std::vector<std::string> LoadedTables::missing(Snapshot& after) const {
