@@ -54,6 +54,13 @@ void BatchWriter::survey() {
   }
 }
 
+// Writing the batch is no part of catching up, so it does not keep the turn.
+bool BatchWriter::still_holds() {
+  const bool holds = workspace_.advance(stale_counters_, catch_up_);
+  catch_up_.let_go();
+  return holds;
+}
+
 // Large values keep their pages when the layer is drained, so only they are worth writing around the log.
 bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
   // With reads to compare, advancing gives the workspace another lane.
@@ -78,7 +85,7 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
     if (bytes < bytes_per_advance) continue;
     bytes = 0;
     chunker_.check_interrupt();
-    if (!workspace_.advance(stale_counters_, catch_up_)) return false;
+    if (!still_holds()) return false;
   }
   const tree::BuiltTree built = builder.finish();
   pages.sync();
@@ -96,7 +103,7 @@ bool BatchWriter::build_aside(const TableWrites& table, Rows& rows) {
 bool BatchWriter::build() {
   const WriteSet& writes = workspace_.writes();
   survey();
-  if (!workspace_.advance(stale_counters_, catch_up_)) return false;
+  if (!still_holds()) return false;
   for (auto& [id, rows] : rows_) {
     const uint64_t pages = rows.value_pages + rows.leaf_bytes / workspace_.lane().body_bytes();
     if (pages > chunker_.budget_pages() && !build_aside(*writes.find(id), rows)) return false;
@@ -114,7 +121,7 @@ bool BatchWriter::build() {
     done.new_ids.clear();
     done.rows_roots.clear();
     reached("txn.wrote_batch_chunk");
-    if (chunks % chunks_per_advance == 0 && !workspace_.advance(stale_counters_, catch_up_)) return false;
+    if (chunks % chunks_per_advance == 0 && !still_holds()) return false;
   }
   batch_ = done.batch;
   return true;

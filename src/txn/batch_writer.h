@@ -50,6 +50,7 @@ class BatchWriter {
   };
 
   void survey();
+  bool still_holds();
   bool build_aside(const TableWrites& table, Rows& rows);
   void write_chunk(Chunk& pages, Progress& at) const;
   void write_table(Chunk& pages, Progress& at) const;

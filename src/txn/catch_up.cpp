@@ -18,6 +18,7 @@ constexpr Nanos gap = 200 * platform::microsecond;
 }  // namespace
 
 bool CatchUp::fell_short(Nanos round) {
+  time_left_ = deadline_.left();
   if (round < shortest_round_ / 2 && !sometimes("txn.press_early")) {
     shortest_round_ = round;
     return true;
@@ -49,7 +50,7 @@ void CatchUp::pace(Lane& lane) {
 }
 
 void CatchUp::keep_turn() {
-  if (holder_ != nullptr) holder_->hold_turn(slices[pressure_], deadline_);
+  if (holder_ != nullptr) holder_->hold_turn(slices[pressure_], deadline_.for_step(time_left_));
 }
 
 void CatchUp::let_go() noexcept {

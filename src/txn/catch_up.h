@@ -16,7 +16,7 @@ namespace wharf::txn {
 
 class CatchUp {
  public:
-  explicit CatchUp(Deadline& deadline) : deadline_(deadline) {}
+  explicit CatchUp(const Deadline& deadline) : deadline_(deadline) {}
   CatchUp(const CatchUp&) = delete;
   CatchUp& operator=(const CatchUp&) = delete;
   ~CatchUp() { let_go(); }
@@ -34,7 +34,9 @@ class CatchUp {
   void let_go() noexcept;
 
  private:
-  Deadline& deadline_;
+  const Deadline& deadline_;
+  // What the call had left when the round began. Its deadline may seem to pass until the round is discounted.
+  platform::Nanos time_left_ = 0;
   uint32_t pressure_ = 0;
   platform::Nanos shortest_round_ = Deadline::forever;
   Committer* holder_ = nullptr;
