@@ -4,22 +4,93 @@
 noticed. So the header needs a mark that says which, and the last closer has to write it. But a closer may be paused anywhere,
 and no opener may wait for it.
 
-| option | verdict |
-|---|---|
-| The closer takes an exclusive lock, writes the mark, unlinks the side files | Tidy, and the simplest. But a pause inside blocks every opener, and a late unlink cannot be made harmless. |
-| Side files named by session, so that a late unlink hits only old ones | People copy "the file and its log"; changing names would make that harder. |
-| **Two numbered marks in separate bytes, and no unlinking** | Chosen. |
+## Marks
 
 A closer writes only the closed mark, and a user only the in-use mark, with a higher number. A late write of either cannot undo
-the other. The price is that three side files stay behind, with most of their space given back. A main file restored over a
-closed database is refused until its old log is deleted.
-
-The in-use mark is written at the first commit, not at open, so readers never write. Recovery does not write a segment header
-either; the first commit opens a generation in the ordinary way. So a crashed database can be read on a full disk.
+the other. The in-use mark is written at the first commit, not at open, so readers of a closed file never write.
 
 **Trusting the shared file.** A joiner must not trust one left by a power cut. Recording the boot id was rejected: a device can
 lose its writes without a reboot. Instead some live process must hold a lock in the range named by the file's random session
 number. That one test also catches hard links and replaced side files.
 
-**What we got wrong.** This corner gave more of the simulator's findings than the commit path did (bugs.md). It was designed last
-and had no model.
+This corner gave more of the simulator's findings than the commit path did (bugs.md). It was designed last and had no model.
+
+## The first release left its side files behind, and that lost data
+
+We believed that a late unlink could not be made harmless, so nothing was ever unlinked, and a name was taken as proof of
+ownership. Fourteen reproductions, all of ordinary use, showed the price:
+
+- `mv db db-old` and a restart emptied the renamed database, since `-old` was one of our suffixes.
+- A spent log stayed beside a closed file. Put a copy back, and the log rolled it forward, or blended two histories.
+- Creating a database under a crashed one's name emptied its log.
+- Rows stayed readable in `-log` after `chmod` or `rm`.
+
+### Removing files when the remover may be paused
+
+| option | verdict |
+|---|---|
+| The closer takes an exclusive lock and unlinks, as SQLite does | A pause inside blocks every opener |
+| The closer reopens as a "first opener", for whom others may already wait, and unlinks then | The same wait under another name |
+| Side files named by session, so that a late unlink hits only old ones | People copy "the file and its log" |
+| The remover announces itself, and an opener goes around it with a spare name | A crash then leaves a log under an unexpected name |
+| Truncate and leave empty files | A late truncate is no better than a late unlink, and it is not one file |
+| **Move each file into a directory that an opener can remove** | Chosen |
+
+The belief was wrong. `rename` into a directory that has been removed fails, and the kernel tests that under the directory's
+lock. So an unlink *can* be fenced, unlike a write: an opener removes the remover's directory, and has called it off for good.
+It costs a `mkdir`, three renames and an `rmdir` at each last close, and one failing `rmdir` at each open.
+
+What it broke: whoever opens first must now be able to create files in the directory, as with SQLite's WAL.
+
+### Which evidence is left
+
+| before | now |
+|---|---|
+| marks and their receipt | kept |
+| a note of the checkpoint's target; page 1; the witness in `-shm` | one question, "how far had the log got?", in one function. The note is now also written for each generation, so a log that is cut short is refused without `-shm` |
+| the floor, as the only tie between a closed file and a log | a closed file's log is never followed. It is spent, or set aside |
+| the database's id, as the only tie between a crashed file and a log | the history's tag |
+| the home | kept, and extended to closed files |
+
+We had hoped to drop the witness. It is the only thing that notices an older copy of the log from within one generation, so it stays.
+
+**The tag** had to fit format 1. It is the two halves of the salt that each segment header already had: the tag that the session found in the
+main file, and its own. One tag for a whole run of the log was simpler, but cannot tell apart two copies of a *crashed* database.
+A first opener now writes the in-use mark again. Otherwise a session could inherit a tag that was never durable.
+
+**Telling our files from a user's.** The two scratch files start with a signature, and a log has segment headers. Syncing the signature would make
+it certain, but costs every first open a flush. So after a power cut a scratch file may start with zeros, and such a file is renamed, not
+emptied. An empty or all-zero file is taken, since a power cut leaves ours like that and it has nothing to lose.
+
+**Deleted files and closed descriptors.** Each commit asks for the link counts of the main file and the log, before it starts and after its flush.
+We first meant to do that once for each flush. But then a commit is ordered before it is refused, and only the flusher's own descriptors
+are checked. The same call shows that a descriptor still leads to our file. It uses `statx` without the times: since Linux 6.13, asking for
+them makes the next write record a precise one.
+
+### Torn copies of a file that was marked closed
+
+A slow `cp` reads the header of a closed file, a writer comes and goes, and the rest of the copy is newer. Those pages read as damaged until the
+copy's own positions pass their stamps, and are then served.
+
+| option | verdict |
+|---|---|
+| Start the copy's positions far ahead | Worse: everything below is accepted |
+| Keep a list of the positions that this history never used | It grows without bound, and format 1 has no place for it |
+| Read every page at every first open | 40 GB for each short-lived process |
+| Read them if the inode is not the one that was closed | Misses a torn copy that is written back in place |
+| **Read them, before a writer's first use, if the inode or its change time is not as it was at the close** | Chosen. A `chmod` or `mv` costs one such read too. Readers never pay, since without a commit no later page is accepted |
+
+### What format 1 cannot detect
+
+A page carries the position of its last change, but nothing that refers to it says which position to expect. So a page that is too *new* shows
+in a scan, and one that is too *old* is, byte for byte, a page of a sound database in which it never changed. A copy is undetectable when it
+holds a stale page beside a header and page 1 that are current:
+
+- it was not read from front to back;
+- it was read between two attempts at one checkpoint, of which the first wrote page 1 but left pages out;
+- its log carries page 1, for a paused checkpointer;
+- a load rewrote pages that a compaction gave up, after they were read.
+
+One more is detectable only by reading the whole file at every recovery, which would take reopening 40 GB from 0.3 s to half a minute: a torn
+copy written in place over the main file, log and `-shm` of a *crashed* database. Such files change all the time, so their times prove nothing.
+All five need references that carry their target's checksum, which is a new format.

@@ -113,17 +113,19 @@ Ticket Database::update_deferred(const std::function<void(Transaction&)>& body) 
 }
 
 Position Database::wait(Ticket ticket) {
-  if (poll(ticket)) return ticket.position;
   txn::Engine& engine = engine_of(state_);
-  engine.workspace()->lane().await_durable(ticket.position, engine.pager().deadline());
+  while (!poll(ticket)) engine.workspace()->lane().await_durable(ticket.position, engine.pager().deadline());
   return ticket.position;
 }
 
 bool Database::poll(Ticket ticket) {
   Pager& pager = engine_of(state_).pager();
-  if (ticket.position <= pager.durable()) return true;
-  txn::check_position(pager, ticket.position);
-  return false;
+  if (ticket.position > pager.durable()) {
+    txn::check_position(pager, ticket.position);
+    return false;
+  }
+  pager.confirm_durable();
+  return true;
 }
 
 void Database::checkpoint() {

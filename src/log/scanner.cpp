@@ -7,7 +7,7 @@ namespace wharf {
 
 LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_size, std::optional<uint64_t> database_id,
                      Position floor, IfForeign if_foreign)
-    : segment_bytes(segment_size), highest_generation(generation_of(floor)), horizon{floor, 0} {
+    : LogSurvey(segment_size, floor) {
   const uint64_t count = round_up(file.status().size, segment_bytes) / segment_bytes;
   if (count > segments_max && if_foreign == IfForeign::refuse) {
     fail(Errc::incompatible, file.path(), "is too large to be this database's log");
@@ -20,9 +20,11 @@ LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_size, std::opt
       continue;
     }
     if (database_id && header->opening.database_id != *database_id) {
+      has_foreign_segments = true;
       if (if_foreign == IfForeign::pass_over) continue;
-      fail(Errc::incompatible, file.path(), "is the log of another database; put back the main file that ",
-           "belongs with it, or delete it if the main file was replaced on purpose");
+      fail(Errc::incompatible, file.path(),
+           "is the log of another database; put back the log that belongs with ",
+           "the main file, or salvage the database without its latest commits");
     }
     highest_generation = std::max(highest_generation, generation_of(header->record.position));
     headers.emplace(generation_of(header->record.position), *header);

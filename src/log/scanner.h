@@ -24,12 +24,16 @@ struct LogSurvey {
   // Without a `database_id`, every segment counts as the database's own.
   LogSurvey(const platform::File& file, uint32_t segment_size, std::optional<uint64_t> database_id,
             Position floor, IfForeign if_foreign = IfForeign::refuse);
+  // Of a log that holds nothing from `floor` on.
+  LogSurvey(uint32_t segment_size, Position floor)
+      : segment_bytes(segment_size), highest_generation(generation_of(floor)), horizon{floor, 0} {}
 
   // Those that were written since the main file was whole up to `floor`.
   std::map<Generation, SegmentHeader> headers;
   std::vector<uint32_t> headerless;  // segments with no intact header
   uint32_t segment_bytes;
   uint32_t segment_count = 0;
+  bool has_foreign_segments = false;
   Generation highest_generation;
   Pair horizon;
 };

@@ -141,16 +141,13 @@ void finish_erasures(txn::Engine& engine) {
   txn::succeeds([&] { engine.await_read_durable(*lane, pager.ordered()); });
 }
 
-// Whether replacing the file would destroy a database, or the side file of an open one.
+// Only an earlier backup is replaced, or a file that is empty and that nobody holds.
 bool is_precious(const std::string& path) {
   const std::optional<platform::File> file = platform::File::open(path, platform::Access::read);
   if (!file) return false;
-  if (file->locked_by_another(0, 1)) return true;
-  try {
-    return read_file_header(*file).has_value();
-  } catch (const Error& error) {
-    return error.code() == Errc::corrupt;
-  }
+  BackupHeader header{};
+  if (file->read(0, mutable_bytes_of(header)) == 0) return file->locked_by_another(0, INT64_MAX);
+  return header.magic != backup_magic;
 }
 
 }  // namespace
@@ -192,9 +189,9 @@ BackupInfo backup(Database& database, const WriteBytes& output, const BackupOpti
 BackupInfo backup(Database& database, const std::filesystem::path& file, const BackupOptions& options) {
   const Session& session = Database::State::engine_behind(database).pager().session();
   const std::string path = platform::resolve_path(file);
-  if (ops::is_precious(path) || path == session.retained_file().path()) {
+  if (ops::is_precious(path)) {
     fail(Errc::invalid_argument, path,
-         "is part of a database, and was left untouched; back up to another name");
+         "exists and is not a backup, so it was left untouched; back up to another name");
   }
   ops::PendingFile pending(path, &session.main_file());
   uint64_t size = 0;

@@ -25,7 +25,8 @@ File open_locked(const std::string& path, const File* like) {
   std::optional<File> file = File::open(path, Access::create, like);
   if (!file) fail(Errc::not_found, path, "its directory does not exist; create it, or check the path");
   if (!file->try_lock(pending_byte, 1, platform::LockKind::exclusive)) fail_taken(path);
-  open_again(*file);  // the last holder of the lock may have published it
+  if (!file->has_its_name()) fail_taken(path);  // the last holder of the lock may have published it
+  if (like != nullptr && file->status().size == 0) file->copy_rights(*like);
   return std::move(*file);
 }
 
@@ -43,7 +44,9 @@ File create_locked(const std::string& path, const File* like) {
 }  // namespace
 
 PendingFile::PendingFile(std::string path, const File* like)
-    : path_(std::move(path)), file_(create_locked(path_ + "-partial", like)), waiter_(open_again(file_)) {}
+    : path_(std::move(path)),
+      file_(create_locked(path_ + ".wharf-partial", like)),
+      waiter_(open_again(file_)) {}
 
 PendingFile::~PendingFile() {
   if (!published_) platform::remove_file(file_.path());

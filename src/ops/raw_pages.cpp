@@ -4,8 +4,8 @@
 
 #include "base/fail.h"
 #include "log/delta.h"
+#include "pager/file_match.h"
 #include "pager/page_image.h"
-#include "pager/witness.h"
 
 namespace wharf::ops {
 namespace {
@@ -97,8 +97,8 @@ bool RawPages::follow_log(const File& log, const std::optional<FileHeader>& head
   read_main(checkpoint_page, page);
   const bool dated = is_intact(page, checkpoint_page) && floor != 0;
   if (scanner.ends_in_damage() || (dated && header_of(page).stamp > end) ||
-      (header && header->needs_log() && header->noted_target > end) ||
-      (header && Witness::read(main_.path()).saw_more(*header, end))) {
+      (header && header->needs_log() && header->log_reached > end) ||
+      (header && Witness::read(main_.path() + "-shm").saw_more(*header, end))) {
     doubts_.push_back(concat("the log is damaged or cut short at position ", end,
                              ", so later commits are lost, and some may be there in part"));
   }

@@ -1,15 +1,14 @@
 // A restore builds a new main file aside and renames it over the target.
 //
 // The new file is a database of its own, with a new identity, because its history parts from its source's:
-// neither's log or increments may ever be applied to the other. Before the rename the target is made whole
-// without its log, and the log is emptied. So a crash at any point leaves the old database or the new one.
-#include "base/hooks.h"
+// neither's log or increments may ever be applied to the other. So the rename is the only step that matters:
+// a crash leaves the old database with its log, or the new one, whose first opener sets that log aside.
+#include "base/fail.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/pending_file.h"
 #include "pager/file_header.h"
 #include "pager/membership.h"
-#include "pager/pager.h"
 
 namespace wharf {
 namespace ops {
@@ -17,8 +16,6 @@ namespace {
 
 using platform::Access;
 using platform::File;
-
-constexpr int recoveries_max = 3;
 
 // Nullopt unless the file came from a restore and nothing has been committed to it.
 std::optional<Origin> origin_of(const File& file, const FileHeader& header) {
@@ -50,10 +47,9 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   }
   if (header->identity.database_id != backup.database_id) return "is another database than the backup's";
   if (header->needs_log()) return "was not closed cleanly, and may hold newer data than the backup";
-  std::vector<char> page(header->identity.page_bytes);
-  file.read(checkpoint_page * page.size(), page);
-  if (!is_intact(page, checkpoint_page)) return "is damaged, and may hold newer data than the backup";
-  return header_of(page).stamp > backup.position ? "holds newer data than the backup" : nullptr;
+  if (header->last_target == 0 && header->in_use.number != 0)
+    return "is damaged, and may hold newer data than the backup";
+  return header->last_target > backup.position ? "holds newer data than the backup" : nullptr;
 }
 
 class Restore {
@@ -84,23 +80,14 @@ class Restore {
     file.sync();
 
     const File target = take_target();
-    // The session must end too, or an opener that saw it alive could still join it.
-    if (const std::optional<File> shared = File::open(path_ + "-shm", Access::write)) shared->truncate(0);
-    if (const std::optional<File> log = File::open(path_ + "-log", Access::write)) {
-      log->truncate(0);
-      log->sync();
-    }
     new_->publish();
+    note_unchanged(file);
     return info_;
   }
 
  private:
   void lock_out_others(const File& file) const {
-    const auto in_use = [&](const char* suffix) {
-      const std::optional<File> side = File::open(path_ + suffix, Access::read);
-      return side && side->locked_by_another(0, 1);
-    };
-    if (!Membership(file).try_be_first() || in_use("-log") || in_use("-shm")) {
+    if (!Membership(file).try_be_first()) {
       fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
     }
   }
@@ -126,34 +113,12 @@ class Restore {
     info_ = reader.info();
   }
 
-  // False if it is past recovering, and so has nothing to lose with its log.
-  bool open_and_close_target() const {
-    reached("restore.recovers_target");
-    try {
-      const Pager recovering(path_, {.create = false});
-      return true;
-    } catch (const Error& error) {
-      if (error.code() != Errc::corrupt && error.code() != Errc::incompatible) throw;
-      return false;
-    }
-  }
-
   File take_target() const {
-    bool recoverable = true;
-    for (int tries = 0; tries < recoveries_max; ++tries, recoverable = open_and_close_target()) {
-      std::optional<File> file = File::open(path_, Access::create);
-      if (!file) fail(Errc::not_found, path_, "its directory is gone");
-      lock_out_others(*file);
-      check_replaceable(*file);
-      const std::optional<FileHeader> header = sound_header(*file);
-      if (header && header->needs_log() && recoverable) continue;
-      // Its closer may have died before it synced the mark, which is all that lets the log go.
-      if (header && !header->needs_log() && !header->closed_is_durable &&
-          !planted("restore_trusts_closed_mark"))
-        write_mark(*file, MarkKind::closed, header->closed.number, header->closed.floor);
-      return std::move(*file);
-    }
-    fail(Errc::io, path_, "cannot be closed cleanly, which an atomic restore needs; restore to another name");
+    std::optional<File> file = File::open(path_, Access::create);
+    if (!file) fail(Errc::not_found, path_, "its directory is gone");
+    lock_out_others(*file);
+    check_replaceable(*file);
+    return std::move(*file);
   }
 
   std::string path_;

@@ -13,6 +13,7 @@
 #include "ops/tolerant_walk.h"
 #include "pager/membership.h"
 #include "pager/pager.h"
+#include "pager/side_files.h"
 #include "tree/catalog.h"
 #include "tree/space.h"
 #include "txn/batch.h"
@@ -288,11 +289,10 @@ SalvageReport copy_out(PageReader& pages, PageId page_limit, bool doubtful, cons
   check_absent(target);
   PendingFile pending(target, &source);
   const std::string& path = pending.file().path();
-  const ScopeExit remove_side_files([&]() noexcept {
-    for (const char* suffix : {"-log", "-shm", "-old"}) platform::remove_file(path + suffix);
-  });
+  SideFiles::remove(path);  // which a salvage that was killed may have left
+  const ScopeExit remove_side_files([&]() noexcept { SideFiles::remove(path); });
 
-  Options options;
+  Options options{.timeout = std::chrono::nanoseconds::max()};  // its close must finish
   options.geometry.page_bytes = pages.body_bytes() + sizeof(PageHeader);
   Meter meter(source.path(), {0, on_progress});
   meter.begin("salvaging", uint64_t{page_limit} * options.geometry.page_bytes);
@@ -308,6 +308,7 @@ SalvageReport copy_out(PageReader& pages, PageId page_limit, bool doubtful, cons
   }
   check_absent(target);
   pending.publish();
+  note_unchanged(pending.file());
   return report;
 }
 

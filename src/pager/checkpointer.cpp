@@ -203,7 +203,7 @@ void Checkpointer::write_run(PageRun run, ByteSpan images) {
   if (region_->horizon.key() != horizon_.key && !planted("checkpoint_without_recheck")) throw Overtaken{};
   if (std::exchange(noted_target_, plan_.target) != plan_.target) {
     reached("checkpoint.before_write");
-    note_target(main_file_, region_.header().database_id, plan_.target);
+    note_log_reached(main_file_, region_.header().database_id, plan_.target);
   }
   reached("checkpoint.before_write");
   main_file_.write(uint64_t{run.first} * session_.page_bytes(), images);

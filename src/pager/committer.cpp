@@ -141,6 +141,11 @@ Retry Committer::order() {
 }
 
 void Committer::await_durable(Position position, const Deadline& deadline) {
+  await_flush(position, deadline);
+  session_.confirm_durable();
+}
+
+void Committer::await_flush(Position position, const Deadline& deadline) {
   const auto is_durable = [&] { return position <= region_->durable.load() && !region_.spoiled(); };
   if (is_durable()) return;
   if (position > region_->head.key() && !region_.spoiled())

@@ -54,6 +54,7 @@ class Committer {
   void settle_head() { appender_.settled_head(); }
 
  private:
+  void await_flush(Position position, const Deadline& deadline);
   void make_room(const Deadline& deadline);
   void await_turn(uint32_t doublings, const Deadline& deadline);
   void encode();

@@ -14,20 +14,37 @@ namespace {
 
 constexpr std::array<char, 8> magic = {'\x89', 'W', 'h', 'a', 'r', 'f', '\r', '\n'};
 constexpr size_t sector_bytes = 512;
+constexpr size_t closed_mark_offset = 64;
+constexpr size_t in_use_mark_offset = 128;
+constexpr size_t unchanged_note_offset = 176;
 // The closed mark's checksum is copied here once the mark is durable. Losing the copy costs one sync.
 constexpr size_t receipt_offset = 192;
-constexpr size_t target_note_offset = 208;
+constexpr size_t log_note_offset = 208;
 constexpr uint32_t initial_pages = first_user_page + 1;
+// Writing a note changes the file too, so it allows for that. Replacing a file takes longer.
+constexpr platform::FileTime note_write_time = 500'000;
+constexpr int note_attempts_max = 4;
 using Sector = std::array<char, sector_bytes>;
 
-struct MarkAndHome {
+struct InUseMark {
   Mark mark;
   uint64_t home;
+  uint64_t tag_checksum;  // seeded with the mark's, since a writer that knows no tags leaves the last one
+  uint64_t tag;
 };
 
-struct TargetNote {
+struct UnchangedNote {
+  uint64_t birthmark;
+  platform::FileTime until;
+
+  bool holds_for(const platform::Provenance& file) const {
+    return file.birthmark == birthmark && file.changed <= until;
+  }
+};
+
+struct LogNote {
   uint64_t checksum;
-  Position target;
+  Position reached;
 };
 
 uint64_t checksum_of(const Identity& identity) {
@@ -66,15 +83,15 @@ std::optional<Identity> parse_identity(const platform::File& file, const Sector&
   return identity;
 }
 
-Mark parse_mark(const platform::File& file, const Sector& sector, MarkKind kind, const Identity& identity) {
-  const ByteSpan bytes = ByteSpan(sector).subspan(static_cast<size_t>(kind), sizeof(Mark));
+Mark parse_mark(const platform::File& file, const Sector& sector, size_t offset, const Identity& identity) {
+  const ByteSpan bytes = ByteSpan(sector).subspan(offset, sizeof(Mark));
   if (!all_zeros(bytes) && !is_sealed(bytes, identity.database_id)) fail_damaged(file);
   return load<Mark>(bytes.data());
 }
 
-Position parse_target_note(const Sector& sector, const Identity& identity) {
-  const auto note = load<TargetNote>(&sector[target_note_offset]);
-  return is_sealed(bytes_of(note), identity.database_id) ? note.target : 0;
+Position parse_log_note(const Sector& sector, const Identity& identity) {
+  const auto note = load<LogNote>(&sector[log_note_offset]);
+  return is_sealed(bytes_of(note), identity.database_id) ? note.reached : 0;
 }
 
 Sector read_sector(const platform::File& file) {
@@ -83,12 +100,16 @@ Sector read_sector(const platform::File& file) {
   return sector;
 }
 
-// A checkpoint with no commit to copy may run while the file is marked closed, and still leaves its target.
-Position floor_above_checkpoint(const platform::File& file, const FileHeader& header) {
-  std::vector<char> page(header.identity.page_bytes);
+Position read_last_target(const platform::File& file, const Identity& identity) {
+  std::vector<char> page(identity.page_bytes);
   file.read(checkpoint_page * page.size(), page);
-  const Position stamp = is_intact(page, checkpoint_page) ? header_of(page).stamp : 0;
-  return start_of(generation_of(std::max(stamp, header.noted_target)) + 1);
+  return is_intact(page, checkpoint_page) ? header_of(page).stamp : 0;
+}
+
+Mark sealed_mark(const platform::File& file, uint64_t number, Position floor) {
+  Mark mark{0, number, floor};
+  seal(mutable_bytes_of(mark), load<Identity>(read_sector(file).data()).database_id);
+  return mark;
 }
 
 FileHeader write_first_pages(const platform::File& file, const Geometry& geometry, PageId end,
@@ -109,8 +130,12 @@ FileHeader write_first_pages(const platform::File& file, const Geometry& geometr
   }
   file.sync();
   if (!planted("creation_not_durable")) file.sync_directory(file.path());
-  write_mark(file, MarkKind::closed, 1, floor);
-  return {identity, {0, 1, floor}, {}};
+  write_closed_mark(file, 1, floor);
+  note_unchanged(file);
+  return {.identity = identity,
+          .closed = {0, 1, floor},
+          .closed_is_durable = true,
+          .unchanged_since_close = true};
 }
 
 }  // namespace
@@ -129,18 +154,18 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
   const Sector sector = read_sector(file);
   const std::optional<Identity> identity = parse_identity(file, sector, file.status().size);
   if (!identity) return std::nullopt;
-  FileHeader header{*identity, parse_mark(file, sector, MarkKind::closed, *identity),
-                    parse_mark(file, sector, MarkKind::in_use, *identity)};
+  FileHeader header{*identity, parse_mark(file, sector, closed_mark_offset, *identity),
+                    parse_mark(file, sector, in_use_mark_offset, *identity)};
   if (header.closed.number != 0) {
+    const auto in_use = load<InUseMark>(&sector[in_use_mark_offset]);
+    if (in_use.tag_checksum == checksum(bytes_of(in_use.tag), in_use.mark.checksum))
+      header.tag = static_cast<HistoryTag>(in_use.tag);
+    header.home = in_use.home;
     header.closed_is_durable = load<uint64_t>(&sector[receipt_offset]) == header.closed.checksum;
-    header.noted_target = parse_target_note(sector, *identity);
-    header.home = load<MarkAndHome>(&sector[static_cast<size_t>(MarkKind::in_use)]).home;
-    if (!header.needs_log() && !planted("floor_ignores_late_checkpoint")) {
-      if (const Position floor = floor_above_checkpoint(file, header); floor > header.closed.floor) {
-        header.closed.floor = floor;
-        if (!planted("lifted_floor_not_written")) header.closed_is_durable = false;
-      }
-    }
+    header.unchanged_since_close =
+        load<UnchangedNote>(&sector[unchanged_note_offset]).holds_for(file.provenance());
+    header.log_reached = parse_log_note(sector, *identity);
+    header.last_target = read_last_target(file, *identity);
     return header;
   }
   if (header.in_use.number != 0 || file.status().size > initial_pages * identity->page_bytes)
@@ -160,21 +185,39 @@ FileHeader finish_database(const platform::File& file, const Geometry& geometry,
 }
 
 uint64_t home_of(const platform::File& file, const platform::File& log) {
-  return checksum(bytes_of(std::array{file.birthmark(), log.birthmark()}));
+  return checksum(bytes_of(std::array{file.provenance().birthmark, log.provenance().birthmark}));
 }
 
-void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor, uint64_t home) {
-  Mark mark{0, number, floor};
-  seal(mutable_bytes_of(mark), load<Identity>(read_sector(file).data()).database_id);
-  file.write(static_cast<uint64_t>(kind), bytes_of(MarkAndHome{mark, home}));
+bool write_closed_mark(const platform::File& file, uint64_t number, Position floor) {
+  const Mark mark = sealed_mark(file, number, floor);
+  file.write(closed_mark_offset, bytes_of(mark));
   file.sync();
-  if (kind == MarkKind::closed) file.write(receipt_offset, bytes_of(mark.checksum));
+  if (load<Mark>(&read_sector(file)[closed_mark_offset]).number != number) return false;
+  file.write(receipt_offset, bytes_of(mark.checksum));
+  return true;
 }
 
-void note_target(const platform::File& file, uint64_t database_id, Position target) {
-  TargetNote note{0, target};
+void write_in_use_mark(const platform::File& file, uint64_t number, Position floor, HistoryTag tag,
+                       uint64_t home) {
+  InUseMark in_use{.mark = sealed_mark(file, number, floor), .home = home, .tag = static_cast<uint32_t>(tag)};
+  in_use.tag_checksum = checksum(bytes_of(in_use.tag), in_use.mark.checksum);
+  file.write(in_use_mark_offset, bytes_of(in_use));
+  file.sync();
+}
+
+void note_log_reached(const platform::File& file, uint64_t database_id, Position position) {
+  LogNote note{0, position};
   seal(mutable_bytes_of(note), database_id);
-  file.write(target_note_offset, bytes_of(note));
+  file.write(log_note_offset, bytes_of(note));
+}
+
+void note_unchanged(const platform::File& file) {
+  UnchangedNote note{file.provenance().birthmark, 0};
+  for (int attempt = 0; attempt < note_attempts_max; ++attempt) {
+    note.until = platform::file_time_now() + note_write_time;
+    file.write(unchanged_note_offset, bytes_of(note));
+    if (note.holds_for(file.provenance())) return;
+  }
 }
 
 void check_geometry(const Geometry& geometry, const std::string& path) {

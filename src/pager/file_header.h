@@ -30,15 +30,31 @@ struct Mark {
   Position floor = 0;  // the log before this is of no interest; no stamp written before the mark reaches it
 };
 
-enum class MarkKind : uint64_t { closed = 64, in_use = 128 };  // the values are offsets
+// Ties a log to one history of a database. Each session draws a tag. The salt in its segment headers holds
+// that and the tag that the main file had when the session began, and it gives the file its own before its
+// first commit. So two copies of a database have different tags as soon as either commits.
+enum class HistoryTag : uint32_t { unknown = 0 };
+
+constexpr uint64_t make_salt(HistoryTag parent, HistoryTag own) {
+  return uint64_t{static_cast<uint32_t>(parent)} << 32 | static_cast<uint32_t>(own);
+}
+constexpr HistoryTag own_tag(uint64_t salt) {
+  return static_cast<HistoryTag>(salt & UINT32_MAX);
+}
+constexpr HistoryTag parent_tag(uint64_t salt) {
+  return static_cast<HistoryTag>(salt >> 32);
+}
 
 struct FileHeader {
   Identity identity;
   Mark closed;
   Mark in_use;
-  bool closed_is_durable = false;  // as far as is known
-  Position noted_target = 0;       // see note_target
-  uint64_t home = 0;               // of the files that were marked in use; see home_of
+  HistoryTag tag = HistoryTag::unknown;  // of the last session that committed
+  uint64_t home = 0;                     // of the files that were marked in use; see home_of
+  bool closed_is_durable = false;        // as far as is known
+  bool unchanged_since_close = false;    // likewise; see note_unchanged
+  Position log_reached = 0;              // see note_log_reached
+  Position last_target = 0;              // the stamp of page 1, or 0 if that is damaged
 
   bool needs_log() const { return in_use.number > closed.number; }
   Position floor() const { return needs_log() ? in_use.floor : closed.floor; }
@@ -56,12 +72,18 @@ FileHeader create_database(const platform::File& file, const Geometry& geometry)
 FileHeader finish_database(const platform::File& file, const Geometry& geometry, Position floor);
 // Differs once either file is a copy. It needs no checksum: a wrong one only costs a closer look at the file.
 uint64_t home_of(const platform::File& file, const platform::File& log);
-// And syncs. Only the in-use mark has a home.
-void write_mark(const platform::File& file, MarkKind kind, uint64_t number, Position floor,
-                uint64_t home = 0);
-// Notes that pages as new as `target`, which is durable, are about to be written, so that a log which ends
-// sooner is refused. A note that is lost, or replaced by a late one, only lets such a log pass.
-void note_target(const platform::File& file, uint64_t database_id, Position target);
+
+// Both sync. The first is false if another closer's mark had replaced it by then.
+bool write_closed_mark(const platform::File& file, uint64_t number, Position floor);
+void write_in_use_mark(const platform::File& file, uint64_t number, Position floor, HistoryTag tag,
+                       uint64_t home);
+
+// Notes that the log is durable up to `position`, so that one which ends sooner is refused. A note that is
+// lost, or replaced by a late one, only lets such a log pass.
+void note_log_reached(const platform::File& file, uint64_t database_id, Position position);
+// Notes that this very file is whole as it stands, until anything changes it. A note that is lost only costs
+// a closer look at the file.
+void note_unchanged(const platform::File& file);
 
 void check_geometry(const Geometry& geometry, const std::string& path);
 

@@ -17,11 +17,17 @@ uint64_t vouching_byte(uint32_t session) {
   return Region::lock_byte(Incarnation{session} << 32);
 }
 
+void share(const platform::File& locks, uint64_t byte) {
+  if (!locks.try_lock(byte, 1, LockKind::shared))
+    fail(Errc::busy, locks.path(), "another program has locked the file");
+}
+
 }  // namespace
 
 std::optional<SessionHeader> read_session_header(const platform::File& shared_file) {
   SessionHeader header{};
-  if (shared_file.read(0, mutable_bytes_of(header)) < sizeof header || header.magic != shared_magic) {
+  if (shared_file.read(0, mutable_bytes_of(header)) < sizeof header || header.magic != shared_magic ||
+      header.session == 0) {
     return std::nullopt;
   }
   return header;
@@ -70,11 +76,12 @@ bool Membership::try_freeze() const {
 
 void Membership::enter(uint32_t session) const {
   locks_.unlock(frozen_byte, 1);
-  if (!locks_.try_lock(presence_byte, 1, LockKind::shared) ||
-      !locks_.try_lock(user_byte, 1, LockKind::shared)) {
-    fail(Errc::busy, locks_.path(), "another program has locked the file");
-  }
+  share(locks_, presence_byte);
   locks_.unlock(vouching_byte(session), 1);
+}
+
+void Membership::become_user() const {
+  share(locks_, user_byte);
 }
 
 void Membership::leave() const {

@@ -29,8 +29,9 @@ class Membership {
   bool try_freeze() const;
 
   void enter(uint32_t session) const;  // once this handle's incarnation is locked
-  void leave() const;                  // stays attached, to tidy up
-  void withdraw() const;               // drops every lock
+  void become_user() const;  // once opening can no longer fail, since the last user must close the file
+  void leave() const;        // stays attached, to tidy up
+  void withdraw() const;     // drops every lock
 
   bool other_users() const;
   bool frozen() const;

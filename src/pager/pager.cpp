@@ -24,10 +24,10 @@ struct Pager::State {
   std::optional<platform::Nanos> flush_deferred() {
     const Position wanted = deferred.load();
     if (wanted <= session.region()->durable.load()) return std::nullopt;
-    if (!flush_lane) flush_lane = std::make_unique<SlotLane>(session, upkeep);
+    if (!flusher) flusher.emplace(session.log(), flush_slot.emplace(session.region()));
     // A close that gave up here would lose commits, and could tell nobody. The wait ends all the same: a
     // flusher that stalls is replaced within a second.
-    flush_lane->await_durable(wanted, Deadline(Deadline::forever));
+    flusher->await(wanted, Deadline(Deadline::forever));
     return 0;
   }
 
@@ -35,7 +35,8 @@ struct Pager::State {
   Upkeep upkeep;
   IdlePool<Lane> idle_lanes{idle_lanes_max};
   Atomic<Position> deferred{};
-  std::unique_ptr<Lane> flush_lane;
+  std::optional<OwnSlot> flush_slot;
+  std::optional<Flusher> flusher;
   Worker deferred_flusher;
 };
 
@@ -112,6 +113,10 @@ Position Pager::durable() const {
   platform::expect_faults();
   const Position position = region->durable.load();
   return region.spoiled() ? 0 : position;
+}
+
+void Pager::confirm_durable() const {
+  state_->session.confirm_durable();
 }
 
 void Pager::flush_in_background(Position position) {

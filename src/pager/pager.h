@@ -93,6 +93,9 @@ class Pager {
 
   Position ordered() const;
   Position durable() const;
+  // Call before telling the application that its commit is durable. Errc::outcome_unknown if the files are
+  // gone.
+  void confirm_durable() const;
   void flush_in_background(Position position);  // makes it durable soon, with nobody waiting
   // Sleeps until the durable position is above `position`, or for at most `longest`. It may return early.
   void await_commit_after(Position position, platform::Nanos longest);

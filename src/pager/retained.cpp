@@ -17,8 +17,10 @@ BlockPool extent_pool(const Region& region) {
   return {region, region->extents, region->extent_count, &Slot::extent};
 }
 
+// The first extent is never free: it holds only the signature that marks the file as Wharf's.
 uint32_t extents_cap(const Region& region) {
-  return std::min<uint64_t>(region.header().retained_bytes_max / retained_extent_bytes(region), extents_max);
+  return std::min<uint64_t>(1 + region.header().retained_bytes_max / retained_extent_bytes(region),
+                            extents_max);
 }
 
 }  // namespace
@@ -88,7 +90,7 @@ bool RetainedWriter::claim_extent() {
         continue;
       }
       pool_[extent].space.store(Block::allocated);
-      flushed_offset_ = std::max(uint64_t{extent} * extent_bytes_, unit_bytes);
+      flushed_offset_ = uint64_t{extent} * extent_bytes_;
       extent_end_ = uint64_t{extent + 1} * extent_bytes_;
       return true;
     }
@@ -144,9 +146,10 @@ void RetainedWriter::flush() {
 void inherit_retained(const Region& region, const platform::File& file, bool after_crash) {
   const uint64_t bytes = file.status().size;
   const uint64_t extent_bytes = retained_extent_bytes(region);
-  const uint64_t kept = after_crash ? std::min<uint64_t>(bytes / extent_bytes, extents_cap(region)) : 0;
+  const uint64_t kept = std::clamp<uint64_t>(after_crash ? bytes / extent_bytes : 0, 1, extents_cap(region));
   if (bytes > kept * extent_bytes) file.truncate(kept * extent_bytes);
-  for (uint32_t extent = 0; extent < kept; ++extent) region->extents[extent].space.store(Block::allocated);
+  region->extents[0].tag.store(UINT64_MAX);
+  for (uint32_t extent = 1; extent < kept; ++extent) region->extents[extent].space.store(Block::allocated);
   region->extent_count.store(kept);
 }
 

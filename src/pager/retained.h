@@ -1,7 +1,7 @@
 // Old versions of pages, kept for snapshots that a checkpoint has passed.
 //
-// Before a checkpoint overwrites a page, it writes each version that some snapshot sees to the "-old" file,
-// as a delta from the next newer one, and links the chain from the new page's header. So there is no
+// Before a checkpoint overwrites a page, it writes each version that some snapshot sees to the "-retained"
+// file, as a delta from the next newer one, and links the chain from the new page's header. So there is no
 // index to share, and the cost does not grow with the number of snapshots that see the same version.
 //
 // Records never change and are never synced. Each says up to which snapshot it is right and carries the

@@ -1,56 +1,53 @@
 #include "pager/session.h"
 
 #include "base/hooks.h"
+#include "pager/file_match.h"
 
 namespace wharf {
 namespace {
 
 using platform::Access;
 using platform::File;
-using platform::LockKind;
 
 constexpr uint32_t commit_pages_limit = 512;
-constexpr platform::Nanos attach_nap_max = 5 * platform::millisecond;
+constexpr platform::Nanos first_nap = 50 * platform::microsecond;
+constexpr platform::Nanos nap_max = 5 * platform::millisecond;
 // Locks seen one after another may be from different moments, so a refusal needs this many sightings.
 constexpr int sightings_to_refuse = 20;
 
 }  // namespace
 
 Session::Session(const std::string& path, const Options& options)
-    : path_(platform::resolve_path(path)), options_(options), locks_(open_locks()), membership_(locks_) {
-  main_reader_ = reopen(locks_, Access::read);
-  if (!frozen_ && !options.allow_network_file_system && locks_.on_network_file_system()) {
-    fail(Errc::incompatible, path_, "is on a network or FUSE file system, where shared memory and locks ",
-         "cannot be trusted; move it to a local disk, or see Options::allow_network_file_system");
-  }
-  check_is_database(locks_);  // before any side file is made
-  const bool may_write = !frozen_;
-  for (const Deadline limit = deadline();; platform::sleep_for(limit.nap(attach_nap_max))) {
-    frozen_ = !may_write;
-    const bool for_lack_of_room = !attach_if_there_is_room();
-    if (!frozen_ || try_attach_frozen()) return;
-    if ((!for_lack_of_room && membership_.other_users()) || planted("lone_reader_refused_early")) {
-      fail(Errc::read_only, path_, "is open for writing, and reading it meanwhile needs write access to it ",
-           "and to its side files; get that, or wait until the writers have closed it");
-    }
-    limit.check(path_, "another process to finish opening or closing it");
+    : path_(platform::resolve_path(path)),
+      options_(options),
+      locks_(open_main()),
+      membership_(locks_),
+      side_files_(locks_) {
+  try {
+    attach();
+    if (!options_.read_only) check_closed_copy(region_->header().floor);
+    if (!frozen_) membership_.become_user();
+  } catch (...) {
+    detach();
+    throw;
   }
 }
 
-// With no room for the side files, a reader may work alone, as one without write access does.
-bool Session::attach_if_there_is_room() {
+Session::~Session() {
+  detach();
+}
+
+// The side files stay held until we are no longer attached. Otherwise they could be removed while we are
+// paused, and a newcomer could neither join us nor be first.
+void Session::detach() noexcept {
+  log_.reset();
+  region_.reset();
   try {
-    open_side_files();
-    if (!frozen_) attach();
-    return true;
-  } catch (const Error& error) {
-    const bool may_work_alone = options_.read_only && options_.read_alone_if_full;
-    if (error.code() != Errc::no_space || !may_work_alone || membership_.other_users()) throw;
-    log_.reset();
-    region_.reset();
     membership_.withdraw();
-    frozen_ = true;
-    return false;
+    reached("close.withdrawn");
+    side_files_.let_go();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // Closing the files drops the locks all the same.
   }
 }
 
@@ -63,56 +60,54 @@ void Session::check_writable() const {
   fail(Errc::read_only, path_, "this handle is read-only; open one without Options::read_only");
 }
 
-File Session::open_locks() {
+File Session::open_main() {
   check_geometry(options_.geometry, path_);
   std::optional<File> file;
   try {
-    file = File::open(path_, options_.create && !options_.read_only ? Access::create : Access::write);
+    file = File::open(path_, may_create() ? Access::create : Access::write);
+    main_is_writable_ = true;
   } catch (const Error& error) {
     if (error.code() != Errc::read_only || !options_.read_only) throw;
-    frozen_ = true;
-    main_is_writable_ = false;
     file = File::open(path_, Access::read);
+    main_is_writable_ = false;
   }
-  if (!file && options_.create && !options_.read_only) {
+  if (!file && may_create())
     fail(Errc::not_found, path_, "its directory does not exist; check the path, or make the directory");
-  }
   if (!file) fail_missing();
-  return std::move(*file);
-}
-
-File Session::reopen(const File& file, Access access) const {
-  std::optional<File> again = File::open(file.path(), access);
-  if (!again || again->status().identity != file.status().identity) {
-    fail(Errc::incompatible, file.path(), "was renamed, deleted or replaced while open; put it back");
+  if (main_is_writable_ && !options_.allow_network_file_system &&
+      file->file_system() == platform::FileSystemKind::network) {
+    fail(Errc::incompatible, path_, "is on a network or FUSE file system, where shared memory and locks ",
+         "cannot be trusted; move it to a local disk, or see Options::allow_network_file_system");
   }
-  return std::move(*again);
+  check_is_database(*file);  // before any side file is made
+  lock_anchor_ = file->map(1, Access::read);
+  return std::move(*file);
 }
 
 File Session::open_main_writer() const {
   return locks_.reopen_for_writing();
 }
 
-void Session::open_side_files() {
-  if (frozen_) return;
-  try {
-    log_file_ = File::open(path_ + "-log", Access::create, &locks_);
-    shared_file_ = File::open(path_ + "-shm", Access::create, &locks_);
-    retained_file_ = File::open(path_ + "-old", Access::create, &locks_);
-  } catch (const Error& error) {
-    if (error.code() != Errc::read_only || !options_.read_only) throw;
-    frozen_ = true;
-    return;
-  }
-  if (!log_file_ || !shared_file_ || !retained_file_) fail_missing();
-}
-
 void Session::attach() {
   const Deadline limit = deadline();
   int sightings = 0;
-  for (platform::Nanos nap = 50 * platform::microsecond; !try_attach();
-       nap = std::min(nap * 2, attach_nap_max)) {
-    sightings = membership_.other_users() ? sightings + 1 : 0;
+  for (platform::Nanos nap = first_nap;; nap = std::min(nap * 2, nap_max)) {
+    const Attempt attempt = try_attach();
+    if (attempt == Attempt::attached) return;
+    log_.reset();
+    region_.reset();
+    membership_.withdraw();
+    if (!locks_.has_its_name()) {  // whatever has the name now is the database
+      reached("open.replaced");
+      side_files_.let_go();
+      locks_ = open_main();
+    }
+    const bool other_users = membership_.other_users();
+    if (attempt == Attempt::no_write_access && other_users) {
+      fail(Errc::read_only, path_, "is open for writing, and reading it meanwhile needs write access to it ",
+           "and to its side files; get that, or wait until the writers have closed it");
+    }
+    sightings = other_users ? sightings + 1 : 0;
     if (sightings == sightings_to_refuse) {
       fail(Errc::incompatible, path_, "is in use with other side files than those beside it: it was opened ",
            "under another name, or they were deleted or replaced. Close every handle, and use one name");
@@ -124,26 +119,57 @@ void Session::attach() {
   }
 }
 
-bool Session::try_attach() {
+// A reader that cannot share the side files works alone, if no writer is attached.
+Session::Attempt Session::try_attach() {
+  main_reader_ = File::open(path_, Access::read);
+  if (!main_reader_ || main_reader_->status().identity != locks_.status().identity) return Attempt::again;
+  Attempt otherwise = Attempt::no_write_access;
+  try {
+    frozen_ = false;
+    if (main_is_writable_) return try_share() ? Attempt::attached : Attempt::again;
+  } catch (const Error& error) {
+    const bool no_room =
+        error.code() == Errc::no_space && options_.read_alone_if_full && !membership_.other_users();
+    if (!options_.read_only || (error.code() != Errc::read_only && !no_room)) throw;
+    if (no_room && planted("lone_reader_refused_early")) fail(Errc::read_only, path_, "is open for writing");
+    if (no_room) otherwise = Attempt::again;
+    log_.reset();
+    region_.reset();
+    membership_.withdraw();
+  }
+  if (!membership_.try_freeze()) return otherwise;
+  frozen_ = true;
+  log_is_writable_ = side_files_.open_unshared();
+  if (!locks_.has_its_name()) return Attempt::again;
+  start_session(read_header());
+  return Attempt::attached;
+}
+
+bool Session::try_share() {
+  if (!side_files_.try_hold()) return false;
   if (membership_.try_be_first()) {
-    reopen(locks_, Access::read);  // a restore may have replaced it while we waited
-    if (try_own_side_files()) {
-      start_session();
+    if (!side_files_.have_their_names()) return false;
+    const std::optional<SessionHeader> last = read_session_header(side_files_.shared());
+    // A joiner may be about to carry the last session on.
+    if (!last || !membership_.vouched_for(*last) || planted("first_opener_ignores_joiner")) {
+      const std::optional<FileHeader> header = read_header();
+      if (!side_files_.try_make_own(header)) return false;
+      side_files_.follow_rights();
+      start_session(header);
       return true;
     }
     membership_.withdraw();
   }
-  const std::optional<SessionHeader> header = membership_.try_join(*shared_file_);
-  if (header) join(*header);
-  return header.has_value();
+  const std::optional<SessionHeader> header = membership_.try_join(side_files_.shared());
+  if (!header || !side_files_.have_their_names()) return false;
+  join(*header);
+  return true;
 }
 
-// They may still be in use with a main file that has since been deleted or renamed, or a joiner may be about
-// to carry their session on.
-bool Session::try_own_side_files() const {
-  if (log_file_->locked_by_another(0, 1) || shared_file_->locked_by_another(0, 1)) return false;
-  const std::optional<SessionHeader> last = read_session_header(*shared_file_);
-  return !last || !membership_.vouched_for(*last) || planted("first_opener_ignores_joiner");
+std::optional<FileHeader> Session::read_header() const {
+  std::optional<FileHeader> header = read_file_header(locks_);
+  if (!header && !may_create()) fail_missing();
+  return header;
 }
 
 void Session::join(const SessionHeader& header) {
@@ -151,12 +177,14 @@ void Session::join(const SessionHeader& header) {
     fail(Errc::incompatible, path_, "is open in processes that use shared-memory layout ",
          header.layout_version, ", but this Wharf uses layout ", shared_layout_version, "; close them first");
   }
-  const bool same_log = header.log_file_identity == log_file_->status().identity;
-  if (!same_log || header.shared_file_identity != shared_file_->status().identity) {
-    fail(Errc::incompatible, (same_log ? shared_file_ : log_file_)->path(),
-         "was deleted or replaced while in use; close every handle, which saves all commits in the main ",
-         "file, and open it again");
+  const bool same_log = header.log_file_identity == side_files_.log().status().identity;
+  if (!same_log || header.shared_file_identity != side_files_.shared().status().identity ||
+      header.retained_file_identity != side_files_.retained().status().identity) {
+    fail(Errc::incompatible, path_,
+         "one of its side files was deleted or replaced while in use; close every ",
+         "handle, which saves all commits in the main file, and open it again");
   }
+  side_files_.follow_rights();
   map_files(header);
   region_->incarnate();
   // If the members all died as we came, a reader that worked alone may since have served the log's tail.
@@ -168,32 +196,29 @@ void Session::join(const SessionHeader& header) {
   membership_.enter(header.session);
 }
 
-bool Session::try_attach_frozen() {
-  if (!membership_.try_freeze()) return false;
-  try {  // so that recovery can make durable what we are about to read
-    log_file_ = File::open(path_ + "-log", Access::write);
-  } catch (const Error& error) {
-    if (error.code() != Errc::read_only) throw;
-    log_file_ = File::open(path_ + "-log", Access::read);
-    log_is_writable_ = false;
-  }
-  if (!log_file_) log_file_ = File::anonymous(path_ + "-log");
-  shared_file_ = File::anonymous(path_ + "-shm");
-  retained_file_ = File::anonymous(path_ + "-old");
-  start_session();
-  return true;
+void Session::map_files(const SessionHeader& header) {
+  const File& log = side_files_.log();
+  region_.emplace(side_files_.shared(), locks_, header);
+  // Write-back skips read-only mappings when it write-protects a page, which matters with many processes.
+  const std::optional<File> reader = frozen_ ? std::nullopt : File::open(log.path(), Access::read);
+  log_.emplace(*region_, log, reader && reader->status().identity == log.status().identity ? *reader : log);
 }
 
-void Session::map_files(const SessionHeader& header) {
-  region_.emplace(*shared_file_, locks_, header);
-  if (frozen_) {
-    log_.emplace(*region_, *log_file_, *log_file_);
-    return;
+// Each writer that finds the check undone does it, so none waits for another. Nobody commits until one has
+// finished, so a later page proves nothing after that.
+void Session::check_closed_copy(Position floor) const {
+  Atomic<uint32_t>& unchecked = region()->may_be_torn_copy;
+  if (unchecked.load() == 0) return;
+  const Deadline patience(Deadline::forever, &options_.interrupted);
+  try {
+    check_has_no_later_page(locks_, page_bytes(), floor - 1, [&] {
+      patience.check(path_, "a check of this copy");
+      return unchecked.load() != 0;
+    });
+  } catch (const Error& error) {
+    if (error.code() != Errc::incompatible || unchecked.load() != 0) throw;
   }
-  // Write-back skips read-only mappings when it write-protects a page, which matters with many processes.
-  log_.emplace(*region_, *log_file_, reopen(*log_file_, Access::read));
-  log_file_->try_lock(0, 1, LockKind::shared);
-  shared_file_->try_lock(0, 1, LockKind::shared);
+  if (unchecked.compare_exchange(1, 0)) note_unchanged(locks_);
 }
 
 uint32_t Session::commit_pages_max() const {

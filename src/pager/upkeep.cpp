@@ -16,8 +16,7 @@ constexpr Nanos trim_interval = 10 * millisecond;
 constexpr Nanos trim_patience = 100 * millisecond;
 constexpr Nanos trim_pause = 500 * millisecond;
 constexpr uint32_t extents_kept = 4;
-constexpr uint32_t segments_kept_when_closed = 2;
-constexpr int closing_rounds_max = 4;
+constexpr int closing_rounds_max = 5;
 
 bool pages_are_announced(const Region& region) {
   bool announced = false;
@@ -172,18 +171,6 @@ void Upkeep::close(const Deadline& deadline) {
   tools_.reset();
   if (!session_.leave()) return;
   reached("close.last");
-  raise_horizon(region_->head.key(), deadline);
-  const auto may_shrink = [&] {
-    return !session_.other_users() && !deadline.passed() && !deadline.interrupted();
-  };
-  if (region_->segment_count.load() > segments_kept_when_closed + 1 && may_shrink()) {
-    release_segments(deadline);
-    while (may_shrink() && session_.log().segments().trim(*tools().slot, segments_kept_when_closed)) {
-    }
-  }
-  while (region_->extent_count.load() != 0 && may_shrink() &&
-         trim_retained(region_, session_.retained_file(), *tools().spare_slot, 0)) {
-  }
   for (int round = 0; !session_.other_users(); ++round) {
     // A paused closer keeps its pages in the log. It comes here too once it wakes.
     if (round >= closing_rounds_max && pages_are_announced(region_)) return;

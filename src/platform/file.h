@@ -22,7 +22,22 @@ struct FileStatus {
   uint64_t size = 0;
   uint64_t identity = 0;  // the same for every name of one file, while it is mounted
   uint64_t links = 0;     // 0 once it is deleted
+  bool regular = true;
 };
+
+// Nanoseconds by the clock that dates changes to files. It may be set back, and only helps to spot copies.
+using FileTime = int64_t;
+FileTime file_time_now();
+
+struct Provenance {
+  // Tells the file from a copy. Unlike its identity, it lasts through a reboot on most file systems.
+  uint64_t birthmark = 0;
+  FileTime born = 0;     // if the file system knows
+  FileTime changed = 0;  // its bytes, name or rights. No program can set this back
+};
+
+// Locks on a file of an overlay are not seen through the directory that really holds it.
+enum class FileSystemKind { local, overlay, network };
 
 // A shared mapping, which may reach past the end of its file. A forked child does not inherit it.
 // If it is writable, only bytes in the file may be touched. If it is not, bytes that are missing or
@@ -47,11 +62,12 @@ class Mapping {
   size_t size_ = 0;
 };
 
-// An open file. It is closed on exec, and in the child of a fork.
+// An open file. It is closed on exec, and in the child of a fork. If the application closes its descriptor,
+// every call that could change or lock the file that has that number next fails instead.
 class File {
  public:
-  // nullopt if the file, or with Access::create its directory, does not exist. The file gets the
-  // owner and mode of `like`, if that is given and as far as this user may. Its owner can always write it.
+  // nullopt if the file, or with Access::create its directory, does not exist. A file that this creates has
+  // the rights of `like` from the start, if that is given; see copy_rights.
   static std::optional<File> open(const std::string& path, Access access, const File* like = nullptr);
   // An empty file in memory, with no name.
   static File anonymous(const std::string& label);
@@ -72,9 +88,11 @@ class File {
 
   const std::string& path() const { return path_; }
   FileStatus status() const;
-  // Tells this file from a copy of it. Unlike its identity, it lasts through a reboot on most file systems.
-  uint64_t birthmark() const;
-  bool on_network_file_system() const;
+  Provenance provenance() const;
+  FileSystemKind file_system() const;
+  bool has_its_name() const;  // whether path() still leads to it
+  // Takes on the owner, mode and access list of `model`, as far as this user may, and grants no more.
+  void copy_rights(const File& model) const;
 
   // Returns the number of bytes read, which is short only at the end of the file.
   size_t read(uint64_t offset, MutableBytes into) const;
@@ -114,6 +132,8 @@ class File {
 
   File(int descriptor, std::string path, std::shared_ptr<Description> description = nullptr)
       : descriptor_(descriptor), path_(std::move(path)), description_(std::move(description)) {}
+
+  int checked_descriptor() const;
 
   int descriptor_ = -1;
   std::string path_;

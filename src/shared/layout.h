@@ -24,7 +24,7 @@ using platform::Pair;
 using Incarnation = uint64_t;
 
 inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
-inline constexpr uint32_t shared_layout_version = 1;
+inline constexpr uint32_t shared_layout_version = 2;
 inline constexpr uint32_t lobby_places = 12;
 inline constexpr uint32_t slice_count = 16;
 inline constexpr uint32_t segments_max = 2048;
@@ -34,13 +34,16 @@ inline constexpr uint32_t extents_max = 65'536;
 struct SessionHeader {
   uint64_t magic;
   uint32_t layout_version;
-  uint32_t session;  // random; the high half of every incarnation
+  uint32_t session;  // random; the high half of every incarnation. 0 until the state is built
   uint64_t database_id;
   uint64_t log_file_identity;
   uint64_t shared_file_identity;  // a copy of this file looks as alive as the original
-  uint64_t salt;                  // seeds the checksums of this session's log records
-  Generation first_generation;    // above every generation that the log file held at recovery
-  Position floor;                 // the main file was whole up to here when this run of the log began
+  uint64_t retained_file_identity;
+  int64_t shared_file_born;  // with the next, shows that the same file is seen through another mount
+  uint64_t through_overlay;
+  uint64_t salt;                // seeds the checksums of this session's log records
+  Generation first_generation;  // above every generation that the log file held at recovery
+  Position floor;               // the main file was whole up to here when this run of the log began
   uint32_t page_bytes;
   uint32_t segment_bytes;
   uint32_t index_buckets;
@@ -59,7 +62,7 @@ struct alignas(128) Slot {
   // Announcements, each 0 if none: where the owner may be about to write. It announces, then rechecks
   // its right to write, then writes. Nobody reuses the target until it is withdrawn or the owner is dead.
   Atomic<uint64_t> segment;  // a log segment, plus one
-  Atomic<uint64_t> extent;   // an extent of the "-old" file, plus one
+  Atomic<uint64_t> extent;   // an extent of the "-retained" file, plus one
   Atomic<uint64_t> pages;    // main-file pages: first << 32 | count
 
   Atomic<Position> pages_horizon;  // where the checkpoint that `pages` is for starts; set before it
@@ -184,6 +187,11 @@ struct SharedState {
   // The newest such mark that a durable in-use mark overrides. If its writer stops first, another writes it
   // too.
   Atomic<uint64_t> reopened;
+  // Set by the first opener, and cleared by any writer that has read every page and found none too new.
+  Atomic<uint32_t> may_be_torn_copy;
+  // Raised by a committer before it notes that generation in the header. A death leaves the note behind by
+  // one.
+  Atomic<Generation> noted_generation;
 
   // Anyone who needs one raises these first. A death wastes what was taken, and no more.
   Atomic<uint32_t> incarnations;

@@ -88,7 +88,7 @@ void Region::incarnate() {
 // of a failure that was reported before they came. If only our own mapping was lost, this reaches nobody,
 // rightly.
 void Region::end_session() const {
-  std::atomic_ref(state().header.magic).store(0);
+  std::atomic_ref(state().header.session).store(0);
   salt().store(0);
   fail(Errc::io, file_.path(),
        "can no longer be trusted: it was cut short or overwritten while in use, or the ",

@@ -48,29 +48,26 @@ class Users : public Access {
   }
 
   void expect_side_files(uid_t owner, mode_t mode) const {
-    for (const char* suffix : {"-log", "-shm", "-old"}) {
+    for (const char* suffix : {"-log", "-shm", "-retained"}) {
       struct stat status {};
       ASSERT_EQ(stat((path_ + suffix).c_str(), &status), 0);
       EXPECT_EQ(status.st_uid, owner) << suffix;
       EXPECT_EQ(status.st_mode & 0777, mode) << suffix;
     }
   }
-
-  void remove_side_files() const {
-    for (const char* suffix : {"-log", "-shm", "-old"}) fs::remove(path_ + suffix);
-  }
 };
 
 TEST_F(Users, SideFilesThatRootMakesBelongToTheOwner) {
-  remove_side_files();
   chmod(path_.c_str(), 0600);
-  put_rows(open(), "root's", {});
+  const Database database = open();
+  put_rows(database, "root's", {});
   expect_side_files(alice, 0600);
   as_user(alice, [&] { put_rows(open(), "alice's", {}); });
   as_user(bob, [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::io, "Permission denied")); });
 }
 
 TEST_F(Users, SideFilesFollowALaterChangeOfModeOrOwner) {
+  const Database holder = open();
   chmod(path_.c_str(), 0600);
   as_user(alice, [&] { open(); });
   expect_side_files(alice, 0600);
@@ -80,7 +77,6 @@ TEST_F(Users, SideFilesFollowALaterChangeOfModeOrOwner) {
 }
 
 TEST_F(Users, TwoWhoMayWriteWorkSideBySideWhateverTheirUmask) {
-  remove_side_files();
   chmod(path_.c_str(), 0666);
   Child first([&] {
     become_user(bob);
@@ -96,7 +92,6 @@ TEST_F(Users, TwoWhoMayWriteWorkSideBySideWhateverTheirUmask) {
 }
 
 TEST_F(Users, OneWhoMayOnlyReadDoesSoWhileNobodyWritesAndLeavesNothingInTheWay) {
-  remove_side_files();
   as_user(bob, [&] {
     EXPECT_TRUE(contents_of(path_) == expected_);
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "open the database read-only"));
@@ -132,7 +127,6 @@ class Mounts : public Access {
 
 TEST_F(Mounts, AClosedMainFileAloneIsReadableOnAReadOnlyOne) {
   put_rows(open(), "t", expected_["t"]);
-  for (const char* suffix : {"-log", "-shm", "-old"}) fs::remove(path_ + suffix);
   expect_readable_on_a_read_only_mount();
 }
 
@@ -197,7 +191,7 @@ class NoRoom : public Access {
     expect_sound(*database);
     database.reset();
     EXPECT_TRUE(contents_of(path_, options)["t"] == acknowledged);
-    for (const char* suffix : {"", "-log", "-shm", "-old"}) fs::remove(path_ + suffix);
+    for (const char* suffix : {"", "-log", "-shm", "-retained"}) fs::remove(path_ + suffix);
   }
 
   void sweep(const std::function<void(uint64_t bytes)>& set_room) {

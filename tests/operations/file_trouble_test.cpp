@@ -108,11 +108,12 @@ TEST_F(Files, RenamedWhileInUseItKeepsEveryCommitAndNoSecondHistoryStarts) {
     add(database, 1);
     fs::rename(path_, file("moved"));
     expect_refused(file("moved"), Errc::incompatible, "another name");
-    options_.timeout = 50ms;
-    expect_refused(path_, Errc::busy, "side files");
+    put_rows(open(path_), "another database", {});
     add(database, 2000);
   }
   expect_whole(file("moved"));
+  EXPECT_TRUE(contents_of(path_) == Contents({{"another database", {}}}));
+  EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 2);
 }
 
 TEST_F(Files, ItsDirectoryMayBeRenamedWhileInUse) {
@@ -146,8 +147,12 @@ TEST_P(SideFile, DeletedOrReplacedWhileInUseItCostsNoCommit) {
       add(database);
       fs::copy_file(side_, file("copy"), fs::copy_options::overwrite_existing);
       replace ? fs::rename(file("copy"), side_) : void(fs::remove(side_));
-      if (GetParam() != "old") expect_refused(path_, Errc::incompatible, "deleted or replaced");
-      add(database, 300);
+      expect_refused(path_, Errc::incompatible, "deleted or replaced");
+      if (GetParam() == "log") {
+        EXPECT_THAT([&] { put_rows(database, "late", {}); }, FailsWith(Errc::incompatible, "deleted"));
+      } else {
+        add(database, 300);
+      }
     }
     expect_whole(path_);
   }
@@ -161,12 +166,15 @@ TEST_P(SideFile, DeletedOrOverwrittenAfterACrashOnlyTheLogMatters) {
     if (GetParam() == "log") {
       expect_refused(path_, Errc::incompatible, "put that log back");
       fs::rename(file("saved"), side_);
+    } else if (overwritten) {
+      expect_refused(path_, Errc::incompatible, "not a file that Wharf made");
+      fs::remove(side_);
     }
     expect_whole(path_);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, SideFile, testing::Values("log", "shm", "old"),
+INSTANTIATE_TEST_SUITE_P(Each, SideFile, testing::Values("log", "shm", "retained"),
                          [](const auto& side) { return side.param; });
 
 TEST_F(Files, AnOlderCopyOfTheLogIsRefusedAfterACrash) {
@@ -176,9 +184,20 @@ TEST_F(Files, AnOlderCopyOfTheLogIsRefusedAfterACrash) {
   add_and_crash(3, {});
   fs::rename(path_ + "-log", file("current"));
   fs::rename(file("older"), path_ + "-log");
-  expect_refused(path_, Errc::corrupt, "older copy");
+  expect_refused(path_, Errc::incompatible, "not the log that it was using");
   fs::rename(file("current"), path_ + "-log");
   expect_whole(path_);
+}
+
+TEST_F(Files, SoIsOneFromEarlierInTheSameGeneration) {
+  add(open(path_));
+  crash_after(path_, {}, [&](Database& database) {
+    put_rows(database, "early", {});
+    fs::copy_file(path_ + "-log", file("older"));
+    put_rows(database, "late", {});
+  });
+  fs::rename(file("older"), path_ + "-log");
+  expect_refused(path_, Errc::corrupt, "older copy");
 }
 
 TEST_F(Files, ACrashedDatabaseMayBeOpenedWithASmallerIndex) {
@@ -186,12 +205,11 @@ TEST_F(Files, ACrashedDatabaseMayBeOpenedWithASmallerIndex) {
   expect_whole(path_);
 }
 
-TEST_F(Files, AForeignOrOlderMainFileBesideTheLogIsRefused) {
-  put_rows(open(file("foreign")), "t", {});
-  add(open(path_));
-  fs::copy_file(path_, file("older"));
-  add(open(path_));
+TEST_F(Files, AForeignOrOlderMainFileThatNeedsALogRefusesThisOne) {
+  crash_after(file("foreign"), options_, [](Database& database) { put_rows(database, "t", {}); });
   add_and_crash();
+  fs::copy_file(path_, file("older"));
+  add_and_crash(1000);
   fs::rename(path_, file("current"));
   for (const auto& [name, cause] :
        {std::pair("foreign", "another database"), std::pair("older", "older than its log")}) {
@@ -239,7 +257,7 @@ TEST_F(Files, ACopyWhoseFilesAreFromDifferentMomentsIsRefused) {
   expect_refused(file("copy"), Errc::incompatible, "copy from another time");
 }
 
-TEST_F(Files, OnlyACopyOfACrashedDatabaseIsReadThroughAndOnlyUntilItsFirstCommit) {
+TEST_F(Files, ACrashedDatabaseIsReadThroughOnlyIfItIsACopyAndOnlyUntilItsFirstCommit) {
   const auto is_read_through = [&](const std::string& path) {
     Child child([&] {
       instrumented::on_step([](std::string_view step) {
@@ -251,8 +269,6 @@ TEST_F(Files, OnlyACopyOfACrashedDatabaseIsReadThroughAndOnlyUntilItsFirstCommit
     return child.stops();
   };
   add(open(path_));
-  copy_database(path_, file("closed"));
-  EXPECT_FALSE(is_read_through(file("closed")));
   add_and_crash();
   EXPECT_FALSE(is_read_through(path_));
 

@@ -77,7 +77,7 @@ TEST_F(Processes, OpeningTwiceAndStrayClosesDropNoLock) {
   {
     Transaction exclusive = db().begin_exclusive();
     EXPECT_THAT([&] { increment(Database::open(path(), {.timeout = 20ms})); }, FailsWith(Errc::busy));
-    for (const char* suffix : {"", "-log", "-shm", "-old"}) {
+    for (const char* suffix : {"", "-log", "-shm", "-retained"}) {
       const int descriptor = open((path() + suffix).c_str(), O_RDWR);
       EXPECT_EQ(flock(descriptor, LOCK_EX | LOCK_NB), 0);
       close(descriptor);

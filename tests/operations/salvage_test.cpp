@@ -136,7 +136,7 @@ TEST_F(Check, AndSalvageWorkBesideLiveWriters) {
 TEST_F(Salvage, CopiesAllOfACrashedDatabaseAndLeavesOneFile) {
   commit_and_crash(50);
   EXPECT_TRUE(salvage(path_, target_).losses.empty());
-  EXPECT_FALSE(fs::exists(target_ + "-partial") || fs::exists(target_ + "-partial-log"));
+  EXPECT_FALSE(fs::exists(target_ + ".wharf-partial") || fs::exists(target_ + ".wharf-partial-log"));
   EXPECT_TRUE(contents_of(target_) == expected_);
   EXPECT_THAT([&] { salvage(path_, target_); }, FailsWith(Errc::invalid_argument, "exists already"));
 }

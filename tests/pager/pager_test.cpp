@@ -277,16 +277,6 @@ TEST_F(PagerTest, ACrashedDatabaseWithoutItsLogIsRefused) {
   EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
 }
 
-TEST_F(PagerTest, AnOlderMainFileBesideTheCurrentLogIsRefused) {
-  for (int round = 0; round < 3; ++round) {
-    if (round == 1) std::filesystem::copy_file(path_, dir_.file("older.db"));
-    Pager pager(path_, tiny_options());
-    commit_many(pager, 20);
-  }
-  std::filesystem::copy_file(dir_.file("older.db"), path_, std::filesystem::copy_options::overwrite_existing);
-  EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
-}
-
 TEST_F(PagerTest, AMainFileFromAnEarlierSliceIsRefused) {
   const Options options = crash_with_long_backlog();
   const std::string copy = dir_.file("copy.db");

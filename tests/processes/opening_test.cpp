@@ -56,7 +56,7 @@ TEST_F(Opening, OthersGetBusyWhileARecoveringOpenerIsStoppedAndTakeOverWhenItDie
 }
 
 TEST_F(Opening, AStoppedLastCloserHoldsUpNobodyAndWakesHarmlessly) {
-  for (const char* step : {"close.last", "close.before_mark"}) {
+  for (const char* step : {"close.last", "close.before_mark", "close.withdrawn", "close.before_removal"}) {
     std::filesystem::remove_all(dir_.path());
     std::filesystem::create_directory(dir_.path());
     Child closer(visit_until(step, SIGSTOP));
@@ -85,16 +85,14 @@ TEST_F(Opening, AJoinerThatSleptThroughARestoreDoesNotCommitToTheReplacedFile) {
     raise(SIGSTOP);
   });
   ASSERT_TRUE(member.stops());
-  Child joiner([&] {
-    if (error_of(visit_until("open.joining", SIGSTOP)) != Errc::incompatible) _exit(1);
-  });
+  Child joiner(visit_until("open.joining", SIGSTOP));
   ASSERT_TRUE(joiner.stops());
   member.signal(SIGCONT);
   ASSERT_TRUE(member.succeeds());
   restore({saved}, path_, {.replace = true});
   joiner.signal(SIGCONT);
   EXPECT_TRUE(joiner.succeeds());
-  EXPECT_EQ(open().snapshot().table_names(), std::vector<std::string>{"restored"});
+  EXPECT_EQ(open().snapshot().table_names(), (std::vector<std::string>{"restored", "visited"}));
 }
 
 TEST_F(Opening, AJoinerThatOutlivesItsSessionSeesWhatALoneReaderSawMeanwhile) {

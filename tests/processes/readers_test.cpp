@@ -93,7 +93,7 @@ TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
   reader.kill();
   const uint64_t reserve_bytes = options_.geometry.segment_bytes;  // stays for the next reader
   EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes <= reserve_bytes; }));
-  EXPECT_TRUE(eventually([&] { return disk_bytes(path_ + "-old") <= 2 * reserve_bytes; }));
+  EXPECT_TRUE(eventually([&] { return disk_bytes(path_ + "-retained") <= 2 * reserve_bytes; }));
   dismiss_all();
 }
 
@@ -109,10 +109,10 @@ TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
   everyone.kill();
   {
     Database database = open();
-    EXPECT_GE(disk_bytes(path_ + "-old"), bulky_bytes / 2);  // the opener did not wait to free it
+    EXPECT_GE(disk_bytes(path_ + "-retained"), bulky_bytes / 2);  // the opener did not wait to free it
     EXPECT_EQ(database.snapshot().get(database.table("bulky"), "0"), std::string(200, 'b'));
   }
-  EXPECT_LE(disk_bytes(path_ + "-old"), options_.geometry.segment_bytes);
+  EXPECT_FALSE(std::filesystem::exists(path_ + "-retained"));
 }
 
 TEST_F(LongReader, ExpiresAtTheCapInsteadOfHoldingUpWritersOrReadingWrong) {

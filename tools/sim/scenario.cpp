@@ -100,6 +100,14 @@ void late_joiner(Plan& plan) {
                  {.step = "open.present", .fault = Fault::pause}};
 }
 
+// A remover sleeps while the next session begins, and everyone dies soon after it has woken.
+void late_remover(Plan& plan) {
+  cast(plan, {2, 4, 10}, {{update, 2}, {reopen, 1}});
+  plan.script = {{.step = "close.opened_trash", .fault = Fault::pause, .delay_max = 24},
+                 {.step = "flush.before_publish", .fault = Fault::wake},
+                 {.step = "flush.before_publish", .fault = Fault::kill_all, .one_in = 2}};
+}
+
 void reader_on_full_disk(Plan& plan) {
   cast(plan, {3, 12, 3}, {{read, 1}, {reopen, 2}});
   plan.read_only_one_in = 1;
@@ -163,12 +171,16 @@ void cut_after_reset(Plan& plan) {
                  {.step = "flush.before_sync", .fault = Fault::cut_power}};
 }
 
-// A power cut takes part of the first segment away, and it is reused on a full disk.
+// A power cut takes part of the second segment away, and it is reused on a full disk. The first flush that
+// follows a commit opens several generations, so their segments are new.
 void segment_with_holes(Plan& plan) {
-  cast(plan, {1, 1, 60}, {{update, 3}, {checkpoint, 1}});
+  cast(plan, {3, 1, 80}, {{update_deferred, 8}, {checkpoint, 1}});
+  open_generations_often(plan);
   plan.value_bytes_max = 1500;
   plan.operations_max = 6;
-  plan.script = {{.step = "flush.before_sync", .fault = Fault::cut_power}};
+  plan.script = {{.step = "commit.after_order"},
+                 {.step = "flush.before_announce", .fault = Fault::pause},
+                 {.step = "flush.before_sync", .fault = Fault::cut_power}};
   plan.script.resize(30, {.step = "log.before_new_generation", .fault = Fault::fill_disk});
 }
 
@@ -277,10 +289,10 @@ void crashed_standby(Plan& plan) {
   cast(plan, {2, 1, 30}, {{update, 1}, {back_up, 1}, {restore, 2}, {write_standby, 2}});
   plan.script = {
       {.step = "close.last", .fault = Fault::kill},
-      {.step = "restore.recovers_target", .fault = Fault::cut_power, .one_in = 2, .delay_max = 1000}};
+      {.step = "pending_file.before_rename", .fault = Fault::cut_power, .one_in = 2, .delay_max = 300}};
 }
 
-// The standby's closer dies before it syncs its mark, and the next restore gets as far as emptying the log.
+// The standby's closer dies before it syncs its mark, and the next restore gets as far as its rename.
 void restore_after_dead_closer(Plan& plan) {
   cast(plan, {1, 1, 30}, {{update, 1}, {back_up, 1}, {restore, 3}, {write_standby, 2}});
   plan.script = {{.step = "close.before_mark", .fault = Fault::kill, .delay_min = 3, .delay_max = 6},
@@ -335,6 +347,7 @@ const std::map<std::string, void (*)(Plan&)> scenarios{
     {"dead-second-closer", dead_second_closer},
     {"dead-first-opener", dead_first_opener},
     {"late-joiner", late_joiner},
+    {"late-remover", late_remover},
     {"reader-on-full-disk", reader_on_full_disk},
     {"reader-after-failed-close", reader_after_failed_close},
     {"slow-trim", slow_trim},

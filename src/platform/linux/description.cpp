@@ -2,37 +2,65 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <set>
+#include <map>
 #include <utility>
 
-namespace wharf::platform {
-namespace {
+#include "base/checksum.h"
+#include "platform/linux/system_error.h"
 
-struct Descriptors {
+namespace wharf::platform {
+
+struct Descriptions {
+  static Descriptions& all() {
+    static Descriptions* const instance = [] {
+      pthread_atfork([] { all().mutex.lock(); }, [] { all().mutex.unlock(); },
+                     [] { all().close_in_child(); });
+      return new Descriptions;  // never destroyed: handles may outlive static destructors
+    }();
+    return *instance;
+  }
+
+  void close_in_child() {
+    for (const auto& [descriptor, description] : open) {
+      if (description->status_if_ours()) close(descriptor);
+    }
+    open.clear();
+    mutex.unlock();
+  }
+
   std::mutex mutex;
-  std::set<int> open;
+  std::map<int, Description*> open;
 };
 
-Descriptors& descriptors() {
-  static Descriptors* const all = [] {
-    pthread_atfork([] { descriptors().mutex.lock(); }, [] { descriptors().mutex.unlock(); },
-                   [] {
-                     for (const int descriptor : descriptors().open) close(descriptor);
-                     descriptors().open.clear();
-                     descriptors().mutex.unlock();
-                   });
-    return new Descriptors;  // never destroyed: handles may outlive static destructors
-  }();
-  return *all;
+namespace {
+
+[[maybe_unused]] const Descriptions& set_up_before_any_fork = Descriptions::all();
+
+[[noreturn]] void fail_closed(const std::string& path) {
+  fail(Errc::io, path,
+       "the program has closed the descriptor that this handle used for it; close the handle, ",
+       "and open the database again");
 }
-[[maybe_unused]] const Descriptors& set_up_before_any_fork = descriptors();
 
 }  // namespace
 
 std::mutex& fork_mutex() {
-  return descriptors().mutex;
+  return Descriptions::all().mutex;
+}
+
+std::optional<FileStatus> status_of(int descriptor, const char* path) {
+  struct statx status {};
+  if (statx(descriptor, path, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW,
+            STATX_TYPE | STATX_INO | STATX_NLINK | STATX_SIZE, &status) != 0) {
+    return std::nullopt;
+  }
+  const uint64_t device = makedev(status.stx_dev_major, status.stx_dev_minor);
+  return FileStatus{status.stx_size, checksum(bytes_of(status.stx_ino), device), status.stx_nlink,
+                    S_ISREG(status.stx_mode)};
 }
 
 // Closing alone would leave the locks with a child that has yet to close its copy, or to exec.
@@ -40,7 +68,9 @@ Description::~Description() {
   if (descriptor_ < 0 || opened_in_ != fork_count())
     return;  // a fork closed it, and its number may be reused
   const std::lock_guard lock(fork_mutex());
-  descriptors().open.erase(descriptor_);
+  if (number_reused_) return;
+  Descriptions::all().open.erase(descriptor_);
+  if (!status_if_ours()) return;
   struct flock everything {};
   everything.l_type = F_UNLCK;
   fcntl(descriptor_, F_OFD_SETLK, &everything);
@@ -53,8 +83,29 @@ bool Description::open(const std::function<int()>& call) {
   if (descriptor_ >= 0 && descriptor_ <= STDERR_FILENO) {  // a stray printf must not land in the database
     close(std::exchange(descriptor_, fcntl(descriptor_, F_DUPFD_CLOEXEC, STDERR_FILENO + 1)));
   }
-  if (descriptor_ >= 0) descriptors().open.insert(descriptor_);
-  return descriptor_ >= 0;
+  if (descriptor_ < 0) return false;
+  identity_ = status_of(descriptor_).value_or(FileStatus{}).identity;
+  if (Description* earlier = std::exchange(Descriptions::all().open[descriptor_], this))
+    earlier->number_reused_ = true;
+  return true;
+}
+
+std::optional<FileStatus> Description::status_if_ours() const {
+  const std::optional<FileStatus> status = status_of(descriptor_);
+  if (!status || (status->identity == identity_ && !number_reused_)) return status;
+  errno = EBADF;
+  return std::nullopt;
+}
+
+FileStatus Description::status(const std::string& path) const {
+  if (const std::optional<FileStatus> status = status_if_ours()) return *status;
+  if (errno == EBADF) fail_closed(path);
+  fail_with(errno, path, "inspect");
+}
+
+int Description::descriptor_for_reading(const std::string& path) const {
+  if (number_reused_) fail_closed(path);
+  return descriptor_;
 }
 
 int Description::sync(uint64_t& failures_seen) {

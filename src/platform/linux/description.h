@@ -6,7 +6,10 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
+#include <optional>
+#include <string>
 
+#include "platform/file.h"
 #include "platform/process.h"
 
 namespace wharf::platform {
@@ -21,6 +24,10 @@ auto uninterrupted(Call call) {
 
 std::mutex& fork_mutex();  // no thread forks while this is held
 
+// Of the file at `path`, from the directory `descriptor`; or of `descriptor` itself. It asks for no times,
+// since the next write would then have to note a precise one. Nullopt, with errno set, on failure.
+std::optional<FileStatus> status_of(int descriptor, const char* path = "");
+
 class Description {
  public:
   Description() = default;
@@ -30,7 +37,15 @@ class Description {
 
   // Takes the descriptor that `call` returns. False, with errno set, if there is none.
   bool open(const std::function<int()>& call);
+  bool is_open() const { return descriptor_ >= 0; }
   int descriptor() const { return descriptor_; }
+
+  // A daemon may close every descriptor, and its next files then get the same numbers. Both calls throw
+  // Errc::io if that has happened to this one. Bytes that are only read are verified by their checksums.
+  FileStatus status(const std::string& path) const;
+  int checked_descriptor(const std::string& path) const { return status(path), descriptor_; }
+  // Throws only if the number has gone to another of our own files, whose checksums would be right.
+  int descriptor_for_reading(const std::string& path) const;
 
   // Linux tells a description of a failed write-back once, but several Files may share one. So each keeps its
   // own count of the failures that it knows of. Returns the last error if there have been more, or else 0.
@@ -38,7 +53,12 @@ class Description {
   uint64_t failures() const { return failures_; }
 
  private:
+  friend struct Descriptions;
+  std::optional<FileStatus> status_if_ours() const;
+
   int descriptor_ = -1;
+  uint64_t identity_ = 0;
+  std::atomic<bool> number_reused_ = false;
   const uint64_t opened_in_ = fork_count();
   std::mutex sync_mutex_;
   std::atomic<uint64_t> failures_ = 0;

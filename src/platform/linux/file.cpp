@@ -22,7 +22,9 @@
 #include "base/fail.h"
 #include "platform/linux/bus_guard.h"
 #include "platform/linux/description.h"
+#include "platform/linux/rights.h"
 #include "platform/linux/signals_blocked.h"
+#include "platform/linux/system_error.h"
 
 namespace wharf::platform {
 namespace {
@@ -30,41 +32,25 @@ namespace {
 // O_NONBLOCK keeps a named pipe, or another program's lease, from hanging the call.
 constexpr int open_flags = O_CLOEXEC | O_NOCTTY | O_NOFOLLOW | O_NONBLOCK;
 
-[[noreturn]] void fail_with(int error, const std::string& path, const char* action) {
-  const std::string cause = concat("cannot ", action, ": ", std::generic_category().message(error));
-  if (error == ENOSPC || error == EDQUOT) fail(Errc::no_space, path, cause, "; free some disk space");
-  if (error == EFBIG) fail(Errc::no_space, path, cause, "; raise the file-size limit (ulimit -f)");
-  if (error == EMFILE) fail(Errc::io, path, cause, "; raise the limit on open files (ulimit -n)");
-  fail(Errc::io, path, cause);
-}
-
 // The kernel answers a write past the file-size limit with SIGXFSZ, which would kill the application.
 void check_size_limit(const std::string& path, uint64_t end) {
   rlimit limit{};
   if (getrlimit(RLIMIT_FSIZE, &limit) == 0 && end > limit.rlim_cur) fail_with(EFBIG, path, "write");
 }
 
-struct stat stat_of(int descriptor, const std::string& path) {
-  struct stat status {};
-  if (fstat(descriptor, &status) != 0) fail_with(errno, path, "inspect");
-  return status;
+// Gives it its name last, so that other users never meet it before they have their rights. If the file system
+// cannot do that, the caller creates it in the plain way.
+void create_like(const std::string& path, int model) {
+  const std::string directory = std::filesystem::path(path).parent_path();
+  Description unnamed;
+  if (!unnamed.open([&] { return ::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600); })) return;
+  copy_rights(model, unnamed.descriptor());
+  linkat(AT_FDCWD, concat("/proc/self/fd/", unnamed.descriptor()).c_str(), AT_FDCWD, path.c_str(),
+         AT_SYMLINK_FOLLOW);
 }
 
-uint64_t identity_of(const struct stat& status) {
-  return checksum(bytes_of(status.st_ino), status.st_dev);
-}
-
-// Only root may give a file away, and only a member may set its group. Where the group cannot be
-// copied, it gets no more rights than everyone has.
-void follow_ownership(int descriptor, const struct stat& own, const struct stat& model) {
-  mode_t mode = (model.st_mode & 0666) | 0600;
-  if (own.st_uid == model.st_uid && own.st_gid == model.st_gid && (own.st_mode & 0777) == mode) return;
-  if (own.st_nlink != 1) return;  // under another name it may be somebody else's file
-  if (fchown(descriptor, model.st_uid, model.st_gid) != 0 &&
-      fchown(descriptor, static_cast<uid_t>(-1), model.st_gid) != 0) {
-    mode = (mode & 0606) | (mode & 0006) << 3;
-  }
-  fchmod(descriptor, mode);
+FileTime as_file_time(int64_t seconds, int64_t nanoseconds) {
+  return seconds * second + nanoseconds;
 }
 
 struct flock byte_lock(int type, uint64_t offset, uint64_t size) {
@@ -94,7 +80,10 @@ std::optional<File> File::open(const std::string& path, Access access, const Fil
     flags |= open_flags | (access == Access::read ? O_RDONLY : O_RDWR);
     return description->open([&] { return ::open(path.c_str(), flags, like != nullptr ? 0600 : 0666); });
   };
-  if (!attempt(0) && !(errno == ENOENT && access == Access::create && attempt(O_CREAT))) {
+  const bool absent = !attempt(0) && errno == ENOENT && access == Access::create;
+  if (absent && like != nullptr) create_like(path, like->checked_descriptor());
+  if (absent && !attempt(0) && errno == ENOENT) attempt(O_CREAT);
+  if (!description->is_open()) {
     const int error = errno;
     if (error == ENOENT) return std::nullopt;
     if (error == EWOULDBLOCK) {
@@ -108,9 +97,9 @@ std::optional<File> File::open(const std::string& path, Access access, const Fil
   }
   const int descriptor = description->descriptor();
   File file(descriptor, path, description);
-  const struct stat status = stat_of(descriptor, path);
-  if (!S_ISREG(status.st_mode)) fail(Errc::incompatible, path, "is not a regular file");
-  if (like != nullptr) follow_ownership(descriptor, status, stat_of(like->descriptor_, like->path_));
+  const FileStatus status = file.status();
+  if (!status.regular) fail(Errc::incompatible, path, "is not a regular file");
+  if (absent && like != nullptr && status.size == 0) file.copy_rights(*like);
   posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);  // the engine asks for the read-ahead it wants
   return file;
 }
@@ -139,22 +128,41 @@ File File::anonymous(const std::string& label) {
 
 File::~File() = default;
 
+int File::checked_descriptor() const {
+  return description_->checked_descriptor(path_);
+}
+
 FileStatus File::status() const {
-  const struct stat status = stat_of(descriptor_, path_);
-  return {static_cast<uint64_t>(status.st_size), identity_of(status), status.st_nlink};
+  return description_->status(path_);
+}
+
+bool File::has_its_name() const {
+  const std::optional<FileStatus> named = status_of(AT_FDCWD, path_.c_str());
+  return named && named->identity == status().identity;
+}
+
+void File::copy_rights(const File& model) const {
+  platform::copy_rights(model.checked_descriptor(), checked_descriptor());
+}
+
+FileTime file_time_now() {
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME, &time);
+  return as_file_time(time.tv_sec, time.tv_nsec);
 }
 
 // A deleted file's inode number is soon used again, so the time of birth counts too, where it is known.
-uint64_t File::birthmark() const {
+Provenance File::provenance() const {
   struct statx status {};
-  const bool dated = statx(descriptor_, "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 &&
-                     (status.stx_mask & STATX_BTIME) != 0;
-  const std::array<int64_t, 2> birth = {dated ? status.stx_btime.tv_sec : 0,
-                                        dated ? status.stx_btime.tv_nsec : 0};
-  return checksum(bytes_of(birth), stat_of(descriptor_, path_).st_ino);
+  if (statx(checked_descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0)
+    fail_with(errno, path_, "inspect");
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  const std::array<int64_t, 2> birth = {status.stx_btime.tv_sec, status.stx_btime.tv_nsec};
+  return {checksum(bytes_of(birth), status.stx_ino), as_file_time(birth[0], birth[1]),
+          as_file_time(status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec)};
 }
 
-bool File::on_network_file_system() const {
+FileSystemKind File::file_system() const {
   constexpr uint32_t lustre = 0x0BD00BD0, gpfs = 0x47504653, gfs2 = 0x01161970, beegfs = 0x19830326;
   constexpr auto network_types =
       std::to_array<uint32_t>({NFS_SUPER_MAGIC, SMB_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC,
@@ -162,14 +170,17 @@ bool File::on_network_file_system() const {
                                OCFS2_SUPER_MAGIC, FUSE_SUPER_MAGIC, lustre, gpfs, gfs2, beegfs});
   struct statfs status {};
   if (fstatfs(descriptor_, &status) != 0) fail_with(errno, path_, "inspect its file system");
-  return std::ranges::count(network_types, static_cast<uint32_t>(status.f_type)) != 0;
+  const auto type = static_cast<uint32_t>(status.f_type);
+  if (std::ranges::count(network_types, type) != 0) return FileSystemKind::network;
+  return type == OVERLAYFS_SUPER_MAGIC ? FileSystemKind::overlay : FileSystemKind::local;
 }
 
 size_t File::read(uint64_t offset, MutableBytes into) const {
+  const int descriptor = description_->descriptor_for_reading(path_);
   size_t done = 0;
   while (done < into.size()) {
     const ssize_t count = uninterrupted(
-        [&] { return pread(descriptor_, into.data() + done, into.size() - done, as_offset(offset + done)); });
+        [&] { return pread(descriptor, into.data() + done, into.size() - done, as_offset(offset + done)); });
     if (count < 0) fail_with(errno, path_, "read");
     if (count == 0) break;
     done += count;
@@ -181,13 +192,14 @@ size_t File::read(uint64_t offset, MutableBytes into) const {
 // a kill before it goes on. So a small write comes from within one page.
 void File::write(uint64_t offset, ByteSpan bytes) const {
   check_size_limit(path_, offset + bytes.size());
+  const int descriptor = checked_descriptor();
   alignas(disk_sector_bytes) std::array<char, disk_sector_bytes> in_one_page;
   if (bytes.size() <= disk_sector_bytes) {
     bytes = {in_one_page.begin(), std::copy(bytes.begin(), bytes.end(), in_one_page.begin())};
   }
   for (size_t done = 0; done < bytes.size();) {
     const ssize_t count = uninterrupted([&] {
-      return pwrite(descriptor_, bytes.data() + done, bytes.size() - done, as_offset(offset + done));
+      return pwrite(descriptor, bytes.data() + done, bytes.size() - done, as_offset(offset + done));
     });
     if (count <= 0) fail_with(count < 0 ? errno : EIO, path_, "write");
     done += count;
@@ -195,6 +207,7 @@ void File::write(uint64_t offset, ByteSpan bytes) const {
 }
 
 void File::sync() const {
+  checked_descriptor();
   if (const int error = description_->sync(failed_syncs_seen_)) fail_with(error, path_, "sync");
 }
 
@@ -203,20 +216,19 @@ void File::sync() const {
 void File::sync_directory(const std::string& path) const {
   const std::filesystem::path name = path;
   Description directory;
-  struct stat entry {};
   if (directory.open(
           [&] { return ::open(name.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); }) &&
-      fstatat(directory.descriptor(), name.filename().c_str(), &entry, AT_SYMLINK_NOFOLLOW) == 0 &&
-      identity_of(entry) == status().identity) {
+      status_of(directory.descriptor(), name.filename().c_str()).value_or(FileStatus{}).identity ==
+          status().identity) {
     if (uninterrupted([&] { return fsync(directory.descriptor()); }) == 0) return;
     if (errno != EINVAL) fail_with(errno, path, "sync its directory");
   }
-  if (syncfs(descriptor_) != 0) fail_with(errno, path, "sync its file system");
+  if (syncfs(checked_descriptor()) != 0) fail_with(errno, path, "sync its file system");
 }
 
 void File::truncate(uint64_t size) const {
   check_size_limit(path_, size);
-  if (uninterrupted([&] { return ftruncate(descriptor_, as_offset(size)); }) != 0) {
+  if (uninterrupted([&] { return ftruncate(checked_descriptor(), as_offset(size)); }) != 0) {
     fail_with(errno, path_, "resize");
   }
 }
@@ -227,13 +239,14 @@ void File::allocate(uint64_t offset, uint64_t size) const {
   check_size_limit(path_, offset + size);
   // An interrupted call may undo its work, as on tmpfs, so under a fast timer it would never finish.
   const SignalsBlocked blocked;
-  if (uninterrupted([&] { return fallocate(descriptor_, 0, as_offset(offset), as_offset(size)); }) == 0)
+  if (uninterrupted([&] { return fallocate(checked_descriptor(), 0, as_offset(offset), as_offset(size)); }) ==
+      0)
     return;
   if (errno != EOPNOTSUPP) fail_with(errno, path_, "reserve space");
   std::vector<char> zeros(64 << 10);
   for (uint64_t end = status().size; end < offset + size; end = status().size) {
     const iovec piece{zeros.data(), std::min<size_t>(zeros.size(), offset + size - end)};
-    if (uninterrupted([&] { return pwritev2(descriptor_, &piece, 1, 0, RWF_APPEND); }) < 0) {
+    if (uninterrupted([&] { return pwritev2(checked_descriptor(), &piece, 1, 0, RWF_APPEND); }) < 0) {
       fail_with(errno, path_, "reserve space");
     }
   }
@@ -241,7 +254,7 @@ void File::allocate(uint64_t offset, uint64_t size) const {
 
 void File::discard(uint64_t offset, uint64_t size) const {
   constexpr int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-  uninterrupted([&] { return fallocate(descriptor_, mode, as_offset(offset), as_offset(size)); });
+  uninterrupted([&] { return fallocate(checked_descriptor(), mode, as_offset(offset), as_offset(size)); });
 }
 
 void File::start_write_back(uint64_t offset, uint64_t size) const {
@@ -259,7 +272,7 @@ void File::start_read(uint64_t offset, uint64_t size) const {
 Mapping File::map(size_t size, Access access) const {
   const int protection = access == Access::read ? PROT_READ : PROT_READ | PROT_WRITE;
   std::unique_lock no_fork_meanwhile(fork_mutex());
-  void* data = mmap(nullptr, size, protection, MAP_SHARED | MAP_NORESERVE, descriptor_, 0);
+  void* data = mmap(nullptr, size, protection, MAP_SHARED | MAP_NORESERVE, checked_descriptor(), 0);
   if (data == MAP_FAILED && (errno == ENOMEM || errno == EAGAIN)) {
     fail(Errc::io, path_, "cannot map ", size >> 20, " MiB; raise the limit on address space (ulimit -v), ",
          "or after mlockall that on locked memory (ulimit -l)");
@@ -275,21 +288,21 @@ Mapping File::map(size_t size, Access access) const {
 
 bool File::try_lock(uint64_t offset, uint64_t size, LockKind kind) const {
   struct flock lock = byte_lock(kind == LockKind::shared ? F_RDLCK : F_WRLCK, offset, size);
-  if (uninterrupted([&] { return fcntl(descriptor_, F_OFD_SETLK, &lock); }) == 0) return true;
+  if (uninterrupted([&] { return fcntl(checked_descriptor(), F_OFD_SETLK, &lock); }) == 0) return true;
   if (errno != EAGAIN && errno != EACCES) fail_with(errno, path_, "lock");
   return false;
 }
 
 void File::unlock(uint64_t offset, uint64_t size) const {
   struct flock lock = byte_lock(F_UNLCK, offset, size);
-  if (uninterrupted([&] { return fcntl(descriptor_, F_OFD_SETLK, &lock); }) != 0) {
+  if (uninterrupted([&] { return fcntl(checked_descriptor(), F_OFD_SETLK, &lock); }) != 0) {
     fail_with(errno, path_, "unlock");
   }
 }
 
 bool File::locked_by_another(uint64_t offset, uint64_t size) const {
   struct flock lock = byte_lock(F_WRLCK, offset, size);
-  if (uninterrupted([&] { return fcntl(descriptor_, F_OFD_GETLK, &lock); }) != 0) {
+  if (uninterrupted([&] { return fcntl(checked_descriptor(), F_OFD_GETLK, &lock); }) != 0) {
     fail_with(errno, path_, "test a lock");
   }
   return lock.l_type != F_UNLCK;

@@ -10,6 +10,9 @@ namespace wharf::sim {
 using platform::Access;
 using platform::LockKind;
 
+// Linux writes a directory back by itself sooner or later. Until then each removed file takes address space.
+constexpr size_t unsynced_renames_max = 30;
+
 Inode* FileSystem::find(const std::string& path) {
   const auto found = std::ranges::find_if(
       inodes_, [&](const Inode& inode) { return inode.linked && inode.file.name() == path; });
@@ -116,6 +119,7 @@ void FileSystem::rename(const std::string& from, const std::string& to) {
 }
 
 void FileSystem::unlink(const std::string& path) {
+  if (renames_.size() >= unsynced_renames_max) sync_directory();
   renames_.push_back({nullptr, path, find(path)});
   drop_name(path);
 }
@@ -136,17 +140,15 @@ void FileSystem::sync_directory() {
   for (Inode& inode : inodes_) inode.name_durable = inode.linked;
 }
 
-void FileSystem::remove(const std::string& path) {
-  INVARIANT(!in_use());
-  inodes_.remove_if([&](const Inode& inode) { return inode.file.name() == path; });
-}
-
 void FileSystem::cut_power(Random& random) {
   INVARIANT(!in_use());
   for (; !renames_.empty() && random.one_in(2); renames_.pop_back()) undo(renames_.back());
   for (const Rename& kept : std::exchange(renames_, {})) {
     if (kept.moved != nullptr) kept.moved->name_durable = true;
   }
+  // Each cut may leave one more file set aside, and nothing reads those.
+  inodes_.remove_if(
+      [&](const Inode& inode) { return inode.file.name().find("-aside-") != std::string::npos; });
   inodes_.remove_if(
       [&](const Inode& inode) { return !inode.linked || (!inode.name_durable && random.one_in(2)); });
   for (Inode& inode : inodes_) {

@@ -57,8 +57,15 @@ class FileSystem {
   void rename(const std::string& from, const std::string& to);
   void unlink(const std::string& path);
   void sync_directory();
-  void remove(const std::string& path);  // durably; it must not be open
-  void cut_power(Random& random);        // nothing may be open
+  void cut_power(Random& random);  // nothing may be open
+
+  uint64_t open_trash(const std::string& path) {
+    return trashes_.emplace(path, ++identities_used_).first->second;
+  }
+  bool trash_is_open(const std::string& path, uint64_t number) const {
+    return trashes_.contains(path) && trashes_.at(path) == number;
+  }
+  void close_trash(const std::string& path) { trashes_.erase(path); }
 
   std::list<Inode>& inodes() { return inodes_; }
   Inode* find(const std::string& path);
@@ -97,6 +104,7 @@ class FileSystem {
   std::map<int, Description> descriptions_;
   std::vector<Lock> locks_;
   std::vector<Rename> renames_;
+  std::map<std::string, uint64_t> trashes_;
   int descriptors_used_ = 0;
   uint64_t identities_used_ = 0;
 };

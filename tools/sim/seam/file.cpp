@@ -145,13 +145,24 @@ FileStatus File::status() const {
   return {.size = inode.file.size(), .identity = inode.identity, .links = inode.linked ? 1U : 0U};
 }
 
-uint64_t File::birthmark() const {
-  return World::current().files.description(descriptor_).inode->identity;
+FileTime file_time_now() {
+  return 0;
 }
 
-bool File::on_network_file_system() const {
-  return false;
+Provenance File::provenance() const {
+  return {.birthmark = World::current().files.description(descriptor_).inode->identity};
 }
+
+FileSystemKind File::file_system() const {
+  return FileSystemKind::local;
+}
+
+bool File::has_its_name() const {
+  World& world = enter();
+  return world.files.find(path_) == world.files.description(descriptor_).inode;
+}
+
+void File::copy_rights(const File& /*model*/) const {}
 
 size_t File::read(uint64_t offset, MutableBytes into) const {
   maybe_fail(enter(), path_, "read");

@@ -1,0 +1,384 @@
+// Whose file is this? Neighbours, copies put back, renames, deletions and rights.
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "operations/fixture.h"
+#include "platform/instrumented/hooks.h"
+
+namespace wharf::test {
+namespace {
+
+using testing::ElementsAre;
+
+class Identity : public testing::Test {
+ protected:
+  static Database open(const std::string& path) { return Database::open(path, tiny_options()); }
+  std::string file(const std::string& name) const { return dir_.file(name); }
+
+  static void commit(const Database& database, const std::string& table, int count = 1) {
+    for (int index = 0; index < count; ++index)
+      put_rows(database, table, {{key_of(index), patterned(200, index)}});
+  }
+  static void commit_and_crash(const std::string& path, const std::string& table, int count = 1) {
+    crash_after(path, tiny_options(), [&](Database& database) { commit(database, table, count); });
+  }
+  static std::vector<std::string> tables_of(const std::string& path) {
+    return open(path).snapshot().table_names();
+  }
+
+  std::set<std::string> names() const {
+    std::set<std::string> found;
+    for (const auto& entry : fs::directory_iterator(dir_.path())) found.insert(entry.path().filename());
+    return found;
+  }
+  std::string log_set_aside() const {
+    const std::set<std::string> all = names();
+    const auto found = all.lower_bound("db-log-aside-");
+    return found == all.end() || !found->starts_with("db-log-aside-") ? "" : file(*found);
+  }
+
+  TempDir dir_;
+  std::string path_ = file("db");
+};
+
+TEST_F(Identity, AfterTheLastCloseTheDatabaseIsOneFile) {
+  commit(open(path_), "t", 300);
+  EXPECT_THAT(names(), ElementsAre("db"));
+  Database::open(path_, {.read_only = true});
+  EXPECT_THAT(names(), ElementsAre("db"));
+  commit_and_crash(path_, "crashed");
+  EXPECT_THAT(tables_of(path_), ElementsAre("crashed", "t"));
+  EXPECT_THAT(names(), ElementsAre("db"));
+}
+
+TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
+  commit(open(file("other")), "t");
+  for (const bool exists : {false, true}) {
+    if (exists) commit(open(path_), "t");
+    for (const char* suffix : {"-log", "-shm", "-retained"}) {
+      for (const std::string& bytes : {std::string("x"), patterned(100'000, 1), read_file(file("other"))}) {
+        write_file(path_ + suffix, bytes);
+        fs::permissions(path_ + suffix, fs::perms{0640});
+        EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::incompatible, path_ + suffix));
+        EXPECT_TRUE(read_file(path_ + suffix) == bytes);
+        EXPECT_EQ(fs::status(path_ + suffix).permissions(), fs::perms{0640});
+        EXPECT_THAT(names(), ElementsAre("db", std::string("db") + suffix, "other"));
+        fs::remove(path_ + suffix);
+      }
+    }
+  }
+}
+
+TEST_F(Identity, BackupsRestoresAndSalvagesLeaveTheirNeighboursAlone) {
+  commit(open(path_), "t");
+  const std::array neighbours = {"out-old", "out-partial", "out-partial-log", "out-shm", "db-old"};
+  for (const char* name : neighbours) write_file(file(name), name);
+  salvage(path_, file("out"));
+  fs::remove(file("out"));
+  Database database = open(path_);
+  backup(database, file("out"));
+  backup(database, file("saved"));
+  write_file(file("out-log"), "mine");
+  restore({file("saved")}, file("out"), {.replace = true});
+  for (const char* name : neighbours) EXPECT_EQ(read_file(file(name)), name);
+  EXPECT_EQ(read_file(file("out-log")), "mine");
+}
+
+TEST_F(Identity, ALogWithCommitsOutlivesWhateverTakesItsMainFilesName) {
+  commit(open(path_), "early");
+  const std::string early = read_file(path_);
+  commit(open(file("other")), "other");
+  const std::map<std::string, std::vector<std::string>> usurpers = {
+      {"", {}}, {early, {"early"}}, {read_file(file("other")), {"other"}}};
+  for (const auto& [bytes, tables] : usurpers) {
+    write_file(path_, early);
+    commit_and_crash(path_, "late", 5);
+    fs::rename(path_, file("saved"));
+    write_file(path_, bytes);
+    EXPECT_EQ(tables_of(path_), tables);
+    fs::rename(log_set_aside(), file("saved-log"));
+    EXPECT_EQ(contents_of(file("saved"))["late"].size(), 5U);
+  }
+}
+
+TEST_F(Identity, ACopyPutBackHasItsOwnRowsHoweverEachHistoryWent) {
+  for (int round = 0; round < 18; ++round) {
+    SCOPED_TRACE(round);
+    const TempDir dir;
+    const std::string home = dir.file("home"), away = dir.file("away");
+    commit(open(home), "base");
+    fs::copy_file(home, away);
+    for (int session = 0; session < round % 3; ++session) commit(open(away), "away", 40);
+    for (int session = 0; session < round / 3 % 3; ++session) commit(open(home), "home", 40);
+    if (round >= 9) commit_and_crash(home, "home");
+    const Contents own = contents_of(away);
+    write_file(home, read_file(away));
+    EXPECT_TRUE(contents_of(home) == own);
+  }
+}
+
+TEST_F(Identity, ACrashedCopyRefusesTheLogOfItsTwin) {
+  for (const bool copied_after_a_crash : {false, true}) {
+    const TempDir dir;
+    const std::string home = dir.file("home"), away = dir.file("away");
+    copied_after_a_crash ? commit_and_crash(home, "base") : commit(open(home), "base");
+    copy_database(home, away);
+    commit_and_crash(home, "home");
+    commit_and_crash(away, "away");
+    write_file(home, read_file(away));
+    EXPECT_THAT([&] { open(home); }, FailsWith(Errc::incompatible, "not the log that it was using"));
+  }
+}
+
+TEST_F(Identity, ALogCutShortAnywhereIsRefusedOrHasEveryCommit) {
+  Options options = tiny_options();
+  options.geometry.checkpoint_bytes = 64 << 20;
+  crash_after(path_, options, [&](Database& database) { commit(database, "t", 300); });
+  const std::string log = read_file(path_ + "-log");
+  int refused = 0;
+  for (size_t size = 0; size <= log.size(); size += 4096) {
+    const TempDir dir;
+    write_file(dir.file(), read_file(path_));
+    write_file(dir.file() + "-log", log.substr(0, size));
+    try {
+      ASSERT_EQ(contents_of(dir.file(), options)["t"].size(), 300U) << size;
+    } catch (const Error&) {
+      ASSERT_LT(size, log.size());
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, 2 * options.geometry.segment_bytes / 4096);
+}
+
+TEST_F(Identity, ACopyThatAWholeSessionOvertookNeverHeals) {
+  commit(open(path_), "t", 300);
+  const std::string before = read_file(path_);
+  Rows changed;
+  for (int index = 0; index < 300; ++index) changed[key_of(index)] = patterned(200, 1000 + index);
+  put_rows(open(path_), "t", changed);
+  const size_t half = before.size() / 2 / 4096 * 4096;
+  const std::string torn = before.substr(0, half) + read_file(path_).substr(half);
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // past the granularity of a file's times
+  for (const std::string& path : {file("copy"), path_}) {
+    write_file(path, torn);
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      EXPECT_THAT([&] { contents_of(path); }, FailsWith(Errc::corrupt));
+      EXPECT_THAT([&] { open(path); }, FailsWith(Errc::incompatible, "copied while in use"));
+    }
+  }
+}
+
+TEST_F(Identity, ACopyOfAClosedDatabaseIsReadThroughOnceAndOnlyByAWriter) {
+  const auto is_read_through = [&](const std::string& path, const Options& options) {
+    Child child([&] {
+      instrumented::on_step([](std::string_view step) {
+        if (step == "open.checking_copy") _exit(1);
+      });
+      Database::open(path, options);
+    });
+    return !child.succeeds();
+  };
+  commit(open(path_), "t");
+  EXPECT_FALSE(is_read_through(path_, {}));
+  fs::copy_file(path_, file("copy"));
+  EXPECT_FALSE(is_read_through(file("copy"), {.read_only = true}));
+  EXPECT_TRUE(is_read_through(file("copy"), {}));
+  EXPECT_TRUE(is_read_through(file("copy"), {}));
+  open(file("copy"));
+  EXPECT_FALSE(is_read_through(file("copy"), {}));
+}
+
+TEST_F(Identity, NoCommitIsAcknowledgedIntoADeletedFile) {
+  for (const char* suffix : {"-log", ""}) {
+    Database database = open(path_);
+    commit(database, "before");
+    fs::remove(path_ + suffix);
+    EXPECT_THAT([&] { commit(database, "after"); }, FailsWith(Errc::incompatible, "deleted"));
+    EXPECT_THAT(database.snapshot().table_names(), ElementsAre("before"));
+  }
+}
+
+TEST_F(Identity, NorIsOneWhoseFileWasDeletedWhileItWaited) {
+  const auto committer = stop_child_at("commit.before_order", [&] {
+    EXPECT_THAT([&] { open(path_).table("t"); }, FailsWith(Errc::outcome_unknown, "deleted"));
+  });
+  fs::remove(path_);
+  committer->resume();
+  EXPECT_TRUE(committer->succeeds());
+}
+
+TEST_F(Identity, AfterARenameOverItNewOpensGetTheNewOneAndOldHandlesOnlyRead) {
+  for (const bool same_origin : {false, true}) {
+    commit(open(path_), "base");
+    if (same_origin) fs::copy_file(path_, file("new"));
+    commit(open(file("new")), "new");
+    const Contents published = contents_of(file("new"));
+    std::optional<Database> old = open(path_);
+    commit(*old, "old");
+    const Contents before = contents_of(old->snapshot());
+    fs::rename(file("new"), path_);
+
+    crash_after(path_, tiny_options(), [&](Database& fresh) {
+      EXPECT_TRUE(contents_of(fresh.snapshot()) == published);
+      commit(fresh, "newer");
+    });
+    EXPECT_THAT([&] { commit(*old, "late"); }, FailsWith(Errc::incompatible, "replaced"));
+    EXPECT_TRUE(contents_of(old->snapshot()) == before);
+    old.reset();
+    EXPECT_EQ(contents_of(path_).size(), published.size() + 1);
+    fs::remove(path_);
+  }
+}
+
+TEST_F(Identity, AnOldReaderOfAReplacedDatabaseLeavesNothingBehind) {
+  commit(open(path_), "old");
+  commit(open(file("new")), "new");
+  {
+    const Database old = open(path_);
+    fs::rename(file("new"), path_);
+    EXPECT_THAT(tables_of(path_), ElementsAre("new"));
+  }
+  EXPECT_THAT(names(), ElementsAre("db"));
+}
+
+TEST_F(Identity, ARemoverThatWakesLateTakesNothingFromTheNextSession) {
+  for (const char* step : {"close.withdrawn", "close.opened_trash", "close.before_removal"}) {
+    const auto closer = stop_child_at(step, [&] { commit(open(path_), "first"); });
+    commit(open(path_), "second");
+    commit_and_crash(path_, step);
+    closer->resume();
+    EXPECT_TRUE(closer->succeeds());
+    EXPECT_TRUE(open(path_).snapshot().find_table(step));
+    EXPECT_THAT(names(), ElementsAre("db"));
+  }
+}
+
+TEST_F(Identity, AProgramThatClosesItsDescriptorsHarmsNeitherItsOwnFilesNorTheDatabase) {
+  commit(open(file("other")), "other");
+  EXPECT_TRUE(Child([&] {
+                std::optional<Database> database = open(path_);
+                commit(*database, "before");
+                closefrom(STDERR_FILENO + 1);
+                const Database other = open(file("other"));
+                write_file(file("own"), "mine");
+                std::vector<int> own(32);
+                for (int& descriptor : own) descriptor = ::open(file("own").c_str(), O_RDWR);
+                EXPECT_THAT([&] { commit(*database, "after"); }, FailsWith(Errc::io, "descriptor"));
+                database.reset();
+                for (const int descriptor : own) EXPECT_NE(fcntl(descriptor, F_GETFD), -1);
+                commit(other, "still open");
+              }).succeeds());
+  EXPECT_EQ(read_file(file("own")), "mine");
+  EXPECT_THAT(tables_of(path_), ElementsAre("before"));
+  EXPECT_THAT(tables_of(file("other")), ElementsAre("other", "still open"));
+}
+
+TEST_F(Identity, AHandleWhoseDescriptorsWereClosedIsNotLeftInAnEndedSession) {
+  Child reader([&] {
+    Database database = open(path_);
+    commit(database, "before");
+    closefrom(STDERR_FILENO + 1);
+    raise(SIGSTOP);
+    try {
+      EXPECT_THAT(database.snapshot().table_names(), ElementsAre("after", "before"));
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), Errc::io);
+    }
+  });
+  ASSERT_TRUE(reader.stops());
+  commit(open(path_), "after");
+  reader.resume();
+  EXPECT_TRUE(reader.succeeds());
+}
+
+TEST_F(Identity, TheOtherSideOfAnOverlayIsRefusedWhileItIsOpen) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  EXPECT_TRUE(
+      Child([&] {
+        enter_private_mounts();
+        ASSERT_EQ(mount("none", dir_.path().c_str(), "tmpfs", 0, nullptr), 0);
+        for (const char* name : {"lower", "upper", "work", "merged"}) fs::create_directory(file(name));
+        const std::string layers =
+            "lowerdir=" + file("lower") + ",upperdir=" + file("upper") + ",workdir=" + file("work");
+        if (mount("none", file("merged").c_str(), "overlay", 0, layers.c_str()) != 0) return;
+        for (const auto& sides : {std::pair("merged/db", "upper/db"), std::pair("upper/db2", "merged/db2")}) {
+          const Database database = open(file(sides.first));
+          EXPECT_THAT([&] { open(file(sides.second)); }, FailsWith(Errc::incompatible, "overlay"));
+          commit(database, "t");
+        }
+        EXPECT_THAT(tables_of(file("upper/db")), ElementsAre("t"));
+      }).succeeds());
+}
+
+class Rights : public Identity {
+ protected:
+  static constexpr int owner = 4001, guest = 4002,
+                       member = 4003;  // become_user gives each a group of that number
+
+  void SetUp() override {
+    if (!may_change_user()) GTEST_SKIP() << "becoming another user is not permitted here";
+    fs::permissions(dir_.path(), fs::perms::all);
+    commit(open(path_), "t");
+    ASSERT_EQ(chown(path_.c_str(), owner, member), 0);
+  }
+
+  // As `setfacl -m u:GUEST:rw` does on a file of mode 600.
+  static bool let_guest_in(const std::string& path, const char* attribute = "system.posix_acl_access") {
+    const std::array<uint32_t, 11> list = {2,          0x6'0001, UINT32_MAX, 0x6'0002, guest,     0x0'0004,
+                                           UINT32_MAX, 0x6'0010, UINT32_MAX, 0x0'0020, UINT32_MAX};
+    return setxattr(path.c_str(), attribute, list.data(), sizeof list, 0) == 0;
+  }
+
+  void expect_files_open_to(const std::set<int>& users) const {
+    for (const int user : {owner, guest, member}) {
+      EXPECT_TRUE(Child([&] {
+                    become_user(user);
+                    for (const std::string& name : names())
+                      EXPECT_EQ(access(file(name).c_str(), R_OK) == 0, users.contains(user))
+                          << name << " for " << user;
+                  }).succeeds());
+    }
+  }
+};
+
+TEST_F(Rights, SideFilesAndBackupsGetTheAccessListWhoeverMakesThem) {
+  if (!let_guest_in(path_)) GTEST_SKIP() << "this file system has no access lists";
+  for (const int user : {0, guest}) {
+    Child holder([&] {
+      if (user != 0) become_user(user);
+      Database database = open(path_);
+      backup(database, file("backup"));
+      salvage(path_, file("salvaged" + std::to_string(user)));
+      raise(SIGSTOP);
+    });
+    ASSERT_TRUE(holder.stops());
+    expect_files_open_to({owner, guest});
+    holder.resume();
+    EXPECT_TRUE(holder.succeeds());
+  }
+}
+
+TEST_F(Rights, TheyInheritNothingFromTheDirectory) {
+  fs::permissions(path_, fs::perms{0660});
+  if (!let_guest_in(dir_.path(), "system.posix_acl_default"))
+    GTEST_SKIP() << "this file system has no access lists";
+  Database database = open(path_);
+  backup(database, file("backup"));
+  expect_files_open_to({owner, member});
+}
+
+TEST_F(Rights, AChangeUnderARunningWriterIsPassedOn) {
+  const Database database = open(path_);
+  expect_files_open_to({owner, guest, member});
+  fs::permissions(path_, fs::perms{0600});
+  while (fs::status(path_ + "-log").permissions() != fs::perms{0600}) commit(database, "t");
+  expect_files_open_to({owner});
+}
+
+}  // namespace
+}  // namespace wharf::test
