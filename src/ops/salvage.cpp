@@ -84,6 +84,7 @@ class Salvage {
       if (gap.rows_found != 0) cause += concat("; ", gap.rows_found, " rows below it were found and copied");
       report_.losses.push_back({gap.table->name, gap.keys, std::move(cause)});
     }
+    if (erased_copies_) compact(output_.flush(), {.pace = {.bytes_per_second = 0}});
     count_rows();
     return std::move(report_);
   }
@@ -160,6 +161,7 @@ class Salvage {
   void apply_batches() {
     const txn::PublishedBatches published = txn::PublishedBatches::read(pages_);
     for (const txn::Batch& batch : published.oldest_first()) {
+      erased_copies_ = true;
       for_each_row(batch.directory.root, [&](const std::string& key, Bytes value, bool /*flag*/) {
         apply_entry(txn::DirectoryKey::parse(pages_, key), value);
       });
@@ -275,6 +277,7 @@ class Salvage {
   std::set<uint64_t> overlaid_;  // the target's ids of the tables that had a layer
   bool catalogue_whole_ = true;
   bool layers_whole_ = true;
+  bool erased_copies_ = false;  // rows were copied that a large transaction may have erased or replaced
 };
 
 void check_absent(const std::string& path) {

@@ -299,6 +299,12 @@ TEST_F(Erasure, ABackupLacksWhatAKilledCommitterHadErased) {
   EXPECT_THAT(remains_in(dir_.file("full"), value_mark, contents), IsEmpty());
 }
 
+TEST_F(Erasure, SalvageLeavesOutWhatAKilledCommitterHadErased) {
+  const Contents contents = erase_and_get_killed(open());
+  salvage(path_, copy_);
+  expect_no_remains(copy_, contents);
+}
+
 TEST_F(Erasure, CompactionClearsWhatAKilledCommitterHadErased) {
   const Contents contents = erase_and_get_killed(open());
   {
