@@ -77,12 +77,6 @@ bool Flusher::stand_by(uint32_t round, uint32_t signal) {
 bool Flusher::try_flush(Nanos patience) {
   std::unique_lock only_thread(log_.flush_mutex(), std::try_to_lock);
   if (!only_thread) return false;
-  if (turn_.wait_left(patience) > 0) return false;
-  // If it is the disk that keeps the holder silent, each takeover only adds to the disk's queue. So we first
-  // wait for the writes that are under way. That may use up the report of a failure, but not one that we
-  // need: no other thread is flushing through this description, and we sync only what we go on to write
-  // ourselves.
-  if (Lease::holder(region_->flush_turn)) log_.file().await_write_back(0, INT64_MAX);
   const Lease::Attempt attempt = turn_.try_take(patience);
   if (attempt == Lease::Attempt::refused) return false;
   bool wake_everyone = true;
