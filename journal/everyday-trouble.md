@@ -22,5 +22,4 @@ For 2, the exact answer is to record the log's end somewhere else at each flush,
 has it for nothing after a kill, and after a power cut has some older value, which is still true. It does not help if that
 file is deleted too.
 
-Truncating `-shm` in place still kills the attached processes with SIGBUS. Substituting zeros, as is done for the read-only
-mappings, would turn a crash into two histories.
+For `-shm` cut short in place, see [shared-memory-in-a-file.md](shared-memory-in-a-file.md).

@@ -8,7 +8,7 @@
 | btrfs is full, and a reader begins a transaction, which stores to its slot | `SIGBUS` |
 | `-shm` is cut short | `SIGBUS`; or, if it grew again, waits until the timeout |
 | a thread that blocks all signals reads a log that was cut short | killed, in spite of our handler |
-| the same failed write-back, of `-old` | `snapshot_expired`. Its records carry checksums and the range of snapshots that they serve, so nothing was changed |
+| the same failed write-back, of `-retained` | `snapshot_expired`. Its records carry checksums and the range of snapshots that they serve, so nothing was changed |
 
 ## Removing the hazard
 
@@ -33,7 +33,7 @@ So the file stays, and the rest is detection.
 - **A failed write-back** is noted by the kernel before the page can be evicted. `sync_file_range` past the end of the file fetches the note
   and waits for nothing: 0.43 µs. Each write to the log or the main file asks first, so the files are safe. Reads ask once in each
   tick of the coarse clock, *after* reading, so a pause changes nothing.
-- **A newcomer** is not told of a failure that someone has heard already. So whoever hears one erases the header, and a newcomer checks
+- **A newcomer** is not told of a failure that someone has heard already. So whoever hears one erases the session from the header, and a newcomer checks
   that the log holds nothing past the shared head.
 
 | one process on tmpfs, best of many runs | without the checks | with |

@@ -74,6 +74,16 @@ void Recovery::make_tail_durable(bool writable) {
     if (writable && !planted("recovery_skips_rewrite")) log_.file().write(record.file_offset, record.bytes);
   }
   log_.file().sync();
+  // If we could not write, our sync neither stored such bytes nor heard of that failure, and they may yet
+  // vanish.
+  const auto on_disk = [&](const TailRecord& record) {
+    return log_.file().is_on_disk(record.file_offset, record.bytes);
+  };
+  if (!writable && !std::ranges::all_of(tail_, on_disk)) {
+    fail(Errc::io, log_.file().path(),
+         "ends with commits that the disk failed to store; open the database once ",
+         "with write access, which stores them");
+  }
 }
 
 void Recovery::publish() const {

@@ -201,6 +201,7 @@ void Checkpointer::write_or_carry(std::span<const PageId> batch, ByteSpan images
 void Checkpointer::write_run(PageRun run, ByteSpan images) {
   const Announcement announcement(slot_.pages, planted("checkpoint_unannounced") ? 0 : run.pack());
   if (region_->horizon.key() != horizon_.key && !planted("checkpoint_without_recheck")) throw Overtaken{};
+  region_.check_exactly();
   if (std::exchange(noted_target_, plan_.target) != plan_.target) {
     reached("checkpoint.before_write");
     note_log_reached(main_file_, region_.header().database_id, plan_.target);

@@ -46,7 +46,6 @@ Pager::Pager(const std::string& path, const Options& options)
 }
 
 Pager::~Pager() {
-  platform::expect_faults();
   const Deadline limit = deadline();
   state_->deferred_flusher.stop();
   try {
@@ -110,7 +109,6 @@ Position Pager::ordered() const {
 // It is also asked after a commit has been ordered, when an error would wrongly mean "not committed".
 Position Pager::durable() const {
   const Region& region = state_->session.region();
-  platform::expect_faults();
   const Position position = region->durable.load();
   return region.spoiled() ? 0 : position;
 }

@@ -187,6 +187,7 @@ void Session::join(const SessionHeader& header) {
   side_files_.follow_rights();
   map_files(header);
   region_->incarnate();
+  log_->check_head_is_current();
   // If the members all died as we came, a reader that worked alone may since have served the log's tail.
   if (const Position head = region()->head.key(); head > region()->durable.load() && !other_users()) {
     reached("open.flushes_for_the_dead");

@@ -44,6 +44,7 @@ void Session::confirm_durable() const {
   const Position durable = region()->durable.load();
   if (!region()->noted_generation.raise(generation_of(durable))) return;
   try {
+    region().check_exactly();
     note_log_reached(locks_, region_->header().database_id, durable);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the commit is durable without it
   }
@@ -65,6 +66,7 @@ bool Session::mark_in_use(Appender& appender, const Deadline& deadline) {
   appender.leave_generation(header.first_generation - 1, Room::for_commits, deadline);
   if (generation_of(region->durable.load()) < header.first_generation) return false;
   reached("open.before_in_use_mark");
+  region.check_exactly();
   if (!planted("skip_in_use_mark")) {
     write_in_use_mark(locks_, closing + 1, header.floor, own_tag(header.salt), home_of(locks_, log));
   }
@@ -83,9 +85,11 @@ bool Session::mark_closed() {
   const Region& region = *region_;
   const uint64_t number = region->closing.fetch_add(1) + 1;
   if (other_users()) return true;
+  region.check_quickly();  // or garbage would keep the caller trying for ever
   const Pair horizon = region->horizon.load();
   if (horizon.key != region->head.key() || horizon.value != 0) return false;
   reached("close.before_mark");
+  region.check_exactly();
   const Generation unused = std::max(generation_of(horizon.key) + 1, region.header().first_generation);
   if (!write_closed_mark(locks_, number, start_of(unused))) return true;
   note_unchanged(locks_);

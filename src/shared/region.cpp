@@ -23,7 +23,7 @@ bool claim_if_dead(const Region& region, uint32_t index) {
 }
 
 uint32_t claim_slot(const Region& region) {
-  for (platform::expect_faults();;) {
+  for (;;) {
     const uint32_t count = region->slot_count.load();
     region.check_quickly();
     for (uint32_t index = 0; index < count; ++index) {
@@ -84,12 +84,12 @@ void Region::incarnate() {
   }
 }
 
-// Erasing the header tells every other handle at once, and keeps newcomers out, whom the kernel does not tell
-// of a failure that was reported before they came. If only our own mapping was lost, this reaches nobody,
-// rightly.
+// Erasing the salt and the number tells every other handle at once, and keeps newcomers out, whom the kernel
+// does not tell of a failure that was reported before they came. If only our own mapping was lost, this
+// reaches nobody, rightly.
 void Region::end_session() const {
-  std::atomic_ref(state().header.session).store(0);
-  salt().store(0);
+  if (uint64_t ours = header_.salt; salt().compare_exchange_strong(ours, 0))
+    std::atomic_ref(state().header.session).store(0);
   fail(Errc::io, file_.path(),
        "can no longer be trusted: it was cut short or overwritten while in use, or the ",
        "disk is full or failing. No commit is lost; close every handle, and open the database again");

@@ -79,8 +79,9 @@ Claims::Claims(Pager& pager, MutableBytes shared)
 
 MutableBytes Claims::keys_in(uint32_t slot) const {
   if (const uint64_t word = shared_.slots[slot].buffer.load(); word != 0) {
-    return {pager_.session().region().staging((word & ~size_bits_mask) / 8),
-            uint64_t{1} << (word & size_bits_mask)};
+    const Region& region = pager_.session().region();
+    region.check_quickly();  // before that size is believed
+    return {region.staging((word & ~size_bits_mask) / 8), uint64_t{1} << (word & size_bits_mask)};
   }
   const size_t bytes = first_buffers_.size() / slot_count;
   return first_buffers_.subspan(slot * bytes, bytes);

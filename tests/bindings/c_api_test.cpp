@@ -1,3 +1,5 @@
+#include <pthread.h>
+
 #include <thread>
 
 #include "bindings/c_fixture.h"
@@ -84,6 +86,17 @@ TEST_F(CApi, ABodysOwnStatusRollsBackAndIsReturned) {
     return 1234;
   };
   EXPECT_EQ(wharf_update(db, call<decltype(body), wharf_txn*>, &body, nullptr), 1234);
+  EXPECT_EQ(get("k"), std::nullopt);
+}
+
+TEST_F(CApi, AThreadCancelledInABodyRollsBack) {
+  auto body = [&](wharf_txn* txn) {
+    wharf_put(txn, table, bytes("k"), bytes("v"));
+    pthread_cancel(pthread_self());
+    pthread_testcancel();
+    return WHARF_OK;
+  };
+  std::thread([&] { wharf_update(db, call<decltype(body), wharf_txn*>, &body, nullptr); }).join();
   EXPECT_EQ(get("k"), std::nullopt);
 }
 

@@ -25,6 +25,7 @@ struct Descriptions {
   }
 
   void close_in_child() {
+    const Uncancellable uncancellable;
     for (const auto& [descriptor, description] : open) {
       if (description->status_if_ours()) close(descriptor);
     }
@@ -71,6 +72,7 @@ Description::~Description() {
   if (number_reused_) return;
   Descriptions::all().open.erase(descriptor_);
   if (!status_if_ours()) return;
+  const Uncancellable uncancellable;
   struct flock everything {};
   everything.l_type = F_UNLCK;
   fcntl(descriptor_, F_OFD_SETLK, &everything);
@@ -78,6 +80,7 @@ Description::~Description() {
 }
 
 bool Description::open(const std::function<int()>& call) {
+  const Uncancellable uncancellable;
   const std::lock_guard lock(fork_mutex());
   descriptor_ = uninterrupted(call);
   if (descriptor_ >= 0 && descriptor_ <= STDERR_FILENO) {  // a stray printf must not land in the database

@@ -10,12 +10,14 @@
 #include <string>
 
 #include "platform/file.h"
+#include "platform/linux/uncancellable.h"
 #include "platform/process.h"
 
 namespace wharf::platform {
 
 template <class Call>
 auto uninterrupted(Call call) {
+  const Uncancellable uncancellable;
   for (;;) {
     const auto result = call();
     if (result >= 0 || errno != EINTR) return result;

@@ -258,10 +258,12 @@ void File::discard(uint64_t offset, uint64_t size) const {
 }
 
 void File::start_write_back(uint64_t offset, uint64_t size) const {
+  const Uncancellable uncancellable;
   sync_file_range(descriptor_, as_offset(offset), as_offset(size), SYNC_FILE_RANGE_WRITE);
 }
 
 void File::await_write_back(uint64_t offset, uint64_t size) const {
+  const Uncancellable uncancellable;
   sync_file_range(descriptor_, as_offset(offset), as_offset(size), SYNC_FILE_RANGE_WAIT_BEFORE);
 }
 

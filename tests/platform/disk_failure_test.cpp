@@ -1,0 +1,270 @@
+// What real file systems do to the side files when the disk fails or is full.
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include "operations/fixture.h"
+#include "platform/loop_disk.h"
+
+namespace wharf::test {
+namespace {
+
+constexpr int alice = 4001;
+
+void sync_file(const std::string& path) {
+  const int file = open(path.c_str(), O_RDONLY);
+  EXPECT_EQ(fsync(file), 0);
+  close(file);
+}
+
+// A read asks about failures once in each tick of this clock.
+void await_next_tick() {
+  const auto tick = [] {
+    timespec time{};
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+    return std::pair(time.tv_sec, time.tv_nsec);
+  };
+  EXPECT_TRUE(eventually([&, before = tick()] { return tick() != before; }));
+}
+
+template <LoopDisk::Type type>
+class OnDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!LoopDisk::available(type)) GTEST_SKIP() << "such a file system cannot be made here";
+  }
+
+  void on_disk(const std::function<void(const LoopDisk&)>& body) const {
+    EXPECT_TRUE(Child([&] {
+                  enter_private_mounts();
+                  body(LoopDisk(type, dir_.path()));
+                }).succeeds());
+  }
+
+  static Contents rows(const std::string& value) { return {{"t", {{"key", value}}}}; }
+  static void put(const Database& database, const std::string& value) {
+    put_rows(database, "t", rows(value)["t"]);
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+};
+
+class FailingDisk : public OnDisk<LoopDisk::Type::ext4> {
+ protected:
+  // Afterwards the shared memory is as it was between the two commits.
+  void lose_a_commit_from_shared_memory(const LoopDisk& disk, const Database& database) const {
+    put(database, "old");
+    sync_file(path_ + "-shm");
+    put(database, "new");
+    disk.fail_write_back(path_ + "-shm");
+    evict(path_ + "-shm");
+  }
+};
+
+TEST_F(FailingDisk, SharedMemoryThatComesBackOldIsNotServed) {
+  on_disk([&](const LoopDisk& disk) {
+    {
+      Database writer = Database::open(path_);
+      Database reader = Database::open(path_, {.read_only = true});
+      lose_a_commit_from_shared_memory(disk, writer);
+      await_next_tick();
+      EXPECT_THAT([&] { contents_of(reader.snapshot()); }, FailsWith(Errc::io, "-shm"));
+      EXPECT_THAT([&] { contents_of(writer.snapshot()); }, FailsWith(Errc::io, "-shm"));
+      EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "every handle"));
+    }
+    EXPECT_EQ(contents_of(path_), rows("new"));
+  });
+}
+
+TEST_F(FailingDisk, NoCommitIsBuiltOnSharedMemoryThatCameBackOld) {
+  on_disk([&](const LoopDisk& disk) {
+    {
+      Database database = Database::open(path_);
+      lose_a_commit_from_shared_memory(disk, database);
+      EXPECT_THROW(put_rows(database, "other", {{"a", "b"}}), Error);
+    }
+    EXPECT_EQ(contents_of(path_), rows("new"));
+  });
+}
+
+// The failure has been reported once already, so the kernel does not tell the newcomer.
+TEST_F(FailingDisk, ANewcomerIsNotServedSharedMemoryThatCameBackOldBesideAnIdleHandle) {
+  on_disk([&](const LoopDisk& disk) {
+    {
+      const Database idle = Database::open(path_);
+      lose_a_commit_from_shared_memory(disk, idle);
+      EXPECT_THROW(contents_of(path_), Error);
+    }
+    EXPECT_EQ(contents_of(path_), rows("new"));
+  });
+}
+
+TEST_F(FailingDisk, AFailureInAnEarlierSessionDoesNotEndTheNext) {
+  on_disk([&](const LoopDisk& disk) {
+    crash_after(path_, {}, [&](Database& database) {
+      sync_file(path_ + "-shm");
+      put(database, "old");
+    });
+    disk.fail_write_back(path_ + "-shm");
+    put(Database::open(path_), "new");
+    EXPECT_EQ(contents_of(path_), rows("new"));
+  });
+}
+
+// The extents are reused, so the bytes that come back are sound records, of older versions of the same pages.
+TEST_F(FailingDisk, RetainedVersionsThatComeBackOldExpireTheSnapshot) {
+  on_disk([&](const LoopDisk& disk) {
+    Database database = Database::open(path_, tiny_options());
+    Database reader = Database::open(path_, {.read_only = true});  // whose cache is empty
+    const auto snapshot_passed_by_a_checkpoint = [&](uint64_t seed) {
+      put_rows(database, "t", numbered_rows(20, 50, seed));
+      database.checkpoint();
+      Snapshot snapshot = reader.snapshot();
+      put_rows(database, "t", numbered_rows(20, 50, seed + 100));
+      database.checkpoint();
+      return snapshot;
+    };
+    snapshot_passed_by_a_checkpoint(1000);
+    sync_file(path_ + "-retained");
+    const std::string earlier = read_file(path_ + "-retained");
+    Snapshot snapshot = snapshot_passed_by_a_checkpoint(2000);
+    disk.fail_write_back(path_ + "-retained");
+    evict(path_ + "-retained");
+    ASSERT_TRUE(read_file(path_ + "-retained").starts_with(earlier));
+    EXPECT_THAT([&] { contents_of(std::move(snapshot)); }, FailsWith(Errc::snapshot_expired));
+    EXPECT_TRUE(contents_of(database.snapshot())["t"] == numbered_rows(20, 50, 2100));
+  });
+}
+
+TEST_F(FailingDisk, AReaderThatCannotWriteServesNoCommitThatTheDiskLacks) {
+  if (!may_change_user()) GTEST_SKIP() << "becoming another user is not permitted here";
+  on_disk([&](const LoopDisk& disk) {
+    const auto as_alice = [&](const std::function<void()>& body) {
+      EXPECT_TRUE(Child([&] {
+                    become_user(alice);
+                    body();
+                  }).succeeds());
+    };
+    umask(022);
+    crash_after(path_, {}, [&](Database& database) { put(database, "old"); });
+    as_alice([&] { EXPECT_EQ(contents_of(path_), rows("old")); });
+    EXPECT_TRUE(Child([&] {
+                  std::atomic<bool> armed = false;
+                  instrumented::on_step([&](std::string_view step) {
+                    if (!armed || step != "flush.before_sync") return;
+                    disk.fail_write_back(path_ + "-log");
+                    _exit(testing::Test::HasFailure() ? 1 : 0);
+                  });
+                  const Database database = Database::open(path_);
+                  put(database, "older");
+                  armed = true;
+                  put(database, "new");
+                }).succeeds());
+    as_alice([&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::io, "failed to store")); });
+    crash_after(path_, {}, [](Database&) {});
+    evict(path_ + "-log");
+    as_alice([&] { EXPECT_EQ(contents_of(path_), rows("new")); });
+  });
+}
+
+TEST_F(FailingDisk, UnderAnOverlayAFailedWriteBackIsNoticedToo) {
+  on_disk([&](const LoopDisk& disk) {
+    for (const char* name : {"lower", "upper", "work", "merged"}) fs::create_directory(dir_.file(name));
+    const std::string layers = "lowerdir=" + dir_.file("lower") + ",upperdir=" + dir_.file("upper") +
+                               ",workdir=" + dir_.file("work");
+    if (mount("none", dir_.file("merged").c_str(), "overlay", 0, layers.c_str()) != 0) GTEST_SKIP();
+    const std::string path = dir_.file("merged/db");
+    {
+      Database database = Database::open(path);
+      put(database, "old");
+      sync_file(path + "-shm");
+      put(database, "new");
+      disk.fail_write_back(dir_.file("upper/db-shm"));
+      EXPECT_THAT([&] { std::ignore = eventually([&] { return contents_of(database.snapshot()).empty(); }); },
+                  FailsWith(Errc::io, "-shm"));
+    }
+    EXPECT_EQ(contents_of(path), rows("new"));
+  });
+}
+
+class CopyOnWrite : public OnDisk<LoopDisk::Type::btrfs> {
+ protected:
+  static int flags_of(const std::string& path) {
+    const int file = open(path.c_str(), O_RDONLY);
+    int flags = 0;
+    EXPECT_EQ(ioctl(file, FS_IOC_GETFLAGS, &flags), 0);
+    close(file);
+    return flags;
+  }
+
+  // As a snapshot of the file system does. The next change to any block then needs a new one.
+  static void share_blocks(const std::string& path) {
+    const int from = open(path.c_str(), O_RDONLY);
+    const int to = open((path + ".copy").c_str(), O_WRONLY | O_CREAT, 0600);
+    const int flags = flags_of(path);
+    EXPECT_EQ(ioctl(to, FS_IOC_SETFLAGS, &flags), 0);
+    EXPECT_EQ(ioctl(to, FICLONE, from), 0);
+    close(from);
+    close(to);
+  }
+};
+
+TEST_F(CopyOnWrite, WhenItIsFullReadsGoOn) {
+  on_disk([&](const LoopDisk& disk) {
+    Database database = Database::open(path_);
+    put(database, "old");
+    EXPECT_NE(flags_of(path_ + "-shm") & FS_NOCOW_FL, 0);
+    sync_file(path_ + "-shm");
+    const std::string filler = disk.fill();
+    try {
+      EXPECT_EQ(contents_of(database.snapshot()), rows("old"));
+    } catch (const Error& error) {  // older kernels want room for a store even to a block that is not copied
+      if (error.code() != Errc::io) throw;
+      GTEST_SKIP() << "this kernel does not overwrite in place through a mapping";
+    }
+    fs::remove(filler);
+    sync_file(dir_.path());
+    put(database, "new");
+    EXPECT_EQ(contents_of(database.snapshot()), rows("new"));
+  });
+}
+
+TEST_F(CopyOnWrite, WhenItIsFullAndSharesTheSharedMemoryAStoreIsAnErrorAndNoCrash) {
+  on_disk([&](const LoopDisk& disk) {
+    std::optional<Database> unlucky = Database::open(path_);
+    Database idle = Database::open(path_);
+    put(*unlucky, "old");
+    share_blocks(path_ + "-shm");
+    const std::string filler = disk.fill();
+    EXPECT_THAT([&] { contents_of(unlucky->snapshot()); }, FailsWith(Errc::io, "disk is full"));
+    unlucky.reset();
+    fs::remove(filler);
+    sync_file(dir_.path());
+    EXPECT_EQ(contents_of(idle.snapshot()), rows("old"));
+    put(Database::open(path_), "new");
+    EXPECT_EQ(contents_of(idle.snapshot()), rows("new"));
+  });
+}
+
+TEST_F(CopyOnWrite, WhenItIsFullAndSharesTheLogACommitIsInDoubtUntilThereIsRoom) {
+  on_disk([&](const LoopDisk& disk) {
+    {
+      Database database = Database::open(path_);
+      put(database, "old");
+      share_blocks(path_ + "-log");
+      const std::string filler = disk.fill();
+      EXPECT_THAT([&] { put(database, "new"); },
+                  testing::AnyOf(FailsWith(Errc::outcome_unknown), FailsWith(Errc::io, "disk is full")));
+      fs::remove(filler);
+      sync_file(dir_.path());
+    }
+    EXPECT_THAT(contents_of(path_), testing::AnyOf(rows("old"), rows("new")));
+    expect_sound(Database::open(path_));
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,31 @@
+// A real file system on a disk of its own, in memory, which can be made to fail.
+#pragma once
+
+#include <string>
+
+namespace wharf::test {
+
+// For a child with mounts of its own. The disk goes when the child ends.
+class LoopDisk {
+ public:
+  enum class Type { ext4, btrfs };
+
+  static bool available(Type type);
+  LoopDisk(Type type, const std::string& mount_at);
+
+  // Has the kernel write the file's dirty pages back while the disk refuses them. They then count as clean.
+  void fail_write_back(const std::string& path) const;
+  // Leaves no room, until the file that it returns is deleted.
+  std::string fill() const;
+
+ private:
+  void limit_size(uint64_t bytes) const;
+
+  std::string directory_;
+  int device_ = -1;
+};
+
+// Drops the file's clean pages from memory, as the kernel does when it is short of it.
+void evict(const std::string& path);
+
+}  // namespace wharf::test

@@ -1,0 +1,143 @@
+// Unusual things that applications do with their threads and children.
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+class Application : public testing::Test {
+ protected:
+  static void in_child(const std::function<void()>& body) { EXPECT_TRUE(Child(body).succeeds()); }
+
+  static void with_signals_blocked(const std::function<void()>& body) {
+    std::thread([&] {
+      sigset_t all;
+      sigfillset(&all);
+      pthread_sigmask(SIG_BLOCK, &all, nullptr);
+      body();
+    }).join();
+  }
+
+  // True if the thread ended by being cancelled.
+  static bool ends_cancelled(std::function<void()> body) {
+    const auto run = [](void* function) -> void* {
+      (*static_cast<std::function<void()>*>(function))();
+      return nullptr;
+    };
+    pthread_t thread{};
+    void* result = nullptr;
+    return pthread_create(&thread, nullptr, run, &body) == 0 && pthread_join(thread, &result) == 0 &&
+           result == PTHREAD_CANCELED;
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  Contents rows_ = {{"t", numbered_rows(300, 200)}};
+};
+
+TEST_F(Application, AThreadThatBlocksAllSignalsGetsAnErrorFromALogThatWasCutShort) {
+  in_child([&] {
+    Database reader = Database::open(path_, tiny_options());
+    const Database writer = Database::open(path_, tiny_options());
+    put_rows(writer, "t", {{"key", "value"}});
+    fs::resize_file(path_ + "-log", 0);
+    with_signals_blocked(
+        [&] { EXPECT_THAT([&] { contents_of(reader.snapshot()); }, FailsWith(Errc::corrupt)); });
+  });
+}
+
+TEST_F(Application, AThreadThatBlocksAllSignalsGetsAnErrorFromSharedMemoryThatWasCutShort) {
+  const std::vector<std::function<void(Database&, Snapshot&)>> first_calls = {
+      [](Database& database, Snapshot&) { std::ignore = database.snapshot(); },
+      [](Database&, Snapshot& snapshot) { contents_of(std::move(snapshot)); },
+      [](Database& database, Snapshot&) { database.update([](Transaction&) {}); },
+      [](Database& database, Snapshot&) { std::ignore = database.begin(); },
+      [](Database& database, Snapshot&) { std::ignore = database.begin_exclusive(); },
+      [](Database& database, Snapshot&) { database.checkpoint(); },
+      [](Database& database, Snapshot&) { std::ignore = database.stats(); },
+      [](Database& database, Snapshot&) { std::ignore = database.attachments(); },
+      [](Database& database, Snapshot& snapshot) {
+        std::ignore = Snapshot(std::move(snapshot));
+        std::ignore = database.snapshot();
+      }};
+  put_rows(Database::open(path_), "t", rows_["t"]);
+  for (const auto& call : first_calls) {
+    SCOPED_TRACE(&call - first_calls.data());
+    in_child([&] {
+      Database database = Database::open(path_);
+      Snapshot snapshot = database.snapshot();
+      std::ignore = database.snapshot();  // which leaves an idle slot for the next
+      fs::resize_file(path_ + "-shm", 0);
+      with_signals_blocked(
+          [&] { EXPECT_THAT([&] { call(database, snapshot); }, FailsWith(Errc::io, "-shm")); });
+    });
+  }
+}
+
+TEST_F(Application, AChildMadeWithoutForkHandlersIsLikeAnyOther) {
+  in_child([&] {
+    std::optional<Database> database = Database::open(path_);
+    put_rows(*database, "t", rows_["t"]);
+    std::optional<Snapshot> snapshot = database->snapshot();
+    const auto child = static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+    if (child == 0) {
+      EXPECT_THAT([&] { return snapshot->find_table("t"); }, FailsWith(Errc::invalid_argument, "fork"));
+      snapshot.reset();
+      EXPECT_TRUE(contents_of(database->snapshot()) == rows_);
+      database.reset();
+      _exit(HasFailure() ? 1 : 0);
+    }
+    int status = -1;
+    waitpid(child, &status, 0);
+    EXPECT_EQ(status, 0);
+    EXPECT_EQ(Database::open(path_).attachments().size(), 2);  // so the parent has kept its locks
+  });
+}
+
+TEST_F(Application, ACancelledThreadFinishesEachCallFirst) {
+  in_child([&] {
+    bool finished = false;
+    EXPECT_TRUE(ends_cancelled([&] {
+      pthread_cancel(pthread_self());
+      {
+        Database database = Database::open(path_, tiny_options());
+        put_rows(database, "t", rows_["t"]);
+        database.checkpoint();
+        std::ignore = wait_for_change(database, database.table("t"), {}, database.snapshot().position(),
+                                      std::chrono::milliseconds(5));
+        backup(database, dir_.file("backup"), {.pace = {.bytes_per_second = 1 << 20}});
+        compact(database);
+      }
+      restore({dir_.file("backup")}, dir_.file("restored"));
+      salvage(path_, dir_.file("salvaged"));
+      finished = true;
+      pthread_testcancel();
+    }));
+    EXPECT_TRUE(finished);
+    for (const std::string& path : {path_, dir_.file("restored"), dir_.file("salvaged")})
+      EXPECT_TRUE(contents_of(path) == rows_);
+  });
+}
+
+TEST_F(Application, AThreadCancelledInItsOwnTransactionBodyCommitsNothing) {
+  in_child([&] {
+    Database database = Database::open(path_);
+    put_rows(database, "t", rows_["t"]);
+    const Table table = database.table("t");
+    EXPECT_TRUE(ends_cancelled([&] {
+      database.update([&](Transaction& transaction) {
+        transaction.put(table, "half", "done");
+        pthread_cancel(pthread_self());
+        pthread_testcancel();
+      });
+    }));
+    EXPECT_TRUE(contents_of(database.snapshot()) == rows_);
+    EXPECT_EQ(database.attachments().at(0).snapshots, 0);
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test
