@@ -341,6 +341,7 @@ test_neighbours() {
   local files=(db other other-log other-shm letter link)
   sha256sum "${files[@]}" full >sums
   for file in "${files[@]}"; do
+    exits 2 'left untouched' wharf backup db "$file"
     exits 2 "$(realpath "$file")" wharf salvage db "$file"
     [[ $file == db ]] || exits 2 'another name' wharf restore "$file" full
   done
