@@ -38,13 +38,13 @@ The simulator's `slow-disk` focus counts the page writes that repeat one of the 
 
 | | repeats in the simulator | on the cloud disk |
 |---|---|---|
-| only hand on the work when displaced | 3 to 66% | |
+| only hand on the work when displaced | 3 to 68% | |
 | and learn the patience: twice the longest recent silence of a holder | 0 to 56% | 2,408 commits/s, 1 takeover |
 | or wait for the holder's writes | up to 26% | 3,057 commits/s, none |
 | **or wait for its writes, then sync** | median 0, at most 4% in 1,000 seeds | 2,954 commits/s, none |
 
 - **Learning** needs a takeover or two to learn from, and a paused holder teaches it too. That is the back-off of
-  [takeover-timing.md](takeover-timing.md) again. Our form also discounted silence during a sync, which accounted for the repeats that we traced.
+  [takeover-timing.md](takeover-timing.md) again. Our form also discounted silence during a sync, which probably explains its repeats.
 - **Waiting for the writes alone** misses a holder whose sync is queued behind the log's. Syncing alone would cost the disk a flush from
   every waiter for every batch, so it comes second.
 - **A second thread that renews the turn** during calls on the disk was not built. It would fail at the limit on threads.
