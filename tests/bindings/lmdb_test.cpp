@@ -415,6 +415,40 @@ TEST_F(DropIn, FilesThatAreInTheWayAreLeftAlone) {
   mdb_env_close(std::exchange(env, nullptr));
 }
 
+TEST_F(DropIn, ACopyPutInPlaceOpensWithItsOwnRows) {
+  const TempDir copy;
+  store("k", "copied");
+  ASSERT_EQ(mdb_env_copy(env, copy.path().c_str()), 0);
+  store("k", "later");
+  mdb_env_close(std::exchange(env, nullptr));
+  std::filesystem::rename(copy.file("data.mdb"), folder.file("data.mdb"));
+  ASSERT_EQ(open(folder.path()), 0);
+  EXPECT_EQ(look_up("k"), "copied");
+  store("k", "newest");
+}
+
+TEST_F(DropIn, AfterARenameOverItAnOldReaderKeepsItsRowsAndItsDescriptorHasNoLink) {
+  for (const unsigned flags : {0, MDB_NOLOCK}) {
+    const TempDir place;
+    for (const char* name : {"old", "new"}) {
+      ASSERT_EQ(open(place.file(name), MDB_NOSUBDIR | flags), 0);
+      store("k", name);
+    }
+    ASSERT_EQ(open(place.file("old"), MDB_NOSUBDIR | MDB_RDONLY | flags), 0);
+    EXPECT_EQ(status().st_nlink, 1);
+    std::filesystem::rename(place.file("new"), place.file("old"));
+
+    MDB_env* old_reader = std::exchange(env, nullptr);
+    ASSERT_EQ(open(place.file("old"), MDB_NOSUBDIR | flags), 0);
+    EXPECT_EQ(look_up("k"), "new");
+    EXPECT_EQ(status().st_nlink, 1);
+    mdb_env_close(std::exchange(env, old_reader));
+    EXPECT_EQ(look_up("k"), "old");
+    EXPECT_EQ(status().st_nlink, 0);
+    mdb_env_close(std::exchange(env, nullptr));
+  }
+}
+
 TEST_F(DropIn, ACopyThatCouldNotBeClosedFailsAndLeavesNothing) {
   mdb_env_close(std::exchange(env, nullptr));
   const TempDir target;
