@@ -35,6 +35,13 @@ all the rows deleted so far when a loop runs backwards, so it is found only when
 Locks belong to an inode, so no descriptor does both. A program that does its own locking says so with `MDB_NOLOCK`, and
 only then gets a stand-in. Its name is one that only Wharf uses, because its time is changed.
 
+## Deleted on purpose
+
+Once the engine refused commits to a deleted file, Knot DNS no longer started: it opens a new environment for its
+configuration, and deletes the folder at once. Allowing all such commits would hide an operator's mistake. So only an
+environment with no commit yet is taken to be temporary. It moves to a private folder, and does not stay in deleted
+files, because a forked child must open the database by name.
+
 ## What no engine with checksums and checkpoints can match
 
 - **A write through a read transaction's pointer**, under `MDB_WRITEMAP`. On LMDB it changes the file under every other

@@ -1,7 +1,6 @@
 // The mdb_env_copy functions. A copy is one snapshot, bulk loaded into a new database, so it is always
 // compact.
 #include <cstdio>
-#include <cstdlib>
 #include <fstream>
 
 #include "lmdb/environment.h"
@@ -12,25 +11,6 @@ using namespace wharf::lmdb;
 namespace {
 
 namespace fs = std::filesystem;
-
-// Holds the copy, and its side files, until it is whole.
-class ScratchFolder {
- public:
-  explicit ScratchFolder(const fs::path& parent) : path_(parent / "wharf-copy-XXXXXX") {
-    if (mkdtemp(path_.data()) == nullptr) refuse(errno, path_.c_str());
-  }
-  ScratchFolder(const ScratchFolder&) = delete;
-  ScratchFolder& operator=(const ScratchFolder&) = delete;
-  ~ScratchFolder() {
-    std::error_code ignored;
-    fs::remove_all(path_, ignored);
-  }
-
-  fs::path file() const { return path_ + "/data.mdb"; }
-
- private:
-  std::string path_;
-};
 
 void load_new_file(Snapshot snapshot, const fs::path& file) {
   Database target = Database::open(file);

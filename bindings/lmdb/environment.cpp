@@ -33,7 +33,8 @@ bool is_prepared(Snapshot snapshot) {
          missing_listings(snapshot, *unnamed).empty();
 }
 
-void prepare(Transaction transaction, size_t map_bytes) {
+// Returns whether the database is new.
+bool prepare(Transaction transaction, size_t map_bytes) {
   const bool is_new = transaction.table_names().empty();
   const Table notes = transaction.create_table(notes_table_name);
   const Table unnamed = transaction.create_table("");
@@ -46,6 +47,7 @@ void prepare(Transaction transaction, size_t map_bytes) {
   }
   ledger.save();
   transaction.commit();
+  return is_new;
 }
 
 // As in LMDB, 0 asks for the size in the file, and too small a size is rounded up.
@@ -57,7 +59,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   Database database = env.files.emplace(path, flags, mode).open_database();
   // Only if need be, since opening must not wait for a writer.
   if ((flags & MDB_RDONLY) == 0 && !is_prepared(database.snapshot())) {
-    prepare(database.begin_exclusive(), env.map_bytes);
+    env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
   }
   Snapshot snapshot = database.snapshot();
   env.notes = snapshot.find_table(notes_table_name);
@@ -69,8 +71,18 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
 
   env.path = path;
   env.flags |= flags;
-  env.database = database;
+  env.database = &env.named_database.emplace(database);
   set_map(env, snapshot, env.map_bytes);
+}
+
+void move_to_scratch(MDB_env& env) {
+  env.scratch_folder.emplace(std::filesystem::temp_directory_path()).share();
+  Database& database = env.scratch_database.emplace(
+      Database::open(env.scratch_folder->file(), {.timeout = std::chrono::nanoseconds::max()}));
+  prepare(database.begin_exclusive(), env.map_bytes);
+  env.notes = database.table(notes_table_name);
+  env.handles[unnamed_dbi].table_id = database.table("").id;
+  env.database = &database;
 }
 
 MDB_env& unopened(MDB_env* env) {
@@ -89,6 +101,24 @@ int reading(MDB_env* env, const auto& read) {
 }
 
 }  // namespace
+
+// Programs such as Knot DNS get a temporary environment by deleting a new one as soon as it is open. Wharf
+// refuses commits to a deleted file, since they would be lost. Here that is the aim, so it moves to a folder
+// of its own.
+void MDB_env::follow_files() {
+  opened();
+  files->show_replacement();
+  if (!is_unused) return;
+  const std::lock_guard lock(handles_mutex);
+  if (!is_unused) return;
+  Snapshot snapshot = opened().snapshot();
+  if (commit_count_note.read(snapshot, notes)) {
+    is_unused = false;
+  } else if (files->is_deleted() && opened().attachments().size() == 1) {
+    move_to_scratch(*this);
+    is_unused = false;
+  }
+}
 
 size_t MDB_env::used_bytes(Snapshot& snapshot) {
   const std::optional<TotalSpace> total = total_space_note.read(snapshot, notes);

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "lmdb/files.h"
+#include "lmdb/scratch.h"
 #include "lmdb/space.h"
 
 namespace wharf::lmdb {
@@ -28,15 +29,23 @@ struct Handle {
 
 struct MDB_env {
   wharf::Database& opened() {
-    if (!database) wharf::lmdb::refuse(EINVAL, "the environment is not open");
-    return *database;
+    wharf::Database* in_use = database;
+    if (in_use == nullptr) wharf::lmdb::refuse(EINVAL, "the environment is not open");
+    return *in_use;
   }
+  // Call it before each transaction.
+  void follow_files();
   // The most that the rows have ever filled.
   size_t used_bytes(wharf::Snapshot& snapshot);
   // Refuses a transaction once another process has outgrown this one's map.
   void check_map(wharf::Snapshot& snapshot);
 
-  std::optional<wharf::Database> database;
+  std::atomic<wharf::Database*> database = nullptr;  // one of the two below
+  std::optional<wharf::Database> named_database;
+  std::optional<wharf::lmdb::ScratchFolder> scratch_folder;
+  std::optional<wharf::Database> scratch_database;
+  std::atomic<bool> is_unused = false;  // it is new, and no transaction is known to have written to it
+
   std::optional<wharf::Table> notes;  // always there, unless the environment is read-only
   std::string path;                   // as given
   std::optional<wharf::lmdb::Files> files;

@@ -74,6 +74,10 @@ mode_t Files::permissions() const {
   return status().st_mode & 0666;
 }
 
+bool Files::is_deleted() const {
+  return status().st_nlink == 0 && !fs::exists(data_path_);
+}
+
 Descriptor Files::open_stand_in(bool create) const {
   const std::string path = data_path_.string() + "-wharf-lock";
   constexpr int careful = O_NOFOLLOW | O_NONBLOCK;

@@ -21,6 +21,7 @@ class Files {
   Database open_database() const;
   const std::filesystem::path& folder() const { return folder_; }
   mode_t permissions() const;
+  bool is_deleted() const;  // and not replaced
 
   // The data file's, unless the program does its own locking. A lock on the whole data file would collide
   // with Wharf's, so under MDB_NOLOCK it is a stand-in's, which is given the time of the last commit.

@@ -41,8 +41,7 @@ MDB_txn* begin_nested(MDB_txn& parent, bool read_only) {
 }
 
 MDB_txn* begin(MDB_env& env, bool read_only) {
-  env.opened();
-  env.files->show_replacement();
+  env.follow_files();
   auto txn = std::make_unique<MDB_txn>(env, read_only);
   (read_only ? start_reading : start_writing)(*txn);
   return txn.release();
@@ -209,7 +208,7 @@ void mdb_txn_reset(MDB_txn* txn) {
 int mdb_txn_renew(MDB_txn* txn) {
   return guarded([&] {
     if (required(txn).family.reader != nullptr) refuse(EINVAL, "the transaction was not reset");
-    txn->env.files->show_replacement();
+    txn->env.follow_files();
     start_reading(*txn);
   });
 }

@@ -449,6 +449,29 @@ TEST_F(DropIn, AfterARenameOverItAnOldReaderKeepsItsRowsAndItsDescriptorHasNoLin
   }
 }
 
+TEST_F(DropIn, AnEnvironmentDeletedWhileNewIsTemporaryAndOneWithCommitsTakesNoMore) {
+  const TempDir temporary;
+  EXPECT_TRUE(Child([&] {
+                setenv("TMPDIR", temporary.path().c_str(), 1);
+                for (const bool used : {false, true}) {
+                  const std::string path = folder.file("short-lived");
+                  std::filesystem::create_directory(path);
+                  ASSERT_EQ(open(path), 0);
+                  if (used) store("k", "kept");
+                  std::filesystem::remove_all(path);
+                  MDB_txn* txn = nullptr;
+                  int code = mdb_txn_begin(env, nullptr, 0, &txn);
+                  if (code == 0) {
+                    put(txn, "k", "temporary");
+                    code = mdb_txn_commit(txn);
+                  }
+                  EXPECT_EQ(code, used ? ENOTSUP : 0);
+                  EXPECT_EQ(look_up("k"), used ? "kept" : "temporary");
+                }
+              }).succeeds());
+  EXPECT_TRUE(std::filesystem::is_empty(temporary.path()));
+}
+
 TEST_F(DropIn, ACopyThatCouldNotBeClosedFailsAndLeavesNothing) {
   mdb_env_close(std::exchange(env, nullptr));
   const TempDir target;
