@@ -9,7 +9,8 @@ namespace wharf {
 std::vector<uint32_t> BlockPool::free_blocks(uint64_t free_below) const {
   std::array<std::vector<uint32_t>, 3> by_space;
   for (uint32_t index = 0, end = count(); index < end; ++index) {
-    if (blocks_[index].tag.load() < free_below) by_space.at(blocks_[index].space.load()).push_back(index);
+    if (blocks_[index].tag.load() >= free_below) continue;
+    by_space[std::min(blocks_[index].space.load(), Block::filled)].push_back(index);
   }
   std::vector<uint32_t> free = std::move(by_space[Block::filled]);
   for (const auto space : {Block::allocated, Block::none}) {
