@@ -40,6 +40,9 @@ Single runs through the Python package, on a 32-core guest busy with other build
 The price is the others' throughput during those seconds, which was not measured. By the design, each step up in pressure costs
 two rounds in which nearly every leaf has changed, so a cheaper comparison would still be worth having.
 
+We first stopped at slices of 16 ms. With a tiny index and under the sanitizers that never converged: leaves share buckets, so the
+few commits of one gap made every leaf suspect, and a round took longer than a slice. Slices now go on growing, up to a second.
+
 ## Exact claims
 
 A Bloom filter cannot hold ranges, and any fixed space is outgrown: a third large claim used to get 1 KiB. A sorted list of

@@ -1,7 +1,5 @@
 #include "txn/catch_up.h"
 
-#include <array>
-
 #include "base/hooks.h"
 #include "pager/committer.h"
 
@@ -11,9 +9,14 @@ namespace {
 using platform::millisecond;
 using platform::Nanos;
 
-// By pressure. The others get about a fifth, a seventeenth and a sixty-fifth of the time.
-constexpr std::array<Nanos, 4> slices{0, millisecond, 4 * millisecond, 16 * millisecond};
+// Slices grow fourfold, from one that leaves the others a sixth of the time to one of a second. The long ones
+// are for reads of more leaves than the index has buckets, where a few commits make every leaf suspect.
+constexpr uint32_t pressure_max = 6;
 constexpr Nanos gap = 200 * platform::microsecond;
+
+Nanos slice_for(uint32_t pressure) {
+  return millisecond << 2 * (pressure - 1);
+}
 
 }  // namespace
 
@@ -23,7 +26,7 @@ bool CatchUp::fell_short(Nanos round) {
     shortest_round_ = round;
     return true;
   }
-  if (pressure_ + 1 == slices.size() || planted("catch_up_never_presses")) return false;
+  if (pressure_ == pressure_max || planted("catch_up_never_presses")) return false;
   reached("txn.pressing");
   ++pressure_;
   shortest_round_ = Deadline::forever;  // the next round still has all that came during this one
@@ -46,11 +49,11 @@ void CatchUp::pace(Lane& lane) {
   if (slice_ended) platform::sleep_for(gap);
   holder_ = committer;
   keep_turn();
-  slice_ends_at_ = platform::now() + slices[pressure_];
+  slice_ends_at_ = platform::now() + slice_for(pressure_);
 }
 
 void CatchUp::keep_turn() {
-  if (holder_ != nullptr) holder_->hold_turn(slices[pressure_], deadline_.for_step(time_left_));
+  if (holder_ != nullptr) holder_->hold_turn(slice_for(pressure_), deadline_.for_step(time_left_));
 }
 
 void CatchUp::let_go() noexcept {
