@@ -136,7 +136,7 @@ void Upkeep::checkpoint(Deadline deadline) {
 void Upkeep::raise_horizon(Position wanted, const Deadline& deadline) {
   const Position ordered = region_->head.key();
   while (region_->horizon.key() < wanted) {
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = deadline.lock(mutex_, session_.path(), "a checkpoint");
     tools().appender.await_durable(ordered, deadline);
     const Checkpointer::Step step = tools().checkpointer.step(Checkpointer::Pace::urgent, deadline);
     lock.unlock();
@@ -149,7 +149,7 @@ void Upkeep::raise_horizon(Position wanted, const Deadline& deadline) {
 
 // Segments below the horizon become free once a durable segment header names it. False if there are none.
 bool Upkeep::release_segments(const Deadline& deadline) {
-  const std::lock_guard lock(mutex_);
+  const std::unique_lock lock = deadline.lock(mutex_, session_.path(), "a checkpoint");
   const auto waiting = [&] { return generation_of(region_->horizon.key()) > region_->reusable_below.load(); };
   if (!waiting()) return false;
   const Position head = region_->head.key();

@@ -69,6 +69,14 @@ class Mutex {
     }
   }
   bool try_lock() { return state_.compare_exchange(unlocked, locked); }
+  // It sleeps once, so it may give up early. It leaves the mutex marked, in case it used up another's wake.
+  bool try_lock_within(Nanos longest) {
+    if (state_.compare_exchange(unlocked, contended)) return true;
+    state_.compare_exchange(locked, contended);
+    futex_wait(state_, contended, longest);
+    state_.compare_exchange(locked, contended);
+    return state_.compare_exchange(unlocked, contended);
+  }
   void unlock() {
     if (state_.compare_exchange(locked, unlocked)) return;
     state_.store(unlocked);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <mutex>
 
 #include "base/fail.h"
 #include "platform/process.h"
@@ -65,6 +66,18 @@ class Deadline {
       fail(Errc::busy, file, "timed out waiting for ", what...,
            "; nothing was committed, so try again or raise the timeout");
     }
+  }
+
+  // For a mutex that another thread may hold through a long step. A short one is waited out in any case.
+  [[nodiscard]] std::unique_lock<platform::Mutex> lock(platform::Mutex& mutex, std::string_view file,
+                                                       std::string_view what) const {
+    if (!mutex.try_lock()) {
+      const platform::Nanos check_from = platform::now() + poll_interval;
+      while (!mutex.try_lock_within(poll_interval)) {
+        if (platform::now() >= check_from) check(file, what);
+      }
+    }
+    return {mutex, std::adopt_lock};
   }
 
   // Takes back the discount for `work` that others spoilt and that left the call no better placed, and then
