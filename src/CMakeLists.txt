@@ -4,8 +4,8 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
 
 # Each layer depends only on those before it.
 set(engine_sources)
-foreach(layer base shared log pager tree txn api ops)
-  file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cpp)
+foreach(layer base shared log files read checkpoint commit attach pager tree txn api ops)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   list(APPEND engine_sources ${sources})
 endforeach()
 file(GLOB linux_sources CONFIGURE_DEPENDS platform/linux/*.cpp)

@@ -1,7 +1,7 @@
 #include "api/running_body.h"
 #include "api/state.h"
 #include "platform/shared_memory.h"
-#include "txn/bulk_load.h"
+#include "txn/large/bulk_load.h"
 
 namespace wharf {
 

@@ -8,7 +8,7 @@
 #include "ops/backup_format.h"
 #include "ops/page_runs.h"
 #include "ops/pending_file.h"
-#include "pager/session.h"
+#include "attach/session.h"
 #include "tree/hidden.h"
 #include "tree/remains.h"
 

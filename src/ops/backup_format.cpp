@@ -2,7 +2,7 @@
 
 #include "base/fail.h"
 #include "log/record.h"
-#include "pager/file_header.h"
+#include "files/file_header.h"
 
 namespace wharf::ops {
 

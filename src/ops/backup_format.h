@@ -11,7 +11,7 @@
 #include "base/buffer.h"
 #include "ops/meter.h"
 #include "ops/origin.h"
-#include "pager/page_image.h"
+#include "base/page_image.h"
 #include "platform/file.h"
 
 namespace wharf::ops {

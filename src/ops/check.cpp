@@ -3,8 +3,8 @@
 #include "api/state.h"
 #include "ops/meter.h"
 #include "ops/page_runs.h"
-#include "pager/page_image.h"
-#include "pager/session.h"
+#include "base/page_image.h"
+#include "attach/session.h"
 #include "txn/succeeds.h"
 
 namespace wharf {

@@ -20,8 +20,8 @@
 #include "ops/mover.h"
 #include "ops/page_runs.h"
 #include "ops/scrubber.h"
-#include "pager/session.h"
-#include "pager/versions.h"
+#include "attach/session.h"
+#include "read/page_builder.h"
 #include "tree/catalog.h"
 #include "tree/writer.h"
 
@@ -193,7 +193,7 @@ class Compaction {
       return first < tail.end() && first + count > tail.first;
     };
     try {
-      Versions versions(session_);
+      PageBuilder versions(session_);
       for (const auto& [id, position] : versions.carried(session_.region()->horizon.load())) {
         if (overlaps(id, 1)) return false;
       }

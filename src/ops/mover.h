@@ -8,7 +8,7 @@
 #include "tree/listed_trees.h"
 #include "tree/node.h"
 #include "tree/space.h"
-#include "txn/chunks.h"
+#include "txn/large/chunks.h"
 
 namespace wharf::ops {
 

@@ -4,7 +4,7 @@
 // behind is removed by the next attempt.
 #pragma once
 
-#include "pager/bulk_writer.h"
+#include "files/paced_writer.h"
 
 namespace wharf::ops {
 
@@ -24,7 +24,7 @@ class PendingFile {
   std::string path_;
   platform::File file_;
   platform::File waiter_;
-  BulkWriter writer_{file_, waiter_};
+  PacedWriter writer_{file_, waiter_};
   bool published_ = false;
 };
 

@@ -4,8 +4,8 @@
 
 #include "base/fail.h"
 #include "log/delta.h"
-#include "pager/file_match.h"
-#include "pager/page_image.h"
+#include "files/file_match.h"
+#include "base/page_image.h"
 
 namespace wharf::ops {
 namespace {

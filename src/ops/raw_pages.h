@@ -9,8 +9,8 @@
 
 #include "base/buffer.h"
 #include "log/scanner.h"
-#include "pager/file_header.h"
-#include "pager/page.h"
+#include "files/file_header.h"
+#include "base/page.h"
 
 namespace wharf::ops {
 

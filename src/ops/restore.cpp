@@ -7,8 +7,8 @@
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/pending_file.h"
-#include "pager/file_header.h"
-#include "pager/membership.h"
+#include "files/file_header.h"
+#include "attach/membership.h"
 
 namespace wharf {
 namespace ops {

@@ -11,12 +11,12 @@
 #include "ops/pending_file.h"
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
-#include "pager/membership.h"
+#include "attach/membership.h"
 #include "pager/pager.h"
-#include "pager/side_files.h"
+#include "files/side_files.h"
 #include "tree/catalog.h"
 #include "tree/space.h"
-#include "txn/batch.h"
+#include "txn/large/batch.h"
 
 namespace wharf {
 namespace ops {

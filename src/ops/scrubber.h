@@ -10,7 +10,7 @@
 #include "ops/meter.h"
 #include "tree/listed_trees.h"
 #include "tree/node.h"
-#include "txn/chunks.h"
+#include "txn/large/chunks.h"
 
 namespace wharf::ops {
 

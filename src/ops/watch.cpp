@@ -9,7 +9,7 @@
 
 #include "api/state.h"
 #include "base/hooks.h"
-#include "pager/session.h"
+#include "attach/session.h"
 #include "txn/compare.h"
 #include "wharf/operations.h"
 

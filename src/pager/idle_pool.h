@@ -10,7 +10,7 @@
 #include <mutex>
 #include <vector>
 
-#include "pager/worker.h"
+#include "shared/worker.h"
 #include "wharf/limits.h"
 
 namespace wharf {

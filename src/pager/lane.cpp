@@ -1,11 +1,11 @@
 #include "pager/lane.h"
 
 #include "base/hooks.h"
-#include "pager/session.h"
+#include "attach/session.h"
 
 namespace wharf {
 
-SlotLane::SlotLane(Session& session, Upkeep& upkeep)
+SlotLane::SlotLane(Session& session, LogKeeper& upkeep)
     : Lane(session.page_bytes() - sizeof(PageHeader), session.path()),
       region_(session.region()),
       slot_(region_),

@@ -1,14 +1,14 @@
 // A lane: a slot, the snapshot that it registers there, a page cache and a committer.
 #pragma once
 
-#include "pager/committer.h"
+#include "commit/committer.h"
 #include "pager/pager.h"
 
 namespace wharf {
 
 class SlotLane final : public Lane {
  public:
-  SlotLane(Session& session, Upkeep& upkeep);
+  SlotLane(Session& session, LogKeeper& upkeep);
 
   PageRef read(PageId id) override;
   void read_into(PageId id, MutableBytes body) override;

@@ -2,8 +2,8 @@
 
 #include "pager/idle_pool.h"
 #include "pager/lane.h"
-#include "pager/report.h"
-#include "pager/sink.h"
+#include "pager/stats.h"
+#include "files/direct_pages.h"
 
 namespace wharf {
 namespace {
@@ -32,7 +32,7 @@ struct Pager::State {
   }
 
   Session session;
-  Upkeep upkeep;
+  LogKeeper upkeep;
   IdlePool<Lane> idle_lanes{idle_lanes_max};
   Atomic<Position> deferred{};
   std::optional<OwnSlot> flush_slot;
@@ -71,8 +71,8 @@ std::unique_ptr<Lane> Pager::cold_lane() {
   return std::make_unique<SlotLane>(state_->session, state_->upkeep);
 }
 
-std::unique_ptr<PageSink> Pager::sink(Position reserved_at) {
-  return std::make_unique<MainFileSink>(state_->session, reserved_at);
+std::unique_ptr<DirectPages> Pager::sink(Position reserved_at) {
+  return std::make_unique<MainFilePages>(state_->session, reserved_at);
 }
 
 const std::string& Pager::path() const {

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "pager/page.h"
+#include "base/page.h"
 #include "shared/deadline.h"
 #include "wharf/options.h"
 #include "wharf/stats.h"
@@ -82,7 +82,7 @@ class Pager {
   LanePtr lane();
   std::unique_ptr<Lane> cold_lane();  // with an empty cache, so that it reads what the files hold
   // `reserved_at` is the position of the first commit that reserved any of the pages to be written.
-  std::unique_ptr<PageSink> sink(Position reserved_at);
+  std::unique_ptr<DirectPages> sink(Position reserved_at);
 
   const std::string& path() const;  // resolved
   const Options& options() const;

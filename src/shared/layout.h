@@ -11,7 +11,7 @@
 
 #include "platform/atomic.h"
 #include "shared/lease.h"
-#include "shared/position.h"
+#include "shared/generation.h"
 #include "wharf/limits.h"
 
 namespace wharf {
@@ -168,7 +168,7 @@ struct SharedState {
   AtomicPair checkpoint_turn_sighted;
   LeaseWord trim_turn;
   // The key of each of these is a horizon, and the value is about the checkpoint that starts from it; see
-  // pager/checkpoint_plan.h. The first checkpointer to come sets each of the first two, so all write the
+  // checkpoint/plan.h. The first checkpointer to come sets each of the first two, so all write the
   // same images. If it stops in between, the next one sets the second.
   AtomicPair planned_target;
   AtomicPair planned_reach;  // the next horizon, and the slice
@@ -182,7 +182,7 @@ struct SharedState {
   // after ordering the entry, which spares the log a copy for each successor.
   std::array<AtomicPair, 256> last_carried;
 
-  // Numbers the marks in the main file's header; see pager/session_marks.cpp.
+  // Numbers the marks in the main file's header; see files/marks.cpp.
   alignas(128) Atomic<uint64_t> closing;  // bumped by a last user before it marks the file closed
   // The newest such mark that a durable in-use mark overrides. If its writer stops first, another writes it
   // too.

@@ -64,7 +64,7 @@ struct OpenNode {
 
 class Builder::State {
  public:
-  State(const PageReader& pages, PageSink& sink, Reserve reserve, uint32_t expected_pages)
+  State(const PageReader& pages, DirectPages& sink, Reserve reserve, uint32_t expected_pages)
       : pages_(pages), sink_(sink), supply_(std::move(reserve), expected_pages), body_(pages.body_bytes()) {
     open_.emplace_back(pages.body_bytes(), 0);
   }
@@ -161,7 +161,7 @@ class Builder::State {
   }
 
   const PageReader& pages_;
-  PageSink& sink_;
+  DirectPages& sink_;
   PageSupply supply_;
   std::vector<char> body_;
   std::deque<OpenNode> open_;  // by level; a deque, since they cannot move
@@ -169,7 +169,7 @@ class Builder::State {
   bool usable_ = true;
 };
 
-Builder::Builder(const PageReader& pages, PageSink& sink, Reserve reserve, uint32_t expected_pages)
+Builder::Builder(const PageReader& pages, DirectPages& sink, Reserve reserve, uint32_t expected_pages)
     : state_(std::make_unique<State>(pages, sink, std::move(reserve), expected_pages)) {}
 
 Builder::~Builder() = default;

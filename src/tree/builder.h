@@ -1,7 +1,7 @@
-// Builds a tree bottom-up from sorted rows, in full pages, into a PageSink.
+// Builds a tree bottom-up from sorted rows, in full pages, into a DirectPages.
 //
 // A load goes: add_hidden; a Builder whose `reserve` commits lend_to_hidden or reserve_for_hidden; add each
-// row; finish; PageSink::sync; and one commit that calls take_built_tree and gives the root to a table.
+// row; finish; DirectPages::sync; and one commit that calls take_built_tree and gives the root to a table.
 // Until that commit, the hidden entry owns all the pages.
 #pragma once
 
@@ -26,7 +26,7 @@ class Builder {
   using Reserve = std::function<Run(uint32_t count)>;
 
   // Of `pages` it uses only the page size and the path. It first asks for `expected_pages`.
-  Builder(const PageReader& pages, PageSink& sink, Reserve reserve, uint32_t expected_pages = 0);
+  Builder(const PageReader& pages, DirectPages& sink, Reserve reserve, uint32_t expected_pages = 0);
   Builder(const Builder&) = delete;
   Builder& operator=(const Builder&) = delete;
   ~Builder();

@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "base/fail.h"
-#include "pager/page.h"
+#include "base/page.h"
 
 namespace wharf::tree {
 

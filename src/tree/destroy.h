@@ -3,7 +3,7 @@
 // large value its leaves are not even read.
 #pragma once
 
-#include "pager/page.h"
+#include "base/page.h"
 
 namespace wharf::tree {
 

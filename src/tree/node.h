@@ -17,7 +17,7 @@
 #include <string>
 #include <string_view>
 
-#include "pager/page.h"
+#include "base/page.h"
 #include "tree/damage.h"
 #include "tree/value.h"
 #include "wharf/limits.h"

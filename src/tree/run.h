@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "pager/page.h"
+#include "base/page.h"
 
 namespace wharf::tree {
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "pager/page.h"
+#include "base/page.h"
 
 namespace wharf::tree {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string_view>
 
-#include "pager/page.h"
+#include "base/page.h"
 
 namespace wharf::tree {
 

@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "txn/batch.h"
+#include "txn/large/batch.h"
 
 namespace wharf::txn {
 

@@ -1,7 +1,7 @@
 #include "txn/catch_up.h"
 
 #include "base/hooks.h"
-#include "pager/committer.h"
+#include "commit/committer.h"
 
 namespace wharf::txn {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/hooks.h"
 #include "txn/apply.h"
-#include "txn/batch_writer.h"
+#include "txn/large/batch_writer.h"
 #include "txn/commit_loop.h"
 
 namespace wharf::txn {

@@ -2,7 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "pager/committer.h"
+#include "commit/committer.h"
 
 namespace wharf::txn {
 namespace {

@@ -1,7 +1,7 @@
 #include "txn/engine.h"
 
 #include "base/hooks.h"
-#include "pager/session.h"
+#include "attach/session.h"
 
 namespace wharf::txn {
 namespace {

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "pager/idle_pool.h"
-#include "txn/claims.h"
-#include "txn/janitor.h"
+#include "txn/priority/claims.h"
+#include "txn/large/janitor.h"
 #include "txn/workspace.h"
 
 namespace wharf::txn {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "pager/page.h"
+#include "base/page.h"
 #include "txn/arena.h"
 #include "txn/key_range.h"
 #include "txn/leaf_index.h"

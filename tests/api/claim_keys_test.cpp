@@ -1,4 +1,4 @@
-#include "txn/claim_keys.h"
+#include "txn/priority/claim_keys.h"
 
 #include <gtest/gtest.h>
 

@@ -7,7 +7,7 @@
 
 #include "api/fixture.h"
 #include "pager/pager.h"
-#include "pager/session.h"
+#include "attach/session.h"
 #include "tree/space.h"
 #include "txn/commit_loop.h"
 

@@ -4,8 +4,8 @@
 #include <random>
 
 #include "operations/fixture.h"
-#include "pager/file_header.h"
-#include "pager/page.h"
+#include "files/file_header.h"
+#include "base/page.h"
 #include "platform/instrumented/hooks.h"
 #include "shared/layout.h"
 

@@ -1,6 +1,6 @@
 #include "log/scanner.h"
 #include "operations/fixture.h"
-#include "pager/file_header.h"
+#include "files/file_header.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
 #include "tree/catalog.h"

@@ -4,9 +4,9 @@
 
 #include <deque>
 
-#include "pager/carrier.h"
+#include "checkpoint/carrier.h"
 #include "pager/pager.h"
-#include "pager/session.h"
+#include "attach/session.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
 #include "txn/commit_loop.h"

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "log/recovery.h"
-#include "pager/checkpoint_plan.h"
-#include "pager/session.h"
+#include "checkpoint/plan.h"
+#include "attach/session.h"
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
 #include "support/temp_dir.h"

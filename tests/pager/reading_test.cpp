@@ -4,7 +4,7 @@
 #include <map>
 #include <random>
 
-#include "pager/page_cache.h"
+#include "read/page_cache.h"
 #include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
 #include "wharf/wharf.h"

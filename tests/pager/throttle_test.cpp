@@ -2,9 +2,9 @@
 
 #include <latch>
 
-#include "pager/checkpoint_pacer.h"
+#include "checkpoint/pacer.h"
 #include "pager/pager.h"
-#include "pager/session.h"
+#include "attach/session.h"
 #include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
 #include "txn/commit_loop.h"

@@ -3,9 +3,9 @@
 
 #include <fstream>
 
-#include "pager/checkpoint_plan.h"
+#include "checkpoint/plan.h"
 #include "pager/pager.h"
-#include "pager/session.h"
+#include "attach/session.h"
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
 #include "support/temp_dir.h"

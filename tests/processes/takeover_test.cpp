@@ -1,9 +1,9 @@
 // What a long run of deaths and takeovers must not add up to.
 #include <filesystem>
 
-#include "pager/checkpointer.h"
+#include "checkpoint/checkpointer.h"
 #include "pager/pager.h"
-#include "pager/session.h"
+#include "attach/session.h"
 #include "platform/instrumented/hooks.h"
 #include "processes/bank.h"
 

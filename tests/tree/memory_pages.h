@@ -6,11 +6,11 @@
 #include <vector>
 
 #include "base/fail.h"
-#include "pager/page.h"
+#include "base/page.h"
 
 namespace wharf::tree {
 
-class MemoryPages final : public PageEditor, public PageSink {
+class MemoryPages final : public PageEditor, public DirectPages {
  public:
   struct Counts {
     uint64_t reads = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
-#include "shared/position.h"
+#include "shared/generation.h"
 
 namespace wharf::sim {
 namespace {

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "check/shared_state.h"
-#include "pager/page.h"
+#include "base/page.h"
 #include "world.h"
 
 namespace wharf::platform {
@@ -15,7 +15,7 @@ using sim::World;
 
 namespace {
 
-// A reader that works alone keeps others out by its lock on this; see pager/membership.h.
+// A reader that works alone keeps others out by its lock on this; see attach/membership.h.
 constexpr uint64_t frozen_byte = (uint64_t{1} << 61) + 1;
 
 // Takes the step that starts a system call.

@@ -1,0 +1,120 @@
+// The first opener's work, done while nobody else is attached: create the database if need be, recover the
+// log, make sure that the files belong together, and only then publish the shared state.
+#include "base/hooks.h"
+#include "log/recovery.h"
+#include "attach/session.h"
+#include "read/page_builder.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint32_t segments_cap_min = commit_segments_min + reserve_segments_min;
+
+SessionHeader new_session_header(const FileHeader& file, const Options& options, uint32_t previous_session) {
+  SessionHeader header{.magic = shared_magic, .layout_version = shared_layout_version};
+  do {
+    header.session = platform::random_u64() >> 35;
+  } while (header.session == 0 || header.session == previous_session);
+  header.database_id = file.identity.database_id;
+  header.salt = make_salt(file.tag, static_cast<HistoryTag>(platform::random_u64() % UINT32_MAX + 1));
+  header.floor = file.floor();
+  header.page_bytes = file.identity.page_bytes;
+  header.segment_bytes = file.identity.segment_bytes;
+  header.index_buckets = options.geometry.index_buckets;
+  header.segments_cap =
+      std::clamp<uint64_t>(options.log_bytes_max / header.segment_bytes, segments_cap_min, segments_max / 2);
+  header.checkpoint_bytes =
+      std::min(options.geometry.checkpoint_bytes, uint64_t{header.segments_cap} * header.segment_bytes / 6);
+  header.retained_bytes_max = options.retained_bytes_max;
+  return header;
+}
+
+}  // namespace
+
+// The session is about to rest on the winning mark, but its writer may have died or failed before syncing it.
+// What can be read is not always durable, and after a failed sync only writing it again makes it so.
+void Session::settle_marks(FileHeader& file) const {
+  const platform::File& log = side_files_.log();
+  if (file.needs_log()) {
+    if (!frozen_) write_in_use_mark(locks_, file.in_use.number, file.in_use.floor, file.tag, file.home);
+    return;
+  }
+  if (const Position unused = first_unused_position(file, log); unused > file.closed.floor) {
+    reached("open.floor_lifted");
+    // Lifting the floor would make a torn copy's later pages look right.
+    if (!file.unchanged_since_close)
+      check_has_no_later_page(locks_, file.identity.page_bytes, file.closed.floor - 1);
+    file.unchanged_since_close = true;
+    file.closed.floor = unused;
+    file.closed_is_durable = file.closed_is_durable && planted("lifted_floor_not_written");
+  }
+  if (file.closed_is_durable || planted("unsynced_closed_mark_trusted")) return;
+  if (!main_is_writable_ || (frozen_ && planted("lone_reader_only_syncs_mark"))) {
+    // It cannot write the mark, but can sync what it worked the floor out from.
+    locks_.sync();
+    log.sync();
+    return;
+  }
+  write_closed_mark(locks_, file.closed.number, file.closed.floor);
+  if (file.unchanged_since_close) note_unchanged(locks_);
+}
+
+void Session::start_session(const std::optional<FileHeader>& found) {
+  reached("open.first");
+  const platform::File& log = side_files_.log();
+  const platform::File& shared = side_files_.shared();
+  const std::optional<SessionHeader> previous = read_session_header(shared);
+  const Witness witness = Witness::read(path_ + "-shm");
+  side_files_.sign();  // before anything else changes, so that no joiner trusts the old session
+  shared.write(offsetof(SharedState, durable), bytes_of(witness));  // in case we refuse, or die
+
+  FileHeader file = found ? *found : create_database(locks_, options_.geometry);
+  settle_marks(file);
+  // A closed file's log lies wholly below its floor, or is not its own, so nothing in it is followed.
+  const LogSurvey survey = file.needs_log() ? survey_own_log(file, path_, log)
+                                            : LogSurvey(file.identity.segment_bytes, file.floor());
+
+  SessionHeader header = new_session_header(file, options_, previous ? previous->session : 0);
+  side_files_.describe(header);
+  if (!survey.headers.empty()) header.index_buckets = survey.headers.rbegin()->second.opening.index_buckets;
+  header.first_generation = survey.highest_generation + 1;
+  shared.allocate(0, Region::fixed_bytes(header));
+  map_files(header);
+  inherit_retained(*region_, side_files_.retained(), file.needs_log());
+  reached("open.recovering");
+  recover(*log_, survey, log_is_writable_);
+  check_recovered(file, survey, witness);
+  // A power cut may have left the last segment short. Once we had noted its generation, that would look like
+  // a cut.
+  if (const uint64_t bytes = log.status().size; file.needs_log() && !frozen_) {
+    if (bytes % header.segment_bytes != 0) log.truncate(round_up(bytes, header.segment_bytes));
+    log.sync();
+  }
+
+  const Region& region = *region_;
+  region->may_be_torn_copy.store(!file.needs_log() &&
+                                 (!file.unchanged_since_close || sometimes("open.as_a_copy")));
+  region->durable_in.store(Witness::log_run(header.database_id, header.floor));
+  region->closing.store(std::max(file.closed.number, file.in_use.number));
+  if (frozen_) return region_->incarnate();
+
+  platform::copy_shared(&region->header, &header, sizeof header);
+  region_->incarnate();  // the first to vouch for the session
+  membership_.enter(header.session);
+}
+
+void Session::check_recovered(const FileHeader& file, const LogSurvey& survey, const Witness& witness) const {
+  const Region& region = *region_;
+  const Pair horizon = region->horizon.load();
+  const Position end = region->durable.load();
+  std::vector<char> page(page_bytes());
+  PageBuilder(*this).read_base(checkpoint_page, horizon, page);
+  region->durable.store(witness.durable);  // for the next opener, if we refuse
+  check_same_time(file, path_, side_files_.log(), survey, witness, {horizon.key, end, page});
+  region->durable.store(end);
+  // This changes nothing, so every first opener of a copy repeats it until a commit renews the mark.
+  if (file.needs_log() && (file.home != home_of(locks_, side_files_.log()) || sometimes("open.as_a_copy")))
+    check_has_no_later_page(locks_, page_bytes(), end);
+}
+
+}  // namespace wharf

@@ -1,0 +1,103 @@
+#include "attach/membership.h"
+
+#include "base/fail.h"
+#include "base/hooks.h"
+#include "shared/region.h"
+
+namespace wharf {
+namespace {
+
+using platform::LockKind;
+
+constexpr uint64_t presence_byte = uint64_t{1} << 61;
+constexpr uint64_t frozen_byte = presence_byte + 1;
+constexpr uint64_t user_byte = presence_byte + 3;
+
+uint64_t vouching_byte(uint32_t session) {
+  return Region::lock_byte(Incarnation{session} << 32);
+}
+
+void share(const platform::File& locks, uint64_t byte) {
+  if (!locks.try_lock(byte, 1, LockKind::shared))
+    fail(Errc::busy, locks.path(), "another program has locked the file");
+}
+
+}  // namespace
+
+std::optional<SessionHeader> read_session_header(const platform::File& shared_file) {
+  SessionHeader header{};
+  if (shared_file.read(0, mutable_bytes_of(header)) < sizeof header || header.magic != shared_magic ||
+      header.session == 0) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+bool Membership::try_be_first() const {
+  return locks_.try_lock(presence_byte, 2, LockKind::exclusive);
+}
+
+bool Membership::vouched_for(const SessionHeader& header) const {
+  return header.session >> 29 == 0 &&
+         locks_.locked_by_another(vouching_byte(header.session), uint64_t{1} << 32);
+}
+
+std::optional<SessionHeader> Membership::try_join(const platform::File& shared_file) const {
+  const std::optional<SessionHeader> seen = read_session_header(shared_file);
+  if (!seen || (!vouched_for(*seen) && !planted("trust_stale_shared_file"))) return std::nullopt;
+  const auto still_current = [&] {
+    const bool contested = frozen();
+    const std::optional<SessionHeader> header = read_session_header(shared_file);
+    return !contested && header && header->session == seen->session ? header : std::nullopt;
+  };
+
+  // The members may all die now, which leaves the session as good as before unless a first opener has
+  // begun to replace it. We vouch for it and then look for a first opener, who does the reverse. So we take
+  // the presence lock only for a session that others can join, and a pause here holds up nobody.
+  reached("open.joining");
+  if (locks_.try_lock(vouching_byte(seen->session), 1, LockKind::shared) &&
+      (planted("joiner_holds_ended_session") || still_current())) {
+    reached("open.vouched");
+    if (locks_.try_lock(presence_byte, 1, LockKind::shared)) {
+      reached("open.present");
+      if (const std::optional<SessionHeader> header = still_current()) return header;
+    }
+  }
+  withdraw();
+  return std::nullopt;
+}
+
+bool Membership::try_freeze() const {
+  if (!locks_.try_lock(frozen_byte, 1, LockKind::shared)) return false;
+  if (!locks_.locked_by_another(presence_byte, 1)) return true;
+  withdraw();
+  return false;
+}
+
+void Membership::enter(uint32_t session) const {
+  locks_.unlock(frozen_byte, 1);
+  share(locks_, presence_byte);
+  locks_.unlock(vouching_byte(session), 1);
+}
+
+void Membership::become_user() const {
+  share(locks_, user_byte);
+}
+
+void Membership::leave() const {
+  locks_.unlock(user_byte, 1);
+}
+
+void Membership::withdraw() const {
+  locks_.unlock(presence_byte, INT64_MAX - presence_byte);
+}
+
+bool Membership::other_users() const {
+  return locks_.locked_by_another(user_byte, 1);
+}
+
+bool Membership::frozen() const {
+  return locks_.locked_by_another(frozen_byte, 1);
+}
+
+}  // namespace wharf

@@ -1,0 +1,109 @@
+// Pages as the layers above the pager see them: numbered blocks of bytes that never change while held.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+#include "base/bytes.h"
+#include "wharf/stats.h"
+
+namespace wharf {
+
+// Pages 0 and 1 are the pager's own. Page 2 is where the layers above start: in a new database its body
+// is all zeros. They allocate every higher number themselves.
+using PageId = uint32_t;
+inline constexpr PageId first_user_page = 2;
+
+// The start of every page. The pager fills it in; the rest of the page is the body.
+struct PageHeader {
+  uint32_t older;  // in the main file, where the version before this one is retained, or 0
+  PageId id;
+  uint64_t checksum;  // of the page from `stamp` on, seeded with `id`
+  Position stamp;     // of the last change. Equal id and stamp mean equal bytes
+};
+static_assert(sizeof(PageHeader) == 24);
+
+// A page image in this process's memory.
+struct Frame {
+  char* bytes = nullptr;  // 8-byte aligned, and followed by at least 32 readable bytes
+  uint32_t pins = 0;      // while above 0, its owner neither changes nor reuses the frame
+};
+
+// Keeps one version of one page in memory. It must not outlive the reader that it came from.
+class PageRef {
+ public:
+  PageRef() = default;
+  explicit PageRef(Frame& frame) : frame_(&frame) { ++frame.pins; }
+  PageRef(const PageRef& other) : frame_(other.frame_) {
+    if (frame_ != nullptr) ++frame_->pins;
+  }
+  PageRef(PageRef&& other) noexcept : frame_(std::exchange(other.frame_, nullptr)) {}
+  PageRef& operator=(PageRef other) noexcept {
+    std::swap(frame_, other.frame_);
+    return *this;
+  }
+  ~PageRef() {
+    if (frame_ != nullptr) --frame_->pins;
+  }
+
+  explicit operator bool() const { return frame_ != nullptr; }
+  const char* body() const { return frame_->bytes + sizeof(PageHeader); }
+  PageId id() const { return load<PageId>(frame_->bytes + offsetof(PageHeader, id)); }
+  Position stamp() const { return load<Position>(frame_->bytes + offsetof(PageHeader, stamp)); }
+
+ private:
+  Frame* frame_ = nullptr;
+};
+
+// All pages as of one position.
+class PageReader {
+ public:
+  virtual ~PageReader() = default;
+
+  // The page, with its checksum verified. One that was never written is Errc::corrupt.
+  virtual PageRef read(PageId id) = 0;
+  // Copies the start of the page's body, bypassing the cache: for pages that are read once.
+  virtual void read_into(PageId id, MutableBytes body) = 0;
+  // A hint that these pages will be read soon.
+  virtual void prefetch(PageId first, uint32_t count) = 0;
+
+  uint32_t body_bytes() const { return body_bytes_; }
+  std::string_view path() const { return path_; }  // for error messages
+
+ protected:
+  PageReader(uint32_t body_bytes, std::string_view path) : body_bytes_(body_bytes), path_(path) {}
+
+ private:
+  uint32_t body_bytes_;
+  std::string_view path_;
+};
+
+// The same, with changes on top. Only the 8-byte words that change are logged, so move few bytes.
+// A body returned here stays at its address until the editor ends. Later reads see it as it changes;
+// a PageRef taken before the page's first edit keeps the old version.
+class PageEditor : public PageReader {
+ public:
+  virtual char* edit(PageId id) = 0;
+  // A body of zeros, whatever the page held before and even if it was never written.
+  virtual char* create(PageId id) = 0;
+  // How many more pages this commit can take. Going past it throws EditorFull.
+  virtual uint32_t pages_left() const = 0;
+
+ protected:
+  using PageReader::PageReader;
+};
+
+struct EditorFull {};
+
+// Takes pages that nothing refers to yet straight to the main file, without the log. Their numbers must
+// have been reserved by a durable commit, and never used before. Runs of consecutive numbers are fastest.
+class DirectPages {
+ public:
+  virtual ~DirectPages() = default;
+  virtual void write(PageId id, ByteSpan body) = 0;  // a short body is padded with zeros
+  virtual void sync() = 0;                           // after this, a commit may refer to the pages
+};
+
+}  // namespace wharf

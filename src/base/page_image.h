@@ -1,0 +1,55 @@
+// The pager's view of a page's bytes.
+#pragma once
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/page.h"
+
+namespace wharf {
+
+inline constexpr PageId file_header_page = 0;
+// Ties the main file to its log. Every checkpoint stamps this page with its target, and begins its body with
+// the horizon that it is going to set. It is written after the checkpoint's other pages, so a copy of the
+// file that was read from front to back has them if it has this.
+inline constexpr PageId checkpoint_page = 1;
+
+inline PageHeader header_of(ByteSpan page) {
+  return load<PageHeader>(page.data());
+}
+
+template <class Span>
+Span body_of(Span page) {
+  return page.subspan(sizeof(PageHeader));
+}
+
+inline uint64_t page_checksum(ByteSpan page, PageId id) {
+  return checksum(page.subspan(offsetof(PageHeader, stamp)), ~uint64_t{id});
+}
+
+inline bool is_intact(ByteSpan page, PageId id) {
+  const PageHeader header = header_of(page);
+  return header.id == id && header.checksum == page_checksum(page, id);
+}
+
+// Fills in the header for the body that the page now has, and returns the checksum.
+inline uint64_t stamp_page(MutableBytes page, PageId id, Position stamp) {
+  PageHeader header{.older = 0, .id = id, .checksum = 0, .stamp = stamp};
+  store(page.data(), header);
+  header.checksum = page_checksum(page, id);
+  store(page.data(), header);
+  return header.checksum;
+}
+
+inline void make_checkpoint_page(MutableBytes page, Position target, Position next_horizon) {
+  std::ranges::fill(page, 0);
+  store(body_of(page).data(), next_horizon);
+  stamp_page(page, checkpoint_page, target);
+}
+
+// The highest horizon that the main file with this checkpoint page can serve.
+inline Position horizon_served(ByteSpan page) {
+  return load<Position>(body_of(page).data());
+}
+
+}  // namespace wharf

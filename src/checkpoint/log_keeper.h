@@ -1,0 +1,49 @@
+// The work that keeps the log short and the side files small: checkpoints, zero-filling segments, and
+// giving space back. Any handle's background thread may do it, and so does a committer that finds the log
+// full. Thread-safe.
+#pragma once
+
+#include "checkpoint/checkpointer.h"
+#include "shared/worker.h"
+
+namespace wharf {
+
+class LogKeeper {
+ public:
+  explicit LogKeeper(Session& session);
+  ~LogKeeper();
+
+  // After each commit. `watch` is the caller's own view of the checkpoint turn.
+  void nudge_if_needed(Lease& watch) noexcept;
+
+  // Returns once everything ordered so far is in the main file, or carried.
+  void checkpoint(Deadline deadline);
+  // Does one thing that frees log segments.
+  void make_room(const Deadline& deadline);
+
+  // Stops the background thread. If no other user is left, makes the main file whole and shrinks the rest.
+  // At the deadline it throws, and leaves the files as a crash would: the next opener recovers from the log.
+  void close(const Deadline& deadline);
+
+ private:
+  struct Tools;
+  Tools& tools();  // under mutex_
+  std::optional<platform::Nanos> background_step();
+  bool fill_step(Tools& tools, const Deadline& deadline);
+  bool trim_step(Tools& tools, bool log_too);
+  // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it.
+  void raise_horizon(Position wanted, const Deadline& deadline);
+  bool release_segments(const Deadline& deadline);
+
+  Session& session_;
+  const Region& region_;
+  platform::Mutex mutex_;
+  std::unique_ptr<Tools> tools_;
+  platform::Atomic<uint32_t> filling_{};
+  bool was_refused_ = false;
+  bool trimming_ = false;
+  platform::Nanos next_trim_ = 0;
+  Worker worker_;
+};
+
+}  // namespace wharf

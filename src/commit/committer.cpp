@@ -1,0 +1,188 @@
+#include "commit/committer.h"
+
+#include <bit>
+
+#include "base/hooks.h"
+#include "attach/session.h"
+
+namespace wharf {
+namespace {
+
+using platform::Nanos;
+
+constexpr Nanos turn_patience = 200 * platform::microsecond;
+
+}  // namespace
+
+Committer::Committer(Session& session, LogKeeper& upkeep, const OwnSlot& slot, PageCache& cache,
+                     const Position& snapshot)
+    : session_(session),
+      region_(session.region()),
+      keeper_(upkeep),
+      slot_(*slot),
+      cache_(cache),
+      snapshot_(snapshot),
+      lobby_(region_, slot.index()),
+      turn_(region_->commit_turn, slot.index()),
+      checkpoint_watch_(region_->checkpoint_turn, slot.index()),
+      gate_(region_, slot.index()),
+      throttle_(session.log()),
+      appender_(session.log(), slot),
+      editor_(session, cache, turn_) {}
+
+// A turn that is being kept is given up for long waits. A flush is short, and the keeper's chunks need many.
+void Committer::admit(Retry last, const Deadline& deadline) {
+  if (last == Retry::none) {
+    displacements_ = 0;
+    session_.check_writable();
+    while (!session_.mark_in_use(appender_, deadline)) make_room(deadline);
+    throttle_.before_commit(deadline);
+  } else if (last == Retry::displaced) {
+    if (++displacements_ > Lease::doublings_max) deadline.check(session_.path(), "a turn to commit");
+  } else if (last == Retry::exclusive) {
+    turn_.release();
+    gate_.wait_until_open(deadline);
+  } else if (last == Retry::staging_full) {
+    appender_.await_staging(deadline);
+  } else {
+    INVARIANT(last == Retry::log_full);
+    make_room(deadline);
+  }
+}
+
+void Committer::make_room(const Deadline& deadline) {
+  turn_.release();
+  deadline.check(session_.path(), "room in the log, which is at Options::log_bytes_max");
+  keeper_.make_room(deadline);
+}
+
+void Committer::begin_try() {
+  staged_ = ordered_ = false;
+  // One who lost a conflict has queued already, and while it queued again its reads would go stale again.
+  const bool has_queued = std::exchange(lost_conflict_, false) || displacements_ != 0;
+  if (!turn_.renew() && !has_queued) lobby_.enter();
+  cache_.keep_versions_for(snapshot_);
+}
+
+void Committer::end_try(Retry retry) noexcept {
+  if (!keeps_turn_) turn_.release();
+  lobby_.leave();
+  cache_.keep_versions_for(0);
+  editor_.end(ordered_ ? std::optional(head_.end()) : std::nullopt);
+  // Until the commit has had a fair try, it keeps its standing as a waiter for the gate.
+  if (retry != Retry::exclusive && retry != Retry::displaced) gate_.stop_waiting();
+  if (retry != Retry::none) return;
+  slot_.commits.add();
+  keeper_.nudge_if_needed(checkpoint_watch_);
+}
+
+Retry Committer::begin_draft() {
+  staged_ = false;
+  editor_.end(std::nullopt);
+  head_ = appender_.settled_head();
+  if (gate_.closed_to_me()) return Retry::exclusive;
+  editor_.begin(head_.end());
+  return Retry::none;
+}
+
+void Committer::encode() {
+  editor_.encode(appender_.begin_record(), head_.end(), appender_.staged_at());
+}
+
+void Committer::stage() {
+  if (editor_.empty() || !appender_.find_staging(sizeof(RecordHeader))) return;
+  encode();
+  staged_ = appender_.try_stage_commit(head_);
+}
+
+// One who has been displaced asks for more patience, so a slow commit is not starved.
+void Committer::take_turn(const Deadline& deadline) {
+  await_turn(displacements_, deadline);
+}
+
+void Committer::await_turn(uint32_t doublings, const Deadline& deadline) {
+  for (Nanos poll_at = 0;;) {
+    const Lease::Attempt attempt = turn_.try_take(turn_patience, doublings);
+    if (attempt == Lease::Attempt::taken_over) {
+      reached("commit.takeover");
+      region_->counters.commit_takeovers.add();
+    }
+    if (attempt != Lease::Attempt::refused) return;
+    const Nanos now = platform::now();
+    if (now >= poll_at && std::exchange(poll_at, now + Deadline::poll_interval) != 0) {
+      deadline.check(session_.path(), "a turn to commit");
+    }
+    // On a busy machine a yield can cost milliseconds, far more than waiting out the usual patience.
+    if (turn_.stalled_for() < turn_patience) {
+      platform::spin_once();
+    } else {
+      platform::yield();
+    }
+  }
+}
+
+// A record's bytes depend on its place, and its place on its size. So it may be made more than once.
+Retry Committer::order() {
+  if (editor_.empty()) {
+    fence_committers(region_);
+    return Retry::none;
+  }
+  for (size_t bytes = sizeof(RecordHeader); !staged_; bytes = appender_.record_bytes()) {
+    if (const Retry retry = appender_.make_room_for_commit(head_, bytes); retry != Retry::none) return retry;
+    encode();
+    // Only links to neighbours can make it so large, and a checkpoint ends those.
+    if (!appender_.fits_a_segment(appender_.record_bytes())) return Retry::log_full;
+    staged_ = appender_.try_stage_commit(head_);
+  }
+  if (const Retry retry = appender_.order_staged(head_); retry != Retry::none) return retry;
+  ordered_ = true;
+  throttle_.after_commit(head_.end(), appender_.record_bytes());
+  return Retry::none;
+}
+
+void Committer::await_durable(Position position, const Deadline& deadline) {
+  await_flush(position, deadline);
+  session_.confirm_durable();
+}
+
+void Committer::await_flush(Position position, const Deadline& deadline) {
+  const auto is_durable = [&] { return position <= region_->durable.load() && !region_.spoiled(); };
+  if (is_durable()) return;
+  if (position > region_->head.key() && !region_.spoiled())
+    fail(Errc::invalid_argument, session_.path(), "no commit has position ", position);
+  const Nanos start = platform::now();
+  try {
+    appender_.await_durable(position, deadline);
+  } catch (const std::exception& error) {
+    if (is_durable()) return;
+    const auto* ours = dynamic_cast<const Error*>(&error);
+    const bool failed = ours == nullptr || (ours->code() != Errc::busy && ours->code() != Errc::interrupted);
+    fail(Errc::outcome_unknown, session_.path(), "the commit was ordered, but ",
+         failed ? concat("its flush failed (", error.what(), ")") : "the wait for its flush was cut short",
+         "; it may yet take effect, so read the data to find out");
+  }
+  slot_.commit_wait_ns.add(platform::now() - start);
+}
+
+void Committer::hold_turn(Nanos patience, const Deadline& deadline) {
+  keeps_turn_ = true;
+  if (!turn_.renew()) await_turn(std::bit_width(static_cast<uint64_t>(patience / turn_patience)), deadline);
+}
+
+void Committer::release_turn() noexcept {
+  keeps_turn_ = false;
+  turn_.release();
+}
+
+void Committer::begin_exclusive(const Deadline& deadline) {
+  session_.check_writable();
+  gate_.acquire(deadline);
+  settle_head();  // so that a snapshot at Start::ordered is the newest there will be
+}
+
+void Committer::count_conflict() {
+  slot_.conflicts.add();
+  lost_conflict_ = true;
+}
+
+}  // namespace wharf

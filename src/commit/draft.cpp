@@ -1,0 +1,162 @@
+#include "commit/draft.h"
+
+#include "base/hooks.h"
+#include "log/delta.h"
+#include "attach/session.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint32_t steps_per_renewal = 32;
+constexpr uint16_t chain_depth_max = 32;  // then the page is logged whole
+
+}  // namespace
+
+Editor::Editor(const Session& session, PageCache& cache, Lease& turn)
+    : PageEditor(session.page_bytes() - sizeof(PageHeader), session.path()),
+      region_(session.region()),
+      log_(session.log()),
+      cache_(cache),
+      turn_(turn),
+      pages_max_(session.commit_pages_max()),
+      changed_(pages_max_ / 2) {}
+
+void Editor::begin(Position at) {
+  at_ = at;
+  steps_ = 0;
+}
+
+void Editor::end(std::optional<Position> ordered_end) noexcept {
+  for (Change& change : changes_) {
+    changed_.erase(*change.after);
+    --change.after->pins;
+    if (ordered_end) {
+      cache_.adopt(*change.after, *ordered_end);
+    } else {
+      cache_.recycle(*change.after);
+    }
+  }
+  changes_.clear();
+}
+
+void Editor::show_progress() {
+  if (++steps_ % steps_per_renewal == 0) turn_.renew();
+}
+
+PageRef Editor::read(PageId id) {
+  if (CachedFrame* frame = changed_.find(id)) return PageRef(*frame);
+  show_progress();
+  return PageRef(cache_.read(id, at_, false));
+}
+
+void Editor::read_into(PageId id, MutableBytes body) {
+  show_progress();
+  if (const CachedFrame* frame = changed_.find(id)) {
+    std::memcpy(body.data(), frame->bytes + sizeof(PageHeader), body.size());
+  } else {
+    cache_.read_into(id, at_, false, body);
+  }
+}
+
+CachedFrame& Editor::add_change(PageId id, PageRef before) {
+  INVARIANT(id >= first_user_page && id < limits::pages_max);
+  if (pages_left() == 0) throw EditorFull{};
+  show_progress();
+  CachedFrame& frame = cache_.blank_frame();
+  changes_.push_back({&frame, std::move(before)});
+  frame.id = id;
+  ++frame.pins;
+  changed_.insert(frame);
+  // No stored version has this stamp, so nobody mistakes the changed page for one.
+  store(frame.bytes, PageHeader{.id = id, .stamp = UINT64_MAX});
+  return frame;
+}
+
+char* Editor::edit(PageId id) {
+  CachedFrame* frame = changed_.find(id);
+  if (frame == nullptr) {
+    frame = &add_change(id, PageRef(cache_.read(id, at_, false)));
+    std::memcpy(frame->bytes + sizeof(PageHeader), changes_.back().before.body(), body_bytes());
+  }
+  return frame->bytes + sizeof(PageHeader);
+}
+
+char* Editor::create(PageId id) {
+  CachedFrame* frame = changed_.find(id);
+  if (frame == nullptr) frame = &add_change(id, {});
+  return static_cast<char*>(std::memset(frame->bytes + sizeof(PageHeader), 0, body_bytes()));
+}
+
+void Editor::encode(Buffer& record, Position position, StagedAt staged) {
+  // Pages that share a bucket become adjacent, so each finds the one before it in last_encoded_.
+  const uint32_t mask = region_.header().index_buckets - 1;
+  std::ranges::sort(changes_, {}, [&](const Change& change) {
+    return std::pair(change.after->id & mask, change.after->id);
+  });
+  last_encoded_ = {};
+  for (const Change& change : changes_) {
+    show_progress();
+    encode_entry(change, record, position, staged);
+  }
+}
+
+// Splits the bucket's links into the page's own previous entry and its neighbours.
+void Editor::find_links(PageId id, Position horizon, const Buffer& record, Position position,
+                        EntryHeader& entry) {
+  const bool in_this_record =
+      last_encoded_.newest.position != 0 && &region_.bucket(last_encoded_.newest.page) == &region_.bucket(id);
+  const Bucket bucket = in_this_record ? last_encoded_ : load_bucket(region_, id);
+
+  neighbours_.clear();
+  entry.previous = {.page = id};
+  const auto sort_out = [&](const Link& link) {
+    if (link.position < horizon) return;
+    if (link.page == id) {
+      entry.previous = link;
+    } else {
+      neighbours_.push_back(link);
+    }
+  };
+  sort_out(bucket.newest);
+  scratch_.clear();
+  if (bucket.has_neighbours && bucket.newest.position >= horizon) {
+    const Buffer& buffer = in_this_record ? record : scratch_;
+    const size_t offset = bucket.newest.position - position;
+    const Entry newest = in_this_record ? Entry{0, load<EntryHeader>(record.data() + offset), offset}
+                                        : log_.read_entry(bucket.newest, scratch_);
+    for (size_t index = 0; index < newest.header.neighbours; ++index)
+      sort_out(newest.neighbour(buffer, index));
+  }
+  entry.neighbours = neighbours_.size();
+  entry.depth = 1;
+  if (entry.previous.position != 0) {
+    const EntryHeader previous = log_.read_entry(entry.previous, scratch_).header;
+    entry.base = previous.whole() ? entry.previous.position : previous.base;
+    entry.depth = previous.depth + 1;
+  }
+}
+
+void Editor::encode_entry(const Change& change, Buffer& record, Position position, StagedAt staged) {
+  const PageId id = change.after->id;
+  const MutableBytes page = cache_.bytes(*change.after);
+  const size_t offset = record.size();
+  EntryHeader entry{};
+  find_links(id, region_->horizon.key(), record, position, entry);
+  if (!change.before || entry.depth > chain_depth_max || sometimes("editor.whole_page")) entry.depth = 0;
+  entry.page_checksum = stamp_page(page, id, position + offset);
+
+  char* const bytes = record.extend(entry.delta_offset() + delta_bytes_max(body_bytes()) + 8).data();
+  std::ranges::copy(
+      ByteSpan(reinterpret_cast<const char*>(neighbours_.data()), neighbours_.size() * sizeof(Link)),
+      bytes + sizeof entry);
+  char* const delta = bytes + entry.delta_offset();
+  entry.delta_bytes = encode_delta(entry.whole() ? nullptr : change.before.body(), body_of(page), delta);
+  store(delta + entry.delta_bytes, uint64_t{0});
+  store(bytes, entry);
+  seal({bytes, entry.bytes()}, position + offset);
+  record.shrink_to(offset + entry.bytes());
+  last_encoded_ = {{position + offset, static_cast<StagedAt>(staged + offset / 8), id},
+                   entry.neighbours != 0};
+}
+
+}  // namespace wharf

@@ -1,0 +1,36 @@
+#include "files/direct_pages.h"
+
+#include "base/hooks.h"
+
+namespace wharf {
+
+MainFilePages::MainFilePages(const Session& session, Position stamp)
+    : file_(session.open_main_writer()),
+      writer_(file_, session.main_file()),
+      page_bytes_(session.page_bytes()),
+      stamp_(stamp) {}
+
+void MainFilePages::write(PageId id, ByteSpan body) {
+  INVARIANT(id > first_user_page && body.size() + sizeof(PageHeader) <= page_bytes_);
+  const uint64_t offset = id * page_bytes_;
+  if (offset != run_offset_ + run_.size() || offset % PacedWriter::piece_bytes == 0) {
+    write_run();
+    run_offset_ = offset;
+  }
+  const MutableBytes page = run_.extend(page_bytes_);
+  std::fill(std::copy(body.begin(), body.end(), body_of(page).data()), page.data() + page.size(), '\0');
+  stamp_page(page, id, stamp_);
+}
+
+void MainFilePages::write_run() {
+  writer_.write(run_offset_, run_.span());
+  run_offset_ += run_.size();
+  run_.clear();
+}
+
+void MainFilePages::sync() {
+  write_run();
+  if (!planted("skip_bulk_sync")) writer_.sync();
+}
+
+}  // namespace wharf

@@ -1,0 +1,232 @@
+#include "files/file_header.h"
+
+#include <algorithm>
+#include <bit>
+#include <vector>
+
+#include "base/fail.h"
+#include "base/hooks.h"
+#include "log/record.h"
+#include "base/page_image.h"
+
+namespace wharf {
+namespace {
+
+constexpr std::array<char, 8> magic = {'\x89', 'W', 'h', 'a', 'r', 'f', '\r', '\n'};
+constexpr size_t sector_bytes = 512;
+constexpr size_t closed_mark_offset = 64;
+constexpr size_t in_use_mark_offset = 128;
+constexpr size_t unchanged_note_offset = 176;
+// The closed mark's checksum is copied here once the mark is durable. Losing the copy costs one sync.
+constexpr size_t receipt_offset = 192;
+constexpr size_t log_note_offset = 208;
+constexpr uint32_t initial_pages = first_user_page + 1;
+// Writing a note changes the file too, so it allows for that. Replacing a file takes longer.
+constexpr platform::FileTime note_write_time = 500'000;
+constexpr int note_attempts_max = 4;
+using Sector = std::array<char, sector_bytes>;
+
+struct InUseMark {
+  Mark mark;
+  uint64_t home;
+  uint64_t tag_checksum;  // seeded with the mark's, since a writer that knows no tags leaves the last one
+  uint64_t tag;
+};
+
+struct UnchangedNote {
+  uint64_t birthmark;
+  platform::FileTime until;
+
+  bool holds_for(const platform::Provenance& file) const {
+    return file.birthmark == birthmark && file.changed <= until;
+  }
+};
+
+struct LogNote {
+  uint64_t checksum;
+  Position reached;
+};
+
+uint64_t checksum_of(const Identity& identity) {
+  return checksum(bytes_of(identity).first(offsetof(Identity, checksum)));
+}
+
+bool all_zeros(ByteSpan bytes) {
+  return std::ranges::all_of(bytes, [](char byte) { return byte == 0; });
+}
+
+bool valid_sizes(uint32_t page_bytes, uint32_t segment_bytes) {
+  return std::has_single_bit(page_bytes) && page_bytes >= 512 && page_bytes <= 16384 &&
+         std::has_single_bit(segment_bytes) && segment_bytes >= 32 * page_bytes &&
+         segment_bytes <= 1U << offset_bits;
+}
+
+[[noreturn]] void fail_damaged(const platform::File& file) {
+  fail(Errc::corrupt, file.path(), "its header is damaged; salvage the database or restore a backup");
+}
+
+std::optional<Identity> parse_identity(const platform::File& file, const Sector& sector,
+                                       uint64_t file_bytes) {
+  if (all_zeros(sector) && file_bytes <= sector_bytes) return std::nullopt;
+  const auto identity = load<Identity>(sector.data());
+  if (identity.magic != magic) {
+    fail(Errc::incompatible, file.path(), "is not a Wharf database, and was left untouched; check the path");
+  }
+  if (identity.version != format_version) {
+    fail(Errc::incompatible, file.path(), "has format version ", identity.version,
+         ", but this Wharf reads version ", format_version, "; upgrade Wharf");
+  }
+  if (identity.checksum != checksum_of(identity) ||
+      !valid_sizes(identity.page_bytes, identity.segment_bytes)) {
+    fail_damaged(file);
+  }
+  return identity;
+}
+
+Mark parse_mark(const platform::File& file, const Sector& sector, size_t offset, const Identity& identity) {
+  const ByteSpan bytes = ByteSpan(sector).subspan(offset, sizeof(Mark));
+  if (!all_zeros(bytes) && !is_sealed(bytes, identity.database_id)) fail_damaged(file);
+  return load<Mark>(bytes.data());
+}
+
+Position parse_log_note(const Sector& sector, const Identity& identity) {
+  const auto note = load<LogNote>(&sector[log_note_offset]);
+  return is_sealed(bytes_of(note), identity.database_id) ? note.reached : 0;
+}
+
+Sector read_sector(const platform::File& file) {
+  Sector sector{};
+  file.read(0, sector);
+  return sector;
+}
+
+Position read_last_target(const platform::File& file, const Identity& identity) {
+  std::vector<char> page(identity.page_bytes);
+  file.read(checkpoint_page * page.size(), page);
+  return is_intact(page, checkpoint_page) ? header_of(page).stamp : 0;
+}
+
+Mark sealed_mark(const platform::File& file, uint64_t number, Position floor) {
+  Mark mark{0, number, floor};
+  seal(mutable_bytes_of(mark), load<Identity>(read_sector(file).data()).database_id);
+  return mark;
+}
+
+FileHeader write_first_pages(const platform::File& file, const Geometry& geometry, PageId end,
+                             Position floor) {
+  Identity identity{
+      magic, format_version, geometry.page_bytes, geometry.segment_bytes, 0, platform::random_u64(), 0};
+  identity.checksum = checksum_of(identity);
+  Sector sector{};
+  store(sector.data(), identity);
+  file.write(0, sector);
+  file.sync();
+  reached("open.creating");
+
+  std::vector<char> page(geometry.page_bytes);
+  for (PageId id = checkpoint_page; id < end; ++id) {
+    stamp_page(page, id, 0);
+    file.write(uint64_t{id} * page.size(), page);
+  }
+  file.sync();
+  if (!planted("creation_not_durable")) file.sync_directory(file.path());
+  write_closed_mark(file, 1, floor);
+  note_unchanged(file);
+  return {.identity = identity,
+          .closed = {0, 1, floor},
+          .closed_is_durable = true,
+          .unchanged_since_close = true};
+}
+
+}  // namespace
+
+// A creator may be at work. It writes the identity before it makes the file any longer, so the size is
+// taken first; and a read that races with that write differs from the next one.
+void check_is_database(const platform::File& file) {
+  const uint64_t file_bytes = file.status().size;
+  const Sector sector = read_sector(file);
+  if (planted("header_checked_during_creation")) parse_identity(file, sector, file.status().size);
+  if (std::memcmp(sector.data(), read_sector(file).data(), sizeof(Identity)) == 0)
+    parse_identity(file, sector, file_bytes);
+}
+
+std::optional<FileHeader> read_file_header(const platform::File& file) {
+  const Sector sector = read_sector(file);
+  const std::optional<Identity> identity = parse_identity(file, sector, file.status().size);
+  if (!identity) return std::nullopt;
+  FileHeader header{*identity, parse_mark(file, sector, closed_mark_offset, *identity),
+                    parse_mark(file, sector, in_use_mark_offset, *identity)};
+  if (header.closed.number != 0) {
+    const auto in_use = load<InUseMark>(&sector[in_use_mark_offset]);
+    if (in_use.tag_checksum == checksum(bytes_of(in_use.tag), in_use.mark.checksum))
+      header.tag = static_cast<HistoryTag>(in_use.tag);
+    header.home = in_use.home;
+    header.closed_is_durable = load<uint64_t>(&sector[receipt_offset]) == header.closed.checksum;
+    header.unchanged_since_close =
+        load<UnchangedNote>(&sector[unchanged_note_offset]).holds_for(file.provenance());
+    header.log_reached = parse_log_note(sector, *identity);
+    header.last_target = read_last_target(file, *identity);
+    return header;
+  }
+  if (header.in_use.number != 0 || file.status().size > initial_pages * identity->page_bytes)
+    fail_damaged(file);
+  return std::nullopt;
+}
+
+// Three synced steps, so that whatever a crash leaves is recognisably ours and unfinished.
+FileHeader create_database(const platform::File& file, const Geometry& geometry) {
+  file.truncate(sector_bytes);  // the identity never goes back to zeros; see check_is_database
+  file.sync();
+  return write_first_pages(file, geometry, initial_pages, start_of(1));
+}
+
+FileHeader finish_database(const platform::File& file, const Geometry& geometry, Position floor) {
+  return write_first_pages(file, geometry, first_user_page, floor);
+}
+
+uint64_t home_of(const platform::File& file, const platform::File& log) {
+  return checksum(bytes_of(std::array{file.provenance().birthmark, log.provenance().birthmark}));
+}
+
+bool write_closed_mark(const platform::File& file, uint64_t number, Position floor) {
+  const Mark mark = sealed_mark(file, number, floor);
+  file.write(closed_mark_offset, bytes_of(mark));
+  file.sync();
+  if (load<Mark>(&read_sector(file)[closed_mark_offset]).number != number) return false;
+  file.write(receipt_offset, bytes_of(mark.checksum));
+  return true;
+}
+
+void write_in_use_mark(const platform::File& file, uint64_t number, Position floor, HistoryTag tag,
+                       uint64_t home) {
+  InUseMark in_use{.mark = sealed_mark(file, number, floor), .home = home, .tag = static_cast<uint32_t>(tag)};
+  in_use.tag_checksum = checksum(bytes_of(in_use.tag), in_use.mark.checksum);
+  file.write(in_use_mark_offset, bytes_of(in_use));
+  file.sync();
+}
+
+void note_log_reached(const platform::File& file, uint64_t database_id, Position position) {
+  LogNote note{0, position};
+  seal(mutable_bytes_of(note), database_id);
+  file.write(log_note_offset, bytes_of(note));
+}
+
+void note_unchanged(const platform::File& file) {
+  UnchangedNote note{file.provenance().birthmark, 0};
+  for (int attempt = 0; attempt < note_attempts_max; ++attempt) {
+    note.until = platform::file_time_now() + note_write_time;
+    file.write(unchanged_note_offset, bytes_of(note));
+    if (note.holds_for(file.provenance())) return;
+  }
+}
+
+void check_geometry(const Geometry& geometry, const std::string& path) {
+  if (!valid_sizes(geometry.page_bytes, geometry.segment_bytes) ||
+      !std::has_single_bit(geometry.index_buckets) || geometry.checkpoint_bytes == 0) {
+    fail(Errc::invalid_argument, path,
+         "the geometry is not valid: pages are 512 to 16,384 bytes and segments ",
+         "32 pages to 4 MiB; both, and the index's buckets, are powers of two; checkpoint_bytes is above 0");
+  }
+}
+
+}  // namespace wharf

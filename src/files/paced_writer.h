@@ -1,0 +1,47 @@
+// Writes much of a file, and sends it to the disk as it goes, so that no burst at the end stalls commits.
+//
+// It goes in small pieces. A cache keeps a write in one unit of that size, and counts all of it as dirty
+// when a checkpoint later changes one page. That holds for the page cache here, and for that of a virtual
+// machine's host, which then pauses the whole disk.
+//
+// Sending the pieces takes as long as making them, so a thread does it. That thread only gives the kernel
+// hints: it changes no byte, and nothing is durable before `sync`.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "platform/file.h"
+#include "platform/process.h"
+
+namespace wharf {
+
+class PacedWriter {
+ public:
+  static constexpr uint64_t piece_bytes = 32 << 10;
+
+  // `waiter` is a second description of the file, so that waiting uses up no failure that a sync of `file`
+  // would report.
+  PacedWriter(const platform::File& file, const platform::File& waiter) : file_(file), waiter_(waiter) {}
+
+  void write(uint64_t offset, ByteSpan bytes);
+  void sync();
+
+ private:
+  struct Piece {
+    uint64_t offset;
+    uint64_t size;
+  };
+
+  void take_batch();
+  void send_batch() const;
+  void send_in_background();
+
+  const platform::File& file_;
+  const platform::File& waiter_;
+  std::vector<Piece> unsent_;
+  std::vector<Piece> batch_;  // the sender's, while there is one
+  std::optional<platform::Thread> sender_;
+};
+
+}  // namespace wharf

@@ -1,0 +1,75 @@
+// The files beside a database: "-log", "-shm" and "-retained". Their names prove nothing, since users have
+// files of their own and move databases about. A first opener deals with what it finds like this:
+//
+//   the file under the name                          the main file is whole or new   it needs its log
+//   is empty, all zeros, or this database's own      use it                          use it
+//   is a log with commits that the main file lacks   set it aside                    recover, or refuse
+//   is in use with another main file                 set a log aside; remove others  wait for a log
+//   starts with zeros, as after a power cut          set it aside                    set it aside; refuse a
+//   log is anything else                                 refuse                          refuse
+//
+// To set a file aside is to rename it, so no byte is lost. Whoever leaves last removes the side files, if the
+// main file is whole.
+//
+// Nobody waits for a remover, and a late one does no harm. A user of the files locks them, closes the trash
+// (platform/trash.h), and checks that they still have their names. A remover opens the trash, checks that
+// they are not locked, and takes them. So either the remover sees the lock, or the user calls it off or finds
+// the files gone, and starts again.
+#pragma once
+
+#include <array>
+
+#include "files/file_header.h"
+#include "shared/layout.h"
+
+namespace wharf {
+
+class SideFiles {
+ public:
+  // `main` must outlive this.
+  explicit SideFiles(const platform::File& main) : main_(main) {}
+  SideFiles(const SideFiles&) = delete;
+  SideFiles& operator=(const SideFiles&) = delete;
+  ~SideFiles();  // lets go
+
+  const platform::File& log() const { return *files_[log_index]; }
+  const platform::File& shared() const { return *files_[shared_index]; }
+  const platform::File& retained() const { return *files_[retained_index]; }
+
+  // Opens what has the three names, creating what is missing. From then on no remover takes them. False if
+  // one got in the way.
+  bool try_hold();
+  // The main file too. An earlier first opener or a restore may have moved them, so ask again once attached.
+  bool have_their_names() const;
+  // For a first opener, which holds them: acts on the table above. False if it must hold them afresh.
+  bool try_make_own(const std::optional<FileHeader>& header);
+  // Empties "-shm", which ends the last session for any late joiner, and marks the files as Wharf's.
+  void sign() const;
+  void describe(SessionHeader& header) const;  // fills in which files these are
+  // For a handle that works alone: the log if there is one, and files in memory. False if the log is
+  // read-only.
+  bool open_unshared();
+
+  // Stops holding them, and removes those that nobody needs. The caller must no longer be attached.
+  void let_go() noexcept;
+
+  void follow_rights() const;  // of the main file
+
+  // For the files of a database that nobody else knows of.
+  static void remove(const std::string& main_path) noexcept;
+
+ private:
+  enum Index { shared_index, retained_index, log_index };
+  enum class Contents { own, unsaved_commits, unknown, foreign };
+
+  Contents contents_of(Index index, const std::optional<FileHeader>& header) const;
+  bool held_for_another_main(Index index) const;
+  bool seen_across_an_overlay() const;
+  bool try_remove_if_unneeded();
+
+  const platform::File& main_;
+  std::array<std::optional<platform::File>, 3> files_;
+  bool held_ = false;
+};
+
+}  // namespace wharf

@@ -1,0 +1,107 @@
+#include "pager/stats.h"
+
+#include <map>
+
+#include "read/retained.h"
+#include "commit/exclusive_gate.h"
+
+namespace wharf {
+namespace {
+
+// The space of the extents that were filled for targets after `position`.
+uint64_t retained_bytes_after(const Region& region, Position position) {
+  uint64_t extents = 0;
+  for (uint32_t index = 0, count = std::min(region->extent_count.load(), extents_max); index < count;
+       ++index) {
+    const Block& extent = region->extents[index];
+    if (extent.space.load() != Block::none && extent.tag.load() > position) ++extents;
+  }
+  return extents * retained_extent_bytes(region);
+}
+
+// Less the generation numbers that recoveries skipped, which take no space.
+uint64_t backlog_bytes(const Log& log, Position horizon, Position end) {
+  uint64_t bytes = log.distance(horizon, end);
+  for (Generation generation = generation_of(horizon); generation < generation_of(end); ++generation) {
+    if (!log.segments().find(generation))
+      bytes -= std::min<uint64_t>(bytes, log.region().header().segment_bytes);
+  }
+  return bytes;
+}
+
+void add_snapshot(const Slot& slot, Attachment& attachment) {
+  const Position snapshot = slot.snapshot.load();
+  if (snapshot == 0) return;
+  if (attachment.snapshots++ == 0 || snapshot < attachment.oldest_snapshot)
+    attachment.oldest_snapshot = snapshot;
+  const std::chrono::nanoseconds age(platform::now() -
+                                     static_cast<platform::Nanos>(slot.snapshot_since.get()));
+  attachment.oldest_snapshot_age = std::max(attachment.oldest_snapshot_age, age);
+}
+
+}  // namespace
+
+Stats report_stats(const Session& session) {
+  const Region& region = session.region();
+  const Counters& counters = region->counters;
+  Stats stats;
+  do {
+    stats.horizon = region->horizon.key();
+    stats.durable = region->durable.load();
+    stats.ordered = region->head.key();
+  } while (region->horizon.key() != stats.horizon);
+  region.check_quickly();
+  stats.generation = generation_of(stats.ordered);
+  for (uint32_t index = 0, count = region.slot_count(); index < count; ++index) {
+    const Slot& slot = region->slots[index];
+    stats.commits += slot.commits.get();
+    stats.conflicts += slot.conflicts.get();
+    stats.commit_wait_ns += slot.commit_wait_ns.get();
+  }
+  stats.flushes = counters.flushes.get();
+  stats.flush_ns = counters.flush_ns.get();
+  stats.longest_sync_ns = counters.longest_sync_ns.load();
+  stats.log_resets = counters.log_resets.get();
+  stats.checkpointed_pages = counters.checkpointed_pages.get();
+  stats.carried_pages = counters.carried_pages.get();
+  stats.commit_takeovers = counters.commit_takeovers.get();
+  stats.flush_takeovers = counters.flush_takeovers.get();
+  stats.checkpoint_takeovers = counters.checkpoint_takeovers.get();
+  stats.backlog_bytes = backlog_bytes(session.log(), stats.horizon, stats.ordered);
+  stats.main_file_bytes = session.main_file().status().size;
+  stats.log_file_bytes = session.log().file().status().size;
+  stats.retained_bytes = retained_bytes_after(region, 0);
+  return stats;
+}
+
+std::vector<Attachment> report_attachments(const Session& session) {
+  const Region& region = session.region();
+  const std::array<std::pair<std::optional<uint32_t>, const char*>, 4> roles = {{
+      {Lease::holder(region->commit_turn), "committer"},
+      {Lease::holder(region->flush_turn), "flusher"},
+      {Lease::holder(region->checkpoint_turn), "checkpointer"},
+      {ExclusiveGate::holder(region), "exclusive"},
+  }};
+  std::map<Incarnation, Attachment> by_owner;
+  for (uint32_t index = 0, count = region.slot_count(); index < count; ++index) {
+    const Slot& slot = region->slots[index];
+    Attachment& attachment = by_owner[slot.owner.load()];
+    attachment.process_id = static_cast<int>(slot.process_id.get());
+    attachment.program = program_of(slot);
+    add_snapshot(slot, attachment);
+    for (const auto& [holder, role] : roles) {
+      if (holder == index) attachment.roles.emplace_back(role);
+    }
+  }
+  region.check_quickly();
+  std::vector<Attachment> attachments;
+  for (auto& [owner, attachment] : by_owner) {
+    if (!region.alive(owner)) continue;
+    if (attachment.snapshots != 0)
+      attachment.retained_bytes = retained_bytes_after(region, attachment.oldest_snapshot);
+    attachments.push_back(std::move(attachment));
+  }
+  return attachments;
+}
+
+}  // namespace wharf

@@ -1,0 +1,186 @@
+#include "read/page_builder.h"
+
+#include "base/hooks.h"
+#include "log/delta.h"
+#include "attach/session.h"
+
+namespace wharf {
+
+PageBuilder::PageBuilder(const Session& session)
+    : region_(session.region()),
+      log_(session.log()),
+      main_(session.main_file(), session.main_mapping()),
+      retained_(session.retained_file()) {}
+
+Link PageBuilder::newest_entry(PageId id, Position floor) {
+  const Bucket bucket = load_bucket(region_, id);
+  if (bucket.newest.page == id) return bucket.newest;
+  if (bucket.newest.position < floor || !bucket.has_neighbours) return {};
+  entries_.clear();
+  const Entry entry = log_.read_entry(bucket.newest, entries_);
+  for (size_t index = 0; index < entry.header.neighbours; ++index) {
+    if (const Link link = entry.neighbour(entries_, index); link.page == id) return link;
+  }
+  return {};
+}
+
+void PageBuilder::find_chain(Link newest, Position floor, Position at) {
+  chain_.clear();
+  entries_.clear();
+  for (Link link = newest; link.position >= floor && floor < at;) {
+    const Entry entry = log_.read_entry(link, entries_);
+    link = entry.header.previous;
+    if (entry.position < at) {
+      chain_.push_back(entry);
+      if (entry.header.whole()) return;
+      continue;
+    }
+    entries_.clear();
+    if (entry.header.base >= at && entry.header.base < region_->durable.load()) {
+      reached("versions.short_cut");
+      link.position = entry.header.base;
+    }
+  }
+}
+
+void PageBuilder::apply_chain(PageId id, MutableBytes page) const {
+  if (chain_.empty()) return;
+  if (!needs_base()) std::ranges::fill(page, 0);
+  for (auto entry = chain_.rbegin(); entry != chain_.rend(); ++entry) {
+    // A malformed delta spoils the page, which then fails its checksum.
+    if (!apply_delta(entry->delta(entries_), body_of(page))) std::ranges::fill(page, 0);
+  }
+  store(page.data(), PageHeader{0, id, chain_.front().header.page_checksum, chain_.front().position});
+}
+
+const std::unordered_map<PageId, Position>& PageBuilder::carried(Pair horizon) {
+  if (horizon.value == carry_list_) return carried_;
+  carried_.clear();
+  carry_list_ = 0;
+  if (horizon.value == 0) return carried_;
+  Buffer buffer;
+  const ByteSpan links = log_.read_entry({horizon.value, 0, file_header_page}, buffer).delta(buffer);
+  for (size_t at = 0; at + sizeof(Link) <= links.size(); at += sizeof(Link)) {
+    const auto link = load<Link>(&links[at]);
+    carried_.emplace(link.page, link.position);
+  }
+  carry_list_ = horizon.value;
+  return carried_;
+}
+
+bool PageBuilder::read_carried(PageId id, Pair horizon, MutableBytes page) {
+  if (horizon.value == 0 || planted("carried_image_ignored")) return false;
+  const auto found = carried(horizon).find(id);
+  if (found == carried_.end()) return false;
+  reached("versions.carried_base");
+  Buffer buffer;
+  const ByteSpan image = log_.read_entry({found->second, 0, id}, buffer).delta(buffer);
+  std::ranges::copy(image.first(std::min(image.size(), page.size())), page.begin());
+  return true;
+}
+
+void PageBuilder::read_base(PageId id, Pair horizon, MutableBytes page) {
+  if (!read_carried(id, horizon, page)) main_.read(id, page);
+}
+
+bool PageBuilder::try_read(PageId id, Position at, Pair horizon, MutableBytes page, bool quickly) {
+  find_chain(at > horizon.key ? newest_entry(id, horizon.key) : Link{}, horizon.key, at);
+  reached("read.mid_copy");
+  if (needs_base() && !read_carried(id, horizon, page)) {
+    quickly ? main_.read_quickly(id, page) : main_.read(id, page);
+  }
+  if (planted("verify_before_replay") && needs_base() && !is_intact(page, id)) return false;
+  apply_chain(id, page);
+  return is_intact(page, id) && header_of(page).stamp < at;
+}
+
+bool PageBuilder::try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page) {
+  read_base(id, horizon, page);
+  const bool intact = is_intact(page, id);
+  base_checksum_ = checksum(intact ? page.first(sizeof(PageHeader)) : page);
+  if (!intact) {  // half written: its header is the new one, so finish the job
+    reached("versions.mended_for_snapshot");
+    const RetainedAt older = header_of(page).older;
+    find_chain(newest_entry(id, horizon.key), horizon.key, region_->target.load());
+    apply_chain(id, page);
+    store(page.data() + offsetof(PageHeader, older), older);
+  }
+  while (const std::optional<RetainedHeader> version = retained_.step_back(id, page)) {
+    if (version->stamp >= at) continue;
+    reached("versions.retained");
+    return (at <= version->seen_until || planted("retained_unbounded")) && is_intact(page, id);
+  }
+  return false;
+}
+
+void PageBuilder::read(PageId id, Position at, bool registered, MutableBytes page) {
+  platform::expect_faults();
+  std::optional<uint64_t> failed_base;
+  for (bool first = true;; first = false) {
+    const Pair horizon = region_->horizon.load();
+    const auto current = [&] {
+      const Position now = region_->horizon.key();
+      region_.check_quickly();
+      return now == horizon.key || planted("read_without_recheck");
+    };
+    try {
+      if (try_read(id, at, horizon, page, first)) {
+        if (current()) return;
+        continue;
+      }
+      const bool passed = region_->target.load() > at;
+      if (passed && registered && try_read_retained(id, at, horizon, page)) return;
+      if (first || !current()) continue;
+      if (passed && !registered) break;
+      // A base that a checkpoint was writing as we read it gets another try.
+      if (!passed || failed_base == base_checksum_) fail_unreadable(id, at, horizon, page);
+      failed_base = base_checksum_;
+    } catch (const Overtaken&) {
+      reached("versions.restarted");
+      region_.check_quickly();
+    }
+  }
+  throw Overtaken{};
+}
+
+void PageBuilder::fail_unreadable(PageId id, Position at, Pair horizon, MutableBytes page) {
+  const Position target = region_->target.load();
+  const bool sound = target > at && try_read(id, target, horizon, page);
+  const bool target_moved = region_->target.load() != target && !planted("expiry_reported_as_damage");
+  if (region_->horizon.key() != horizon.key || target_moved) throw Overtaken{};
+  region_.check_exactly();  // or the main file would get the blame
+  if (sound) {
+    fail(Errc::snapshot_expired, region_.path(), "this snapshot's version of page ", id,
+         " is gone: old versions outgrew Options::retained_bytes_max, or the disk was full or failed; ",
+         "take a new snapshot");
+  }
+  fail(Errc::corrupt, region_.path(), "page ", id,
+       " is damaged or missing; check the database, then salvage it or restore a backup");
+}
+
+bool PageBuilder::find_changes(PageId id, Position since, Position at) {
+  platform::expect_faults();
+  const bool found = try_find_changes(id, since, at);
+  region_.check_quickly();
+  return found;
+}
+
+bool PageBuilder::try_find_changes(PageId id, Position since, Position at) {
+  chain_.clear();
+  if (since < region_->cut_at.load() && !planted("cache_survives_cut")) return false;
+  if (region_.bucket(id).key() < since) return true;
+  if (since < region_->horizon.key() && !planted("cache_survives_reset")) return false;
+  try {
+    find_chain(newest_entry(id, since), since, at);
+  } catch (const Overtaken&) {
+    return false;
+  }
+  return since >= region_->horizon.key() || planted("cache_survives_reset");
+}
+
+bool PageBuilder::apply_changes(PageId id, MutableBytes page) const {
+  apply_chain(id, page);
+  return is_intact(page, id);
+}
+
+}  // namespace wharf

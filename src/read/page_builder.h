@@ -1,0 +1,68 @@
+// Builds a page as of a position: a base from the main file, with the page's log entries since the
+// horizon applied in order.
+//
+// The base may be torn, or newer than the horizon, because a checkpoint is writing it or crashed doing
+// so. The entries hold every byte that differs, so the result is still right for any position at or past
+// that checkpoint's target. Hence we apply first and verify afterwards. For an earlier position the
+// checksum or the stamp gives it away, and the page comes from the retained versions.
+#pragma once
+
+#include <unordered_map>
+
+#include "log/log.h"
+#include "files/main_reader.h"
+#include "read/retained.h"
+
+namespace wharf {
+
+class Session;
+
+// For one thread at a time.
+class PageBuilder {
+ public:
+  explicit PageBuilder(const Session& session);
+
+  // The page as of `at`. If no snapshot is registered there and a checkpoint has passed it, this throws
+  // Overtaken.
+  void read(PageId id, Position at, bool registered, MutableBytes page);
+
+  // Finds what changed the page in [since, at). False if the log no longer says.
+  bool find_changes(PageId id, Position since, Position at);
+  bool has_changes() const { return !chain_.empty(); }
+  // Applies what was found. False if the result is not intact.
+  bool apply_changes(PageId id, MutableBytes page) const;
+
+  // The rest may throw Overtaken, and their results hold only if the horizon has not moved meanwhile.
+
+  Link newest_entry(PageId id, Position floor);  // below `floor` if it has none since
+  // Finds the entries in [floor, at), back to the newest whole one, starting from the page's `newest`.
+  void find_chain(Link newest, Position floor, Position at);
+  bool needs_base() const { return chain_.empty() || !chain_.back().header.whole(); }
+  void apply_chain(PageId id, MutableBytes page) const;
+
+  // The page as the main file has it, unverified, or as it was carried with `horizon`.
+  void read_base(PageId id, Pair horizon, MutableBytes page);
+  const std::unordered_map<PageId, Position>& carried(Pair horizon);
+
+  RetainedReader& retained() { return retained_; }
+  MainReader& main() { return main_; }
+
+ private:
+  bool read_carried(PageId id, Pair horizon, MutableBytes page);
+  bool try_read(PageId id, Position at, Pair horizon, MutableBytes page, bool quickly = false);
+  bool try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page);
+  bool try_find_changes(PageId id, Position since, Position at);
+  [[noreturn]] void fail_unreadable(PageId id, Position at, Pair horizon, MutableBytes page);
+
+  const Region& region_;
+  const Log& log_;
+  MainReader main_;
+  RetainedReader retained_;
+  Buffer entries_;
+  std::vector<Entry> chain_;  // newest first
+  Position carry_list_ = 0;
+  std::unordered_map<PageId, Position> carried_;
+  uint64_t base_checksum_ = 0;  // of the base that the last try_read_retained started from
+};
+
+}  // namespace wharf

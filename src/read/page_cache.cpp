@@ -1,0 +1,193 @@
+#include "read/page_cache.h"
+
+#include <bit>
+
+#include "base/hooks.h"
+#include "attach/session.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint32_t busy_growth = 8;  // of the cache
+constexpr size_t kept_max = 64;
+constexpr size_t huge_page_bytes = 2 << 20;
+constexpr size_t frame_slack_bytes = 32;  // promised by Frame
+constexpr size_t page_start_bytes = 256;  // hold a page's headers, and most of a leaf's slots
+
+}  // namespace
+
+void FrameTable::reserve(size_t frames_max) {
+  if (2 * frames_max <= places_.size()) return;
+  const auto old = std::exchange(places_, std::vector<Place>(std::bit_ceil(2 * frames_max)));
+  mask_ = places_.size() - 1;
+  shift_ = std::countl_zero(mask_);
+  for (const Place& place : old) {
+    if (place.frame != nullptr) places_[place_of(place.id)] = place;
+  }
+}
+
+// Later entries move back into the gap, unless that would put them before their home.
+void FrameTable::erase(const CachedFrame& frame) {
+  size_t gap = place_of(frame.id);
+  for (size_t at = (gap + 1) & mask_; places_[at].frame != nullptr; at = (at + 1) & mask_) {
+    if (((at - home_of(places_[at].id)) & mask_) < ((at - gap) & mask_)) continue;
+    places_[std::exchange(gap, at)] = places_[at];
+  }
+  places_[gap] = {};
+}
+
+PageCache::PageCache(const Session& session)
+    : versions_(session),
+      page_bytes_(session.page_bytes()),
+      capacity_(session.options().geometry.cache_pages),
+      table_(probation_frames),
+      lately_dropped_(std::bit_ceil(std::clamp(capacity_, 2U, 1U << 20) * busy_growth)) {}
+
+CachedFrame& PageCache::read(PageId id, Position at, bool registered) {
+  CachedFrame* frame = table_.find(id);
+  if (frame != nullptr) preload(reinterpret_cast<const char*>(frame + 1), page_start_bytes);
+  if (frame != nullptr && frame->stamp < at) {
+    frame->used = true;
+    if (at <= frame->checked || planted("stale_private_cache")) return *frame;
+    if (CachedFrame* fresh = try_refresh(*frame, at)) return *fresh;
+  }
+  if (at == kept_for_) {
+    const auto kept = std::ranges::find(kept_, id, &CachedFrame::id);
+    if (kept != kept_.end()) return **kept;
+  }
+  CachedFrame& loaded = blank_frame();
+  versions_.read(id, at, registered, bytes(loaded));
+  adopt(loaded, at);
+  return loaded;
+}
+
+void PageCache::keep_versions_for(Position snapshot) {
+  kept_for_ = snapshot;
+  for (CachedFrame* frame : kept_) {
+    --frame->pins;
+    recycle(*frame);
+  }
+  kept_.clear();
+}
+
+void PageCache::put_on_probation(CachedFrame& frame) {
+  CachedFrame*& place = probation_[next_on_probation_++ % probation_.size()];
+  if (CachedFrame* oldest = place) {
+    drop_note(oldest->id) = oldest->id;
+    oldest->on_probation = nullptr;
+    if (oldest->pins == 0) {
+      unlist(*oldest);
+      recycle(*oldest);
+    }
+  }
+  place = &frame;
+  frame.on_probation = &place;
+}
+
+CachedFrame* PageCache::try_refresh(CachedFrame& frame, Position at) {
+  if (!versions_.find_changes(frame.id, frame.checked, at)) return nullptr;
+  if (!versions_.has_changes()) {
+    frame.checked = at;
+    return &frame;
+  }
+  if (frame.stamp < kept_for_ && kept_for_ <= frame.checked && kept_.size() < kept_max) {
+    kept_.push_back(&frame);
+    ++frame.pins;
+  }
+  CachedFrame* fresh = &frame;
+  if (frame.pins > 0) {
+    fresh = &blank_frame();
+    std::memcpy(fresh->bytes, frame.bytes, page_bytes_);
+  }
+  if (!versions_.apply_changes(frame.id, bytes(*fresh))) {
+    unlist(frame);
+    return nullptr;
+  }
+  adopt(*fresh, at);
+  return fresh;
+}
+
+void PageCache::read_into(PageId id, Position at, bool registered, MutableBytes body) {
+  CachedFrame* frame = nullptr;
+  if (table_.find(id) != nullptr || (versions_.main().hungry() && std::exchange(drop_note(id), id) == id)) {
+    reached("cache.value_page_kept");
+    frame = &read(id, at, registered);
+  } else {
+    frame = &blank_frame();
+    versions_.read(id, at, registered, bytes(*frame));
+    recycle(*frame);
+  }
+  std::memcpy(body.data(), body_of(bytes(*frame)).data(), body.size());
+}
+
+void PageCache::adopt(CachedFrame& frame, Position checked) {
+  const PageHeader header = header_of(bytes(frame));
+  frame.stamp = header.stamp;
+  frame.checked = checked;
+  if (frame.listed) return;
+
+  frame.id = header.id;
+  CachedFrame* superseded = table_.find(frame.id);
+  frame.used = superseded != nullptr && superseded->used;
+  if (superseded != nullptr) {
+    frame.on_probation = std::exchange(superseded->on_probation, nullptr);
+    if (frame.on_probation != nullptr) *frame.on_probation = &frame;
+    unlist(*superseded);
+    recycle(*superseded);
+  } else if (drop_note(frame.id) != frame.id) {
+    put_on_probation(frame);
+  }
+  frame.listed = true;
+  table_.insert(frame);
+}
+
+void PageCache::unlist(CachedFrame& frame) {
+  table_.erase(frame);
+  frame.listed = false;
+  if (frame.on_probation != nullptr) *std::exchange(frame.on_probation, nullptr) = nullptr;
+}
+
+CachedFrame& PageCache::blank_frame() {
+  while (!spare_.empty()) {
+    CachedFrame& frame = *spare_.back();
+    spare_.pop_back();
+    if (frame.pins == 0 && !frame.listed) return frame;
+  }
+  if (frames_.size() < size_t{capacity_} * (versions_.main().hungry() ? busy_growth : 1))
+    return add_frames();
+  for (size_t step = 0; step < 2 * frames_.size(); ++step) {
+    hand_ = hand_ + 1 < frames_.size() ? hand_ + 1 : 0;
+    CachedFrame& frame = *frames_[hand_];
+    if (frame.pins > 0 || (frame.listed && std::exchange(frame.used, false))) continue;
+    if (frame.listed) unlist(frame);
+    return frame;
+  }
+  capacity_ += capacity_ / 4 + 1;  // all are pinned
+  return add_frames();
+}
+
+// Returns one, and leaves the rest spare. A large cache grows a huge page at a time.
+CachedFrame& PageCache::add_frames() {
+  const size_t frame_bytes = sizeof(CachedFrame) + page_bytes_;
+  const bool huge = versions_.main().hungry() && size_t{capacity_} * page_bytes_ >= huge_page_bytes;
+  const size_t alignment = huge ? huge_page_bytes : alignof(CachedFrame);
+  const size_t slab_bytes = huge ? huge_page_bytes : frame_bytes + frame_slack_bytes;
+  const size_t count = (slab_bytes - frame_slack_bytes) / frame_bytes;
+
+  const size_t room = std::bit_ceil(frames_.size() + count);
+  table_.reserve(room);
+  frames_.reserve(room);
+  spare_.reserve(2 * room);  // a frame may be offered twice
+  char* slab = slabs_.emplace_back(std::make_unique_for_overwrite<char[]>(slab_bytes + alignment)).get();
+  slab += -reinterpret_cast<uintptr_t>(slab) % alignment;
+  if (huge) platform::prefer_huge_pages(slab, slab_bytes);
+  std::memset(slab, 0, slab_bytes);
+  for (size_t index = count; index-- > 0;) {  // so that they are taken in rising order, as a value is read
+    CachedFrame& frame = *frames_.emplace_back(new (slab + index * frame_bytes) CachedFrame);
+    frame.bytes = reinterpret_cast<char*>(&frame + 1);
+    if (index > 0) recycle(frame);
+  }
+  return *frames_.back();
+}
+
+}  // namespace wharf

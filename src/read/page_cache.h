@@ -1,0 +1,103 @@
+// A lane's private page cache. Nothing in it is trusted without a look at the index: each frame says for
+// which positions it is known to be right, and positions never repeat, so a reset needs no notice.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "base/preload.h"
+#include "read/page_builder.h"
+
+namespace wharf {
+
+// Its page lies directly after it, so the two are fetched from memory together.
+struct alignas(cache_line_bytes) CachedFrame : Frame {
+  PageId id = 0;
+  bool listed = false;                   // in the cache's table
+  bool used = false;                     // since the clock hand last passed
+  CachedFrame** on_probation = nullptr;  // its place there
+  Position stamp = 0;                    // right for snapshots after `stamp`, up to and including `checked`
+  Position checked = 0;
+};
+
+// Finds frames by page number, without touching any frame. It probes linearly, and is at most half full.
+class FrameTable {
+ public:
+  explicit FrameTable(uint32_t expected_frames) { reserve(2 * size_t{expected_frames}); }
+
+  void reserve(size_t frames_max);
+  CachedFrame* find(PageId id) const { return places_[place_of(id)].frame; }
+  void insert(CachedFrame& frame) { places_[place_of(frame.id)] = {&frame, frame.id}; }
+  void erase(const CachedFrame& frame);
+
+ private:
+  struct Place {
+    CachedFrame* frame = nullptr;
+    PageId id = 0;
+  };
+
+  size_t home_of(PageId id) const { return (id * 0x9E3779B97F4A7C15U) >> shift_; }
+  // Where the page is, or would go.
+  size_t place_of(PageId id) const {
+    size_t at = home_of(id);
+    while (places_[at].id != id && places_[at].frame != nullptr) at = (at + 1) & mask_;
+    return at;
+  }
+
+  std::vector<Place> places_;
+  size_t mask_ = 0;
+  int shift_ = 0;
+};
+
+class PageCache {
+ public:
+  explicit PageCache(const Session& session);
+
+  // The page as of `at`; see PageBuilder::read. Pin it before the next call.
+  CachedFrame& read(PageId id, Position at, bool registered);
+  // The same into `body`. Only a hungry lane caches the page, and only when it is read again.
+  void read_into(PageId id, Position at, bool registered, MutableBytes body);
+
+  void prefetch(PageId first, uint32_t count) { versions_.main().prefetch(first, count, page_bytes_); }
+
+  // While `snapshot` is not 0, versions that it sees stay at hand when newer ones are read.
+  void keep_versions_for(Position snapshot);
+
+  // A frame to build a page in. Pin it before the next call.
+  CachedFrame& blank_frame();
+  // Makes a finished page the cached version, right up to `checked`.
+  void adopt(CachedFrame& frame, Position checked);
+  // Offers a frame that is not cached, and that nothing will pin for long, for early reuse.
+  void recycle(CachedFrame& frame) noexcept {
+    if (spare_.size() < spare_.capacity()) spare_.push_back(&frame);  // else the clock hand finds it
+  }
+
+  MutableBytes bytes(const Frame& frame) const { return {frame.bytes, page_bytes_}; }
+
+ private:
+  CachedFrame* try_refresh(CachedFrame& frame, Position at);
+  void unlist(CachedFrame& frame);
+  CachedFrame& add_frames();
+  PageId& drop_note(PageId id) { return lately_dropped_[id & (lately_dropped_.size() - 1)]; }
+  void put_on_probation(CachedFrame& frame);
+
+  PageBuilder versions_;
+  uint32_t page_bytes_;
+  uint32_t capacity_;
+  FrameTable table_;
+  std::vector<std::unique_ptr<char[]>> slabs_;
+  std::vector<CachedFrame*> frames_;
+  std::vector<CachedFrame*> spare_;
+  size_t hand_ = 0;
+  Position kept_for_ = 0;
+  std::vector<CachedFrame*> kept_;  // each pinned once
+  // Most pages are read once. They pass through a few frames that stay in the processor's cache, and only
+  // one that is read again soon after it has left them gets a lasting place.
+  static constexpr uint32_t probation_frames = 32;
+  std::array<CachedFrame*, probation_frames> probation_{};
+  size_t next_on_probation_ = 0;
+  std::vector<PageId> lately_dropped_;
+};
+
+}  // namespace wharf

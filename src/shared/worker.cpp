@@ -1,0 +1,71 @@
+#include "shared/worker.h"
+
+#include <mutex>
+
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+constexpr platform::Nanos nap_after_error = 100 * platform::millisecond;
+constexpr platform::Nanos stand_in_max =
+    50 * platform::millisecond;  // it holds up one of the application's calls
+
+}  // namespace
+
+void Worker::nudge() noexcept {
+  for (;;) {
+    const uint32_t state = state_.load();
+    if (state == nudged || state == stopping) return;
+    if (!state_.compare_exchange(state, nudged)) continue;
+    if (state == idle) platform::futex_wake(state_);
+    if (state != unstarted) return;
+    try {
+      thread_.emplace([this] { run(); });
+      return;
+    } catch (const std::exception&) {
+      // Before the work, which therefore covers every nudge that found this one under way and left.
+      state_.store(unstarted);
+    }
+    return stand_in();
+  }
+}
+
+// It stops where the thread would sleep. What is left then waits for the next nudge.
+void Worker::stand_in() noexcept {
+  reached("worker.stand_in");
+  const platform::Nanos until = platform::now() + stand_in_max;
+  while (step() == 0 && platform::now() < until) {
+  }
+}
+
+std::optional<platform::Nanos> Worker::step() noexcept {
+  const std::lock_guard lock(step_mutex_);
+  try {
+    return step_();
+  } catch (const std::exception&) {
+    reached("worker.error");
+    return nap_after_error;
+  }
+}
+
+void Worker::stop() noexcept {
+  state_.store(stopping);
+  if (thread_) platform::futex_wake(state_);
+  thread_.reset();
+}
+
+void Worker::run() {
+  for (uint32_t state = state_.load(); state != stopping; state = state_.load()) {
+    if (!state_.compare_exchange(state, busy)) continue;
+    const std::optional<platform::Nanos> nap = step();
+    if (!nap) {
+      if (state_.compare_exchange(busy, idle)) platform::futex_wait(state_, idle, platform::second);
+    } else if (*nap > 0) {
+      state_.compare_exchange(nudged, busy);
+      if (state = state_.load(); state != stopping) platform::futex_wait(state_, state, *nap);
+    }
+  }
+}
+
+}  // namespace wharf

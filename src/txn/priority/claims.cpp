@@ -1,0 +1,238 @@
+#include "txn/priority/claims.h"
+
+#include <bit>
+
+#include "base/hooks.h"
+#include "attach/session.h"
+#include "txn/succeeds.h"
+
+namespace wharf::txn {
+namespace {
+
+// A buffer outlives its claim, and is replaced only by a larger one. So all the slots together take at most
+// 64 * 2 * 16 segments, which is half of what the shared file may grow by.
+constexpr uint64_t buffer_segments_max = 16;
+constexpr uint64_t size_bits_mask = 63;
+
+// A slot that is being filled delays nobody, and a large buffer may take a while to allocate.
+constexpr platform::Nanos unready_duration = 10 * platform::second;
+constexpr platform::Nanos liveness_interval = 5 * platform::millisecond;
+
+bool is_ready(uint32_t state) {
+  return state % 2 == 1;
+}
+
+// Tells threads apart, over all processes. A rare mix-up costs only some priority.
+uint64_t this_thread() {
+  return reinterpret_cast<uintptr_t>(&platform::thread_pointer()) ^
+         std::rotr<uint64_t>(platform::process_id(), 16);
+}
+
+}  // namespace
+
+// Whoever sets a slot's bit in `taken` fills the slot, and then makes its state odd. Whoever moves the state
+// on to even ends the claim and clears the bit: the holder, or a waiter that finds it expired or its holder
+// dead. A process that stops between any two of these steps leaves a slot that is taken and not ready, which
+// delays nobody and is ended after unready_duration. If it wakes later it may overwrite or free another's
+// claim, which costs that one its priority and nothing else.
+struct Claims::Shared {
+  struct alignas(64) Slot {
+    // Odd while the claim counts. It only grows, and waiters sleep on it.
+    platform::Atomic<uint32_t> state;
+    // Set by waiters, and cleared by whoever ends the claim. A lost wake-up costs one liveness_interval.
+    platform::Counter has_waiters;
+    // These four and the keys are the holder's to write. Others may read a mix of two claims.
+    platform::Counter began_at;
+    platform::Counter duration;
+    platform::Counter summary;
+    platform::Counter owner;
+    // Where the keys are, as offset | log2(size), or 0 for the slot's first buffer. A holder sets it once the
+    // space exists. That space is never used for anything else, so a late write there spoils only a claim.
+    platform::Atomic<uint64_t> buffer;
+    platform::Counter thread;  // the holder's to write, like `owner`
+  };
+
+  // A fiber that holds a claim cannot run while another on its thread waits. So the waiter takes the rank of
+  // that claim, and neither waits for it nor for one that is waiting for it.
+  Rank inherited_rank(uint64_t among, Rank rank) const {
+    for (const uint64_t thread = this_thread(); among != 0; among &= among - 1) {
+      const auto index = static_cast<uint32_t>(std::countr_zero(among));
+      if (slots[index].thread.get() == thread && is_ready(slots[index].state.load())) {
+        rank = std::min(rank, Rank{slots[index].began_at.get(), index});
+      }
+    }
+    return rank;
+  }
+
+  platform::Atomic<uint64_t> taken;  // a bit for each slot
+  // Raised by a holder once its claim counts. If it stops first, commits already under way are not sent back.
+  platform::Atomic<uint64_t> long_claims_made;
+  Slot slots[slot_count];
+};
+
+Claims::Claims(Pager& pager, MutableBytes shared)
+    : pager_(pager),
+      shared_(*reinterpret_cast<Shared*>(shared.data())),
+      first_buffers_(shared.subspan(sizeof(Shared))) {
+  INVARIANT(shared.size() >= 2 * sizeof(Shared));
+}
+
+MutableBytes Claims::keys_in(uint32_t slot) const {
+  if (const uint64_t word = shared_.slots[slot].buffer.load(); word != 0) {
+    const Region& region = pager_.session().region();
+    region.check_quickly();  // before that size is believed
+    return {region.staging((word & ~size_bits_mask) / 8), uint64_t{1} << (word & size_bits_mask)};
+  }
+  const size_t bytes = first_buffers_.size() / slot_count;
+  return first_buffers_.subspan(slot * bytes, bytes);
+}
+
+// It may be less than was asked for: at the limit, or on a full disk.
+MutableBytes Claims::room_for_keys(uint32_t slot, size_t bytes) {
+  const Region& region = pager_.session().region();
+  const uint64_t size =
+      std::min(std::bit_ceil(bytes), std::bit_floor(buffer_segments_max * region.header().segment_bytes));
+  if (const size_t held = keys_in(slot).size(); bytes > held && size > held) {
+    succeeds(
+        [&] { shared_.slots[slot].buffer.store(region.allocate_staging(size) | std::countr_zero(size)); });
+  }
+  return keys_in(slot);
+}
+
+// Large claims start from one end and small ones from the other, so that few slots need a large buffer.
+std::optional<uint32_t> Claims::take_slot(bool large) {
+  for (;;) {
+    const uint64_t taken = shared_.taken.load();
+    const uint32_t passed = large ? std::countl_one(taken) : std::countr_one(taken);
+    if (passed >= slot_count) return std::nullopt;
+    const uint32_t slot = large ? slot_count - 1 - passed : passed;
+    if (shared_.taken.compare_exchange(taken, taken | uint64_t{1} << slot)) return slot;
+  }
+}
+
+std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
+                                          std::optional<Held> earlier) {
+  ClaimedKeys keys(reads);
+  // The earlier claim stops counting first, so that nobody gives way to a mix of its keys and the new ones.
+  const bool reuses = earlier && holds(*earlier) &&
+                      shared_.slots[earlier->slot].state.compare_exchange(earlier->state, earlier->state + 1);
+  const auto index =
+      reuses ? earlier->slot : take_slot(keys.bytes().size() > first_buffers_.size() / slot_count);
+  if (!index) return std::nullopt;
+  Shared::Slot& slot = shared_.slots[*index];
+  const MutableBytes room = room_for_keys(*index, keys.bytes().size());
+  if (!keys.shrink_to(room.size())) {
+    release({*index, slot.state.load()});
+    return std::nullopt;
+  }
+  platform::copy_shared(room.data(), keys.bytes().data(), keys.bytes().size());
+  slot.summary.set(keys.summary());
+  slot.began_at.set(began_at);
+  slot.duration.set(duration);
+  slot.owner.set(pager_.incarnation());
+  slot.thread.set(this_thread());
+  const uint32_t state = (slot.state.load() + 1) | 1;
+  slot.state.store(state);
+  reached("txn.claimed");
+  if (duration > duration_min) shared_.long_claims_made.fetch_add(1);
+  return Held{*index, state};
+}
+
+bool Claims::holds(Held claim) const {
+  return shared_.slots[claim.slot].state.load() == claim.state &&
+         (shared_.taken.load() >> claim.slot & 1) != 0;
+}
+
+std::optional<Claims::Held> Claims::renew(Held claim) {
+  if (!holds(claim) || !shared_.slots[claim.slot].state.compare_exchange(claim.state, claim.state + 2)) {
+    return std::nullopt;
+  }
+  return Held{claim.slot, claim.state + 2};
+}
+
+void Claims::release(Held claim) {
+  Shared::Slot& slot = shared_.slots[claim.slot];
+  if (!slot.state.compare_exchange(claim.state, (claim.state | 1) + 1)) return;
+  const bool has_waiters = slot.has_waiters.get() != 0;
+  slot.has_waiters.set(0);
+  for (uint64_t taken = shared_.taken.load();
+       !shared_.taken.compare_exchange(taken, taken & ~(uint64_t{1} << claim.slot));) {
+    taken = shared_.taken.load();
+  }
+  if (has_waiters) platform::futex_wake(slot.state);
+}
+
+// Ends the claim if it has none left.
+platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
+  const auto stated = static_cast<platform::Nanos>(shared_.slots[claim.slot].duration.get());
+  const auto duration =
+      is_ready(claim.state) ? std::clamp(stated, duration_min, duration_max) : unready_duration;
+  const platform::Nanos left = duration - sightings_[claim.slot].unchanged_for(claim.state, now);
+  if (left > 0) return left;
+  if (planted("claims_never_expire")) return duration;
+  reached("txn.claim_expired");
+  release(claim);
+  return 0;
+}
+
+// Waiting for the youngest of the elders makes a queue in which each release wakes one transaction.
+std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared) {
+  cleared.long_claims_made = shared_.long_claims_made.load();
+  uint64_t taken = shared_.taken.load();
+  if (taken == 0) return std::nullopt;
+  rank = shared_.inherited_rank(taken, rank);
+  const platform::Nanos now = platform::now();
+  const uint64_t summary = writes != nullptr ? summary_of(*writes) : 0;
+  std::optional<Held> nearest;
+  Rank nearest_rank;
+  for (; taken != 0; taken &= taken - 1) {
+    const auto index = static_cast<uint32_t>(std::countr_zero(taken));
+    const Shared::Slot& slot = shared_.slots[index];
+    const Held claim{index, slot.state.load()};
+    if (index == rank.slot || time_left(claim, now) == 0 || !is_ready(claim.state)) continue;
+    const Rank other{slot.began_at.get(), index};
+    if (rank < other || (nearest && other < nearest_rank)) continue;
+    if (cleared.states[index] == claim.state) continue;
+    if (writes != nullptr && ((slot.summary.get() & summary) == 0 || !overlaps(keys_in(index), *writes))) {
+      cleared.states[index] = claim.state;
+      continue;
+    }
+    nearest = claim;
+    nearest_rank = other;
+  }
+  return nearest;
+}
+
+void Claims::await_end(Held claim, const Deadline& deadline) {
+  Shared::Slot& slot = shared_.slots[claim.slot];
+  const platform::Nanos began = platform::now();
+  for (platform::Nanos now = began; holds(claim); now = platform::now()) {
+    const platform::Nanos left = time_left(claim, now);
+    if (left == 0) return;
+    if (now - began >= liveness_interval && !pager_.alive(slot.owner.get())) {
+      reached("txn.claim_of_dead_holder");
+      return release(claim);
+    }
+    deadline.check(pager_.path(), "a transaction that has priority on the same keys");
+    slot.has_waiters.set(1);
+    platform::futex_wait(slot.state, claim.state, deadline.nap(std::min(left, liveness_interval)));
+  }
+}
+
+bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, Cleared& cleared) {
+  bool waited = false;
+  while (const auto elder = nearest_elder(writes, rank, cleared)) {
+    if (!holds(*elder)) continue;  // its keys may have been changing
+    reached("txn.gave_way");
+    await_end(*elder, deadline);
+    waited = true;
+  }
+  return waited;
+}
+
+bool Claims::has_new_elder(const WriteSet& writes, Rank rank, Cleared& cleared) {
+  return shared_.long_claims_made.load() != cleared.long_claims_made &&
+         nearest_elder(&writes, rank, cleared).has_value();
+}
+
+}  // namespace wharf::txn

@@ -1,0 +1,83 @@
+// Priority for transactions that keep losing: a claim asks younger ones not to write what it reads.
+//
+// Claims are hints. Validation never relies on them, so a torn, lost or stale one costs only time.
+//
+// A claim states a duration and no time. Each handle times it from when it first sees it, by its own
+// clock, and then ends it for everybody. So nobody waits for one claim for longer than its duration,
+// whatever becomes of its holder. A transaction waits only for older ones, so waits form no cycle, and
+// only finitely many can get ahead of it.
+#pragma once
+
+#include <array>
+
+#include "pager/pager.h"
+#include "shared/sighting.h"
+#include "txn/priority/claim_keys.h"
+
+namespace wharf::txn {
+
+// Thread-safe.
+class Claims {
+ public:
+  static constexpr uint32_t slot_count = 64;
+  static constexpr platform::Nanos duration_min = 2 * platform::millisecond;
+  static constexpr platform::Nanos duration_max = 60 * platform::second;
+
+  struct Held {
+    uint32_t slot;
+    uint32_t state;
+  };
+  // Smaller goes first.
+  struct Rank {
+    Position began_at = 0;       // its first snapshot
+    uint32_t slot = slot_count;  // of its claim
+    bool operator<(const Rank& other) const {
+      return std::pair(began_at, slot) < std::pair(other.began_at, other.slot);
+    }
+  };
+
+  // What one commit has found out about the claims, so that it compares its writes with each only once.
+  struct Cleared {
+    uint64_t long_claims_made = 0;
+    std::array<uint32_t, slot_count> states{};
+  };
+
+  // `shared` is divided among the slots. A claim that needs more gets a buffer at the end of the shared file.
+  Claims(Pager& pager, MutableBytes shared);
+
+  // Claims `reads` in place of `earlier`. There may be no room.
+  std::optional<Held> claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
+                            std::optional<Held> earlier);
+  bool holds(Held claim) const;
+  // Starts the claim's duration again, unless it has ended.
+  std::optional<Held> renew(Held claim);
+  void release(Held claim);
+
+  // Waits until no claim that ranks before `rank` covers `writes`, which is null if they may be any keys.
+  // Returns whether it had to wait.
+  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, Cleared& cleared);
+  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline) {
+    Cleared cleared;
+    return await_elders(writes, rank, deadline, cleared);
+  }
+  // For the serial section: whether to go back to await_elders. As a rule it is one load. It looks only after
+  // a new claim for longer than duration_min, since losing again would cost such a holder dearly.
+  bool has_new_elder(const WriteSet& writes, Rank rank, Cleared& cleared);
+
+ private:
+  struct Shared;
+
+  MutableBytes keys_in(uint32_t slot) const;
+  MutableBytes room_for_keys(uint32_t slot, size_t bytes);
+  std::optional<uint32_t> take_slot(bool large);
+  platform::Nanos time_left(Held claim, platform::Nanos now);
+  std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared);
+  void await_end(Held claim, const Deadline& deadline);
+
+  Pager& pager_;
+  Shared& shared_;
+  MutableBytes first_buffers_;
+  std::array<Sighting, slot_count> sightings_{};
+};
+
+}  // namespace wharf::txn
