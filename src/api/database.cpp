@@ -43,7 +43,7 @@ Position run_update(const DatabasePtr& database, const std::function<void(Transa
     if (state->engine->inherited()) fail_inherited("transaction", *state->engine);
     return state->open;
   };
-  return txn::update(*state->engine, *state->workspace, attempt, wait);
+  return number_of(txn::update(*state->engine, *state->workspace, attempt, wait));
 }
 
 }  // namespace
@@ -114,14 +114,16 @@ Ticket Database::update_deferred(const std::function<void(Transaction&)>& body) 
 
 Position Database::wait(Ticket ticket) {
   txn::Engine& engine = engine_of(state_);
-  while (!poll(ticket)) engine.workspace()->lane().await_durable(ticket.position, engine.pager().deadline());
+  while (!poll(ticket))
+    engine.workspace()->lane().committer().await_durable(LogPosition{ticket.position},
+                                                         engine.pager().deadline());
   return ticket.position;
 }
 
 bool Database::poll(Ticket ticket) {
   Pager& pager = engine_of(state_).pager();
-  if (ticket.position > pager.durable()) {
-    txn::check_position(pager, ticket.position);
+  if (LogPosition{ticket.position} > pager.durable()) {
+    txn::check_position(pager, LogPosition{ticket.position});
     return false;
   }
   pager.confirm_durable();

@@ -32,7 +32,7 @@ Position commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait
   const txn::Engine::WorkspacePtr owned = std::move(state->workspace);
   state->end();
   if (workspace.writes().row_count() != 0) check_outside_update(engine);
-  return txn::commit(engine, workspace, wait);
+  return number_of(txn::commit(engine, workspace, wait));
 }
 
 }  // namespace
@@ -97,7 +97,7 @@ std::vector<std::string> Snapshot::table_names() {
 }
 
 Position Snapshot::position() const {
-  return reading(state_).position();
+  return number_of(reading(state_).position());
 }
 
 void Transaction::put(Table table, Bytes key, Bytes value) {

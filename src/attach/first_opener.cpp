@@ -1,8 +1,8 @@
 // The first opener's work, done while nobody else is attached: create the database if need be, recover the
 // log, make sure that the files belong together, and only then publish the shared state.
+#include "attach/session.h"
 #include "base/hooks.h"
 #include "log/recovery.h"
-#include "attach/session.h"
 #include "read/page_builder.h"
 
 namespace wharf {
@@ -34,53 +34,54 @@ SessionHeader new_session_header(const FileHeader& file, const Options& options,
 // The session is about to rest on the winning mark, but its writer may have died or failed before syncing it.
 // What can be read is not always durable, and after a failed sync only writing it again makes it so.
 void Session::settle_marks(FileHeader& file) const {
-  const platform::File& log = side_files_.log();
+  const platform::File& log = files_.side().log();
   if (file.needs_log()) {
-    if (!frozen_) write_in_use_mark(locks_, file.in_use.number, file.in_use.floor, file.tag, file.home);
+    if (!frozen_)
+      write_in_use_mark(files_.main(), file.in_use.number, file.in_use.floor, file.tag, file.home);
     return;
   }
-  if (const Position unused = first_unused_position(file, log); unused > file.closed.floor) {
+  if (const LogPosition unused = first_unused_position(file, log); unused > file.closed.floor) {
     reached("open.floor_lifted");
     // Lifting the floor would make a torn copy's later pages look right.
     if (!file.unchanged_since_close)
-      check_has_no_later_page(locks_, file.identity.page_bytes, file.closed.floor - 1);
+      check_has_no_later_page(files_.main(), file.identity.page_bytes, file.closed.floor - 1);
     file.unchanged_since_close = true;
     file.closed.floor = unused;
     file.closed_is_durable = file.closed_is_durable && planted("lifted_floor_not_written");
   }
   if (file.closed_is_durable || planted("unsynced_closed_mark_trusted")) return;
-  if (!main_is_writable_ || (frozen_ && planted("lone_reader_only_syncs_mark"))) {
+  if (!files_.main_is_writable() || (frozen_ && planted("lone_reader_only_syncs_mark"))) {
     // It cannot write the mark, but can sync what it worked the floor out from.
-    locks_.sync();
+    files_.main().sync();
     log.sync();
     return;
   }
-  write_closed_mark(locks_, file.closed.number, file.closed.floor);
-  if (file.unchanged_since_close) note_unchanged(locks_);
+  write_closed_mark(files_.main(), file.closed.number, file.closed.floor);
+  if (file.unchanged_since_close) note_unchanged(files_.main());
 }
 
 void Session::start_session(const std::optional<FileHeader>& found) {
   reached("open.first");
-  const platform::File& log = side_files_.log();
-  const platform::File& shared = side_files_.shared();
+  const platform::File& log = files_.side().log();
+  const platform::File& shared = files_.side().shared();
   const std::optional<SessionHeader> previous = read_session_header(shared);
-  const Witness witness = Witness::read(path_ + "-shm");
-  side_files_.sign();  // before anything else changes, so that no joiner trusts the old session
-  shared.write(offsetof(SharedState, durable), bytes_of(witness));  // in case we refuse, or die
+  const Witness witness = Witness::read(files_.path() + "-shm");
+  files_.side().sign();  // before anything else changes, so that no joiner trusts the old session
+  shared.write(offsetof(SharedState, flush.durable), bytes_of(witness));  // in case we refuse, or die
 
-  FileHeader file = found ? *found : create_database(locks_, options_.geometry);
+  FileHeader file = found ? *found : create_database(files_.main(), options_.geometry);
   settle_marks(file);
   // A closed file's log lies wholly below its floor, or is not its own, so nothing in it is followed.
-  const LogSurvey survey = file.needs_log() ? survey_own_log(file, path_, log)
+  const LogSurvey survey = file.needs_log() ? survey_own_log(file, files_.path(), log)
                                             : LogSurvey(file.identity.segment_bytes, file.floor());
 
   SessionHeader header = new_session_header(file, options_, previous ? previous->session : 0);
-  side_files_.describe(header);
+  files_.side().describe(header);
   if (!survey.headers.empty()) header.index_buckets = survey.headers.rbegin()->second.opening.index_buckets;
   header.first_generation = survey.highest_generation + 1;
   shared.allocate(0, Region::fixed_bytes(header));
   map_files(header);
-  inherit_retained(*region_, side_files_.retained(), file.needs_log());
+  inherit_retained(*region_, files_.side().retained(), file.needs_log());
   reached("open.recovering");
   recover(*log_, survey, log_is_writable_);
   check_recovered(file, survey, witness);
@@ -94,8 +95,8 @@ void Session::start_session(const std::optional<FileHeader>& found) {
   const Region& region = *region_;
   region->may_be_torn_copy.store(!file.needs_log() &&
                                  (!file.unchanged_since_close || sometimes("open.as_a_copy")));
-  region->durable_in.store(Witness::log_run(header.database_id, header.floor));
-  region->closing.store(std::max(file.closed.number, file.in_use.number));
+  region->flush.durable_in.store(Witness::log_run(header.database_id, header.floor));
+  region->marks.closing.store(std::max(file.closed.number, file.in_use.number));
   if (frozen_) return region_->incarnate();
 
   platform::copy_shared(&region->header, &header, sizeof header);
@@ -105,16 +106,17 @@ void Session::start_session(const std::optional<FileHeader>& found) {
 
 void Session::check_recovered(const FileHeader& file, const LogSurvey& survey, const Witness& witness) const {
   const Region& region = *region_;
-  const Pair horizon = region->horizon.load();
-  const Position end = region->durable.load();
-  std::vector<char> page(page_bytes());
-  PageBuilder(*this).read_base(checkpoint_page, horizon, page);
-  region->durable.store(witness.durable);  // for the next opener, if we refuse
-  check_same_time(file, path_, side_files_.log(), survey, witness, {horizon.key, end, page});
-  region->durable.store(end);
+  const Horizon horizon = Reset(region).horizon();
+  const LogPosition end = region->flush.durable.load();
+  std::vector<char> page(region_->page_bytes());
+  PageBuilder(*log_, files_).read_base(checkpoint_page, horizon, page);
+  region->flush.durable.store(witness.durable);  // for the next opener, if we refuse
+  check_same_time(file, files_.path(), files_.side().log(), survey, witness, {horizon.position, end, page});
+  region->flush.durable.store(end);
   // This changes nothing, so every first opener of a copy repeats it until a commit renews the mark.
-  if (file.needs_log() && (file.home != home_of(locks_, side_files_.log()) || sometimes("open.as_a_copy")))
-    check_has_no_later_page(locks_, page_bytes(), end);
+  if (file.needs_log() &&
+      (file.home != home_of(files_.main(), files_.side().log()) || sometimes("open.as_a_copy")))
+    check_has_no_later_page(files_.main(), region_->page_bytes(), end);
 }
 
 }  // namespace wharf

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "wharf/stats.h"
+#include "base/position.h"
 
 namespace wharf {
 
@@ -21,7 +21,7 @@ struct PageHeader {
   uint32_t older;  // in the main file, where the version before this one is retained, or 0
   PageId id;
   uint64_t checksum;  // of the page from `stamp` on, seeded with `id`
-  Position stamp;     // of the last change. Equal id and stamp mean equal bytes
+  LogPosition stamp;  // of the last change. Equal id and stamp mean equal bytes
 };
 static_assert(sizeof(PageHeader) == 24);
 
@@ -51,7 +51,7 @@ class PageRef {
   explicit operator bool() const { return frame_ != nullptr; }
   const char* body() const { return frame_->bytes + sizeof(PageHeader); }
   PageId id() const { return load<PageId>(frame_->bytes + offsetof(PageHeader, id)); }
-  Position stamp() const { return load<Position>(frame_->bytes + offsetof(PageHeader, stamp)); }
+  LogPosition stamp() const { return load<LogPosition>(frame_->bytes + offsetof(PageHeader, stamp)); }
 
  private:
   Frame* frame_ = nullptr;

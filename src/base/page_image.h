@@ -33,7 +33,7 @@ inline bool is_intact(ByteSpan page, PageId id) {
 }
 
 // Fills in the header for the body that the page now has, and returns the checksum.
-inline uint64_t stamp_page(MutableBytes page, PageId id, Position stamp) {
+inline uint64_t stamp_page(MutableBytes page, PageId id, LogPosition stamp) {
   PageHeader header{.older = 0, .id = id, .checksum = 0, .stamp = stamp};
   store(page.data(), header);
   header.checksum = page_checksum(page, id);
@@ -41,15 +41,15 @@ inline uint64_t stamp_page(MutableBytes page, PageId id, Position stamp) {
   return header.checksum;
 }
 
-inline void make_checkpoint_page(MutableBytes page, Position target, Position next_horizon) {
+inline void make_checkpoint_page(MutableBytes page, LogPosition target, LogPosition next_horizon) {
   std::ranges::fill(page, 0);
   store(body_of(page).data(), next_horizon);
   stamp_page(page, checkpoint_page, target);
 }
 
 // The highest horizon that the main file with this checkpoint page can serve.
-inline Position horizon_served(ByteSpan page) {
-  return load<Position>(body_of(page).data());
+inline LogPosition horizon_served(ByteSpan page) {
+  return load<LogPosition>(body_of(page).data());
 }
 
 }  // namespace wharf

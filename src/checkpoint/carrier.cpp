@@ -7,16 +7,24 @@ namespace {
 
 constexpr uint32_t framing_bytes = sizeof(RecordHeader) + sizeof(EntryHeader);
 
-AtomicPair& carry_hint(const Region& region, PageId id) {
-  return region->last_carried[id % region->last_carried.size()];
+AtomicPair<LogPosition>& carry_hint(const Region& region, PageId id) {
+  return region->checkpoint.last_carried[id % region->checkpoint.last_carried.size()];
 }
 
 }  // namespace
 
-Carrier::Carrier(const Log& log, Appender& appender, PageBuilder& versions)
-    : log_(log), region_(log.region()), appender_(appender), versions_(versions) {}
+bool any_announced(const Region& region, PageRun pages) {
+  bool announced = false;
+  region.for_each_live(
+      &Slot::pages, [&](uint64_t run) { return PageRun::unpack(run).overlaps(pages); },
+      [&](uint64_t, const Slot&) { announced = true; });
+  return announced;
+}
 
-void Carrier::begin(Pair horizon, Position next_horizon) {
+Carrier::Carrier(const Log& log, Appender& appender, PageBuilder& versions)
+    : log_(log), region_(log.region()), appender_(appender), builder_(versions) {}
+
+void Carrier::begin(Horizon horizon, LogPosition next_horizon) {
   horizon_ = horizon;
   next_horizon_ = next_horizon;
   links_.clear();
@@ -24,7 +32,7 @@ void Carrier::begin(Pair horizon, Position next_horizon) {
   region_.for_each_live(
       &Slot::pages, [](uint64_t) { return !planted("write_announced_page"); },
       [&](uint64_t run, const Slot& slot) {
-        if (slot.pages_horizon.load() == horizon.key) return;  // it writes what we would
+        if (slot.pages_horizon.load() == horizon.position) return;  // it writes what we would
         announced_.push_back(PageRun::unpack(run));
       });
 }
@@ -44,9 +52,10 @@ void Carrier::check_room_for(std::span<const PageId> pages) const {
 
 void Carrier::carry(PageId id, ByteSpan image, const Deadline& deadline) {
   if (planted("skipped_page_not_carried")) return;
-  std::optional<Position> position = find_image(id, image, deadline);
+  std::optional<LogPosition> position = find_image(id, image, deadline);
   if (!position) {
-    if (region_->horizon.key() != horizon_.key) throw Overtaken{};  // it would only waste the log's reserve
+    if (log_.reset().horizon_position() != horizon_.position)
+      throw Overtaken{};  // it would only waste the log's reserve
     position = append_entry(RecordKind::carry, id, image, deadline);
     carry_hint(region_, id).raise({*position, id});
     region_->counters.carried_pages.add();
@@ -56,12 +65,12 @@ void Carrier::carry(PageId id, ByteSpan image, const Deadline& deadline) {
 
 // The last checkpoint, or another attempt at this one, may have carried the same version. It also retained
 // what older snapshots see, so its link will do.
-std::optional<Position> Carrier::find_image(PageId id, ByteSpan image, const Deadline& deadline) {
-  const auto& listed = versions_.carried(horizon_);
+std::optional<LogPosition> Carrier::find_image(PageId id, ByteSpan image, const Deadline& deadline) {
+  const auto& listed = builder_.carried(horizon_);
   const auto found = listed.find(id);
   const Pair hint = carry_hint(region_, id).load();
-  const Position newest =
-      std::max(found != listed.end() ? found->second : 0, hint.value == id ? hint.key : 0);
+  const LogPosition newest = std::max(found != listed.end() ? found->second : no_position,
+                                      hint.value == id ? hint.key : no_position);
   if (newest < next_horizon_ || planted("carried_again")) return std::nullopt;
   appender_.await_durable(newest + 1, deadline);
   Buffer buffer;
@@ -72,25 +81,25 @@ std::optional<Position> Carrier::find_image(PageId id, ByteSpan image, const Dea
   return newest;
 }
 
-Position Carrier::finish(const Deadline& deadline) {
-  Position list = 0;
+LogPosition Carrier::finish(const Deadline& deadline) {
+  LogPosition list{};
   if (!empty()) {
     const ByteSpan links(reinterpret_cast<const char*>(links_.data()), links_.size() * sizeof(Link));
     list = append_entry(RecordKind::carry_list, file_header_page, links, deadline);
     if (!planted("carry_not_durable")) appender_.await_durable(list + 1, deadline);
   }
   const uint64_t bytes = links_.size() * (framing_bytes + region_.header().page_bytes + sizeof(Link));
-  if (region_->horizon.key() == horizon_.key) region_->carried_bytes.set(bytes);
+  if (log_.reset().horizon_position() == horizon_.position) region_->checkpoint.carried_bytes.set(bytes);
   return list;
 }
 
 // Orders a record of one entry, which holds `payload` in place of a delta, and returns the entry's position.
-Position Carrier::append_entry(RecordKind kind, PageId id, ByteSpan payload, const Deadline& deadline) {
+LogPosition Carrier::append_entry(RecordKind kind, PageId id, ByteSpan payload, const Deadline& deadline) {
   const EntryHeader entry{.previous = {.page = id}, .delta_bytes = static_cast<uint32_t>(payload.size())};
-  const auto encode = [&](Buffer& record, Position position, StagedAt /*staged*/) {
+  const auto encode = [&](Buffer& record, LogPosition position, StagedAt /*staged*/) {
     record.append(bytes_of(entry));
     record.append(payload);
-    seal(record.span().subspan(sizeof(RecordHeader)), position + sizeof(RecordHeader));
+    seal(record.span().subspan(sizeof(RecordHeader)), number_of(position + sizeof(RecordHeader)));
   };
   return appender_.append(kind, encode, deadline) - entry.bytes();
 }

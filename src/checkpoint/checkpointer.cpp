@@ -1,7 +1,6 @@
 #include "checkpoint/checkpointer.h"
 
 #include "base/hooks.h"
-#include "attach/session.h"
 
 namespace wharf {
 namespace {
@@ -13,7 +12,7 @@ constexpr Nanos urgent_patience = 4 * platform::millisecond;
 constexpr Nanos time_to_wake = platform::millisecond;  // for a holder whose wait for the disk has ended
 constexpr uint32_t sync_doublings = 3;                 // a long sync is not a pause
 constexpr uint32_t run_pages_max = 16;
-constexpr size_t overlapped_batch_min = 32;
+constexpr size_t overlapped_burst_min = 32;
 constexpr size_t pages_per_sync = 2048;
 constexpr size_t pages_per_snapshot_scan = 256;
 
@@ -24,39 +23,40 @@ uint32_t announced_pages_max(const Region& region) {
 
 }  // namespace
 
-Checkpointer::Checkpointer(const Session& session, const OwnSlot& slot, Appender& appender)
-    : session_(session),
-      region_(session.region()),
+Checkpointer::Checkpointer(const Log& log, const FileSet& files, const OwnSlot& slot, Appender& appender)
+    : log_(log),
+      files_(files),
+      region_(log.region()),
       slot_(*slot),
-      main_file_(session.open_main_writer()),
-      turn_(region_->checkpoint_turn, slot.index()),
-      retained_(region_, session.retained_file(), slot_),
-      builder_(session, retained_),
-      carrier_(session.log(), appender, builder_.versions()),
-      pacer_(session.log()) {}
+      main_file_(files.open_main_writer()),
+      turn_(region_->checkpoint.turn, slot.index()),
+      retained_(region_, files.side().retained(), slot_),
+      builder_(log, files, retained_),
+      carrier_(log, appender, builder_.versions()),
+      pacer_(log) {}
 
 Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
-  if (plan_.target != 0 && region_->horizon.key() != horizon_.key) abandon();
+  if (plan_.target != no_position && log_.reset().horizon_position() != horizon_.position) abandon();
   try {
     // One that is displaced hands on what it has written, so that its successor skips it, and then competes
     // for the turn again. So a takeover from a holder that was only slow wastes little.
     if (!turn_.renew()) {
-      if (plan_.target != 0 && done_ > synced_) sync_main();
-      if (pace == Pace::paced && !checkpoint_due(session_.log())) return {Step::idle};
-      const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience(session_.log());
+      if (plan_.target != no_position && done_ > synced_) sync_main();
+      if (pace == Pace::paced && !checkpoint_due(log_)) return {Step::idle};
+      const Nanos patience = pace == Pace::urgent ? urgent_patience : checkpoint_patience(log_);
       if (!try_take_turn(patience)) return {Step::waiting_for_another, turn_.wait_left(patience)};
     }
-    if (plan_.target == 0 && !begin(pace)) {
+    if (plan_.target == no_position && !begin(pace)) {
       abandon();
       return {Step::idle};
     }
     skip_synced_pages();
-    const auto batch =
-        next_runs(pace == Pace::urgent ? CheckpointPacer::batch_pages_max : pacer_.next_batch());
-    write_or_carry(batch, build_images(batch), deadline);
-    done_ += batch.size();
+    const auto burst =
+        next_runs(pace == Pace::urgent ? CheckpointPacer::burst_pages_max : pacer_.next_burst());
+    write_or_carry(burst, build_images(burst), deadline);
+    done_ += burst.size();
     turn_.renew();
-    const Nanos waited = write_back(batch);
+    const Nanos waited = write_back(burst);
     if (done_ == pages_.size()) {
       finish(deadline);
     } else if (done_ - synced_ >= pages_per_sync || sometimes("checkpoint.early_sync")) {
@@ -74,7 +74,7 @@ Checkpointer::Step Checkpointer::step(Pace pace, const Deadline& deadline) {
 }
 
 void Checkpointer::abandon() noexcept {
-  plan_.target = noted_target_ = 0;
+  plan_.target = noted_target_ = no_position;
   pages_ = {};
   pages_.shrink_to_fit();
   retained_.end();
@@ -86,14 +86,14 @@ void Checkpointer::abandon() noexcept {
 // long the disk takes: for its pages, which costs the disk nothing, and then for a sync. One that is still
 // silent after both is not waiting for the disk.
 bool Checkpointer::try_take_turn(Nanos patience) {
-  turn_.share_sighting(region_->checkpoint_turn_sighted);
+  turn_.share_sighting(region_->checkpoint.turn_sighted);
   if (turn_.wait_left(patience) > 0) return false;
   const auto holder_is_silent = [&] {
-    return turn_.wait_left(patience) == 0 && Lease::holder(region_->checkpoint_turn) &&
+    return turn_.wait_left(patience) == 0 && Lease::holder(region_->checkpoint.turn) &&
            !planted("takeover_ignores_disk");
   };
   if (holder_is_silent()) {
-    session_.main_file().await_write_back(0, INT64_MAX);
+    files_.main_reader().await_write_back(0, INT64_MAX);
     platform::sleep_for(time_to_wake);
   }
   if (holder_is_silent()) {
@@ -109,9 +109,8 @@ bool Checkpointer::try_take_turn(Nanos patience) {
 }
 
 bool Checkpointer::begin(Pace pace) {
-  horizon_ = region_->horizon.load();
-  const std::optional<CheckpointPlan> plan =
-      agree_on_plan(session_.log(), horizon_.key, pace == Pace::urgent);
+  horizon_ = log_.reset().horizon();
+  const std::optional<CheckpointPlan> plan = agree_on_plan(log_, horizon_.position, pace == Pace::urgent);
   if (!plan) return false;
   plan_ = *plan;
 
@@ -129,7 +128,7 @@ bool Checkpointer::begin(Pace pace) {
 
 // The planned pages, and those that the horizon carries, unless their images must stay and are still right.
 void Checkpointer::list_pages() {
-  pages_ = planned_pages(session_.log(), builder_.versions(), plan_, [this] { turn_.renew(); });
+  pages_ = planned_pages(log_, builder_.versions(), plan_, [this] { turn_.renew(); });
   turn_.renew(sync_doublings);
   std::ranges::sort(pages_);
   const auto planned = static_cast<ptrdiff_t>(pages_.size());
@@ -151,8 +150,8 @@ void Checkpointer::list_pages() {
 
 // Another checkpointer may have got further with this plan, before us or while we were displaced.
 void Checkpointer::skip_synced_pages() {
-  const Pair progress = region_->checkpoint_progress.load();
-  if (progress.key != horizon_.key || pages_.empty() || progress.value <= pages_[done_]) return;
+  const Pair progress = region_->checkpoint.progress.load();
+  if (progress.key != horizon_.position || pages_.empty() || progress.value <= pages_[done_]) return;
   reached("checkpoint.resumed");
   done_ = synced_ = std::ranges::lower_bound(pages_, progress.value) - pages_.begin();
 }
@@ -160,18 +159,18 @@ void Checkpointer::skip_synced_pages() {
 // Consecutive pages cost the disk little more than one does.
 std::span<const PageId> Checkpointer::next_runs(size_t runs) const {
   const auto rest = std::span(pages_).subspan(done_);
-  const size_t count_max = std::min({rest.size(), runs * run_pages_max, CheckpointPacer::batch_pages_max});
+  const size_t count_max = std::min({rest.size(), runs * run_pages_max, CheckpointPacer::burst_pages_max});
   size_t count = 0;
   while (count < count_max && ((count > 0 && rest[count] == rest[count - 1] + 1) || runs-- > 0)) ++count;
   return rest.first(count);
 }
 
-ByteSpan Checkpointer::build_images(std::span<const PageId> batch) {
-  const size_t page_bytes = session_.page_bytes();
-  const bool scan_due = done_ / pages_per_snapshot_scan != (done_ + batch.size()) / pages_per_snapshot_scan;
+ByteSpan Checkpointer::build_images(std::span<const PageId> burst) {
+  const size_t page_bytes = region_.page_bytes();
+  const bool scan_due = done_ / pages_per_snapshot_scan != (done_ + burst.size()) / pages_per_snapshot_scan;
   if (scan_due && !retained_.snapshots().empty()) retained_.refresh();
   images_.clear();
-  for (const PageId id : batch) {
+  for (const PageId id : burst) {
     builder_.build(id, horizon_, plan_.target, images_.extend(page_bytes));
     turn_.renew();
   }
@@ -180,15 +179,15 @@ ByteSpan Checkpointer::build_images(std::span<const PageId> batch) {
   return images_.span();
 }
 
-void Checkpointer::write_or_carry(std::span<const PageId> batch, ByteSpan images, const Deadline& deadline) {
-  const size_t page_bytes = session_.page_bytes();
-  for (size_t index = 0; index < batch.size();) {
-    PageRun run{batch[index], 1};
+void Checkpointer::write_or_carry(std::span<const PageId> burst, ByteSpan images, const Deadline& deadline) {
+  const size_t page_bytes = region_.page_bytes();
+  for (size_t index = 0; index < burst.size();) {
+    PageRun run{burst[index], 1};
     if (carrier_.must_carry(run.first)) {
       carry(run.first, images.subspan(index * page_bytes, page_bytes), deadline);
     } else {
-      while (run.count < announced_pages_max(region_) && index + run.count < batch.size() &&
-             batch[index + run.count] == run.first + run.count &&
+      while (run.count < announced_pages_max(region_) && index + run.count < burst.size() &&
+             burst[index + run.count] == run.first + run.count &&
              !carrier_.must_carry(run.first + run.count)) {
         ++run.count;
       }
@@ -200,31 +199,35 @@ void Checkpointer::write_or_carry(std::span<const PageId> batch, ByteSpan images
 
 void Checkpointer::write_run(PageRun run, ByteSpan images) {
   const Announcement announcement(slot_.pages, planted("checkpoint_unannounced") ? 0 : run.pack());
-  if (region_->horizon.key() != horizon_.key && !planted("checkpoint_without_recheck")) throw Overtaken{};
+  if (log_.reset().horizon_position() != horizon_.position && !planted("checkpoint_without_recheck"))
+    throw Overtaken{};
   region_.check_exactly();
   if (std::exchange(noted_target_, plan_.target) != plan_.target) {
     reached("checkpoint.before_write");
     note_log_reached(main_file_, region_.header().database_id, plan_.target);
   }
   reached("checkpoint.before_write");
-  main_file_.write(uint64_t{run.first} * session_.page_bytes(), images);
+  INVARIANT(PageRun::unpack(announcement.target()).count * region_.page_bytes() == images.size() ||
+            planted("checkpoint_unannounced"));
+  PROTOCOL(region_, plan_.target <= log_.reset().target() && !carrier_.must_carry(run.first));
+  main_file_.write(uint64_t{run.first} * region_.page_bytes(), images);
 }
 
-// Sends a batch on its way, and returns how long the disk kept us waiting. Only a large one is left in flight
+// Sends a burst on its way, and returns how long the disk kept us waiting. Only a large one is left in flight
 // while the next is built. Waiting through another description leaves any failure for our sync to report.
-Nanos Checkpointer::write_back(std::span<const PageId> batch) {
-  const uint64_t page_bytes = session_.page_bytes();
+Nanos Checkpointer::write_back(std::span<const PageId> burst) {
+  const uint64_t page_bytes = region_.page_bytes();
   const Nanos start = platform::now();
   const auto await = [&] {
     const PageRun run = std::exchange(writing_back_, {});
-    if (run.count != 0) session_.main_file().await_write_back(run.first * page_bytes, run.count * page_bytes);
+    if (run.count != 0) files_.main_reader().await_write_back(run.first * page_bytes, run.count * page_bytes);
     turn_.renew();
   };
   await();
-  if (batch.empty()) return 0;
-  writing_back_ = {batch.front(), batch.back() - batch.front() + 1};
+  if (burst.empty()) return 0;
+  writing_back_ = {burst.front(), burst.back() - burst.front() + 1};
   main_file_.start_write_back(writing_back_.first * page_bytes, writing_back_.count * page_bytes);
-  if (batch.size() < overlapped_batch_min) await();
+  if (burst.size() < overlapped_burst_min) await();
   return platform::now() - start;
 }
 
@@ -244,28 +247,27 @@ void Checkpointer::sync_main() {
 }
 
 void Checkpointer::publish_progress(PageId end) {
-  const Pair progress{horizon_.key, end};
-  for (Pair seen = region_->checkpoint_progress.load();
+  const Pair<LogPosition> progress{horizon_.position, end};
+  for (Pair seen = region_->checkpoint.progress.load();
        std::pair(seen.key, seen.value) < std::pair(progress.key, progress.value);
-       seen = region_->checkpoint_progress.load()) {
-    region_->checkpoint_progress.compare_exchange(seen, progress);
+       seen = region_->checkpoint.progress.load()) {
+    region_->checkpoint.progress.compare_exchange(seen, progress);
   }
 }
 
 void Checkpointer::finish(const Deadline& deadline) {
   images_.clear();
-  make_checkpoint_page(images_.extend(session_.page_bytes()), plan_.target, plan_.next_horizon);
+  make_checkpoint_page(images_.extend(region_.page_bytes()), plan_.target, plan_.next_horizon);
   write_or_carry({&checkpoint_page, 1}, images_.span(), deadline);
   sync_main();
-  const Position carry_list = carrier_.finish(deadline);
+  const LogPosition carry_list = carrier_.finish(deadline);
   reached("checkpoint.before_reset");
-  if (region_->horizon.compare_exchange(horizon_, {plan_.next_horizon, carry_list})) {
-    reached("checkpoint.after_reset");
+  if (log_.reset().raise(horizon_, {plan_.next_horizon, carry_list})) {
     if (!plan_.slice || generation_of(plan_.next_horizon) > generation_of(plan_.horizon))
       region_->counters.log_resets.add();
     region_->counters.checkpointed_pages.add(pages_.size() + 1);
   }
-  if (planted("reuse_before_horizon_logged")) session_.log().segments().release_below(plan_.next_horizon);
+  if (planted("reuse_before_horizon_logged")) log_.reset().note_durable(plan_.next_horizon);
   abandon();
 }
 

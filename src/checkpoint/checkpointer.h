@@ -1,4 +1,4 @@
-// Copies the log's pages into the main file, a small batch at a time, and then resets the log.
+// Copies the log's pages into the main file, a small burst at a time, and then resets the log.
 //
 //  1. Agree on a plan (checkpoint_plan.h). Its target is the durable position. All checkpointers of one
 //     horizon share it, so they write the same images, and any of them may finish.
@@ -27,7 +27,7 @@ class Checkpointer {
     platform::Nanos nap = 0;
   };
 
-  Checkpointer(const Session& session, const OwnSlot& slot, Appender& appender);
+  Checkpointer(const Log& log, const FileSet& files, const OwnSlot& slot, Appender& appender);
 
   // One bounded piece of work. After an error the checkpoint starts again from the last synced page.
   Step step(Pace pace, const Deadline& deadline);
@@ -39,16 +39,17 @@ class Checkpointer {
   void list_pages();
   void skip_synced_pages();
   std::span<const PageId> next_runs(size_t runs) const;
-  ByteSpan build_images(std::span<const PageId> batch);
-  void write_or_carry(std::span<const PageId> batch, ByteSpan images, const Deadline& deadline);
+  ByteSpan build_images(std::span<const PageId> burst);
+  void write_or_carry(std::span<const PageId> burst, ByteSpan images, const Deadline& deadline);
   void write_run(PageRun run, ByteSpan images);
-  platform::Nanos write_back(std::span<const PageId> batch);
+  platform::Nanos write_back(std::span<const PageId> burst);
   void carry(PageId id, ByteSpan image, const Deadline& deadline);
   void sync_main();
   void publish_progress(PageId end);
   void finish(const Deadline& deadline);
 
-  const Session& session_;
+  const Log& log_;
+  const FileSet& files_;
   const Region& region_;
   Slot& slot_;
   platform::File main_file_;
@@ -60,10 +61,10 @@ class Checkpointer {
   Buffer images_;
 
   // The checkpoint in progress, if it has a target.
-  Pair horizon_;
+  Horizon horizon_;
   CheckpointPlan plan_;
-  Position noted_target_ = 0;  // in the file's header, before our first page
-  std::vector<PageId> pages_;  // in order, and without page 1
+  LogPosition noted_target_{};  // in the file's header, before our first page
+  std::vector<PageId> pages_;   // in order, and without page 1
   size_t done_ = 0;
   size_t synced_ = 0;
   PageRun writing_back_;

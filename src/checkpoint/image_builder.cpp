@@ -1,7 +1,6 @@
 #include "checkpoint/image_builder.h"
 
 #include "base/hooks.h"
-#include "attach/session.h"
 
 namespace wharf {
 namespace {
@@ -12,20 +11,23 @@ void link_older(MutableBytes page, RetainedAt older) {
 
 }  // namespace
 
-ImageBuilder::ImageBuilder(const Session& session, RetainedWriter& retained)
-    : versions_(session), retained_(retained), base_(session.page_bytes()), trial_(session.page_bytes()) {}
+ImageBuilder::ImageBuilder(const Log& log, const FileSet& files, RetainedWriter& retained)
+    : pages_(log, files),
+      retained_(retained),
+      base_(log.region().page_bytes()),
+      trial_(log.region().page_bytes()) {}
 
-void ImageBuilder::build(PageId id, Pair horizon, Position target, MutableBytes image) {
-  const Link newest = versions_.newest_entry(id, horizon.key);
-  versions_.find_chain(newest, horizon.key, target);
+void ImageBuilder::build(PageId id, Horizon horizon, LogPosition target, MutableBytes image) {
+  const Link newest = pages_.newest_entry(id, horizon.position);
+  pages_.find_chain(newest, horizon.position, target);
   if (retained_.snapshots().empty()) {
-    if (versions_.needs_base()) versions_.read_base(id, horizon, image);
-    versions_.apply_chain(id, image);
+    if (pages_.needs_base()) pages_.read_base(id, horizon, image);
+    pages_.apply_chain(id, image);
     return;
   }
   read_steady_base(id, horizon);
   std::ranges::copy(base_, image.begin());
-  versions_.apply_chain(id, image);
+  pages_.apply_chain(id, image);
   // A base with the final stamp was carried, or written by another checkpointer, who did the retaining.
   const PageHeader base = header_of(base_);
   link_older(image, base.stamp == header_of(image).stamp ? base.older : retain(id, newest, horizon, image));
@@ -33,10 +35,10 @@ void ImageBuilder::build(PageId id, Pair horizon, Position target, MutableBytes 
 
 // The link is outside the checksum, so make sure that it belongs with the stamp beside it. A write moves
 // from the start of a page to its end, so if we saw any of one, a second look at the header shows it.
-void ImageBuilder::read_steady_base(PageId id, Pair horizon) {
+void ImageBuilder::read_steady_base(PageId id, Horizon horizon) {
   do {
-    versions_.read_base(id, horizon, base_);
-    versions_.read_base(id, horizon, trial_);
+    pages_.read_base(id, horizon, base_);
+    pages_.read_base(id, horizon, trial_);
   } while (std::memcmp(base_.data(), trial_.data(), sizeof(PageHeader)) != 0);
 }
 
@@ -48,21 +50,21 @@ ImageBuilder::Kept& ImageBuilder::next_kept(ByteSpan page) {
   return kept;
 }
 
-RetainedAt ImageBuilder::retain(PageId id, Link newest, Pair horizon, ByteSpan image) {
+RetainedAt ImageBuilder::retain(PageId id, Link newest, Horizon horizon, ByteSpan image) {
   const bool base_intact = is_intact(base_, id);
   kept_count_ = 0;
   ByteSpan newer = image;
   RetainedAt older = 0;
-  for (const Position snapshot : retained_.snapshots()) {
+  for (const LogPosition snapshot : retained_.snapshots()) {
     if (header_of(newer).stamp < snapshot) continue;  // it sees a version that is already taken care of
     if (base_intact && header_of(base_).stamp >= snapshot) {
       older = link_to_retained(id, snapshot, newer);
       break;
     }
     Kept& kept = next_kept(base_);
-    versions_.find_chain(planted("retain_main_version") ? Link{} : newest, horizon.key, snapshot);
-    const bool is_base = !versions_.has_changes();
-    versions_.apply_chain(id, kept.page);
+    pages_.find_chain(planted("retain_main_version") ? Link{} : newest, horizon.position, snapshot);
+    const bool is_base = !pages_.has_changes();
+    pages_.apply_chain(id, kept.page);
     if (is_base ? !base_intact : !is_intact(kept.page, id)) break;  // the page did not exist yet
     kept.seen_until = snapshot;
     newer = kept.page;
@@ -80,19 +82,19 @@ RetainedAt ImageBuilder::retain(PageId id, Link newest, Pair horizon, ByteSpan i
 // The snapshot's version was retained by an earlier checkpoint, as a delta from a version that nobody may
 // need now. If that delta also works from `newer`, as it does when the same bytes keep changing, it is
 // linked again. Otherwise it is replaced: by a whole page once it has grown, which then works for good.
-RetainedAt ImageBuilder::link_to_retained(PageId id, Position snapshot, ByteSpan newer) {
+RetainedAt ImageBuilder::link_to_retained(PageId id, LogPosition snapshot, ByteSpan newer) {
   Kept& kept = next_kept(base_);
   RetainedAt at = 0;
   std::optional<RetainedHeader> record;
   do {
     at = header_of(kept.page).older;
-    record = versions_.retained().step_back(id, kept.page);
+    record = pages_.retained().step_back(id, kept.page);
     if (!record) return 0;
   } while (record->stamp >= snapshot);
 
   std::ranges::copy(newer, trial_.begin());
   link_older(trial_, at);
-  if (versions_.retained().step_back(id, trial_) && trial_ == kept.page) {
+  if (pages_.retained().step_back(id, trial_) && trial_ == kept.page) {
     reached("retained.linked_again");
     return at;
   }

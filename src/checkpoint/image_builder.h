@@ -10,27 +10,27 @@ namespace wharf {
 
 class ImageBuilder {
  public:
-  ImageBuilder(const Session& session, RetainedWriter& retained);
+  ImageBuilder(const Log& log, const FileSet& files, RetainedWriter& retained);
 
   // The result is not verified: a damaged page stays damaged, is reported to whoever reads it, and does
   // not stop the log from resetting.
-  void build(PageId id, Pair horizon, Position target, MutableBytes image);
+  void build(PageId id, Horizon horizon, LogPosition target, MutableBytes image);
 
-  PageBuilder& versions() { return versions_; }
+  PageBuilder& versions() { return pages_; }
 
  private:
   struct Kept {
     std::vector<char> page;
-    Position seen_until = 0;
+    LogPosition seen_until{};
     bool whole = false;
   };
 
-  void read_steady_base(PageId id, Pair horizon);
-  RetainedAt retain(PageId id, Link newest, Pair horizon, ByteSpan image);
-  RetainedAt link_to_retained(PageId id, Position snapshot, ByteSpan newer);
+  void read_steady_base(PageId id, Horizon horizon);
+  RetainedAt retain(PageId id, Link newest, Horizon horizon, ByteSpan image);
+  RetainedAt link_to_retained(PageId id, LogPosition snapshot, ByteSpan newer);
   Kept& next_kept(ByteSpan page);
 
-  PageBuilder versions_;
+  PageBuilder pages_;
   RetainedWriter& retained_;
   std::vector<char> base_;
   std::vector<char> trial_;

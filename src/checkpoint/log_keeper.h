@@ -10,7 +10,7 @@ namespace wharf {
 
 class LogKeeper {
  public:
-  explicit LogKeeper(Session& session);
+  LogKeeper(const Log& log, const FileSet& files, platform::Nanos timeout);
   ~LogKeeper();
 
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
@@ -21,9 +21,11 @@ class LogKeeper {
   // Does one thing that frees log segments.
   void make_room(const Deadline& deadline);
 
-  // Stops the background thread. If no other user is left, makes the main file whole and shrinks the rest.
-  // At the deadline it throws, and leaves the files as a crash would: the next opener recovers from the log.
-  void close(const Deadline& deadline);
+  // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it.
+  void raise_horizon(LogPosition wanted, const Deadline& deadline);
+
+  // Stops the background thread for good, and gives up its checkpoint.
+  void stop();
 
  private:
   struct Tools;
@@ -31,11 +33,11 @@ class LogKeeper {
   std::optional<platform::Nanos> background_step();
   bool fill_step(Tools& tools, const Deadline& deadline);
   bool trim_step(Tools& tools, bool log_too);
-  // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it.
-  void raise_horizon(Position wanted, const Deadline& deadline);
-  bool release_segments(const Deadline& deadline);
+  bool force_reuse(const Deadline& deadline);
 
-  Session& session_;
+  const Log& log_;
+  const FileSet& files_;
+  platform::Nanos timeout_;
   const Region& region_;
   platform::Mutex mutex_;
   std::unique_ptr<Tools> tools_;

@@ -8,10 +8,10 @@ namespace {
 using platform::Nanos;
 
 constexpr double hurry_max = 4;
-constexpr double easy_batch_pages = 4;
-constexpr double regrowth = 1.03;  // of the window, for each batch that was not slow
+constexpr double easy_burst_pages = 4;
+constexpr double regrowth = 1.03;  // of the window, for each burst that was not slow
 constexpr Nanos tick = 250 * platform::microsecond;
-constexpr Nanos slow_batch = 900 * platform::microsecond;
+constexpr Nanos slow_burst = 900 * platform::microsecond;
 constexpr double wait_with_equal_rest = 2 * platform::millisecond;
 constexpr double rest_max = 80 * platform::millisecond;  // less than others wait before taking over
 
@@ -21,7 +21,7 @@ constexpr double high_pressure = 0.5;
 constexpr Nanos easy_patience = 100 * platform::millisecond;
 constexpr Nanos pressed_patience = 20 * platform::millisecond;
 
-double share_of_cap(const Log& log, Position begin, Position end) {
+double share_of_cap(const Log& log, LogPosition begin, LogPosition end) {
   const SessionHeader& header = log.region().header();
   return static_cast<double>(log.distance(begin, end)) / header.segments_cap / header.segment_bytes;
 }
@@ -40,7 +40,7 @@ double backlog_pressure(const Log& log) {
 }  // namespace
 
 double backlog_share(const Log& log) {
-  return share_of_cap(log, log.region()->horizon.key(), log.region()->durable.load());
+  return share_of_cap(log, log.reset().horizon_position(), log.region()->flush.durable.load());
 }
 
 Nanos checkpoint_patience(const Log& log) {
@@ -54,7 +54,7 @@ double CheckpointPacer::allowed_growth(const CheckpointPlan& plan) const {
   if (!plan.slice) return 2 * share_of_cap(log_, plan.horizon, plan.next_horizon);
   double allowed = backlog_shares.intended / turns;
   int turn = 0;
-  for (const Position begin : slice_backlogs(log_.region(), plan.horizon)) {
+  for (const LogPosition begin : slice_backlogs(log_.region(), plan.horizon)) {
     allowed = std::min(allowed, (backlog_shares.intended - share_of_cap(log_, begin, plan.target)) / ++turn);
   }
   return std::max(allowed, backlog_shares.intended / turns / 2);
@@ -65,23 +65,23 @@ void CheckpointPacer::begin(const CheckpointPlan& plan, size_t pages) {
   paced_to_ = plan.target;
 }
 
-size_t CheckpointPacer::next_batch() {
-  constexpr auto most = static_cast<double>(batch_pages_max);
-  const Position durable = log_.region()->durable.load();
+size_t CheckpointPacer::next_burst() {
+  constexpr auto most = static_cast<double>(burst_pages_max);
+  const LogPosition durable = log_.region()->flush.durable.load();
   pressure_ = backlog_pressure(log_);
   const double growth = share_of_cap(log_, std::exchange(paced_to_, durable), durable);
   pages_due_ += pressure_ == 1 ? 2 * most : pages_per_share_ * growth * std::pow(hurry_max, pressure_);
 
   const double smallest_window = std::pow(most, pressure_ * pressure_);
-  window_ = std::clamp(window_, smallest_window, std::min(most, easy_batch_pages * smallest_window));
-  const auto batch = static_cast<size_t>(std::clamp(pages_due_, 1.0, window_));
-  pages_due_ = std::clamp(pages_due_ - static_cast<double>(batch), 0.0, 4 * most);
-  return batch;
+  window_ = std::clamp(window_, smallest_window, std::min(most, easy_burst_pages * smallest_window));
+  const auto burst = static_cast<size_t>(std::clamp(pages_due_, 1.0, window_));
+  pages_due_ = std::clamp(pages_due_ - static_cast<double>(burst), 0.0, 4 * most);
+  return burst;
 }
 
 // After a long wait the commits that queued meanwhile need the disk for longer still.
 Nanos CheckpointPacer::rest_after(Nanos waited) {
-  if (waited > slow_batch) {
+  if (waited > slow_burst) {
     window_ /= 2;
     const double rest = std::min(rest_max, std::pow(static_cast<double>(waited), 2) / wait_with_equal_rest);
     return static_cast<Nanos>(rest * std::max(0.0, 1 - pressure_ / high_pressure));

@@ -3,8 +3,8 @@
 // Under load it is spread over as much of the log's growth as the cap allows: the longer a page waits, the
 // more changes share its write.
 //
-// Every page on its way to the disk delays the log's next flush. So pages go in small batches, one batch at
-// a time, and fewer still after a batch that was slow. The longer that lets the backlog grow, the less the
+// Every page on its way to the disk delays the log's next flush. So pages go in small bursts, one burst at
+// a time, and fewer still after a burst that was slow. The longer that lets the backlog grow, the less the
 // checkpoint gives way.
 #pragma once
 
@@ -28,13 +28,13 @@ platform::Nanos checkpoint_patience(const Log& log);
 
 class CheckpointPacer {
  public:
-  static constexpr size_t batch_pages_max = 128;
+  static constexpr size_t burst_pages_max = 128;
 
   explicit CheckpointPacer(const Log& log) : log_(log) {}
 
   void begin(const CheckpointPlan& plan, size_t pages);
-  size_t next_batch();
-  // How long to rest, given how long the batch before this one kept us waiting.
+  size_t next_burst();
+  // How long to rest, given how long the burst before this one kept us waiting.
   platform::Nanos rest_after(platform::Nanos waited);
 
  private:
@@ -42,10 +42,10 @@ class CheckpointPacer {
 
   const Log& log_;
   double pages_per_share_ = 0;  // to write as the log grows by its whole cap
-  Position paced_to_ = 0;       // the growth up to here is accounted for in pages_due_
+  LogPosition paced_to_{};      // the growth up to here is accounted for in pages_due_
   double pages_due_ = 0;
   double pressure_ = 0;
-  double window_ = 1;  // pages in a batch, as far as the disk's recent speed goes
+  double window_ = 1;  // pages in a burst, as far as the disk's recent speed goes
 };
 
 }  // namespace wharf

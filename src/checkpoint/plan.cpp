@@ -29,11 +29,11 @@ bool is_nearly_full(const Region& region, size_t generations) {
 
 // Comes before the next plan is set, so that all its checkpointers list the same pages. A page that only one
 // of them listed could be left half written when the target moves on.
-void note_finished_slice(const Region& region, Position horizon) {
-  const Pair reach = region->planned_reach.load();
-  const Pair target = region->planned_target.load();
+void note_finished_slice(const Region& region, LogPosition horizon) {
+  const Pair reach = region->checkpoint.planned_reach.load();
+  const Pair target = region->checkpoint.planned_target.load();
   if (reach.key != target.key || reach.key >= horizon || reach.value % slice_choices == no_slice) return;
-  region->slice_written_to.at(reach.value % slice_choices).raise(target.value);
+  region->checkpoint.slice_written_to.at(reach.value % slice_choices).raise(target.value);
 }
 
 void propose(const Log& log, bool urgent, CheckpointPlan& plan) {
@@ -46,7 +46,7 @@ void propose(const Log& log, bool urgent, CheckpointPlan& plan) {
   if (planted("checkpoint_always_whole")) return;
 
   const std::vector<Span> spans = log.spans(plan.horizon, plan.target);
-  const Position next_longest = std::min(slice_backlogs(region, plan.horizon)[1], plan.target);
+  const LogPosition next_longest = std::min(slice_backlogs(region, plan.horizon)[1], plan.target);
   if (is_nearly_full(region, spans.size())) {
     if (spans.size() <= generations_freed_min) return;
     if (next_longest < spans[generations_freed_min].begin) {
@@ -56,15 +56,15 @@ void propose(const Log& log, bool urgent, CheckpointPlan& plan) {
     }
   }
   reached("checkpoint.by_slice");
-  const auto& written = region->slice_written_to;
-  plan.slice = std::ranges::min_element(written, {}, &Atomic<Position>::load) - written.begin();
+  const auto& written = region->checkpoint.slice_written_to;
+  plan.slice = std::ranges::min_element(written, {}, &Atomic<LogPosition>::load) - written.begin();
   plan.next_horizon = next_longest > plan.horizon ? next_longest : log.first_record_end(spans);
 }
 
 void add_slice(const Log& log, PageBuilder& versions, const CheckpointPlan& plan, uint32_t slice,
                const std::function<void()>& step, std::vector<PageId>& pages) {
   const Region& region = log.region();
-  const Position since = std::max(plan.horizon, region->slice_written_to[slice].load());
+  const LogPosition since = std::max(plan.horizon, region->checkpoint.slice_written_to[slice].load());
   const auto add = [&](const Link& newest) {
     if (newest.position < since || slice_of(region, newest.page) != slice) return;
     if (newest.position >= plan.target) {
@@ -92,51 +92,54 @@ void add_slice(const Log& log, PageBuilder& versions, const CheckpointPlan& plan
 }
 
 // A checkpoint's own records must not call for the next one, or it would go on with nobody committing.
-bool has_grown_since(const Log& log, Position begin) {
+bool has_grown_since(const Log& log, LogPosition begin) {
   const Region& region = log.region();
-  const Position durable = region->durable.load();
-  const uint64_t carried_bytes = region->carried_bytes.get();
+  const LogPosition durable = region->flush.durable.load();
+  const uint64_t carried_bytes = region->checkpoint.carried_bytes.get();
   return log.distance(begin, durable) >= region.header().checkpoint_bytes + carried_bytes &&
-         log.distance(region->horizon.load().value, durable) >= carried_bytes / carry_list_share;
+         log.distance(Reset(region).horizon().carry_list, durable) >= carried_bytes / carry_list_share;
 }
 
 }  // namespace
 
 bool checkpoint_due(const Log& log) {
   const Region& region = log.region();
-  const Position horizon = region->horizon.key();
-  const Position session_start = start_of(region.header().first_generation);
-  const bool recovered_backlog = horizon < session_start && region->target.load() > horizon;
-  return recovered_backlog || region->planned_target.key() == horizon ||
+  const LogPosition horizon = Reset(region).horizon_position();
+  const LogPosition session_start = start_of(region.header().first_generation);
+  const bool recovered_backlog = horizon < session_start && Reset(region).target() > horizon;
+  return recovered_backlog || region->checkpoint.planned_target.key() == horizon ||
          has_grown_since(log, std::max(horizon, session_start));
 }
 
-std::array<Position, slice_count> slice_backlogs(const Region& region, Position horizon) {
-  std::array<Position, slice_count> backlogs{};
-  std::ranges::transform(region->slice_written_to, backlogs.begin(),
-                         [&](const Atomic<Position>& written) { return std::max(horizon, written.load()); });
+std::array<LogPosition, slice_count> slice_backlogs(const Region& region, LogPosition horizon) {
+  std::array<LogPosition, slice_count> backlogs{};
+  std::ranges::transform(
+      region->checkpoint.slice_written_to, backlogs.begin(),
+      [&](const Atomic<LogPosition>& written) { return std::max(horizon, written.load()); });
   std::ranges::sort(backlogs);
   return backlogs;
 }
 
-std::optional<CheckpointPlan> agree_on_plan(const Log& log, Position horizon, bool urgent) {
+std::optional<CheckpointPlan> agree_on_plan(const Log& log, LogPosition horizon, bool urgent) {
   const Region& region = log.region();
-  const auto agreed = [&](AtomicPair& word, uint64_t proposal) {
+  const auto agreed = [&](auto& word, auto proposal) {
     word.raise({horizon, proposal});
     const Pair first = word.load();
     if (first.key != horizon) throw Overtaken{};
     return first.value;
   };
-  const Position durable = planted("target_not_durable") ? region->indexed.load() : region->durable.load();
+  const LogPosition durable =
+      planted("target_not_durable") ? region->log.indexed.load() : region->flush.durable.load();
   if (durable == horizon) return std::nullopt;
   note_finished_slice(region, horizon);
-  CheckpointPlan plan{.horizon = horizon, .target = agreed(region->planned_target, durable)};
+  CheckpointPlan plan{.horizon = horizon, .target = agreed(region->checkpoint.planned_target, durable)};
   if (planted("target_moves")) plan.target = durable;
-  region->target.raise(plan.target);
+  log.reset().aim_at(plan.target);
 
-  if (region->planned_reach.key() < horizon) propose(log, urgent, plan);
-  const uint64_t reach = agreed(
-      region->planned_reach, (plan.next_horizon - horizon) * slice_choices + plan.slice.value_or(no_slice));
+  if (region->checkpoint.planned_reach.key() < horizon) propose(log, urgent, plan);
+  const uint64_t reach =
+      agreed(region->checkpoint.planned_reach,
+             (plan.next_horizon - horizon) * slice_choices + plan.slice.value_or(no_slice));
   plan.next_horizon = horizon + reach / slice_choices;
   plan.slice =
       reach % slice_choices == no_slice ? std::nullopt : std::optional<uint32_t>(reach % slice_choices);
@@ -153,8 +156,8 @@ std::vector<PageId> planned_pages(const Log& log, PageBuilder& versions, const C
   std::vector<PageId> pages;
   if (plan.slice) add_slice(log, versions, plan, *plan.slice, step, pages);
 
-  std::array<Position, slice_count> written_to{};
-  std::ranges::transform(region->slice_written_to, written_to.begin(), &Atomic<Position>::load);
+  std::array<LogPosition, slice_count> written_to{};
+  std::ranges::transform(region->checkpoint.slice_written_to, written_to.begin(), &Atomic<LogPosition>::load);
   if (plan.slice) written_to.at(*plan.slice) = plan.target;
   if (std::ranges::min(written_to) >= plan.next_horizon ||
       (plan.slice && planted("horizon_passes_unwritten_page")))

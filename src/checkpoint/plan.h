@@ -18,9 +18,9 @@
 namespace wharf {
 
 struct CheckpointPlan {
-  Position horizon = 0;
-  Position next_horizon = 0;  // always higher, so that finishing is one compare-and-swap
-  Position target = 0;
+  LogPosition horizon{};
+  LogPosition next_horizon{};  // always higher, so that finishing is one compare-and-swap
+  LogPosition target{};
   std::optional<uint32_t> slice;
 };
 
@@ -29,12 +29,12 @@ bool checkpoint_due(const Log& log);
 
 // The plan for `horizon`, which is whichever was proposed first; nullopt if nothing durable lies past it.
 // An `urgent` proposal writes a longer backlog whole. Both of these may throw Overtaken.
-std::optional<CheckpointPlan> agree_on_plan(const Log& log, Position horizon, bool urgent);
+std::optional<CheckpointPlan> agree_on_plan(const Log& log, LogPosition horizon, bool urgent);
 // The pages that it must write, in no order and with repeats.
 std::vector<PageId> planned_pages(const Log& log, PageBuilder& versions, const CheckpointPlan& plan,
                                   const std::function<void()>& show_progress);
 
 // For each slice, longest wait first, the position from which its changes may be missing from the main file.
-std::array<Position, slice_count> slice_backlogs(const Region& region, Position horizon);
+std::array<LogPosition, slice_count> slice_backlogs(const Region& region, LogPosition horizon);
 
 }  // namespace wharf

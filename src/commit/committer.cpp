@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/hooks.h"
-#include "attach/session.h"
 
 namespace wharf {
 namespace {
@@ -14,31 +13,31 @@ constexpr Nanos turn_patience = 200 * platform::microsecond;
 
 }  // namespace
 
-Committer::Committer(Session& session, LogKeeper& upkeep, const OwnSlot& slot, PageCache& cache,
-                     const Position& snapshot)
-    : session_(session),
-      region_(session.region()),
-      keeper_(upkeep),
+Committer::Committer(const Log& log, Marks* marks, LogKeeper& keeper, const OwnSlot& slot, PageCache& cache,
+                     const LogPosition& snapshot)
+    : marks_(marks),
+      region_(log.region()),
+      keeper_(keeper),
       slot_(*slot),
       cache_(cache),
       snapshot_(snapshot),
       lobby_(region_, slot.index()),
-      turn_(region_->commit_turn, slot.index()),
-      checkpoint_watch_(region_->checkpoint_turn, slot.index()),
+      turn_(region_->commit.turn, slot.index()),
+      checkpoint_watch_(region_->checkpoint.turn, slot.index()),
       gate_(region_, slot.index()),
-      throttle_(session.log()),
-      appender_(session.log(), slot),
-      editor_(session, cache, turn_) {}
+      throttle_(log),
+      appender_(log, slot),
+      draft_(log, cache, turn_) {}
 
 // A turn that is being kept is given up for long waits. A flush is short, and the keeper's chunks need many.
 void Committer::admit(Retry last, const Deadline& deadline) {
   if (last == Retry::none) {
     displacements_ = 0;
-    session_.check_writable();
-    while (!session_.mark_in_use(appender_, deadline)) make_room(deadline);
+    check_writable();
+    while (!marks_->before_commit(appender_, deadline)) make_room(deadline);
     throttle_.before_commit(deadline);
   } else if (last == Retry::displaced) {
-    if (++displacements_ > Lease::doublings_max) deadline.check(session_.path(), "a turn to commit");
+    if (++displacements_ > Lease::doublings_max) deadline.check(region_.path(), "a turn to commit");
   } else if (last == Retry::exclusive) {
     turn_.release();
     gate_.wait_until_open(deadline);
@@ -50,9 +49,13 @@ void Committer::admit(Retry last, const Deadline& deadline) {
   }
 }
 
+void Committer::check_writable() const {
+  if (marks_ == nullptr) fail_read_only(region_.path());
+}
+
 void Committer::make_room(const Deadline& deadline) {
   turn_.release();
-  deadline.check(session_.path(), "room in the log, which is at Options::log_bytes_max");
+  deadline.check(region_.path(), "room in the log, which is at Options::log_bytes_max");
   keeper_.make_room(deadline);
 }
 
@@ -67,8 +70,8 @@ void Committer::begin_try() {
 void Committer::end_try(Retry retry) noexcept {
   if (!keeps_turn_) turn_.release();
   lobby_.leave();
-  cache_.keep_versions_for(0);
-  editor_.end(ordered_ ? std::optional(head_.end()) : std::nullopt);
+  cache_.keep_versions_for(no_position);
+  draft_.end(ordered_ ? std::optional(head_.end()) : std::nullopt);
   // Until the commit has had a fair try, it keeps its standing as a waiter for the gate.
   if (retry != Retry::exclusive && retry != Retry::displaced) gate_.stop_waiting();
   if (retry != Retry::none) return;
@@ -78,19 +81,19 @@ void Committer::end_try(Retry retry) noexcept {
 
 Retry Committer::begin_draft() {
   staged_ = false;
-  editor_.end(std::nullopt);
+  draft_.end(std::nullopt);
   head_ = appender_.settled_head();
   if (gate_.closed_to_me()) return Retry::exclusive;
-  editor_.begin(head_.end());
+  draft_.begin(head_.end());
   return Retry::none;
 }
 
 void Committer::encode() {
-  editor_.encode(appender_.begin_record(), head_.end(), appender_.staged_at());
+  draft_.encode(appender_.begin_record(), head_.end(), appender_.staged_at());
 }
 
 void Committer::stage() {
-  if (editor_.empty() || !appender_.find_staging(sizeof(RecordHeader))) return;
+  if (draft_.empty() || !appender_.find_staging(sizeof(RecordHeader))) return;
   encode();
   staged_ = appender_.try_stage_commit(head_);
 }
@@ -110,7 +113,7 @@ void Committer::await_turn(uint32_t doublings, const Deadline& deadline) {
     if (attempt != Lease::Attempt::refused) return;
     const Nanos now = platform::now();
     if (now >= poll_at && std::exchange(poll_at, now + Deadline::poll_interval) != 0) {
-      deadline.check(session_.path(), "a turn to commit");
+      deadline.check(region_.path(), "a turn to commit");
     }
     // On a busy machine a yield can cost milliseconds, far more than waiting out the usual patience.
     if (turn_.stalled_for() < turn_patience) {
@@ -123,7 +126,7 @@ void Committer::await_turn(uint32_t doublings, const Deadline& deadline) {
 
 // A record's bytes depend on its place, and its place on its size. So it may be made more than once.
 Retry Committer::order() {
-  if (editor_.empty()) {
+  if (draft_.empty()) {
     fence_committers(region_);
     return Retry::none;
   }
@@ -140,16 +143,16 @@ Retry Committer::order() {
   return Retry::none;
 }
 
-void Committer::await_durable(Position position, const Deadline& deadline) {
+void Committer::await_durable(LogPosition position, const Deadline& deadline) {
   await_flush(position, deadline);
-  session_.confirm_durable();
+  if (marks_ != nullptr) marks_->after_flush();
 }
 
-void Committer::await_flush(Position position, const Deadline& deadline) {
-  const auto is_durable = [&] { return position <= region_->durable.load() && !region_.spoiled(); };
+void Committer::await_flush(LogPosition position, const Deadline& deadline) {
+  const auto is_durable = [&] { return position <= region_->flush.durable.load() && !region_.spoiled(); };
   if (is_durable()) return;
-  if (position > region_->head.key() && !region_.spoiled())
-    fail(Errc::invalid_argument, session_.path(), "no commit has position ", position);
+  if (position > region_->log.head.key() && !region_.spoiled())
+    fail(Errc::invalid_argument, region_.path(), "no commit has position ", position);
   const Nanos start = platform::now();
   try {
     appender_.await_durable(position, deadline);
@@ -157,7 +160,7 @@ void Committer::await_flush(Position position, const Deadline& deadline) {
     if (is_durable()) return;
     const auto* ours = dynamic_cast<const Error*>(&error);
     const bool failed = ours == nullptr || (ours->code() != Errc::busy && ours->code() != Errc::interrupted);
-    fail(Errc::outcome_unknown, session_.path(), "the commit was ordered, but ",
+    fail(Errc::outcome_unknown, region_.path(), "the commit was ordered, but ",
          failed ? concat("its flush failed (", error.what(), ")") : "the wait for its flush was cut short",
          "; it may yet take effect, so read the data to find out");
   }
@@ -175,7 +178,7 @@ void Committer::release_turn() noexcept {
 }
 
 void Committer::begin_exclusive(const Deadline& deadline) {
-  session_.check_writable();
+  check_writable();
   gate_.acquire(deadline);
   settle_head();  // so that a snapshot at Start::ordered is the newest there will be
 }

@@ -1,23 +1,25 @@
-// The stages of one lane's commits. txn/commit_loop.cpp puts them in order.
+// The stages of one lane's commits. commit/commit_loop.cpp puts them in order.
 //
 // A commit reads the head, drafts its changes on the newest pages, and orders them with one
 // compare-and-swap. If the head has moved, it starts again. So a committer that stops anywhere holds
 // nothing that the others need. The turn only keeps them from spoiling each other's work.
 #pragma once
 
-#include "commit/draft.h"
-#include "commit/throttle.h"
 #include "checkpoint/log_keeper.h"
+#include "commit/draft.h"
 #include "commit/exclusive_gate.h"
 #include "commit/lobby.h"
+#include "commit/throttle.h"
+#include "files/marks.h"
 
 namespace wharf {
 
 class Committer {
  public:
-  // `snapshot` is the lane's pinned position, whose pages the cache keeps while a draft replaces them.
-  Committer(Session& session, LogKeeper& upkeep, const OwnSlot& slot, PageCache& cache,
-            const Position& snapshot);
+  // A read-only handle has no `marks`. `snapshot` is the lane's pinned position, whose pages the cache keeps
+  // while a draft replaces them.
+  Committer(const Log& log, Marks* marks, LogKeeper& keeper, const OwnSlot& slot, PageCache& cache,
+            const LogPosition& snapshot);
 
   // Waits until a try has a chance. `last` is what ended the one before, if there was one.
   void admit(Retry last, const Deadline& deadline);
@@ -29,49 +31,52 @@ class Committer {
 
   // Starts a draft on the newest pages, in place of any earlier one.
   [[nodiscard]] Retry begin_draft();
-  PageEditor& draft() { return editor_; }
+  PageEditor& draft() { return draft_; }
   // Makes the draft's record ahead of the turn, unless the log needs something else first.
   void stage();
-  bool staged_on_head() const { return staged_ && region_->head.load() == head_.word; }
+  bool staged_on_head() const { return staged_ && region_->log.head.load() == head_.word; }
 
   bool has_turn() const { return turn_.held(); }
   void take_turn(const Deadline& deadline);
   [[nodiscard]] Retry order();
   // Where the ordered commit ends. One with no edits ends where its draft began.
-  Position position() const { return head_.end(); }
+  LogPosition position() const { return head_.end(); }
 
   // Returns once `position` is durable, flushing if nobody else is. Else Errc::outcome_unknown.
-  void await_durable(Position position, const Deadline& deadline);
+  void await_durable(LogPosition position, const Deadline& deadline);
 
   // Takes the turn, or shows progress in it, and keeps it through tries until release_turn. Others take it
   // once they have seen no progress for about `patience`, and at most 26 ms.
   void hold_turn(platform::Nanos patience, const Deadline& deadline);
   void release_turn() noexcept;
 
+  // Once this returns, and until end_exclusive or this process's death, no other lane orders a commit.
+  // No caller starves. Errc::busy names the holder.
   void begin_exclusive(const Deadline& deadline);
   void end_exclusive() noexcept { gate_.release(); }
   void count_conflict();
   void settle_head() { appender_.settled_head(); }
 
  private:
-  void await_flush(Position position, const Deadline& deadline);
+  void await_flush(LogPosition position, const Deadline& deadline);
+  void check_writable() const;
   void make_room(const Deadline& deadline);
   void await_turn(uint32_t doublings, const Deadline& deadline);
   void encode();
 
-  Session& session_;
+  Marks* marks_;
   const Region& region_;
   LogKeeper& keeper_;
   Slot& slot_;
   PageCache& cache_;
-  const Position& snapshot_;
+  const LogPosition& snapshot_;
   Lobby lobby_;
   Lease turn_;
   Lease checkpoint_watch_;
   ExclusiveGate gate_;
   Throttle throttle_;
   Appender appender_;
-  Editor editor_;
+  Draft draft_;
   bool keeps_turn_ = false;
   bool lost_conflict_ = false;
   uint32_t displacements_ = 0;  // of this commit

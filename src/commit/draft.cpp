@@ -2,7 +2,6 @@
 
 #include "base/hooks.h"
 #include "log/delta.h"
-#include "attach/session.h"
 
 namespace wharf {
 namespace {
@@ -12,21 +11,26 @@ constexpr uint16_t chain_depth_max = 32;  // then the page is logged whole
 
 }  // namespace
 
-Editor::Editor(const Session& session, PageCache& cache, Lease& turn)
-    : PageEditor(session.page_bytes() - sizeof(PageHeader), session.path()),
-      region_(session.region()),
-      log_(session.log()),
+// Whole pages then fill at most half a segment, which leaves room for their links.
+uint32_t commit_pages_max(const Region& region) {
+  return std::min(512U, region.header().segment_bytes / region.page_bytes() / 2);
+}
+
+Draft::Draft(const Log& log, PageCache& cache, Lease& turn)
+    : PageEditor(log.region().page_bytes() - sizeof(PageHeader), log.region().path()),
+      region_(log.region()),
+      log_(log),
       cache_(cache),
       turn_(turn),
-      pages_max_(session.commit_pages_max()),
+      pages_max_(commit_pages_max(region_)),
       changed_(pages_max_ / 2) {}
 
-void Editor::begin(Position at) {
+void Draft::begin(LogPosition at) {
   at_ = at;
   steps_ = 0;
 }
 
-void Editor::end(std::optional<Position> ordered_end) noexcept {
+void Draft::end(std::optional<LogPosition> ordered_end) noexcept {
   for (Change& change : changes_) {
     changed_.erase(*change.after);
     --change.after->pins;
@@ -39,17 +43,17 @@ void Editor::end(std::optional<Position> ordered_end) noexcept {
   changes_.clear();
 }
 
-void Editor::show_progress() {
+void Draft::show_progress() {
   if (++steps_ % steps_per_renewal == 0) turn_.renew();
 }
 
-PageRef Editor::read(PageId id) {
+PageRef Draft::read(PageId id) {
   if (CachedFrame* frame = changed_.find(id)) return PageRef(*frame);
   show_progress();
   return PageRef(cache_.read(id, at_, false));
 }
 
-void Editor::read_into(PageId id, MutableBytes body) {
+void Draft::read_into(PageId id, MutableBytes body) {
   show_progress();
   if (const CachedFrame* frame = changed_.find(id)) {
     std::memcpy(body.data(), frame->bytes + sizeof(PageHeader), body.size());
@@ -58,7 +62,7 @@ void Editor::read_into(PageId id, MutableBytes body) {
   }
 }
 
-CachedFrame& Editor::add_change(PageId id, PageRef before) {
+CachedFrame& Draft::add_change(PageId id, PageRef before) {
   INVARIANT(id >= first_user_page && id < limits::pages_max);
   if (pages_left() == 0) throw EditorFull{};
   show_progress();
@@ -68,11 +72,11 @@ CachedFrame& Editor::add_change(PageId id, PageRef before) {
   ++frame.pins;
   changed_.insert(frame);
   // No stored version has this stamp, so nobody mistakes the changed page for one.
-  store(frame.bytes, PageHeader{.id = id, .stamp = UINT64_MAX});
+  store(frame.bytes, PageHeader{.id = id, .stamp = last_position});
   return frame;
 }
 
-char* Editor::edit(PageId id) {
+char* Draft::edit(PageId id) {
   CachedFrame* frame = changed_.find(id);
   if (frame == nullptr) {
     frame = &add_change(id, PageRef(cache_.read(id, at_, false)));
@@ -81,13 +85,13 @@ char* Editor::edit(PageId id) {
   return frame->bytes + sizeof(PageHeader);
 }
 
-char* Editor::create(PageId id) {
+char* Draft::create(PageId id) {
   CachedFrame* frame = changed_.find(id);
   if (frame == nullptr) frame = &add_change(id, {});
   return static_cast<char*>(std::memset(frame->bytes + sizeof(PageHeader), 0, body_bytes()));
 }
 
-void Editor::encode(Buffer& record, Position position, StagedAt staged) {
+void Draft::encode(Buffer& record, LogPosition position, StagedAt staged) {
   // Pages that share a bucket become adjacent, so each finds the one before it in last_encoded_.
   const uint32_t mask = region_.header().index_buckets - 1;
   std::ranges::sort(changes_, {}, [&](const Change& change) {
@@ -101,10 +105,10 @@ void Editor::encode(Buffer& record, Position position, StagedAt staged) {
 }
 
 // Splits the bucket's links into the page's own previous entry and its neighbours.
-void Editor::find_links(PageId id, Position horizon, const Buffer& record, Position position,
-                        EntryHeader& entry) {
-  const bool in_this_record =
-      last_encoded_.newest.position != 0 && &region_.bucket(last_encoded_.newest.page) == &region_.bucket(id);
+void Draft::find_links(PageId id, LogPosition horizon, const Buffer& record, LogPosition position,
+                       EntryHeader& entry) {
+  const bool in_this_record = last_encoded_.newest.position != no_position &&
+                              &region_.bucket(last_encoded_.newest.page) == &region_.bucket(id);
   const Bucket bucket = in_this_record ? last_encoded_ : load_bucket(region_, id);
 
   neighbours_.clear();
@@ -122,26 +126,27 @@ void Editor::find_links(PageId id, Position horizon, const Buffer& record, Posit
   if (bucket.has_neighbours && bucket.newest.position >= horizon) {
     const Buffer& buffer = in_this_record ? record : scratch_;
     const size_t offset = bucket.newest.position - position;
-    const Entry newest = in_this_record ? Entry{0, load<EntryHeader>(record.data() + offset), offset}
-                                        : log_.read_entry(bucket.newest, scratch_);
+    const Entry newest = in_this_record
+                             ? Entry{no_position, load<EntryHeader>(record.data() + offset), offset}
+                             : log_.read_entry(bucket.newest, scratch_);
     for (size_t index = 0; index < newest.header.neighbours; ++index)
       sort_out(newest.neighbour(buffer, index));
   }
   entry.neighbours = neighbours_.size();
   entry.depth = 1;
-  if (entry.previous.position != 0) {
+  if (entry.previous.position != no_position) {
     const EntryHeader previous = log_.read_entry(entry.previous, scratch_).header;
     entry.base = previous.whole() ? entry.previous.position : previous.base;
     entry.depth = previous.depth + 1;
   }
 }
 
-void Editor::encode_entry(const Change& change, Buffer& record, Position position, StagedAt staged) {
+void Draft::encode_entry(const Change& change, Buffer& record, LogPosition position, StagedAt staged) {
   const PageId id = change.after->id;
   const MutableBytes page = cache_.bytes(*change.after);
   const size_t offset = record.size();
   EntryHeader entry{};
-  find_links(id, region_->horizon.key(), record, position, entry);
+  find_links(id, log_.reset().horizon_position(), record, position, entry);
   if (!change.before || entry.depth > chain_depth_max || sometimes("editor.whole_page")) entry.depth = 0;
   entry.page_checksum = stamp_page(page, id, position + offset);
 
@@ -153,7 +158,7 @@ void Editor::encode_entry(const Change& change, Buffer& record, Position positio
   entry.delta_bytes = encode_delta(entry.whole() ? nullptr : change.before.body(), body_of(page), delta);
   store(delta + entry.delta_bytes, uint64_t{0});
   store(bytes, entry);
-  seal({bytes, entry.bytes()}, position + offset);
+  seal({bytes, entry.bytes()}, number_of(position + offset));
   record.shrink_to(offset + entry.bytes());
   last_encoded_ = {{position + offset, static_cast<StagedAt>(staged + offset / 8), id},
                    entry.neighbours != 0};

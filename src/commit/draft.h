@@ -5,14 +5,17 @@
 
 namespace wharf {
 
-class Editor final : public PageEditor {
+// How many pages one commit may change: 512, or 16 at the least.
+uint32_t commit_pages_max(const Region& region);
+
+class Draft final : public PageEditor {
  public:
   // `turn` is renewed as the work goes on, so that other committers see progress.
-  Editor(const Session& session, PageCache& cache, Lease& turn);
+  Draft(const Log& log, PageCache& cache, Lease& turn);
 
-  void begin(Position at);
+  void begin(LogPosition at);
   // Caches the new pages if the commit was ordered, and forgets them otherwise.
-  void end(std::optional<Position> ordered_end) noexcept;
+  void end(std::optional<LogPosition> ordered_end) noexcept;
 
   PageRef read(PageId id) override;
   void read_into(PageId id, MutableBytes body) override;
@@ -23,7 +26,7 @@ class Editor final : public PageEditor {
 
   bool empty() const { return changes_.empty(); }
   // Appends the entries to a record that will be at that position and staged there. May throw Overtaken.
-  void encode(Buffer& record, Position position, StagedAt staged);
+  void encode(Buffer& record, LogPosition position, StagedAt staged);
 
  private:
   struct Change {
@@ -33,15 +36,16 @@ class Editor final : public PageEditor {
 
   CachedFrame& add_change(PageId id, PageRef before);
   void show_progress();
-  void find_links(PageId id, Position horizon, const Buffer& record, Position position, EntryHeader& entry);
-  void encode_entry(const Change& change, Buffer& record, Position position, StagedAt staged);
+  void find_links(PageId id, LogPosition horizon, const Buffer& record, LogPosition position,
+                  EntryHeader& entry);
+  void encode_entry(const Change& change, Buffer& record, LogPosition position, StagedAt staged);
 
   const Region& region_;
   const Log& log_;
   PageCache& cache_;
   Lease& turn_;
   uint32_t pages_max_;
-  Position at_ = 0;
+  LogPosition at_{};
   uint32_t steps_ = 0;
   FrameTable changed_;
   std::vector<Change> changes_;

@@ -21,9 +21,9 @@ uint32_t slot_of(uint64_t name) {
 }
 
 void wake_sleepers(const Region& region) {
-  const uint32_t signal = region->exclusive_signal.load();
-  if ((signal & sleepers_bit) != 0 && region->exclusive_signal.compare_exchange(signal, signal + 1)) {
-    platform::futex_wake(region->exclusive_signal);
+  const uint32_t signal = region->gate.signal.load();
+  if ((signal & sleepers_bit) != 0 && region->gate.signal.compare_exchange(signal, signal + 1)) {
+    platform::futex_wake(region->gate.signal);
   }
 }
 
@@ -37,7 +37,7 @@ void ExclusiveGate::acquire(const Deadline& deadline) {
   do {
     wait_until_open(deadline);
     make_way_for_heir();
-  } while (!region_->exclusive.compare_exchange(0, name_));
+  } while (!region_->gate.holder.compare_exchange(0, name_));
   held_ = true;
   stop_waiting();
   if (!planted("exclusive_without_fence")) fence_committers(region_);
@@ -45,28 +45,27 @@ void ExclusiveGate::acquire(const Deadline& deadline) {
 
 void fence_committers(const Region& region) {
   // A head that has moved is no fence: the mover may go on from its own record to a commit.
-  for (Pair head = region->head.load();
-       !region->head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)}) &&
+  for (Pair head = region->log.head.load();
+       !region->log.head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)}) &&
        !planted("exclusive_fence_tried_once");) {
-    head = region->head.load();
+    head = region->log.head.load();
   }
 }
 
 void ExclusiveGate::release() noexcept {
   if (!std::exchange(held_, false)) return;
-  region_->exclusive.store(0);
+  region_->gate.holder.store(0);
   wake_sleepers(region_);
 }
 
 void ExclusiveGate::wait_until_open(const Deadline& deadline) {
   for (Nanos spin_until = 0;;) {
-    const uint64_t holder = region_->exclusive.load();
+    const uint64_t holder = region_->gate.holder.load();
     if (holder == 0) return;
     const Nanos now = platform::now();
     if (waiting_since_ == 0) waiting_since_ = now;
     if (spin_until == 0) spin_until = now + spin_max;
-    if (!heir_ && now - waiting_since_ > heir_after)
-      heir_ = region_->exclusive_heir.compare_exchange(0, name_);
+    if (!heir_ && now - waiting_since_ > heir_after) heir_ = region_->gate.heir.compare_exchange(0, name_);
     if (now < spin_until) {
       platform::spin_once();
     } else {
@@ -76,16 +75,16 @@ void ExclusiveGate::wait_until_open(const Deadline& deadline) {
 }
 
 void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) {
-  const uint32_t before = region_->exclusive_signal.load();
+  const uint32_t before = region_->gate.signal.load();
   const uint32_t signal = before | sleepers_bit;
-  if (!region_->exclusive_signal.compare_exchange(before, signal)) return;
-  if (region_->exclusive.load() != holder) return;
-  platform::futex_wait(region_->exclusive_signal, signal, deadline.nap(probe_interval));
+  if (!region_->gate.signal.compare_exchange(before, signal)) return;
+  if (region_->gate.holder.load() != holder) return;
+  platform::futex_wait(region_->gate.signal, signal, deadline.nap(probe_interval));
 
-  if (region_->exclusive.load() == holder &&
+  if (region_->gate.holder.load() == holder &&
       !region_.alive(region_.incarnation() >> 32 << 32 | holder >> 32)) {
     reached("exclusive.holder_dead");
-    region_->exclusive.compare_exchange(holder, 0);
+    region_->gate.holder.compare_exchange(holder, 0);
     wake_sleepers(region_);
     return;
   }
@@ -100,22 +99,21 @@ void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) 
 }
 
 void ExclusiveGate::make_way_for_heir() {
-  const uint64_t heir = region_->exclusive_heir.load();
+  const uint64_t heir = region_->gate.heir.load();
   if (heir == 0 || heir == name_) return;
   Sighting sighting;
-  while (region_->exclusive_heir.load() == heir &&
-         sighting.unchanged_for(heir, platform::now()) < heir_patience)
+  while (region_->gate.heir.load() == heir && sighting.unchanged_for(heir, platform::now()) < heir_patience)
     platform::yield();
-  region_->exclusive_heir.compare_exchange(heir, 0);
+  region_->gate.heir.compare_exchange(heir, 0);
 }
 
 void ExclusiveGate::stop_waiting() noexcept {
   waiting_since_ = 0;
-  if (std::exchange(heir_, false)) region_->exclusive_heir.compare_exchange(name_, 0);
+  if (std::exchange(heir_, false)) region_->gate.heir.compare_exchange(name_, 0);
 }
 
 std::optional<uint32_t> ExclusiveGate::holder(const Region& region) {
-  const uint64_t name = region->exclusive.load();
+  const uint64_t name = region->gate.holder.load();
   return name == 0 ? std::nullopt : std::optional(slot_of(name));
 }
 

@@ -21,7 +21,7 @@ class ExclusiveGate {
   void acquire(const Deadline& deadline);
   void release() noexcept;
 
-  bool closed_to_me() const { return !held_ && region_->exclusive.load() != 0; }
+  bool closed_to_me() const { return !held_ && region_->gate.holder.load() != 0; }
   // Waits until it is open. Call stop_waiting once the commit has been tried.
   void wait_until_open(const Deadline& deadline);
   void stop_waiting() noexcept;

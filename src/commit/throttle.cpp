@@ -23,8 +23,8 @@ constexpr Nanos nap_max = 4 * platform::millisecond;
 Nanos Throttle::delay() const {
   // No checkpoint can free what is carried, so waiting for one would not help.
   const SessionHeader& header = log_.region().header();
-  const double carried =
-      static_cast<double>(log_.region()->carried_bytes.get()) / header.segments_cap / header.segment_bytes;
+  const double carried = static_cast<double>(log_.region()->checkpoint.carried_bytes.get()) /
+                         header.segments_cap / header.segment_bytes;
   const double backlog = backlog_share(log_) - carried;
   if (backlog <= (outsized_ ? backlog_shares.outsized_slowed : backlog_shares.all_slowed)) return 0;
   const auto excess = [&](double from, double to) {
@@ -57,8 +57,8 @@ void Throttle::before_commit(const Deadline& deadline) {
   }
 }
 
-void Throttle::after_commit(Position end, uint64_t record_bytes) {
-  const uint64_t records = log_.region()->records.get();
+void Throttle::after_commit(LogPosition end, uint64_t record_bytes) {
+  const uint64_t records = log_.region()->log.records.get();
   const uint64_t others = records - std::min(records, records_ + 1);
   const uint64_t others_bytes = log_.distance(end_ + record_bytes, end);
   outsized_ =

@@ -18,14 +18,14 @@ class Throttle {
   explicit Throttle(const Log& log) : log_(log) {}
 
   void before_commit(const Deadline& deadline);
-  void after_commit(Position end, uint64_t record_bytes);
+  void after_commit(LogPosition end, uint64_t record_bytes);
 
  private:
   platform::Nanos delay() const;
 
   const Log& log_;
   // Of this lane's last commit.
-  Position end_ = 0;
+  LogPosition end_{};
   uint64_t record_bytes_ = 0;
   uint64_t records_ = 0;  // in the whole log, by then
   bool outsized_ = false;

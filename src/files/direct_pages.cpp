@@ -1,13 +1,14 @@
 #include "files/direct_pages.h"
 
+#include "base/fail.h"
 #include "base/hooks.h"
 
 namespace wharf {
 
-MainFilePages::MainFilePages(const Session& session, Position stamp)
-    : file_(session.open_main_writer()),
-      writer_(file_, session.main_file()),
-      page_bytes_(session.page_bytes()),
+MainFilePages::MainFilePages(const FileSet& files, uint32_t page_bytes, LogPosition stamp)
+    : file_(files.open_main_writer()),
+      writer_(file_, files.main_reader()),
+      page_bytes_(page_bytes),
       stamp_(stamp) {}
 
 void MainFilePages::write(PageId id, ByteSpan body) {

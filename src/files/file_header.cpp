@@ -6,8 +6,8 @@
 
 #include "base/fail.h"
 #include "base/hooks.h"
-#include "log/record.h"
 #include "base/page_image.h"
+#include "log/record.h"
 
 namespace wharf {
 namespace {
@@ -44,7 +44,7 @@ struct UnchangedNote {
 
 struct LogNote {
   uint64_t checksum;
-  Position reached;
+  LogPosition reached;
 };
 
 uint64_t checksum_of(const Identity& identity) {
@@ -89,9 +89,9 @@ Mark parse_mark(const platform::File& file, const Sector& sector, size_t offset,
   return load<Mark>(bytes.data());
 }
 
-Position parse_log_note(const Sector& sector, const Identity& identity) {
+LogPosition parse_log_note(const Sector& sector, const Identity& identity) {
   const auto note = load<LogNote>(&sector[log_note_offset]);
-  return is_sealed(bytes_of(note), identity.database_id) ? note.reached : 0;
+  return is_sealed(bytes_of(note), identity.database_id) ? note.reached : no_position;
 }
 
 Sector read_sector(const platform::File& file) {
@@ -100,20 +100,20 @@ Sector read_sector(const platform::File& file) {
   return sector;
 }
 
-Position read_last_target(const platform::File& file, const Identity& identity) {
+LogPosition read_last_target(const platform::File& file, const Identity& identity) {
   std::vector<char> page(identity.page_bytes);
   file.read(checkpoint_page * page.size(), page);
-  return is_intact(page, checkpoint_page) ? header_of(page).stamp : 0;
+  return is_intact(page, checkpoint_page) ? header_of(page).stamp : no_position;
 }
 
-Mark sealed_mark(const platform::File& file, uint64_t number, Position floor) {
+Mark sealed_mark(const platform::File& file, uint64_t number, LogPosition floor) {
   Mark mark{0, number, floor};
   seal(mutable_bytes_of(mark), load<Identity>(read_sector(file).data()).database_id);
   return mark;
 }
 
 FileHeader write_first_pages(const platform::File& file, const Geometry& geometry, PageId end,
-                             Position floor) {
+                             LogPosition floor) {
   Identity identity{
       magic, format_version, geometry.page_bytes, geometry.segment_bytes, 0, platform::random_u64(), 0};
   identity.checksum = checksum_of(identity);
@@ -125,7 +125,7 @@ FileHeader write_first_pages(const platform::File& file, const Geometry& geometr
 
   std::vector<char> page(geometry.page_bytes);
   for (PageId id = checkpoint_page; id < end; ++id) {
-    stamp_page(page, id, 0);
+    stamp_page(page, id, no_position);
     file.write(uint64_t{id} * page.size(), page);
   }
   file.sync();
@@ -180,7 +180,7 @@ FileHeader create_database(const platform::File& file, const Geometry& geometry)
   return write_first_pages(file, geometry, initial_pages, start_of(1));
 }
 
-FileHeader finish_database(const platform::File& file, const Geometry& geometry, Position floor) {
+FileHeader finish_database(const platform::File& file, const Geometry& geometry, LogPosition floor) {
   return write_first_pages(file, geometry, first_user_page, floor);
 }
 
@@ -188,7 +188,7 @@ uint64_t home_of(const platform::File& file, const platform::File& log) {
   return checksum(bytes_of(std::array{file.provenance().birthmark, log.provenance().birthmark}));
 }
 
-bool write_closed_mark(const platform::File& file, uint64_t number, Position floor) {
+bool write_closed_mark(const platform::File& file, uint64_t number, LogPosition floor) {
   const Mark mark = sealed_mark(file, number, floor);
   file.write(closed_mark_offset, bytes_of(mark));
   file.sync();
@@ -197,7 +197,7 @@ bool write_closed_mark(const platform::File& file, uint64_t number, Position flo
   return true;
 }
 
-void write_in_use_mark(const platform::File& file, uint64_t number, Position floor, HistoryTag tag,
+void write_in_use_mark(const platform::File& file, uint64_t number, LogPosition floor, HistoryTag tag,
                        uint64_t home) {
   InUseMark in_use{.mark = sealed_mark(file, number, floor), .home = home, .tag = static_cast<uint32_t>(tag)};
   in_use.tag_checksum = checksum(bytes_of(in_use.tag), in_use.mark.checksum);
@@ -205,7 +205,7 @@ void write_in_use_mark(const platform::File& file, uint64_t number, Position flo
   file.sync();
 }
 
-void note_log_reached(const platform::File& file, uint64_t database_id, Position position) {
+void note_log_reached(const platform::File& file, uint64_t database_id, LogPosition position) {
   LogNote note{0, position};
   seal(mutable_bytes_of(note), database_id);
   file.write(log_note_offset, bytes_of(note));

@@ -3,9 +3,9 @@
 
 #include <array>
 
+#include "base/position.h"
 #include "platform/file.h"
 #include "wharf/options.h"
-#include "wharf/stats.h"
 
 namespace wharf {
 
@@ -27,7 +27,7 @@ struct Identity {
 struct Mark {
   uint64_t checksum = 0;
   uint64_t number = 0;
-  Position floor = 0;  // the log before this is of no interest; no stamp written before the mark reaches it
+  LogPosition floor{};  // the log before this is of no interest; no stamp written before the mark reaches it
 };
 
 // Ties a log to one history of a database. Each session draws a tag. The salt in its segment headers holds
@@ -53,11 +53,11 @@ struct FileHeader {
   uint64_t home = 0;                     // of the files that were marked in use; see home_of
   bool closed_is_durable = false;        // as far as is known
   bool unchanged_since_close = false;    // likewise; see note_unchanged
-  Position log_reached = 0;              // see note_log_reached
-  Position last_target = 0;              // the stamp of page 1, or 0 if that is damaged
+  LogPosition log_reached{};             // see note_log_reached
+  LogPosition last_target{};             // the stamp of page 1, or 0 if that is damaged
 
   bool needs_log() const { return in_use.number > closed.number; }
-  Position floor() const { return needs_log() ? in_use.floor : closed.floor; }
+  LogPosition floor() const { return needs_log() ? in_use.floor : closed.floor; }
 };
 
 // Throws unless the file is a database of this format, or is empty or half created.
@@ -69,18 +69,18 @@ std::optional<FileHeader> read_file_header(const platform::File& file);
 FileHeader create_database(const platform::File& file, const Geometry& geometry);
 
 // Makes a file whose other pages are in place, with stamps below `floor`, a database of its own, durably.
-FileHeader finish_database(const platform::File& file, const Geometry& geometry, Position floor);
+FileHeader finish_database(const platform::File& file, const Geometry& geometry, LogPosition floor);
 // Differs once either file is a copy. It needs no checksum: a wrong one only costs a closer look at the file.
 uint64_t home_of(const platform::File& file, const platform::File& log);
 
 // Both sync. The first is false if another closer's mark had replaced it by then.
-bool write_closed_mark(const platform::File& file, uint64_t number, Position floor);
-void write_in_use_mark(const platform::File& file, uint64_t number, Position floor, HistoryTag tag,
+bool write_closed_mark(const platform::File& file, uint64_t number, LogPosition floor);
+void write_in_use_mark(const platform::File& file, uint64_t number, LogPosition floor, HistoryTag tag,
                        uint64_t home);
 
 // Notes that the log is durable up to `position`, so that one which ends sooner is refused. A note that is
 // lost, or replaced by a late one, only lets such a log pass.
-void note_log_reached(const platform::File& file, uint64_t database_id, Position position);
+void note_log_reached(const platform::File& file, uint64_t database_id, LogPosition position);
 // Notes that this very file is whole as it stands, until anything changes it. A note that is lost only costs
 // a closer look at the file.
 void note_unchanged(const platform::File& file);

@@ -14,7 +14,7 @@ using platform::File;
 constexpr size_t scan_bytes = 1 << 20;
 constexpr uint32_t segment_bytes_min = 32 * 512;
 
-static_assert(offsetof(SharedState, durable_in) - offsetof(SharedState, durable) ==
+static_assert(offsetof(SharedState, flush.durable_in) - offsetof(SharedState, flush.durable) ==
               offsetof(Witness, durable_in));
 
 // Whatever its database's geometry.
@@ -27,7 +27,7 @@ bool has_segment_header(const File& log) {
 }
 
 LogSurvey survey_all(const File& log, const Identity& identity) {
-  return {log, identity.segment_bytes, identity.database_id, 0, LogSurvey::IfForeign::pass_over};
+  return {log, identity.segment_bytes, identity.database_id, no_position, LogSurvey::IfForeign::pass_over};
 }
 
 bool written_by_last_committers(const SegmentHeader& header, const FileHeader& main) {
@@ -38,10 +38,10 @@ bool of_same_history(const SegmentHeader& header, const FileHeader& main) {
   return written_by_last_committers(header, main) || parent_tag(header.opening.salt) == main.tag;
 }
 
-bool has_commit(const File& log, uint32_t segment_bytes, const SegmentHeader& header, Position from) {
+bool has_commit(const File& log, uint32_t segment_bytes, const SegmentHeader& header, LogPosition from) {
   std::vector<char> bytes;
-  for (Position at = from; generation_of(at) == generation_of(header.record.position);
-       at += bytes.size() - 1) {
+  for (LogPosition at = from; generation_of(at) == generation_of(header.record.position);
+       at = at + (bytes.size() - 1)) {
     const uint64_t offset = uint64_t{header.segment} * segment_bytes + offset_of(at);
     RecordHeader record{};
     log.read(offset, mutable_bytes_of(record));
@@ -70,14 +70,14 @@ LogKind kind_of_log(const File& log, const std::optional<FileHeader>& main) {
     // Those between the last checkpoint and the floor were cut off by a recovery, and never acknowledged.
     if (own && generation > generation_of(main->last_target) && generation < generation_of(main->floor()))
       continue;
-    const Position from = std::max(header.record.position, own ? main->last_target : 0);
+    const LogPosition from = std::max(header.record.position, own ? main->last_target : no_position);
     if (has_commit(log, survey->segment_bytes, header, from)) return LogKind::unsaved;
     if (own_history && generation <= generation_of(main->last_target)) break;
   }
   return LogKind::spent;
 }
 
-Position first_unused_position(const FileHeader& main, const File& log) {
+LogPosition first_unused_position(const FileHeader& main, const File& log) {
   Generation used = generation_of(main.closed.floor) - 1;
   used = std::max({used, generation_of(main.last_target), generation_of(main.log_reached)});
   if (!planted("floor_ignores_late_generation"))
@@ -100,11 +100,11 @@ LogSurvey survey_own_log(const FileHeader& main, const std::string& main_path, c
 Witness Witness::read(const std::string& shared_path) {
   Witness witness;
   if (const std::optional<File> file = File::open(shared_path, platform::Access::read))
-    file->read(offsetof(SharedState, durable), mutable_bytes_of(witness));
+    file->read(offsetof(SharedState, flush.durable), mutable_bytes_of(witness));
   return witness;
 }
 
-uint64_t Witness::log_run(uint64_t database_id, Position floor) {
+uint64_t Witness::log_run(uint64_t database_id, LogPosition floor) {
   return checksum(bytes_of(floor), database_id);
 }
 
@@ -133,7 +133,7 @@ void check_same_time(const FileHeader& main, const std::string& main_path, const
   }
 }
 
-void check_has_no_later_page(const File& file, uint32_t page_bytes, Position end,
+void check_has_no_later_page(const File& file, uint32_t page_bytes, LogPosition end,
                              const std::function<bool()>& still_wanted) {
   reached("open.checking_copy");
   std::vector<char> pages(scan_bytes);

@@ -10,8 +10,8 @@
 
 #include <functional>
 
-#include "log/scanner.h"
 #include "files/file_header.h"
+#include "log/scanner.h"
 #include "shared/layout.h"
 
 namespace wharf {
@@ -26,7 +26,7 @@ LogKind kind_of_log(const platform::File& log, const std::optional<FileHeader>& 
 
 // The first position that neither a closed main file nor its spent log has used. Those who were still
 // attached may have begun generations after the file was marked, and snapshots have seen their positions.
-Position first_unused_position(const FileHeader& main, const platform::File& log);
+LogPosition first_unused_position(const FileHeader& main, const platform::File& log);
 
 // For a main file that needs its log. Throws unless this is that log.
 LogSurvey survey_own_log(const FileHeader& main, const std::string& main_path, const platform::File& log);
@@ -34,22 +34,22 @@ LogSurvey survey_own_log(const FileHeader& main, const std::string& main_path, c
 // What the last session left in the "-shm" file about its log. It may lag behind the log, but is never ahead.
 struct Witness {
   static Witness read(const std::string& shared_path);
-  static uint64_t log_run(uint64_t database_id, Position floor);
+  static uint64_t log_run(uint64_t database_id, LogPosition floor);
 
   // Whether that file's log once reached past `end`.
-  bool saw_more(const FileHeader& file, Position end) const {
+  bool saw_more(const FileHeader& file, LogPosition end) const {
     return file.needs_log() && durable_in == log_run(file.identity.database_id, file.floor()) &&
            durable > end;
   }
 
-  Position durable = 0;
+  LogPosition durable{};
   uint64_t durable_in = 0;
 };
 
 // What a recovery found.
 struct Recovered {
-  Position horizon;
-  Position end;
+  LogPosition horizon;
+  LogPosition end;
   ByteSpan checkpoint_page;  // from the main file, or carried in the log
 };
 // Throws if the log ends sooner than it is known to have, or if the main file is older than the log allows.
@@ -60,7 +60,7 @@ void check_same_time(const FileHeader& main, const std::string& main_path, const
 // read as damaged at first, but would be served once the copy's own commits had passed their stamps. This
 // reads every page, and throws if one is stamped after `end`. Between pieces it asks `still_wanted`.
 void check_has_no_later_page(
-    const platform::File& file, uint32_t page_bytes, Position end,
+    const platform::File& file, uint32_t page_bytes, LogPosition end,
     const std::function<bool()>& still_wanted = [] { return true; });
 
 }  // namespace wharf

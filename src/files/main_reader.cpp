@@ -65,7 +65,7 @@ bool MainReader::is_mapped(PageId id) const {
   return id < mapped_pages_ && heat_[id / zone_pages] >= mapped_heat;
 }
 
-bool MainReader::hungry() const {
+bool MainReader::reads_fast() const {
   return lead_ >= hungry_lead;
 }
 

@@ -36,7 +36,7 @@ class MainReader {
   void prefetch(PageId first, uint32_t count, uint64_t page_bytes);
 
   // Whether it has lately read tens of thousands of pages at a high rate.
-  bool hungry() const;
+  bool reads_fast() const;
 
  private:
   bool is_mapped(PageId id) const;
@@ -53,7 +53,8 @@ class MainReader {
   PageId last_id_ = 0;
   uint32_t calls_ = 0;
   platform::Nanos reviewed_at_ = 0;
-  platform::Nanos lead_ = 0;  // over a lane that reads at the rate that counts as high
+  platform::Nanos lead_ =
+      0;  // how much sooner its reads were done than at the slowest rate that counts as high
   uint32_t cold_credit_ = 0;  // above 0 while reads have lately had to wait for the disk
 };
 

@@ -7,7 +7,7 @@ namespace wharf {
 namespace {
 
 // Few enough to fit in a disk's own queue: pieces that wait in the kernel's are merged.
-constexpr size_t batch_pieces = 32;
+constexpr size_t burst_pieces = 32;
 
 }  // namespace
 
@@ -18,34 +18,34 @@ void PacedWriter::write(uint64_t offset, ByteSpan bytes) {
     unsent_.push_back({offset, size});
     offset += size;
     bytes = bytes.subspan(size);
-    if (unsent_.size() == batch_pieces || sometimes("bulk.small_batch")) send_in_background();
+    if (unsent_.size() == burst_pieces || sometimes("bulk.small_burst")) send_in_background();
   }
 }
 
 void PacedWriter::sync() {
-  take_batch();
-  send_batch();
+  take_burst();
+  send_burst();
   file_.sync();
 }
 
-void PacedWriter::take_batch() {
+void PacedWriter::take_burst() {
   sender_.reset();
-  batch_.swap(unsent_);
+  burst_.swap(unsent_);
   unsent_.clear();
 }
 
-void PacedWriter::send_batch() const {
-  if (batch_.empty()) return;
-  waiter_.await_write_back(0, batch_.back().offset + batch_.back().size);
-  for (const Piece& piece : batch_) file_.start_write_back(piece.offset, piece.size);
+void PacedWriter::send_burst() const {
+  if (burst_.empty()) return;
+  waiter_.await_write_back(0, burst_.back().offset + burst_.back().size);
+  for (const Piece& piece : burst_) file_.start_write_back(piece.offset, piece.size);
 }
 
 void PacedWriter::send_in_background() {
-  take_batch();
+  take_burst();
   try {
-    sender_.emplace([this] { send_batch(); });
+    sender_.emplace([this] { send_burst(); });
   } catch (const Error&) {  // at the limit on threads
-    send_batch();
+    send_burst();
   }
 }
 

@@ -33,14 +33,14 @@ class PacedWriter {
     uint64_t size;
   };
 
-  void take_batch();
-  void send_batch() const;
+  void take_burst();
+  void send_burst() const;
   void send_in_background();
 
   const platform::File& file_;
   const platform::File& waiter_;
   std::vector<Piece> unsent_;
-  std::vector<Piece> batch_;  // the sender's, while there is one
+  std::vector<Piece> burst_;  // the sender's, while there is one
   std::optional<platform::Thread> sender_;
 };
 

@@ -8,7 +8,7 @@ Appender::Appender(const Log& log, const OwnSlot& slot)
     : log_(log), region_(log.region()), staging_(region_, *slot), flusher_(log, slot) {}
 
 // A recovered generation is never appended to: what lies past its end has another salt, and is unknown.
-bool Appender::fits(Position position, size_t bytes) const {
+bool Appender::fits(LogPosition position, size_t bytes) const {
   return generation_of(position) >= region_.header().first_generation &&
          offset_of(position) + bytes < region_.header().segment_bytes;
 }
@@ -30,7 +30,7 @@ bool Appender::fits_its_place(const Head& head) {
 }
 
 bool Appender::reset_unlogged() const {
-  return region_->horizon.key() > region_->logged_horizon.load() && !planted("reset_not_logged");
+  return log_.reset().needs_logging() && !planted("reset_not_logged");
 }
 
 // If commits filled a generation that came out of the reserve, each carried page could need another.
@@ -66,13 +66,13 @@ bool Appender::try_stage_commit(const Head& head) {
 }
 
 Retry Appender::try_log_reset(Head& head) {
-  const Retry room = make_room(head, Room::for_commits, sizeof(RecordHeader) + sizeof(Pair));
+  const Retry room = make_room(head, Room::for_commits, sizeof(RecordHeader) + sizeof(Horizon));
   if (room != Retry::none) return room;
-  const Pair horizon = region_->horizon.load();
+  const Horizon horizon = log_.reset().horizon();
   begin_record().append(bytes_of(horizon));
   stage(head, RecordKind::reset, head.end());
   const Retry retry = order_staged(head);
-  if (retry == Retry::none) region_->logged_horizon.raise(horizon.key);
+  if (retry == Retry::none) log_.reset().note_logged(horizon);
   return retry;
 }
 
@@ -81,18 +81,19 @@ Retry Appender::try_open_generation(Head& head, Room room) {
   if (!find_staging(opening_record_bytes)) return Retry::staging_full;
   if (!log_.segments().assign(generation, room)) return Retry::log_full;
 
-  const Pair horizon = region_->horizon.load();
-  begin_record().append(bytes_of(Opening{region_.header().database_id, region_.header().salt, horizon.key,
-                                         horizon.value, region_.header().index_buckets}));
+  const Horizon horizon = log_.reset().horizon();
+  begin_record().append(
+      bytes_of(Opening{region_.header().database_id, region_.header().salt, horizon.position,
+                       horizon.carry_list, region_.header().index_buckets}));
   reached("log.before_new_generation");
   stage(head, RecordKind::opening, start_of(generation));
   return order_staged(head);
 }
 
-void Appender::stage(const Head& head, RecordKind kind, Position position) {
+void Appender::stage(const Head& head, RecordKind kind, LogPosition position) {
   const RecordHeader header{.position = position,
                             .previous_end = head.end(),
-                            .durable = region_->durable.load(),
+                            .durable = region_->flush.durable.load(),
                             .bytes = static_cast<uint32_t>(record_.size()),
                             .kind = kind,
                             .previous_staged = head.last_record()};
@@ -104,18 +105,22 @@ void Appender::stage(const Head& head, RecordKind kind, Position position) {
 Retry Appender::order_staged(Head& head) {
   const auto header = load<RecordHeader>(record_.data());
   const Head next{{header.end(), staged_}};
+  // The log has no holes and no overlaps, and a record never crosses into another generation.
+  PROTOCOL(region_, header.previous_end == head.end() && header.position >= head.end());
+  PROTOCOL(region_, (header.position == head.end()) == (header.kind != RecordKind::opening));
+  PROTOCOL(region_, offset_of(header.position) + header.bytes < region_.header().segment_bytes);
   if (header.kind == RecordKind::commit) reached("commit.before_order");
   staging_.keep(staged_, header.bytes, header.end());  // it may throw, which nothing after the swap may
-  if (!region_->head.compare_exchange(head.word, next.word)) {
+  if (!region_->log.head.compare_exchange(head.word, next.word)) {
     staging_.forget_last();
     reached("log.displaced");
     return Retry::displaced;
   }
   if (header.kind == RecordKind::commit) reached("commit.after_order");
   head = next;
-  region_->records.add();
+  region_->log.records.add();
   index_record(region_, record_.span(), staged_);
-  region_->indexed.raise(header.end());
+  region_->log.indexed.raise(header.end());
   return Retry::none;
 }
 
@@ -130,7 +135,7 @@ Retry Appender::try_append(Head& head, RecordKind kind, const RecordEncoder& enc
   return order_staged(head);
 }
 
-Position Appender::append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline) {
+LogPosition Appender::append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline) {
   for (;;) {
     Head head = settled_head();
     const Retry retry = try_append(head, kind, encode);

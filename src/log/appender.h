@@ -10,7 +10,7 @@ namespace wharf {
 
 // Appends a record's body to `record`, which holds room for the header. It is told where the record will
 // be, and may be called again for another place.
-using RecordEncoder = std::function<void(Buffer& record, Position position, StagedAt staged)>;
+using RecordEncoder = std::function<void(Buffer& record, LogPosition position, StagedAt staged)>;
 
 class Appender {
  public:
@@ -29,7 +29,7 @@ class Appender {
   [[nodiscard]] Retry order_staged(Head& head);
 
   // All of that for one of the log's own records, at whatever the head is. Returns the record's end.
-  Position append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline);
+  LogPosition append(RecordKind kind, const RecordEncoder& encode, const Deadline& deadline);
 
   bool fits_a_segment(size_t record_bytes) const {
     return opening_record_bytes + record_bytes < region_.header().segment_bytes;
@@ -40,7 +40,7 @@ class Appender {
   void leave_generation(Generation current, Room room, const Deadline& deadline);
 
   void await_staging(const Deadline& deadline) { flusher_.await(staging_.blocking(), deadline); }
-  void await_durable(Position position, const Deadline& deadline) { flusher_.await(position, deadline); }
+  void await_durable(LogPosition position, const Deadline& deadline) { flusher_.await(position, deadline); }
   Head settled_head() { return log_.settled_head(record_); }
 
  private:
@@ -51,8 +51,8 @@ class Appender {
   bool fits_its_place(const Head& head);
   bool reset_unlogged() const;
   bool takes_commits(Generation generation);
-  void stage(const Head& head, RecordKind kind, Position position);
-  bool fits(Position position, size_t bytes) const;
+  void stage(const Head& head, RecordKind kind, LogPosition position);
+  bool fits(LogPosition position, size_t bytes) const;
 
   const Log& log_;
   const Region& region_;

@@ -16,7 +16,7 @@ class Flusher {
 
   // Returns once `position` is durable. Throws Errc::busy or Errc::interrupted at the deadline, and
   // passes on the error of a flush of its own.
-  void await(Position position, const Deadline& deadline);
+  void await(LogPosition position, const Deadline& deadline);
 
  private:
   struct Piece {
@@ -28,8 +28,8 @@ class Flusher {
   bool try_flush(platform::Nanos patience);
   void gather();
   void flush();
-  bool list_records(Position from, Head head);
-  bool write_generation(Position from, std::span<const Piece> pieces);
+  bool list_records(LogPosition from, Head head);
+  bool write_generation(LogPosition from, std::span<const Piece> pieces);
   void sync();
   void wake_waiters(uint32_t round, bool everyone);
 
@@ -39,10 +39,10 @@ class Flusher {
   Lease turn_;
   std::vector<Piece> pieces_;
   Buffer buffer_;
-  Position named_horizon_ = 0;  // the highest in the segment headers of this flush
+  LogPosition named_horizon_{};  // the highest in the segment headers of this flush
 };
 
 // Sleeps until the durable position is above `position`, or for at most `longest`.
-void await_flush_past(const Region& region, Position position, platform::Nanos longest);
+void await_flush_past(const Region& region, LogPosition position, platform::Nanos longest);
 
 }  // namespace wharf

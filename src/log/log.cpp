@@ -14,9 +14,9 @@ Log::Log(const Region& region, const platform::File& file, const platform::File&
       segments_(region, file) {}
 
 Head Log::settled_head(Buffer& scratch) const {
-  const Head head{region_->head.load()};
+  const Head head{region_->log.head.load()};
   const auto settled = [&] {
-    const Position indexed = region_->indexed.load();
+    const LogPosition indexed = region_->log.indexed.load();
     region_.check_quickly();
     return indexed >= head.end();
   };
@@ -33,17 +33,17 @@ Head Log::settled_head(Buffer& scratch) const {
 
   reached("log.finished_anothers_record");
   index_record(region_, scratch.span(), head.last_record());
-  region_->indexed.raise(head.end());
+  region_->log.indexed.raise(head.end());
   return head;
 }
 
-void Log::fail_damaged(Position position) const {
+void Log::fail_damaged(LogPosition position) const {
   region_.check_exactly();  // or the log would get the blame
   fail(Errc::corrupt, file_.path(), "the record at offset ", offset_of(position), " of generation ",
        generation_of(position), " is damaged; salvage the database or restore a backup");
 }
 
-void Log::copy_durable(Position position, MutableBytes into, Source source) const {
+void Log::copy_durable(LogPosition position, MutableBytes into, Source source) const {
   const std::optional<uint32_t> segment = segments_.find(generation_of(position));
   if (segment && source == Source::mapping) {
     const uint64_t offset = segments_.file_offset(*segment) + offset_of(position);
@@ -51,7 +51,7 @@ void Log::copy_durable(Position position, MutableBytes into, Source source) cons
   } else if (segment) {
     segments_.read(*segment, offset_of(position), into);
   }
-  if (position < region_->horizon.key() && !planted("read_without_recheck")) {
+  if (reset().has_passed(position) && !planted("read_without_recheck")) {
     reached("log.read_overtaken");
     throw Overtaken{};
   }
@@ -62,9 +62,9 @@ void Log::copy(const Link& link, uint32_t offset, MutableBytes into, Source sour
   if (offset_of(link.position) + offset + into.size() > region_.header().segment_bytes) {
     fail_damaged(link.position);
   }
-  if (link.position >= region_->durable.load()) {
+  if (link.position >= region_->flush.durable.load()) {
     platform::copy_shared(into.data(), region_.staging(link.staged) + offset, into.size());
-    if (link.position >= region_->durable.load() || planted("staging_read_without_recheck")) return;
+    if (link.position >= region_->flush.durable.load() || planted("staging_read_without_recheck")) return;
     reached("log.staging_read_overtaken");
   }
   copy_durable(link.position + offset, into, source);
@@ -78,7 +78,7 @@ std::optional<Entry> Log::try_read_entry(const Link& link, Buffer& buffer, Sourc
   store(bytes.data(), entry.header);
   if (bytes.size() > sizeof entry.header)
     copy(link, sizeof entry.header, bytes.subspan(sizeof entry.header), source);
-  if (is_sealed(bytes, link.position) && entry.header.page() == link.page) return entry;
+  if (is_sealed(bytes, number_of(link.position)) && entry.header.page() == link.page) return entry;
   buffer.shrink_to(entry.offset);
   return std::nullopt;
 }
@@ -93,14 +93,14 @@ Entry Log::read_entry(const Link& link, Buffer& buffer) const {
 
 // Goes backwards through the generations, since each opening says where the one before it ended. An opening
 // may be below the horizon, but its segment is kept while any of it is above.
-std::vector<Span> Log::spans(Position begin, Position end) const {
+std::vector<Span> Log::spans(LogPosition begin, LogPosition end) const {
   std::vector<Span> spans;
   while (end > begin) {
-    const Position start = start_of(generation_of(end));
+    const LogPosition start = start_of(generation_of(end));
     const std::optional<uint32_t> segment = segments_.find(generation_of(end));
     std::optional<SegmentHeader> header;
     if (segment) header = read_segment_header(file_, *segment, region_.header().segment_bytes);
-    if (begin < region_->horizon.key()) throw Overtaken{};
+    if (reset().has_passed(begin)) throw Overtaken{};
     if (!header || header->record.position != start) fail_damaged(start);
     if (end != start) spans.push_back({std::max(begin, start), end, header->segment, header->opening.salt});
     end = header->record.previous_end;
@@ -115,8 +115,8 @@ void Log::scan(std::span<const Span> spans, const std::function<void(ByteSpan)>&
     buffer.clear();
     const MutableBytes bytes = buffer.extend(span.end - span.begin + 1);
     segments_.read(span.segment, offset_of(span.begin), bytes);
-    if (span.begin < region_->horizon.key()) throw Overtaken{};
-    for (Position at = span.begin; at < span.end;) {
+    if (reset().has_passed(span.begin)) throw Overtaken{};
+    for (LogPosition at = span.begin; at < span.end;) {
       const std::optional<RecordHeader> record = parse_record(bytes.subspan(at - span.begin), at, span.salt);
       if (!record) fail_damaged(at);
       visit(bytes.subspan(at - span.begin, record->bytes));
@@ -125,16 +125,16 @@ void Log::scan(std::span<const Span> spans, const std::function<void(ByteSpan)>&
   }
 }
 
-Position Log::first_record_end(std::span<const Span> spans) const {
-  Position end = 0;
+LogPosition Log::first_record_end(std::span<const Span> spans) const {
+  LogPosition end{};
   scan(spans.first(1), [&](ByteSpan record) {
-    if (end == 0) end = load<RecordHeader>(record.data()).end();
+    if (end == no_position) end = load<RecordHeader>(record.data()).end();
   });
   return end;
 }
 
 // Only this session's records count: an earlier one may have left a torn tail.
-bool Log::file_goes_past(Position end) const {
+bool Log::file_goes_past(LogPosition end) const {
   const SessionHeader& session = region_.header();
   for (uint64_t segment = 0, size = file_.status().size; segments_.file_offset(segment) < size; ++segment) {
     const std::optional<SegmentHeader> header = read_segment_header(file_, segment, session.segment_bytes);
@@ -152,12 +152,12 @@ bool Log::file_goes_past(Position end) const {
 }
 
 void Log::check_head_is_current() const {
-  const Position end = region_->head.key();
-  if (file_goes_past(end) && region_->head.key() <= end) region_.end_session();
+  const LogPosition end = region_->log.head.key();
+  if (file_goes_past(end) && region_->log.head.key() <= end) region_.end_session();
 }
 
-uint64_t Log::distance(Position begin, Position end) const {
-  const auto linear = [&](Position position) {
+uint64_t Log::distance(LogPosition begin, LogPosition end) const {
+  const auto linear = [&](LogPosition position) {
     return generation_of(position) * region_.header().segment_bytes + offset_of(position);
   };
   return end > begin ? linear(end) - linear(begin) : 0;

@@ -18,14 +18,14 @@ struct Overtaken {};
 
 // The end of the log, as read for a compare-and-swap.
 struct Head {
-  Pair word;
-  Position end() const { return word.key; }
+  Pair<LogPosition> word;
+  LogPosition end() const { return word.key; }
   StagedAt last_record() const { return static_cast<StagedAt>(word.value); }
 };
 
 // A private, verified copy of one entry, at `offset` in some Buffer.
 struct Entry {
-  Position position;
+  LogPosition position;
   EntryHeader header;
   size_t offset;
 
@@ -39,8 +39,8 @@ struct Entry {
 
 // Consecutive records of one generation.
 struct Span {
-  Position begin;
-  Position end;
+  LogPosition begin;
+  LogPosition end;
   uint32_t segment;
   uint64_t salt;
 };
@@ -53,6 +53,7 @@ class Log {
   const Region& region() const { return region_; }
   const platform::File& file() const { return file_; }
   const Segments& segments() const { return segments_; }
+  Reset reset() const { return Reset(region_); }
 
   // The head, with every record before it in the index.
   Head settled_head(Buffer& scratch) const;
@@ -61,17 +62,17 @@ class Log {
   Entry read_entry(const Link& link, Buffer& buffer) const;
 
   // The records from `begin` to `end`, which is durable, oldest first.
-  std::vector<Span> spans(Position begin, Position end) const;
+  std::vector<Span> spans(LogPosition begin, LogPosition end) const;
   // Calls `visit(record)` for each of their records.
   void scan(std::span<const Span> spans, const std::function<void(ByteSpan)>& visit) const;
-  Position first_record_end(std::span<const Span> spans) const;
+  LogPosition first_record_end(std::span<const Span> spans) const;
 
   // For a newcomer, whom the kernel does not tell if the shared state went back in time before it came. The
   // file then holds records that the head has not ordered, and this ends the session.
   void check_head_is_current() const;
 
   // Roughly the bytes of log between two positions.
-  uint64_t distance(Position begin, Position end) const;
+  uint64_t distance(LogPosition begin, LogPosition end) const;
 
   // Held by the one thread that flushes through this description of the file: a failed write-back is
   // reported to only one sync on it.
@@ -82,9 +83,9 @@ class Log {
 
   std::optional<Entry> try_read_entry(const Link& link, Buffer& buffer, Source source) const;
   void copy(const Link& link, uint32_t offset, MutableBytes into, Source source) const;
-  void copy_durable(Position position, MutableBytes into, Source source) const;
-  bool file_goes_past(Position end) const;
-  [[noreturn]] void fail_damaged(Position position) const;
+  void copy_durable(LogPosition position, MutableBytes into, Source source) const;
+  bool file_goes_past(LogPosition end) const;
+  [[noreturn]] void fail_damaged(LogPosition position) const;
 
   const Region& region_;
   const platform::File& file_;

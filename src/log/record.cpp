@@ -2,7 +2,7 @@
 
 namespace wharf {
 
-std::optional<RecordHeader> parse_record(ByteSpan bytes, Position position, uint64_t salt) {
+std::optional<RecordHeader> parse_record(ByteSpan bytes, LogPosition position, uint64_t salt) {
   if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;
   const auto header = load<RecordHeader>(bytes.data());
   if (header.position != position || header.bytes < sizeof header || header.bytes % 8 != 0 ||
@@ -32,7 +32,7 @@ bool is_well_formed(ByteSpan record) {
   if (header.kind != RecordKind::commit && header.kind != RecordKind::carry_list) return true;
   bool sound = true;
   for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
-    const Position position = header.position + offset;
+    const LogPosition position = header.position + offset;
     sound = sound && offset + entry.bytes() <= record.size() && entry.previous.position < position &&
             entry.base < position;
     const uint64_t links_end =

@@ -18,23 +18,23 @@ enum class RecordKind : uint32_t {
 
 struct RecordHeader {
   uint64_t checksum;  // of the rest of the record, seeded with the salt in its segment's Opening
-  Position position;
-  Position previous_end;  // equals `position`, except in an opening
-  Position durable;       // at the time: if the log ends before this, it is damaged rather than torn
-  uint32_t bytes;         // of the whole record; a multiple of 8
+  LogPosition position;
+  LogPosition previous_end;  // equals `position`, except in an opening
+  LogPosition durable;       // at the time: if the log ends before this, it is damaged rather than torn
+  uint32_t bytes;            // of the whole record; a multiple of 8
   RecordKind kind;
   StagedAt previous_staged;  // lets a flusher walk back from the head; means nothing in the file
   uint32_t unused;
 
-  Position end() const { return position + bytes; }
+  LogPosition end() const { return position + bytes; }
 };
 static_assert(sizeof(RecordHeader) == 48);
 
 struct Opening {
   uint64_t database_id;
   uint64_t salt;
-  Position horizon;  // was already durable, as were the pages carried with it
-  Position carry_list;
+  LogPosition horizon;  // was already durable, as were the pages carried with it
+  LogPosition carry_list;
   uint64_t index_buckets;  // entries name their neighbours in an index of this size, so recovery must use it
 };
 
@@ -45,7 +45,7 @@ inline constexpr uint32_t opening_record_bytes = sizeof(RecordHeader) + sizeof(O
 struct EntryHeader {
   uint64_t checksum;  // of the rest of the entry, seeded with its position
   Link previous;      // this page's entry before this one; its `page` is set even if there is none
-  Position base;      // this page's newest whole entry before this one, or 0: a short cut to old versions
+  LogPosition base;   // this page's newest whole entry before this one, or 0: a short cut to old versions
   uint64_t page_checksum;  // of the result
   uint32_t delta_bytes;
   uint16_t neighbours;
@@ -67,7 +67,7 @@ inline bool is_sealed(ByteSpan bytes, uint64_t seed) {
 }
 
 // The header of the intact record that `bytes` start with, if they do and it was written for `position`.
-std::optional<RecordHeader> parse_record(ByteSpan bytes, Position position, uint64_t salt);
+std::optional<RecordHeader> parse_record(ByteSpan bytes, LogPosition position, uint64_t salt);
 
 struct SegmentHeader {
   uint32_t segment;

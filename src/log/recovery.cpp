@@ -15,7 +15,8 @@ class Recovery {
         region_(log.region()),
         survey_(survey),
         scanner_(log.file(), survey),
-        durable_(survey.horizon.key) {}
+        horizon_(survey.horizon),
+        durable_(survey.horizon.position) {}
 
   void replay();
   void make_tail_durable(bool writable);
@@ -23,7 +24,7 @@ class Recovery {
 
  private:
   struct TailRecord {
-    Position end;
+    LogPosition end;
     uint64_t file_offset;
     std::vector<char> bytes;
   };
@@ -34,7 +35,8 @@ class Recovery {
   const Region& region_;
   const LogSurvey& survey_;
   LogScanner scanner_;
-  Position durable_;             // as far as the adopted records prove
+  Horizon horizon_;              // the highest that a segment header or an adopted reset record names
+  LogPosition durable_;          // as far as the adopted records prove
   std::deque<TailRecord> tail_;  // the records past durable_
 };
 
@@ -44,8 +46,9 @@ void Recovery::adopt(const RecordHeader& header, ByteSpan record, uint64_t file_
          "; salvage the database or restore a backup");
   }
   index_record(region_, record, 0);
-  if (header.kind == RecordKind::reset && record.size() == sizeof header + sizeof(Pair)) {
-    region_->horizon.raise(load<Pair>(&record[sizeof header]));
+  if (header.kind == RecordKind::reset && record.size() == sizeof header + sizeof(Horizon)) {
+    const auto named = load<Horizon>(&record[sizeof header]);
+    if (named.position > horizon_.position) horizon_ = named;
   }
   durable_ = std::max(durable_, header.durable);
   tail_.push_back({header.end(), file_offset, {record.begin(), record.end()}});
@@ -87,27 +90,26 @@ void Recovery::make_tail_durable(bool writable) {
 }
 
 void Recovery::publish() const {
-  const Position end = scanner_.end();
-  region_->segment_count.raise(survey_.segment_count);
-  region_->horizon.raise(survey_.horizon);
-  if (const Pair horizon = region_->horizon.load(); horizon.key > end || horizon.value >= end) {
+  const LogPosition end = scanner_.end();
+  region_->segments.count.raise(survey_.segment_count);
+  if (horizon_.position > end || horizon_.carry_list >= end) {
     fail(Errc::corrupt, log_.file().path(),
          "ends before its last checkpoint does; salvage the database or restore a backup");
   }
-  // An interrupted checkpoint may have written pages as new as any durable position.
-  region_->target.store(end);
-  region_->durable.store(end);
-  region_->indexed.store(end);
-  region_->head.raise({end, 0});
+  log_.reset().recover(horizon_, end);
+  region_->flush.durable.store(end);
+  region_->log.indexed.store(end);
+  region_->log.head.raise({end, 0});
 
   // The highest horizon may be named only by an orphan, which is about to be overwritten. So segments
   // are kept from the highest that an adopted header names.
-  log_.segments().release_below(region_.header().floor);
-  for (const SegmentHeader* header : scanner_.followed())
-    log_.segments().release_below(header->opening.horizon);
+  log_.reset().note_durable(region_.header().floor);
+  for (const SegmentHeader* header : scanner_.followed()) log_.reset().note_durable(header->opening.horizon);
   for (const auto& [generation, header] : survey_.headers) {
-    if (generation < generation_of(survey_.horizon.key)) log_.segments().adopt(generation, header.segment);
+    if (generation < generation_of(survey_.horizon.position))
+      log_.segments().adopt(generation, header.segment);
   }
+  log_.reset().check_order();
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace wharf {
 
 LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_size, std::optional<uint64_t> database_id,
-                     Position floor, IfForeign if_foreign)
+                     LogPosition floor, IfForeign if_foreign)
     : LogSurvey(segment_size, floor) {
   const uint64_t count = round_up(file.status().size, segment_bytes) / segment_bytes;
   if (count > segments_max && if_foreign == IfForeign::refuse) {
@@ -28,13 +28,13 @@ LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_size, std::opt
     }
     highest_generation = std::max(highest_generation, generation_of(header->record.position));
     headers.emplace(generation_of(header->record.position), *header);
-    if (header->opening.horizon > horizon.key)
+    if (header->opening.horizon > horizon.position)
       horizon = {header->opening.horizon, header->opening.carry_list};
   }
   // A closer may start a generation with an earlier horizon after the floor is set. If a later header names
   // a horizon inside it, it is part of the log after all.
   std::erase_if(headers, [&](const auto& entry) {
-    const bool holds_horizon = horizon.key > floor && entry.first >= generation_of(horizon.key);
+    const bool holds_horizon = horizon.position > floor && entry.first >= generation_of(horizon.position);
     return entry.second.opening.horizon < floor && !holds_horizon;
   });
   if (planted("recovery_starts_at_oldest") && !headers.empty()) {
@@ -60,7 +60,7 @@ const SegmentHeader* LogScanner::successor_of(Generation generation) const {
   return successor;
 }
 
-void LogScanner::follow_generation(const SegmentHeader& header, Position stop, const OnRecord& on_record) {
+void LogScanner::follow_generation(const SegmentHeader& header, LogPosition stop, const OnRecord& on_record) {
   const ByteSpan bytes = read_segment(header.segment);
   while (end_ < stop) {
     const ByteSpan rest = bytes.subspan(std::min<size_t>(offset_of(end_), bytes.size()));
@@ -77,7 +77,7 @@ void LogScanner::follow(const OnRecord& on_record) {
     const SegmentHeader* next = successor_of(generation_of(end_));
     if (current != survey_.headers.end()) {
       const SegmentHeader& header = current->second;
-      follow_generation(header, next != nullptr ? next->record.previous_end : UINT64_MAX, on_record);
+      follow_generation(header, next != nullptr ? next->record.previous_end : last_position, on_record);
       if (end_ == header.record.position) {  // its header was evicted since the survey read it
         end_ = header.record.previous_end;
         return;
@@ -97,7 +97,7 @@ void LogScanner::follow(const OnRecord& on_record) {
 bool LogScanner::proves_more_durable(uint32_t segment, uint64_t salt, uint32_t from_offset) {
   const ByteSpan bytes = read_segment(segment);
   for (uint32_t offset = from_offset; offset + sizeof(RecordHeader) <= bytes.size(); offset += 8) {
-    const auto position = load<Position>(&bytes[offset + offsetof(RecordHeader, position)]);
+    const auto position = load<LogPosition>(&bytes[offset + offsetof(RecordHeader, position)]);
     if (offset_of(position) != offset || position <= end_) continue;
     const std::optional<RecordHeader> record = parse_record(bytes.subspan(offset), position, salt);
     if (record && record->durable > end_) return true;

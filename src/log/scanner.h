@@ -2,7 +2,7 @@
 // so that they agree on where the log ends.
 //
 // Start at the highest horizon that any segment header names, and follow the links: a generation's
-// successor is the newest one whose header says that it follows it. Any other claimant is an orphan of an
+// successor is the newest one whose header says that it follows it. Any other such is an orphan of an
 // earlier crash. The log ends at the first record that is not intact, unless a later record proves that
 // this one had been durable; that is damage.
 #pragma once
@@ -13,6 +13,7 @@
 
 #include "base/buffer.h"
 #include "log/record.h"
+#include "log/reset.h"
 
 namespace wharf {
 
@@ -23,10 +24,10 @@ struct LogSurvey {
 
   // Without a `database_id`, every segment counts as the database's own.
   LogSurvey(const platform::File& file, uint32_t segment_size, std::optional<uint64_t> database_id,
-            Position floor, IfForeign if_foreign = IfForeign::refuse);
+            LogPosition floor, IfForeign if_foreign = IfForeign::refuse);
   // Of a log that holds nothing from `floor` on.
-  LogSurvey(uint32_t segment_size, Position floor)
-      : segment_bytes(segment_size), highest_generation(generation_of(floor)), horizon{floor, 0} {}
+  LogSurvey(uint32_t segment_size, LogPosition floor)
+      : segment_bytes(segment_size), highest_generation(generation_of(floor)), horizon{floor, no_position} {}
 
   // Those that were written since the main file was whole up to `floor`.
   std::map<Generation, SegmentHeader> headers;
@@ -35,7 +36,7 @@ struct LogSurvey {
   uint32_t segment_count = 0;
   bool has_foreign_segments = false;
   Generation highest_generation;
-  Pair horizon;
+  Horizon horizon;
 };
 
 class LogScanner {
@@ -44,13 +45,13 @@ class LogScanner {
   using OnRecord = std::function<void(const RecordHeader& header, ByteSpan record, uint64_t file_offset)>;
 
   LogScanner(const platform::File& file, const LogSurvey& survey)
-      : file_(file), survey_(survey), end_(survey.horizon.key) {}
+      : file_(file), survey_(survey), end_(survey.horizon.position) {}
 
   // Visits each record from the horizon to the log's end, in order.
   void follow(const OnRecord& on_record);
 
   // These three are for after follow().
-  Position end() const { return end_; }
+  LogPosition end() const { return end_; }
   // The segments from the horizon's to the end's, oldest first.
   const std::vector<const SegmentHeader*>& followed() const { return followed_; }
   // Whether some record was written after more than end() had become durable. A torn tail has none.
@@ -58,14 +59,14 @@ class LogScanner {
 
  private:
   const SegmentHeader* successor_of(Generation generation) const;
-  void follow_generation(const SegmentHeader& header, Position stop, const OnRecord& on_record);
+  void follow_generation(const SegmentHeader& header, LogPosition stop, const OnRecord& on_record);
   bool proves_more_durable(uint32_t segment, uint64_t salt, uint32_t from_offset);
   uint64_t file_offset(uint32_t segment) const { return uint64_t{segment} * survey_.segment_bytes; }
   ByteSpan read_segment(uint32_t segment);
 
   const platform::File& file_;
   const LogSurvey& survey_;
-  Position end_;
+  LogPosition end_;
   std::vector<const SegmentHeader*> followed_;
   Buffer buffer_;
 };

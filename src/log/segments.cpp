@@ -19,15 +19,21 @@ Segments::Segments(const Region& region, const platform::File& file)
     : region_(region),
       file_(file),
       segment_bytes_(region.header().segment_bytes),
-      pool_(region, region->segments, region->segment_count, &Slot::segment) {}
+      pool_(region, region->segments.blocks, region->segments.count, &Slot::segment) {}
 
 std::optional<uint32_t> Segments::find(Generation generation) const {
-  const Pair entry = region_->segment_of[generation % segments_max].load();
+  const Pair entry = region_->segments.of_generation[generation % segments_max].load();
   return entry.key == generation ? std::optional<uint32_t>(entry.value) : std::nullopt;
 }
 
 void Segments::read(uint32_t segment, uint32_t offset, MutableBytes into) const {
   std::ranges::fill(into.subspan(file_.read(file_offset(segment) + offset, into)), 0);
+}
+
+void Segments::write(const Announcement& announced, uint32_t segment, uint32_t offset, ByteSpan bytes) const {
+  INVARIANT(announced.target() == segment + 1 || planted("flush_unannounced"));
+  PROTOCOL(region_, offset + bytes.size() <= segment_bytes_);
+  file_.write(file_offset(segment) + offset, bytes);
 }
 
 void Segments::allocate(uint32_t segment) const {
@@ -38,9 +44,9 @@ void Segments::allocate(uint32_t segment) const {
   pool_[segment].space.compare_exchange(Block::none, Block::allocated);
 }
 
-// Claims that lost the race for a generation are not counted.
+// Segments whose takers lost the race for a generation are not counted.
 uint32_t Segments::count_in_use() const {
-  const Generation free_below = region_->reusable_below.load();
+  const Generation free_below = Reset(region_).reusable_below();
   uint32_t in_use = 0;
   for (uint32_t segment = 0, count = pool_.count(); segment < count; ++segment) {
     const Generation generation = pool_[segment].tag.load();
@@ -52,7 +58,7 @@ uint32_t Segments::count_in_use() const {
 // However many pages are carried, there is room beside them for commits, in proportion.
 uint32_t Segments::count_for_commits() const {
   const uint32_t cap = region_.header().segments_cap;
-  const auto carrying = static_cast<uint32_t>(region_->carried_bytes.get() / segment_bytes_);
+  const auto carrying = static_cast<uint32_t>(region_->checkpoint.carried_bytes.get() / segment_bytes_);
   return std::max(cap - std::max(reserve_segments_min, cap / reserve_share),
                   commit_segments_min + carrying + carrying / 2);
 }
@@ -62,17 +68,17 @@ bool Segments::has_room_for_commits() const {
 }
 
 bool Segments::assign(Generation generation, Room room) const {
-  AtomicPair& entry = region_->segment_of[generation % segments_max];
+  AtomicPair<Generation>& entry = region_->segments.of_generation[generation % segments_max];
   const size_t wanted = room == Room::for_commits ? 2 : 1;
   while (entry.key() < generation) {
-    const Generation free_below = region_->reusable_below.load();
+    const Generation free_below = Reset(region_).reusable_below();
     if (room == Room::for_commits && count_in_use() >= count_for_commits()) return false;
     if (entry.key() >= free_below) return entry.key() >= generation;  // the table has come full circle
     const uint32_t count = pool_.count();
     const std::vector<uint32_t> free = pool_.free_blocks(free_below);
-    // Racers share one claim. A second would waste a segment for a whole turn of the log, or lengthen the
+    // Racers share one segment. A second would be wasted for a whole turn of the log, or lengthen the
     // file.
-    std::optional<uint32_t> segment = pool_.claimed_for(generation);
+    std::optional<uint32_t> segment = pool_.taken_for(generation);
     if (!segment) {
       if (entry.key() >= generation) break;
       if (free.size() < wanted) {
@@ -81,42 +87,38 @@ bool Segments::assign(Generation generation, Room room) const {
         continue;
       }
       for (size_t index = 0; index < wanted; ++index) allocate(free[index]);
-      if (!pool_.claim(free[0], free_below, generation)) continue;
-      reached("segments.claimed");
+      if (!pool_.take(free[0], free_below, generation)) continue;
+      reached("segments.taken");
       segment = free[0];
     }
-    // A trim may have undone the allocation: just before the claim, or partly, before a power cut.
+    // A trim may have undone the allocation: just before it was taken, or partly, before a power cut.
     if (!planted("segment_taken_as_allocated"))
       pool_[*segment].space.compare_exchange(Block::allocated, Block::none);
     allocate(*segment);
     entry.raise({generation, *segment});
     if (free.size() <= filled_ahead || pool_[free[filled_ahead]].space.load() != Block::filled) {
-      region_->upkeep_wanted.set(1);
+      region_->segments.filling_wanted.set(1);
     }
   }
   return true;
 }
 
 void Segments::adopt(Generation generation, uint32_t segment) const {
-  region_->segment_count.raise(segment + 1);
+  region_->segments.count.raise(segment + 1);
   pool_[segment].tag.store(generation);
   pool_[segment].space.store(Block::allocated);
-  region_->segment_of[generation % segments_max].raise({generation, segment});
-}
-
-void Segments::release_below(Position horizon) const {
-  region_->reusable_below.raise(generation_of(horizon));
+  region_->segments.of_generation[generation % segments_max].raise({generation, segment});
 }
 
 bool Segments::trim(Slot& slot, uint32_t keep) const {
   const uint32_t keep_free = keep - std::min(keep - 1, count_in_use());
-  return pool_.trim(slot, region_->reusable_below.load(), keep_free, file_, segment_bytes_);
+  return pool_.trim(slot, Reset(region_).reusable_below(), keep_free, file_, segment_bytes_);
 }
 
 bool SegmentFiller::choose() {
   const BlockPool& pool = segments_.pool_;
   const Region& region = segments_.region_;
-  const Generation free_below = region->reusable_below.load();
+  const Generation free_below = Reset(region).reusable_below();
   const std::vector<uint32_t> free = pool.free_blocks(free_below);
   const auto unfilled = std::ranges::find_if(
       free, [&](uint32_t segment) { return pool[segment].space.load() != Block::filled; });
@@ -140,7 +142,8 @@ bool SegmentFiller::step() {
   reached("segments.before_fill");
   segments_.allocate(segment_);
   segments_.region_.check_exactly();
-  for (uint32_t at = 0; at < bytes; at += fill_write_bytes) segments_.file_.write(begin + at, zeros);
+  for (uint32_t at = 0; at < bytes; at += fill_write_bytes)
+    segments_.write(*held_, segment_, done_bytes_ + at, zeros);
   segments_.file_.start_write_back(begin, bytes);
   done_bytes_ += bytes;
   if (done_bytes_ == segments_.segment_bytes_) {
@@ -154,7 +157,7 @@ bool SegmentFiller::better_than(Generation generation) const {
   const BlockPool& pool = segments_.pool_;
   const std::optional<uint32_t> current = segments_.find(generation);
   if (!current || pool[*current].space.load() == Block::filled) return false;
-  const std::vector<uint32_t> free = pool.free_blocks(segments_.region_->reusable_below.load());
+  const std::vector<uint32_t> free = pool.free_blocks(Reset(segments_.region_).reusable_below());
   return !free.empty() && pool[free[0]].space.load() == Block::filled;
 }
 

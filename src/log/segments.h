@@ -1,6 +1,7 @@
 // The log file as a pool of recycled segments, each holding one generation at a time.
 #pragma once
 
+#include "log/reset.h"
 #include "shared/block_pool.h"
 
 namespace wharf {
@@ -21,14 +22,14 @@ class Segments {
   // What lies past the end of the file reads as zeros.
   void read(uint32_t segment, uint32_t offset, MutableBytes into) const;
 
+  // The caller has announced the segment, and has then checked its right to write there.
+  void write(const Announcement& announced, uint32_t segment, uint32_t offset, ByteSpan bytes) const;
+
   // Makes sure that `generation` has a segment. False if that would pass the cap. Throws Errc::no_space.
   bool assign(Generation generation, Room room) const;
   // False while the log is past what commits may use, as it is when it has had to draw on the reserve.
   bool has_room_for_commits() const;
   void adopt(Generation generation, uint32_t segment) const;  // for recovery
-
-  // Lets segments below a durable horizon be reused.
-  void release_below(Position horizon) const;
 
   // Gives the disk space of one free segment back, if more than `keep` segments have some.
   bool trim(Slot& slot, uint32_t keep) const;

@@ -18,7 +18,7 @@ Staging::Staging(const Region& region, Slot& slot) : region_(region), slot_(slot
   begin_ = word & ~size_bits_mask;
   end_ = begin_ + (uint64_t{1} << (word & size_bits_mask));
   // The slot's last owner may have left ordered records anywhere in it.
-  if (!planted("reuse_dead_staging")) pending_.push_back({begin_, end_, region->head.key()});
+  if (!planted("reuse_dead_staging")) pending_.push_back({begin_, end_, region->log.head.key()});
 }
 
 void Staging::grow(uint32_t bytes) {
@@ -32,7 +32,7 @@ void Staging::grow(uint32_t bytes) {
 
 std::optional<StagedAt> Staging::find_room(uint32_t bytes) {
   if (bytes > end_ - begin_) grow(bytes);
-  const Position durable = region_->durable.load();
+  const LogPosition durable = region_->flush.durable.load();
   while (!pending_.empty() && pending_.front().end <= durable) pending_.pop_front();
   if (pending_.empty() || planted("reuse_staging_before_durable")) return begin_ / 8;
 
@@ -45,7 +45,7 @@ std::optional<StagedAt> Staging::find_room(uint32_t bytes) {
   return std::nullopt;
 }
 
-void Staging::keep(StagedAt at, uint32_t bytes, Position end) {
+void Staging::keep(StagedAt at, uint32_t bytes, LogPosition end) {
   pending_.push_back({uint64_t{at} * 8, uint64_t{at} * 8 + bytes, end});
 }
 

@@ -15,17 +15,17 @@ class Staging {
 
   // Where a record of `bytes` can go, or nullopt until blocking() is durable. Grows if it is too small.
   std::optional<StagedAt> find_room(uint32_t bytes);
-  Position blocking() const { return pending_.front().end; }
+  LogPosition blocking() const { return pending_.front().end; }
 
   // Keeps the bytes from being reused until `end` is durable.
-  void keep(StagedAt at, uint32_t bytes, Position end);
+  void keep(StagedAt at, uint32_t bytes, LogPosition end);
   void forget_last() noexcept { pending_.pop_back(); }  // for a record that was not ordered after all
 
  private:
   struct Pending {
     uint64_t begin_offset;
     uint64_t end_offset;
-    Position end;
+    LogPosition end;
   };
 
   void grow(uint32_t bytes);

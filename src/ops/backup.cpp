@@ -8,7 +8,6 @@
 #include "ops/backup_format.h"
 #include "ops/page_runs.h"
 #include "ops/pending_file.h"
-#include "attach/session.h"
 #include "tree/hidden.h"
 #include "tree/remains.h"
 
@@ -55,7 +54,9 @@ class BackupWriter {
   }
 
  private:
-  bool is_new(const PageRef& page) const { return page.stamp() >= (info_.since & ~without_remains); }
+  bool is_new(const PageRef& page) const {
+    return number_of(page.stamp()) >= (info_.since & ~without_remains);
+  }
 
   void add_image(ByteSpan bytes, bool stored) {
     const PageId id = header_of(bytes).id;
@@ -102,7 +103,7 @@ class BackupWriter {
 };
 
 BackupHeader describe(Pager& pager, Lane& lane, Position position, const BackupOptions& options) {
-  const SessionHeader& session = pager.session().region().header();
+  const SessionHeader& session = pager.log().region().header();
   if (options.since > position + without_remains ||
       (options.database_id != 0 && options.database_id != session.database_id)) {
     fail(Errc::invalid_argument, pager.path(),
@@ -158,7 +159,7 @@ BackupInfo backup(Database& database, const WriteBytes& output, const BackupOpti
   Pager& pager = engine.pager();
   ops::finish_erasures(engine);
   const std::unique_ptr<Lane> lane = pager.cold_lane();
-  ops::BackupHeader header = ops::describe(pager, *lane, lane->pin(Start::durable), options);
+  ops::BackupHeader header = ops::describe(pager, *lane, number_of(lane->pin(Start::durable)), options);
   const std::vector<tree::Run> runs = ops::runs_in_use(*lane);
   header.pages_in_use = ops::pages_in(runs);
 
@@ -187,13 +188,13 @@ BackupInfo backup(Database& database, const WriteBytes& output, const BackupOpti
 }
 
 BackupInfo backup(Database& database, const std::filesystem::path& file, const BackupOptions& options) {
-  const Session& session = Database::State::engine_behind(database).pager().session();
+  const FileSet& files = Database::State::engine_behind(database).pager().files();
   const std::string path = platform::resolve_path(file);
   if (ops::is_precious(path)) {
     fail(Errc::invalid_argument, path,
          "exists and is not a backup, so it was left untouched; back up to another name");
   }
-  ops::PendingFile pending(path, &session.main_file());
+  ops::PendingFile pending(path, &files.main());
   uint64_t size = 0;
   const WriteBytes append = [&](Bytes bytes) {
     pending.write(std::exchange(size, size + bytes.size()), bytes);

@@ -1,8 +1,8 @@
 #include "ops/backup_format.h"
 
 #include "base/fail.h"
-#include "log/record.h"
 #include "files/file_header.h"
+#include "log/record.h"
 
 namespace wharf::ops {
 

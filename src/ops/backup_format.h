@@ -9,9 +9,9 @@
 #include <array>
 
 #include "base/buffer.h"
+#include "base/page_image.h"
 #include "ops/meter.h"
 #include "ops/origin.h"
-#include "base/page_image.h"
 #include "platform/file.h"
 
 namespace wharf::ops {

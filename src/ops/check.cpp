@@ -1,10 +1,9 @@
 #include "tree/check.h"
 
 #include "api/state.h"
+#include "base/page_image.h"
 #include "ops/meter.h"
 #include "ops/page_runs.h"
-#include "base/page_image.h"
-#include "attach/session.h"
 #include "txn/succeeds.h"
 
 namespace wharf {
@@ -72,9 +71,10 @@ void check_header(const platform::File& file) {
 CheckReport check(Database& database, const Pace& pace) {
   Pager& pager = Database::State::engine_behind(database).pager();
   const std::unique_ptr<Lane> lane = pager.cold_lane();
-  CheckReport report{.position = lane->pin(Start::durable), .page_bytes = pager.session().page_bytes()};
+  CheckReport report{.position = number_of(lane->pin(Start::durable)),
+                     .page_bytes = pager.log().region().page_bytes()};
   ops::note_damage(report, file_header_page, "the file's header",
-                   [&] { ops::check_header(pager.session().main_file()); });
+                   [&] { ops::check_header(pager.files().main_reader()); });
 
   uint64_t pages_expected = 0;
   txn::succeeds([&] { pages_expected = ops::pages_in(ops::runs_in_use(*lane)); });

@@ -20,7 +20,6 @@
 #include "ops/mover.h"
 #include "ops/page_runs.h"
 #include "ops/scrubber.h"
-#include "attach/session.h"
 #include "read/page_builder.h"
 #include "tree/catalog.h"
 #include "tree/writer.h"
@@ -45,7 +44,6 @@ class Compaction {
   Compaction(txn::Engine& engine, const CompactOptions& options)
       : engine_(engine),
         pager_(engine.pager()),
-        session_(pager_.session()),
         options_(options),
         lane_(pager_.lane()),
         meter_(pager_.path(), options.pace, pager_.options().interrupted) {}
@@ -53,7 +51,7 @@ class Compaction {
   Compaction& operator=(const Compaction&) = delete;
 
   ~Compaction() {
-    lane_->end_exclusive();
+    lane_->committer().end_exclusive();
     if (hidden_.id != 0) engine_.janitor().abandon({&hidden_.id, 1});
     txn::succeeds([&] {
       if (has_ceiling_) commit(tree::lift_ceiling);
@@ -62,7 +60,7 @@ class Compaction {
   }
 
   CompactReport run() {
-    report_.file_bytes_before = session_.main_file().status().size;
+    report_.file_bytes_before = pager_.files().main_reader().status().size;
     engine_.janitor().finish(*lane_);
     Scrubber scrubber(pager_, *lane_, meter_);
     meter_.begin("clearing erased rows", 0);
@@ -80,12 +78,12 @@ class Compaction {
     engine_.janitor().finish(*lane_);
     scrubber.scrub_free_pages(tail.value_or(Run{}));  // writing to a hole would take its space back
     engine_.await_read_durable(*lane_, pager_.ordered());
-    report_.file_bytes_after = session_.main_file().status().size;
+    report_.file_bytes_after = pager_.files().main_reader().status().size;
     return report_;
   }
 
  private:
-  Position commit(const std::function<void(PageEditor&)>& edit) {
+  LogPosition commit(const std::function<void(PageEditor&)>& edit) {
     return txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk& pages) { edit(pages.whole_commit()); });
   }
 
@@ -102,14 +100,14 @@ class Compaction {
     return read(*lane_);
   }
 
-  uint64_t offset_of_page(uint64_t id) const { return id * session_.page_bytes(); }
+  uint64_t offset_of_page(uint64_t id) const { return id * pager_.log().region().page_bytes(); }
 
   bool lies_past_page_count() {
     return report_.file_bytes_before > offset_of_page(in_snapshot(tree::page_count));
   }
 
   void sort_free_pages() {
-    while (commit_and_ask(tree::sort_free_pages)) meter_.add(session_.page_bytes());
+    while (commit_and_ask(tree::sort_free_pages)) meter_.add(pager_.log().region().page_bytes());
   }
 
   void set_ceiling(PageId ceiling) {
@@ -186,35 +184,6 @@ class Compaction {
     return tail->run;
   }
 
-  // The horizon is read first: a checkpointer that announces later has no page of the tail to write, or
-  // fails its recheck.
-  bool checkpoints_are_done_with(Run tail) const {
-    const auto overlaps = [&](uint64_t first, uint64_t count) {
-      return first < tail.end() && first + count > tail.first;
-    };
-    try {
-      PageBuilder versions(session_);
-      for (const auto& [id, position] : versions.carried(session_.region()->horizon.load())) {
-        if (overlaps(id, 1)) return false;
-      }
-    } catch (const Overtaken&) {
-      return false;
-    }
-    bool announced = false;
-    session_.region().for_each_live(
-        &Slot::pages, [&](uint64_t run) { return overlaps(run >> 32, static_cast<uint32_t>(run)); },
-        [&](uint64_t, const Slot&) { announced = true; });
-    return !announced;
-  }
-
-  bool has_older_snapshot() const {
-    bool found = false;
-    session_.region().for_each_live(
-        &Slot::snapshot, [&](Position snapshot) { return snapshot < claimed_at_; },
-        [&](Position, const Slot&) { found = true; });
-    return found;
-  }
-
   void await_quiet(Run tail) {
     meter_.begin("waiting for older snapshots", 0);
     const Deadline deadline(options_.snapshot_wait.count(), &pager_.options().interrupted);
@@ -228,8 +197,10 @@ class Compaction {
     };
 
     pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before the claim
-    while (has_older_snapshot() && !planted("compact_ignores_snapshots")) nap("an older snapshot to end");
-    while (!checkpoints_are_done_with(tail) && !planted("compact_ignores_checkpointers")) {
+    while (pager_.has_snapshot_before(claimed_at_) && !planted("compact_ignores_snapshots"))
+      nap("an older snapshot to end");
+    while (!pager_.checkpoints_are_done_with({tail.first, tail.count}) &&
+           !planted("compact_ignores_checkpointers")) {
       reached("compact.waits_for_checkpointer");
       nap("a paused checkpointer");
       pager_.checkpoint(pager_.deadline());
@@ -237,7 +208,7 @@ class Compaction {
   }
 
   void punch(Run tail) {
-    const platform::File file = session_.open_main_writer();
+    const platform::File file = pager_.files().open_main_writer();
     const uint64_t end = std::min(offset_of_page(tail.end()), file.status().size);
     reached("compact.before_punch");
     for (uint64_t offset = offset_of_page(tail.first); offset < end; offset += punch_bytes) {
@@ -251,18 +222,18 @@ class Compaction {
   }
 
   void shorten(Run tail) {
-    const platform::File file = session_.open_main_writer();
-    if (!planted("truncate_without_exclusion")) lane_->begin_exclusive(pager_.deadline());
+    const platform::File file = pager_.files().open_main_writer();
+    if (!planted("truncate_without_exclusion")) lane_->committer().begin_exclusive(pager_.deadline());
     if (in_snapshot(tree::page_count) == tail.end() && file.status().size > offset_of_page(tail.first)) {
       reached("compact.before_truncate");
       file.truncate(offset_of_page(tail.first));
     }
-    lane_->end_exclusive();
+    lane_->committer().end_exclusive();
   }
 
   // A bulk load that is under way has an old stamp, which must not appear on a page with a past.
   void give_up(Run tail) {
-    session_.region()->cut_at.raise(claimed_at_);
+    pager_.distrust_caches_below(claimed_at_);
     commit([&](PageEditor& pages) {
       if (has_bulk_load(pages)) {
         tree::free_run(pages, tail);
@@ -278,13 +249,12 @@ class Compaction {
 
   txn::Engine& engine_;
   Pager& pager_;
-  const Session& session_;
   const CompactOptions& options_;
   Pager::LanePtr lane_;
   Meter meter_;
   CompactReport report_;
   tree::HiddenTree hidden_;
-  Position claimed_at_ = 0;
+  LogPosition claimed_at_{};
   bool has_ceiling_ = false;
 };
 

@@ -151,7 +151,7 @@ void Mover::move_long_value(const std::string& key, const tree::Value& value) {
   reached("compact.long_value");
   std::string bytes;
   tree::read_value(*snapshot_, value, bytes);
-  const Position stamp = snapshot_->read(value.page).stamp();
+  const LogPosition stamp = snapshot_->read(value.page).stamp();
   const uint32_t body_bytes = snapshot_->body_bytes();
 
   for (Bytes rest = bytes; !rest.empty() && !stopped_;) {

@@ -3,9 +3,9 @@
 #include <numeric>
 
 #include "base/fail.h"
-#include "log/delta.h"
-#include "files/file_match.h"
 #include "base/page_image.h"
+#include "files/file_match.h"
+#include "log/delta.h"
 
 namespace wharf::ops {
 namespace {
@@ -78,7 +78,7 @@ RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
 
 // False if the log holds nothing for this file.
 bool RawPages::follow_log(const File& log, const std::optional<FileHeader>& header) {
-  const Position floor = header ? header->floor() : 0;
+  const LogPosition floor = header ? header->floor() : no_position;
   const LogSurvey survey(log, header ? header->identity.segment_bytes : find_segment_bytes(log, page_bytes_),
                          header ? std::optional(header->identity.database_id) : std::nullopt, floor,
                          LogSurvey::IfForeign::pass_over);
@@ -89,13 +89,13 @@ bool RawPages::follow_log(const File& log, const std::optional<FileHeader>& head
   scanner.follow(std::bind_front(&RawPages::index_entries, this));
   // Numbers may run ahead of the pages that exist, where some were reserved or cut off, but not without end.
   page_limit_ = std::min<uint64_t>(page_limit_, 4 * (file_pages + logged_.size()) + unwritten_pages_max);
-  const Position end = scanner.end();
-  const Position horizon = survey.horizon.key;
+  const LogPosition end = scanner.end();
+  const LogPosition horizon = survey.horizon.position;
   if (header) end_ = end;
 
   std::vector<char> page(page_bytes_);
   read_main(checkpoint_page, page);
-  const bool dated = is_intact(page, checkpoint_page) && floor != 0;
+  const bool dated = is_intact(page, checkpoint_page) && floor != no_position;
   if (scanner.ends_in_damage() || (dated && header_of(page).stamp > end) ||
       (header && header->needs_log() && header->log_reached > end) ||
       (header && Witness::read(main_.path() + "-shm").saw_more(*header, end))) {
@@ -139,7 +139,7 @@ void RawPages::read_main(PageId id, MutableBytes page) const {
 // If the entries do not fit the page, an intact base is better than nothing.
 void RawPages::replay(const Logged& logged, PageId id, MutableBytes page) {
   const auto stamp_if_intact = [&](ByteSpan image) {
-    return is_intact(image, id) ? header_of(image).stamp + 1 : 0;
+    return is_intact(image, id) ? header_of(image).stamp + 1 : no_position;
   };
   if (logged.carried != 0) {
     read_entry(logged.carried);

@@ -8,9 +8,9 @@
 #include <unordered_map>
 
 #include "base/buffer.h"
-#include "log/scanner.h"
-#include "files/file_header.h"
 #include "base/page.h"
+#include "files/file_header.h"
+#include "log/scanner.h"
 
 namespace wharf::ops {
 
@@ -34,7 +34,7 @@ class RawPages final : public PageReader {
 
   // Where a page's entries lie in the log file.
   struct Logged {
-    std::vector<std::pair<uint64_t, Position>> changes;  // oldest first
+    std::vector<std::pair<uint64_t, LogPosition>> changes;  // oldest first
     uint64_t carried = 0;
   };
 
@@ -50,7 +50,7 @@ class RawPages final : public PageReader {
   std::optional<platform::File> log_;
   uint32_t page_bytes_;
   PageId page_limit_;
-  Position end_ = UINT64_MAX;  // of the last commit that the files hold, if that is known
+  LogPosition end_ = last_position;  // of the last commit that the files hold, if that is known
   std::unordered_map<PageId, Logged> logged_;
   std::vector<std::string> doubts_;
   std::deque<OwnFrame> frames_;

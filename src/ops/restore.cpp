@@ -3,12 +3,12 @@
 // The new file is a database of its own, with a new identity, because its history parts from its source's:
 // neither's log or increments may ever be applied to the other. So the rename is the only step that matters:
 // a crash leaves the old database with its log, or the new one, whose first opener sets that log aside.
+#include "attach/membership.h"
 #include "base/fail.h"
+#include "files/file_header.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/pending_file.h"
-#include "files/file_header.h"
-#include "attach/membership.h"
 
 namespace wharf {
 namespace ops {
@@ -47,9 +47,9 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   }
   if (header->identity.database_id != backup.database_id) return "is another database than the backup's";
   if (header->needs_log()) return "was not closed cleanly, and may hold newer data than the backup";
-  if (header->last_target == 0 && header->in_use.number != 0)
+  if (header->last_target == no_position && header->in_use.number != 0)
     return "is damaged, and may hold newer data than the backup";
-  return header->last_target > backup.position ? "holds newer data than the backup" : nullptr;
+  return header->last_target > LogPosition{backup.position} ? "holds newer data than the backup" : nullptr;
 }
 
 class Restore {
@@ -73,7 +73,7 @@ class Restore {
     const File& file = new_.value().file();
     file.truncate(last_.page_count * last_.page_bytes);
     const FileHeader header = finish_database(file, {last_.page_bytes, last_.segment_bytes},
-                                              start_of(generation_of(last_.position) + 1));
+                                              start_of(generation_of(LogPosition{last_.position}) + 1));
     Origin origin = origin_of(last_);
     seal(mutable_bytes_of(origin), header.identity.database_id);
     file.write(Origin::offset, bytes_of(origin));

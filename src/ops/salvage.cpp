@@ -7,13 +7,13 @@
 #include <map>
 #include <set>
 
+#include "attach/membership.h"
 #include "base/scope_exit.h"
+#include "files/side_files.h"
 #include "ops/pending_file.h"
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
-#include "attach/membership.h"
 #include "pager/pager.h"
-#include "files/side_files.h"
 #include "tree/catalog.h"
 #include "tree/space.h"
 #include "txn/large/batch.h"

@@ -9,7 +9,6 @@
 
 #include "api/state.h"
 #include "base/hooks.h"
-#include "attach/session.h"
 #include "txn/compare.h"
 #include "wharf/operations.h"
 
@@ -23,15 +22,15 @@ using txn::KeyRange;
 constexpr Nanos abandoned_after = 50 * platform::millisecond;
 
 struct Commit {
-  Position end;
+  LogPosition end;
   std::vector<PageId> pages;
 };
 
 // Oldest first. Nullopt if the log no longer says.
-std::optional<std::vector<Commit>> commits_between(const Pager& pager, Position begin, Position end) {
+std::optional<std::vector<Commit>> commits_between(const Pager& pager, LogPosition begin, LogPosition end) {
   std::vector<Commit> commits;
   try {
-    const Log& log = pager.session().log();
+    const Log& log = pager.log();
     log.scan(log.spans(begin, end), [&](ByteSpan record) {
       const auto header = load<RecordHeader>(record.data());
       if (header.kind != RecordKind::commit) return;
@@ -50,18 +49,19 @@ std::optional<std::vector<Commit>> commits_between(const Pager& pager, Position 
 }
 
 // Sleeps until the durable position is past `seen`. False at the deadline.
-bool await_progress(Pager& pager, Position seen, const Deadline& deadline) {
-  const Region& region = pager.session().region();
+bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
+  const Region& region = pager.log().region();
   while (pager.durable() <= seen) {
     if (deadline.interrupted()) deadline.check(pager.path(), "a change");
     if (deadline.passed()) return false;
-    const Position ordered = region->head.key();
+    const LogPosition ordered = region->log.head.key();
     const Nanos start = platform::now();
     pager.await_commit_after(seen, deadline.nap(abandoned_after));
     if (ordered <= pager.durable() || platform::now() - start < abandoned_after / 2) continue;
     reached("watch.flushes_abandoned_commit");
     if (planted("watch_relies_on_committer")) continue;
-    txn::succeeds([&] { pager.lane()->await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
+    txn::succeeds(
+        [&] { pager.lane()->committer().await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
   }
   return true;
 }
@@ -91,14 +91,14 @@ class Sight {
  public:
   Sight(Pager& pager, Table table, KeyRange keys) : lane_(pager.lane()), table_(table), keys_(keys) {}
 
-  bool move_to(Position position) {
+  bool move_to(LogPosition position) {
     if (!lane_->pin_at(position)) return false;
     catalog_.refresh(*lane_);
     return true;
   }
 
-  Position move_to_newest() {
-    const Position position = lane_->pin(Start::durable);
+  LogPosition move_to_newest() {
+    const LogPosition position = lane_->pin(Start::durable);
     catalog_.refresh(*lane_);
     return position;
   }
@@ -118,15 +118,15 @@ class Sight {
   }
 
   // In order. A commit that changes none of them changes neither the rows nor this list.
-  std::vector<PageId> witnesses() {
+  std::vector<PageId> telltales() {
     std::vector<PageId> pages{tree::root_page};
     for_each_leaf([&](PageId id, KeyRange /*keys*/) { pages.push_back(id); });
     std::ranges::sort(pages);
     return pages;
   }
 
-  bool touched_since(Position position) {
-    return std::ranges::any_of(witnesses(), [&](PageId id) { return lane_->read(id).stamp() >= position; });
+  bool touched_since(LogPosition position) {
+    return std::ranges::any_of(telltales(), [&](PageId id) { return lane_->read(id).stamp() >= position; });
   }
 
   // Whether the commit that leads from here to `after` changed the rows.
@@ -153,7 +153,7 @@ class Sight {
 
 class Watch {
  public:
-  Watch(Pager& pager, Table table, KeyRange keys, Position after)
+  Watch(Pager& pager, Table table, KeyRange keys, LogPosition after)
       : pager_(pager),
         table_(table),
         before_(std::make_unique<Sight>(pager, table, keys)),
@@ -169,31 +169,31 @@ class Watch {
     }
     reached("watch.falls_back_on_stamps");
     after_->let_go();
-    const Position since = std::exchange(seen_, before_->move_to_newest());
+    const LogPosition since = std::exchange(seen_, before_->move_to_newest());
     const bool possible = before_->touched_since(since) && !planted("watch_ignores_gap");
     if (!possible) take_stock();
-    return {possible ? Change::Kind::possible : Change::Kind::none, seen_};
+    return {possible ? Change::Kind::possible : Change::Kind::none, number_of(seen_)};
   }
 
  private:
   void take_stock() {
     if (!before_->shape().exists()) txn::fail_no_such_table(pager_.path(), table_);
-    witnesses_ = before_->witnesses();
+    telltales_ = before_->telltales();
   }
 
   std::optional<Change> follow_log() {
-    const Position durable = pager_.durable();
+    const LogPosition durable = pager_.durable();
     const std::optional<std::vector<Commit>> commits = commits_between(pager_, seen_, durable);
     if (!commits) return std::nullopt;
-    if (witnesses_.empty()) {
+    if (telltales_.empty()) {
       if (!before_->move_to(seen_)) return std::nullopt;
       take_stock();
     }
     for (const Commit& commit : *commits) {
-      const auto is_witness = [&](PageId id) { return std::ranges::binary_search(witnesses_, id); };
-      if (std::ranges::any_of(commit.pages, is_witness)) {
+      const auto is_telltale = [&](PageId id) { return std::ranges::binary_search(telltales_, id); };
+      if (std::ranges::any_of(commit.pages, is_telltale)) {
         if (!after_->move_to(commit.end)) return std::nullopt;
-        if (before_->changed_by(commit, *after_)) return Change{Change::Kind::certain, commit.end};
+        if (before_->changed_by(commit, *after_)) return Change{Change::Kind::certain, number_of(commit.end)};
         before_.swap(after_);
         take_stock();
       }
@@ -203,27 +203,27 @@ class Watch {
     // An old snapshot would serve as well, but would keep old versions and hold up compaction.
     if (after_->move_to(seen_)) before_.swap(after_);
     after_->let_go();
-    return Change{Change::Kind::none, seen_};
+    return Change{Change::Kind::none, number_of(seen_)};
   }
 
   Pager& pager_;
   Table table_;
-  std::unique_ptr<Sight> before_;  // has the rows as they are at seen_, once there are witnesses
+  std::unique_ptr<Sight> before_;  // has the rows as they are at seen_, once there are telltales
   std::unique_ptr<Sight> after_;
-  std::vector<PageId> witnesses_;
-  Position seen_;
+  std::vector<PageId> telltales_;
+  LogPosition seen_;
 };
 
-Change wait(Pager& pager, Position after, std::chrono::nanoseconds timeout,
+Change wait(Pager& pager, LogPosition after, std::chrono::nanoseconds timeout,
             const std::function<Change()>& catch_up) {
   txn::check_position(pager, after);
   const Deadline deadline(timeout.count(), &pager.options().interrupted);
-  if (after > pager.durable()) pager.lane()->await_durable(after, pager.deadline());
+  if (after > pager.durable()) pager.lane()->committer().await_durable(after, pager.deadline());
   for (;;) {
     const Change change = catch_up();
     if (change) return change;
     if (deadline.interrupted()) deadline.check(pager.path(), "a change");
-    if (deadline.passed() || !await_progress(pager, change.position, deadline)) return change;
+    if (deadline.passed() || !await_progress(pager, LogPosition{change.position}, deadline)) return change;
   }
 }
 
@@ -232,12 +232,12 @@ Change wait(Pager& pager, Position after, std::chrono::nanoseconds timeout,
 
 Change wait_for_commit(Database& database, Position after, std::chrono::nanoseconds timeout) {
   Pager& pager = Database::State::engine_behind(database).pager();
-  return ops::wait(pager, after, timeout, [&, seen = after]() mutable -> Change {
-    const Position since = std::exchange(seen, pager.durable());
+  return ops::wait(pager, LogPosition{after}, timeout, [&, seen = LogPosition{after}]() mutable -> Change {
+    const LogPosition since = std::exchange(seen, pager.durable());
     const auto commits = ops::commits_between(pager, since, seen);
-    if (!commits) return {Change::Kind::possible, seen};
-    return commits->empty() ? Change{Change::Kind::none, seen}
-                            : Change{Change::Kind::certain, commits->front().end};
+    if (!commits) return {Change::Kind::possible, number_of(seen)};
+    return commits->empty() ? Change{Change::Kind::none, number_of(seen)}
+                            : Change{Change::Kind::certain, number_of(commits->front().end)};
   });
 }
 
@@ -246,8 +246,8 @@ Change wait_for_change(Database& database, Table table, const Range& keys, Posit
   Pager& pager = Database::State::engine_behind(database).pager();
   if (txn::view_of(keys).empty())
     fail(Errc::invalid_argument, pager.path(), "the range to watch holds no key");
-  ops::Watch watch(pager, table, txn::view_of(keys), after);
-  return ops::wait(pager, after, timeout, [&] { return watch.catch_up(); });
+  ops::Watch watch(pager, table, txn::view_of(keys), LogPosition{after});
+  return ops::wait(pager, LogPosition{after}, timeout, [&] { return watch.catch_up(); });
 }
 
 }  // namespace wharf

@@ -1,56 +1,51 @@
 #include "pager/lane.h"
 
 #include "base/hooks.h"
-#include "attach/session.h"
 
 namespace wharf {
 
-SlotLane::SlotLane(Session& session, LogKeeper& upkeep)
-    : Lane(session.page_bytes() - sizeof(PageHeader), session.path()),
-      region_(session.region()),
+Lane::Lane(const Log& log, const FileSet& files, Marks* marks, LogKeeper& keeper, uint32_t cache_pages)
+    : PageReader(log.region().page_bytes() - sizeof(PageHeader), files.path()),
+      region_(log.region()),
       slot_(region_),
-      cache_(session),
-      committer_(session, upkeep, slot_, cache_, pinned_) {}
+      cache_(log, files, cache_pages),
+      committer_(log, marks, keeper, slot_, cache_, pinned_) {}
 
-PageRef SlotLane::read(PageId id) {
-  INVARIANT(pinned_ != 0);
+PageRef Lane::read(PageId id) {
+  INVARIANT(pinned_ != no_position);
   return PageRef(cache_.read(id, pinned_, true));
 }
 
-void SlotLane::read_into(PageId id, MutableBytes body) {
-  INVARIANT(pinned_ != 0);
+void Lane::read_into(PageId id, MutableBytes body) {
+  INVARIANT(pinned_ != no_position);
   cache_.read_into(id, pinned_, true, body);
-}
-
-void SlotLane::prefetch(PageId first, uint32_t count) {
-  cache_.prefetch(first, count);
 }
 
 // Register, then recheck: a checkpointer publishes its target and then scans the snapshots, so either it
 // sees ours or we see its target.
-Position SlotLane::pin(Start start) {
+LogPosition Lane::pin(Start start) {
   if (start == Start::settled) committer_.settle_head();
   const bool ordered = start != Start::durable || planted("snapshot_not_durable");
-  Position target = 0;
+  LogPosition target{};
   do {
-    pinned_ = ordered ? region_->indexed.load() : region_->durable.load();
+    pinned_ = ordered ? region_->log.indexed.load() : region_->flush.durable.load();
     slot_->snapshot.store(pinned_);
-    target = region_->target.load();
+    target = Reset(region_).target();
     region_.check_quickly();
   } while (target > pinned_ && !planted("snapshot_without_recheck"));
   slot_->snapshot_since.set(platform::now());
   return pinned_;
 }
 
-bool SlotLane::pin_at(Position position) {
+bool Lane::pin_at(LogPosition position) {
   slot_->snapshot.store(pinned_ = position);
   slot_->snapshot_since.set(platform::now());
-  if (region_->target.load() > position) unpin();
-  return pinned_ != 0;
+  if (Reset(region_).target() > position) unpin();
+  return pinned_ != no_position;
 }
 
-void SlotLane::unpin() noexcept {
-  if (std::exchange(pinned_, 0) != 0) slot_->snapshot.store(0);
+void Lane::unpin() noexcept {
+  if (std::exchange(pinned_, no_position) != no_position) slot_->snapshot.store(no_position);
 }
 
 }  // namespace wharf

@@ -1,39 +1,48 @@
-// A lane: a slot, the snapshot that it registers there, a page cache and a committer.
+// A lane is the means for one transaction at a time: a slot, the snapshot that it registers there, a private
+// page cache and a committer.
 #pragma once
 
 #include "commit/committer.h"
-#include "pager/pager.h"
 
 namespace wharf {
 
-class SlotLane final : public Lane {
+// Where a snapshot starts.
+enum class Start {
+  durable,  // sees every commit that has returned, and only durable ones
+  ordered,  // sees commits that are not durable too. Act on what was read only once they are
+  settled,  // the same, with even a commit whose process stopped in the instant after ordering it
+};
+
+// Any thread may use it, one at a time. As a PageReader it reads at the pinned position.
+class Lane final : public PageReader {
  public:
-  SlotLane(Session& session, LogKeeper& upkeep);
+  Lane(const Log& log, const FileSet& files, Marks* marks, LogKeeper& keeper, uint32_t cache_pages);
 
   PageRef read(PageId id) override;
   void read_into(PageId id, MutableBytes body) override;
-  void prefetch(PageId first, uint32_t count) override;
+  void prefetch(PageId first, uint32_t count) override { cache_.prefetch(first, count); }
 
-  Position pin(Start start) override;
-  bool pin_at(Position position) override;
-  void unpin() noexcept override;
-  Committer& committer() override { return committer_; }
-  void await_durable(Position position, const Deadline& deadline) override {
-    committer_.await_durable(position, deadline);
-  }
-  void begin_exclusive(const Deadline& deadline) override { committer_.begin_exclusive(deadline); }
-  void end_exclusive() noexcept override { committer_.end_exclusive(); }
-  bool unchanged_since(PageId id, Position position) const override {
-    return region_.bucket(id).key() < position;
-  }
-  uint32_t slot() const override { return slot_.index(); }
-  void count_conflict() override { committer_.count_conflict(); }
+  // Takes a snapshot, in place of any earlier one. Its pages stay readable until unpin, or until
+  // Errc::snapshot_expired. PageRefs from an earlier snapshot stay valid.
+  LogPosition pin(Start start);
+  // The same at a durable position that a commit ended at. False, with no snapshot, if a checkpoint has
+  // passed it.
+  bool pin_at(LogPosition position);
+  void unpin() noexcept;
+
+  Committer& committer() { return committer_; }
+
+  // Whether the page is known to be the same at the end of the log as at `position`, from the index
+  // alone: a few nanoseconds. False may be a false alarm.
+  bool unchanged_since(PageId id, LogPosition position) const { return region_.bucket(id).key() < position; }
+
+  uint32_t slot() const { return slot_.index(); }  // below limits::slots_max, and no other live lane has it
 
  private:
   const Region& region_;
   OwnSlot slot_;
   PageCache cache_;
-  Position pinned_ = 0;
+  LogPosition pinned_{};
   Committer committer_;
 };
 

@@ -2,25 +2,25 @@
 
 #include <map>
 
-#include "read/retained.h"
 #include "commit/exclusive_gate.h"
+#include "read/retained.h"
 
 namespace wharf {
 namespace {
 
 // The space of the extents that were filled for targets after `position`.
-uint64_t retained_bytes_after(const Region& region, Position position) {
+uint64_t retained_bytes_after(const Region& region, LogPosition position) {
   uint64_t extents = 0;
-  for (uint32_t index = 0, count = std::min(region->extent_count.load(), extents_max); index < count;
+  for (uint32_t index = 0, count = std::min(region->retained.extent_count.load(), extents_max); index < count;
        ++index) {
-    const Block& extent = region->extents[index];
-    if (extent.space.load() != Block::none && extent.tag.load() > position) ++extents;
+    const Block& extent = region->retained.extents[index];
+    if (extent.space.load() != Block::none && extent.tag.load() > number_of(position)) ++extents;
   }
   return extents * retained_extent_bytes(region);
 }
 
 // Less the generation numbers that recoveries skipped, which take no space.
-uint64_t backlog_bytes(const Log& log, Position horizon, Position end) {
+uint64_t backlog_bytes(const Log& log, LogPosition horizon, LogPosition end) {
   uint64_t bytes = log.distance(horizon, end);
   for (Generation generation = generation_of(horizon); generation < generation_of(end); ++generation) {
     if (!log.segments().find(generation))
@@ -30,10 +30,10 @@ uint64_t backlog_bytes(const Log& log, Position horizon, Position end) {
 }
 
 void add_snapshot(const Slot& slot, Attachment& attachment) {
-  const Position snapshot = slot.snapshot.load();
-  if (snapshot == 0) return;
-  if (attachment.snapshots++ == 0 || snapshot < attachment.oldest_snapshot)
-    attachment.oldest_snapshot = snapshot;
+  const LogPosition snapshot = slot.snapshot.load();
+  if (snapshot == no_position) return;
+  if (attachment.snapshots++ == 0 || number_of(snapshot) < attachment.oldest_snapshot)
+    attachment.oldest_snapshot = number_of(snapshot);
   const std::chrono::nanoseconds age(platform::now() -
                                      static_cast<platform::Nanos>(slot.snapshot_since.get()));
   attachment.oldest_snapshot_age = std::max(attachment.oldest_snapshot_age, age);
@@ -41,17 +41,21 @@ void add_snapshot(const Slot& slot, Attachment& attachment) {
 
 }  // namespace
 
-Stats report_stats(const Session& session) {
-  const Region& region = session.region();
+Stats report_stats(const Log& log, const FileSet& files) {
+  const Region& region = log.region();
   const Counters& counters = region->counters;
   Stats stats;
+  LogPosition horizon, durable, ordered;
   do {
-    stats.horizon = region->horizon.key();
-    stats.durable = region->durable.load();
-    stats.ordered = region->head.key();
-  } while (region->horizon.key() != stats.horizon);
+    horizon = log.reset().horizon_position();
+    durable = region->flush.durable.load();
+    ordered = region->log.head.key();
+  } while (log.reset().has_passed(horizon));
   region.check_quickly();
-  stats.generation = generation_of(stats.ordered);
+  stats.horizon = number_of(horizon);
+  stats.durable = number_of(durable);
+  stats.ordered = number_of(ordered);
+  stats.generation = generation_of(ordered);
   for (uint32_t index = 0, count = region.slot_count(); index < count; ++index) {
     const Slot& slot = region->slots[index];
     stats.commits += slot.commits.get();
@@ -67,19 +71,18 @@ Stats report_stats(const Session& session) {
   stats.commit_takeovers = counters.commit_takeovers.get();
   stats.flush_takeovers = counters.flush_takeovers.get();
   stats.checkpoint_takeovers = counters.checkpoint_takeovers.get();
-  stats.backlog_bytes = backlog_bytes(session.log(), stats.horizon, stats.ordered);
-  stats.main_file_bytes = session.main_file().status().size;
-  stats.log_file_bytes = session.log().file().status().size;
-  stats.retained_bytes = retained_bytes_after(region, 0);
+  stats.backlog_bytes = backlog_bytes(log, horizon, ordered);
+  stats.main_file_bytes = files.main().status().size;
+  stats.log_file_bytes = log.file().status().size;
+  stats.retained_bytes = retained_bytes_after(region, no_position);
   return stats;
 }
 
-std::vector<Attachment> report_attachments(const Session& session) {
-  const Region& region = session.region();
+std::vector<Attachment> report_attachments(const Region& region) {
   const std::array<std::pair<std::optional<uint32_t>, const char*>, 4> roles = {{
-      {Lease::holder(region->commit_turn), "committer"},
-      {Lease::holder(region->flush_turn), "flusher"},
-      {Lease::holder(region->checkpoint_turn), "checkpointer"},
+      {Lease::holder(region->commit.turn), "committer"},
+      {Lease::holder(region->flush.turn), "flusher"},
+      {Lease::holder(region->checkpoint.turn), "checkpointer"},
       {ExclusiveGate::holder(region), "exclusive"},
   }};
   std::map<Incarnation, Attachment> by_owner;
@@ -98,7 +101,7 @@ std::vector<Attachment> report_attachments(const Session& session) {
   for (auto& [owner, attachment] : by_owner) {
     if (!region.alive(owner)) continue;
     if (attachment.snapshots != 0)
-      attachment.retained_bytes = retained_bytes_after(region, attachment.oldest_snapshot);
+      attachment.retained_bytes = retained_bytes_after(region, LogPosition{attachment.oldest_snapshot});
     attachments.push_back(std::move(attachment));
   }
   return attachments;

@@ -1,11 +1,13 @@
 // The shared state, as users see it.
 #pragma once
 
-#include "attach/session.h"
+#include "files/file_set.h"
+#include "log/log.h"
+#include "wharf/stats.h"
 
 namespace wharf {
 
-Stats report_stats(const Session& session);
-std::vector<Attachment> report_attachments(const Session& session);
+Stats report_stats(const Log& log, const FileSet& files);
+std::vector<Attachment> report_attachments(const Region& region);
 
 }  // namespace wharf

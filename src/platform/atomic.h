@@ -60,42 +60,50 @@ class Atomic {
   std::atomic<T> value_;
 };
 
+template <class Key = uint64_t, class Value = uint64_t>
 struct Pair {
-  uint64_t key = 0;
-  uint64_t value = 0;
+  Key key{};
+  Value value{};
   bool operator==(const Pair&) const = default;
 };
 
 // Two words that change together in one step. The key never decreases, which lets a reader get a
 // consistent pair with plain loads.
+template <class Key = uint64_t, class Value = uint64_t>
 class alignas(16) AtomicPair {
  public:
-  uint64_t key() const {
+  using Words = Pair<Key, Value>;
+
+  Key key() const {
     before_shared_access(this, false);
-    return word(0);
+    return static_cast<Key>(word(0));
   }
-  Pair load() const {
+  Words load() const {
     before_shared_access(this, false);
     for (;;) {
-      const Pair pair{word(0), word(1)};
-      if (word(0) == pair.key) return pair;
+      const uint64_t key = word(0);
+      const uint64_t value = word(1);
+      if (word(0) == key) return {static_cast<Key>(key), static_cast<Value>(value)};
     }
   }
-  bool compare_exchange(Pair expected, Pair desired) {
+  bool compare_exchange(Words expected, Words desired) {
     before_shared_access(this, true);
-    return compare_and_swap(both_, join(expected), join(desired));
+    return __sync_bool_compare_and_swap(&both_, join(expected), join(desired));
   }
   // Sets the pair if that increases the key, and says whether it did.
-  bool raise(Pair desired) {
-    for (Pair seen = load(); seen.key < desired.key; seen = load()) {
+  bool raise(Words desired) {
+    for (Words seen = load(); seen.key < desired.key; seen = load()) {
       if (compare_exchange(seen, desired)) return true;
     }
     return false;
   }
 
  private:
+  __extension__ using Wide = unsigned __int128;
   using Half [[gnu::may_alias]] = uint64_t;
-  static Wide join(Pair pair) { return Wide{pair.value} << 64 | pair.key; }
+  static Wide join(Words pair) {
+    return Wide{static_cast<uint64_t>(pair.value)} << 64 | static_cast<uint64_t>(pair.key);
+  }
   uint64_t word(int index) const {
     return __atomic_load_n(reinterpret_cast<const Half*>(&both_) + index, __ATOMIC_SEQ_CST);
   }

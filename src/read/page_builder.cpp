@@ -2,17 +2,16 @@
 
 #include "base/hooks.h"
 #include "log/delta.h"
-#include "attach/session.h"
 
 namespace wharf {
 
-PageBuilder::PageBuilder(const Session& session)
-    : region_(session.region()),
-      log_(session.log()),
-      main_(session.main_file(), session.main_mapping()),
-      retained_(session.retained_file()) {}
+PageBuilder::PageBuilder(const Log& log, const FileSet& files)
+    : region_(log.region()),
+      log_(log),
+      main_(files.main_reader(), files.main_mapping()),
+      retained_(files.side().retained()) {}
 
-Link PageBuilder::newest_entry(PageId id, Position floor) {
+Link PageBuilder::newest_entry(PageId id, LogPosition floor) {
   const Bucket bucket = load_bucket(region_, id);
   if (bucket.newest.page == id) return bucket.newest;
   if (bucket.newest.position < floor || !bucket.has_neighbours) return {};
@@ -24,7 +23,7 @@ Link PageBuilder::newest_entry(PageId id, Position floor) {
   return {};
 }
 
-void PageBuilder::find_chain(Link newest, Position floor, Position at) {
+void PageBuilder::find_chain(Link newest, LogPosition floor, LogPosition at) {
   chain_.clear();
   entries_.clear();
   for (Link link = newest; link.position >= floor && floor < at;) {
@@ -36,7 +35,7 @@ void PageBuilder::find_chain(Link newest, Position floor, Position at) {
       continue;
     }
     entries_.clear();
-    if (entry.header.base >= at && entry.header.base < region_->durable.load()) {
+    if (entry.header.base >= at && entry.header.base < region_->flush.durable.load()) {
       reached("versions.short_cut");
       link.position = entry.header.base;
     }
@@ -53,23 +52,23 @@ void PageBuilder::apply_chain(PageId id, MutableBytes page) const {
   store(page.data(), PageHeader{0, id, chain_.front().header.page_checksum, chain_.front().position});
 }
 
-const std::unordered_map<PageId, Position>& PageBuilder::carried(Pair horizon) {
-  if (horizon.value == carry_list_) return carried_;
+const std::unordered_map<PageId, LogPosition>& PageBuilder::carried(Horizon horizon) {
+  if (horizon.carry_list == carry_list_) return carried_;
   carried_.clear();
-  carry_list_ = 0;
-  if (horizon.value == 0) return carried_;
+  carry_list_ = no_position;
+  if (horizon.carry_list == no_position) return carried_;
   Buffer buffer;
-  const ByteSpan links = log_.read_entry({horizon.value, 0, file_header_page}, buffer).delta(buffer);
+  const ByteSpan links = log_.read_entry({horizon.carry_list, 0, file_header_page}, buffer).delta(buffer);
   for (size_t at = 0; at + sizeof(Link) <= links.size(); at += sizeof(Link)) {
     const auto link = load<Link>(&links[at]);
     carried_.emplace(link.page, link.position);
   }
-  carry_list_ = horizon.value;
+  carry_list_ = horizon.carry_list;
   return carried_;
 }
 
-bool PageBuilder::read_carried(PageId id, Pair horizon, MutableBytes page) {
-  if (horizon.value == 0 || planted("carried_image_ignored")) return false;
+bool PageBuilder::read_carried(PageId id, Horizon horizon, MutableBytes page) {
+  if (horizon.carry_list == no_position || planted("carried_image_ignored")) return false;
   const auto found = carried(horizon).find(id);
   if (found == carried_.end()) return false;
   reached("versions.carried_base");
@@ -79,12 +78,12 @@ bool PageBuilder::read_carried(PageId id, Pair horizon, MutableBytes page) {
   return true;
 }
 
-void PageBuilder::read_base(PageId id, Pair horizon, MutableBytes page) {
+void PageBuilder::read_base(PageId id, Horizon horizon, MutableBytes page) {
   if (!read_carried(id, horizon, page)) main_.read(id, page);
 }
 
-bool PageBuilder::try_read(PageId id, Position at, Pair horizon, MutableBytes page, bool quickly) {
-  find_chain(at > horizon.key ? newest_entry(id, horizon.key) : Link{}, horizon.key, at);
+bool PageBuilder::try_read(PageId id, LogPosition at, Horizon horizon, MutableBytes page, bool quickly) {
+  find_chain(at > horizon.position ? newest_entry(id, horizon.position) : Link{}, horizon.position, at);
   reached("read.mid_copy");
   if (needs_base() && !read_carried(id, horizon, page)) {
     quickly ? main_.read_quickly(id, page) : main_.read(id, page);
@@ -94,14 +93,14 @@ bool PageBuilder::try_read(PageId id, Position at, Pair horizon, MutableBytes pa
   return is_intact(page, id) && header_of(page).stamp < at;
 }
 
-bool PageBuilder::try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page) {
+bool PageBuilder::try_read_retained(PageId id, LogPosition at, Horizon horizon, MutableBytes page) {
   read_base(id, horizon, page);
   const bool intact = is_intact(page, id);
   base_checksum_ = checksum(intact ? page.first(sizeof(PageHeader)) : page);
   if (!intact) {  // half written: its header is the new one, so finish the job
     reached("versions.mended_for_snapshot");
     const RetainedAt older = header_of(page).older;
-    find_chain(newest_entry(id, horizon.key), horizon.key, region_->target.load());
+    find_chain(newest_entry(id, horizon.position), horizon.position, log_.reset().target());
     apply_chain(id, page);
     store(page.data() + offsetof(PageHeader, older), older);
   }
@@ -113,22 +112,22 @@ bool PageBuilder::try_read_retained(PageId id, Position at, Pair horizon, Mutabl
   return false;
 }
 
-void PageBuilder::read(PageId id, Position at, bool registered, MutableBytes page) {
+void PageBuilder::read(PageId id, LogPosition at, bool registered, MutableBytes page) {
   platform::expect_faults();
   std::optional<uint64_t> failed_base;
   for (bool first = true;; first = false) {
-    const Pair horizon = region_->horizon.load();
+    const Horizon horizon = log_.reset().horizon();
     const auto current = [&] {
-      const Position now = region_->horizon.key();
+      const LogPosition now = log_.reset().horizon_position();
       region_.check_quickly();
-      return now == horizon.key || planted("read_without_recheck");
+      return now == horizon.position || planted("read_without_recheck");
     };
     try {
       if (try_read(id, at, horizon, page, first)) {
         if (current()) return;
         continue;
       }
-      const bool passed = region_->target.load() > at;
+      const bool passed = log_.reset().target() > at;
       if (passed && registered && try_read_retained(id, at, horizon, page)) return;
       if (first || !current()) continue;
       if (passed && !registered) break;
@@ -143,11 +142,11 @@ void PageBuilder::read(PageId id, Position at, bool registered, MutableBytes pag
   throw Overtaken{};
 }
 
-void PageBuilder::fail_unreadable(PageId id, Position at, Pair horizon, MutableBytes page) {
-  const Position target = region_->target.load();
+void PageBuilder::fail_unreadable(PageId id, LogPosition at, Horizon horizon, MutableBytes page) {
+  const LogPosition target = log_.reset().target();
   const bool sound = target > at && try_read(id, target, horizon, page);
-  const bool target_moved = region_->target.load() != target && !planted("expiry_reported_as_damage");
-  if (region_->horizon.key() != horizon.key || target_moved) throw Overtaken{};
+  const bool target_moved = log_.reset().target() != target && !planted("expiry_reported_as_damage");
+  if (log_.reset().horizon_position() != horizon.position || target_moved) throw Overtaken{};
   region_.check_exactly();  // or the main file would get the blame
   if (sound) {
     fail(Errc::snapshot_expired, region_.path(), "this snapshot's version of page ", id,
@@ -158,24 +157,24 @@ void PageBuilder::fail_unreadable(PageId id, Position at, Pair horizon, MutableB
        " is damaged or missing; check the database, then salvage it or restore a backup");
 }
 
-bool PageBuilder::find_changes(PageId id, Position since, Position at) {
+bool PageBuilder::find_changes(PageId id, LogPosition since, LogPosition at) {
   platform::expect_faults();
   const bool found = try_find_changes(id, since, at);
   region_.check_quickly();
   return found;
 }
 
-bool PageBuilder::try_find_changes(PageId id, Position since, Position at) {
+bool PageBuilder::try_find_changes(PageId id, LogPosition since, LogPosition at) {
   chain_.clear();
-  if (since < region_->cut_at.load() && !planted("cache_survives_cut")) return false;
+  if (since < region_->cache.distrusted_below.load() && !planted("cache_survives_cut")) return false;
   if (region_.bucket(id).key() < since) return true;
-  if (since < region_->horizon.key() && !planted("cache_survives_reset")) return false;
+  if (log_.reset().has_passed(since) && !planted("cache_survives_reset")) return false;
   try {
     find_chain(newest_entry(id, since), since, at);
   } catch (const Overtaken&) {
     return false;
   }
-  return since >= region_->horizon.key() || planted("cache_survives_reset");
+  return since >= log_.reset().horizon_position() || planted("cache_survives_reset");
 }
 
 bool PageBuilder::apply_changes(PageId id, MutableBytes page) const {

@@ -9,50 +9,53 @@
 
 #include <unordered_map>
 
+#include "files/file_set.h"
 #include "log/log.h"
-#include "files/main_reader.h"
 #include "read/retained.h"
 
 namespace wharf {
 
-class Session;
-
 // For one thread at a time.
 class PageBuilder {
  public:
-  explicit PageBuilder(const Session& session);
+  PageBuilder(const Log& log, const FileSet& files);
 
   // The page as of `at`. If no snapshot is registered there and a checkpoint has passed it, this throws
   // Overtaken.
-  void read(PageId id, Position at, bool registered, MutableBytes page);
+  void read(PageId id, LogPosition at, bool registered, MutableBytes page);
 
   // Finds what changed the page in [since, at). False if the log no longer says.
-  bool find_changes(PageId id, Position since, Position at);
+  bool find_changes(PageId id, LogPosition since, LogPosition at);
   bool has_changes() const { return !chain_.empty(); }
   // Applies what was found. False if the result is not intact.
   bool apply_changes(PageId id, MutableBytes page) const;
 
   // The rest may throw Overtaken, and their results hold only if the horizon has not moved meanwhile.
 
-  Link newest_entry(PageId id, Position floor);  // below `floor` if it has none since
+  Link newest_entry(PageId id, LogPosition floor);  // below `floor` if it has none since
   // Finds the entries in [floor, at), back to the newest whole one, starting from the page's `newest`.
-  void find_chain(Link newest, Position floor, Position at);
+  void find_chain(Link newest, LogPosition floor, LogPosition at);
   bool needs_base() const { return chain_.empty() || !chain_.back().header.whole(); }
   void apply_chain(PageId id, MutableBytes page) const;
 
   // The page as the main file has it, unverified, or as it was carried with `horizon`.
-  void read_base(PageId id, Pair horizon, MutableBytes page);
-  const std::unordered_map<PageId, Position>& carried(Pair horizon);
+  void read_base(PageId id, Horizon horizon, MutableBytes page);
+  const std::unordered_map<PageId, LogPosition>& carried(Horizon horizon);
+
+  // Makes every lane load afresh what it cached before `position`.
+  static void distrust_caches_below(const Region& region, LogPosition position) {
+    region->cache.distrusted_below.raise(position);
+  }
 
   RetainedReader& retained() { return retained_; }
   MainReader& main() { return main_; }
 
  private:
-  bool read_carried(PageId id, Pair horizon, MutableBytes page);
-  bool try_read(PageId id, Position at, Pair horizon, MutableBytes page, bool quickly = false);
-  bool try_read_retained(PageId id, Position at, Pair horizon, MutableBytes page);
-  bool try_find_changes(PageId id, Position since, Position at);
-  [[noreturn]] void fail_unreadable(PageId id, Position at, Pair horizon, MutableBytes page);
+  bool read_carried(PageId id, Horizon horizon, MutableBytes page);
+  bool try_read(PageId id, LogPosition at, Horizon horizon, MutableBytes page, bool quickly = false);
+  bool try_read_retained(PageId id, LogPosition at, Horizon horizon, MutableBytes page);
+  bool try_find_changes(PageId id, LogPosition since, LogPosition at);
+  [[noreturn]] void fail_unreadable(PageId id, LogPosition at, Horizon horizon, MutableBytes page);
 
   const Region& region_;
   const Log& log_;
@@ -60,8 +63,8 @@ class PageBuilder {
   RetainedReader retained_;
   Buffer entries_;
   std::vector<Entry> chain_;  // newest first
-  Position carry_list_ = 0;
-  std::unordered_map<PageId, Position> carried_;
+  LogPosition carry_list_{};
+  std::unordered_map<PageId, LogPosition> carried_;
   uint64_t base_checksum_ = 0;  // of the base that the last try_read_retained started from
 };
 

@@ -3,12 +3,11 @@
 #include <bit>
 
 #include "base/hooks.h"
-#include "attach/session.h"
 
 namespace wharf {
 namespace {
 
-constexpr uint32_t busy_growth = 8;  // of the cache
+constexpr uint32_t busy_growth = 8;  // of the cache of a lane that reads fast
 constexpr size_t kept_max = 64;
 constexpr size_t huge_page_bytes = 2 << 20;
 constexpr size_t frame_slack_bytes = 32;  // promised by Frame
@@ -36,14 +35,14 @@ void FrameTable::erase(const CachedFrame& frame) {
   places_[gap] = {};
 }
 
-PageCache::PageCache(const Session& session)
-    : versions_(session),
-      page_bytes_(session.page_bytes()),
-      capacity_(session.options().geometry.cache_pages),
+PageCache::PageCache(const Log& log, const FileSet& files, uint32_t capacity)
+    : builder_(log, files),
+      page_bytes_(log.region().page_bytes()),
+      capacity_(capacity),
       table_(probation_frames),
       lately_dropped_(std::bit_ceil(std::clamp(capacity_, 2U, 1U << 20) * busy_growth)) {}
 
-CachedFrame& PageCache::read(PageId id, Position at, bool registered) {
+CachedFrame& PageCache::read(PageId id, LogPosition at, bool registered) {
   CachedFrame* frame = table_.find(id);
   if (frame != nullptr) preload(reinterpret_cast<const char*>(frame + 1), page_start_bytes);
   if (frame != nullptr && frame->stamp < at) {
@@ -56,12 +55,12 @@ CachedFrame& PageCache::read(PageId id, Position at, bool registered) {
     if (kept != kept_.end()) return **kept;
   }
   CachedFrame& loaded = blank_frame();
-  versions_.read(id, at, registered, bytes(loaded));
+  builder_.read(id, at, registered, bytes(loaded));
   adopt(loaded, at);
   return loaded;
 }
 
-void PageCache::keep_versions_for(Position snapshot) {
+void PageCache::keep_versions_for(LogPosition snapshot) {
   kept_for_ = snapshot;
   for (CachedFrame* frame : kept_) {
     --frame->pins;
@@ -84,9 +83,9 @@ void PageCache::put_on_probation(CachedFrame& frame) {
   frame.on_probation = &place;
 }
 
-CachedFrame* PageCache::try_refresh(CachedFrame& frame, Position at) {
-  if (!versions_.find_changes(frame.id, frame.checked, at)) return nullptr;
-  if (!versions_.has_changes()) {
+CachedFrame* PageCache::try_refresh(CachedFrame& frame, LogPosition at) {
+  if (!builder_.find_changes(frame.id, frame.checked, at)) return nullptr;
+  if (!builder_.has_changes()) {
     frame.checked = at;
     return &frame;
   }
@@ -99,7 +98,7 @@ CachedFrame* PageCache::try_refresh(CachedFrame& frame, Position at) {
     fresh = &blank_frame();
     std::memcpy(fresh->bytes, frame.bytes, page_bytes_);
   }
-  if (!versions_.apply_changes(frame.id, bytes(*fresh))) {
+  if (!builder_.apply_changes(frame.id, bytes(*fresh))) {
     unlist(frame);
     return nullptr;
   }
@@ -107,20 +106,21 @@ CachedFrame* PageCache::try_refresh(CachedFrame& frame, Position at) {
   return fresh;
 }
 
-void PageCache::read_into(PageId id, Position at, bool registered, MutableBytes body) {
+void PageCache::read_into(PageId id, LogPosition at, bool registered, MutableBytes body) {
   CachedFrame* frame = nullptr;
-  if (table_.find(id) != nullptr || (versions_.main().hungry() && std::exchange(drop_note(id), id) == id)) {
+  if (table_.find(id) != nullptr ||
+      (builder_.main().reads_fast() && std::exchange(drop_note(id), id) == id)) {
     reached("cache.value_page_kept");
     frame = &read(id, at, registered);
   } else {
     frame = &blank_frame();
-    versions_.read(id, at, registered, bytes(*frame));
+    builder_.read(id, at, registered, bytes(*frame));
     recycle(*frame);
   }
   std::memcpy(body.data(), body_of(bytes(*frame)).data(), body.size());
 }
 
-void PageCache::adopt(CachedFrame& frame, Position checked) {
+void PageCache::adopt(CachedFrame& frame, LogPosition checked) {
   const PageHeader header = header_of(bytes(frame));
   frame.stamp = header.stamp;
   frame.checked = checked;
@@ -153,7 +153,7 @@ CachedFrame& PageCache::blank_frame() {
     spare_.pop_back();
     if (frame.pins == 0 && !frame.listed) return frame;
   }
-  if (frames_.size() < size_t{capacity_} * (versions_.main().hungry() ? busy_growth : 1))
+  if (frames_.size() < size_t{capacity_} * (builder_.main().reads_fast() ? busy_growth : 1))
     return add_frames();
   for (size_t step = 0; step < 2 * frames_.size(); ++step) {
     hand_ = hand_ + 1 < frames_.size() ? hand_ + 1 : 0;
@@ -169,7 +169,7 @@ CachedFrame& PageCache::blank_frame() {
 // Returns one, and leaves the rest spare. A large cache grows a huge page at a time.
 CachedFrame& PageCache::add_frames() {
   const size_t frame_bytes = sizeof(CachedFrame) + page_bytes_;
-  const bool huge = versions_.main().hungry() && size_t{capacity_} * page_bytes_ >= huge_page_bytes;
+  const bool huge = builder_.main().reads_fast() && size_t{capacity_} * page_bytes_ >= huge_page_bytes;
   const size_t alignment = huge ? huge_page_bytes : alignof(CachedFrame);
   const size_t slab_bytes = huge ? huge_page_bytes : frame_bytes + frame_slack_bytes;
   const size_t count = (slab_bytes - frame_slack_bytes) / frame_bytes;

@@ -17,8 +17,8 @@ struct alignas(cache_line_bytes) CachedFrame : Frame {
   bool listed = false;                   // in the cache's table
   bool used = false;                     // since the clock hand last passed
   CachedFrame** on_probation = nullptr;  // its place there
-  Position stamp = 0;                    // right for snapshots after `stamp`, up to and including `checked`
-  Position checked = 0;
+  LogPosition stamp{};                   // right for snapshots after `stamp`, up to and including `checked`
+  LogPosition checked{};
 };
 
 // Finds frames by page number, without touching any frame. It probes linearly, and is at most half full.
@@ -52,22 +52,22 @@ class FrameTable {
 
 class PageCache {
  public:
-  explicit PageCache(const Session& session);
+  PageCache(const Log& log, const FileSet& files, uint32_t capacity);
 
   // The page as of `at`; see PageBuilder::read. Pin it before the next call.
-  CachedFrame& read(PageId id, Position at, bool registered);
-  // The same into `body`. Only a hungry lane caches the page, and only when it is read again.
-  void read_into(PageId id, Position at, bool registered, MutableBytes body);
+  CachedFrame& read(PageId id, LogPosition at, bool registered);
+  // The same into `body`. Only a lane that reads fast caches the page, and only when it is read again.
+  void read_into(PageId id, LogPosition at, bool registered, MutableBytes body);
 
-  void prefetch(PageId first, uint32_t count) { versions_.main().prefetch(first, count, page_bytes_); }
+  void prefetch(PageId first, uint32_t count) { builder_.main().prefetch(first, count, page_bytes_); }
 
   // While `snapshot` is not 0, versions that it sees stay at hand when newer ones are read.
-  void keep_versions_for(Position snapshot);
+  void keep_versions_for(LogPosition snapshot);
 
   // A frame to build a page in. Pin it before the next call.
   CachedFrame& blank_frame();
   // Makes a finished page the cached version, right up to `checked`.
-  void adopt(CachedFrame& frame, Position checked);
+  void adopt(CachedFrame& frame, LogPosition checked);
   // Offers a frame that is not cached, and that nothing will pin for long, for early reuse.
   void recycle(CachedFrame& frame) noexcept {
     if (spare_.size() < spare_.capacity()) spare_.push_back(&frame);  // else the clock hand finds it
@@ -76,13 +76,13 @@ class PageCache {
   MutableBytes bytes(const Frame& frame) const { return {frame.bytes, page_bytes_}; }
 
  private:
-  CachedFrame* try_refresh(CachedFrame& frame, Position at);
+  CachedFrame* try_refresh(CachedFrame& frame, LogPosition at);
   void unlist(CachedFrame& frame);
   CachedFrame& add_frames();
   PageId& drop_note(PageId id) { return lately_dropped_[id & (lately_dropped_.size() - 1)]; }
   void put_on_probation(CachedFrame& frame);
 
-  PageBuilder versions_;
+  PageBuilder builder_;
   uint32_t page_bytes_;
   uint32_t capacity_;
   FrameTable table_;
@@ -90,7 +90,7 @@ class PageCache {
   std::vector<CachedFrame*> frames_;
   std::vector<CachedFrame*> spare_;
   size_t hand_ = 0;
-  Position kept_for_ = 0;
+  LogPosition kept_for_{};
   std::vector<CachedFrame*> kept_;  // each pinned once
   // Most pages are read once. They pass through a few frames that stay in the processor's cache, and only
   // one that is read again soon after it has left them gets a lasting place.

@@ -6,6 +6,7 @@
 #include "base/hooks.h"
 #include "log/delta.h"
 #include "log/record.h"
+#include "log/reset.h"
 
 namespace wharf {
 namespace {
@@ -14,7 +15,7 @@ constexpr uint64_t unit_bytes = 16;
 constexpr size_t first_read_bytes = 256;
 
 BlockPool extent_pool(const Region& region) {
-  return {region, region->extents, region->extent_count, &Slot::extent};
+  return {region, region->retained.extents, region->retained.extent_count, &Slot::extent};
 }
 
 // The first extent is never free: it holds only the signature that marks the file as Wharf's.
@@ -47,12 +48,12 @@ std::optional<RetainedHeader> RetainedReader::step_back(PageId id, MutableBytes 
   return header;
 }
 
-std::vector<Position> snapshots_before(const Region& region, Position target) {
-  const Position expired_below = region->expired_below.load();
-  std::vector<Position> snapshots;
+std::vector<LogPosition> snapshots_before(const Region& region, LogPosition target) {
+  const LogPosition expired_below = region->retained.expired_below.load();
+  std::vector<LogPosition> snapshots;
   region.for_each_live(
-      &Slot::snapshot, [&](Position snapshot) { return snapshot < target && snapshot >= expired_below; },
-      [&](Position snapshot, const Slot&) { snapshots.push_back(snapshot); });
+      &Slot::snapshot, [&](LogPosition snapshot) { return snapshot < target && snapshot >= expired_below; },
+      [&](LogPosition snapshot, const Slot&) { snapshots.push_back(snapshot); });
   std::ranges::sort(snapshots, std::greater());
   return snapshots;
 }
@@ -64,28 +65,28 @@ RetainedWriter::RetainedWriter(const Region& region, const platform::File& file,
       pool_(extent_pool(region)),
       extent_bytes_(retained_extent_bytes(region)) {}
 
-void RetainedWriter::begin(Position target) {
+void RetainedWriter::begin(LogPosition target) {
   target_ = target;
   extent_.reset();
   pending_.clear();
   refresh();
 }
 
-void RetainedWriter::expire_up_to(Position snapshot) {
+void RetainedWriter::expire_up_to(LogPosition snapshot) {
   reached("retained.snapshot_expired");
-  region_->expired_below.raise(snapshot + 1);
-  std::erase_if(snapshots_, [&](Position other) { return other <= snapshot; });
+  region_->retained.expired_below.raise(snapshot + 1);
+  std::erase_if(snapshots_, [&](LogPosition other) { return other <= snapshot; });
 }
 
-bool RetainedWriter::claim_extent() {
+bool RetainedWriter::take_extent() {
   while (!snapshots_.empty()) {
-    const Position free_below =
+    const LogPosition free_below =
         (planted("retained_reused_early") ? snapshots_.front() : snapshots_.back()) + 1;
-    for (const uint32_t extent : pool_.free_blocks(free_below)) {
-      if (!pool_.claim(extent, free_below, target_)) continue;
+    for (const uint32_t extent : pool_.free_blocks(number_of(free_below))) {
+      if (!pool_.take(extent, number_of(free_below), number_of(target_))) continue;
       // As a flusher does: announce, then recheck that the extent has not been freed and taken meanwhile.
       extent_.emplace(slot_.extent, planted("retained_unannounced") ? 0 : extent + 1);
-      if (pool_[extent].tag.load() != target_) {
+      if (pool_[extent].tag.load() != number_of(target_)) {
         extent_.reset();
         continue;
       }
@@ -95,7 +96,7 @@ bool RetainedWriter::claim_extent() {
       return true;
     }
     if (pool_.grow(extents_cap(region_))) continue;
-    const Position oldest = snapshots_.back();
+    const LogPosition oldest = snapshots_.back();
     refresh();
     if (!snapshots_.empty() && snapshots_.back() == oldest) expire_up_to(oldest);
   }
@@ -103,7 +104,7 @@ bool RetainedWriter::claim_extent() {
   return false;
 }
 
-RetainedAt RetainedWriter::keep(ByteSpan page, ByteSpan newer, Position seen_until) {
+RetainedAt RetainedWriter::keep(ByteSpan page, ByteSpan newer, LogPosition seen_until) {
   const PageHeader version = header_of(page);
   const ByteSpan body = body_of(page);
   record_.clear();
@@ -123,7 +124,7 @@ RetainedAt RetainedWriter::keep(ByteSpan page, ByteSpan newer, Position seen_unt
     // Left to the kernel, the dirty extents would be written in one burst that stalls the log.
     if (extent_) file_.start_write_back(extent_end_ - extent_bytes_, extent_bytes_);
     extent_.reset();
-    if (!claim_extent()) return 0;
+    if (!take_extent()) return 0;
   }
   const uint64_t offset = flushed_offset_ + pending_.size();
   pending_.append(record);
@@ -148,18 +149,19 @@ void inherit_retained(const Region& region, const platform::File& file, bool aft
   const uint64_t extent_bytes = retained_extent_bytes(region);
   const uint64_t kept = std::clamp<uint64_t>(after_crash ? bytes / extent_bytes : 0, 1, extents_cap(region));
   if (bytes > kept * extent_bytes) file.truncate(kept * extent_bytes);
-  region->extents[0].tag.store(UINT64_MAX);
-  for (uint32_t extent = 1; extent < kept; ++extent) region->extents[extent].space.store(Block::allocated);
-  region->extent_count.store(kept);
+  region->retained.extents[0].tag.store(UINT64_MAX);
+  for (uint32_t extent = 1; extent < kept; ++extent)
+    region->retained.extents[extent].space.store(Block::allocated);
+  region->retained.extent_count.store(kept);
 }
 
 bool trim_retained(const Region& region, const platform::File& file, Slot& slot, uint32_t keep) {
   const BlockPool pool = extent_pool(region);
   if (pool.count() <= keep) return false;
-  const Position horizon = region->horizon.key();
-  const std::vector<Position> snapshots = snapshots_before(region, horizon);
-  const Position free_below = (snapshots.empty() ? horizon : snapshots.back()) + 1;
-  return pool.trim(slot, free_below, keep, file, retained_extent_bytes(region));
+  const LogPosition horizon = Reset(region).horizon_position();
+  const std::vector<LogPosition> snapshots = snapshots_before(region, horizon);
+  const LogPosition free_below = (snapshots.empty() ? horizon : snapshots.back()) + 1;
+  return pool.trim(slot, number_of(free_below), keep, file, retained_extent_bytes(region));
 }
 
 }  // namespace wharf

@@ -20,8 +20,8 @@ using RetainedAt = uint32_t;  // an offset in units of 16 bytes; 0 is none
 struct RetainedHeader {
   uint64_t checksum;  // of the rest of the record, seeded with the page's number
   uint64_t page_checksum;
-  Position stamp;
-  Position seen_until;  // snapshots after `stamp`, up to and including this one, see this version
+  LogPosition stamp;
+  LogPosition seen_until;  // snapshots after `stamp`, up to and including this one, see this version
   RetainedAt older;
   uint32_t delta_bytes;
 };
@@ -44,7 +44,7 @@ class RetainedReader {
 };
 
 // The snapshots that a checkpoint of `target` must serve, newest first.
-std::vector<Position> snapshots_before(const Region& region, Position target);
+std::vector<LogPosition> snapshots_before(const Region& region, LogPosition target);
 
 // For the first opener. After a crash the file may hold gigabytes, which are slow to cut off, so they become
 // free extents. No snapshot of the new session is old enough to accept a record in them.
@@ -57,29 +57,29 @@ class RetainedWriter {
  public:
   RetainedWriter(const Region& region, const platform::File& file, Slot& slot);
 
-  void begin(Position target);
+  void begin(LogPosition target);
   void end() { extent_.reset(); }
 
   // Looks again at which snapshots are still open.
   void refresh() { snapshots_ = snapshots_before(region_, target_); }
-  const std::vector<Position>& snapshots() const { return snapshots_; }
+  const std::vector<LogPosition>& snapshots() const { return snapshots_; }
 
   // Keeps `page`, whose own header links on. It is stored as a delta from `newer` or, if that is empty,
   // whole. Out of space, the oldest snapshots expire; it returns 0 once none is left.
-  RetainedAt keep(ByteSpan page, ByteSpan newer, Position seen_until);
+  RetainedAt keep(ByteSpan page, ByteSpan newer, LogPosition seen_until);
   void flush();  // before any page that links to what was kept is written
 
  private:
-  bool claim_extent();
-  void expire_up_to(Position snapshot);
+  bool take_extent();
+  void expire_up_to(LogPosition snapshot);
 
   const Region& region_;
   const platform::File& file_;
   Slot& slot_;
   BlockPool pool_;
   uint32_t extent_bytes_;
-  Position target_ = 0;
-  std::vector<Position> snapshots_;
+  LogPosition target_{};
+  std::vector<LogPosition> snapshots_;
   std::optional<Announcement> extent_;
   uint64_t flushed_offset_ = 0;  // where `pending_` goes
   uint64_t extent_end_ = 0;

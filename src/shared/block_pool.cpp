@@ -41,14 +41,14 @@ uint32_t BlockPool::announcers(uint32_t index) const {
   return found;
 }
 
-bool BlockPool::claim(uint32_t index, uint64_t free_below, uint64_t tag) const {
+bool BlockPool::take(uint32_t index, uint64_t free_below, uint64_t tag) const {
   const uint64_t before = blocks_[index].tag.load();
   if (before >= free_below || before >= tag || !blocks_[index].tag.compare_exchange(before, tag))
     return false;
   return planted("reuse_announced_block") || announcers(index) == 0;
 }
 
-std::optional<uint32_t> BlockPool::claimed_for(uint64_t tag) const {
+std::optional<uint32_t> BlockPool::taken_for(uint64_t tag) const {
   for (uint32_t index = 0, end = count(); index < end; ++index) {
     if (blocks_[index].tag.load() == tag && announcers(index) == 0) return index;
   }
@@ -72,7 +72,7 @@ bool BlockPool::trim(Slot& slot, uint64_t free_below, uint32_t keep, const platf
   blocks_[index].space.store(Block::none);
   region_.check_exactly();
   file.discard(index * block_bytes, block_bytes);
-  blocks_[index].space.store(Block::none);  // a would-be claimer may have allocated it in between
+  blocks_[index].space.store(Block::none);  // a would-be taker may have allocated it in between
   return true;
 }
 

@@ -1,8 +1,8 @@
 // Recycles the blocks of a file among processes that may pause just before writing to one.
 //
-// A block is free when its tag is below a bound that only grows. A claimer raises the tag and then looks
+// A block is free when its tag is below a bound that only grows. A taker raises the tag and then looks
 // for announcements; a writer announces and then rechecks its right. So one of them sees the other.
-// A claim that is never used needs no cleaning up: the bound passes its tag in time.
+// A block that is taken and never used needs no cleaning up: the bound passes its tag in time.
 #pragma once
 
 #include <optional>
@@ -29,11 +29,10 @@ class BlockPool {
   bool grow(uint32_t count_max) const;
 
   // Takes a free block for `tag`. After that no earlier user writes to it.
-  bool claim(uint32_t index, uint64_t free_below, uint64_t tag) const;
+  bool take(uint32_t index, uint64_t free_below, uint64_t tag) const;
 
-  // A block that someone has claimed for `tag`, and that no earlier user writes to. Anyone may finish that
-  // claim.
-  std::optional<uint32_t> claimed_for(uint64_t tag) const;
+  // A block that someone has taken for `tag`, and that no earlier user writes to. Anyone may go on with it.
+  std::optional<uint32_t> taken_for(uint64_t tag) const;
 
   // Whether the caller, who has announced the block, is alone with it and it is free. If so, it may
   // overwrite or discard the block until it withdraws.

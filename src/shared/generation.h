@@ -1,8 +1,11 @@
-// A log position is (generation, offset) in one growing number. Each use of a log segment is a new
-// generation, so an offset from an earlier use never compares equal to one from a later use.
+// A generation is one use of one log segment. A position is (generation, offset) in one growing number.
+//
+// That is what makes a reset safe for a process that slept through it. The log soon grows past the sleeper's
+// old offset, in the very same segment, but under a higher generation. So the sleeper's position never equals
+// a new one: it is simply below the horizon (log/reset.h), and one comparison shows that.
 #pragma once
 
-#include "wharf/stats.h"
+#include "base/position.h"
 
 namespace wharf {
 
@@ -10,14 +13,14 @@ using Generation = uint64_t;
 
 inline constexpr int offset_bits = 22;
 
-constexpr Generation generation_of(Position position) {
-  return position >> offset_bits;
+constexpr Generation generation_of(LogPosition position) {
+  return number_of(position) >> offset_bits;
 }
-constexpr uint32_t offset_of(Position position) {
-  return position & ((1U << offset_bits) - 1);
+constexpr uint32_t offset_of(LogPosition position) {
+  return number_of(position) & ((1U << offset_bits) - 1);
 }
-constexpr Position start_of(Generation generation) {
-  return generation << offset_bits;
+constexpr LogPosition start_of(Generation generation) {
+  return LogPosition{generation << offset_bits};
 }
 
 }  // namespace wharf

@@ -33,7 +33,7 @@ platform::Nanos Lease::wait_left(platform::Nanos patience) {
   return std::max<platform::Nanos>(0, wait - stalled_for_);
 }
 
-void Lease::share_sighting(platform::AtomicPair& first_sighting) {
+void Lease::share_sighting(platform::AtomicPair<>& first_sighting) {
   wait_left(0);
   if ((seen_ & holder_mask) == 0) return;
   first_sighting.raise({seen_, static_cast<uint64_t>(sighting_.since())});

@@ -29,7 +29,7 @@ class Lease {
   platform::Nanos wait_left(platform::Nanos patience);
   // Counts from when any waiter that calls this first saw the word as it is now. Without it, handles that
   // give up and close within their patience would never replace a dead holder.
-  void share_sighting(platform::AtomicPair& first_sighting);
+  void share_sighting(platform::AtomicPair<>& first_sighting);
   // How long the holder had shown no progress at the last look.
   platform::Nanos stalled_for() const { return stalled_for_; }
 

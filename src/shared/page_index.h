@@ -12,7 +12,7 @@ namespace wharf {
 
 // Leads to one log entry.
 struct Link {
-  Position position = 0;
+  LogPosition position{};
   StagedAt staged = 0;  // meaningful only while the entry is not durable
   uint32_t page = 0;
 };

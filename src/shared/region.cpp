@@ -6,35 +6,35 @@
 namespace wharf {
 namespace {
 
-constexpr uint32_t probes_per_claim = 8;  // so about one slot in eight may stay with a dead owner
+constexpr uint32_t probes_per_take = 8;  // so about one slot in eight may stay with a dead owner
 
 uint64_t index_bytes(const SessionHeader& header) {
-  return round_up(uint64_t{header.index_buckets} * sizeof(AtomicPair), 4096);
+  return round_up(uint64_t{header.index_buckets} * sizeof(AtomicPair<>), 4096);
 }
 
 uint64_t upper_area_bytes(const SessionHeader& header) {
   return std::max<uint64_t>(256 << 10, 2 * header.segment_bytes);
 }
 
-bool claim_if_dead(const Region& region, uint32_t index) {
+bool take_if_dead(const Region& region, uint32_t index) {
   Slot& slot = region->slots[index];
   const Incarnation owner = slot.owner.load();
   return !region.alive(owner) && slot.owner.compare_exchange(owner, region.incarnation());
 }
 
-uint32_t claim_slot(const Region& region) {
+uint32_t take_slot(const Region& region) {
   for (;;) {
-    const uint32_t count = region->slot_count.load();
+    const uint32_t count = region->handles.slot_count.load();
     region.check_quickly();
     for (uint32_t index = 0; index < count; ++index) {
       Atomic<Incarnation>& owner = region->slots[index].owner;
       if (owner.load() == 0 && owner.compare_exchange(0, region.incarnation())) return index;
     }
     const bool full = count == limits::slots_max;
-    const uint32_t probes = full ? count : std::min(count, probes_per_claim);
-    const uint32_t first = region->next_slot_to_probe.fetch_add(probes);
+    const uint32_t probes = full ? count : std::min(count, probes_per_take);
+    const uint32_t first = region->handles.next_slot_to_probe.fetch_add(probes);
     for (uint32_t probe = 0; probe < probes; ++probe) {
-      if (claim_if_dead(region, (first + probe) % count)) {
+      if (take_if_dead(region, (first + probe) % count)) {
         reached("slot.taken_from_dead");
         return (first + probe) % count;
       }
@@ -43,12 +43,13 @@ uint32_t claim_slot(const Region& region) {
       fail(Errc::limit_exceeded, region.path(), "more than ", limits::slots_max,
            " handles, snapshots and transactions are open (limits::slots_max); close some");
     }
-    region->slot_count.compare_exchange(count, count + 1);
+    region->handles.slot_count.compare_exchange(count, count + 1);
   }
 }
 
 void clear_notices(Slot& slot) {
-  for (Atomic<uint64_t>* word : {&slot.snapshot, &slot.segment, &slot.extent, &slot.pages}) word->store(0);
+  slot.snapshot.store(no_position);
+  for (Atomic<uint64_t>* word : {&slot.segment, &slot.extent, &slot.pages}) word->store(0);
 }
 
 }  // namespace
@@ -59,7 +60,7 @@ Region::Region(const platform::File& file, const platform::File& locks, const Se
       header_(header),
       staging_bytes_max_(uint64_t{4096} * header.segment_bytes),
       memory_(file, fixed_bytes(header), fixed_bytes(header) + staging_bytes_max_),
-      buckets_(reinterpret_cast<AtomicPair*>(memory_.data() + sizeof(SharedState))),
+      buckets_(reinterpret_cast<AtomicPair<LogPosition>*>(memory_.data() + sizeof(SharedState))),
       staging_(memory_.data() + fixed_bytes(header)) {}
 
 uint64_t Region::fixed_bytes(const SessionHeader& header) {
@@ -71,10 +72,10 @@ MutableBytes Region::upper_area() const {
 }
 
 void Region::incarnate() {
-  const uint32_t serial = state().incarnations.fetch_add(1) + 1;
+  const uint32_t serial = state().handles.incarnations.fetch_add(1) + 1;
   if (serial == 1) salt().store(header_.salt);  // a handle that works alone has published no header
   if (serial > INT32_MAX) {
-    state().incarnations.store(INT32_MAX);
+    state().handles.incarnations.store(INT32_MAX);
     fail(Errc::limit_exceeded, path(), "was opened 2^31 times without a break; close every handle once");
   }
   incarnation_ = Incarnation{header_.session} << 32 | serial;
@@ -102,17 +103,17 @@ bool Region::alive(Incarnation incarnation) const {
 
 uint64_t Region::allocate_staging(uint64_t bytes) const {
   for (;;) {
-    const uint64_t offset = state().staging_bytes.load();
+    const uint64_t offset = state().handles.staging_bytes.load();
     check_exactly();
     if (offset + bytes > staging_bytes_max_) {
       fail(Errc::limit_exceeded, path(), "too many handles have made large commits; close every handle once");
     }
     file_.allocate(fixed_bytes(header_) + offset, bytes);  // or a full disk would be a SIGBUS
-    if (state().staging_bytes.compare_exchange(offset, offset + bytes)) return offset;
+    if (state().handles.staging_bytes.compare_exchange(offset, offset + bytes)) return offset;
   }
 }
 
-OwnSlot::OwnSlot(const Region& region) : index_(claim_slot(region)), slot_(region->slots[index_]) {
+OwnSlot::OwnSlot(const Region& region) : index_(take_slot(region)), slot_(region->slots[index_]) {
   clear_notices(slot_);
   slot_.process_id.set(platform::process_id());
   std::string program = platform::program_name();

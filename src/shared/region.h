@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/fail.h"
 #include "platform/shared_memory.h"
 #include "shared/layout.h"
 
@@ -41,7 +42,11 @@ class Region {
   bool spoiled() const { return memory_.lost() || (incarnation_ != 0 && salt().load() != header_.salt); }
   [[noreturn]] void end_session() const;  // for every handle
 
-  AtomicPair& bucket(uint32_t page) const { return buckets_[page & (header_.index_buckets - 1)]; }
+  uint32_t page_bytes() const { return header_.page_bytes; }
+
+  AtomicPair<LogPosition>& bucket(uint32_t page) const {
+    return buckets_[page & (header_.index_buckets - 1)];
+  }
 
   MutableBytes upper_area() const;
 
@@ -50,16 +55,18 @@ class Region {
   bool alive(Incarnation incarnation) const;
 
   // Bounded, as every index that comes from the state must be, since it is used before it is checked.
-  uint32_t slot_count() const { return std::min<uint32_t>(state().slot_count.load(), limits::slots_max); }
+  uint32_t slot_count() const {
+    return std::min<uint32_t>(state().handles.slot_count.load(), limits::slots_max);
+  }
 
   // Calls `visit(value, slot)` for each slot of a live owner whose `word` is nonzero and is `wanted(value)`.
-  template <class Wanted, class Visit>
-  void for_each_live(Atomic<uint64_t> Slot::*word, Wanted wanted, Visit visit) const {
+  template <class Word, class Wanted, class Visit>
+  void for_each_live(Atomic<Word> Slot::*word, Wanted wanted, Visit visit) const {
     for (uint32_t index = 0, count = slot_count(); index < count; ++index) {
       const Slot& slot = state().slots[index];
       // The word first: then an owner found dead is the one that wrote it, or a later one.
-      const uint64_t value = (slot.*word).load();
-      if (value != 0 && wanted(value) && alive(slot.owner.load())) visit(value, slot);
+      const Word value = (slot.*word).load();
+      if (value != Word{} && wanted(value) && alive(slot.owner.load())) visit(value, slot);
     }
   }
 
@@ -76,7 +83,7 @@ class Region {
   SessionHeader header_;
   uint64_t staging_bytes_max_;
   platform::SharedMemory memory_;
-  AtomicPair* buckets_;
+  AtomicPair<LogPosition>* buckets_;
   char* staging_;
   Incarnation incarnation_ = 0;
 };
@@ -101,15 +108,26 @@ class OwnSlot {
 // Keeps an announcement up for a scope.
 class Announcement {
  public:
-  Announcement(Atomic<uint64_t>& word, uint64_t target) : word_(word) { word_.store(target); }
+  Announcement(Atomic<uint64_t>& word, uint64_t target) : word_(word), target_(target) {
+    word_.store(target);
+  }
   Announcement(const Announcement&) = delete;
   Announcement& operator=(const Announcement&) = delete;
   ~Announcement() { word_.store(0); }
 
+  uint64_t target() const { return target_; }
+
  private:
   Atomic<uint64_t>& word_;
+  uint64_t target_;
 };
 
 std::string program_of(const Slot& slot);
 
 }  // namespace wharf
+
+// An INVARIANT about shared state. A spoiled "-shm" file can break any of those, and is an error, not our
+// bug.
+#define PROTOCOL(region, condition) \
+  ((condition) ? void()             \
+               : ((region).check_exactly(), ::wharf::invariant_failed(#condition, __FILE__, __LINE__)))

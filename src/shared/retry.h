@@ -1,17 +1,4 @@
-// Why a try did not order a commit, and so every place where a commit can wait.
-//
-//   for                        after Retry::         in                        until
-//   an older claim             priority, or at first Claims::await_elders      it ends, or the deadline
-//   the throttle               at first              Committer::admit          100 ms, or the deadline
-//   a place in the lobby       at first              Committer::begin_try      8 ms
-//   the turn                   every try             Committer::take_turn      its holder stalls, or the
-//   deadline an exclusive transaction   exclusive             Committer::admit          it ends, or the
-//   deadline room to stage its record   staging_full          Committer::admit          a flush, or the
-//   deadline room in the log            log_full              Committer::admit          a checkpoint, or the
-//   deadline its flush                  none                  Committer::await_durable  then, or
-//   Deadline::for_flush
-//
-// Each wait that can be longer than 8 ms asks Options::interrupted at least every 100 ms.
+// Why a try did not order a commit. The log gives the first few reasons, and a transaction the rest.
 #pragma once
 
 namespace wharf {

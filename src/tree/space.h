@@ -51,7 +51,7 @@ void lift_ceiling(PageEditor& pages);
 struct ParkedTail {
   Run run;
   PageId head = 0;
-  Position head_stamp = 0;
+  LogPosition head_stamp{};
 };
 
 std::optional<ParkedTail> find_parked_tail(PageReader& pages);

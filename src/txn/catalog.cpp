@@ -45,7 +45,7 @@ Shape resolve(PageReader& pages, const PublishedBatches& published, uint64_t tab
 }  // namespace
 
 void Catalog::refresh(PageReader& pages) {
-  const Position stamp = pages.read(tree::root_page).stamp();
+  const LogPosition stamp = pages.read(tree::root_page).stamp();
   if (stamp == stamp_ && shapes_.size() <= limits::tables_max) return;
   published_ = PublishedBatches::read(pages);
   shapes_.clear();

@@ -29,7 +29,7 @@ struct Shape {
 class Catalog {
  public:
   void refresh(PageReader& pages);
-  Position stamp() const { return stamp_; }  // of the root page
+  LogPosition stamp() const { return stamp_; }  // of the root page
   bool has_batches() const { return published_.count != 0; }
 
   const Shape& shape(PageReader& pages, uint64_t table) {
@@ -51,7 +51,7 @@ class Catalog {
   };
   const Shape& look_up(PageReader& pages, uint64_t table);
 
-  Position stamp_ = ~Position{0};
+  LogPosition stamp_ = last_position;
   PublishedBatches published_;
   std::unordered_map<uint64_t, Shape> shapes_;
   std::array<Recent, 64> recent_;

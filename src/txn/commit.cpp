@@ -1,9 +1,9 @@
 #include "txn/commit.h"
 
 #include "base/hooks.h"
+#include "commit/commit_loop.h"
 #include "txn/apply.h"
 #include "txn/large/batch_writer.h"
-#include "txn/commit_loop.h"
 
 namespace wharf::txn {
 namespace {
@@ -16,7 +16,7 @@ constexpr uint64_t first_budget_leaves = 64;
 constexpr uint64_t budget_leaves_max = 4096;
 constexpr size_t few_leaves = 16;
 // A snapshot this far behind the log is a poor guide to the pages that the commit will need.
-constexpr Position stale_log_bytes = 64 << 10;
+constexpr uint64_t stale_log_bytes = 64 << 10;
 // A caller who retries at once would not see a winner that is not durable yet, and would lose again.
 constexpr platform::Nanos winner_wait = 10 * platform::millisecond;
 
@@ -29,7 +29,7 @@ class Commit final : public Change {
   ~Commit() override { abandon_batch(); }
 
   std::optional<Ordered> run() {
-    const std::optional<Position> position = order(*this, deadline_);
+    const std::optional<LogPosition> position = wharf::order(*this, deadline_);
     catch_up_.let_go();
     if (position) {
       const bool leaves_work = batch_ || left_garbage_;
@@ -37,7 +37,7 @@ class Commit final : public Change {
       batch_.reset();
       return Ordered{.position = *position, .wrote = true, .leaves_work = leaves_work};
     }
-    workspace_.lane().count_conflict();
+    workspace_.lane().committer().count_conflict();
     // After an Error this would most likely fail too, and keep the caller waiting. Later commits see to
     // those.
     if (abandon_batch()) engine_.janitor().try_to_finish(workspace_.lane(), deadline_);
@@ -45,7 +45,7 @@ class Commit final : public Change {
   }
 
  private:
-  Lane& lane() override { return workspace_.lane(); }
+  Committer& committer() override { return workspace_.lane().committer(); }
   bool exclusive() const { return workspace_.mode() == Mode::exclusive; }
 
   bool abandon_batch() {
@@ -182,8 +182,8 @@ std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank 
   return Commit(engine, workspace, rank, deadline).run();
 }
 
-Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
-                  const Deadline& deadline) {
+LogPosition complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
+                     const Deadline& deadline) {
   workspace.end();
   if (ordered.leaves_work) {
     engine.janitor().try_to_finish(workspace.lane(), deadline);
@@ -194,20 +194,21 @@ Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, 
   if (wait == Wait::deferred) {
     engine.defer(ordered.position);
   } else if (ordered.wrote) {
-    workspace.lane().await_durable(ordered.position, deadline.for_flush());
+    workspace.lane().committer().await_durable(ordered.position, deadline.for_flush());
   } else {
     engine.await_read_durable(workspace.lane(), ordered.position, deadline.for_flush());
   }
   return ordered.position;
 }
 
-Position commit(Engine& engine, Workspace& workspace, Wait wait) {
+LogPosition commit(Engine& engine, Workspace& workspace, Wait wait) {
   Deadline deadline = engine.pager().deadline();
   if (const auto ordered = order(engine, workspace, {.began_at = workspace.position()}, deadline)) {
     return complete(engine, workspace, *ordered, wait, deadline);
   }
   workspace.end();
-  succeeds([&] { workspace.lane().await_durable(engine.pager().ordered(), Deadline(winner_wait)); });
+  succeeds(
+      [&] { workspace.lane().committer().await_durable(engine.pager().ordered(), Deadline(winner_wait)); });
   fail(Errc::conflict, engine.pager().path(),
        "another commit changed what this transaction read; nothing was committed, so run it again");
 }

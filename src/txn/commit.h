@@ -10,7 +10,7 @@
 namespace wharf::txn {
 
 struct Ordered {
-  Position position = 0;
+  LogPosition position{};
   bool wrote = false;        // if not, the position is the snapshot's
   bool leaves_work = false;  // a batch to drain, or trees to free
 };
@@ -22,10 +22,10 @@ std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank 
 enum class Wait { until_durable, deferred };
 
 // Ends the workspace's transaction, does its share of tidying, and waits as asked.
-Position complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
-                  const Deadline& deadline);
+LogPosition complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
+                     const Deadline& deadline);
 
 // Both steps, for a transaction that the caller began and would retry. A conflict is an Error.
-Position commit(Engine& engine, Workspace& workspace, Wait wait);
+LogPosition commit(Engine& engine, Workspace& workspace, Wait wait);
 
 }  // namespace wharf::txn

@@ -1,7 +1,6 @@
 #include "txn/engine.h"
 
 #include "base/hooks.h"
-#include "attach/session.h"
 
 namespace wharf::txn {
 namespace {
@@ -14,7 +13,7 @@ constexpr size_t beats_bytes = 64;
 // The upper area holds the count of janitors' chunks, in a cache line of its own, and then the claims.
 Engine::Engine(const std::string& path, const Options& options)
     : pager_(path, options),
-      file_identity_(pager_.session().main_file().status().identity),
+      file_identity_(pager_.files().main_reader().status().identity),
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
       janitor_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
       idle_(idle_workspaces_max) {}
@@ -56,23 +55,23 @@ Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   const Deadline deadline = pager_.deadline();
   // It may write any key, and cannot give way later: nobody else can commit until it ends.
   claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline);
-  result->lane().begin_exclusive(deadline);
+  result->lane().committer().begin_exclusive(deadline);
   result->begin(Mode::exclusive, Start::ordered);
   if (sees == Sees::durable) await_read_durable(result->lane(), result->position(), deadline);
   return result;
 }
 
-Ticket Engine::defer(Position position) {
+Ticket Engine::defer(LogPosition position) {
   last_deferred_.raise(position);
   if (position > pager_.durable()) pager_.flush_in_background(position);
-  return {position};
+  return {number_of(position)};
 }
 
-void Engine::await_read_durable(Lane& lane, Position position, const Deadline& deadline) {
+void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
   if (position <= pager_.durable() || planted("ack_read_before_durable")) return;
   reached("txn.await_read_durable");
   try {
-    lane.await_durable(position, deadline);
+    lane.committer().await_durable(position, deadline);
   } catch (const Error& error) {
     if (error.code() != Errc::outcome_unknown) throw;
     deadline.check(pager_.path(), "the commits that this transaction read to become durable");
@@ -81,7 +80,7 @@ void Engine::await_read_durable(Lane& lane, Position position, const Deadline& d
   }
 }
 
-void check_position(const Pager& pager, Position position) {
+void check_position(const Pager& pager, LogPosition position) {
   if (position <= pager.ordered()) return;
   fail(Errc::invalid_argument, pager.path(), "no commit has position ", position,
        "; use a ticket or a position that this database gave out");

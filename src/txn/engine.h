@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "pager/idle_pool.h"
-#include "txn/priority/claims.h"
 #include "txn/large/janitor.h"
+#include "txn/priority/claims.h"
 #include "txn/workspace.h"
 
 namespace wharf::txn {
@@ -30,10 +30,10 @@ class Engine {
   void check_writable() const { pager_.check_writable(); }
 
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers.
-  Ticket defer(Position position);
+  Ticket defer(LogPosition position);
   // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
-  void await_read_durable(Lane& lane, Position position, const Deadline& deadline);
-  void await_read_durable(Lane& lane, Position position) {
+  void await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline);
+  void await_read_durable(Lane& lane, LogPosition position) {
     await_read_durable(lane, position, pager_.deadline());
   }
 
@@ -49,12 +49,12 @@ class Engine {
   uint64_t file_identity_;
   Claims claims_;
   Janitor janitor_;
-  platform::Atomic<Position> last_deferred_{};
+  platform::Atomic<LogPosition> last_deferred_{};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without a lock
   IdlePool<Workspace> idle_;
 };
 
 // Errc::invalid_argument if the position, which came from the caller, lies past the end of the log.
-void check_position(const Pager& pager, Position position);
+void check_position(const Pager& pager, LogPosition position);
 
 }  // namespace wharf::txn

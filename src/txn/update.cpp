@@ -1,7 +1,7 @@
 #include "txn/update.h"
 
 #include "base/hooks.h"
-#include "txn/commit_loop.h"
+#include "commit/commit_loop.h"
 
 namespace wharf::txn {
 namespace {
@@ -30,7 +30,7 @@ Nanos commit_allowance(Workspace& workspace) {
 // One transaction's standing against others, over all its attempts.
 class Contender {
  public:
-  Contender(Engine& engine, Position began_at, Deadline& deadline)
+  Contender(Engine& engine, LogPosition began_at, Deadline& deadline)
       : engine_(engine), began_at_(began_at), deadline_(deadline) {}
   Contender(const Contender&) = delete;
   Contender& operator=(const Contender&) = delete;
@@ -97,13 +97,13 @@ class Contender {
     // An empty commit waits out one that entered the serial section before the claim was there to see.
     if (claim_ && duration > Claims::duration_min) {
       order_edits(
-          workspace.lane(), [](PageEditor& /*pages*/) { return true; }, deadline_);
+          workspace.lane().committer(), [](PageEditor& /*pages*/) { return true; }, deadline_);
     }
     reached("txn.has_priority");
   }
 
   Engine& engine_;
-  Position began_at_;
+  LogPosition began_at_;
   Deadline& deadline_;
   std::optional<Claims::Held> claim_;
   Nanos duration_ = 0;  // of the last claim asked for
@@ -117,7 +117,7 @@ class Contender {
 
 }  // namespace
 
-Position update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait) {
+LogPosition update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait) {
   workspace.begin(Mode::writing, Start::ordered);
   Deadline deadline = engine.pager().deadline();
   Contender contender(engine, workspace.position(), deadline);

@@ -9,7 +9,7 @@ namespace {
 constexpr uint32_t lookups_per_report = 1024;
 constexpr uint32_t reads_per_report = 16;
 
-bool leaves_unchanged(const Read& read, const Lane& lane, Position snapshot) {
+bool leaves_unchanged(const Read& read, const Lane& lane, LogPosition snapshot) {
   return std::ranges::all_of(read.leaves, [&](PageId leaf) { return lane.unchanged_since(leaf, snapshot); });
 }
 
@@ -26,7 +26,7 @@ bool same_catalog(const ReadSet& reads, const View& after) {
 
 }  // namespace
 
-bool untouched(const ReadSet& reads, const Lane& lane, Position snapshot) {
+bool untouched(const ReadSet& reads, const Lane& lane, LogPosition snapshot) {
   return lane.unchanged_since(tree::root_page, snapshot) &&
          std::ranges::all_of(reads.keys,
                              [&](const Read& read) { return leaves_unchanged(read, lane, snapshot); });

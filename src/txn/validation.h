@@ -15,13 +15,13 @@ namespace wharf::txn {
 enum class Verdict { holds, conflict, over_budget };
 
 // Whether the index alone shows that every read holds at the end of the log.
-bool untouched(const ReadSet& reads, const Lane& lane, Position snapshot);
+bool untouched(const ReadSet& reads, const Lane& lane, LogPosition snapshot);
 
 struct Validation {
   static constexpr uint64_t no_budget = UINT64_MAX;
 
   const Lane& lane;
-  Position snapshot;
+  LogPosition snapshot;
   View before;
   View after;
   uint64_t budget = no_budget;  // of leaves to compare

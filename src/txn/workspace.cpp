@@ -49,7 +49,7 @@ void Workspace::forget() noexcept {
 
 void Workspace::end() noexcept {
   forget();
-  lane_->end_exclusive();  // whatever the mode: beginning may have failed half-way
+  lane_->committer().end_exclusive();  // whatever the mode: beginning may have failed half-way
   mode_ = Mode::reading;
   lane_->unpin();
 }
@@ -234,7 +234,7 @@ bool Workspace::advance(std::vector<size_t>& changed_counters, CatchUp& catch_up
     if (lane_.get() != &later) catch_up.let_go();
   });
   catch_up.pace(later);
-  const Position position = later.pin(Start::ordered);
+  const LogPosition position = later.pin(Start::ordered);
   later_catalog_->refresh(later);
 
   Validation validation{.lane = later,

@@ -61,7 +61,7 @@ class Workspace {
   Lane& lane() const { return *lane_; }  // a different one after `advance`
   View view() const { return {*lane_, *catalog_}; }
   Mode mode() const { return mode_; }
-  Position position() const { return position_; }
+  LogPosition position() const { return position_; }
   const WriteSet& writes() const { return writes_; }
   ReadSet& reads() { return reads_; }
   bool notes_reads() const { return mode_ == Mode::writing; }
@@ -77,7 +77,7 @@ class Workspace {
   Pager::LanePtr lane_;
   uint32_t key_bytes_max_;
   Mode mode_ = Mode::reading;
-  Position position_ = 0;
+  LogPosition position_{};
   std::unique_ptr<Catalog> catalog_ = std::make_unique<Catalog>();
   std::unique_ptr<Catalog> later_catalog_ = std::make_unique<Catalog>();
   WriteSet writes_;

@@ -6,10 +6,9 @@
 #include <thread>
 
 #include "api/fixture.h"
+#include "commit/commit_loop.h"
 #include "pager/pager.h"
-#include "attach/session.h"
 #include "tree/space.h"
-#include "txn/commit_loop.h"
 
 namespace wharf::test {
 namespace {
@@ -58,7 +57,7 @@ TEST_F(Limits, PastTheLastSlotOnlyThatCallFails) {
 }
 
 size_t slots_in_use(const Pager& pager) {
-  return std::ranges::count_if(pager.session().region()->slots,
+  return std::ranges::count_if(pager.log().region()->slots,
                                [](const Slot& slot) { return slot.owner.load() != 0; });
 }
 
@@ -82,9 +81,9 @@ TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
   constexpr int threads = 16;
   constexpr int commits_each = 200;
   const Pager pager(path(), options_);
-  SharedState& shared = pager.session().region().state();
-  for (Atomic<uint32_t>* word : {&shared.flush_round, &shared.flush_signal, &shared.lobby_signal,
-                                 &shared.exclusive_signal, &shared.next_slot_to_probe}) {
+  SharedState& shared = pager.log().region().state();
+  for (Atomic<uint32_t>* word : {&shared.flush.round, &shared.flush.signal, &shared.commit.lobby_signal,
+                                 &shared.gate.signal, &shared.handles.next_slot_to_probe}) {
     word->store(UINT32_MAX - 7);
   }
   const auto increment = [&](Transaction& transaction) {
@@ -101,7 +100,7 @@ TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
   };
   for (std::vector<std::jthread> crew; crew.size() < threads;) crew.emplace_back(work);
   EXPECT_EQ(rows(), (Rows{{"count", counter(threads * commits_each)}}));
-  EXPECT_LT(shared.flush_round.load(), UINT32_MAX / 2);
+  EXPECT_LT(shared.flush.round.load(), UINT32_MAX / 2);
 }
 
 constexpr uint32_t pages_spare = 2000;
@@ -114,7 +113,7 @@ void create_nearly_largest(const std::string& path) {
     tree::reserve_run(pages, limits::pages_max - pages_spare - tree::page_count(pages));
     return true;
   };
-  txn::order_edits(*pager.lane(), reserve, pager.deadline());
+  order_edits(pager.lane()->committer(), reserve, pager.deadline());
 }
 
 TEST(Limit, ABulkLoadThatOutgrowsTheLargestFileEnds) {

@@ -3,9 +3,9 @@
 
 #include <random>
 
-#include "operations/fixture.h"
-#include "files/file_header.h"
 #include "base/page.h"
+#include "files/file_header.h"
+#include "operations/fixture.h"
 #include "platform/instrumented/hooks.h"
 #include "shared/layout.h"
 

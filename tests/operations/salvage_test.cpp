@@ -1,6 +1,6 @@
+#include "files/file_header.h"
 #include "log/scanner.h"
 #include "operations/fixture.h"
-#include "files/file_header.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
 #include "tree/catalog.h"
@@ -205,8 +205,8 @@ TEST_F(Salvage, KeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) 
   });
   // Racing closers leave a generation whose header names a horizon from before the floor.
   const LogSurvey survey = survey_log();
-  const SegmentHeader holder = survey.headers.at(generation_of(survey.horizon.key));
-  ASSERT_LT(holder.opening.horizon, survey.horizon.key);
+  const SegmentHeader holder = survey.headers.at(generation_of(survey.horizon.position));
+  ASSERT_LT(holder.opening.horizon, survey.horizon.position);
   struct {
     RecordHeader header;
     Opening opening;

@@ -5,11 +5,10 @@
 #include <deque>
 
 #include "checkpoint/carrier.h"
+#include "commit/commit_loop.h"
 #include "pager/pager.h"
-#include "attach/session.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
-#include "txn/commit_loop.h"
 
 namespace wharf {
 namespace {
@@ -26,8 +25,8 @@ class PausedCheckpointers : public testing::Test {
         Options{.timeout = test::patience, .log_bytes_max = log_bytes_max, .geometry = smallest});
     pages_ = sleepers * pages_each;
     for (uint32_t index = 0; index < sleepers; ++index) {
-      const OwnSlot& slot = sleepers_.emplace_back(pager_->session().region());
-      slot->pages_horizon.store(1);
+      const OwnSlot& slot = sleepers_.emplace_back(pager_->log().region());
+      slot->pages_horizon.store(LogPosition{1});
       slot->pages.store(PageRun{first_user_page + index * pages_each, pages_each}.pack());
     }
   }
@@ -41,7 +40,8 @@ class PausedCheckpointers : public testing::Test {
           store(editor.create(first_user_page + index), round);
         return true;
       };
-      lane->await_durable(txn::order_edits(*lane, build, pager_->deadline()).value(), pager_->deadline());
+      lane->committer().await_durable(order_edits(lane->committer(), build, pager_->deadline()).value(),
+                                      pager_->deadline());
     }
   }
 
@@ -74,7 +74,7 @@ TEST_F(PausedCheckpointers, LetCheckpointsRestWhileNobodyCommits) {
   open(smallest_cap, 16);
   commit_round(1);
   pager_->checkpoint(pager_->deadline());
-  EXPECT_TRUE(test::eventually([&] { return !checkpoint_due(pager_->session().log()); }));
+  EXPECT_TRUE(test::eventually([&] { return !checkpoint_due(pager_->log()); }));
   expect_round(1);
 }
 

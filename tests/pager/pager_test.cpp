@@ -8,13 +8,12 @@
 #include <random>
 #include <thread>
 
-#include "log/recovery.h"
 #include "checkpoint/plan.h"
-#include "attach/session.h"
+#include "commit/commit_loop.h"
+#include "log/recovery.h"
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
-#include "txn/commit_loop.h"
 
 namespace wharf {
 namespace {
@@ -40,8 +39,8 @@ void commit_random(Pager& pager, Pages& model, std::mt19937& random) {
     changed[id] = body;
   }
   const Pager::LanePtr lane = pager.lane();
-  const std::optional<Position> end = txn::order_edits(
-      *lane,
+  const std::optional<LogPosition> end = order_edits(
+      lane->committer(),
       [&](PageEditor& editor) {
         for (const auto& [id, body] : changed) {
           std::ranges::copy(body, model.contains(id) ? editor.edit(id) : editor.create(id));
@@ -49,7 +48,7 @@ void commit_random(Pager& pager, Pages& model, std::mt19937& random) {
         return true;
       },
       pager.deadline());
-  lane->await_durable(end.value(), pager.deadline());
+  lane->committer().await_durable(end.value(), pager.deadline());
   for (const auto& [id, body] : changed) model[id] = body;
 }
 
@@ -165,7 +164,8 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
     Pager doomed(path_, tiny_options());
     const Pager::LanePtr lane = doomed.lane();
     const auto touch = [](PageEditor& editor) { return editor.edit(first_user_page) != nullptr; };
-    lane->await_durable(txn::order_edits(*lane, touch, doomed.deadline()).value(), doomed.deadline());
+    lane->committer().await_durable(order_edits(lane->committer(), touch, doomed.deadline()).value(),
+                                    doomed.deadline());
     _exit(1);
   });
   child.join();
@@ -228,7 +228,7 @@ TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
 TEST_F(PagerTest, RecoveryKeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) {
   constexpr uint32_t segment_bytes = 64 << 10;
   const platform::File log = platform::File::open(path_, platform::Access::create).value();
-  const auto write_opening = [&](uint32_t segment, Generation generation, Position horizon) {
+  const auto write_opening = [&](uint32_t segment, Generation generation, LogPosition horizon) {
     struct {
       RecordHeader header;
       Opening opening;
@@ -247,9 +247,8 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
   ASSERT_TRUE(test::Child([&] {
                 Pager pager(path_, tiny_options());
                 commit_many(pager, 3);
-                const Session& session = pager.session();
-                const OwnSlot slot(session.region());
-                Appender(session.log(), slot)
+                const OwnSlot slot(pager.log().region());
+                Appender(pager.log(), slot)
                     .leave_generation(pager.stats().generation, Room::for_commits, pager.deadline());
                 _exit(0);
               }).succeeds());
@@ -257,7 +256,8 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
   const auto open_log = [&] { return platform::File::open(path_ + "-log", platform::Access::write).value(); };
   const uint32_t segment_bytes = tiny_options().geometry.segment_bytes;
   const uint64_t database_id = read_segment_header(open_log(), 0, segment_bytes).value().opening.database_id;
-  const SegmentHeader last = LogSurvey(open_log(), segment_bytes, database_id, 0).headers.rbegin()->second;
+  const SegmentHeader last =
+      LogSurvey(open_log(), segment_bytes, database_id, no_position).headers.rbegin()->second;
 
   EXPECT_TRUE(test::Child([&] {
                 instrumented::on_step([&](std::string_view step) {
@@ -266,7 +266,7 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
                 });
                 const Pager pager(path_, tiny_options());
                 EXPECT_EQ(pager.durable(), last.record.previous_end);
-                EXPECT_FALSE(pager.session().log().segments().find(generation_of(last.record.position)));
+                EXPECT_FALSE(pager.log().segments().find(generation_of(last.record.position)));
                 _exit(HasFailure() ? 1 : 0);
               }).succeeds());
 }
@@ -296,20 +296,20 @@ TEST_F(PagerTest, AMainFileFromAnEarlierSliceIsRefused) {
 
 TEST_F(PagerTest, TheNextPlanDoesNotDependOnTheLastFinisher) {
   const Options options = crash_with_long_backlog();
-  ASSERT_TRUE(test::Child([&] {
-                instrumented::on_step([](std::string_view step) {
-                  if (step == "checkpoint.after_reset") throw Error(Errc::interrupted, "it goes no further");
-                });
-                Pager pager(path_, options);
-                const auto next_slice = [&] {
-                  const Session& session = pager.session();
-                  return agree_on_plan(session.log(), session.region()->horizon.key(), true).value().slice;
-                };
-                EXPECT_EQ(next_slice(), 0U);
-                EXPECT_EQ(error_of([&] { pager.checkpoint(pager.deadline()); }), Errc::interrupted);
-                EXPECT_EQ(next_slice(), 1U);
-                _exit(HasFailure() ? 1 : 0);
-              }).succeeds());
+  ASSERT_TRUE(
+      test::Child([&] {
+        instrumented::on_step([](std::string_view step) {
+          if (step == "checkpoint.after_reset") throw Error(Errc::interrupted, "it goes no further");
+        });
+        Pager pager(path_, options);
+        const auto next_slice = [&] {
+          return agree_on_plan(pager.log(), pager.log().reset().horizon_position(), true).value().slice;
+        };
+        EXPECT_EQ(next_slice(), 0U);
+        EXPECT_EQ(error_of([&] { pager.checkpoint(pager.deadline()); }), Errc::interrupted);
+        EXPECT_EQ(next_slice(), 1U);
+        _exit(HasFailure() ? 1 : 0);
+      }).succeeds());
 }
 
 TEST_F(PagerTest, ConcurrentCommitsLoseNoUpdate) {
@@ -324,8 +324,8 @@ TEST_F(PagerTest, ConcurrentCommitsLoseNoUpdate) {
       return true;
     };
     for (uint64_t index = 0; index < each; ++index) {
-      const Position end = txn::order_edits(*lane, increment, pager.deadline()).value();
-      if (index % 4 == 3) lane->await_durable(end, pager.deadline());
+      const LogPosition end = order_edits(lane->committer(), increment, pager.deadline()).value();
+      if (index % 4 == 3) lane->committer().await_durable(end, pager.deadline());
     }
   };
   std::vector<std::jthread> workers(threads);

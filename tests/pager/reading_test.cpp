@@ -4,8 +4,8 @@
 #include <map>
 #include <random>
 
-#include "read/page_cache.h"
 #include "platform/instrumented/hooks.h"
+#include "read/page_cache.h"
 #include "support/temp_dir.h"
 #include "wharf/wharf.h"
 

@@ -3,11 +3,10 @@
 #include <latch>
 
 #include "checkpoint/pacer.h"
+#include "commit/commit_loop.h"
 #include "pager/pager.h"
-#include "attach/session.h"
 #include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
-#include "txn/commit_loop.h"
 
 namespace wharf {
 namespace {
@@ -22,7 +21,7 @@ class Throttling : public testing::Test {
     });
     pager_.emplace(dir_.file(), Options{.log_bytes_max = 8 << 20, .geometry = Geometry::tiny()});
     filler_.emplace(pager().lane());
-    while (backlog_share(pager().session().log()) <= backlog_shares.all_slowed) commit(filler());
+    while (backlog_share(pager().log()) <= backlog_shares.all_slowed) commit(filler());
     delays_ = 0;
   }
 
@@ -41,7 +40,8 @@ class Throttling : public testing::Test {
       std::fill_n(editor.create(first_user_page), pager().body_bytes(), 'x');
       return true;
     };
-    lane.await_durable(txn::order_edits(lane, fill, pager().deadline()).value(), pager().deadline());
+    lane.committer().await_durable(order_edits(lane.committer(), fill, pager().deadline()).value(),
+                                   pager().deadline());
   }
 
   int delays_ = 0;
@@ -64,8 +64,8 @@ TEST_F(Throttling, AFirstCommitIsNotDelayed) {
 
 TEST_F(Throttling, ACommitIsDelayedOnceHoweverOftenItIsTried) {
   for (int tries = 0; tries < 5; ++tries) {
-    EXPECT_FALSE(txn::order_edits(
-        filler(), [](PageEditor& /*editor*/) { return false; }, pager().deadline()));
+    EXPECT_FALSE(order_edits(
+        filler().committer(), [](PageEditor& /*editor*/) { return false; }, pager().deadline()));
   }
   commit(filler());
   EXPECT_EQ(delays_, 1);
@@ -75,7 +75,7 @@ TEST_F(Throttling, AnInterruptionEndsTheDelay) {
   const std::function<bool()> always = [] { return true; };
   const auto nothing = [](PageEditor& /*editor*/) { return true; };
   try {
-    txn::order_edits(filler(), nothing, Deadline(Deadline::forever, &always));
+    order_edits(filler().committer(), nothing, Deadline(Deadline::forever, &always));
     ADD_FAILURE() << "it was not interrupted";
   } catch (const Error& error) {
     EXPECT_EQ(error.code(), Errc::interrupted);

@@ -4,12 +4,11 @@
 #include <fstream>
 
 #include "checkpoint/plan.h"
+#include "commit/commit_loop.h"
 #include "pager/pager.h"
-#include "attach/session.h"
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
-#include "txn/commit_loop.h"
 
 namespace wharf {
 namespace {
@@ -24,17 +23,17 @@ class Waking : public testing::Test {
  protected:
   Pager open(const Options& options = {}) const { return {dir_.file(), options}; }
 
-  Position order(Lane& lane, Pager& pager) {
+  LogPosition order(Lane& lane, Pager& pager) {
     const auto fill = [&](PageEditor& editor) {
       std::fill_n(editor.create(first_user_page), pager.body_bytes(), ++filler_);
       return true;
     };
-    return txn::order_edits(lane, fill, pager.deadline()).value();
+    return order_edits(lane.committer(), fill, pager.deadline()).value();
   }
 
   void commit(Pager& pager) {
     const Pager::LanePtr lane = pager.lane();
-    lane->await_durable(order(*lane, pager), pager.deadline());
+    lane->committer().await_durable(order(*lane, pager), pager.deadline());
   }
 
  private:
@@ -63,7 +62,7 @@ TEST_P(Flush, WakesAWatcherInAnotherProcess) {
   const test::Shared<std::atomic<bool>> watching;
   test::Child watcher([&] {
     Pager pager = open();
-    const Position seen = pager.durable();
+    const LogPosition seen = pager.durable();
     *watching = true;
     while (pager.durable() == seen) pager.await_commit_after(seen, 3600 * platform::second);
     _exit(0);
@@ -79,14 +78,14 @@ INSTANTIATE_TEST_SUITE_P(LastOrNot, Flush, testing::Bool());
 // Left alone, the background thread looks for work once a second: too seldom for this many checkpoints.
 TEST_F(Waking, ACommitWakesTheBackgroundThreadWhenACheckpointIsDue) {
   Pager pager = open({.geometry = Geometry::tiny()});
-  const Log& log = pager.session().log();
+  const Log& log = pager.log();
   int64_t rounds_left = 3 * test::patience.count();
-  Position passed = 0;
+  LogPosition passed{};
   EXPECT_TRUE(test::eventually([&] {
-    const Position horizon = log.region()->horizon.key();
+    const LogPosition horizon = log.reset().horizon_position();
     if (horizon <= passed) return false;
     passed = horizon;
-    while (log.region()->horizon.key() == horizon && !checkpoint_due(log)) commit(pager);
+    while (log.reset().horizon_position() == horizon && !checkpoint_due(log)) commit(pager);
     commit(pager);
     return --rounds_left == 0;
   }));

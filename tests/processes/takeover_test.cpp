@@ -3,7 +3,6 @@
 
 #include "checkpoint/checkpointer.h"
 #include "pager/pager.h"
-#include "attach/session.h"
 #include "platform/instrumented/hooks.h"
 #include "processes/bank.h"
 
@@ -29,10 +28,10 @@ class Takeovers : public Bank {
   }
 
   // Each holder dies at `step`, having taken the turn from the last.
-  void expect_constant_patience(std::string_view step, LeaseWord SharedState::*turn) {
+  void expect_constant_patience(std::string_view step, LeaseWord& (*turn)(SharedState&)) {
     const Pager witness(path_, options_);
     const auto patience_asked = [&] {
-      return Lease(witness.session().region().state().*turn, 0).wait_left(platform::microsecond);
+      return Lease(turn(witness.log().region().state()), 0).wait_left(platform::microsecond);
     };
     ASSERT_TRUE(Child(work_until(step, SIGKILL)).is_killed());
     const platform::Nanos first = patience_asked();
@@ -60,11 +59,13 @@ class Takeovers : public Bank {
 };
 
 TEST_F(Takeovers, ACheckpointerInheritsNoPatienceFromItsVictim) {
-  expect_constant_patience("checkpoint.before_write", &SharedState::checkpoint_turn);
+  expect_constant_patience("checkpoint.before_write",
+                           [](SharedState& state) -> LeaseWord& { return state.checkpoint.turn; });
 }
 
 TEST_F(Takeovers, AFlusherInheritsNoPatienceFromItsVictim) {
-  expect_constant_patience("flush.before_write", &SharedState::flush_turn);
+  expect_constant_patience("flush.before_write",
+                           [](SharedState& state) -> LeaseWord& { return state.flush.turn; });
 }
 
 // Otherwise 200 faults a second could stop successors faster than they are replaced.
@@ -72,9 +73,9 @@ TEST_F(Takeovers, AnUrgentCheckpointAllowsEachStoppedHolderUnderFiveMilliseconds
   const Pager pager(path_, options_);
   Child holder(work_until("checkpoint.before_write", SIGSTOP));
   ASSERT_TRUE(holder.stops());
-  const OwnSlot slot(pager.session().region());
-  Appender appender(pager.session().log(), slot);
-  Checkpointer checkpointer(pager.session(), slot, appender);
+  const OwnSlot slot(pager.log().region());
+  Appender appender(pager.log(), slot);
+  Checkpointer checkpointer(pager.log(), pager.files(), slot, appender);
   EXPECT_LT(checkpointer.step(Checkpointer::Pace::urgent, pager.deadline()).nap, 5 * platform::millisecond);
   checkpointer.abandon();
 }
@@ -115,14 +116,14 @@ TEST_F(Takeovers, CrashesThatLetNoCheckpointFinishKeepTheLogUnderItsCap) {
 
 TEST_F(Takeovers, AStoppedOpenerOfAGenerationCostsNoSegment) {
   const Pager witness(path_, options_);
-  Child sleeper(work_until("segments.claimed", SIGSTOP));
+  Child sleeper(work_until("segments.taken", SIGSTOP));
   ASSERT_TRUE(sleeper.stops());
   Database database = open();
   commit(database);
   const auto holds_the_generation = [&](const Block& segment) {
     return segment.tag.load() == database.stats().generation;
   };
-  EXPECT_EQ(std::ranges::count_if(witness.session().region()->segments, holds_the_generation), 1);
+  EXPECT_EQ(std::ranges::count_if(witness.log().region()->segments.blocks, holds_the_generation), 1);
 }
 
 TEST_F(Takeovers, OnlyThePagesOfACheckpointerWithAnEarlierTargetAreCarried) {

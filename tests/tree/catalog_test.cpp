@@ -41,7 +41,7 @@ TEST(Catalog, TheRootPageChangesWithTableRecordsAndNotWithRows) {
   OneTable table;
   remove_hidden(table.pages, add_hidden(table.pages, 0, 1).id);
   table.pages.commit();
-  const Position stamp = table.pages.read(root_page).stamp();
+  const LogPosition stamp = table.pages.read(root_page).stamp();
   for (uint64_t row = 0; row < 100; ++row) table.put(number_key(row), std::string(3000, 'v'));
   add_hidden(table.pages, create_tree(table.pages), 1);
   table.pages.commit();

@@ -81,7 +81,7 @@ TEST(LargeValue, RewrittenInTheSamePagesStillChangesItsLeaf) {
   OneTable table;
   const size_t size = 2 * table.pages.body_bytes();
   table.put("key", std::string(size, 'a'));
-  const Position before = table.pages.read(table.record.root).stamp();
+  const LogPosition before = table.pages.read(table.record.root).stamp();
   table.put("key", std::string(size, 'b'));
   EXPECT_NE(table.pages.read(table.record.root).stamp(), before);
 }

@@ -58,11 +58,11 @@ class MemoryPages final : public PageEditor, public DirectPages {
   void sync() override {}
 
   void commit() {
-    ++position_;
+    position_ = position_ + 1;
     for (auto& [id, old] : replaced_) {
       Page& page = *pages_[id];
       const uint64_t changed = changed_bytes(page, old ? *old : *blank(id));
-      const Position stamp = changed == 0 && !page.created ? PageRef(old->frame).stamp() : position_;
+      const LogPosition stamp = changed == 0 && !page.created ? PageRef(old->frame).stamp() : position_;
       store(page.frame.bytes + offsetof(PageHeader, stamp), stamp);
       page.edited = page.created = false;
       ++counts.edited;
@@ -136,7 +136,7 @@ class MemoryPages final : public PageEditor, public DirectPages {
   }
 
   uint32_t commit_pages_max_;
-  Position position_ = 0;
+  LogPosition position_{};
   std::vector<std::unique_ptr<Page>> pages_;
   std::vector<std::pair<PageId, std::unique_ptr<Page>>> replaced_;  // the versions before this commit
   std::vector<std::unique_ptr<Page>> retired_;                      // until nothing refers to them

@@ -89,7 +89,7 @@ class ModelRun {
     std::string key;
     std::optional<std::string> value;
     PageId leaf;
-    Position stamp;
+    LogPosition stamp;
   };
 
   Witness witness(const std::string& key) {

@@ -92,7 +92,7 @@ std::vector<std::pair<size_t, uint64_t>> find_records(const std::string& log) {
   for (size_t start = 0; start + segment_bytes <= log.size(); start += segment_bytes) {
     const ByteSpan segment = ByteSpan(log).subspan(start, segment_bytes);
     const uint64_t salt = load<Opening>(&segment[sizeof(RecordHeader)]).salt;
-    Position at = load<RecordHeader>(segment.data()).position;
+    LogPosition at = load<RecordHeader>(segment.data()).position;
     while (const std::optional<RecordHeader> record =
                parse_record(segment.subspan(offset_of(at)), at, salt)) {
       records.emplace_back(start + offset_of(at), salt);
@@ -115,7 +115,7 @@ void spoil_record(Mutator& mutator, MutableBytes record, uint64_t salt) {
   } else {
     const auto [offset, bytes] = entries[mutator.below(entries.size())];
     mutator.change(record.subspan(offset, bytes).subspan(sizeof header.checksum));
-    seal(record.subspan(offset, bytes), header.position + offset);
+    seal(record.subspan(offset, bytes), number_of(header.position + offset));
   }
   seal(record, salt);
 }

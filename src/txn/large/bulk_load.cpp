@@ -1,8 +1,8 @@
 #include "txn/large/bulk_load.h"
 
 #include "base/hooks.h"
+#include "commit/commit_loop.h"
 #include "tree/catalog.h"
-#include "txn/commit_loop.h"
 
 namespace wharf::txn {
 namespace {
@@ -46,12 +46,12 @@ std::optional<Ordered> BulkLoad::try_publish(const tree::BuiltTree& built, const
     tree::update_table(pages, *record);
     return true;
   };
-  const auto position = order_edits(workspace_->lane(), build, deadline);
+  const auto position = order_edits(workspace_->lane().committer(), build, deadline);
   if (!position) return std::nullopt;
   return Ordered{.position = *position, .wrote = true, .leaves_work = leaves_work};
 }
 
-Position BulkLoad::commit() {
+LogPosition BulkLoad::commit() {
   const tree::BuiltTree built = builder_.finish();
   if (!planted("publish_bulk_load_before_sync")) pages_.sync();
   reached("txn.bulk_synced");

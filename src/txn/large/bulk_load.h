@@ -17,7 +17,7 @@ class BulkLoad {
 
   void append(Bytes key, Bytes value) { builder_.add(key, value); }
   bool usable() const { return builder_.usable(); }  // after `append` has failed
-  Position commit();
+  LogPosition commit();
 
  private:
   std::optional<Ordered> try_publish(const tree::BuiltTree& built, const Deadline& deadline);

@@ -2,7 +2,7 @@
 
 #include "base/fail.h"
 #include "base/hooks.h"
-#include "txn/commit_loop.h"
+#include "commit/commit_loop.h"
 
 namespace wharf::txn {
 namespace {
@@ -32,7 +32,7 @@ class ChunkChange final : public Change {
     return Retry::none;
   }
 
-  Lane& lane() override { return lane_; }
+  Committer& committer() override { return lane_.committer(); }
   platform::Nanos built_from() const { return built_from_; }
 
  private:
@@ -56,12 +56,12 @@ void Chunker::check_interrupt() const {
   call_.check_interrupted(pager_.path(), "a large transaction to be written");
 }
 
-Position Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work) {
+LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work) {
   leave_room();
   return commit_at_once(lane, work);
 }
 
-Position Chunker::commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work) {
+LogPosition Chunker::commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work) {
   check_interrupt();
   ChunkChange chunk(pager_, lane, work, sometimes("txn.tiny_chunk") ? 1 : budget_pages());
   last_position_ = order(chunk, deadline());

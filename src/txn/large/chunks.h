@@ -43,9 +43,9 @@ class Chunker {
 
   // Commits one chunk. `work` may run more than once, the last time for good, and with a smaller budget
   // each time that it overflows the commit. It must do one step even with no room.
-  Position commit(Lane& lane, const std::function<void(Chunk&)>& work);
+  LogPosition commit(Lane& lane, const std::function<void(Chunk&)>& work);
   // The same with no room left before it, for a caller that sees to that itself.
-  Position commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work);
+  LogPosition commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work);
 
   Deadline deadline() const { return call_.for_step(patience_); }  // for one chunk, from now
   void check_interrupt() const;                                    // as `commit` does first
@@ -56,7 +56,7 @@ class Chunker {
   Pager& pager_;
   Deadline call_;  // only for its interruption
   platform::Nanos patience_;
-  std::optional<Position> last_position_;
+  std::optional<LogPosition> last_position_;
   platform::Nanos last_ended_at_ = 0;
   platform::Nanos last_duration_ = 0;
 };

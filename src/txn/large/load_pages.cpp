@@ -7,9 +7,9 @@ namespace wharf::txn {
 
 LoadPages::LoadPages(Engine& engine, Lane& lane, Fresh fresh, const Chunker& chunker)
     : engine_(engine), lane_(lane), chunker_(chunker) {
-  const Position position = chunker_.commit(
+  const LogPosition position = chunker_.commit(
       lane, [&](Chunk& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
-  if (fresh == Fresh::direct) main_file_ = engine.pager().sink(position);
+  if (fresh == Fresh::direct) main_file_ = engine.pager().direct_pages(position);
 }
 
 // The sink goes first: no write of its may come after the pages are freed.
@@ -22,7 +22,7 @@ tree::Run LoadPages::take(uint32_t wanted) {
   if (lent_.empty()) {
     std::vector<tree::Run> loan;
     tree::Run fresh;
-    const Position position = chunker_.commit(lane_, [&](Chunk& pages) {
+    const LogPosition position = chunker_.commit(lane_, [&](Chunk& pages) {
       loan = tree::lend_to_hidden(pages, hidden_id_, loans_, wanted);
       if (loan.empty()) fresh = tree::reserve_for_hidden(pages, hidden_id_, wanted);
     });

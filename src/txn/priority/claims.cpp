@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/hooks.h"
-#include "attach/session.h"
 #include "txn/succeeds.h"
 
 namespace wharf::txn {
@@ -58,7 +57,7 @@ struct Claims::Shared {
     for (const uint64_t thread = this_thread(); among != 0; among &= among - 1) {
       const auto index = static_cast<uint32_t>(std::countr_zero(among));
       if (slots[index].thread.get() == thread && is_ready(slots[index].state.load())) {
-        rank = std::min(rank, Rank{slots[index].began_at.get(), index});
+        rank = std::min(rank, Rank{LogPosition{slots[index].began_at.get()}, index});
       }
     }
     return rank;
@@ -79,7 +78,7 @@ Claims::Claims(Pager& pager, MutableBytes shared)
 
 MutableBytes Claims::keys_in(uint32_t slot) const {
   if (const uint64_t word = shared_.slots[slot].buffer.load(); word != 0) {
-    const Region& region = pager_.session().region();
+    const Region& region = pager_.log().region();
     region.check_quickly();  // before that size is believed
     return {region.staging((word & ~size_bits_mask) / 8), uint64_t{1} << (word & size_bits_mask)};
   }
@@ -89,7 +88,7 @@ MutableBytes Claims::keys_in(uint32_t slot) const {
 
 // It may be less than was asked for: at the limit, or on a full disk.
 MutableBytes Claims::room_for_keys(uint32_t slot, size_t bytes) {
-  const Region& region = pager_.session().region();
+  const Region& region = pager_.log().region();
   const uint64_t size =
       std::min(std::bit_ceil(bytes), std::bit_floor(buffer_segments_max * region.header().segment_bytes));
   if (const size_t held = keys_in(slot).size(); bytes > held && size > held) {
@@ -110,8 +109,8 @@ std::optional<uint32_t> Claims::take_slot(bool large) {
   }
 }
 
-std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
-                                          std::optional<Held> earlier) {
+std::optional<Claims::Held> Claims::claim(const ReadSet& reads, LogPosition began_at,
+                                          platform::Nanos duration, std::optional<Held> earlier) {
   ClaimedKeys keys(reads);
   // The earlier claim stops counting first, so that nobody gives way to a mix of its keys and the new ones.
   const bool reuses = earlier && holds(*earlier) &&
@@ -127,7 +126,7 @@ std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Position began_a
   }
   platform::copy_shared(room.data(), keys.bytes().data(), keys.bytes().size());
   slot.summary.set(keys.summary());
-  slot.began_at.set(began_at);
+  slot.began_at.set(number_of(began_at));
   slot.duration.set(duration);
   slot.owner.set(pager_.incarnation());
   slot.thread.set(this_thread());
@@ -190,7 +189,7 @@ std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank r
     const Shared::Slot& slot = shared_.slots[index];
     const Held claim{index, slot.state.load()};
     if (index == rank.slot || time_left(claim, now) == 0 || !is_ready(claim.state)) continue;
-    const Rank other{slot.began_at.get(), index};
+    const Rank other{LogPosition{slot.began_at.get()}, index};
     if (rank < other || (nearest && other < nearest_rank)) continue;
     if (cleared.states[index] == claim.state) continue;
     if (writes != nullptr && ((slot.summary.get() & summary) == 0 || !overlaps(keys_in(index), *writes))) {

@@ -29,7 +29,7 @@ class Claims {
   };
   // Smaller goes first.
   struct Rank {
-    Position began_at = 0;       // its first snapshot
+    LogPosition began_at{};      // its first snapshot
     uint32_t slot = slot_count;  // of its claim
     bool operator<(const Rank& other) const {
       return std::pair(began_at, slot) < std::pair(other.began_at, other.slot);
@@ -46,7 +46,7 @@ class Claims {
   Claims(Pager& pager, MutableBytes shared);
 
   // Claims `reads` in place of `earlier`. There may be no room.
-  std::optional<Held> claim(const ReadSet& reads, Position began_at, platform::Nanos duration,
+  std::optional<Held> claim(const ReadSet& reads, LogPosition began_at, platform::Nanos duration,
                             std::optional<Held> earlier);
   bool holds(Held claim) const;
   // Starts the claim's duration again, unless it has ended.

@@ -31,7 +31,7 @@ bool disturbs(const Operation& write, const Operation& operation) {
 }  // namespace
 
 std::string position_text(Position position) {
-  return concat(generation_of(position), ":", offset_of(position));
+  return concat(generation_of(LogPosition{position}), ":", offset_of(LogPosition{position}));
 }
 
 std::string to_string(const Operation& operation) {

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "check/shared_state.h"
 #include "base/page.h"
+#include "check/shared_state.h"
 #include "world.h"
 
 namespace wharf::platform {
@@ -78,7 +78,7 @@ void take_disk_time(World& world) {
 bool keeps_sectors_whole(World& world, const StoredFile& file, uint64_t offset, ByteSpan bytes) {
   if (offset % sim::sector_bytes + bytes.size() <= sim::sector_bytes) return true;
   if (file.name() != sim::database_path && file.name() != sim::standby_path) return false;
-  if (load<PageHeader>(bytes.data()).stamp == 0) return false;  // it is being created
+  if (load<PageHeader>(bytes.data()).stamp == no_position) return false;  // it is being created
   if (reinterpret_cast<uintptr_t>(bytes.data()) % sim::sector_bytes != 0)
     world.violate("wrote pages from memory that is not aligned, so a kill could tear a sector");
   return true;
@@ -93,16 +93,16 @@ Position checked_stamp(World& world, const StoredFile& file, uint64_t offset, By
   if (offset % page_bytes != 0 || bytes.size() % page_bytes != 0) world.violate("wrote part of page ", page);
   const auto header = load<PageHeader>(&bytes[page * page_bytes - offset]);
   if (header.id != page) world.violate("wrote an image of page ", header.id, " over page ", page);
-  if (const Position newest = file.newest_stamp(at); header.stamp < newest) {
-    world.violate("wrote page ", page, " as of ", sim::position_text(header.stamp), " over its image as of ",
-                  sim::position_text(newest));
+  if (const Position newest = file.newest_stamp(at); number_of(header.stamp) < newest) {
+    world.violate("wrote page ", page, " as of ", sim::position_text(number_of(header.stamp)),
+                  " over its image as of ", sim::position_text(newest));
   }
   if (world.plan.request_time != 0 && at % page_bytes == 0 && world.scheduler.process().attached)
     ++world.page_writes[{sim::horizon_of(world.files.find(sim::database_path + "-shm")->file), page}];
   if (world.settings.trace && at % page_bytes == 0) {
-    world.trace("      page ", page, " as of ", sim::position_text(header.stamp));
+    world.trace("      page ", page, " as of ", sim::position_text(number_of(header.stamp)));
   }
-  return header.stamp;
+  return number_of(header.stamp);
 }
 
 }  // namespace

@@ -1,10 +1,9 @@
-#include "txn/commit_loop.h"
+#include "commit/commit_loop.h"
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "commit/committer.h"
 
-namespace wharf::txn {
+namespace wharf {
 namespace {
 
 Retry build(Change& change, Committer& committer) {
@@ -46,30 +45,31 @@ Retry try_once(Change& change, Committer& committer, const Deadline& deadline) {
 
 class Edits final : public Change {
  public:
-  Edits(Lane& lane, const std::function<bool(PageEditor&)>& build) : lane_(lane), build_(build) {}
+  Edits(Committer& committer, const std::function<bool(PageEditor&)>& build)
+      : committer_(committer), build_(build) {}
 
   Retry prepare(Retry last) override {
     if (last == Retry::none) return last;
-    fail(Errc::limit_exceeded, lane_.path(),
+    fail(Errc::limit_exceeded, committer_.draft().path(),
          "a step needs more pages than a commit can hold; use a larger Geometry::segment_bytes");
   }
   Retry build(PageEditor& pages) override { return build_(pages) ? Retry::none : Retry::conflict; }
-  Lane& lane() override { return lane_; }
+  Committer& committer() override { return committer_; }
 
  private:
-  Lane& lane_;
+  Committer& committer_;
   const std::function<bool(PageEditor&)>& build_;
 };
 
 }  // namespace
 
-std::optional<Position> order(Change& change, const Deadline& deadline) {
+std::optional<LogPosition> order(Change& change, const Deadline& deadline) {
   for (Retry retry = change.prepare(Retry::none); retry != Retry::conflict;) {
     if (needs_preparing(retry)) {
       retry = change.prepare(retry);
       continue;
     }
-    Committer& committer = change.lane().committer();
+    Committer& committer = change.committer();
     committer.admit(retry, deadline);
     retry = try_once(change, committer, deadline);
     if (retry == Retry::none) return committer.position();
@@ -77,10 +77,10 @@ std::optional<Position> order(Change& change, const Deadline& deadline) {
   return std::nullopt;
 }
 
-std::optional<Position> order_edits(Lane& lane, const std::function<bool(PageEditor&)>& build,
-                                    const Deadline& deadline) {
-  Edits edits(lane, build);
+std::optional<LogPosition> order_edits(Committer& committer, const std::function<bool(PageEditor&)>& build,
+                                       const Deadline& deadline) {
+  Edits edits(committer, build);
   return order(edits, deadline);
 }
 
-}  // namespace wharf::txn
+}  // namespace wharf

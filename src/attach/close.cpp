@@ -1,0 +1,52 @@
+#include "attach/session.h"
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+constexpr int closing_rounds_max = 5;
+
+}  // namespace
+
+// A newcomer may join at any moment. It then becomes the last user, and this one has nothing more to do.
+void Session::close(LogKeeper& keeper, const Deadline& deadline) {
+  keeper.stop();
+  if (frozen_) return;
+  membership_.leave();
+  reached("close.left");
+  if (membership_.other_users() || region()->log.head.key() == region().header().floor) return;
+  reached("close.last");
+  for (int round = 0; !membership_.other_users(); ++round) {
+    // A paused closer keeps its pages in the log. It comes here too once it wakes.
+    if (round >= closing_rounds_max && any_announced(region())) return;
+    keeper.raise_horizon(region()->log.head.key(), deadline);
+    const uint64_t number = marks_->draw_closing_number();
+    if (membership_.other_users() || marks_->mark_closed(number)) return;
+    deadline.check(files_.path(), "a last checkpoint");
+  }
+}
+
+Session::~Session() {
+  detach();
+}
+
+void Session::withdraw() {
+  marks_.reset();
+  log_.reset();
+  region_.reset();
+  membership_.withdraw();
+}
+
+// The side files stay held until we are no longer attached. Otherwise they could be removed while we are
+// paused, and a newcomer could neither join us nor be first.
+void Session::detach() noexcept {
+  try {
+    withdraw();
+    reached("close.withdrawn");
+    files_.side().let_go();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // Closing the files drops the locks all the same.
+  }
+}
+
+}  // namespace wharf

@@ -1,0 +1,160 @@
+#include "attach/session.h"
+#include "base/hooks.h"
+#include "files/file_match.h"
+
+namespace wharf {
+namespace {
+
+using platform::Access;
+using platform::File;
+
+constexpr platform::Nanos first_nap = 50 * platform::microsecond;
+constexpr platform::Nanos nap_max = 5 * platform::millisecond;
+// Locks seen one after another may be from different moments, so a refusal needs this many sightings.
+constexpr int sightings_to_refuse = 20;
+
+}  // namespace
+
+Session::Session(const std::string& path, const Options& options)
+    : options_(options), files_(path, options), membership_(files_.main()) {
+  try {
+    attach();
+    if (!options_.read_only) check_closed_copy();
+    if (!frozen_) membership_.become_user();
+  } catch (...) {
+    detach();
+    throw;
+  }
+}
+
+void Session::attach() {
+  const Deadline limit = deadline();
+  int sightings = 0;
+  for (platform::Nanos nap = first_nap;; nap = std::min(nap * 2, nap_max)) {
+    const Attempt attempt = try_attach();
+    if (attempt == Attempt::attached) return;
+    withdraw();
+    files_.follow_name(options_);
+    const bool other_users = membership_.other_users();
+    if (attempt == Attempt::no_write_access && other_users) {
+      fail(Errc::read_only, files_.path(),
+           "is open for writing, and reading it meanwhile needs write access to it ",
+           "and to its side files; get that, or wait until the writers have closed it");
+    }
+    sightings = other_users ? sightings + 1 : 0;
+    if (sightings == sightings_to_refuse) {
+      fail(Errc::incompatible, files_.path(),
+           "is in use with other side files than those beside it: it was opened ",
+           "under another name, or they were deleted or replaced. Close every handle, and use one name");
+    }
+    limit.check(files_.path(), membership_.frozen()
+                                   ? "a first opener, or a reader that has no write access, to finish"
+                                   : "the side files, which another process is recovering or using");
+    platform::sleep_for(limit.nap(nap));
+  }
+}
+
+// A reader that cannot share the side files works alone, if no writer is attached.
+Session::Attempt Session::try_attach() {
+  if (!files_.open_reader()) return Attempt::again;
+  Attempt otherwise = Attempt::no_write_access;
+  try {
+    frozen_ = false;
+    if (files_.main_is_writable()) return try_share() ? Attempt::attached : Attempt::again;
+  } catch (const Error& error) {
+    const bool no_room =
+        error.code() == Errc::no_space && options_.read_alone_if_full && !membership_.other_users();
+    if (!options_.read_only || (error.code() != Errc::read_only && !no_room)) throw;
+    if (no_room && planted("lone_reader_refused_early"))
+      fail(Errc::read_only, files_.path(), "is open for writing");
+    if (no_room) otherwise = Attempt::again;
+    withdraw();
+  }
+  if (!membership_.try_freeze()) return otherwise;
+  frozen_ = true;
+  log_is_writable_ = files_.side().open_unshared();
+  if (!files_.main().has_its_name()) return Attempt::again;
+  start_session(read_header());
+  return Attempt::attached;
+}
+
+bool Session::try_share() {
+  if (!files_.side().try_hold()) return false;
+  if (membership_.try_be_first()) {
+    if (!files_.side().have_their_names()) return false;
+    const std::optional<SessionHeader> last = read_session_header(files_.side().shared());
+    // A joiner may be about to carry the last session on.
+    if (!last || !membership_.vouched_for(*last) || planted("first_opener_ignores_joiner")) {
+      const std::optional<FileHeader> header = read_header();
+      if (!files_.side().try_make_own(header)) return false;
+      files_.side().follow_rights();
+      start_session(header);
+      return true;
+    }
+    membership_.withdraw();
+  }
+  const std::optional<SessionHeader> header = membership_.try_join(files_.side().shared());
+  if (!header || !files_.side().have_their_names()) return false;
+  join(*header);
+  return true;
+}
+
+std::optional<FileHeader> Session::read_header() const {
+  std::optional<FileHeader> header = read_file_header(files_.main());
+  if (!header && !may_create(options_)) fail_missing(files_.path());
+  return header;
+}
+
+void Session::join(const SessionHeader& header) {
+  if (header.layout_version != shared_layout_version) {
+    fail(Errc::incompatible, files_.path(), "is open in processes that use shared-memory layout ",
+         header.layout_version, ", but this Wharf uses layout ", shared_layout_version, "; close them first");
+  }
+  const bool same_log = header.log_file_identity == files_.side().log().status().identity;
+  if (!same_log || header.shared_file_identity != files_.side().shared().status().identity ||
+      header.retained_file_identity != files_.side().retained().status().identity) {
+    fail(Errc::incompatible, files_.path(),
+         "one of its side files was deleted or replaced while in use; close every ",
+         "handle, which saves all commits in the main file, and open it again");
+  }
+  files_.side().follow_rights();
+  map_files(header);
+  region_->incarnate();
+  log_->check_head_is_current();
+  // If the members all died as we came, a reader that worked alone may since have served the log's tail.
+  if (const LogPosition head = region()->log.head.key();
+      head > region()->flush.durable.load() && !membership_.other_users()) {
+    reached("open.flushes_for_the_dead");
+    const OwnSlot slot(region());
+    Flusher(log(), slot).await(head, deadline());
+  }
+  membership_.enter(header.session);
+}
+
+void Session::map_files(const SessionHeader& header) {
+  const File& log = files_.side().log();
+  region_.emplace(files_.side().shared(), files_.main(), header);
+  // Write-back skips read-only mappings when it write-protects a page, which matters with many processes.
+  const std::optional<File> reader = frozen_ ? std::nullopt : File::open(log.path(), Access::read);
+  log_.emplace(*region_, log, reader && reader->status().identity == log.status().identity ? *reader : log);
+  marks_.emplace(*log_, files_);
+}
+
+// Each writer that finds the check undone does it, so none waits for another. Nobody commits until one has
+// finished, so a later page proves nothing after that.
+void Session::check_closed_copy() const {
+  Atomic<uint32_t>& unchecked = region()->may_be_torn_copy;
+  if (unchecked.load() == 0) return;
+  const Deadline patience(Deadline::forever, &options_.interrupted);
+  try {
+    check_has_no_later_page(files_.main(), region_->page_bytes(), region_->header().floor - 1, [&] {
+      patience.check(files_.path(), "a check of this copy");
+      return unchecked.load() != 0;
+    });
+  } catch (const Error& error) {
+    if (error.code() != Errc::incompatible || unchecked.load() != 0) throw;
+  }
+  if (unchecked.compare_exchange(1, 0)) note_unchanged(files_.main());
+}
+
+}  // namespace wharf

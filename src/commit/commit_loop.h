@@ -1,0 +1,44 @@
+// The one way in which anything is committed: a loop over the stages in committer.h, under one deadline.
+// shared/retry.h lists why it goes round. This is every place where a commit can wait:
+//
+//   for                        in                        at most
+//   an older claim             Change::prepare           until the claim ends
+//   the first in-use mark      Committer::admit          three syncs
+//   the throttle               Committer::admit          100 ms
+//   an exclusive transaction   Committer::admit          until that ends
+//   room to stage its record   Committer::admit          a flush
+//   room in the log            Committer::admit          a checkpoint
+//   a place in the lobby       Committer::begin_try      8 ms
+//   the turn                   Committer::take_turn      until its holder finishes or stalls
+//   its flush, once ordered    Committer::await_durable  two flushes
+//
+// The deadline ends each of them. Any that can last over 8 ms asks Options::interrupted every 100 ms or less.
+#pragma once
+
+#include "commit/committer.h"
+
+namespace wharf {
+
+// What is to be committed: a transaction, a chunk of a large one, or some edits of pages.
+class Change {
+ public:
+  virtual ~Change() = default;
+
+  // Does what need not be done in the serial section. `last` is Retry::none at first, and later what sent it
+  // back. It is called until it returns Retry::none or Retry::conflict.
+  virtual Retry prepare(Retry last) = 0;
+  // Edits the newest pages. It may run many times, and be abandoned part-way by an exception, so it must have
+  // no other effect. Other committers may be waiting, so keep it short.
+  virtual Retry build(PageEditor& pages) = 0;
+  virtual Committer& committer() = 0;  // `prepare` may change it
+};
+
+// Gives the change its place in the order, and returns where it ends: for one with no edits, the position
+// that it saw. Returns nullopt on a conflict. Then, and if it throws, nothing was ordered.
+std::optional<LogPosition> order(Change& change, const Deadline& deadline);
+
+// The same for a `build` that needs no preparing. It returns false for a conflict.
+std::optional<LogPosition> order_edits(Committer& committer, const std::function<bool(PageEditor&)>& build,
+                                       const Deadline& deadline);
+
+}  // namespace wharf

@@ -1,0 +1,54 @@
+// One handle's open files: the main file, in three descriptions, and the side files.
+#pragma once
+
+#include "files/main_reader.h"
+#include "files/side_files.h"
+
+namespace wharf {
+
+class FileSet {
+ public:
+  // Opens the main file, for writing if it may, and makes sure that it is a database or may become one.
+  FileSet(const std::string& path, const Options& options);
+  FileSet(const FileSet&) = delete;
+  FileSet& operator=(const FileSet&) = delete;
+
+  // Opens whatever has the name now, if that is no longer the same file. Drop every lock first.
+  void follow_name(const Options& options);
+  // False if the name no longer leads to the same file.
+  [[nodiscard]] bool open_reader();
+
+  const std::string& path() const { return path_; }
+  bool main_is_writable() const { return main_is_writable_; }
+
+  // For the header and for locks. It is never read in bulk, so nothing uses up its report of a failed write.
+  const platform::File& main() const { return main_; }
+  const platform::File& main_reader() const { return *main_reader_; }
+  const MainMapping& main_mapping() const { return main_mapping_; }
+  // A new description, whose sync answers for exactly the writes made through it.
+  platform::File open_main_writer() const { return main_.reopen_for_writing(); }
+
+  SideFiles& side() { return side_; }
+  const SideFiles& side() const { return side_; }
+
+ private:
+  platform::File open_main(const Options& options);
+
+  std::string path_;
+  bool main_is_writable_ = true;
+  // A mapping keeps a description's locks even if the application closes its descriptor. Otherwise others
+  // would take this handle for dead while it went on reading, and would reuse its slots.
+  platform::Mapping lock_anchor_;
+  platform::File main_;
+  SideFiles side_;
+  std::optional<platform::File> main_reader_;
+  MainMapping main_mapping_;
+};
+
+inline bool may_create(const Options& options) {
+  return options.create && !options.read_only;
+}
+[[noreturn]] void fail_missing(const std::string& path);
+[[noreturn]] void fail_read_only(const std::string& path);
+
+}  // namespace wharf

@@ -1,0 +1,43 @@
+// Keeps the main file's header true while a session runs: whether the file is whole without its log, and how
+// far that log has got.
+//
+// A session marks the file in use before its first commit, and a last user marks it closed after a final
+// checkpoint. Neither excludes anyone. The closer draws a number and then checks that there is no other user.
+// A newcomer becomes a user, then reads that number, and overrides it with a higher one before it commits. So
+// either the closer sees the newcomer and gives up, or the newcomer's mark wins however late the closer
+// writes.
+#pragma once
+
+#include "files/file_set.h"
+#include "log/appender.h"
+
+namespace wharf {
+
+// Thread-safe.
+class Marks {
+ public:
+  Marks(const Log& log, const FileSet& files) : log_(log), region_(log.region()), files_(files) {}
+
+  // Call before ordering a commit, and only as a user: a late mark from anyone else could undo a newer one.
+  // It throws unless a later open would find the commit. False if the log must be checkpointed first.
+  [[nodiscard]] bool before_commit(Appender& appender, const Deadline& deadline);
+  // Call between a commit's flush and its acknowledgement. Errc::outcome_unknown if the files have gone
+  // since.
+  void after_flush();
+
+  uint64_t draw_closing_number();
+  // Call after drawing the number and then finding no other user. False if there is more to checkpoint.
+  [[nodiscard]] bool mark_closed(uint64_t number);
+
+ private:
+  void check_files();
+  bool mark_in_use(Appender& appender, const Deadline& deadline);
+
+  const Log& log_;
+  const Region& region_;
+  const FileSet& files_;
+  platform::Mutex mutex_;  // one thread writes the in-use mark, so that its sync hears of any failure
+  platform::Counter rights_followed_at_{};
+};
+
+}  // namespace wharf

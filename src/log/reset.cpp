@@ -1,0 +1,56 @@
+#include "log/reset.h"
+
+#include "base/hooks.h"
+#include "log/appender.h"
+
+namespace wharf {
+
+void Reset::aim_at(LogPosition target) const {
+  PROTOCOL(region_,
+           target <= region_->flush.durable.load());  // or a power cut could leave a page ahead of the log
+  state_.target.raise(target);
+}
+
+bool Reset::raise(Horizon from, Horizon to) const {
+  PROTOCOL(region_, from.position < to.position && to.position <= target());
+  PROTOCOL(region_, to.carry_list < region_->flush.durable.load());
+  if (!state_.horizon.compare_exchange({from.position, from.carry_list}, {to.position, to.carry_list}))
+    return false;
+  reached("checkpoint.after_reset");
+  check_order();
+  return true;
+}
+
+void Reset::note_logged(Horizon horizon) const {
+  PROTOCOL(region_, horizon.position <= horizon_position());
+  state_.logged.raise(horizon.position);
+}
+
+void Reset::note_durable(LogPosition horizon) const {
+  PROTOCOL(region_, horizon <= horizon_position());
+  state_.reusable_below.raise(generation_of(horizon));
+}
+
+// A flush of what is ordered may be enough, if it holds an opening that names the horizon.
+bool Reset::force_reuse(Appender& appender, const Deadline& deadline) const {
+  const auto waiting = [&] { return generation_of(horizon_position()) > reusable_below(); };
+  if (!waiting()) return false;
+  const LogPosition head = region_->log.head.key();
+  appender.await_durable(head, deadline);
+  if (waiting()) appender.leave_generation(generation_of(head), Room::reserve, deadline);
+  return true;
+}
+
+void Reset::recover(Horizon horizon, LogPosition end) const {
+  state_.horizon.raise({horizon.position, horizon.carry_list});
+  state_.target.store(end);
+}
+
+// Each only grows, so reading them lowest first cannot make a true order look false.
+void Reset::check_order() const {
+  const std::array positions = {horizon_position(), target(), region_->flush.durable.load(),
+                                region_->log.indexed.load(), region_->log.head.key()};
+  PROTOCOL(region_, std::ranges::is_sorted(positions));
+}
+
+}  // namespace wharf
