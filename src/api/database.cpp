@@ -34,11 +34,12 @@ Position run_update(const DatabasePtr& database, const std::function<void(Transa
     ~Closer() { (state.*close)(); }
   };
   const Closer at_end{*state, &Snapshot::State::end};
+  bool has_run = false;
   const auto attempt = [&] {
     const Closer after_run{*state, &Snapshot::State::close};
     Transaction transaction(state);
     state->open = true;
-    const RunningBody running(*state->engine);
+    const RunningBody running(*state->engine, std::exchange(has_run, true));
     body(transaction);
     if (state->engine->inherited()) fail_inherited("transaction", *state->engine);
     return state->open;

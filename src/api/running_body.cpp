@@ -6,6 +6,8 @@ namespace wharf {
 // swap stacks out. Fibers also end their bodies in any order, and perhaps on another thread, so a body only
 // marks its note, and the list's own thread frees it.
 struct RunningBody::Note {
+  const txn::Engine* engine;
+  bool is_rerun;
   uint64_t file_identity;
   uint64_t fiber;
   uint64_t fork_count;  // a forked child is a process of its own, and may never return to the body
@@ -39,9 +41,9 @@ uint64_t current_fiber(txn::Engine& engine) {
 
 }  // namespace
 
-RunningBody::RunningBody(txn::Engine& engine)
-    : note_(
-          new Note{engine.file_identity(), current_fiber(engine), platform::fork_count(), running_notes()}) {
+RunningBody::RunningBody(txn::Engine& engine, bool is_rerun)
+    : note_(new Note{&engine, is_rerun, engine.file_identity(), current_fiber(engine), platform::fork_count(),
+                     running_notes()}) {
   platform::thread_pointer() = note_;
 }
 
@@ -53,6 +55,7 @@ RunningBody::~RunningBody() {
 void check_outside_update(txn::Engine& engine) {
   for (const Note* note = running_notes(); note != nullptr; note = note->next) {
     if (note->file_identity != engine.file_identity() || note->fork_count != platform::fork_count()) continue;
+    if (note->engine != &engine && !note->is_rerun) continue;
     const uint64_t fiber = current_fiber(engine);
     if (fiber != 0 && note->fiber != 0 && fiber != note->fiber) continue;
     fail(Errc::invalid_argument, engine.pager().path(),

@@ -11,7 +11,7 @@ namespace wharf {
 // Says, for as long as it lives, that the caller is in the body of an update.
 class RunningBody {
  public:
-  explicit RunningBody(txn::Engine& engine);
+  RunningBody(txn::Engine& engine, bool is_rerun);
   RunningBody(const RunningBody&) = delete;
   RunningBody& operator=(const RunningBody&) = delete;
   ~RunningBody();
@@ -22,7 +22,8 @@ class RunningBody {
   Note* note_;
 };
 
-// Errc::invalid_argument if the caller is in such a body, through any handle on the engine's database.
+// Errc::invalid_argument if the caller is in such a body on this engine. Another handle stands for another
+// user of the database, so it is refused only in a rerun, where its commit would be a repeat.
 void check_outside_update(txn::Engine& engine);
 
 }  // namespace wharf

@@ -34,7 +34,7 @@ class Nesting : public Api {
   static auto refused() { return FailsWith(Errc::invalid_argument, "in the body of an update"); }
 };
 
-TEST_F(Nesting, NoKindOfCommitThroughAnyHandleIsMadeFromInsideAnUpdate) {
+TEST_F(Nesting, NoKindOfCommitThroughAnyHandleIsMadeFromInsideARerun) {
   std::filesystem::create_symlink(path(), path() + ".link");
   const Table empty = db().table("empty");
   for (Database handle : {db(), Database::open(path() + ".link")}) {
@@ -55,14 +55,27 @@ TEST_F(Nesting, NoKindOfCommitThroughAnyHandleIsMadeFromInsideAnUpdate) {
         [&] { std::ignore = handle.bulk_load(empty); },
         [&] { loader.commit(); },
         [&] { compact(handle); }};
+    bool has_run = false;
     db().update([&](Transaction& transaction) {
+      transaction.put(table_, "seen", counter(counter_in(transaction, table_, "count")));
+      if (!std::exchange(has_run, true)) return std::thread([&] { count(db()); }).join();
       for (const auto& commit : commits) EXPECT_THAT(commit, refused());
       transaction.add(table_, "count", 1);
     });
   }
-  EXPECT_EQ(counted(), 2);
+  EXPECT_EQ(counted(), 4);
   EXPECT_THAT(db().snapshot().table_names(), testing::Not(testing::Contains("new")));
   db().checkpoint();
+}
+
+TEST_F(Nesting, ACommitThroughAnotherHandleIsMadeAtMostOnce) {
+  Database other = Database::open(path());
+  const auto body = [&](Transaction& transaction) {
+    transaction.put(table_, "seen", counter(counter_in(transaction, table_, "count")));
+    count(other);
+  };
+  EXPECT_THAT([&] { db().update(body); }, refused());
+  EXPECT_EQ(counted(), 1);
 }
 
 TEST_F(Nesting, ABodyMayReadAndMayCommitToAnotherDatabase) {
@@ -96,7 +109,6 @@ TEST_F(Nesting, OtherThreadsProcessesAndFibersCommitMeanwhile) {
     EXPECT_TRUE(child.stops());
     fiber = 2;
     count(handle);
-    EXPECT_THAT([&] { count(db()); }, refused());  // that handle cannot tell fibers apart
     fiber = 1;
     EXPECT_THAT([&] { count(handle); }, refused());
   });

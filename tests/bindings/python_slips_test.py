@@ -60,12 +60,11 @@ class Bodies(DatabaseTest):
             yield db.compact
 
         def body(txn):
-            for commit in [*commits(self.db), *commits(other)]:
+            for commit in commits(self.db):
                 self.assertRaisesRegex(wharf.InvalidArgumentError, "body of an update", commit)
             txn.put(self.table, b"outer", b"")
 
-        with wharf.open(self.path) as other:
-            self.db.update(body)
+        self.db.update(body)
         self.assertEqual(self.rows(), {b"outer": b""})
 
 
