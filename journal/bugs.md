@@ -9,7 +9,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 2 | **Recovery destroyed the log's tail.** It verified the tail, then read it again to rewrite it. After a failed sync the pages could be evicted in between, and it wrote the old bytes durably | simulator, 3 of 5,000 | It rewrites the copy that it verified | `RecoverySurvivesEvictionOfTheTail` |
 | 3 | A new database that had been opened vanished in a power cut: its name was synced only at the first commit | simulator, 20 of 5,000: `not_found` | Creation syncs the directory | `ACreatedDatabaseSurvivesAPowerCut` |
 | 4 | An opener read a zero header, a creator went on, the opener read the size: "not a Wharf database" | simulator, 5 of 5,000 | Size first; a header that is changing is not judged | `OpeningDuringCreationSucceeds` |
-| 5 | **A database that would not open.** With two last closers, the second stamped page 1 beyond the first's closed mark, and died: "newer than its log" | simulator, 1 of 5,000 | The opener lifts a closed file's floor past that stamp | `ASecondCloserLeavesTheFileOpenable` |
+| 5 | **A database that would not open.** With two last closers, the second stamped page 1 beyond the first's closed mark, and died: "newer than its log" | simulator, 1 of 5,000 | The opener lifts a closed file's floor past that stamp | the scenario `two-closers` |
 | 6 | **Lost commits, from our first fix for 5**, which had the checkpoint mark the file in use. A closer is no longer a user, so it could pause and write its mark over a newer one | simulator, 1 of 19,382: the model | That fix was taken out | none: the code is gone |
 | 7 | **A commit slipped past an exclusive transaction**, which then committed on stale reads. The taker bumped the head once, and took a failure for a fence; but the mover had ordered a segment header and went on to its commit | suspected from reading; then the model, in two runs meant for planted bugs | The bump is retried until it succeeds | `NobodyCommitsPastAnExclusiveTransaction` |
 | 8 | **A committed large transaction's pages were freed.** Its process died between ordering the publish and indexing it, so the garbage collector's snapshot missed the publish | simulator, 2 of 11,710: a double free | That snapshot first finishes the last record | `ADeadPublishersBatchIsNotGarbage` |
@@ -20,14 +20,14 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 13 | A full disk gave `outcome_unknown` where it should give `no_space`: after a power cut, a segment with holes was taken as allocated | simulator, 1 of 11,938 | A claimed segment is allocated afresh unless it is filled | `AFullDiskRefusesACommitBeforeOrderingIt` |
 | 14 | **A database that would not open.** A closer's sync failed; the next session started from the closed mark, which was then evicted; making "the" mark durable read it again and wrote the old one | simulator, 7 of 12,570 seeds focused on a failing disk | As for 15 | `AFailedCloseLeavesTheFileOpenable` |
 | 15 | A session rested on a closed mark that its closer had not synced, and closed cleanly. With the side files then deleted, a power cut left a file that wanted its log | simulator, 2 of 110,280 | A receipt in the header says that the mark is durable; without it the first opener syncs the mark. This replaced separate patches for 10 and 14 | the same two |
-| 16 | The fix for 15 left the floor that 5 lifts in memory only: "older than its log" | simulator, 1 of 4,147 seeds focused on opening, before it was published | A lifted floor is written | `ALiftedFloorSurvivesAPowerCut` |
+| 16 | The fix for 15 left the floor that 5 lifts in memory only: "older than its log" | simulator, 1 of 4,147 seeds focused on opening, before it was published | A lifted floor is written | `ALiftedFloorIsWritten` |
 | 17 | A merge undid the fixes for 3 and 4 | simulator, 49 of 4,147 | Restored | as for 3 and 4 |
 | 18 | A body that was paused for 4 s earned 12 s of priority, so a second pause gave its waiters `busy` | simulator, 6 seeds in 17 core-hours | The body earns at most 400 ms, and four times more after each claim that runs out. Letting waiters go ahead at their timeout would starve any longer update | `OneStalledRunDoesNotEarnALongPriority` |
 | 19 | A reader that opened on a full disk was refused, as if a writer were attached, while another process was only opening | simulator, in 374,000 seeds; again in 2 of 20,858 | It waits for the opener | `AReaderOnAFullDiskWaitsForAnOpener` |
-| 20 | A closer that was paused past its timeout, while flushing deferred commits, skipped the last checkpoint | simulator, 1 of 750,000 focused seeds | The close goes on | `PagerTest.ACloseThatOutlastsItsTimeout...` |
+| 20 | A closer that was paused past its timeout, while flushing deferred commits, skipped the last checkpoint | simulator, 1 of 750,000 focused seeds | The close went on. Now it may stop at its timeout, and leaves the log | `PagerTest.ACloseThatIsOutOfTime...` |
 | 21 | **A snapshot of commits that a power cut then took.** A reader that worked alone after a crash adopted the log's tail without syncing it | noted in the review and left; simulator, 1 of about 6 million, and 1 of 26,259 with the stricter check of [audit.md](audit.md) | It syncs the tail, and rewrites it if it may | `PagerTest.AReaderWithoutWriteAccessSyncs...` |
 | 22 | **A database that would not open.** Racing closers started a generation at the closed mark's floor, whose header named an earlier horizon. Recovery ignored it and reported damage | simulator, 1 of about 6 million | It is kept if a later header names a horizon in it | `PagerTest.RecoveryKeepsTheGeneration...` |
-| 23 | A restore called a sound backup corrupt when the write-back of its own output had failed | simulator, 1 of about 6 million, and 1 of 22,870 | It syncs before it blames the backup | `AFailedWriteBackIsNotBlamedOnTheBackup` |
+| 23 | A restore called a sound backup corrupt when the write-back of its own output had failed | simulator, 1 of about 6 million, and 1 of 22,870 | It no longer reads its output back | `AFailedWriteBackIsNotBlamedOnTheBackup` |
 | 24 | **Nobody committed for 2.49 s.** Checkpoint takeovers inherited their victim's patience | torture, once in about 9 machine-minutes | A displaced checkpointer keeps its work, and needs no back-off | `Takeovers.ACheckpointerInheritsNoPatience...` |
 | 25 | **Nobody committed for 2.45 s.** Flush takeovers did the same | torture, after the fix for 24 | Only a displaced committer asks for more patience | `Takeovers.AFlusherInheritsNoPatience...` |
 | 26 | With everyone killed once a second the log passed its cap: each recovery took a reserve segment, and racing checkpointers carried each other's pages | torture, from 140 faults a second | Neither happens now | `Takeovers.CrashesThatLetNoCheckpointFinish...`, `Takeovers.OnlyThePagesOf...` |
@@ -53,7 +53,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 46 | Checkpointers of one plan could list different pages, since the last finisher noted its slice after the reset. A page that only one listed could stay half written, and be lost to a snapshot | the same; the simulator never hit it | The slice is noted before the next plan is set | `PagerTest.TheNextPlanDoesNotDependOnTheLastFinisher` |
 | 47 | **A dead flusher was never replaced, and no open succeeded.** Each handle timed the holder's silence by itself, and all timed out and closed sooner | simulator, 1 of about 40,000: a run with no end | Impatient waiters share their first sighting | `Takeovers.BriefHandlesReplace...` |
 | 48 | **Nobody committed for up to 3 s.** With the fix for 36, a full log's checkpointer had 20 ms of patience, so successors were stopped faster than they were replaced | torture at 100 faults a second, 7 machines of 8 ([torture.md](torture.md)) | 4 ms, and progress is shown after each page | `Takeovers.AnUrgentCheckpointAllows...` |
-| 49 | **A power cut during a restore left the old database unopenable.** The restore emptied the log on the strength of a closed mark that a dead closer had not synced | simulator, one seed focused on backups | The restore makes the mark durable first | `ACutDuringARestoreLeavesTheOldDatabaseWhole` |
+| 49 | **A power cut during a restore left the old database unopenable.** The restore emptied the log on the strength of a closed mark that a dead closer had not synced | simulator, one seed focused on backups | The restore makes the mark durable first | the scenario `restore-after-dead-closer` |
 | 50 | A position fell back. A reader that worked alone on a full disk only synced a closed mark whose write-back had failed | simulator, 10 of 15.7 million | It rewrites the mark if it may | `ALoneReadersPositionSurvivesAFailedClose` |
 | 51 | Recovery kept a segment for a generation whose header was evicted as it read, so the backlog was overstated | simulator, 1 of 15.7 million | Only an adopted generation keeps its segment | `PagerTest.RecoveryKeepsNoSegment...` |
 | 52 | Everyone closed, and the main file stayed marked in use. Closers gave up after four rounds, even if the paused closer in their way had just gone | simulator, once in about 55 core-hours | A closer gives up only while another's pages are announced | `Takeovers.ACloserWhoseObstacleGoes...` |
@@ -63,12 +63,28 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 56 | **Paused checkpointers could stop all commits**, or keep an idle database writing. Their carried pages counted as backlog: with 32 of them at the smallest geometry there was no room for a commit, and from about 750 at the default one each checkpoint called for the next | trying the limit, with slots that announce pages | Carried pages are counted apart, and a list that cannot fit fails before any is written | `PausedCheckpointers.*` |
 | 57 | **A plain copy served a row that it never held.** Its log was copied first, and a checkpoint began after its header had been read. The newer pages read as `corrupt` only until the copy's own commits had passed their stamps | reviewing the fix for 54 | The in-use mark records which files it was written in. The first opener of any others looks at every page's stamp. Copies of closed databases are spared that, since they are common and may be opened often | `SlowCopy.*` |
 | 58 | **A commit was delayed on every pass near the log's cap**, and one call took 12.6 s. Handles that commit once each waited 100 ms, with no checkpoint running | auditing [a change to the throttle](checkpoint-plan.md#an-overload-stopped-everyone-for-3-s), the day it was made | A delay pays for the lane's last commit, once | `Throttling.*` |
+| 59 | **A renamed database was emptied, and a copy put back was rolled forward.** A name was taken as proof that a side file was ours, and a spent log stayed beside a closed file | fourteen reproductions of ordinary use | [open-and-close.md](open-and-close.md) | `Identity.*`, `Rights.*` |
+| 60 | **Commits were acknowledged into a deleted file** | the same | Each commit asks for the files' link counts | `Identity.NoCommitIsAcknowledgedIntoADeletedFile` |
+| 61 | **A commit overwrote an acknowledged one**, after a failed write-back of `-shm` and an eviction | a failing loop device | [shared-memory-in-a-file.md](shared-memory-in-a-file.md) | `FailingDisk.*` |
+| 62 | **A commit starved past its timeout.** Any new claim, on any keys, sent it back with a new deadline | design review, then a reproduction | One loop under one deadline, and only an overlapping claim sends it back | `Progress.AClaimOnOtherKeys...` |
+| 63 | A commit with many adds or reads never caught up with the log, and claims covered keys that were not read | reproductions | [catching-up.md](catching-up.md) | `Progress.*` |
+| 64 | A layer's pages were written under a timeout of their own | simulator, with a new check on a call's waits | They get the call's deadline | that check |
+| 65 | **No checkpoint ended on a slow disk.** Checkpointers displaced each other while they waited for it | a disk limited to 3,000 requests a second | A successor first queues at the disk ([slow-disk.md](slow-disk.md)) | `CheckpointersOnASlowDisk...` |
+| 66 | With no thread to be had, a deferred commit never became durable, and nobody checkpointed until the log was full | a reproduction | The caller does the work | `Threadless.*` |
+| 67 | Salvage lacked the fix for 22, and lost commits that recovery found | reading | One scanner for both | `Salvage.KeepsTheGenerationThatHoldsTheHorizon...` |
+| 68 | Salvage lost the commits behind a damaged segment header, and reported no loss | comparing the two scanners | The same | `Salvage.SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged` |
+| 69 | Erased values stayed readable in backups and after compaction | searching the files' bytes | [erased-data.md](erased-data.md) | `RandomErasure.*`, `Format1.ErasedValues...` |
+| 70 | A commit from inside `update` was repeated by each rerun, and could cause the next | reproductions | It is refused ([callbacks.md](callbacks.md)) | `Nesting.*` |
+| 71 | Python crashed on greenlets, on a fork in a callback, and on exit past daemon threads | the same | [callbacks.md](callbacks.md) | in `tests/bindings/` |
+| 72 | **The drop-in lost increments.** A reader begun under the write lock missed earlier commits | a reproduction | A write transaction begins once those are durable | `DropIn.AReaderBegunUnderTheWriteLock...` |
+| 73 | **CFEngine deleted its state**, because the drop-in called a file in LMDB's format invalid | running it on the drop-in | Such a file gives `ENOTSUP` | `DropIn.OnlyAFileThatIsNobodysDatabase...` |
+| 74 | The drop-in's cursors, reservations and sizes differed from LMDB's, and a scan could raise `SIGXFSZ` | comparing it with LMDB | [lmdb-behaviour.md](lmdb-behaviour.md) | `lmdb.answers_as_the_real_library_does`, `DropIn.ALimitOnFileSizes...` |
 
-Two in five of these (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
+Two in five of the first 58 (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50
 are another: what can be read is not always durable. We patched its symptoms twice before fixing the cause, and still missed two callers.
 
 Eight more, found by mistreating real files and by the fuzzers, are in [everyday-trouble.md](everyday-trouble.md). Five at
 the border with the host process (signals, failed allocations, `dlclose`), found by review, are in [review.md](review.md), and so
 are the five from the [review of the upper layers](review.md#the-upper-layers). Eleven more, found by reading the manual pages, are in
-[system-calls.md](system-calls.md).
+[system-calls.md](system-calls.md). One was in the benchmark, whose own `fdatasync` hid an imitated slow disk ([measuring.md](measuring.md)).

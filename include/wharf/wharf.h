@@ -202,7 +202,7 @@ class WHARF_API Database {
 
   // Runs `body` in a transaction and commits it, again and again until there is no conflict. So `body`
   // must have no effect outside the transaction that a rerun does not replace. A commit to this database
-  // from inside it, through any handle, fails with Errc::invalid_argument.
+  // from inside it fails with Errc::invalid_argument: through another handle, only in a rerun.
   // It may see commits that are not durable yet: update returns, or passes on what `body` throws, only
   // once they are. After repeated conflicts it gets priority over transactions on the same keys.
   Position update(const std::function<void(Transaction&)>& body);
