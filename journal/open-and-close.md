@@ -38,7 +38,7 @@ ownership. Fourteen reproductions, all of ordinary use, showed the price:
 
 The belief was wrong. `rename` into a directory that has been removed fails, and the kernel tests that under the directory's
 lock. So an unlink *can* be fenced, unlike a write: an opener removes the remover's directory, and has called it off for good.
-It costs a `mkdir`, three renames and an `rmdir` at each last close, and one failing `rmdir` at each open.
+It costs two `mkdir`s, three renames and two `rmdir`s at each last close, and one failing `open` at each open.
 
 What it broke: whoever opens first must now be able to create files in the directory, as with SQLite's WAL.
 
@@ -58,14 +58,26 @@ We had hoped to drop the witness. It is the only thing that notices an older cop
 main file, and its own. One tag for a whole run of the log was simpler, but cannot tell apart two copies of a *crashed* database.
 A first opener now writes the in-use mark again. Otherwise a session could inherit a tag that was never durable.
 
-**Telling our files from a user's.** The two scratch files start with a signature, and a log has segment headers. Syncing the signature would make
-it certain, but costs every first open a flush. So after a power cut a scratch file may start with zeros, and such a file is renamed, not
-emptied. An empty or all-zero file is taken, since a power cut leaves ours like that and it has nothing to lose.
+**Telling our files from a user's.** The two scratch files start with a signature, and a log has segment headers. But a power cut can leave any
+of them blank, and syncing a signature would cost every first open a flush. We first took any blank file, as having nothing to lose. An
+independent review showed that wrong twice: `prog 2>db-log` wrote into our log, and our own empty log could be made into a second database.
+So each is now created with the sticky bit, which is part of the inode from its birth. Going by the boot time was rejected as before.
 
 **Deleted files and closed descriptors.** Each commit asks for the link counts of the main file and the log, before it starts and after its flush.
 We first meant to do that once for each flush. But then a commit is ordered before it is refused, and only the flusher's own descriptors
 are checked. The same call shows that a descriptor still leads to our file. It uses `statx` without the times: since Linux 6.13, asking for
 them makes the next write record a precise one.
+
+### What the review of this design found
+
+Twelve faults, three of which lost data, although the fourteen reproductions and 300,000 simulated runs passed. The simulator has one database and
+no users, and all twelve needed a second of either. Beside the blank files:
+
+- Setting a log aside was an unfenced rename. It now refuses to replace, and the new name is the same for every opener that saw that file.
+- One shared trash could not be removed by another user in a sticky directory. Each remover now has a bin inside it. That also ended a livelock, in which
+  two removers called each other off.
+- A link count misses `mv -b`. A commit now also asks what the name leads to.
+- Each rename over a writer left 8 MiB behind. The last handle of a deleted and replaced database now removes its log.
 
 ### Torn copies of a file that was marked closed
 

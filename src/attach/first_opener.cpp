@@ -95,7 +95,7 @@ void Session::start_session(const std::optional<FileHeader>& found) {
   const Region& region = *region_;
   region->may_be_torn_copy.store(!file.needs_log() &&
                                  (!file.unchanged_since_close || sometimes("open.as_a_copy")));
-  region->flush.durable_in.store(Witness::log_run(header.database_id, header.floor));
+  region->flush.durable_in.store(Witness::log_run(header.database_id, header.floor, file.tag));
   region->marks.closing.store(std::max(file.closed.number, file.in_use.number));
   if (frozen_) return region_->incarnate();
 

@@ -21,6 +21,7 @@ Session::Session(const std::string& path, const Options& options)
     attach();
     if (!options_.read_only) check_closed_copy();
     if (!frozen_) membership_.become_user();
+    files_.side().note_attached();
   } catch (...) {
     detach();
     throw;

@@ -104,8 +104,8 @@ Witness Witness::read(const std::string& shared_path) {
   return witness;
 }
 
-uint64_t Witness::log_run(uint64_t database_id, LogPosition floor) {
-  return checksum(bytes_of(floor), database_id);
+uint64_t Witness::log_run(uint64_t database_id, LogPosition floor, HistoryTag tag) {
+  return checksum(bytes_of(floor), database_id + static_cast<uint32_t>(tag));
 }
 
 void check_same_time(const FileHeader& main, const std::string& main_path, const File& log,
@@ -129,7 +129,8 @@ void check_same_time(const FileHeader& main, const std::string& main_path, const
                    log.status().size < uint64_t{last->second.segment + 1} * survey.segment_bytes;
   if (cut || witness.saw_more(main, recovered.end)) {
     fail(Errc::corrupt, log.path(), "lacks commits that were durable: it is damaged, cut short or an ",
-         "older copy; put back the right log. To go on without those commits, salvage the database");
+         "older copy; put back the right log. If the main file was put back with it, delete ", main_path,
+         "-shm");
   }
 }
 

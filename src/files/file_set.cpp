@@ -38,6 +38,9 @@ File FileSet::open_main(const Options& options) {
     fail(Errc::incompatible, path_, "is on a network or FUSE file system, where shared memory and locks ",
          "cannot be trusted; move it to a local disk, or see Options::allow_network_file_system");
   }
+  if (SideFiles::is_held(*file))
+    fail(Errc::incompatible, path_,
+         "is a side file of another database, and was left untouched; choose another name");
   check_is_database(*file);  // before any side file is made
   lock_anchor_ = file->map(1, Access::read);
   return std::move(*file);

@@ -1,6 +1,7 @@
 #include "files/marks.h"
 
 #include "base/hooks.h"
+#include "files/file_match.h"
 
 namespace wharf {
 namespace {
@@ -13,7 +14,7 @@ constexpr platform::Nanos rights_interval = 100 * platform::millisecond;
 // pass on a change of the main file's rights.
 void Marks::check_files() {
   const platform::File& log = files_.side().log();
-  if (files_.main().status().links == 0) {
+  if (files_.main().was_replaced()) {
     fail(Errc::incompatible, files_.path(),
          "was deleted or replaced while this handle had it open, so no later open ",
          "would find a commit made through it; close it, and open the database again");
@@ -51,6 +52,7 @@ bool Marks::mark_in_use(Appender& appender, const Deadline& deadline) {
     write_in_use_mark(files_.main(), closing + 1, header.floor, own_tag(header.salt),
                       home_of(files_.main(), log));
   }
+  region_->flush.durable_in.store(Witness::log_run(header.database_id, header.floor, own_tag(header.salt)));
   region_->marks.reopened.raise(closing);
   return true;
 }
@@ -65,7 +67,9 @@ void Marks::after_flush() {
          error.what(), ")");
   }
   const LogPosition durable = region_->flush.durable.load();
-  if (!region_->marks.noted_generation.raise(generation_of(durable))) return;
+  const Generation generation = generation_of(durable);
+  if (generation < region_.header().first_generation || !region_->marks.noted_generation.raise(generation))
+    return;
   try {
     region_.check_exactly();
     note_log_reached(files_.main(), region_.header().database_id, durable);

@@ -1,7 +1,5 @@
 #include "files/side_files.h"
 
-#include <iomanip>
-
 #include "base/buffer.h"
 #include "base/fail.h"
 #include "base/hooks.h"
@@ -17,8 +15,14 @@ using platform::File;
 using platform::Trash;
 
 constexpr std::array<const char*, 3> suffixes = {"-shm", "-retained", "-log"};
-constexpr uint64_t lock_bytes = uint64_t{1} << 62;
+constexpr uint64_t lock_bytes = uint64_t{1} << 60;
 constexpr int removals_max = 8;
+
+// Users move the log by its name, so that one is never shortened.
+std::string name_of(const std::string& main_path, size_t index) {
+  return index + 1 == suffixes.size() ? main_path + suffixes[index]
+                                      : platform::sibling_path(main_path, suffixes[index]);
+}
 
 // Which byte of a side file is locked says for which main file it is held.
 uint64_t lock_byte_for(const File& main) {
@@ -26,13 +30,12 @@ uint64_t lock_byte_for(const File& main) {
 }
 
 std::string trash_path(const File& main) {
-  return main.path() + ".wharf-trash";
+  return platform::sibling_path(main.path(), ".wharf-trash");
 }
 
 // No other file ever has this name, so it can be removed without a trash.
 std::string aside_path(const File& file) {
-  return concat(file.path(), "-aside-", std::hex, std::setfill('0'), std::setw(16),
-                file.provenance().birthmark);
+  return platform::sibling_path(file.path(), concat("-aside-", std::hex, file.provenance().birthmark));
 }
 
 // How many of its bytes come before the first that is not zero, or nullopt if none is.
@@ -44,6 +47,16 @@ std::optional<uint64_t> leading_zeros(const File& file) {
     if (found != read.end()) return offset + (found - read.begin());
   }
   return std::nullopt;
+}
+
+// If we are late, a later opener has set the same file aside, so the new name is taken and nothing moves.
+// Its users may have left meanwhile, and seen our lock. Then an empty one is ours to remove.
+void set_aside(const File& file) {
+  reached("open.setting_aside");
+  if (!platform::rename_to_new_name(file.path(), aside_path(file))) return;
+  file.unlock(0, lock_bytes);
+  if (!file.locked_by_another(0, lock_bytes) && file.status().size == 0)
+    platform::remove_file(aside_path(file));
 }
 
 SessionHeader start_of_file(const File& file) {
@@ -60,14 +73,17 @@ SideFiles::~SideFiles() {
 
 bool SideFiles::try_hold() {
   const uint64_t lock_byte = lock_byte_for(main_);
-  held_ = true;
+  in_session_ = false;
+  const bool was_held = std::exchange(held_, true);
   for (size_t index = 0; index < files_.size(); ++index) {
-    files_[index] = File::open(main_.path() + suffixes[index], Access::create, &main_);
+    if (!was_held || !files_[index] || !files_[index]->has_its_name())
+      files_[index] = File::open(name_of(main_.path(), index), Access::create_flagged, &main_);
     if (!files_[index]) fail(Errc::not_found, main_.path(), "its directory is gone");
     if (!files_[index]->try_lock(lock_byte, 1, platform::LockKind::shared)) return false;
   }
   reached("open.holds_side_files");
-  return (planted("late_removal_not_fenced") || Trash::close(trash_path(main_))) && have_their_names();
+  if (!planted("late_removal_not_fenced")) Trash::close(trash_path(main_));
+  return have_their_names();
 }
 
 bool SideFiles::have_their_names() const {
@@ -82,9 +98,27 @@ SideFiles::Contents SideFiles::contents_of(Index index, const std::optional<File
   } else if (const LogKind kind = kind_of_log(file, header); kind != LogKind::unmarked) {
     return kind == LogKind::spent ? Contents::own : Contents::unsaved_commits;
   }
+  // Its users may be writing its first bytes as we look.
+  if (file.is_flagged() && held_for_another_main(index)) return Contents::own;
   const std::optional<uint64_t> zeros = leading_zeros(file);
-  if (!zeros) return Contents::own;
-  return *zeros >= disk_sector_bytes ? Contents::unknown : Contents::foreign;
+  // A copy of a directory has lost the flags, and the first release set none, so its company counts too.
+  const bool made_by_wharf =
+      file.is_flagged() || start_of_file(shared()).magic == shared_magic || first_releases_old_file();
+  if (!made_by_wharf || zeros.value_or(UINT64_MAX) < disk_sector_bytes) return Contents::foreign;
+  return zeros ? Contents::unknown : Contents::own;
+}
+
+// That release kept retained versions in "-old". It made that file together with "-shm", and never signed it.
+std::optional<File> SideFiles::first_releases_old_file() const {
+  const SessionHeader last = start_of_file(shared());
+  const bool by_first_release =
+      last.magic == shared_magic ? last.layout_version == 1 : shared().status().size == 0;
+  if (shared().is_flagged() || !by_first_release) return std::nullopt;
+  std::optional<File> old = File::open(main_.path() + "-old", Access::read);
+  if (!old || leading_zeros(*old).value_or(UINT64_MAX) < sizeof shared_magic) return std::nullopt;
+  const platform::FileTime born = shared().provenance().born;
+  return born != 0 && std::abs(old->provenance().born - born) < platform::second ? std::move(old)
+                                                                                 : std::nullopt;
 }
 
 bool SideFiles::held_for_another_main(Index index) const {
@@ -127,14 +161,16 @@ bool SideFiles::try_make_own(const std::optional<FileHeader>& header) {
       (index == log_index ? to_set_aside : to_remove).push_back(index);  // its users may yet commit to a log
     }
   }
-  if (to_remove.empty() && to_set_aside.empty()) return true;
+  if (to_remove.empty() && to_set_aside.empty()) {
+    if (const std::optional<File> old = first_releases_old_file()) platform::remove_file(old->path());
+    return true;
+  }
 
   reached("open.clearing_names");
-  Trash trash(trash_path(main_));
+  const Trash trash(trash_path(main_));
   if (!main_.has_its_name()) return false;
-  for (const Index index : to_set_aside)
-    platform::rename_file(files_[index]->path(), aside_path(*files_[index]));
   for (const Index index : to_remove) trash.take(files_[index]->path());
+  for (const Index index : to_set_aside) set_aside(*files_[index]);
   return false;
 }
 
@@ -157,7 +193,7 @@ void SideFiles::sign() const {
 
 bool SideFiles::open_unshared() {
   let_go();
-  const auto path = [&](Index index) { return main_.path() + suffixes[index]; };
+  const auto path = [&](Index index) { return name_of(main_.path(), index); };
   bool writable = true;
   try {  // so that recovery can make durable what we are about to read
     files_[log_index] = File::open(path(log_index), Access::write);
@@ -194,13 +230,14 @@ bool SideFiles::try_remove_if_unneeded() {
   const auto unlocked = [](const std::optional<File>& file) {
     return file && !file->locked_by_another(0, lock_bytes);
   };
-  if (std::ranges::none_of(files_, unlocked)) return true;
+  if (!files_[shared_index] || std::ranges::none_of(files_, unlocked)) return true;
 
-  Trash trash(trash_path(main_));
+  const Trash trash(trash_path(main_));
   reached("close.opened_trash");
-  if (files_[shared_index] && seen_across_an_overlay()) return true;
+  if (seen_across_an_overlay()) return true;
   std::vector<Index> free;
-  for (const Index index : {shared_index, retained_index, log_index}) {
+  // "-shm" goes last, since it may be all that shows whose the others are.
+  for (const Index index : {log_index, retained_index, shared_index}) {
     if (unlocked(files_[index]) || (files_[index] && planted("removal_ignores_holders")))
       free.push_back(index);
   }
@@ -211,11 +248,13 @@ bool SideFiles::try_remove_if_unneeded() {
   for (const Index index : free) {
     const File& file = *files_[index];
     // Without its log, a file must itself say which positions have been used.
-    const bool unneeded =
-        file.status().size == 0 ||
-        (whole && contents_of(index, header) == Contents::own &&
-         (index != log_index || !header || first_unused_position(*header, file) == header->closed.floor));
-    if (!unneeded) continue;
+    const bool spent =
+        whole && contents_of(index, header) == Contents::own &&
+        (index != log_index || !header || first_unused_position(*header, file) == header->closed.floor);
+    const bool unused = file.is_flagged() && file.status().size == 0;
+    // Its database was deleted, and another has the name, so nothing is left to recover.
+    const bool orphaned = in_session_ && main_.status().links == 0 && !file.has_its_name();
+    if (!spent && !unused && !orphaned) continue;
     reached("close.before_removal");
     if (!file.has_its_name()) {
       platform::remove_file(aside_path(file));
@@ -226,8 +265,18 @@ bool SideFiles::try_remove_if_unneeded() {
   return true;
 }
 
+bool SideFiles::is_held(const File& file) {
+  return file.is_flagged() && file.locked_by_another(0, lock_bytes);
+}
+
 void SideFiles::remove(const std::string& main_path) noexcept {
-  for (const char* suffix : suffixes) platform::remove_file(main_path + suffix);
+  try {
+    for (size_t index = 0; index < suffixes.size(); ++index) {
+      const std::optional<File> file = File::open(name_of(main_path, index), Access::read);
+      if (file && file->is_flagged()) platform::remove_file(file->path());
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next opener deals with them
+  }
 }
 
 }  // namespace wharf

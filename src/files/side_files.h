@@ -2,10 +2,10 @@
 // files of their own and move databases about. A first opener deals with what it finds like this:
 //
 //   the file under the name                          the main file is whole or new   it needs its log
-//   is empty, all zeros, or this database's own      use it                          use it
+//   is this database's own, or blank and ours        use it                          use it
 //   is a log with commits that the main file lacks   set it aside                    recover, or refuse
 //   is in use with another main file                 set a log aside; remove others  wait for a log
-//   starts with zeros, as after a power cut          set it aside                    set it aside; refuse a
+//   is ours but starts with zeros (a power cut)      set it aside                    set it aside; refuse a
 //   log is anything else                                 refuse                          refuse
 //
 // To set a file aside is to rename it, so no byte is lost. Whoever leaves last removes the side files, if the
@@ -50,11 +50,13 @@ class SideFiles {
   // read-only.
   bool open_unshared();
 
+  void note_attached() { in_session_ = true; }  // they are this database's own
   // Stops holding them, and removes those that nobody needs. The caller must no longer be attached.
   void let_go() noexcept;
 
   void follow_rights() const;  // of the main file
 
+  static bool is_held(const platform::File& file);  // as a side file of some open database
   // For the files of a database that nobody else knows of.
   static void remove(const std::string& main_path) noexcept;
 
@@ -63,6 +65,7 @@ class SideFiles {
   enum class Contents { own, unsaved_commits, unknown, foreign };
 
   Contents contents_of(Index index, const std::optional<FileHeader>& header) const;
+  std::optional<platform::File> first_releases_old_file() const;
   bool held_for_another_main(Index index) const;
   bool seen_across_an_overlay() const;
   bool try_remove_if_unneeded();
@@ -70,6 +73,7 @@ class SideFiles {
   const platform::File& main_;
   std::array<std::optional<platform::File>, 3> files_;
   bool held_ = false;
+  bool in_session_ = false;
 };
 
 }  // namespace wharf

@@ -22,10 +22,13 @@ File open_again(const File& file) {
 }
 
 File open_locked(const std::string& path, const File* like) {
-  std::optional<File> file = File::open(path, Access::create, like);
+  std::optional<File> file = File::open(path, Access::create_flagged, like);
   if (!file) fail(Errc::not_found, path, "its directory does not exist; create it, or check the path");
   if (!file->try_lock(pending_byte, 1, platform::LockKind::exclusive)) fail_taken(path);
   if (!file->has_its_name()) fail_taken(path);  // the last holder of the lock may have published it
+  if (!file->is_flagged())
+    fail(Errc::invalid_argument, path,
+         "is not a file that Wharf made, and was left untouched; move it, or choose another name");
   if (like != nullptr && file->status().size == 0) file->copy_rights(*like);
   return std::move(*file);
 }
@@ -45,7 +48,7 @@ File create_locked(const std::string& path, const File* like) {
 
 PendingFile::PendingFile(std::string path, const File* like)
     : path_(std::move(path)),
-      file_(create_locked(path_ + ".wharf-partial", like)),
+      file_(create_locked(platform::sibling_path(path_, ".wharf-partial"), like)),
       waiter_(open_again(file_)) {}
 
 PendingFile::~PendingFile() {
@@ -57,6 +60,7 @@ void PendingFile::publish() {
   reached("pending_file.before_rename");
   platform::rename_file(file_.path(), path_);
   published_ = true;
+  file_.clear_flag();
   file_.sync_directory(path_);
 }
 

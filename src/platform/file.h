@@ -15,7 +15,8 @@ namespace wharf::platform {
 
 class Description;
 
-enum class Access { read, write, create };  // create: write, creating the file if it does not exist
+// The last two write, and create the file if it does not exist. See File::is_flagged for the difference.
+enum class Access { read, write, create, create_flagged };
 enum class LockKind { shared, exclusive };
 
 struct FileStatus {
@@ -76,6 +77,7 @@ class File {
   File& operator=(File&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
     std::swap(path_, other.path_);
+    std::swap(created_, other.created_);
     std::swap(description_, other.description_);
     std::swap(failed_syncs_seen_, other.failed_syncs_seen_);
     return *this;
@@ -91,6 +93,11 @@ class File {
   Provenance provenance() const;
   FileSystemKind file_system() const;
   bool has_its_name() const;  // whether path() still leads to it
+  bool was_replaced() const;  // whether it was deleted, or path() leads to another file
+  // The flag shows that we made a file even while it is empty, as it may be after a power cut. It is the
+  // sticky bit, which means nothing on a file, and comes into being with the file itself.
+  bool is_flagged() const;
+  void clear_flag() const;
   // Takes on the owner, mode and access list of `model`, as far as this user may, and grants no more.
   void copy_rights(const File& model) const;
 
@@ -137,6 +144,7 @@ class File {
 
   int descriptor_ = -1;
   std::string path_;
+  bool created_ = false;  // by this open, which stands for the flag where a file system has none
   std::shared_ptr<Description> description_;
   mutable uint64_t failed_syncs_seen_ = 0;
 };
@@ -144,8 +152,12 @@ class File {
 // The absolute path with every symbolic link resolved. The last part need not exist.
 // Errc::invalid_argument if it holds a zero byte.
 std::string resolve_path(const std::string& path);
+// `path` and `suffix`, with part of the name replaced by a hash if it would be too long.
+std::string sibling_path(const std::string& path, const std::string& suffix);
 // Gives a file another name in its directory, in one step, in place of any file that has that name.
 void rename_file(const std::string& from, const std::string& to);
+// The same, but false, with nothing done, if `to` exists or `from` does not.
+bool rename_to_new_name(const std::string& from, const std::string& to);
 void remove_file(const std::string& path) noexcept;  // if it can
 
 }  // namespace wharf::platform

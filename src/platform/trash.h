@@ -13,25 +13,20 @@ namespace wharf::platform {
 
 class Trash {
  public:
-  // Makes the directory, or shares it with another remover.
   explicit Trash(std::string path);
   Trash(const Trash&) = delete;
   Trash& operator=(const Trash&) = delete;
-  // Closes it, unless a take has failed. The name may then be another remover's, and two could call each
-  // other off for ever.
   ~Trash();
 
   // Removes a file that lies beside the trash. False if there is none, or if the trash has been closed.
-  bool take(const std::string& file);
+  bool take(const std::string& file) const;
 
-  // True once no Trash that existed before the call can take anything. False if this user may not remove the
-  // directory, and a live process still has it open.
-  static bool close(const std::string& path);
+  // Once this returns, no Trash that existed before the call can take anything.
+  static void close(const std::string& path);
 
  private:
   struct State;
   std::string path_;
-  bool missed_ = false;
   std::unique_ptr<State> state_;
 };
 

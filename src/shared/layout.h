@@ -124,8 +124,8 @@ struct FlushState {
   // Raised to the end of what the flusher wrote and synced itself. Below it, records are read from the log
   // file and their staging buffers may be reused.
   alignas(128) Atomic<LogPosition> durable;
-  // Which run of which log that is about; set by the first opener. The two outlive a crash, and then show
-  // how far the log had got.
+  // Which run of which log that is about; set by the first opener, and with each in-use mark. The two outlive
+  // a crash, and then show how far the log had got.
   Atomic<uint64_t> durable_in;
 
   // These only choose who sleeps and who is woken, so a flusher that was displaced may write them late.

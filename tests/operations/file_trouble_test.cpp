@@ -108,8 +108,9 @@ TEST_F(Files, RenamedWhileInUseItKeepsEveryCommitAndNoSecondHistoryStarts) {
     add(database, 1);
     fs::rename(path_, file("moved"));
     expect_refused(file("moved"), Errc::incompatible, "another name");
-    put_rows(open(path_), "another database", {});
     add(database, 2000);
+    put_rows(open(path_), "another database", {});
+    EXPECT_THAT([&] { put_rows(database, "late", {}); }, FailsWith(Errc::incompatible, "replaced"));
   }
   expect_whole(file("moved"));
   EXPECT_TRUE(contents_of(path_) == Contents({{"another database", {}}}));

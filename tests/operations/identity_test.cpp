@@ -61,7 +61,8 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
   for (const bool exists : {false, true}) {
     if (exists) commit(open(path_), "t");
     for (const char* suffix : {"-log", "-shm", "-retained"}) {
-      for (const std::string& bytes : {std::string("x"), patterned(100'000, 1), read_file(file("other"))}) {
+      for (const std::string& bytes : {std::string(), std::string(5000, 0), std::string("x"),
+                                       patterned(100'000, 1), read_file(file("other"))}) {
         write_file(path_ + suffix, bytes);
         fs::permissions(path_ + suffix, fs::perms{0640});
         EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::incompatible, path_ + suffix));
@@ -72,6 +73,51 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
       }
     }
   }
+}
+
+TEST_F(Identity, AnotherDatabasesEmptyLogIsNotMadeADatabase) {
+  const Database database = open(path_);
+  EXPECT_THAT([&] { open(path_ + "-log"); }, FailsWith(Errc::incompatible, "side file"));
+  commit(database, "t");
+}
+
+TEST_F(Identity, AUsersFileWithTheNameOfAPartialBackupIsNeverChanged) {
+  Database database = open(path_);
+  write_file(file("out.wharf-partial"), "mine");
+  EXPECT_THAT([&] { backup(database, file("out")); }, FailsWith(Errc::invalid_argument, "left untouched"));
+  EXPECT_EQ(read_file(file("out.wharf-partial")), "mine");
+}
+
+TEST_F(Identity, ANameMayBeAsLongAsLeavesRoomForTheLog) {
+  const std::string path = file(std::string(251, 'n'));
+  commit_and_crash(path, "lost");
+  fs::remove(path);
+  commit(open(path), "t");
+  EXPECT_THAT(tables_of(path), ElementsAre("t"));
+  EXPECT_EQ(names().size(), 2U);  // with the log that was set aside
+}
+
+TEST_F(Identity, ACrashedCopyPutBackWithItsLogHasItsOwnRows) {
+  commit_and_crash(path_, "early");
+  const std::string main = read_file(path_), log = read_file(path_ + "-log");
+  commit_and_crash(path_, "late");
+  write_file(path_, main);
+  write_file(path_ + "-log", log);
+  EXPECT_THAT(tables_of(path_), ElementsAre("early"));
+}
+
+TEST_F(Identity, ALateOpenerSetsAsideNoLogButTheOneThatItSaw) {
+  commit_and_crash(path_, "first");
+  fs::rename(path_, file("saved"));
+  const auto late = stop_child_at("open.setting_aside", [&] { open(path_); });
+  commit(open(file("new")), "new");
+  fs::rename(file("new"), path_);
+  commit_and_crash(path_, "newer");
+  late->resume();
+  EXPECT_TRUE(late->succeeds());
+  EXPECT_THAT(tables_of(path_), ElementsAre("new", "newer"));
+  fs::rename(log_set_aside(), file("saved-log"));
+  EXPECT_THAT(tables_of(file("saved")), ElementsAre("first"));
 }
 
 TEST_F(Identity, BackupsRestoresAndSalvagesLeaveTheirNeighboursAlone) {
@@ -221,6 +267,7 @@ TEST_F(Identity, AfterARenameOverItNewOpensGetTheNewOneAndOldHandlesOnlyRead) {
     std::optional<Database> old = open(path_);
     commit(*old, "old");
     const Contents before = contents_of(old->snapshot());
+    if (same_origin) fs::create_hard_link(path_, file("previous"));
     fs::rename(file("new"), path_);
 
     crash_after(path_, tiny_options(), [&](Database& fresh) {
@@ -235,11 +282,12 @@ TEST_F(Identity, AfterARenameOverItNewOpensGetTheNewOneAndOldHandlesOnlyRead) {
   }
 }
 
-TEST_F(Identity, AnOldReaderOfAReplacedDatabaseLeavesNothingBehind) {
+TEST_F(Identity, AnOldHandleOfAReplacedDatabaseLeavesNothingBehind) {
   commit(open(path_), "old");
   commit(open(file("new")), "new");
   {
     const Database old = open(path_);
+    commit(old, "more");
     fs::rename(file("new"), path_);
     EXPECT_THAT(tables_of(path_), ElementsAre("new"));
   }
@@ -276,6 +324,18 @@ TEST_F(Identity, AProgramThatClosesItsDescriptorsHarmsNeitherItsOwnFilesNorTheDa
   EXPECT_EQ(read_file(file("own")), "mine");
   EXPECT_THAT(tables_of(path_), ElementsAre("before"));
   EXPECT_THAT(tables_of(file("other")), ElementsAre("other", "still open"));
+}
+
+TEST_F(Identity, NorDoesItReadAnOlderCopyThatGotThoseNumbers) {
+  commit(open(path_), "t", 300);
+  fs::copy_file(path_, file("copy"));
+  put_rows(open(path_), "t", {{key_of(299), "newer"}});
+  EXPECT_TRUE(Child([&] {
+                Database database = open(path_);
+                closefrom(STDERR_FILENO + 1);
+                for (int count = 0; count < 32; ++count) ::open(file("copy").c_str(), O_RDONLY);
+                EXPECT_THAT([&] { contents_of(database.snapshot()); }, FailsWith(Errc::io, "descriptor"));
+              }).succeeds());
 }
 
 TEST_F(Identity, AHandleWhoseDescriptorsWereClosedIsNotLeftInAnEndedSession) {
@@ -363,6 +423,23 @@ TEST_F(Rights, SideFilesAndBackupsGetTheAccessListWhoeverMakesThem) {
   }
 }
 
+TEST_F(Rights, AnotherUsersPausedRemoverHoldsUpNobodyInAStickyDirectory) {
+  fs::permissions(dir_.path(), fs::perms::sticky_bit, fs::perm_options::add);
+  fs::permissions(path_, fs::perms{0666});
+  const auto closer = stop_child_at("close.before_removal", [&] {
+    become_user(owner);
+    umask(077);
+    open(path_);
+  });
+  EXPECT_TRUE(Child([&] {
+                become_user(guest);
+                commit_and_crash(path_, "guest's");
+              }).succeeds());
+  closer->resume();
+  EXPECT_TRUE(closer->succeeds());
+  EXPECT_THAT(tables_of(path_), ElementsAre("guest's", "t"));
+}
+
 TEST_F(Rights, TheyInheritNothingFromTheDirectory) {
   fs::permissions(path_, fs::perms{0660});
   if (!let_guest_in(dir_.path(), "system.posix_acl_default"))
@@ -376,7 +453,8 @@ TEST_F(Rights, AChangeUnderARunningWriterIsPassedOn) {
   const Database database = open(path_);
   expect_files_open_to({owner, guest, member});
   fs::permissions(path_, fs::perms{0600});
-  while (fs::status(path_ + "-log").permissions() != fs::perms{0600}) commit(database, "t");
+  while ((fs::status(path_ + "-log").permissions() & fs::perms::all) != fs::perms{0600})
+    commit(database, "t");
   expect_files_open_to({owner});
 }
 

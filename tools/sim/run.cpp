@@ -17,6 +17,7 @@ namespace {
 
 constexpr Nanos run_time_max = 1000 * second;
 constexpr int final_attempts_max = 8;
+constexpr std::array side_suffixes = {"-log", "-shm", "-retained"};
 
 class Director {
  public:
@@ -77,7 +78,10 @@ class Director {
       return world_.injector.cut_power();
     }
     while (running() > 0) wait();
-    if (ending == Ending::close_and_keep_main_file) world_.files.sync_directory();
+    if (ending != Ending::close_and_keep_main_file || !main_file_is_whole_) return;
+    world_.trace("any side files are deleted");
+    for (const char* suffix : side_suffixes) world_.files.unlink(database_path + suffix);
+    world_.files.sync_directory();
   }
 
   // With no fault, only a takeover from a checkpointer that was waiting for the disk makes a page be written
@@ -105,6 +109,7 @@ class Director {
     if (!patient) options.interrupted = [this] { return interrupt(); };
     const Attempt attempt{.start = world_.now(), .opening = true};
     world_.trace(read_only ? "opens, read-only" : "opens");
+    main_file_is_whole_ = false;
     std::optional<Handle> handle;
     Process& process = world_.scheduler.process();
     process.opening = true;
@@ -134,15 +139,14 @@ class Director {
     const bool disturbed = cut_short || injector.killed_since(start) || injector.io_error_since(start) ||
                            injector.disk_full_since(start) || plan_.impatient() || may_be_alone;
     if (disturbed) last_disturbed_close_ = world_.now();
-    // No kill or disk fault hit the last close, or one that overlapped it.
+    main_file_is_whole_ = !world_.files.in_use() && last_disturbed_close_ < start;
     // After a failed write-back, the closed mark may no longer be known to be durable.
-    if (!world_.files.in_use() && last_disturbed_close_ < start && !injector.has_had_io_error())
-      check_one_file();
+    if (main_file_is_whole_ && !injector.has_had_io_error()) check_one_file();
   }
 
   void check_one_file() {
     world_.count("", "main_file_alone");
-    for (const char* suffix : {"-log", "-shm", "-retained"}) {
+    for (const char* suffix : side_suffixes) {
       if (world_.files.find(database_path + suffix) != nullptr)
         world_.violate("the last close left ", suffix);
     }
@@ -200,7 +204,8 @@ class Director {
   KeySpace keys_;
   uint64_t waits_ = 0;
   bool created_ = false;
-  Nanos last_disturbed_close_ = 0;  // when it ended
+  bool main_file_is_whole_ = false;  // no kill or disk fault hit the last close, or one that overlapped it
+  Nanos last_disturbed_close_ = 0;   // when it ended
 };
 
 }  // namespace

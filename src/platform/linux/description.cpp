@@ -87,6 +87,7 @@ bool Description::open(const std::function<int()>& call) {
     close(std::exchange(descriptor_, fcntl(descriptor_, F_DUPFD_CLOEXEC, STDERR_FILENO + 1)));
   }
   if (descriptor_ < 0) return false;
+  flags_ = fcntl(descriptor_, F_GETFL);
   identity_ = status_of(descriptor_).value_or(FileStatus{}).identity;
   if (Description* earlier = std::exchange(Descriptions::all().open[descriptor_], this))
     earlier->number_reused_ = true;
@@ -107,7 +108,8 @@ FileStatus Description::status(const std::string& path) const {
 }
 
 int Description::descriptor_for_reading(const std::string& path) const {
-  if (number_reused_) fail_closed(path);
+  const int flags = fcntl(descriptor_, F_GETFL);
+  if (number_reused_ || flags < 0 || (flags & ~O_DIRECT) != flags_) fail_closed(path);
   return descriptor_;
 }
 

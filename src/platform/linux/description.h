@@ -42,11 +42,12 @@ class Description {
   bool is_open() const { return descriptor_ >= 0; }
   int descriptor() const { return descriptor_; }
 
-  // A daemon may close every descriptor, and its next files then get the same numbers. Both calls throw
-  // Errc::io if that has happened to this one. Bytes that are only read are verified by their checksums.
+  // A daemon may close every descriptor, and its next files then get the same numbers. These throw Errc::io
+  // if that has happened to this one.
   FileStatus status(const std::string& path) const;
   int checked_descriptor(const std::string& path) const { return status(path), descriptor_; }
-  // Throws only if the number has gone to another of our own files, whose checksums would be right.
+  // Quicker: it goes by our unusual open flags, and leaves any other mistake to the checksums of what is
+  // read.
   int descriptor_for_reading(const std::string& path) const;
 
   // Linux tells a description of a failed write-back once, but several Files may share one. So each keeps its
@@ -59,6 +60,7 @@ class Description {
   std::optional<FileStatus> status_if_ours() const;
 
   int descriptor_ = -1;
+  int flags_ = 0;
   uint64_t identity_ = 0;
   std::atomic<bool> number_reused_ = false;
   const uint64_t opened_in_ = fork_count();

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <filesystem>
 #include <mutex>
 #include <system_error>
@@ -40,13 +41,20 @@ void check_size_limit(const std::string& path, uint64_t end) {
 
 // Gives it its name last, so that other users never meet it before they have their rights. If the file system
 // cannot do that, the caller creates it in the plain way.
-void create_like(const std::string& path, int model) {
+bool create_like(const std::string& path, mode_t flag, int model) {
   const std::string directory = std::filesystem::path(path).parent_path();
   Description unnamed;
-  if (!unnamed.open([&] { return ::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600); })) return;
+  if (!unnamed.open([&] { return ::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600 | flag); }))
+    return false;
   copy_rights(model, unnamed.descriptor());
-  linkat(AT_FDCWD, concat("/proc/self/fd/", unnamed.descriptor()).c_str(), AT_FDCWD, path.c_str(),
-         AT_SYMLINK_FOLLOW);
+  return linkat(AT_FDCWD, concat("/proc/self/fd/", unnamed.descriptor()).c_str(), AT_FDCWD, path.c_str(),
+                AT_SYMLINK_FOLLOW) == 0;
+}
+
+mode_t mode_of(int descriptor) {
+  struct statx status {};
+  statx(descriptor, "", AT_EMPTY_PATH, STATX_MODE, &status);
+  return status.stx_mode;
 }
 
 FileTime as_file_time(int64_t seconds, int64_t nanoseconds) {
@@ -76,13 +84,21 @@ Mapping::~Mapping() {
 
 std::optional<File> File::open(const std::string& path, Access access, const File* like) {
   const auto description = std::make_shared<Description>();
+  const mode_t flag = access == Access::create_flagged ? S_ISVTX : 0;
   const auto attempt = [&](int flags) {
     flags |= open_flags | (access == Access::read ? O_RDONLY : O_RDWR);
-    return description->open([&] { return ::open(path.c_str(), flags, like != nullptr ? 0600 : 0666); });
+    return description->open(
+        [&] { return ::open(path.c_str(), flags, (like != nullptr ? 0600 : 0666) | flag); });
   };
-  const bool absent = !attempt(0) && errno == ENOENT && access == Access::create;
-  if (absent && like != nullptr) create_like(path, like->checked_descriptor());
-  if (absent && !attempt(0) && errno == ENOENT) attempt(O_CREAT);
+  bool created = false;
+  // A remover may take the file between its creation and our opening it.
+  while (!attempt(0) && errno == ENOENT && access >= Access::create) {
+    if (like != nullptr && create_like(path, flag, like->checked_descriptor())) {
+      created = true;
+    } else if ((created = attempt(O_CREAT | O_EXCL)) || errno != EEXIST) {
+      break;
+    }
+  }
   if (!description->is_open()) {
     const int error = errno;
     if (error == ENOENT) return std::nullopt;
@@ -99,7 +115,8 @@ std::optional<File> File::open(const std::string& path, Access access, const Fil
   File file(descriptor, path, description);
   const FileStatus status = file.status();
   if (!status.regular) fail(Errc::incompatible, path, "is not a regular file");
-  if (absent && like != nullptr && status.size == 0) file.copy_rights(*like);
+  file.created_ = created && status.size == 0;
+  if (file.created_ && like != nullptr) file.copy_rights(*like);
   posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);  // the engine asks for the read-ahead it wants
   return file;
 }
@@ -139,6 +156,20 @@ FileStatus File::status() const {
 bool File::has_its_name() const {
   const std::optional<FileStatus> named = status_of(AT_FDCWD, path_.c_str());
   return named && named->identity == status().identity;
+}
+
+bool File::was_replaced() const {
+  const std::optional<FileStatus> named = status_of(AT_FDCWD, path_.c_str());
+  const FileStatus own = status();
+  return own.links == 0 || (named && named->regular && named->identity != own.identity);
+}
+
+bool File::is_flagged() const {
+  return created_ || (mode_of(checked_descriptor()) & S_ISVTX) != 0;
+}
+
+void File::clear_flag() const {
+  fchmod(checked_descriptor(), mode_of(descriptor_) & 0777);
 }
 
 void File::copy_rights(const File& model) const {
@@ -328,6 +359,19 @@ std::string resolve_path(const std::string& path) {
   }
   if (error) fail_with(error.value(), path, "resolve");
   return resolved;
+}
+
+std::string sibling_path(const std::string& path, const std::string& suffix) {
+  const size_t name_at = path.rfind('/') + 1;
+  if (path.size() - name_at + suffix.size() <= NAME_MAX) return path + suffix;
+  return concat(path.substr(0, name_at + NAME_MAX / 2), "-", checksum(std::string_view(path).substr(name_at)),
+                suffix);
+}
+
+bool rename_to_new_name(const std::string& from, const std::string& to) {
+  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return true;
+  if (errno != EEXIST && errno != ENOENT) fail_with(errno, from, "move it out of the way");
+  return false;
 }
 
 void rename_file(const std::string& from, const std::string& to) {

@@ -93,7 +93,7 @@ void copy_rights(int model, int file) {
 
   const uint16_t others = denies_some ? least_rights(list) : list[{ACL_OTHER, nobody}];
   const uint16_t groups = denies_some ? others : list[{ACL_GROUP_OBJ, nobody}];
-  fchmod(file, read_write << 6 | groups << 3 | others);
+  fchmod(file, (own.stx_mode & S_ISVTX) | read_write << 6 | groups << 3 | others);
 }
 
 }  // namespace wharf::platform

@@ -8,71 +8,77 @@
 
 #include "platform/linux/description.h"
 #include "platform/linux/system_error.h"
+#include "platform/linux/uncancellable.h"
 
 namespace wharf::platform {
 namespace {
 
 // Whatever is moved in gets this name, so there is never more than one file to clear away.
 constexpr const char* entry = "wharf-discarded";
+constexpr std::string_view bin_prefix = "wharf-bin-";
 
-bool open_directory(Description& directory, const std::string& path) {
-  return directory.open([&] { return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC); });
+// Anyone who can reach it may empty it, since any user of the database must be able to call a remover off.
+// False if it has been removed again already.
+bool make_directory(Description& directory, const std::string& path) {
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST && errno != ENOENT)
+    fail_with(errno, path, "make a directory");
+  if (!directory.open([&] { return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC); })) {
+    if (errno != ENOENT) fail_with(errno, path, "open a directory");
+    return false;
+  }
+  fchmod(directory.descriptor(), 0777);
+  return true;
 }
 
-bool remove_directory(const std::string& path) {
-  while (rmdir(path.c_str()) != 0) {
-    if (errno == ENOENT || errno == ENOTDIR) return true;
-    if (errno != ENOTEMPTY || unlink((path + "/" + entry).c_str()) != 0) return rmdir(path.c_str()) == 0;
+// Its remover takes only a few files, so it cannot keep filling the bin.
+bool remove_bin(const std::string& bin) {
+  for (int tries = 0; tries < 8; ++tries) {
+    if (rmdir(bin.c_str()) == 0 || errno == ENOENT) return true;
+    unlink((bin + "/" + entry).c_str());
   }
-  return true;
+  return false;
 }
 
 }  // namespace
 
+// Each remover has a bin of its own inside the trash. The trash itself may be in a sticky directory, where
+// only its owner could remove it.
 struct Trash::State {
-  Description directory;
+  std::string path;
+  Description bin;
 };
 
 Trash::Trash(std::string path) : path_(std::move(path)), state_(std::make_unique<State>()) {
-  const bool made = mkdir(path_.c_str(), 0755) == 0;
-  if (!made && errno != EEXIST) fail_with(errno, path_, "make a directory");
-  if (!open_directory(state_->directory, path_)) {
-    if (errno == ENOENT) return;  // closed already
-    fail_with(errno, path_, "open a directory");
-  }
-  const int descriptor = state_->directory.descriptor();
-  struct flock in_use = {.l_type = F_RDLCK};
-  if (fcntl(descriptor, F_OFD_SETLK, &in_use) != 0) fail_with(errno, path_, "lock");
-  // Those who may remove files from the parent must be able to empty this too.
-  if (struct stat parent{}; made && fstatat(descriptor, "..", &parent, 0) == 0) {
-    std::ignore = fchown(descriptor, static_cast<uid_t>(-1), parent.st_gid);
-    fchmod(descriptor, (parent.st_mode & 0777) | 0755);
-  }
+  state_->path = concat(path_, "/", bin_prefix, random_u64());
+  if (Description trash; make_directory(trash, path_)) make_directory(state_->bin, state_->path);
 }
 
 Trash::~Trash() {
-  if (!missed_) remove_directory(path_);
+  remove_bin(state_->path);
+  rmdir(path_.c_str());
 }
 
-bool Trash::take(const std::string& file) {
-  if (state_->directory.is_open()) {
-    const int descriptor = state_->directory.checked_descriptor(path_);
-    if (renameat(AT_FDCWD, file.c_str(), descriptor, entry) == 0) {
-      unlinkat(descriptor, entry, 0);
-      return true;
-    }
-    if (errno != ENOENT) fail_with(errno, file, "remove");
-  }
-  missed_ = true;
+bool Trash::take(const std::string& file) const {
+  if (!state_->bin.is_open()) return false;
+  const int bin = state_->bin.checked_descriptor(path_);
+  if (renameat(AT_FDCWD, file.c_str(), bin, entry) == 0) return unlinkat(bin, entry, 0), true;
+  if (errno != ENOENT) fail_with(errno, file, "remove");
   return false;
 }
 
-bool Trash::close(const std::string& path) {
-  if (remove_directory(path)) return true;
-  Description directory;
-  if (!open_directory(directory, path)) return errno == ENOENT;
-  struct flock in_use = {.l_type = F_WRLCK};
-  return fcntl(directory.descriptor(), F_OFD_GETLK, &in_use) == 0 && in_use.l_type == F_UNLCK;
+// A trash that we may not read has no bin yet, since its rights are set first.
+void Trash::close(const std::string& path) {
+  const Uncancellable uncancellable;
+  std::error_code error;
+  for (const auto& bin : std::filesystem::directory_iterator(path, error)) {
+    if (bin.path().filename().string().starts_with(bin_prefix) && !remove_bin(bin.path()))
+      fail(Errc::io, bin.path().native(), "cannot be removed; delete it");
+  }
+  if (!error) {
+    rmdir(path.c_str());
+  } else if (const int code = error.value(); code != ENOENT && code != ENOTDIR && code != EACCES) {
+    fail_with(code, path, "list");
+  }
 }
 
 }  // namespace wharf::platform

@@ -37,9 +37,10 @@ bool FileSystem::is_open(const Inode& inode) const {
 int FileSystem::open(const std::string& path, Access access, Process& owner) {
   Inode* inode = find(path);
   if (inode == nullptr) {
-    if (access != Access::create) return -1;
+    if (access < Access::create) return -1;
     inode = &create(path, path.ends_with("-shm"));
     inode->linked = true;
+    inode->flagged = access == Access::create_flagged;
   }
   return describe(*inode, owner, access != Access::read);
 }
@@ -131,6 +132,7 @@ void FileSystem::drop_name(const std::string& path) {
 void FileSystem::undo(const Rename& rename) {
   drop_name(rename.from);
   if (rename.moved != nullptr) rename.moved->file.rename(rename.from);
+  if (rename.moved != nullptr) rename.moved->flagged = true;  // it was cleared after the rename, if at all
   if (rename.replaced != nullptr) rename.replaced->linked = true;
 }
 

@@ -18,6 +18,7 @@ struct Inode {
   StoredFile file;
   uint64_t identity = 0;
   bool linked = false;
+  bool flagged = false;
   bool name_durable = false;
   uint64_t write_back_errors = 0;
   uint64_t errors_reported = 0;  // to anyone. A new description is told of the rest

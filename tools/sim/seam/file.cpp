@@ -114,7 +114,7 @@ Mapping::~Mapping() {
 std::optional<File> File::open(const std::string& path, Access access, const File* /*like*/) {
   World& world = enter("open ", path);
   maybe_fail(world, path, "open");
-  if (access == Access::create && world.injector.disk_full() && world.files.find(path) == nullptr) {
+  if (access >= Access::create && world.injector.disk_full() && world.files.find(path) == nullptr) {
     fail_call(world, Errc::no_space, path, "open");
   }
   const int descriptor = world.files.open(path, access, world.scheduler.process());
@@ -160,6 +160,18 @@ FileSystemKind File::file_system() const {
 bool File::has_its_name() const {
   World& world = enter();
   return world.files.find(path_) == world.files.description(descriptor_).inode;
+}
+
+bool File::was_replaced() const {
+  return status().links == 0;
+}
+
+bool File::is_flagged() const {
+  return World::current().files.description(descriptor_).inode->flagged;
+}
+
+void File::clear_flag() const {
+  World::current().files.description(descriptor_).inode->flagged = false;
 }
 
 void File::copy_rights(const File& /*model*/) const {}
@@ -286,6 +298,18 @@ bool File::locked_by_another(uint64_t offset, uint64_t size) const {
 
 std::string resolve_path(const std::string& path) {
   return path;
+}
+
+std::string sibling_path(const std::string& path, const std::string& suffix) {
+  return path + suffix;
+}
+
+bool rename_to_new_name(const std::string& from, const std::string& to) {
+  World& world = enter("rename ", from, " to ", to);
+  maybe_fail(world, to, "rename");
+  if (world.files.find(from) == nullptr || world.files.find(to) != nullptr) return false;
+  world.files.rename(from, to);
+  return true;
 }
 
 void rename_file(const std::string& from, const std::string& to) {

@@ -32,21 +32,19 @@ Trash::Trash(std::string path) : path_(std::move(path)) {
 }
 
 Trash::~Trash() {
-  if (!missed_) close(path_);
+  enter("leave", path_);
 }
 
-bool Trash::take(const std::string& file) {
+bool Trash::take(const std::string& file) const {
   sim::World& world = enter("throw away", file);
   maybe_fail(world, path_);
-  missed_ = !world.files.trash_is_open(path_, state_->number) || world.files.find(file) == nullptr;
-  if (missed_) return false;
+  if (!world.files.trash_is_open(path_, state_->number) || world.files.find(file) == nullptr) return false;
   world.files.unlink(file);
   return true;
 }
 
-bool Trash::close(const std::string& path) {
+void Trash::close(const std::string& path) {
   enter("close", path).files.close_trash(path);
-  return true;
 }
 
 }  // namespace wharf::platform
