@@ -30,7 +30,7 @@ void Carrier::begin(Horizon horizon, LogPosition next_horizon) {
   links_.clear();
   announced_.clear();
   region_.for_each_live(
-      &Slot::pages, [](uint64_t) { return !planted("write_announced_page"); },
+      &Slot::pages, [](uint64_t) { return true; },
       [&](uint64_t run, const Slot& slot) {
         if (slot.pages_horizon.load() == horizon.position) return;  // it writes what we would
         announced_.push_back(PageRun::unpack(run));
@@ -51,7 +51,6 @@ void Carrier::check_room_for(std::span<const PageId> pages) const {
 }
 
 void Carrier::carry(PageId id, ByteSpan image, const Deadline& deadline) {
-  if (planted("skipped_page_not_carried")) return;
   std::optional<LogPosition> position = find_image(id, image, deadline);
   if (!position) {
     if (log_.reset().horizon_position() != horizon_.position)
@@ -71,7 +70,7 @@ std::optional<LogPosition> Carrier::find_image(PageId id, ByteSpan image, const 
   const Pair hint = carry_hint(region_, id).load();
   const LogPosition newest = std::max(found != listed.end() ? found->second : no_position,
                                       hint.value == id ? hint.key : no_position);
-  if (newest < next_horizon_ || planted("carried_again")) return std::nullopt;
+  if (newest < next_horizon_) return std::nullopt;
   appender_.await_durable(newest + 1, deadline);
   Buffer buffer;
   const ByteSpan earlier = log_.read_entry({newest, 0, id}, buffer).delta(buffer);
@@ -86,7 +85,7 @@ LogPosition Carrier::finish(const Deadline& deadline) {
   if (!empty()) {
     const ByteSpan links(reinterpret_cast<const char*>(links_.data()), links_.size() * sizeof(Link));
     list = append_entry(RecordKind::carry_list, file_header_page, links, deadline);
-    if (!planted("carry_not_durable")) appender_.await_durable(list + 1, deadline);
+    appender_.await_durable(list + 1, deadline);
   }
   const uint64_t bytes = links_.size() * (framing_bytes + region_.header().page_bytes + sizeof(Link));
   if (log_.reset().horizon_position() == horizon_.position) region_->checkpoint.carried_bytes.set(bytes);

@@ -89,8 +89,7 @@ bool Checkpointer::try_take_turn(Nanos patience) {
   turn_.share_sighting(region_->checkpoint.turn_sighted);
   if (turn_.wait_left(patience) > 0) return false;
   const auto holder_is_silent = [&] {
-    return turn_.wait_left(patience) == 0 && Lease::holder(region_->checkpoint.turn) &&
-           !planted("takeover_ignores_disk");
+    return turn_.wait_left(patience) == 0 && Lease::holder(region_->checkpoint.turn);
   };
   if (holder_is_silent()) {
     files_.main_reader().await_write_back(0, INT64_MAX);
@@ -135,8 +134,7 @@ void Checkpointer::list_pages() {
   for (const auto& [id, position] : builder_.versions().carried(horizon_)) {
     if (id == checkpoint_page) continue;
     const bool still_serves =
-        position >= plan_.next_horizon && (planted("stale_image_still_carried") ||
-                                           !std::binary_search(pages_.begin(), pages_.begin() + planned, id));
+        position >= plan_.next_horizon && !std::binary_search(pages_.begin(), pages_.begin() + planned, id);
     if (still_serves && carrier_.must_carry(id)) {
       reached("checkpoint.still_carried");
       carrier_.keep(id, position);
@@ -198,17 +196,15 @@ void Checkpointer::write_or_carry(std::span<const PageId> burst, ByteSpan images
 }
 
 void Checkpointer::write_run(PageRun run, ByteSpan images) {
-  const Announcement announcement(slot_.pages, planted("checkpoint_unannounced") ? 0 : run.pack());
-  if (log_.reset().horizon_position() != horizon_.position && !planted("checkpoint_without_recheck"))
-    throw Overtaken{};
+  const Announcement announcement(slot_.pages, run.pack());
+  if (log_.reset().horizon_position() != horizon_.position) throw Overtaken{};
   region_.check_exactly();
   if (std::exchange(noted_target_, plan_.target) != plan_.target) {
     reached("checkpoint.before_write");
     note_log_reached(main_file_, region_.header().database_id, plan_.target);
   }
   reached("checkpoint.before_write");
-  INVARIANT(PageRun::unpack(announcement.target()).count * region_.page_bytes() == images.size() ||
-            planted("checkpoint_unannounced"));
+  INVARIANT(PageRun::unpack(announcement.target()).count * region_.page_bytes() == images.size());
   PROTOCOL(region_, plan_.target <= log_.reset().target() && !carrier_.must_carry(run.first));
   main_file_.write(uint64_t{run.first} * region_.page_bytes(), images);
 }
@@ -240,7 +236,7 @@ void Checkpointer::carry(PageId id, ByteSpan image, const Deadline& deadline) {
 
 void Checkpointer::sync_main() {
   turn_.renew(sync_doublings);
-  if (!planted("skip_main_sync")) main_file_.sync();
+  main_file_.sync();
   turn_.renew();
   synced_ = done_;
   if (carrier_.empty() && done_ > 0) publish_progress(pages_[done_ - 1] + 1);
@@ -267,7 +263,6 @@ void Checkpointer::finish(const Deadline& deadline) {
       region_->counters.log_resets.add();
     region_->counters.checkpointed_pages.add(pages_.size() + 1);
   }
-  if (planted("reuse_before_horizon_logged")) log_.reset().note_durable(plan_.next_horizon);
   abandon();
 }
 

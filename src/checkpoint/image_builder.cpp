@@ -62,7 +62,7 @@ RetainedAt ImageBuilder::retain(PageId id, Link newest, Horizon horizon, ByteSpa
       break;
     }
     Kept& kept = next_kept(base_);
-    pages_.find_chain(planted("retain_main_version") ? Link{} : newest, horizon.position, snapshot);
+    pages_.find_chain(newest, horizon.position, snapshot);
     const bool is_base = !pages_.has_changes();
     pages_.apply_chain(id, kept.page);
     if (is_base ? !base_intact : !is_intact(kept.page, id)) break;  // the page did not exist yet

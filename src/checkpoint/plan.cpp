@@ -43,7 +43,6 @@ void propose(const Log& log, bool urgent, CheckpointPlan& plan) {
       urgent ? uint64_t{header.segments_cap} * header.segment_bytes / 4 : header.checkpoint_bytes * 3 / 2;
   plan.next_horizon = plan.target;
   if (log.distance(plan.horizon, plan.target) <= whole_bytes_max && !sometimes("checkpoint.in_turns")) return;
-  if (planted("checkpoint_always_whole")) return;
 
   const std::vector<Span> spans = log.spans(plan.horizon, plan.target);
   const LogPosition next_longest = std::min(slice_backlogs(region, plan.horizon)[1], plan.target);
@@ -83,8 +82,7 @@ void add_slice(const Log& log, PageBuilder& versions, const CheckpointPlan& plan
     step();
     const Bucket bucket = load_bucket(region, index);
     add(bucket.newest);
-    if (bucket.newest.position < since || !bucket.has_neighbours || planted("slice_misses_neighbours"))
-      continue;
+    if (bucket.newest.position < since || !bucket.has_neighbours) continue;
     buffer.clear();
     const Entry entry = log.read_entry(bucket.newest, buffer);
     for (size_t at = 0; at < entry.header.neighbours; ++at) add(entry.neighbour(buffer, at));
@@ -128,12 +126,10 @@ std::optional<CheckpointPlan> agree_on_plan(const Log& log, LogPosition horizon,
     if (first.key != horizon) throw Overtaken{};
     return first.value;
   };
-  const LogPosition durable =
-      planted("target_not_durable") ? region->log.indexed.load() : region->flush.durable.load();
+  const LogPosition durable = region->flush.durable.load();
   if (durable == horizon) return std::nullopt;
   note_finished_slice(region, horizon);
   CheckpointPlan plan{.horizon = horizon, .target = agreed(region->checkpoint.planned_target, durable)};
-  if (planted("target_moves")) plan.target = durable;
   log.reset().aim_at(plan.target);
 
   if (region->checkpoint.planned_reach.key() < horizon) propose(log, urgent, plan);
@@ -159,9 +155,7 @@ std::vector<PageId> planned_pages(const Log& log, PageBuilder& versions, const C
   std::array<LogPosition, slice_count> written_to{};
   std::ranges::transform(region->checkpoint.slice_written_to, written_to.begin(), &Atomic<LogPosition>::load);
   if (plan.slice) written_to.at(*plan.slice) = plan.target;
-  if (std::ranges::min(written_to) >= plan.next_horizon ||
-      (plan.slice && planted("horizon_passes_unwritten_page")))
-    return pages;
+  if (std::ranges::min(written_to) >= plan.next_horizon) return pages;
   log.scan(log.spans(plan.horizon, plan.next_horizon), [&](ByteSpan record) {
     step();
     const auto header = load<RecordHeader>(record.data());

@@ -40,15 +40,14 @@ void ExclusiveGate::acquire(const Deadline& deadline) {
   } while (!region_->gate.holder.compare_exchange(0, name_));
   held_ = true;
   stop_waiting();
-  if (!planted("exclusive_without_fence")) fence_committers(region_);
+  fence_committers(region_);
 }
 
 void fence_committers(const Region& region) {
   // A head that has moved is no fence: the mover may go on from its own record to a commit.
-  for (Pair head = region->log.head.load();
-       !region->log.head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)}) &&
-       !planted("exclusive_fence_tried_once");) {
-    head = region->log.head.load();
+  for (;;) {
+    const Pair head = region->log.head.load();
+    if (region->log.head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)})) return;
   }
 }
 

@@ -29,13 +29,9 @@ bool Appender::fits_its_place(const Head& head) {
   return fits(head.end(), record_.size()) && staging_.find_room(record_.size()) == staged_;
 }
 
-bool Appender::reset_unlogged() const {
-  return log_.reset().needs_logging() && !planted("reset_not_logged");
-}
-
 // If commits filled a generation that came out of the reserve, each carried page could need another.
 bool Appender::takes_commits(Generation generation) {
-  if (generation == open_to_commits_ || planted("commits_use_the_reserve")) return true;
+  if (generation == open_to_commits_) return true;
   if (!log_.segments().has_room_for_commits()) return false;
   open_to_commits_ = generation;
   return true;
@@ -50,7 +46,7 @@ Retry Appender::make_room(Head& head, Room room, size_t bytes) {
 }
 
 Retry Appender::make_room_for_commit(Head& head, size_t bytes) {
-  if (reset_unlogged()) {
+  if (log_.reset().needs_logging()) {
     if (const Retry retry = try_log_reset(head); retry != Retry::none) return retry;
   }
   return make_room(head, Room::for_commits, bytes);
@@ -60,7 +56,8 @@ Retry Appender::make_room_for_commit(Head& head, size_t bytes) {
 // a recovery that adopts the commit must adopt the horizon too. Encoding read the horizon, so the test for a
 // reset has to come after it.
 bool Appender::try_stage_commit(const Head& head) {
-  if (!fits_its_place(head) || reset_unlogged() || !takes_commits(generation_of(head.end()))) return false;
+  if (!fits_its_place(head) || log_.reset().needs_logging() || !takes_commits(generation_of(head.end())))
+    return false;
   stage(head, RecordKind::commit, head.end());
   return true;
 }

@@ -49,7 +49,6 @@ class Appender {
   Retry try_open_generation(Head& head, Room room);
   Retry try_log_reset(Head& head);
   bool fits_its_place(const Head& head);
-  bool reset_unlogged() const;
   bool takes_commits(Generation generation);
   void stage(const Head& head, RecordKind kind, LogPosition position);
   bool fits(LogPosition position, size_t bytes) const;

@@ -139,7 +139,7 @@ void Flusher::flush() {
 
   // What we are about to make durable starts exactly where the durable log ends, and is already in the index.
   PROTOCOL(region_, pieces_.front().header.previous_end == from && pieces_.back().header.end() == head.end());
-  PROTOCOL(region_, head.end() <= region_->log.indexed.load() || planted("skip_finishing_index"));
+  PROTOCOL(region_, head.end() <= region_->log.indexed.load());
   named_horizon_ = no_position;
   for (std::span<const Piece> rest = pieces_; !rest.empty();) {
     const auto next = std::find_if(rest.begin() + 1, rest.end(), [](const Piece& piece) {
@@ -148,14 +148,12 @@ void Flusher::flush() {
     if (!write_generation(from, {rest.begin(), next})) return;
     rest = {next, rest.end()};
   }
-  if (planted("reuse_before_horizon_durable") && named_horizon_ != no_position)
-    log_.reset().note_durable(named_horizon_);
   sync();
   // Only what we ourselves wrote: after a failed sync, bytes that another wrote look clean and are not.
   if (named_horizon_ != no_position) log_.reset().note_durable(named_horizon_);
   reached("flush.before_publish");
   region_->flush.records_expected.set(region_->log.records.get() + pieces_.size() - pieces_.size() / 16);
-  region_->flush.durable.raise(planted("publish_unwritten") ? region_->log.indexed.load() : head.end());
+  region_->flush.durable.raise(head.end());
 }
 
 // False if another flusher got there first; the staging buffers may then hold anything.
@@ -185,11 +183,8 @@ bool Flusher::write_generation(LogPosition from, std::span<const Piece> pieces) 
 
   reached("flush.before_announce");
   // While the records are not durable, our copy is right and their segment is still theirs.
-  const Announcement announcement(slot_.segment, planted("flush_unannounced") ? 0 : *segment + 1);
-  const LogPosition durable = region_->flush.durable.load();
-  const bool overtaken =
-      planted("position_without_generation") ? offset_of(durable) != offset_of(from) : durable != from;
-  if (overtaken && !planted("flush_without_recheck")) {
+  const Announcement announcement(slot_.segment, *segment + 1);
+  if (region_->flush.durable.load() != from) {
     reached("flush.overtaken");
     return false;
   }
@@ -205,7 +200,7 @@ bool Flusher::write_generation(LogPosition from, std::span<const Piece> pieces) 
 void Flusher::sync() {
   reached("flush.before_sync");
   const Nanos start = platform::now();
-  if (!planted("skip_log_sync")) log_.file().sync();
+  log_.file().sync();
   const auto took = static_cast<uint64_t>(platform::now() - start);
 
   Counters& counters = region_->counters;

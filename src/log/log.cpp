@@ -20,7 +20,7 @@ Head Log::settled_head(Buffer& scratch) const {
     region_.check_quickly();
     return indexed >= head.end();
   };
-  if (settled() || planted("skip_finishing_index")) return head;
+  if (settled()) return head;
 
   // Not indexed means not durable, and so its staging buffer has not been reused.
   const char* staged = region_.staging(head.last_record());
@@ -51,7 +51,7 @@ void Log::copy_durable(LogPosition position, MutableBytes into, Source source) c
   } else if (segment) {
     segments_.read(*segment, offset_of(position), into);
   }
-  if (reset().has_passed(position) && !planted("read_without_recheck")) {
+  if (reset().has_passed(position)) {
     reached("log.read_overtaken");
     throw Overtaken{};
   }
@@ -64,7 +64,7 @@ void Log::copy(const Link& link, uint32_t offset, MutableBytes into, Source sour
   }
   if (link.position >= region_->flush.durable.load()) {
     platform::copy_shared(into.data(), region_.staging(link.staged) + offset, into.size());
-    if (link.position >= region_->flush.durable.load() || planted("staging_read_without_recheck")) return;
+    if (link.position >= region_->flush.durable.load()) return;
     reached("log.staging_read_overtaken");
   }
   copy_durable(link.position + offset, into, source);

@@ -70,11 +70,10 @@ void Recovery::replay() {
 // What we read may be only in the page cache, and marked clean there if a sync failed. Such bytes can
 // be evicted at any time, so we write the copy that we verified.
 void Recovery::make_tail_durable(bool writable) {
-  if (scanner_.end() == durable_ || planted("recovery_skips_sync")) return;
+  if (scanner_.end() == durable_) return;
   reached("recovery.before_rewrite");
-  for (TailRecord& record : tail_) {
-    if (planted("recovery_rereads_tail")) log_.file().read(record.file_offset, record.bytes);
-    if (writable && !planted("recovery_skips_rewrite")) log_.file().write(record.file_offset, record.bytes);
+  if (writable) {
+    for (const TailRecord& record : tail_) log_.file().write(record.file_offset, record.bytes);
   }
   log_.file().sync();
   // If we could not write, our sync neither stored such bytes nor heard of that failure, and they may yet

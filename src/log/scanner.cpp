@@ -37,9 +37,6 @@ LogSurvey::LogSurvey(const platform::File& file, uint32_t segment_size, std::opt
     const bool holds_horizon = horizon.position > floor && entry.first >= generation_of(horizon.position);
     return entry.second.opening.horizon < floor && !holds_horizon;
   });
-  if (planted("recovery_starts_at_oldest") && !headers.empty()) {
-    horizon = {headers.begin()->second.opening.horizon, headers.begin()->second.opening.carry_list};
-  }
 }
 
 // What lies past the end of the file reads as zeros.
@@ -55,7 +52,7 @@ const SegmentHeader* LogScanner::successor_of(Generation generation) const {
   for (const auto& [number, header] : survey_.headers) {
     if (generation_of(header.record.previous_end) != generation) continue;
     if (successor != nullptr) reached("recovery.passed_over_orphan");
-    if (successor == nullptr || !planted("recovery_follows_orphan")) successor = &header;
+    successor = &header;
   }
   return successor;
 }
@@ -84,8 +81,8 @@ void LogScanner::follow(const OnRecord& on_record) {
       }
       followed_.push_back(&header);
     }
-    if (next == nullptr || planted("replay_stops_early")) return;
-    if (next->record.previous_end != end_ && !planted("recovery_ignores_links")) {
+    if (next == nullptr) return;
+    if (next->record.previous_end != end_) {
       reached("recovery.torn_before_next_generation");
       return;
     }

@@ -31,7 +31,7 @@ void Segments::read(uint32_t segment, uint32_t offset, MutableBytes into) const 
 }
 
 void Segments::write(const Announcement& announced, uint32_t segment, uint32_t offset, ByteSpan bytes) const {
-  INVARIANT(announced.target() == segment + 1 || planted("flush_unannounced"));
+  INVARIANT(announced.target() == segment + 1);
   PROTOCOL(region_, offset + bytes.size() <= segment_bytes_);
   file_.write(file_offset(segment) + offset, bytes);
 }
@@ -92,8 +92,7 @@ bool Segments::assign(Generation generation, Room room) const {
       segment = free[0];
     }
     // A trim may have undone the allocation: just before it was taken, or partly, before a power cut.
-    if (!planted("segment_taken_as_allocated"))
-      pool_[*segment].space.compare_exchange(Block::allocated, Block::none);
+    pool_[*segment].space.compare_exchange(Block::allocated, Block::none);
     allocate(*segment);
     entry.raise({generation, *segment});
     if (free.size() <= filled_ahead || pool_[free[filled_ahead]].space.load() != Block::filled) {
@@ -127,7 +126,7 @@ bool SegmentFiller::choose() {
   segment_ = *unfilled;
   done_bytes_ = 0;
   held_.emplace(slot_.segment, segment_ + 1);
-  if (!planted("fill_without_recheck") && !pool.holds_free(segment_, free_below)) abandon();
+  if (!pool.holds_free(segment_, free_below)) abandon();
   return true;
 }
 

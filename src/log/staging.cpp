@@ -18,7 +18,7 @@ Staging::Staging(const Region& region, Slot& slot) : region_(region), slot_(slot
   begin_ = word & ~size_bits_mask;
   end_ = begin_ + (uint64_t{1} << (word & size_bits_mask));
   // The slot's last owner may have left ordered records anywhere in it.
-  if (!planted("reuse_dead_staging")) pending_.push_back({begin_, end_, region->log.head.key()});
+  pending_.push_back({begin_, end_, region->log.head.key()});
 }
 
 void Staging::grow(uint32_t bytes) {
@@ -34,7 +34,7 @@ std::optional<StagedAt> Staging::find_room(uint32_t bytes) {
   if (bytes > end_ - begin_) grow(bytes);
   const LogPosition durable = region_->flush.durable.load();
   while (!pending_.empty() && pending_.front().end <= durable) pending_.pop_front();
-  if (pending_.empty() || planted("reuse_staging_before_durable")) return begin_ / 8;
+  if (pending_.empty()) return begin_ / 8;
 
   const uint64_t oldest = pending_.front().begin_offset;
   const uint64_t next = pending_.back().end_offset;

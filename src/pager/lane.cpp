@@ -1,7 +1,5 @@
 #include "pager/lane.h"
 
-#include "base/hooks.h"
-
 namespace wharf {
 
 Lane::Lane(const Log& log, const FileSet& files, Marks* marks, LogKeeper& keeper, uint32_t cache_pages)
@@ -25,14 +23,13 @@ void Lane::read_into(PageId id, MutableBytes body) {
 // sees ours or we see its target.
 LogPosition Lane::pin(Start start) {
   if (start == Start::settled) committer_.settle_head();
-  const bool ordered = start != Start::durable || planted("snapshot_not_durable");
   LogPosition target{};
   do {
-    pinned_ = ordered ? region_->log.indexed.load() : region_->flush.durable.load();
+    pinned_ = start == Start::durable ? region_->flush.durable.load() : region_->log.indexed.load();
     slot_->snapshot.store(pinned_);
     target = Reset(region_).target();
     region_.check_quickly();
-  } while (target > pinned_ && !planted("snapshot_without_recheck"));
+  } while (target > pinned_);
   slot_->snapshot_since.set(platform::now());
   return pinned_;
 }

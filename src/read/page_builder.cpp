@@ -68,7 +68,7 @@ const std::unordered_map<PageId, LogPosition>& PageBuilder::carried(Horizon hori
 }
 
 bool PageBuilder::read_carried(PageId id, Horizon horizon, MutableBytes page) {
-  if (horizon.carry_list == no_position || planted("carried_image_ignored")) return false;
+  if (horizon.carry_list == no_position) return false;
   const auto found = carried(horizon).find(id);
   if (found == carried_.end()) return false;
   reached("versions.carried_base");
@@ -88,7 +88,6 @@ bool PageBuilder::try_read(PageId id, LogPosition at, Horizon horizon, MutableBy
   if (needs_base() && !read_carried(id, horizon, page)) {
     quickly ? main_.read_quickly(id, page) : main_.read(id, page);
   }
-  if (planted("verify_before_replay") && needs_base() && !is_intact(page, id)) return false;
   apply_chain(id, page);
   return is_intact(page, id) && header_of(page).stamp < at;
 }
@@ -107,7 +106,7 @@ bool PageBuilder::try_read_retained(PageId id, LogPosition at, Horizon horizon, 
   while (const std::optional<RetainedHeader> version = retained_.step_back(id, page)) {
     if (version->stamp >= at) continue;
     reached("versions.retained");
-    return (at <= version->seen_until || planted("retained_unbounded")) && is_intact(page, id);
+    return at <= version->seen_until && is_intact(page, id);
   }
   return false;
 }
@@ -120,7 +119,7 @@ void PageBuilder::read(PageId id, LogPosition at, bool registered, MutableBytes 
     const auto current = [&] {
       const LogPosition now = log_.reset().horizon_position();
       region_.check_quickly();
-      return now == horizon.position || planted("read_without_recheck");
+      return now == horizon.position;
     };
     try {
       if (try_read(id, at, horizon, page, first)) {
@@ -145,8 +144,8 @@ void PageBuilder::read(PageId id, LogPosition at, bool registered, MutableBytes 
 void PageBuilder::fail_unreadable(PageId id, LogPosition at, Horizon horizon, MutableBytes page) {
   const LogPosition target = log_.reset().target();
   const bool sound = target > at && try_read(id, target, horizon, page);
-  const bool target_moved = log_.reset().target() != target && !planted("expiry_reported_as_damage");
-  if (log_.reset().horizon_position() != horizon.position || target_moved) throw Overtaken{};
+  if (log_.reset().horizon_position() != horizon.position || log_.reset().target() != target)
+    throw Overtaken{};
   region_.check_exactly();  // or the main file would get the blame
   if (sound) {
     fail(Errc::snapshot_expired, region_.path(), "this snapshot's version of page ", id,
@@ -166,15 +165,15 @@ bool PageBuilder::find_changes(PageId id, LogPosition since, LogPosition at) {
 
 bool PageBuilder::try_find_changes(PageId id, LogPosition since, LogPosition at) {
   chain_.clear();
-  if (since < region_->cache.distrusted_below.load() && !planted("cache_survives_cut")) return false;
+  if (since < region_->cache.distrusted_below.load()) return false;
   if (region_.bucket(id).key() < since) return true;
-  if (log_.reset().has_passed(since) && !planted("cache_survives_reset")) return false;
+  if (log_.reset().has_passed(since)) return false;
   try {
     find_chain(newest_entry(id, since), since, at);
   } catch (const Overtaken&) {
     return false;
   }
-  return since >= log_.reset().horizon_position() || planted("cache_survives_reset");
+  return since >= log_.reset().horizon_position();
 }
 
 bool PageBuilder::apply_changes(PageId id, MutableBytes page) const {

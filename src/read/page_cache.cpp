@@ -47,7 +47,7 @@ CachedFrame& PageCache::read(PageId id, LogPosition at, bool registered) {
   if (frame != nullptr) preload(reinterpret_cast<const char*>(frame + 1), page_start_bytes);
   if (frame != nullptr && frame->stamp < at) {
     frame->used = true;
-    if (at <= frame->checked || planted("stale_private_cache")) return *frame;
+    if (at <= frame->checked) return *frame;
     if (CachedFrame* fresh = try_refresh(*frame, at)) return *fresh;
   }
   if (at == kept_for_) {

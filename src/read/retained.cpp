@@ -80,12 +80,11 @@ void RetainedWriter::expire_up_to(LogPosition snapshot) {
 
 bool RetainedWriter::take_extent() {
   while (!snapshots_.empty()) {
-    const LogPosition free_below =
-        (planted("retained_reused_early") ? snapshots_.front() : snapshots_.back()) + 1;
+    const LogPosition free_below = snapshots_.back() + 1;
     for (const uint32_t extent : pool_.free_blocks(number_of(free_below))) {
       if (!pool_.take(extent, number_of(free_below), number_of(target_))) continue;
       // As a flusher does: announce, then recheck that the extent has not been freed and taken meanwhile.
-      extent_.emplace(slot_.extent, planted("retained_unannounced") ? 0 : extent + 1);
+      extent_.emplace(slot_.extent, extent + 1);
       if (pool_[extent].tag.load() != number_of(target_)) {
         extent_.reset();
         continue;

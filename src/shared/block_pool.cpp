@@ -16,7 +16,6 @@ std::vector<uint32_t> BlockPool::free_blocks(uint64_t free_below) const {
   for (const auto space : {Block::allocated, Block::none}) {
     free.insert(free.end(), by_space[space].begin(), by_space[space].end());
   }
-  if (planted("reuse_announced_block")) return free;
   region_.for_each_live(
       announcement_, [&](uint64_t announced) { return std::ranges::count(free, announced - 1) != 0; },
       [&](uint64_t announced, const Slot&) {
@@ -45,7 +44,7 @@ bool BlockPool::take(uint32_t index, uint64_t free_below, uint64_t tag) const {
   const uint64_t before = blocks_[index].tag.load();
   if (before >= free_below || before >= tag || !blocks_[index].tag.compare_exchange(before, tag))
     return false;
-  return planted("reuse_announced_block") || announcers(index) == 0;
+  return announcers(index) == 0;
 }
 
 std::optional<uint32_t> BlockPool::taken_for(uint64_t tag) const {
@@ -67,7 +66,7 @@ bool BlockPool::trim(Slot& slot, uint64_t free_below, uint32_t keep, const platf
   const uint32_t index = spare.back();
   reached("pool.chose_block_to_trim");
   const Announcement announcement(slot.*announcement_, index + 1);
-  if (!holds_free(index, free_below) && !planted("trim_without_recheck")) return false;
+  if (!holds_free(index, free_below)) return false;
   reached("pool.before_trim");
   blocks_[index].space.store(Block::none);
   region_.check_exactly();

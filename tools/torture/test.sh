@@ -69,9 +69,12 @@ case $2 in
       grep -E ' cuts=2 .* rounds_default=4 runs=2 '
     ;;
   catches_stale_cache)
+    "$(dirname "$0")/../../scripts/mutants" --build "$bin/.." --make "$dir/wharf-torture" stale_private_cache
+    ln -s "$(realpath "$bin/wharf-torture-check")" "$dir"
+    bin=$dir
     # A stale page gives wrong reads, or is built on and spoils the tree.
     expect_broken 'reads-see-a-prefix|serializable|long-readers|reopening-yields' \
-      torture_until_committed --plant stale_private_cache --seconds 20 --round-seconds 1
+      torture_until_committed --seconds 20 --round-seconds 1
     ;;
   catches_lost_writes)
     torture --geometry tiny --seconds 0.5

@@ -10,7 +10,6 @@
 #include "driver/audit.h"
 #include "driver/recorder.h"
 #include "driver/supervisor.h"
-#include "platform/instrumented/hooks.h"
 #include "support/process.h"
 #include "support/shared_memory.h"
 
@@ -35,8 +34,6 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--seed", settings.seed);
   app.add_option("--shard", settings.shard, "This machine's number, when several run one seed");
   app.add_option("--geometry", settings.geometry)->check(CLI::IsMember({"default", "tiny"}));
-  app.add_option("--plant", settings.plant,
-                 "A bug to switch on, such as skip_log_sync or stale_private_cache");
   app.add_flag("--sync-record", settings.sync_record, "Write the record through, for a remote file system");
   app.add_flag("--keep", settings.keep, "Keep the records of rounds that passed");
 }
@@ -113,7 +110,6 @@ int main(int argc, char** argv) {
   torture::add_options(app, settings);
   CLI11_PARSE(app, argc, argv);
   if (settings.record.empty()) settings.record = settings.dir / "record";
-  wharf::instrumented::plant(settings.plant.c_str());
   try {
     return torture::run(settings) ? 0 : 1;
   } catch (const std::exception& error) {

@@ -21,7 +21,6 @@ struct Settings {
   uint64_t seed = 1;
   uint32_t shard = 0;
   std::string geometry = "default";
-  std::string plant;
   bool sync_record = false;
   bool keep = false;
 
