@@ -14,14 +14,22 @@ using platform::Nanos;
 constexpr uint32_t pressure_max = 6;
 constexpr Nanos gap = 200 * platform::microsecond;
 
+constexpr uint64_t first_budget_leaves = 64;
+
 Nanos slice_for(uint32_t pressure) {
   return millisecond << 2 * (pressure - 1);
 }
 
 }  // namespace
 
+CatchUp::CatchUp(const Deadline& deadline)
+    : deadline_(deadline), budget_leaves_(sometimes("txn.no_budget") ? 0 : first_budget_leaves) {}
+
 bool CatchUp::fell_short(Nanos round) {
   time_left_ = deadline_.left();
+  // A leaf takes about a microsecond. The second slice, 4 ms, is a wait that others may have at any time.
+  const uint64_t slice_leaves = slice_for(std::max(pressure_, 2U)) / platform::microsecond;
+  budget_leaves_ = std::min(2 * budget_leaves_, slice_leaves);
   if (round < shortest_round_ / 2 && !sometimes("txn.press_early")) {
     shortest_round_ = round;
     return true;

@@ -16,7 +16,7 @@ namespace wharf::txn {
 
 class CatchUp {
  public:
-  explicit CatchUp(const Deadline& deadline) : deadline_(deadline) {}
+  explicit CatchUp(const Deadline& deadline);
   CatchUp(const CatchUp&) = delete;
   CatchUp& operator=(const CatchUp&) = delete;
   ~CatchUp() { let_go(); }
@@ -25,6 +25,8 @@ class CatchUp {
   // help.
   bool fell_short(platform::Nanos round);
   bool pressing() const { return pressure_ != 0; }
+  // How many leaves the serial section may look at. It doubles with each round, up to about a slice's work.
+  uint64_t budget_leaves() const { return budget_leaves_; }
 
   // Call it often during a round, with the lane that will commit. It hears interruptions too.
   void pace(Lane& lane);
@@ -37,6 +39,7 @@ class CatchUp {
   const Deadline& deadline_;
   // What the call had left when the round began. Its deadline may seem to pass until the round is discounted.
   platform::Nanos time_left_ = 0;
+  uint64_t budget_leaves_;
   uint32_t pressure_ = 0;
   platform::Nanos shortest_round_ = Deadline::forever;
   Committer* holder_ = nullptr;

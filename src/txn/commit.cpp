@@ -10,10 +10,6 @@ namespace {
 
 using platform::Nanos;
 
-// Leaves to compare inside the serial section. It doubles each time that it is too few, up to a few
-// milliseconds' work.
-constexpr uint64_t first_budget_leaves = 64;
-constexpr uint64_t budget_leaves_max = 4096;
 constexpr size_t few_leaves = 16;
 // A snapshot this far behind the log is a poor guide to the pages that the commit will need.
 constexpr uint64_t stale_log_bytes = 64 << 10;
@@ -79,7 +75,6 @@ class Commit final : public Change {
     if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline_, cleared_);
     if (last == Retry::too_large && batch_)
       last = Retry::behind;  // its commit grows only by changed counters
-    if (last == Retry::behind) budget_leaves_ = std::min(2 * budget_leaves_, budget_leaves_max);
     const bool futile = last == Retry::behind ? !catch_up_.fell_short(round_)
                                               : last == Retry::priority || last == Retry::too_many_batches;
     Nanos began = platform::now();
@@ -137,7 +132,7 @@ class Commit final : public Change {
                           .snapshot = workspace_.position(),
                           .before = workspace_.view(),
                           .after = now,
-                          .budget = budget_leaves_,
+                          .budget = catch_up_.budget_leaves(),
                           .changed_counters = changed_counters_,
                           .on_progress = [this] { catch_up_.keep_turn(); }};
     const Verdict verdict = validation.run(workspace_.reads());
@@ -168,8 +163,7 @@ class Commit final : public Change {
   Deadline& deadline_;
   CatchUp catch_up_;
   std::optional<BatchWriter> batch_;  // until it is published
-  uint64_t budget_leaves_ = sometimes("txn.no_budget") ? 0 : first_budget_leaves;
-  Nanos round_ = 0;  // how long the last try took to prepare
+  Nanos round_ = 0;                   // how long the last try took to prepare
   Claims::Cleared cleared_;
   std::vector<size_t> changed_counters_;
   bool left_garbage_ = false;

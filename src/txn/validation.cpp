@@ -9,10 +9,6 @@ namespace {
 constexpr uint32_t lookups_per_report = 1024;
 constexpr uint32_t reads_per_report = 16;
 
-bool leaves_unchanged(const Read& read, const Lane& lane, LogPosition snapshot) {
-  return std::ranges::all_of(read.leaves, [&](PageId leaf) { return lane.unchanged_since(leaf, snapshot); });
-}
-
 bool same_catalog(const ReadSet& reads, const View& after) {
   if (planted("skip_catalog_validation")) return true;
   for (const auto& [table, existed] : reads.tables) {
@@ -27,9 +23,10 @@ bool same_catalog(const ReadSet& reads, const View& after) {
 }  // namespace
 
 bool untouched(const ReadSet& reads, const Lane& lane, LogPosition snapshot) {
-  return lane.unchanged_since(tree::root_page, snapshot) &&
-         std::ranges::all_of(reads.keys,
-                             [&](const Read& read) { return leaves_unchanged(read, lane, snapshot); });
+  const auto unchanged = [&](PageId page) { return lane.unchanged_since(page, snapshot); };
+  return unchanged(tree::root_page) && std::ranges::all_of(reads.keys, [&](const Read& read) {
+           return std::ranges::all_of(read.leaves, unchanged);
+         });
 }
 
 bool Validation::spend(uint64_t leaves) {
@@ -43,9 +40,19 @@ bool Validation::reshaped(uint64_t table) const {
          !planted("ignore_new_layers");
 }
 
+// With no budget left to look, the answer is no, and then there is none to compare with either.
+bool Validation::has_same_stamp(PageId leaf) {
+  const auto [known, is_new] = same_stamps.try_emplace(leaf, false);
+  if (is_new && spend(1)) known->second = before.pages.read(leaf).stamp() == after.pages.read(leaf).stamp();
+  return known->second;
+}
+
 Verdict Validation::check(ReadSet& reads, uint32_t index) {
   Read& read = reads.keys[index];
-  if (!reshaped(read.table) && leaves_unchanged(read, lane, snapshot)) return Verdict::holds;
+  const auto unchanged = [&](PageId leaf) {
+    return lane.unchanged_since(leaf, snapshot) || (reads.by_leaf && has_same_stamp(leaf));
+  };
+  if (!reshaped(read.table) && std::ranges::all_of(read.leaves, unchanged)) return Verdict::holds;
   if (read.is_point() ? planted("skip_point_validation") : planted("skip_range_validation"))
     return Verdict::holds;
   if (!spend(read.leaves.size())) return Verdict::over_budget;

@@ -3,9 +3,14 @@
 // A read is a function of its table's shape and of the leaves listed in it, because the tree changes a
 // leaf whenever its rows or its range of keys change. So a read whose shape and leaves are unchanged
 // holds. Any other is done again at both positions and compared, so sharing a page is no conflict.
+//
+// The page index tells which leaves may have changed. Pages share its buckets, so among many leaves even a
+// few commits raise many false alarms, and comparing all their reads would cost as much however little the
+// others did. So for a large read set, a leaf's stamps decide before its reads are compared.
 #pragma once
 
 #include <functional>
+#include <unordered_map>
 
 #include "txn/catalog.h"
 #include "txn/read_set.h"
@@ -32,7 +37,10 @@ struct Validation {
   // `before.pages` is used only for reads of keys.
   Verdict run(ReadSet& reads);
 
+  std::unordered_map<PageId, bool> same_stamps{};  // of the leaves looked at so far
+
  private:
+  bool has_same_stamp(PageId leaf);
   bool spend(uint64_t leaves);
   bool reshaped(uint64_t table) const;
   Verdict check(ReadSet& reads, uint32_t index);

@@ -159,6 +159,18 @@ TEST_F(Progress, ManyReadsCommitBesideFullLoadOnTheKeysBetween) {
   EXPECT_EQ(rows().at("found"), counter(keys / 2));
 }
 
+// Otherwise a round of catching up would cost the same however little the others had done.
+TEST_F(Progress, ReadsOfLeavesThatOnlyShareABucketWithChangedOnesAreNotCompared) {
+  load(numbered_rows(5000, 8));
+  const Table other = db().table("other");
+  Transaction reader = db().begin();
+  for (uint64_t i = 0; i < 5000; ++i) std::ignore = reader.get(table_, key_of(i));
+  reader.put(table_, "done", "");
+  db().update([&](Transaction& writer) { put_all(writer, other, numbered_rows(1000, 100)); });
+  reader.commit();
+  EXPECT_EQ(times_reached("txn.validate_by_value"), 0);
+}
+
 TEST(Deadlines, AnInterruptionOfAStepIsHeardByTheWholeCall) {
   bool said = false;
   const std::function<bool()> once = [&] { return !std::exchange(said, true); };
