@@ -41,7 +41,7 @@ bool Carrier::must_carry(PageId id) const {
   return std::ranges::any_of(announced_, [&](const PageRun& run) { return id - run.first < run.count; });
 }
 
-// Finding out at the end would leave the images in the log, at every attempt.
+// Asked before any page is carried. Otherwise each attempt would add its images to the log, and then fail.
 void Carrier::check_room_for(std::span<const PageId> pages) const {
   const size_t links = links_.size() + must_carry(checkpoint_page) +
                        std::ranges::count_if(pages, [&](PageId id) { return must_carry(id); });

@@ -16,7 +16,7 @@ constexpr size_t overlapped_burst_min = 32;
 constexpr size_t pages_per_sync = 2048;
 constexpr size_t pages_per_snapshot_scan = 256;
 
-// Each paused checkpointer's pages are carried in the log's reserve, which may be only two segments.
+// Few, because a paused checkpointer's pages are carried in the log's reserve, which may be two segments.
 uint32_t announced_pages_max(const Region& region) {
   return std::min(run_pages_max, region.header().segment_bytes / region.header().page_bytes / 8);
 }
@@ -113,7 +113,8 @@ bool Checkpointer::begin(Pace pace) {
   if (!plan) return false;
   plan_ = *plan;
 
-  // Whoever announces or registers after these two scans fails its recheck.
+  // The target and the horizon are published already. So whoever registers an older snapshot after these two
+  // scans, or announces pages for an earlier plan, fails its recheck.
   slot_.pages_horizon.store(plan_.horizon);
   retained_.begin(plan_.target);
   carrier_.begin(horizon_, plan_.next_horizon);
@@ -125,7 +126,8 @@ bool Checkpointer::begin(Pace pace) {
   return true;
 }
 
-// The planned pages, and those that the horizon carries, unless their images must stay and are still right.
+// The planned pages, and the carried ones, whose images the next horizon would otherwise drop. An image is
+// just listed again if its page is still announced and not planned, and it lies above the next horizon.
 void Checkpointer::list_pages() {
   pages_ = planned_pages(log_, builder_.versions(), plan_, [this] { turn_.renew(); });
   turn_.renew(sync_doublings);

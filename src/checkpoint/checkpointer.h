@@ -1,6 +1,6 @@
 // Copies the log's pages into the main file, a small burst at a time, and then resets the log.
 //
-//  1. Agree on a plan (checkpoint_plan.h). Its target is the durable position. All checkpointers of one
+//  1. Agree on a plan (plan.h). Its target is the durable position. All checkpointers of one
 //     horizon share it, so they write the same images, and any of them may finish.
 //  2. Note the open snapshots before the target, and the pages announced for an earlier plan.
 //  3. For each planned page, in file order: retain what those snapshots see; announce the page, recheck

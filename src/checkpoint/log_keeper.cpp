@@ -52,7 +52,7 @@ LogKeeper::Tools& LogKeeper::tools() {
 }
 
 void LogKeeper::nudge_if_needed(Lease& watch) noexcept {
-  // A handle that commits once and closes is better off without any of it.
+  // Filling pays only over many flushes, so a session that commits a little and closes does not start it.
   if (region_->segments.filling_wanted.get() != 0 &&
       region_->flush.durable.load() >
           start_of(region_.header().first_generation) + region_.header().segment_bytes / 64) {
@@ -111,7 +111,7 @@ bool LogKeeper::trim_step(Tools& tools, bool log_too) {
   const bool over_cap = region_->segments.count.load() > header.segments_cap;
   if (trim_retained(region_, files_.side().retained(), *tools.spare_slot, extents_kept)) return true;
   tools.trim_turn.release();
-  // Only one between pauses, since they are costly to fill again.
+  // Only one segment between pauses, since one that is needed after all must be zero-filled again.
   if (log_too || over_cap) log_.segments().trim(*tools.slot, log_too ? working_set : header.segments_cap);
   return false;
 }

@@ -47,8 +47,9 @@ Nanos checkpoint_patience(const Log& log) {
   return backlog_pressure(log) < high_pressure ? easy_patience : pressed_patience;
 }
 
-// The slowest pace at which every slice, taken in turn, is written before its backlog passes the intended
-// one. A whole backlog gets enough for the next one to go by slice, if the commits keep coming.
+// How far the log may grow during this checkpoint, as a share of the cap. A slice gets the most that still
+// lets each slice, in its turn, be written before its backlog passes the intended one. Any other plan gets
+// twice what it frees, so that under steady load the next backlog is long enough to go by slice.
 double CheckpointPacer::allowed_growth(const CheckpointPlan& plan) const {
   constexpr double turns = slice_count + 1;
   if (!plan.slice) return 2 * share_of_cap(log_, plan.horizon, plan.next_horizon);
@@ -79,7 +80,7 @@ size_t CheckpointPacer::next_burst() {
   return burst;
 }
 
-// After a long wait the commits that queued meanwhile need the disk for longer still.
+// Commits queue while a burst has the disk, and then need it to catch up. So a longer wait earns more rest.
 Nanos CheckpointPacer::rest_after(Nanos waited) {
   if (waited > slow_burst) {
     window_ /= 2;

@@ -15,7 +15,7 @@ namespace wharf {
 // What happens as the backlog grows, in shares of the log's cap.
 inline constexpr struct {
   double intended = 0.5;          // under load, checkpoints are paced to end here
-  double outsized_slowed = 0.72;  // see throttle.h
+  double outsized_slowed = 0.72;  // see commit/throttle.h
   double pressed = 0.78;          // by here checkpoints have all but stopped resting
   double all_slowed = 0.87;       // and go at full speed
   double nearly_full = 0.925;     // just short of what commits may use

@@ -7,7 +7,7 @@
 namespace wharf {
 namespace {
 
-// Freeing generations may take a new one to name the horizon, and more for carried pages.
+// A checkpoint uses up generations itself, to name its horizon and to carry pages, so it must free more.
 constexpr uint32_t generations_freed_min = 4;
 constexpr uint32_t steps_per_progress = 256;
 constexpr uint32_t carry_list_share = 16;  // a list is well under this part of the pages that it lists

@@ -29,7 +29,8 @@ Committer::Committer(const Log& log, Marks* marks, LogKeeper& keeper, const OwnS
       appender_(log, slot),
       draft_(log, cache, turn_) {}
 
-// A turn that is being kept is given up for long waits. A flush is short, and the keeper's chunks need many.
+// A turn that hold_turn keeps is given up for long waits, which would hold up everyone. It is kept through a
+// wait for staging room: that is one flush, and a large transaction's chunks need many.
 void Committer::admit(Retry last, const Deadline& deadline) {
   if (last == Retry::none) {
     displacements_ = 0;
@@ -72,7 +73,7 @@ void Committer::end_try(Retry retry) noexcept {
   lobby_.leave();
   cache_.keep_versions_for(no_position);
   draft_.end(ordered_ ? std::optional(head_.end()) : std::nullopt);
-  // Until the commit has had a fair try, it keeps its standing as a waiter for the gate.
+  // One that will try again stays the gate's heir, or a stream of exclusive transactions could starve it.
   if (retry != Retry::exclusive && retry != Retry::displaced) gate_.stop_waiting();
   if (retry != Retry::none) return;
   slot_.commits.add();
@@ -133,7 +134,7 @@ Retry Committer::order() {
   for (size_t bytes = sizeof(RecordHeader); !staged_; bytes = appender_.record_bytes()) {
     if (const Retry retry = appender_.make_room_for_commit(head_, bytes); retry != Retry::none) return retry;
     encode();
-    // Only links to neighbours can make it so large, and a checkpoint ends those.
+    // Its pages fit, by commit_pages_max. So the excess is links to neighbours, which a reset makes needless.
     if (!appender_.fits_a_segment(appender_.record_bytes())) return Retry::log_full;
     staged_ = appender_.try_stage_commit(head_);
   }

@@ -14,7 +14,7 @@ constexpr Nanos spin_max = 30 * microsecond;
 constexpr Nanos probe_interval = 10 * millisecond;
 constexpr Nanos heir_after = 2 * millisecond;
 constexpr Nanos heir_patience = 500 * microsecond;
-constexpr uint32_t sleepers_bit = 1;  // of exclusive_signal
+constexpr uint32_t sleepers_bit = 1;  // of GateState::signal
 
 uint32_t slot_of(uint64_t name) {
   return static_cast<uint32_t>(name) - 1;
@@ -44,7 +44,8 @@ void ExclusiveGate::acquire(const Deadline& deadline) {
 }
 
 void fence_committers(const Region& region) {
-  // A head that has moved is no fence: the mover may go on from its own record to a commit.
+  // A swap that fails is no fence. The mover may have ordered an opening or a reset record, and would go on
+  // from that head to its commit without another look at the gate.
   for (;;) {
     const Pair head = region->log.head.load();
     if (region->log.head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)})) return;

@@ -1,8 +1,8 @@
-// The one real lock: while a slot holds it, no other orders a commit.
+// The one real lock: while a lane holds it, no other orders a commit.
 //
-// `exclusive` names the holder. A taker sets it and then bumps the head; a committer reads the head and
-// then checks it. So a committer that missed the holder fails its compare-and-swap. Anyone may clear it
-// once the holder is proven dead. `exclusive_heir` is a hint that keeps a long waiter from starving: new
+// A taker sets GateState::holder and then bumps the head; a committer reads the head and then checks for a
+// holder. So a committer that missed the holder fails its compare-and-swap. Anyone may clear the word
+// once the holder is proven dead. GateState::heir is a hint that keeps a long waiter from starving: new
 // takers hold back for it, but only for a moment.
 #pragma once
 

@@ -30,7 +30,7 @@ bool Lobby::try_enter() {
   return false;
 }
 
-// Nobody sleeps twice: one who wakes to find no place goes ahead without.
+// One who wakes to find no place goes ahead without. So nobody sleeps twice, and the lobby starves nobody.
 void Lobby::enter() {
   for (;;) {
     const uint32_t signal = region_->commit.lobby_signal.load();

@@ -61,8 +61,8 @@ void Throttle::after_commit(LogPosition end, uint64_t record_bytes) {
   const uint64_t records = log_.region()->log.records.get();
   const uint64_t others = records - std::min(records, records_ + 1);
   const uint64_t others_bytes = log_.distance(end_ + record_bytes, end);
-  outsized_ =
-      record_bytes * others > outsized_factor * others_bytes && others > 2;  // not a reset and an opening
+  // Two others may be just a reset record and an opening, which are so small that any commit looks outsized.
+  outsized_ = record_bytes * others > outsized_factor * others_bytes && others > 2;
   owes_delay_ = true;
   end_ = end;
   record_bytes_ = record_bytes;

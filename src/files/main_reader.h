@@ -53,8 +53,8 @@ class MainReader {
   PageId last_id_ = 0;
   uint32_t calls_ = 0;
   platform::Nanos reviewed_at_ = 0;
-  platform::Nanos lead_ =
-      0;  // how much sooner its reads were done than at the slowest rate that counts as high
+  // Each read adds 20 us, and time that passes is taken off. So it grows only above 50,000 reads a second.
+  platform::Nanos lead_ = 0;
   uint32_t cold_credit_ = 0;  // above 0 while reads have lately had to wait for the disk
 };
 

@@ -76,8 +76,7 @@ void Recovery::make_tail_durable(bool writable) {
     for (const TailRecord& record : tail_) log_.file().write(record.file_offset, record.bytes);
   }
   log_.file().sync();
-  // If we could not write, our sync neither stored such bytes nor heard of that failure, and they may yet
-  // vanish.
+  // Without the rewrite, our sync neither stores such bytes nor hears of that failure, so ask the disk.
   const auto on_disk = [&](const TailRecord& record) {
     return log_.file().is_on_disk(record.file_offset, record.bytes);
   };

@@ -6,8 +6,8 @@
 namespace wharf {
 
 void Reset::aim_at(LogPosition target) const {
-  PROTOCOL(region_,
-           target <= region_->flush.durable.load());  // or a power cut could leave a page ahead of the log
+  // Otherwise a power cut could leave a page in the main file with a change that the log has lost.
+  PROTOCOL(region_, target <= region_->flush.durable.load());
   state_.target.raise(target);
 }
 
@@ -31,7 +31,7 @@ void Reset::note_durable(LogPosition horizon) const {
   state_.reusable_below.raise(generation_of(horizon));
 }
 
-// A flush of what is ordered may be enough, if it holds an opening that names the horizon.
+// It flushes first: an opening that names the horizon may be ordered already, which would spare the reserve.
 bool Reset::force_reuse(Appender& appender, const Deadline& deadline) const {
   const auto waiting = [&] { return generation_of(horizon_position()) > reusable_below(); };
   if (!waiting()) return false;

@@ -4,8 +4,7 @@
 //   stage     by            what it does                                   so that
 //   aimed     checkpointer  publishes the target, before it writes a page  no new snapshot starts below it
 //   raised    checkpointer  swaps in the new horizon, once the main file   readers take older changes from
-//   the
-//                           is synced                                      main file
+//                           is synced                                      the main file
 //   logged    committer     orders a reset record, before the first        a recovery that adopts the commit
 //                           commit that rests on the new horizon           also adopts its horizon
 //   durable   flusher       syncs a segment header that names the horizon  a recovery starts there

@@ -44,7 +44,7 @@ void Segments::allocate(uint32_t segment) const {
   pool_[segment].space.compare_exchange(Block::none, Block::allocated);
 }
 
-// Segments whose takers lost the race for a generation are not counted.
+// A segment whose taker lost the race for its generation holds no records, so it is not counted.
 uint32_t Segments::count_in_use() const {
   const Generation free_below = Reset(region_).reusable_below();
   uint32_t in_use = 0;
@@ -55,7 +55,7 @@ uint32_t Segments::count_in_use() const {
   return in_use;
 }
 
-// However many pages are carried, there is room beside them for commits, in proportion.
+// No checkpoint can free carried pages. So this grows with them, or they could shut commits out for good.
 uint32_t Segments::count_for_commits() const {
   const uint32_t cap = region_.header().segments_cap;
   const auto carrying = static_cast<uint32_t>(region_->checkpoint.carried_bytes.get() / segment_bytes_);
@@ -76,8 +76,7 @@ bool Segments::assign(Generation generation, Room room) const {
     if (entry.key() >= free_below) return entry.key() >= generation;  // the table has come full circle
     const uint32_t count = pool_.count();
     const std::vector<uint32_t> free = pool_.free_blocks(free_below);
-    // Racers share one segment. A second would be wasted for a whole turn of the log, or lengthen the
-    // file.
+    // Racers share one segment. A second would lie unused until the horizon passed it, or lengthen the file.
     std::optional<uint32_t> segment = pool_.taken_for(generation);
     if (!segment) {
       if (entry.key() >= generation) break;

@@ -11,7 +11,7 @@ constexpr uint32_t busy_growth = 8;  // of the cache of a lane that reads fast
 constexpr size_t kept_max = 64;
 constexpr size_t huge_page_bytes = 2 << 20;
 constexpr size_t frame_slack_bytes = 32;  // promised by Frame
-constexpr size_t page_start_bytes = 256;  // hold a page's headers, and most of a leaf's slots
+constexpr size_t page_start_bytes = 256;  // hold a page's headers, and most of a leaf's cell pointers
 
 }  // namespace
 

@@ -81,8 +81,7 @@ class Deadline {
   }
 
   // Takes back the discount for `work` that others spoilt and that left the call no better placed, and then
-  // checks. One piece may be longer than the timeout through nobody's fault, so it takes several to end a
-  // call.
+  // checks. One piece may outlast the timeout through nobody's fault, so it takes several to end a call.
   void count_setback(platform::Nanos work, std::string_view file, std::string_view what) {
     end_ -= std::min(work, timeout_ / setbacks_min);
     if (++setbacks_ >= setbacks_min) check(file, what);

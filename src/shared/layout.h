@@ -145,8 +145,8 @@ struct FlushState {
 struct alignas(128) ResetState {
   AtomicPair<LogPosition, LogPosition> horizon;
   Atomic<LogPosition> target;  // no page in the main file is newer, and no new snapshot starts below it
-  Atomic<LogPosition>
-      logged;  // the highest horizon in a reset record. A death before it is raised costs a second record
+  // The highest horizon in a reset record. A death before it is raised costs a second record.
+  Atomic<LogPosition> logged;
   Atomic<Generation> reusable_below;
 };
 
@@ -188,8 +188,7 @@ struct alignas(128) CheckpointState {
 
 // read/retained.h.
 struct alignas(128) RetainedState {
-  Atomic<LogPosition>
-      expired_below;  // versions are no longer kept for snapshots below this, for lack of room
+  Atomic<LogPosition> expired_below;  // for lack of room, no versions are kept for snapshots below this
   Atomic<uint32_t> extent_count;
   std::array<Block, extents_max> extents;
 };
@@ -204,8 +203,7 @@ struct alignas(128) CacheState {
 // files/marks.h.
 struct alignas(128) MarkState {
   Atomic<uint64_t> closing;  // the number of the newest closed mark, which may be yet to be written
-  // The newest of those that a durable in-use mark overrides. If its writer stops first, another writes it
-  // too.
+  // The newest of those that a durable in-use mark overrides. If its writer stops, another writes it too.
   Atomic<uint64_t> reopened;
   // Raised before that generation is noted in the header. A death leaves the note behind by one.
   Atomic<Generation> noted_generation;

@@ -126,8 +126,7 @@ std::string program_of(const Slot& slot);
 
 }  // namespace wharf
 
-// An INVARIANT about shared state. A spoiled "-shm" file can break any of those, and is an error, not our
-// bug.
+// An INVARIANT about shared state. A spoiled "-shm" file can break any, which is an error and not our bug.
 #define PROTOCOL(region, condition) \
   ((condition) ? void()             \
                : ((region).check_exactly(), ::wharf::invariant_failed(#condition, __FILE__, __LINE__)))

@@ -1,7 +1,6 @@
 // The one way to ask whether a holder is stuck: watch a word that it changes as it makes progress, and time
 // how long that stays the same. The watcher goes by its own clock, since processes need not agree on the
-// time. The answer does not tell dead from paused or slow, so it may only decide who does work, never what is
-// safe.
+// time. The answer does not tell dead from paused or slow, so it decides who does work, never what is safe.
 #pragma once
 
 #include <algorithm>
@@ -10,8 +9,7 @@
 
 namespace wharf {
 
-// Private to a process. Its threads may share one: a race then costs one answer that is too long or too
-// short.
+// Private to a process. Its threads may share one: a race then makes one answer too long or too short.
 class Sighting {
  public:
   // How long ago this watcher first saw the word as it is now. 0 if it has changed since the last look.

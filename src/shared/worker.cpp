@@ -8,8 +8,7 @@ namespace wharf {
 namespace {
 
 constexpr platform::Nanos nap_after_error = 100 * platform::millisecond;
-constexpr platform::Nanos stand_in_max =
-    50 * platform::millisecond;  // it holds up one of the application's calls
+constexpr platform::Nanos stand_in_max = 50 * platform::millisecond;  // it holds up the application's call
 
 }  // namespace
 
