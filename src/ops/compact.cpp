@@ -52,7 +52,7 @@ class Compaction {
 
   ~Compaction() {
     lane_->committer().end_exclusive();
-    if (hidden_.id != 0) engine_.janitor().abandon({&hidden_.id, 1});
+    if (hidden_.id != 0) engine_.janitor().abandon(hidden_.id);
     txn::succeeds([&] {
       if (has_ceiling_) commit(tree::lift_ceiling);
       if (hidden_.id != 0) engine_.janitor().finish(*lane_);
@@ -117,6 +117,7 @@ class Compaction {
     while (!commit_and_ask(tree::unsort_parked_pages)) sort_free_pages();
     sort_free_pages();
     if (hidden_.id != 0) return;
+    // The tail's future owner. Its empty tree tells it from a bulk load, whose entry has no root.
     tree::HiddenTree hidden;
     commit([&](PageEditor& pages) {
       hidden = tree::add_hidden(pages, tree::create_tree(pages), pager_.incarnation());
@@ -151,7 +152,7 @@ class Compaction {
       meter_.begin("moving", offset_of_page(planned->count));
       set_ceiling(planned->first);
       for (int pass = 0; pass < passes_max; ++pass) {
-        const uint64_t moved = Mover(pager_, *lane_, meter_, planned->first, hidden_.root).run();
+        const uint64_t moved = Mover(engine_, *lane_, meter_, planned->first).run();
         report_.moved_pages += moved;
         engine_.janitor().finish(*lane_);
         sort_free_pages();

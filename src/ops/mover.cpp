@@ -6,6 +6,7 @@
 #include "tree/remains.h"
 #include "tree/value_pages.h"
 #include "tree/writer.h"
+#include "txn/large/aside.h"
 
 namespace wharf::ops {
 namespace {
@@ -28,15 +29,26 @@ bool is_short(const PageReader& pages, const tree::Value& value) {
   return tree::pages_for(value.paged_bytes, pages.body_bytes()) <= short_value_pages_max;
 }
 
+// Counts each page as it is written, so that even one long value keeps to the pace and can be interrupted.
+class CountedAside final : public txn::Aside {
+ public:
+  using Aside::Aside;
+  void write(PageId id, ByteSpan body) override {
+    Aside::write(id, body);
+    on_page();
+  }
+  std::function<void()> on_page;
+};
+
 }  // namespace
 
-Mover::Mover(Pager& pager, Lane& lane, Meter& meter, PageId ceiling, PageId scratch_root)
-    : lane_(lane),
-      snapshot_(pager.lane()),
-      chunker_(pager),
+Mover::Mover(txn::Engine& engine, Lane& lane, Meter& meter, PageId ceiling)
+    : engine_(engine),
+      lane_(lane),
+      snapshot_(engine.pager().lane()),
+      chunker_(engine.pager()),
       meter_(meter),
-      ceiling_(ceiling),
-      scratch_root_(scratch_root) {}
+      ceiling_(ceiling) {}
 
 uint64_t Mover::run() {
   snapshot_->pin(Start::ordered);
@@ -154,27 +166,20 @@ void Mover::move_long_value(const std::string& key, const tree::Value& value) {
   const LogPosition stamp = snapshot_->read(value.page).stamp();
   const uint32_t body_bytes = snapshot_->body_bytes();
 
-  for (Bytes rest = bytes; !rest.empty() && !stopped_;) {
-    size_t size = 0;
-    chunker_.commit(lane_, [&](txn::Chunk& pages) {
-      stopped_ = tree::read_root_record(pages).ceiling != ceiling_;
-      size = std::min<size_t>(rest.size(),
-                              std::clamp(pages.pages_left(), 1U, 2 * pages_per_commit) * body_bytes);
-      if (!stopped_) tree::Writer(pages, scratch_root_).append(key, rest.substr(0, size));
-    });
-    rest.remove_prefix(size);
-    count(stopped_ ? 0 : size / body_bytes);
-  }
-
-  chunker_.commit(lane_, [&](txn::Chunk& pages) {
-    tree::Writer scratch(pages, scratch_root_);
+  CountedAside aside(engine_, lane_, chunker_, txn::Aside::Fresh::logged,
+                     tree::pages_for(value.paged_bytes, body_bytes));
+  aside.on_page = [this] { count(1); };
+  const tree::Value copy = tree::write_value(aside, body_bytes, key.size(), bytes, value.flag);
+  aside.sync();
+  aside.finish([&](PageEditor& pages) {
+    stopped_ = tree::read_root_record(pages).ceiling != ceiling_;
     const PageId root = stopped_ ? 0 : tree_.root(pages);
     const tree::Found now = root == 0 ? tree::Found{} : tree::find(pages, root, key);
     const bool same = now.value && now.value->page == value.page &&
                       now.value->paged_bytes == value.paged_bytes && now.value->local == value.local &&
                       pages.read(value.page).stamp() == stamp;
-    if (same) tree::Writer(pages, root).adopt(key, scratch.find(key).value());
-    scratch.erase(key, same ? tree::ValuePages::keep : tree::ValuePages::free);
+    if (!same) return tree::free_value(pages, copy);
+    tree::Writer(pages, root).adopt(key, copy);
   });
 }
 

@@ -7,15 +7,13 @@
 #include "ops/meter.h"
 #include "tree/listed_trees.h"
 #include "tree/node.h"
-#include "tree/space.h"
-#include "txn/large/chunks.h"
+#include "txn/engine.h"
 
 namespace wharf::ops {
 
 class Mover {
  public:
-  // `scratch_root` is an empty hidden tree of the caller's, in which long values are rebuilt.
-  Mover(Pager& pager, Lane& lane, Meter& meter, PageId ceiling, PageId scratch_root);
+  Mover(txn::Engine& engine, Lane& lane, Meter& meter, PageId ceiling);
 
   // One pass, which ends early if the ceiling changes. Returns how many pages it moved.
   uint64_t run();
@@ -35,12 +33,12 @@ class Mover {
   void move_long_value(const std::string& key, const tree::Value& value);
   void count(uint64_t pages);
 
+  txn::Engine& engine_;
   Lane& lane_;
   Pager::LanePtr snapshot_;
   txn::Chunker chunker_;
   Meter& meter_;
   PageId ceiling_;
-  PageId scratch_root_;
   tree::ListedTree tree_;
   std::vector<Stray> strays_;
   uint32_t stray_pages_ = 0;

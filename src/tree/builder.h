@@ -1,48 +1,49 @@
-// Builds a tree bottom-up from sorted rows, in full pages, into a DirectPages.
-//
-// A load goes: add_hidden; a Builder whose `reserve` commits lend_to_hidden or reserve_for_hidden; add each
-// row; finish; DirectPages::sync; and one commit that calls take_built_tree and gives the root to a table.
-// Until that commit, the hidden entry owns all the pages.
+// Builds a tree bottom-up from sorted rows, in full pages.
 #pragma once
 
-#include <functional>
-#include <memory>
+#include <deque>
+#include <string>
 #include <string_view>
 #include <vector>
 
-#include "tree/space.h"
+#include "tree/entries.h"
+#include "tree/page_sink.h"
 
 namespace wharf::tree {
-
-struct BuiltTree {
-  PageId root = 0;
-  std::vector<Run> unused;  // reserved or lent, and not written
-};
 
 // It holds one node for each level. After an exception, abandon it unless it is still usable().
 class Builder {
  public:
-  // Returns a new run, at best of that many pages. Requests grow geometrically.
-  using Reserve = std::function<Run(uint32_t count)>;
-
-  // Of `pages` it uses only the page size and the path. It first asks for `expected_pages`.
-  Builder(const PageReader& pages, DirectPages& sink, Reserve reserve, uint32_t expected_pages = 0);
-  Builder(const Builder&) = delete;
-  Builder& operator=(const Builder&) = delete;
-  ~Builder();
+  // Of `pages` it uses only the page size and the path.
+  Builder(const PageReader& pages, PageSink& sink);
 
   // Errc::invalid_argument unless the key is greater than the last.
-  void add(std::string_view key, std::string_view value, bool flag = false);
-  BuiltTree finish();
+  void add(std::string_view key, std::string_view bytes, bool flag = false);
+  PageId finish();  // returns the root
   // A row that is refused leaves it so. Any other failure may leave a node half-built.
-  bool usable() const;
+  bool usable() const { return usable_; }
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
-};
+  // The node that is being filled at one level.
+  struct OpenNode {
+    OpenNode(uint32_t body_bytes, uint32_t level) : entries(body_bytes, level) {}
+    uint32_t add(std::string_view key, const Payload& payload);  // returns the bytes that it now needs
 
-// Gives back the load's unused pages. The caller now owns built.root. Returns as spend_hidden does.
-bool take_built_tree(PageEditor& pages, uint64_t hidden_id, const BuiltTree& built);
+    Entries entries;
+    Measure measure;
+    std::string lower_bound;
+  };
+
+  void add_entry(uint32_t level, std::string_view key, const Payload& payload);
+  void close(uint32_t level, uint32_t end);
+  PageId write_node(const Entries& entries, uint32_t end, uint8_t root_flags);
+
+  const PageReader& pages_;
+  PageSink& sink_;
+  std::vector<char> body_;
+  std::deque<OpenNode> open_;  // by level; a deque, since they cannot move
+  uint8_t root_flags_ = 0;
+  bool usable_ = true;
+};
 
 }  // namespace wharf::tree

@@ -133,13 +133,15 @@ std::vector<Run> lend_to_hidden(PageEditor& pages, uint64_t id, uint32_t number,
   return runs;
 }
 
-bool spend_hidden(PageEditor& pages, uint64_t id) {
-  if (!first_loan(pages, id)) {
-    remove_hidden(pages, id);
-    return false;
-  }
-  update_hidden(pages, {.id = id, .loans_spent = true});
-  return true;
+void spend_hidden(PageEditor& pages, uint64_t id, const std::vector<Run>& unused) {
+  // Only reserved pages may come off the page count: those above it pass for never used, and lent ones were.
+  const std::vector<Run> reserved = existing_load(pages, id).reserved;
+  for (const Run& run : unused) (contains(reserved, run.first) ? unreserve_run : free_run)(pages, run);
+
+  const HiddenTree spent{.id = id, .loans_spent = true};
+  free_some_loans(pages, spent);
+  if (first_loan(pages, id)) return update_hidden(pages, spent);
+  remove_hidden(pages, id);
 }
 
 std::optional<uint64_t> discard_tree(PageEditor& pages, PageId root) {

@@ -8,7 +8,7 @@
 
 namespace wharf::tree {
 
-// A tree that is in no table, or the pages of a bulk load that has no root yet.
+// A tree that is in no table, or pages that are being filled aside and have no root yet.
 struct HiddenTree {
   static constexpr uint64_t garbage = 0;
 
@@ -21,7 +21,7 @@ struct HiddenTree {
   bool operator==(const HiddenTree&) const = default;
 };
 
-// A loan is a few runs that a bulk load took from the free list. An entry may have any number of them.
+// A loan is a few runs that an entry took from the free list. An entry may have any number of them.
 enum class Loans { left_out, among_reserved };
 
 std::optional<HiddenTree> find_hidden(PageReader& pages, uint64_t id);  // with its loans left out
@@ -36,8 +36,9 @@ Run reserve_for_hidden(PageEditor& pages, uint64_t id, uint32_t count);
 // Lends the entry up to `count` free pages, or none if there are none. They have a past, so they must be
 // written through the log. `number` is how many loans it has had.
 std::vector<Run> lend_to_hidden(PageEditor& pages, uint64_t id, uint32_t number, uint32_t count);
-// The caller now owns the entry's pages. Returns whether its loans' rows are left behind as garbage.
-bool spend_hidden(PageEditor& pages, uint64_t id);
+// Gives back the entry's `unused` pages, and the rest to the caller. If it has had many loans, their rows are
+// left behind as garbage.
+void spend_hidden(PageEditor& pages, uint64_t id, const std::vector<Run>& unused);
 
 // Frees a tree that is one leaf without large values, and registers any other as garbage.
 // Returns the new entry's id, if there is one.

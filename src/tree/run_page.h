@@ -67,7 +67,6 @@ class RunPageEditor : public RunPage {
   }
 
   void set_next(PageId next) { set(header_.next, next); }
-  void set_last(PageId last) { set(header_.last, last); }
   void set_page_count(uint32_t page_count) { set(header_.page_count, page_count); }
 
   void replace(uint32_t index, Run run) { store(bytes_ + offset_of(index), run); }

@@ -27,7 +27,7 @@ void free_run(PageEditor& pages, Run run);
 // Frees a chain of run pages and all that they list, editing only the last of them.
 void free_chain(PageEditor& pages, PageId first, PageId last);
 
-// Takes pages that were never used from the end of the file, for a DirectPages.
+// Takes pages that were never used from the end of the file.
 Run reserve_run(PageEditor& pages, uint32_t count);
 // Gives back reserved pages that were never written.
 void unreserve_run(PageEditor& pages, Run run);

@@ -20,47 +20,24 @@ PageId last_run_page(PageReader& pages, const Value& value) {
   return first.header().last;
 }
 
-Run last_run(PageReader& pages, const Value& value) {
-  if (!value.indexed) return only_run(pages, value);
-  const PageRef held = pages.read(last_run_page(pages, value));
-  const RunPage last(pages, held.id(), held.body());
-  if (last.count() == 0) last.damaged("it lists no pages");
-  return last.run(last.count() - 1);
-}
-
-void start_index(PageEditor& pages, Value& value) {
+// Returns the first of them.
+PageId write_run_pages(PageSink& sink, uint32_t body_bytes, std::span<const Run> runs) {
   reached("tree.value_indexed");
-  const PageId id = allocate_page(pages);
-  RunPageEditor index = RunPageEditor::create(pages, id);
-  index.push(only_run(pages, value));
-  index.set_last(id);
-  value.page = id;
-  value.indexed = true;
-}
-
-// Makes `run` follow the value's pages. The caller then raises paged_bytes.
-void add_run(PageEditor& pages, Value& value, Run run) {
-  if (!value.is_large()) {
-    value.page = run.first;
-    return;
+  const uint32_t runs_each = runs_max(body_bytes);
+  std::vector<PageId> ids(pages_for(runs.size(), runs_each));
+  for (PageId& id : ids) id = sink.take(1).first;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    const auto listed = runs.first(std::min<size_t>(runs.size(), runs_each));
+    runs = runs.subspan(listed.size());
+    std::vector<char> body(sizeof(RunPageHeader) + listed.size_bytes());
+    store(body.data(), RunPageHeader{.kind = PageKind::runs,
+                                     .count = static_cast<uint16_t>(listed.size()),
+                                     .next = runs.empty() ? 0 : ids[i + 1],
+                                     .last = i == 0 ? ids.back() : 0});
+    std::memcpy(body.data() + sizeof(RunPageHeader), listed.data(), listed.size_bytes());
+    sink.write(ids[i], body);
   }
-  const Run previous = last_run(pages, value);
-  const bool adjacent = previous.end() == run.first;
-  if (!value.indexed) {
-    if (adjacent) return;
-    start_index(pages, value);
-  }
-  RunPageEditor last = RunPageEditor::edit(pages, last_run_page(pages, value));
-  if (adjacent) {
-    last.replace(last.count() - 1, {previous.first, previous.count + run.count});
-  } else if (!last.is_full()) {
-    last.push(run);
-  } else {
-    const PageId id = allocate_page(pages);
-    last.set_next(id);
-    RunPageEditor::create(pages, id).push(run);
-    RunPageEditor::edit(pages, value.page).set_last(id);
-  }
+  return ids[0];
 }
 
 }  // namespace
@@ -72,28 +49,23 @@ uint32_t paged_bytes_for(uint32_t body_bytes, uint64_t key_bytes, uint64_t value
   return value_bytes - (key_bytes + sizeof(PagedPart) + part_page <= room ? part_page : 0);
 }
 
-Value extend_value(PageEditor& pages, uint64_t key_bytes, Value value, std::string_view bytes) {
-  const uint32_t body_bytes = pages.body_bytes();
-  const uint64_t total = value.paged_bytes + bytes.size();
-  uint32_t paged_bytes = paged_bytes_for(body_bytes, key_bytes, total);
-  if (paged_bytes < value.paged_bytes) paged_bytes = total;  // bytes never move back into the leaf
-
-  const auto fill = [&](char* body) {
-    const uint32_t start = value.paged_bytes % body_bytes;
-    const uint32_t size = std::min(body_bytes - start, paged_bytes - value.paged_bytes);
-    copy_bytes(body + start, bytes.substr(0, size));
-    bytes.remove_prefix(size);
-    value.paged_bytes += size;
-  };
-  if (value.paged_bytes < paged_bytes && value.paged_bytes % body_bytes != 0) {
-    fill(pages.edit(last_run(pages, value).end() - 1));
+Value write_value(PageSink& sink, uint32_t body_bytes, uint64_t key_bytes, std::string_view bytes,
+                  bool flag) {
+  const uint32_t paged_bytes = paged_bytes_for(body_bytes, key_bytes, bytes.size());
+  Value value{.local = bytes.substr(paged_bytes), .paged_bytes = paged_bytes, .flag = flag};
+  if (!value.is_large()) return value;
+  std::vector<Run> runs;
+  for (std::string_view rest = bytes.substr(0, paged_bytes); !rest.empty();) {
+    const Run run = sink.take(pages_for(rest.size(), body_bytes));
+    for (PageId id = run.first; id < run.end(); ++id) {
+      const std::string_view piece = rest.substr(0, body_bytes);
+      sink.write(id, piece);
+      rest.remove_prefix(piece.size());
+    }
+    append_run(runs, run);
   }
-  while (value.paged_bytes < paged_bytes) {
-    const Run run = allocate_run(pages, pages_for(paged_bytes - value.paged_bytes, body_bytes));
-    add_run(pages, value, run);
-    for (uint32_t i = 0; i < run.count; ++i) fill(pages.create(run.first + i));
-  }
-  value.local = bytes;
+  value.indexed = runs.size() > 1;
+  value.page = value.indexed ? write_run_pages(sink, body_bytes, runs) : runs[0].first;
   return value;
 }
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "tree/space.h"
+#include "tree/page_sink.h"
 #include "tree/value.h"
 
 namespace wharf::tree {
@@ -16,8 +16,8 @@ constexpr uint32_t pages_for(uint64_t bytes, uint32_t body_bytes) {
 // part page at its end, if that fits. So a value just over a page's size does not take two.
 uint32_t paged_bytes_for(uint32_t body_bytes, uint64_t key_bytes, uint64_t value_bytes);
 
-// Adds `bytes` after the value's pages, in place of its local bytes. The result's point into `bytes`.
-Value extend_value(PageEditor& pages, uint64_t key_bytes, Value value, std::string_view bytes);
+// Writes that part of `bytes`. The result's local bytes are the rest of them, not a copy.
+Value write_value(PageSink& sink, uint32_t body_bytes, uint64_t key_bytes, std::string_view bytes, bool flag);
 
 void free_value(PageEditor& pages, const Value& value);
 

@@ -39,24 +39,14 @@ void Writer::put(std::string_view key, std::string_view value, bool flag) {
   check_row_size(*pages_, key.size(), value.size());
   const bool exists = path_.seek(key);
   if (exists) release_value(path_.leaf().index);  // first, so that the new value may take its pages
-  store_row(key, exists, extend_value(*pages_, key.size(), {.flag = flag}, value));
-}
-
-void Writer::append(std::string_view key, std::string_view more) {
-  const std::optional<Value> found = find(key);
-  const Value old = found.value_or(Value{});
-  check_row_size(*pages_, key.size(), old.size() + more.size());
-  if (found && more.empty()) return;
-  std::string joined;
-  if (!old.local.empty()) more = joined.append(old.local).append(more);
-  store_row(key, found.has_value(), extend_value(*pages_, key.size(), old, more));
+  CommitSink sink(*pages_);
+  store_row(key, exists, write_value(sink, pages_->body_bytes(), key.size(), value, flag));
 }
 
 void Writer::adopt(std::string_view key, const Value& value) {
-  check_row_size(*pages_, key.size(), value.size());
   const bool exists = path_.seek(key);
   if (exists) release_value(path_.leaf().index);
-  store_row(key, exists, extend_value(*pages_, key.size(), value, value.local));
+  store_row(key, exists, value);
 }
 
 void Writer::store_row(std::string_view key, bool exists, const Value& value) {

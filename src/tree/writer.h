@@ -30,10 +30,8 @@ class Writer {
 
   // Replacing or erasing a value of any size edits a constant number of pages.
   void put(std::string_view key, std::string_view value, bool flag = false);
-  // Adds to the end of the row's value, keeping its flag. An absent row counts as an empty one.
-  void append(std::string_view key, std::string_view more);
-  // Puts a value, flag included, found in another tree, taking over its pages without copying them.
-  // The same commit must then erase it there with ValuePages::keep.
+  // Puts a value that was written for the same key, flag included, taking over its pages without copying
+  // them. If it is another tree's, the same commit must erase it there with ValuePages::keep.
   void adopt(std::string_view key, const Value& value);
   bool erase(std::string_view key, ValuePages value_pages = ValuePages::free);  // whether it was there
 

@@ -25,7 +25,9 @@ PageId tree_to_put_in(PageReader& pages, const Shape& shape, Bytes key) {
   for (const Layer& layer : shape.newest_first()) {
     if (tree::find(pages, layer.rows, key).value || layer_erases(pages, layer, key)) return layer.rows;
   }
-  return shape.base;
+  // The drain makes a layer the table only if the base is empty, so one row there would have it copy a whole
+  // bulk load.
+  return tree::Cursor(pages, shape.base).first() ? shape.base : shape.layers[0].rows;
 }
 
 void apply_through_layers(PageEditor& pages, const Shape& shape, Bytes key, const Write& write) {
@@ -84,6 +86,7 @@ bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages
   const bool counts_leaves = rows > leaves_max;
   uint64_t leaves = 0;
   for (const auto& [id, table] : writes.tables()) {
+    if (table.loaded.root != 0) return false;
     if (table.created || table.dropped) continue;
     const Shape& shape = view.shape(id);
     for (const auto& range : table.erased) {

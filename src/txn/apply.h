@@ -1,7 +1,8 @@
 // Writing a small transaction straight into its tables, within one commit.
 //
 // Where a table has layers, a put goes into the topmost one that hides the key, and otherwise into the
-// base. An erase takes the key out of them all. So a layer never hides a write that is newer than itself.
+// base, unless that is empty. An erase takes the key out of them all. So a layer never hides a write that is
+// newer than itself.
 #pragma once
 
 #include "txn/catalog.h"

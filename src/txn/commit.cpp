@@ -46,7 +46,7 @@ class Commit final : public Change {
 
   bool abandon_batch() {
     if (!batch_) return false;
-    engine_.janitor().abandon(batch_->hidden_ids());
+    batch_->abandon();
     batch_.reset();
     reached("txn.abandoned_batch");
     return true;

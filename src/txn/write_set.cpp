@@ -156,7 +156,7 @@ void WriteSet::clear() {
 uint64_t WriteSet::row_count() const {
   uint64_t count = 0;
   for (const auto& [id, table] : tables_) {
-    if (table.drops_committed_table()) ++count;
+    if (table.drops_committed_table() || table.loaded.root != 0) ++count;
     if (!table.dropped) count += table.rows.size() + table.erased.size() + (table.created ? 1 : 0);
   }
   return count;

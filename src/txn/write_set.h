@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "txn/arena.h"
-#include "txn/key_range.h"
+#include "txn/large/batch.h"
 
 namespace wharf::txn {
 
@@ -24,12 +24,15 @@ struct TableWrites {
 
   explicit TableWrites(std::pmr::memory_resource* memory) : rows(memory), erased(memory) {}
   std::optional<KeyRange> erased_around(Bytes key) const;
-  bool has_rows_to_commit() const { return !dropped && (created || !rows.empty() || !erased.empty()); }
+  bool has_rows_to_commit() const {
+    return !dropped && (created || loaded.root != 0 || !rows.empty() || !erased.empty());
+  }
   bool drops_committed_table() const { return dropped && !created; }
 
   Rows rows;
   Ranges erased;
-  Bytes name;  // if created or dropped
+  Hidden loaded;  // a bulk load's rows, in place of those two
+  Bytes name;     // if created or dropped
   bool created = false;
   bool dropped = false;
 };
@@ -51,6 +54,7 @@ class WriteSet {
   void erase(uint64_t table, KeyRange range);
   // False, with nothing changed, if this transaction put a value there that is not a counter.
   bool add(uint64_t table, Bytes key, uint64_t amount);
+  void put_loaded(uint64_t table, Hidden rows) { writes_to(table).loaded = rows; }
   void create_table(uint64_t table, Bytes name);
   void drop_table(uint64_t table, Bytes name);
 
@@ -66,7 +70,7 @@ class WriteSet {
   const Tables& tables() const { return tables_; }
   const Names& names() const { return names_; }
   const Totals& totals() const { return totals_; }
-  uint64_t row_count() const;  // an erased range or a table created or dropped counts as one
+  uint64_t row_count() const;  // an erased range, a load, or a table created or dropped counts as one
   uint64_t version() const { return version_; }  // changes with every write and rollback
 
   uint64_t revivals() const { return revivals_; }  // changes whenever an absent row may have appeared

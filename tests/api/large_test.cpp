@@ -165,6 +165,33 @@ void bulk_load(Database& database, Table table, const Rows& rows) {
   loader.commit();
 }
 
+TEST_F(Large, ABulkLoadReservesItsPagesInFewSteps) {
+  bulk_load(db(), db().table("loaded"), numbered_rows(50'000, 220));
+  EXPECT_LT(times_reached("txn.bulk_reserved"), 25);
+}
+
+TEST_F(Large, ALoadIsNotCopiedEvenIfOthersWriteBeforeItIsDrained) {
+  const Table table = db().table("loaded");
+  Rows expected = numbered_rows(20'000, 100);
+  const auto child = stopped_at("txn.published", [&] { bulk_load(db(), table, expected); });
+  const uint64_t chunks = times_reached("txn.drained_chunk");
+  db().update([&](Transaction& writer) { writer.put(table, "late", expected["late"] = "1"); });
+  child->kill();
+  db().checkpoint();
+  EXPECT_LE(times_reached("txn.drained_chunk") - chunks, 2);
+  Snapshot snapshot = db().snapshot();
+  EXPECT_TRUE(rows_of(snapshot, table) == expected);
+}
+
+TEST_F(Large, ARowPutJustBeforeALoadIsPublishedRefusesIt) {
+  const Table table = db().table("loaded");
+  at_step("txn.before_publish",
+          [&] { db().update([&](Transaction& writer) { writer.put(table, "a", ""); }); });
+  EXPECT_THAT([&] { bulk_load(db(), table, before_); }, FailsWith(Errc::conflict, "empty"));
+  Snapshot snapshot = db().snapshot();
+  EXPECT_EQ(rows_of(snapshot, table), (Rows{{"a", ""}}));
+}
+
 TEST_F(Large, LoadingADroppedTableAgainUsesItsPagesAndSparesOldSnapshots) {
   uintmax_t first_size = 0;
   for (uint64_t round = 0; round < 6; ++round) {

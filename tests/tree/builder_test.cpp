@@ -6,42 +6,45 @@ namespace wharf::tree {
 namespace {
 
 // A load into the table, beside a writer that takes pages between its reservations if `busy`.
-class Load {
+class Load final : PageSink {
  public:
   explicit Load(OneTable& table, bool busy = false)
       : table_(table),
         busy_(busy),
         hidden_id_(add_hidden(table.pages, 0, 1).id),
-        builder_(table.pages, table.pages, [this](uint32_t count) { return reserve(count); }) {
+        builder_(table.pages, *this) {
     table.pages.commit();
   }
 
   Builder& builder() { return builder_; }
   uint64_t hidden_id() const { return hidden_id_; }
-  int reservations() const { return reservations_; }
 
   void publish() {
-    const BuiltTree built = builder_.finish();
+    const PageId root = builder_.finish();
     expect_sound(table_.pages);
-    take_built_tree(table_.pages, hidden_id_, built);
-    discard_tree(table_.pages, std::exchange(table_.record.root, built.root));
+    spend_hidden(table_.pages, hidden_id_, unused_.count > 0 ? std::vector{unused_} : std::vector<Run>());
+    discard_tree(table_.pages, std::exchange(table_.record.root, root));
     update_table(table_.pages, table_.record);
     table_.pages.commit();
   }
 
  private:
-  Run reserve(uint32_t count) {
-    ++reservations_;
-    if (busy_) add_hidden(table_.pages, create_tree(table_.pages), 2);
-    const Run run = reserve_for_hidden(table_.pages, hidden_id_, count);
-    table_.pages.commit();
+  Run take(uint32_t wanted) override {
+    if (unused_.count == 0) {
+      if (busy_) add_hidden(table_.pages, create_tree(table_.pages), 2);
+      unused_ = reserve_for_hidden(table_.pages, hidden_id_, 16 + page_count(table_.pages) / 2);
+      table_.pages.commit();
+    }
+    const Run run{unused_.first, std::min(wanted, unused_.count)};
+    unused_ = {run.first + run.count, unused_.count - run.count};
     return run;
   }
+  void write(PageId id, ByteSpan body) override { table_.pages.write(id, body); }
 
   OneTable& table_;
   bool busy_;
   uint64_t hidden_id_;
-  int reservations_ = 0;
+  Run unused_;
   Builder builder_;
 };
 
@@ -57,7 +60,6 @@ TEST(Builder, FillsEveryPageAndGivesBackTheRest) {
   EXPECT_EQ(tree.leaf_pages, (rows + 16) / 17);
   EXPECT_LE(tree.branch_pages, tree.leaf_pages / 300 + 2);
   EXPECT_EQ(expect_sound(table.pages).free_pages, 1);  // the table's first root
-  EXPECT_LT(load.reservations(), 25);
 }
 
 TEST(Builder, MakesASoundTreeOfEveryNumberOfRows) {
@@ -89,10 +91,8 @@ TEST(Builder, ItsTreeCanBeChangedAndFreedLikeAnyOther) {
     for (const auto& [key, value] : rows) load.builder().add(key, value);
     load.publish();
     for (auto& [key, value] : rows) {
-      const std::string more = random.bytes(random.below(page_bytes / 4));
-      table.writer().append(key, more);
-      table.pages.commit();
-      value += more;
+      value += random.bytes(random.below(page_bytes / 4));
+      table.put(key, value);
     }
     ASSERT_EQ(table.rows(), rows);
     const PageId root = drop_table(table.pages, table.record.id).root;

@@ -91,21 +91,19 @@ TEST(LargeValue, MovesBetweenTreesWithoutBeingCopied) {
   const PageId target = create_table(source.pages, "target", 2).root;
   source.pages.commit();
   Rows moved;
-  for (const std::string& new_key : {std::string("big"), std::string(450, 'k')}) {
+  for (const std::string& key : {std::string("big"), std::string(450, 'k')}) {
     const std::string value = Random(1).bytes(500'400);
-    source.writer().put("big", "", true);
-    source.pages.commit();
-    source.put_in_pieces("big", value);
+    source.put_in_pieces(key, value, true);
     source.pages.counts = {};
     {
       Writer from = source.writer();
-      Writer(source.pages, target).adopt(new_key, from.find("big").value_or(Value{}));
-      from.erase("big", ValuePages::keep);
+      Writer(source.pages, target).adopt(key, from.find(key).value_or(Value{}));
+      from.erase(key, ValuePages::keep);
     }
     source.pages.commit();
     EXPECT_LE(source.pages.counts.edited, 5);
-    EXPECT_TRUE(find(source.pages, target, new_key).value.value_or(Value{}).flag);
-    moved[new_key] = value;
+    EXPECT_TRUE(find(source.pages, target, key).value.value_or(Value{}).flag);
+    moved[key] = value;
     expect_sound(source.pages);
   }
   EXPECT_EQ(rows_of(source.pages, target), moved);

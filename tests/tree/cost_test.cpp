@@ -144,7 +144,6 @@ TEST_F(TreeCost, AnOverwriteChangesOnlyTheWordsThatDiffer) {
 TEST_F(TreeCost, AChangeThatChangesNothingEditsNothing) {
   put(container_key(500), value);
   erase(container_key(501));
-  writer().append(container_key(500), "");
   writer().erase_range(container_key(501), container_key(502));
   pages.commit();
   EXPECT_EQ(pages.counts.edited, 0);

@@ -94,7 +94,7 @@ class Damaged : public testing::Test, public OneTable {
       if (random.below(100) < erase_percent) {
         changes.erase(row);
       } else {
-        random.one_in(4) ? changes.append(row, filler_) : changes.put(row, filler_.substr(random.below(600)));
+        changes.put(row, random.one_in(4) ? filler_ + filler_ : filler_.substr(random.below(600)));
       }
     }
   }

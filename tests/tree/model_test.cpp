@@ -122,12 +122,6 @@ class ModelRun {
       if (erase_percent > 10 && random_.one_in(60)) return erase_range(writer);
       const std::string key = any_key(90);
       EXPECT_EQ(writer.erase(key), model_.erase(key) == 1);
-    } else if (shape_ == Shape::mixed_values && random_.one_in(3)) {
-      const std::string key = any_key(80);
-      const std::string more = new_value();
-      pages_max = put_pages_max(writer, pages_.body_bytes(), more.size()) + append_extra_pages;
-      writer.append(key, more);
-      model_[key].value += more;
     } else {
       const std::string key = any_key(shape_ == Shape::series ? 1 : 20);
       const auto old = model_.find(key);

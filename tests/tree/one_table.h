@@ -64,8 +64,7 @@ inline uint64_t pages_in_use(PageReader& pages) {
   return report.page_count - report.free_pages;
 }
 
-// What docs/tree-format.md says that a put or an append edits at most.
-inline constexpr uint32_t append_extra_pages = 3;
+// What docs/tree-format.md says that a put edits at most.
 inline uint32_t put_pages_max(Writer& writer, uint32_t body_bytes, uint64_t value_bytes) {
   const uint32_t data_pages = pages_for(value_bytes, body_bytes);
   const uint32_t run_pages = data_pages > 1 ? pages_for(data_pages, runs_max(body_bytes)) : 0;
@@ -88,20 +87,21 @@ struct OneTable {
     writer().erase(key);
     pages.commit();
   }
-  // The most bytes that surely fit in this commit.
-  uint64_t append_bytes_max() {
-    const uint32_t fixed = writer().erase_pages_max() + append_extra_pages;
-    const uint32_t left = std::max(pages.pages_left(), fixed) - fixed;
-    return uint64_t{left - pages_for(left, runs_max(pages.body_bytes()))} * pages.body_bytes();
-  }
-  void put_in_pieces(std::string_view key, std::string_view value) {
-    while (!value.empty()) {
-      const std::string_view piece = value.substr(0, append_bytes_max());
-      ASSERT_FALSE(piece.empty());
-      writer().append(key, piece);
-      pages.commit();
-      value.remove_prefix(piece.size());
-    }
+  // Writes the value's pages in as many commits as they take, and then gives it to the row.
+  void put_in_pieces(std::string_view key, std::string_view value, bool flag = false) {
+    struct Sink final : PageSink {
+      explicit Sink(MemoryPages& of) : pages(of) {}
+      tree::Run take(uint32_t wanted) override {
+        pages.commit();
+        return allocate_run(pages, std::min(wanted, pages.pages_left() / 2));
+      }
+      void write(PageId id, ByteSpan body) override { CommitSink(pages).write(id, body); }
+      MemoryPages& pages;
+    } sink(pages);
+    const Value written = write_value(sink, pages.body_bytes(), key.size(), value, flag);
+    pages.commit();
+    writer().adopt(key, written);
+    pages.commit();
   }
   std::optional<std::string> get(std::string_view key) {
     const Found found = find(pages, record.root, key);

@@ -1,4 +1,7 @@
 // Building a large transaction's batch (batch.h) out of sight, and publishing it.
+//
+// Each of its trees is laid out by a tree::Builder from rows that are sorted already. Small trees are built
+// inside a chunk, many to each; a larger one is built aside.
 #pragma once
 
 #include <map>
@@ -21,42 +24,27 @@ class BatchWriter {
 
   // Makes the batch visible, within the commit that has validated the transaction at `now`.
   void publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters);
-
-  // The hidden trees made so far. Unless the batch is published, the caller has them freed.
-  const std::vector<uint64_t>& hidden_ids() const { return hidden_ids_; }
+  // Has its trees freed, if it is not to be published.
+  void abandon() noexcept;
 
  private:
-  // The next thing to write. A chunk works on a copy, which counts once the chunk is ordered.
-  struct Progress {
-    Batch batch;
-    WriteSet::Names::const_iterator name;
-    WriteSet::Tables::const_iterator table;
-    LayerEntry layer;  // of `table`, once it has one
-    TableWrites::Ranges::const_iterator range;
-    TableWrites::Rows::const_iterator row;
-    size_t next_sum = 0;
-    uint32_t steps = 0;                                   // in this chunk
-    std::vector<uint64_t> new_ids;                        // in this chunk
-    std::vector<std::pair<uint64_t, PageId>> rows_roots;  // in this chunk
-  };
+  using AddRow = std::function<void(Bytes key, Bytes value, bool flag)>;
+  using Rows = std::function<void(const AddRow&)>;  // gives all of a tree's rows in order, each time
 
-  // One table's rows. More than a chunk of them are built bottom-up, outside any commit.
-  struct Rows {
-    size_t first_sum = 0;
-    uint64_t leaf_bytes = 0;
+  struct Plan {
+    Hidden* tree;  // where to note the result
+    Rows rows;
     uint64_t value_pages = 0;
-    bool has_tombstones = false;
-    Hidden tree;
+    uint64_t pages = 0;  // about how many in all
   };
 
-  void survey();
+  void plan_tree(Hidden& tree, Rows rows);
+  void plan_layer(uint64_t id, const TableWrites& table);
+  void list_directory(const AddRow& add) const;
+  bool is_small(const Plan& plan) const;
+  void build_small_trees();
+  bool build_aside(const Plan& plan);
   bool still_holds();
-  bool build_aside(const TableWrites& table, Rows& rows);
-  void write_chunk(Chunk& pages, Progress& at) const;
-  void write_table(Chunk& pages, Progress& at) const;
-  void start_layer(Chunk& pages, Progress& at) const;
-  void write_rows(Chunk& pages, Progress& at) const;
-  Hidden new_tree(Chunk& pages, Progress& at) const;
   uint64_t amount_of(const Read& counter) const;
   void put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const;
 
@@ -64,12 +52,13 @@ class BatchWriter {
   Workspace& workspace_;
   CatchUp& catch_up_;
   Chunker chunker_;
-  Batch batch_;
-  std::vector<Sum> sums_;  // of every add, in order
+  std::vector<Plan> plans_;
+  size_t built_ = 0;  // so many of the plans are hidden trees by now
+  Hidden directory_;
+  Hidden names_;
+  std::map<uint64_t, LayerEntry> layers_;  // by table
+  std::vector<Sum> sums_;                  // of every add, in order
   std::vector<size_t> stale_counters_;
-  std::map<uint64_t, Rows> rows_;  // by table
-  std::map<uint64_t, PageId> rows_roots_;
-  std::vector<uint64_t> hidden_ids_;
 };
 
 }  // namespace wharf::txn

@@ -1,12 +1,9 @@
-// Filling an empty table with a tree that is built aside.
-//
-// Once its pages are safe, one commit gives them to the table. Until then nothing refers to them, and if
-// this process dies they are freed like any other hidden tree.
+// Filling an empty table. The rows are built aside, and then committed as a layer by a transaction that has
+// read the table as empty. The drain finds it still so, and makes the layer the table without copying it.
 #pragma once
 
 #include "tree/builder.h"
-#include "txn/commit.h"
-#include "txn/large/load_pages.h"
+#include "txn/large/aside.h"
 
 namespace wharf::txn {
 
@@ -20,12 +17,10 @@ class BulkLoad {
   LogPosition commit();
 
  private:
-  std::optional<Ordered> try_publish(const tree::BuiltTree& built, const Deadline& deadline);
-
   Engine& engine_;
   Table table_;
   Engine::WorkspacePtr workspace_;
-  LoadPages pages_;
+  Aside pages_;
   tree::Builder builder_;
 };
 

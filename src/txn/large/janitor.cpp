@@ -2,7 +2,6 @@
 
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
@@ -53,7 +52,7 @@ std::vector<uint64_t> Janitor::find_garbage(Lane& lane) {
   std::set<uint64_t> abandoned;
   if (std::ranges::count(published.oldest_first(), pager_.incarnation(), &Batch::owner) == 0) {
     const std::lock_guard lock(mutex_);
-    abandoned.insert(abandoned_.begin(), abandoned_.end());
+    abandoned = abandoned_;
   }
   std::vector<uint64_t> garbage;
   for (const tree::HiddenTree& hidden : trees) {
@@ -80,7 +79,7 @@ void Janitor::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& ga
 
   const std::lock_guard lock(mutex_);
   for (; gone > 0; --gone) {
-    if (!abandoned_.empty() && abandoned_.back() == garbage.back()) abandoned_.pop_back();
+    abandoned_.erase(garbage.back());
     garbage.pop_back();
   }
 }
@@ -131,10 +130,9 @@ void Janitor::help(Lane& lane, const Deadline& call) {
   next_look_at_.set(done_at + (worked || others_at_work ? busy_look_interval : idle_look_interval));
 }
 
-void Janitor::abandon(std::span<const uint64_t> hidden_ids) noexcept {
+void Janitor::abandon(uint64_t hidden_id) noexcept {
   const std::lock_guard lock(mutex_);
-  succeeds([&] { abandoned_.insert(abandoned_.end(), hidden_ids.begin(), hidden_ids.end()); });
-  std::ranges::sort(abandoned_);
+  succeeds([&] { abandoned_.insert(hidden_id); });
 }
 
 }  // namespace wharf::txn

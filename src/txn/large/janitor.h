@@ -4,7 +4,7 @@
 // anyone may do any chunk at any time, and nobody has to finish.
 #pragma once
 
-#include <span>
+#include <set>
 #include <vector>
 
 #include "shared/sighting.h"
@@ -29,9 +29,9 @@ class Janitor {
   // Does one chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
   void help(Lane& lane, const Deadline& call);
 
-  // Gives up hidden trees of this handle's, which nobody else would free while it lives. With no memory to
-  // note them, they stay until it has closed.
-  void abandon(std::span<const uint64_t> hidden_ids) noexcept;
+  // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
+  // note it, it stays until the handle has closed.
+  void abandon(uint64_t hidden_id) noexcept;
 
  private:
   bool drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_batches);
@@ -43,7 +43,7 @@ class Janitor {
   platform::Counter next_look_at_{};
   Sighting last_beat_;
   platform::Mutex mutex_;
-  std::vector<uint64_t> abandoned_;  // under mutex_
+  std::set<uint64_t> abandoned_;  // under mutex_
 };
 
 }  // namespace wharf::txn

@@ -1,0 +1,99 @@
+#include "txn/large/aside.h"
+
+#include "base/hooks.h"
+#include "tree/catalog.h"
+
+namespace wharf::txn {
+
+Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, Fresh fresh, uint32_t expected_pages)
+    : engine_(engine), lane_(lane), chunker_(chunker), expected_pages_(expected_pages) {
+  const LogPosition position = chunker_.commit(
+      lane, [&](Chunk& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
+  if (fresh == Fresh::direct) main_file_ = engine.pager().direct_pages(position);
+}
+
+// The main file is let go first: no write to it may come after the pages are freed.
+Aside::~Aside() {
+  main_file_.reset();
+  if (hidden_id_ != 0) engine_.janitor().abandon(hidden_id_);
+}
+
+// Past what is expected, each request adds half to those before it, which bounds both their number and the
+// unused share.
+tree::Run Aside::take(uint32_t wanted) {
+  constexpr uint32_t blind_request_pages_min = 16;
+  if (unused_.empty()) {
+    const uint32_t ahead = acquired_pages_ < expected_pages_ ? expected_pages_ - acquired_pages_
+                                                             : (acquired_pages_ - expected_pages_) / 2;
+    acquire(std::max({wanted, ahead, expected_pages_ == 0 ? blind_request_pages_min : 1}));
+  }
+  tree::Run& rest = unused_.front();
+  const tree::Run run{rest.first, std::min(wanted, rest.count)};
+  rest = {run.first + run.count, rest.count - run.count};
+  if (rest.count == 0) unused_.pop_front();
+  return run;
+}
+
+void Aside::acquire(uint32_t count) {
+  std::vector<tree::Run> runs;
+  bool lent = false;
+  const LogPosition position = chunker_.commit(lane_, [&](Chunk& pages) {
+    runs = tree::lend_to_hidden(pages, hidden_id_, loans_, count);
+    lent = !runs.empty();
+    if (!lent) runs = {tree::reserve_for_hidden(pages, hidden_id_, count)};
+  });
+  if (lent) {
+    reached("txn.bulk_borrowed");
+    ++loans_;
+  } else if (main_file_) {
+    engine_.await_read_durable(lane_, position, chunker_.deadline());
+    reached("txn.bulk_reserved");
+    tree::append_run(direct_, runs[0]);
+  }
+  unused_.assign(runs.begin(), runs.end());
+  for (const tree::Run& run : runs) acquired_pages_ += run.count;
+}
+
+void Aside::write(PageId id, ByteSpan body) {
+  if (tree::contains(direct_, id) || (main_file_ && planted("lent_pages_skip_the_log")))
+    return main_file_->write(id, body);
+  char* const copy = pending_bodies_.extend(lane_.body_bytes()).data();
+  std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_.body_bytes(), '\0');
+  pending_ids_.push_back(id);
+  if (pending_ids_.size() == chunker_.budget_pages()) log_pending();
+}
+
+void Aside::log_pending() {
+  if (pending_ids_.empty()) return;
+  const size_t size = lane_.body_bytes();
+  chunker_.commit(lane_, [&](Chunk& pages) {
+    for (size_t i = 0; i < pending_ids_.size(); ++i)
+      std::memcpy(pages.create(pending_ids_[i]), pending_bodies_.data() + i * size, size);
+  });
+  reached("txn.wrote_batch_chunk");
+  pending_ids_.clear();
+  pending_bodies_.clear();
+}
+
+// The logged pages need no sync of their own: the commit that refers to them follows them in the log.
+void Aside::sync() {
+  log_pending();
+  if (!direct_.empty()) main_file_->sync();
+}
+
+void Aside::finish(const std::function<void(PageEditor&)>& adopt) {
+  chunker_.commit(lane_, [&](Chunk& pages) {
+    tree::spend_hidden(pages, hidden_id_, {unused_.begin(), unused_.end()});
+    adopt(pages);
+  });
+  hidden_id_ = 0;
+}
+
+Hidden Aside::finish_as_tree(PageId root) {
+  Hidden tree{.root = root};
+  finish(
+      [&](PageEditor& pages) { tree.id = tree::add_hidden(pages, root, engine_.pager().incarnation()).id; });
+  return tree;
+}
+
+}  // namespace wharf::txn
