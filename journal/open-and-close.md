@@ -63,10 +63,19 @@ of them blank, and syncing a signature would cost every first open a flush. We f
 independent review showed that wrong twice: `prog 2>db-log` wrote into our log, and our own empty log could be made into a second database.
 So each is now created with the sticky bit, which is part of the inode from its birth. Going by the boot time was rejected as before.
 
-**Deleted files and closed descriptors.** Each commit asks for the link counts of the main file and the log, before it starts and after its flush.
-We first meant to do that once for each flush. But then a commit is ordered before it is refused, and only the flusher's own descriptors
-are checked. The same call shows that a descriptor still leads to our file. It uses `statx` without the times: since Linux 6.13, asking for
-them makes the next write record a precise one.
+**Deleted files and closed descriptors.** Before each commit we ask what the main file's name leads to, and for the log's link count. The second call also shows that
+our descriptors are still ours. We first meant to do that once for each flush. But then a commit is ordered before it is refused, and old handles would see it.
+It uses `statx` without the times: since Linux 6.13, asking for them makes the next write record a precise one.
+
+We guessed 0.25 µs a call, and it is 0.75. One writer on tmpfs, where a sync is free, two runs each:
+
+| | µs a commit |
+|---|--:|
+| the first release | 5.4 to 5.5 |
+| checks before and after each commit, and before each write and sync: nine calls | 12.5 to 12.7 |
+| **after only if the commit took a millisecond: three calls** | 9.3 to 9.6 |
+
+Those include the other fixes made at the time, about 1.5 µs. On a disk a commit costs 175 µs of CPU, so this was accepted.
 
 ### What the review of this design found
 

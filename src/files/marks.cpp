@@ -6,6 +6,9 @@
 namespace wharf {
 namespace {
 
+// A deletion during a commit may count as coming after it, so the check before a commit is enough. One that
+// waited is checked again all the same, since its caller would not expect that.
+constexpr platform::Nanos recheck_after = platform::millisecond;
 constexpr platform::Nanos rights_interval = 100 * platform::millisecond;
 
 }  // namespace
@@ -24,6 +27,7 @@ void Marks::check_files() {
          "which saves all commits in the main file, and open the database again");
   }
   const auto now = static_cast<uint64_t>(platform::now());
+  checked_at_.set(now);
   if (now - rights_followed_at_.get() < rights_interval) return;
   rights_followed_at_.set(now);
   files_.side().follow_rights();
@@ -61,7 +65,7 @@ bool Marks::mark_in_use(Appender& appender, const Deadline& deadline) {
 // from its end is refused.
 void Marks::after_flush() {
   try {
-    check_files();
+    if (platform::now() - static_cast<platform::Nanos>(checked_at_.get()) >= recheck_after) check_files();
   } catch (const Error& error) {
     fail(Errc::outcome_unknown, files_.path(), "the commit was flushed, but a later open may not find it (",
          error.what(), ")");

@@ -37,6 +37,7 @@ class Marks {
   const Region& region_;
   const FileSet& files_;
   platform::Mutex mutex_;  // one thread writes the in-use mark, so that its sync hears of any failure
+  platform::Counter checked_at_{};
   platform::Counter rights_followed_at_{};
 };
 

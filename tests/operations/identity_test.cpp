@@ -254,6 +254,7 @@ TEST_F(Identity, NorIsOneWhoseFileWasDeletedWhileItWaited) {
     EXPECT_THAT([&] { open(path_).table("t"); }, FailsWith(Errc::outcome_unknown, "deleted"));
   });
   fs::remove(path_);
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));
   committer->resume();
   EXPECT_TRUE(committer->succeeds());
 }

@@ -40,6 +40,7 @@ class Description {
   // Takes the descriptor that `call` returns. False, with errno set, if there is none.
   bool open(const std::function<int()>& call);
   bool is_open() const { return descriptor_ >= 0; }
+  uint64_t identity() const { return identity_; }
   int descriptor() const { return descriptor_; }
 
   // A daemon may close every descriptor, and its next files then get the same numbers. These throw Errc::io

@@ -160,8 +160,8 @@ bool File::has_its_name() const {
 
 bool File::was_replaced() const {
   const std::optional<FileStatus> named = status_of(AT_FDCWD, path_.c_str());
-  const FileStatus own = status();
-  return own.links == 0 || (named && named->regular && named->identity != own.identity);
+  if (named && named->regular) return named->identity != description_->identity();
+  return status().links == 0;
 }
 
 bool File::is_flagged() const {
@@ -238,7 +238,7 @@ void File::write(uint64_t offset, ByteSpan bytes) const {
 }
 
 void File::sync() const {
-  checked_descriptor();
+  description_->descriptor_for_reading(path_);  // syncing another file would harm only the answer
   if (const int error = description_->sync(failed_syncs_seen_)) fail_with(error, path_, "sync");
 }
 
