@@ -134,7 +134,7 @@ bool Database::poll(Ticket ticket) {
 void Database::checkpoint() {
   txn::Engine& engine = engine_of(state_);
   engine.check_writable();
-  engine.janitor().finish(engine.workspace()->lane());
+  engine.cleanup().finish(engine.workspace()->lane());
   engine.pager().checkpoint(engine.pager().deadline());
 }
 

@@ -130,14 +130,14 @@ std::vector<bool> find_all_nodes(PageReader& pages, const Meter& meter) {
   return find_nodes(pages, roots, 0, meter);
 }
 
-// Rows that a large transaction has erased, or a dropped table's, are in use until the janitor is done with
+// Rows that a large transaction has erased, or a dropped table's, are in use until cleanup is done with
 // them. Their committer sees to that unless it is killed, but does not wait for that work to be durable.
 void finish_erasures(txn::Engine& engine) {
   Pager& pager = engine.pager();
   const Pager::LanePtr lane = pager.lane();
   lane->pin(Start::durable);
   if (tree::list_hidden(*lane, tree::Loans::left_out).empty()) return;
-  if (!pager.options().read_only) engine.janitor().try_to_finish(*lane);
+  if (!pager.options().read_only) engine.cleanup().try_to_finish(*lane);
   // A backup is needed most when the database can no longer be written.
   txn::succeeds([&] { engine.await_read_durable(*lane, pager.ordered()); });
 }

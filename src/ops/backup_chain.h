@@ -30,7 +30,7 @@ class BackupChain {
   const std::optional<BackupHeader>& last() const { return last_; }
 
  private:
-  // In runs, so that memory follows the pages that were read and not the page numbers that a header claims.
+  // In runs, so that memory follows the pages that were read and not the page numbers that a header states.
   static constexpr uint32_t run_pages = 64;
   struct Checksums {
     std::array<uint64_t, run_pages> of;

@@ -100,7 +100,7 @@ CheckReport check(Database& database, const Pace& pace) {
   ops::note_damage(report, tree::root_page, "a large transaction", [&] {
     txn::Catalog catalog;
     catalog.refresh(*lane);
-    if (!catalog.has_batches()) return;
+    if (!catalog.has_layer_sets()) return;
     const std::vector<std::string> names = catalog.names(*lane);
     report.tables = names.size();
     for (const std::string& name : names) {

@@ -32,7 +32,7 @@ using tree::Run;
 
 constexpr int plans_max = 3;
 constexpr int passes_max = 3;
-constexpr int claims_max = 4;
+constexpr int shorter_tails_max = 4;
 constexpr uint32_t slack_share = 64;  // of the pages in use, left free for writers to grow into meanwhile
 constexpr uint32_t slack_pages_min = 16;
 constexpr uint64_t punch_bytes = 8 << 20;
@@ -52,16 +52,16 @@ class Compaction {
 
   ~Compaction() {
     lane_->committer().end_exclusive();
-    if (hidden_.id != 0) engine_.janitor().abandon(hidden_.id);
+    if (hidden_.id != 0) engine_.cleanup().abandon(hidden_.id);
     txn::succeeds([&] {
       if (has_ceiling_) commit(tree::lift_ceiling);
-      if (hidden_.id != 0) engine_.janitor().finish(*lane_);
+      if (hidden_.id != 0) engine_.cleanup().finish(*lane_);
     });
   }
 
   CompactReport run() {
     report_.file_bytes_before = pager_.files().main_reader().status().size;
-    engine_.janitor().finish(*lane_);
+    engine_.cleanup().finish(*lane_);
     Scrubber scrubber(pager_, *lane_, meter_);
     meter_.begin("clearing erased rows", 0);
     scrubber.scrub_trees();
@@ -75,7 +75,7 @@ class Compaction {
       shorten({in_snapshot(tree::page_count), 0});
     }
     meter_.begin("clearing free pages", 0);
-    engine_.janitor().finish(*lane_);
+    engine_.cleanup().finish(*lane_);
     scrubber.scrub_free_pages(tail.value_or(Run{}));  // writing to a hole would take its space back
     engine_.await_read_durable(*lane_, pager_.ordered());
     report_.file_bytes_after = pager_.files().main_reader().status().size;
@@ -154,34 +154,34 @@ class Compaction {
       for (int pass = 0; pass < passes_max; ++pass) {
         const uint64_t moved = Mover(engine_, *lane_, meter_, planned->first).run();
         report_.moved_pages += moved;
-        engine_.janitor().finish(*lane_);
+        engine_.cleanup().finish(*lane_);
         sort_free_pages();
-        if (const std::optional<Run> tail = claim_tail()) return tail;
+        if (const std::optional<Run> tail = reserve_tail()) return tail;
         if (moved == 0) break;
       }
       reached("compact.plan_fell_short");
     }
-    for (int claims = 0; has_ceiling_ && claims < claims_max; ++claims) {
+    for (int tries = 0; has_ceiling_ && tries < shorter_tails_max; ++tries) {
       const PageId start = in_snapshot(start_of_free_tail);
       if (start == 0) break;
       set_ceiling(start);
-      if (const std::optional<Run> tail = claim_tail()) return tail;
+      if (const std::optional<Run> tail = reserve_tail()) return tail;
     }
     return std::nullopt;
   }
 
-  std::optional<Run> claim_tail() {
+  std::optional<Run> reserve_tail() {
     const std::optional<tree::ParkedTail> tail = in_snapshot(tree::find_parked_tail);
     if (!tail) return std::nullopt;
     bool taken = false;
-    claimed_at_ = commit([&](PageEditor& pages) {
+    reserved_at_ = commit([&](PageEditor& pages) {
       taken = tree::take_parked_tail(pages, *tail);
       if (taken) tree::update_hidden(pages, {hidden_.id, hidden_.root, hidden_.owner, {tail->run}});
     });
     if (!taken) return std::nullopt;
     has_ceiling_ = false;
     meter_.report();
-    reached("compact.claimed_tail");
+    reached("compact.reserved_tail");
     return tail->run;
   }
 
@@ -197,8 +197,8 @@ class Compaction {
       platform::sleep_for(deadline.nap(quiet_poll));
     };
 
-    pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before the claim
-    while (pager_.has_snapshot_before(claimed_at_) && !planted("compact_ignores_snapshots"))
+    pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before the tail was reserved
+    while (pager_.has_snapshot_before(reserved_at_) && !planted("compact_ignores_snapshots"))
       nap("an older snapshot to end");
     while (!pager_.checkpoints_are_done_with({tail.first, tail.count}) &&
            !planted("compact_ignores_checkpointers")) {
@@ -232,9 +232,11 @@ class Compaction {
     lane_->committer().end_exclusive();
   }
 
-  // A bulk load that is under way has an old stamp, which must not appear on a page with a past.
+  // A bulk load stamps its direct pages with the position at which it began. If one that is under way got the
+  // tail as never used, those pages would carry a stamp older than their own earlier versions. So while
+  // there is one, the tail goes to the free list, whose pages are written through the log.
   void give_up(Run tail) {
-    pager_.distrust_caches_below(claimed_at_);
+    pager_.distrust_caches_below(reserved_at_);
     commit([&](PageEditor& pages) {
       if (has_bulk_load(pages)) {
         tree::free_run(pages, tail);
@@ -255,7 +257,7 @@ class Compaction {
   Meter meter_;
   CompactReport report_;
   tree::HiddenTree hidden_;
-  LogPosition claimed_at_{};
+  LogPosition reserved_at_{};
   bool has_ceiling_ = false;
 };
 

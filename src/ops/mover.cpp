@@ -15,7 +15,8 @@ namespace {
 constexpr uint32_t pages_per_commit = 8;
 constexpr uint32_t short_value_pages_max = 4;
 
-// Whoever read the old leaf sees it change, and looks again.
+// Validation takes a read to hold while its leaf is unchanged. Later writes will go to the copy, so the old
+// leaf is changed too, and whoever read it looks again.
 PageId move_node(PageEditor& pages, PageId id) {
   tree::HeldNode old = tree::read_node(pages, id);
   const PageId moved = tree::allocate_page(pages);

@@ -16,7 +16,7 @@
 #include "pager/pager.h"
 #include "tree/catalog.h"
 #include "tree/space.h"
-#include "txn/large/batch.h"
+#include "txn/large/layer_set.h"
 
 namespace wharf {
 namespace ops {
@@ -67,7 +67,7 @@ class Salvage {
     tree::RootRecord root{};
     catalogue_whole_ = undamaged([&] { root = tree::read_root_record(pages_); });
     copy_tables_listed_in(root.tables_root);
-    if ((!undamaged([&] { apply_batches(); }) || !layers_whole_) && catalogue_whole_) {
+    if ((!undamaged([&] { apply_layer_sets(); }) || !layers_whole_) && catalogue_whole_) {
       report_.losses.push_back({{}, {}, "a large transaction is damaged, and may be there only in part"});
     }
     const bool owners_known = account_for_other_pages(root) && catalogue_whole_ && !pages_are_doubtful;
@@ -158,11 +158,11 @@ class Salvage {
       tree::fail_damaged(pages_, root, "its tree is not whole");
   }
 
-  void apply_batches() {
-    const txn::PublishedBatches published = txn::PublishedBatches::read(pages_);
-    for (const txn::Batch& batch : published.oldest_first()) {
+  void apply_layer_sets() {
+    const txn::PublishedSets published = txn::PublishedSets::read(pages_);
+    for (const txn::LayerSet& set : published.oldest_first()) {
       erased_copies_ = true;
-      for_each_row(batch.directory.root, [&](const std::string& key, Bytes value, bool /*flag*/) {
+      for_each_row(set.directory.root, [&](const std::string& key, Bytes value, bool /*flag*/) {
         apply_entry(txn::DirectoryKey::parse(pages_, key), value);
       });
     }

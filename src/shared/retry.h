@@ -13,10 +13,10 @@ enum class Retry {
   log_full,      // at the cap, until a checkpoint
 
   // The change must be prepared again.
-  priority,          // an older transaction has claimed keys that it writes
-  behind,            // too much has changed since its snapshot to check in the serial section
-  too_large,         // for one record
-  too_many_batches,  // are published already
+  priority,             // an older transaction has claimed keys that it writes
+  behind,               // too much has changed since its snapshot to check in the serial section
+  too_large,            // for one record
+  too_many_layer_sets,  // are published already
 
   conflict,  // it is not tried again
 };

@@ -22,11 +22,11 @@ void check_cells(const Node& node) {
   std::vector<std::pair<uint32_t, uint32_t>> stretches;  // start and size
   uint32_t total = header.dead_bytes;
   for (uint32_t index = 0; index < node.count(); ++index) {
-    const Slot slot = node.slot(index);
-    if (slot.suffix_bytes < head_bytes && slot.head << (8 * slot.suffix_bytes) != 0) {
+    const CellPointer pointer = node.pointer(index);
+    if (pointer.suffix_bytes < head_bytes && pointer.head << (8 * pointer.suffix_bytes) != 0) {
       node.damaged("a key's head is not padded with zeros");
     }
-    stretches.emplace_back(slot.offset, rest_bytes(slot.suffix_bytes) + node.payload(index).size());
+    stretches.emplace_back(pointer.offset, rest_bytes(pointer.suffix_bytes) + node.payload(index).size());
     total += stretches.back().second;
   }
   if (header.hole_bytes != 0) stretches.emplace_back(header.hole_offset, header.hole_bytes);
@@ -65,7 +65,7 @@ class Checker {
     const bool has_root = guarded(root_page, [&] { root = read_root_record(pages_); }) &&
                           guarded(space_page, [&] { report_.page_count = page_count(pages_); });
     if (!has_root) return std::move(report_);
-    claimed_.resize(pages_for(report_.page_count, word_bits));
+    owned_.resize(pages_for(report_.page_count, word_bits));
 
     check_tree("the catalogue's names", root.names_root);
     const uint64_t names = root.names_root == 0 ? 0 : report_.trees.back().rows;
@@ -76,7 +76,7 @@ class Checker {
     if (root.has_space_page != 0) {
       for (const PageId head : {space_page, root.unsorted, root.parked}) check_free_list(head);
     }
-    report_unclaimed();
+    report_unowned();
     return std::move(report_);
   }
 
@@ -101,16 +101,16 @@ class Checker {
     }
   }
 
-  // Since no page can be claimed twice, the walk ends whatever the pages say.
-  void claim(Run run) {
+  // Since no page can have two owners, the walk ends whatever the pages say.
+  void own(Run run) {
     if (!is_within(run, report_.page_count)) fail_damaged(pages_, run.first, "it lies outside the file");
     for (PageId id = run.first; id < run.end(); ++id) {
-      if (is_claimed(id)) fail_damaged(pages_, id, "it has two owners");
-      claimed_[id / word_bits] |= uint64_t{1} << (id % word_bits);
+      if (is_owned(id)) fail_damaged(pages_, id, "it has two owners");
+      owned_[id / word_bits] |= uint64_t{1} << (id % word_bits);
     }
   }
 
-  bool is_claimed(PageId id) const { return (claimed_[id / word_bits] >> (id % word_bits) & 1) != 0; }
+  bool is_owned(PageId id) const { return (owned_[id / word_bits] >> (id % word_bits) & 1) != 0; }
 
   void check_tables(const RootRecord& root, uint64_t names) {
     std::vector<TableRecord> tables;
@@ -137,7 +137,7 @@ class Checker {
     for (const HiddenTree& hidden : trees) {
       check_tree(concat("hidden tree ", hidden.id), hidden.root);
       for (const Run& run : hidden.reserved) {
-        if (guarded(run.first, [&] { claim(run); })) report_.reserved_pages += run.count;
+        if (guarded(run.first, [&] { own(run); })) report_.reserved_pages += run.count;
       }
     }
   }
@@ -147,7 +147,7 @@ class Checker {
     if (root == 0) return;
     report_.trees.push_back({.owner = owner_, .table_id = table_id, .root = root});
     guarded(root, [&] {
-      claim({root, 1});
+      own({root, 1});
       const HeldNode held = read_node(pages_, root);
       report_.trees.back().depth = held.node.level() + 1;
       root_flags_ = held.node.header().root_flags;
@@ -166,7 +166,7 @@ class Checker {
     for (uint32_t index = 0; index <= keys.size(); ++index) {
       const PageId id = node.child(index);
       guarded(id, [&] {
-        claim({id, 1});
+        own({id, 1});
         const HeldNode child = read_child(pages_, node, index);
         if (child.node.is_leaf() && child.node.count() == 0)
           child.node.damaged("it is an empty leaf below a branch");
@@ -199,7 +199,7 @@ class Checker {
 
   void check_value(const Value& value) {
     const auto take = [&](Run run) {
-      claim(run);
+      own(run);
       report_.trees.back().value_pages += run.count;
     };
     const auto take_and_read = [&](Run run) {
@@ -212,7 +212,7 @@ class Checker {
   void check_free_list(PageId head) {
     owner_ = "the free list";
     const auto take = [&](Run run) {
-      claim(run);
+      own(run);
       report_.free_pages += run.count;
     };
     for (PageId next = head; next != 0;) {
@@ -227,10 +227,10 @@ class Checker {
     }
   }
 
-  // The first page from `id` on that is claimed, or that is not.
-  uint64_t find_page(uint64_t id, bool claimed) const {
+  // The first page from `id` on that is owned, or that is not.
+  uint64_t find_page(uint64_t id, bool owned) const {
     while (id < report_.page_count) {
-      const uint64_t word = claimed ? claimed_[id / word_bits] : ~claimed_[id / word_bits];
+      const uint64_t word = owned ? owned_[id / word_bits] : ~owned_[id / word_bits];
       if (const uint64_t ahead = word >> (id % word_bits); ahead != 0) {
         return std::min(id + std::countr_zero(ahead), report_.page_count);
       }
@@ -239,7 +239,7 @@ class Checker {
     return report_.page_count;
   }
 
-  void report_unclaimed() {
+  void report_unowned() {
     owner_ = "nothing";
     for (uint64_t id = find_page(first_allocated_page, false); id < report_.page_count;) {
       const uint64_t end = find_page(id, true);
@@ -250,7 +250,7 @@ class Checker {
 
   PageReader& pages_;
   std::vector<char> buffer_;
-  std::vector<uint64_t> claimed_;
+  std::vector<uint64_t> owned_;
   CheckReport report_;
   std::string owner_;       // of the pages being walked
   uint8_t root_flags_ = 0;  // of the tree being walked

@@ -22,7 +22,7 @@ uint32_t common_bytes(const Entry& left, const Entry& right, uint32_t limit) {
 }
 
 uint32_t stored_bytes(const Entry& entry, uint32_t prefix_bytes) {
-  return sizeof(Slot) + rest_bytes(entry.key_bytes() - prefix_bytes) + entry.payload_bytes;
+  return sizeof(CellPointer) + rest_bytes(entry.key_bytes() - prefix_bytes) + entry.payload_bytes;
 }
 
 // Whether the entries fit under the prefix that their node has now, which lets its cells stay.
@@ -83,19 +83,19 @@ void Entries::add_node(const Node& node, std::string_view lower_bound) {
   entries_.reserve(entries_.size() + node.count() + 2);
   if (!node.is_leaf()) insert(size(), lower_bound, Payload(node.child(0)));
 
-  // A head is half the size of its slot, so the copies are smaller than the node.
+  // A head is half the size of its pointer, so the copies are smaller than the node.
   char* const prefix = allocate(body_bytes_);
   char* next = copy_bytes(prefix, node.prefix());
   const uint16_t prefix_bytes = node.prefix().size();
   for (uint32_t index = 0; index < node.count(); ++index) {
     const std::string_view payload = node.payload(index);
-    const uint16_t suffix_bytes = node.slot(index).suffix_bytes;
+    const uint16_t suffix_bytes = node.pointer(index).suffix_bytes;
     if ((next - prefix) + head_bytes + rest_bytes(suffix_bytes) + payload.size() > body_bytes_) {
       node.damaged("its cells overlap");
     }
     node.copy_suffix(index, next);
     entries_.push_back({prefix, next, prefix_bytes, suffix_bytes, static_cast<uint16_t>(payload.size()),
-                        node.slot(index).offset, node.id()});
+                        node.pointer(index).offset, node.id()});
     next = copy_bytes(next + suffix_bytes, payload);
   }
 }
@@ -169,20 +169,20 @@ void Entries::write(uint32_t begin, uint32_t end, char* body, PageId home) const
   uint32_t cell_bytes = 0;
   for (uint32_t i = 0; i < written.size(); ++i) {
     cells[i] = {present_offset(written[i]),
-                static_cast<uint16_t>(stored_bytes(written[i], prefix_bytes) - sizeof(Slot))};
+                static_cast<uint16_t>(stored_bytes(written[i], prefix_bytes) - sizeof(CellPointer))};
     cell_bytes += cells[i].bytes;
   }
-  const uint32_t slots_start = sizeof header + prefix_bytes;
+  const uint32_t pointers_start = sizeof header + prefix_bytes;
   const Placement placement = place_cells(std::span(cells).first(written.size()),
-                                          slots_start + written.size() * sizeof(Slot), body_bytes_);
+                                          pointers_start + written.size() * sizeof(CellPointer), body_bytes_);
   for (uint32_t i = 0; i < written.size(); ++i) {
     const Entry& entry = written[i];
     const uint16_t suffix_bytes = entry.key_bytes() - prefix_bytes;
     const uint32_t rest = rest_bytes(suffix_bytes);
     char head[head_bytes] = {};
     entry.copy_key(prefix_bytes, entry.key_bytes() - rest, head);
-    store(body + slots_start + i * sizeof(Slot),
-          Slot{cells[i].offset, suffix_bytes, head_of({head, head_bytes})});
+    store(body + pointers_start + i * sizeof(CellPointer),
+          CellPointer{cells[i].offset, suffix_bytes, head_of({head, head_bytes})});
     if (cells[i].offset == present_offset(entry)) continue;
     entry.copy_key(entry.key_bytes() - rest, entry.key_bytes(), body + cells[i].offset);
     copy_bytes(body + cells[i].offset + rest, entry.payload());

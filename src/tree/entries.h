@@ -66,7 +66,7 @@ class Entries {
   uint32_t level() const { return level_; }
   uint32_t size() const { return entries_.size(); }
   std::span<const Entry> all() const { return entries_; }
-  // How many entries at the start of a node have no slot: one in a branch.
+  // How many entries at the start of a node have no pointer: one in a branch.
   uint32_t unkeyed() const { return level_ == 0 ? 0 : 1; }
 
   // The end of the longest range from `begin` that fits in a node, and the start of the longest to `end`.

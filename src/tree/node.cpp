@@ -24,7 +24,7 @@ bool Payload::equals(std::string_view stored) const {
 }
 
 // When heads are equal and one suffix ends within its head, it is a prefix of the other.
-int Node::compare_suffix(Slot stored, uint32_t head, std::string_view suffix) const {
+int Node::compare_suffix(CellPointer stored, uint32_t head, std::string_view suffix) const {
   if (stored.head != head) return stored.head < head ? -1 : 1;
   if (stored.suffix_bytes <= head_bytes || suffix.size() <= head_bytes) {
     return static_cast<int>(stored.suffix_bytes > suffix.size()) -
@@ -36,18 +36,18 @@ int Node::compare_suffix(Slot stored, uint32_t head, std::string_view suffix) co
 int Node::compare(uint32_t index, std::string_view key) const {
   if (const int order = prefix().compare(key.substr(0, prefix_bytes_)); order != 0) return order;
   key.remove_prefix(prefix_bytes_);
-  return compare_suffix(slot(index), head_of(key), key);
+  return compare_suffix(pointer(index), head_of(key), key);
 }
 
 // An eight-way search. Its probes do not wait for each other's cache misses, and no branch depends on them.
 uint32_t Node::count_heads_below(uint32_t head) const {
   constexpr size_t ways = 8;
-  const char* heads = body_ + slot_offset(0) + offsetof(Slot, head);
+  const char* heads = body_ + pointer_offset(0) + offsetof(CellPointer, head);
   const auto is_below = [&](size_t index) -> size_t {
-    return load<uint32_t>(heads + index * sizeof(Slot)) < head;
+    return load<uint32_t>(heads + index * sizeof(CellPointer)) < head;
   };
   // The lowest branches are too many to stay in the processor's cache.
-  if (level_ == 1) preload(heads, count_ * sizeof(Slot));
+  if (level_ == 1) preload(heads, count_ * sizeof(CellPointer));
   size_t low = 0;
   size_t size = count_;
   while (size >= ways) {
@@ -76,7 +76,7 @@ Place Node::search(std::string_view key) const {
   uint32_t high = count_;
   for (uint32_t stride = 0; low < high; stride = stride * 2 + 1) {
     const uint32_t probe = low + std::min(stride, (high - low) / 2);
-    const int order = compare_suffix(slot(probe), head, key);
+    const int order = compare_suffix(pointer(probe), head, key);
     if (order == 0) return {probe, true};
     if (order < 0) {
       low = probe + 1;
@@ -89,7 +89,7 @@ Place Node::search(std::string_view key) const {
 
 std::string Node::key(uint32_t index) const {
   std::string key(prefix());
-  key.resize(prefix_bytes_ + head_bytes + slot(index).suffix_bytes);
+  key.resize(prefix_bytes_ + head_bytes + pointer(index).suffix_bytes);
   key.resize(prefix_bytes_ + copy_suffix(index, key.data() + prefix_bytes_));
   return key;
 }

@@ -1,10 +1,10 @@
 // One page of a B+tree.
 //
-//   | header | prefix | slots ->        free        <- cells |
+//   | header | prefix | cell pointers ->        free        <- cells |
 //
-// The prefix is common to all the node's keys; what follows it in a key is the suffix. Slots are in key
+// The prefix is common to all the node's keys; what follows it in a key is the suffix. Pointers are in key
 // order, and each holds the first four bytes of its suffix (the head), so a search seldom leaves the
-// slots. A cell holds the rest of the suffix and then the payload: in a branch a child's number, in a leaf
+// pointers. A cell holds the rest of the suffix and then the payload: in a branch a child's number, in a leaf
 // a tag and the value. Cells stay where they are put, so an edit changes few words.
 //
 // A branch with n keys has n + 1 children. Child i holds the keys from key i - 1 up to, but not
@@ -42,7 +42,7 @@ struct NodeHeader {
 
   uint16_t count;
   uint16_t cells_start;
-  uint16_t last_insert;  // the slot that it took
+  uint16_t last_insert;  // the index that it took
   int16_t streak;        // inserts in a row that each landed just after (+) or before (-) the last
 
   uint16_t prefix_bytes;
@@ -52,13 +52,13 @@ struct NodeHeader {
 };
 static_assert(sizeof(NodeHeader) == 24);
 
-struct Slot {
+struct CellPointer {
   uint16_t offset;  // of the cell
   uint16_t suffix_bytes;
   uint32_t head;  // padded with zeros, first byte highest, so that numeric order is key order
 };
-static_assert(sizeof(Slot) == 8);
-inline constexpr uint32_t head_bytes = sizeof(Slot::head);
+static_assert(sizeof(CellPointer) == 8);
+inline constexpr uint32_t head_bytes = sizeof(CellPointer::head);
 
 // A leaf's payload is a tag, a PagedPart if the value is large, and the value's local bytes.
 using Tag = uint16_t;
@@ -78,7 +78,7 @@ constexpr uint32_t node_capacity(uint32_t body_bytes) {
 
 // The most that a key and what follows its tag may take together. Any two rows fit in a node.
 constexpr uint32_t row_bytes_max(uint32_t body_bytes) {
-  return node_capacity(body_bytes) / 2 - sizeof(Slot) - sizeof(Tag);
+  return node_capacity(body_bytes) / 2 - sizeof(CellPointer) - sizeof(Tag);
 }
 
 constexpr uint32_t key_bytes_max(uint32_t body_bytes) {
@@ -142,9 +142,9 @@ class Node {
     if (load<PageKind>(body + offsetof(NodeHeader, kind)) != PageKind::node || level_ >= depth_max)
       damaged("it is not part of a tree");
     const uint32_t cells_start = load<uint16_t>(body + offsetof(NodeHeader, cells_start));
-    if (slot_offset(count_) > cells_start ||
+    if (pointer_offset(count_) > cells_start ||
         cells_start + load<uint16_t>(body + offsetof(NodeHeader, dead_bytes)) > body_bytes_) {
-      damaged("its slots and cells do not fit in it");
+      damaged("its pointers and cells do not fit in it");
     }
   }
 
@@ -156,18 +156,18 @@ class Node {
   uint32_t count() const { return count_; }
   std::string_view prefix() const { return {body_ + sizeof(NodeHeader), prefix_bytes_}; }
   uint32_t capacity() const { return node_capacity(body_bytes_); }
-  uint32_t free_bytes() const { return header().cells_start - slot_offset(count_) + header().dead_bytes; }
+  uint32_t free_bytes() const { return header().cells_start - pointer_offset(count_) + header().dead_bytes; }
   uint32_t used_bytes() const { return capacity() - free_bytes(); }
 
   Place search(std::string_view key) const;
-  // Negative, zero or positive as the key in the slot is less than, equal to or greater than `key`.
+  // Negative, zero or positive as the key at `index` is less than, equal to or greater than `key`.
   int compare(uint32_t index, std::string_view key) const;
 
-  Slot slot(uint32_t index) const { return load<Slot>(body_ + slot_offset(index)); }
+  CellPointer pointer(uint32_t index) const { return load<CellPointer>(body_ + pointer_offset(index)); }
   std::string key(uint32_t index) const;
   // Writes the suffix and returns its size. It may write head_bytes even if the suffix is shorter.
   uint32_t copy_suffix(uint32_t index, char* to) const {
-    const Slot found = slot(index);
+    const CellPointer found = pointer(index);
     if (prefix_bytes_ + found.suffix_bytes > limits::key_bytes_max) damaged("a key is too long");
     store(to, __builtin_bswap32(found.head));
     if (found.suffix_bytes > head_bytes) copy_bytes(to + head_bytes, rest(found));
@@ -175,7 +175,7 @@ class Node {
   }
 
   std::string_view payload(uint32_t index) const {
-    const Slot found = slot(index);
+    const CellPointer found = pointer(index);
     const uint32_t start = found.offset + rest_bytes(found.suffix_bytes);
     if (!is_leaf()) return bytes_at(start, sizeof(PageId));
     return bytes_at(start, sizeof(Tag) + (load<Tag>(bytes_at(start, sizeof(Tag)).data()) & tag_length));
@@ -205,16 +205,16 @@ class Node {
   [[noreturn]] void damaged(const char* cause) const { fail_damaged(*pages_, id_, cause); }
 
  protected:
-  uint32_t slot_offset(uint32_t index) const {
-    return sizeof(NodeHeader) + prefix_bytes_ + index * sizeof(Slot);
+  uint32_t pointer_offset(uint32_t index) const {
+    return sizeof(NodeHeader) + prefix_bytes_ + index * sizeof(CellPointer);
   }
   std::string_view bytes_at(uint32_t offset, uint32_t size) const {
     if (offset + size > body_bytes_) damaged("a cell runs past its end");
     return {body_ + offset, size};
   }
-  std::string_view rest(Slot of) const { return bytes_at(of.offset, rest_bytes(of.suffix_bytes)); }
+  std::string_view rest(CellPointer of) const { return bytes_at(of.offset, rest_bytes(of.suffix_bytes)); }
   uint32_t count_heads_below(uint32_t head) const;
-  int compare_suffix(Slot stored, uint32_t head, std::string_view suffix) const;
+  int compare_suffix(CellPointer stored, uint32_t head, std::string_view suffix) const;
   void take_paged_part(Value& value) const;
 
   const PageReader* pages_;

@@ -14,7 +14,7 @@ int16_t streak_after(const NodeHeader& header, uint32_t index) {
 
 NodeEditor::NodeEditor(PageEditor& pages, Node& node, char* body)
     : Node(pages, node.id(), body), holder_(&node), bytes_(body) {
-  // The holder's slot numbers are used below, so the two views must agree.
+  // The holder's indices are used below, so the two views must agree.
   if (count_ != node.count() || level_ != node.level()) damaged("it is in use twice");
   *holder_ = *this;
 }
@@ -33,9 +33,9 @@ bool NodeEditor::try_insert(uint32_t index, std::string_view key, const Payload&
   const uint32_t cell_bytes = rest.size() + payload.size();
 
   NodeHeader changed = header();
-  const uint32_t slots_end = slot_offset(count_ + 1);
-  if (slots_end > changed.cells_start) return false;
-  if (cell_bytes > std::max<uint32_t>(changed.hole_bytes, changed.cells_start - slots_end)) {
+  const uint32_t pointers_end = pointer_offset(count_ + 1);
+  if (pointers_end > changed.cells_start) return false;
+  if (cell_bytes > std::max<uint32_t>(changed.hole_bytes, changed.cells_start - pointers_end)) {
     if (cell_bytes > changed.dead_bytes) return false;
     const Extent hole = largest_hole(*this, body_bytes_);
     if (cell_bytes > hole.bytes) return false;
@@ -57,9 +57,9 @@ bool NodeEditor::try_insert(uint32_t index, std::string_view key, const Payload&
   }
 
   payload.copy_to(copy_bytes(bytes_ + offset, rest));
-  char* slot = bytes_ + slot_offset(index);
-  std::memmove(slot + sizeof(Slot), slot, (count_ - index) * sizeof(Slot));
-  store(slot, Slot{offset, static_cast<uint16_t>(suffix.size()), head_of(suffix)});
+  char* pointer = bytes_ + pointer_offset(index);
+  std::memmove(pointer + sizeof(CellPointer), pointer, (count_ - index) * sizeof(CellPointer));
+  store(pointer, CellPointer{offset, static_cast<uint16_t>(suffix.size()), head_of(suffix)});
   changed.streak = streak_after(changed, index);
   changed.last_insert = index;
   ++changed.count;
@@ -68,7 +68,7 @@ bool NodeEditor::try_insert(uint32_t index, std::string_view key, const Payload&
 }
 
 void NodeEditor::release_cell(NodeHeader& changed, uint32_t index) const {
-  const Slot released = slot(index);
+  const CellPointer released = pointer(index);
   const uint16_t bytes = rest_bytes(released.suffix_bytes) + payload(index).size();
   if (released.offset == changed.cells_start) {
     changed.cells_start += bytes;
@@ -90,7 +90,8 @@ void NodeEditor::remove(uint32_t begin, uint32_t end) {
   if (begin > end || end > count_) damaged("it is in use twice");
   NodeHeader changed = header();
   for (uint32_t index = end; index > begin; --index) release_cell(changed, index - 1);
-  std::memmove(bytes_ + slot_offset(begin), bytes_ + slot_offset(end), (count_ - end) * sizeof(Slot));
+  std::memmove(bytes_ + pointer_offset(begin), bytes_ + pointer_offset(end),
+               (count_ - end) * sizeof(CellPointer));
   changed.count -= end - begin;
   if (changed.last_insert >= end) changed.last_insert -= end - begin;
   publish(changed);

@@ -78,13 +78,13 @@ class Stayers {
 
 }  // namespace
 
-Placement place_cells(std::span<Extent> cells, uint32_t slots_end, uint32_t body_bytes) {
+Placement place_cells(std::span<Extent> cells, uint32_t pointers_end, uint32_t body_bytes) {
   Stayers stayers(cells, body_bytes);
   uint32_t bytes_below = 0;
   for (Extent& cell : cells) {
     if (cell.offset == 0 && !stayers.try_fit(cell)) bytes_below += cell.bytes;
   }
-  while (slots_end + bytes_below > stayers.floor()) bytes_below += stayers.raise_floor();
+  while (pointers_end + bytes_below > stayers.floor()) bytes_below += stayers.raise_floor();
 
   const uint32_t floor = stayers.floor();
   Placement placement{static_cast<uint16_t>(floor), stayers.largest_hole()};
@@ -97,9 +97,9 @@ Placement place_cells(std::span<Extent> cells, uint32_t slots_end, uint32_t body
 Extent largest_hole(const Node& node, uint32_t body_bytes) {
   std::array<Extent, cells_max> cells;
   for (uint32_t index = 0; index < node.count(); ++index) {
-    const Slot slot = node.slot(index);
-    cells[index] = {slot.offset,
-                    static_cast<uint16_t>(rest_bytes(slot.suffix_bytes) + node.payload(index).size())};
+    const CellPointer pointer = node.pointer(index);
+    cells[index] = {pointer.offset,
+                    static_cast<uint16_t>(rest_bytes(pointer.suffix_bytes) + node.payload(index).size())};
   }
   return Stayers(std::span(cells).first(node.count()), body_bytes).largest_hole();
 }

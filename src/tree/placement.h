@@ -14,16 +14,16 @@ struct Extent {
   uint16_t bytes;
 };
 
-inline constexpr uint32_t cells_max = 16384 / sizeof(Slot);  // in the largest page
+inline constexpr uint32_t cells_max = 16384 / sizeof(CellPointer);  // in the largest page
 
 struct Placement {
   uint16_t cells_start;
   Extent hole;  // the largest stretch of dead bytes
 };
 
-// Gives every cell an offset between `slots_end` and `body_bytes`, which must have room for them all. A cell
-// comes with the offset that it has now, or with 0.
-Placement place_cells(std::span<Extent> cells, uint32_t slots_end, uint32_t body_bytes);
+// Gives every cell an offset between `pointers_end` and `body_bytes`, which must have room for them all. A
+// cell comes with the offset that it has now, or with 0.
+Placement place_cells(std::span<Extent> cells, uint32_t pointers_end, uint32_t body_bytes);
 
 // The largest stretch of dead bytes among the node's cells.
 Extent largest_hole(const Node& node, uint32_t body_bytes);

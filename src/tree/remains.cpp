@@ -17,10 +17,11 @@ void copy_without_remains(const Node& node, MutableBytes body) {
   std::memset(body.data(), 0, body.size());
   NodeHeader header = node.header();
   if (node.count() == 0) header.prefix_bytes = 0;  // it is the start of keys that are all gone
-  std::memcpy(body.data(), node.body(), sizeof header + header.prefix_bytes + node.count() * sizeof(Slot));
+  std::memcpy(body.data(), node.body(),
+              sizeof header + header.prefix_bytes + node.count() * sizeof(CellPointer));
   store(body.data(), header);
   for (uint32_t index = 0; index < node.count(); ++index) {
-    const uint32_t offset = node.slot(index).offset;
+    const uint32_t offset = node.pointer(index).offset;
     const std::string_view payload = node.payload(index);  // with which the cell ends
     std::copy(node.body() + offset, payload.data() + payload.size(), body.data() + offset);
   }

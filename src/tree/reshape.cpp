@@ -40,7 +40,7 @@ struct Layout {
 struct Newcomer {
   std::string_view key;
   const Payload* payload;
-  uint32_t slot;
+  uint32_t key_index;
   int16_t streak;
 };
 
@@ -53,8 +53,8 @@ class Reshaper {
         entries_(pages.body_bytes(), 0) {}
 
   // Returns whether the node took the entry by itself.
-  bool insert(uint32_t depth, uint32_t slot, std::string_view key, const Payload& payload) {
-    const Newcomer newcomer{key, &payload, slot, streak_after(path_[depth].node.header(), slot)};
+  bool insert(uint32_t depth, uint32_t key_index, std::string_view key, const Payload& payload) {
+    const Newcomer newcomer{key, &payload, key_index, streak_after(path_[depth].node.header(), key_index)};
     load(depth, alone(depth), &newcomer);
     if (entries_.reach_forward(0) == entries_.size()) {
       path_[depth].node =
@@ -261,7 +261,7 @@ class Reshaper {
       entries_.add_node(node,
                         i > 0 && !node.is_leaf() ? path_[depth - 1].node.key(child - 1) : std::string());
       if (on_path && newcomer != nullptr) {
-        newcomer_index_ = source_starts_[i] + entries_.unkeyed() + newcomer->slot;
+        newcomer_index_ = source_starts_[i] + entries_.unkeyed() + newcomer->key_index;
         newcomer_streak_ = newcomer->streak;
         entries_.insert(newcomer_index_, newcomer->key, *newcomer->payload);
       }
@@ -311,20 +311,20 @@ class Reshaper {
     NodeEditor(pages_, parent).remove(window.first, window.first + window.count - 1);
     for (uint32_t i = 1; i < layout->count; ++i) {
       if (parent_split_) parent.damaged("its free space is recorded wrongly");
-      const uint32_t slot = window.first + i - 1;
+      const uint32_t key_index = window.first + i - 1;
       const Payload child(ids[i]);
-      if (NodeEditor(pages_, parent).try_insert(slot, separators[i], child)) continue;
-      if (!insert(depth - 1, slot, separators[i], child)) parent_split_ = true;
+      if (NodeEditor(pages_, parent).try_insert(key_index, separators[i], child)) continue;
+      if (!insert(depth - 1, key_index, separators[i], child)) parent_split_ = true;
     }
     return true;
   }
 
   // Whether the parent can take these separators in place of the window's.
   bool has_room(const Node& parent, std::span<const std::string> separators) const {
-    constexpr uint32_t fixed_bytes = sizeof(Slot) + sizeof(PageId);
+    constexpr uint32_t fixed_bytes = sizeof(CellPointer) + sizeof(PageId);
     uint32_t room = parent.free_bytes();
     for (uint32_t i = 1; i < window_.count; ++i) {
-      room += fixed_bytes + rest_bytes(parent.slot(window_.first + i - 1).suffix_bytes);
+      room += fixed_bytes + rest_bytes(parent.pointer(window_.first + i - 1).suffix_bytes);
     }
     uint32_t needed = 0;
     for (const std::string& separator : separators) {
@@ -406,10 +406,10 @@ void renew_separator(PageEditor& pages, Path& path) {
   if (depth-- == 0) return;  // the first leaf has none
   Node& branch = path[depth].node;
   Node& leaf = path.leaf().node;
-  const uint32_t slot = path[depth].index - 1;
-  if (!has_stale_separator(leaf, branch.key(slot))) return;
+  const uint32_t key_index = path[depth].index - 1;
+  if (!has_stale_separator(leaf, branch.key(key_index))) return;
 
-  HeldNode before = read_child(pages, branch, slot);
+  HeldNode before = read_child(pages, branch, key_index);
   while (!before.node.is_leaf()) before.read_child(pages, before.node, before.node.count());
   if (before.node.count() == 0) before.node.damaged("it is an empty leaf below a branch");
   const std::string last = before.node.key(before.node.count() - 1);
@@ -419,10 +419,11 @@ void renew_separator(PageEditor& pages, Path& path) {
   reached("tree.separator_renewed");
   NodeEditor(pages, before.node).touch();  // the key ranges of both change
   NodeEditor(pages, leaf).touch();
-  const Payload child(branch.child(slot + 1));
+  const Payload child(branch.child(key_index + 1));
   NodeEditor editor(pages, branch);
-  editor.remove(slot, slot + 1);
-  if (!editor.try_insert(slot, separator, child)) Reshaper(pages, path).insert(depth, slot, separator, child);
+  editor.remove(key_index, key_index + 1);
+  if (!editor.try_insert(key_index, separator, child))
+    Reshaper(pages, path).insert(depth, key_index, separator, child);
   path.clear();
 }
 

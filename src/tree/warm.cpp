@@ -10,7 +10,7 @@ void warm(PageReader& pages, PageId root, std::string_view key, std::optional<ui
   const bool exists = path.seek(key);
   if (path.depth() == 1) return;
   const Step& at = path.leaf();
-  const uint64_t overhead = sizeof(Slot) + key.size() + sizeof(Tag);
+  const uint64_t overhead = sizeof(CellPointer) + key.size() + sizeof(Tag);
   const uint64_t removed = exists ? overhead + at.node.value(at.index).local.size() : 0;
   const uint64_t added = value_bytes ? overhead + *value_bytes : 0;
   const uint64_t used = std::max(at.node.used_bytes() + added, removed) - removed;

@@ -14,7 +14,7 @@ namespace wharf::txn {
 // into the cache for `apply`.
 bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages_max);
 
-// Throws EditorFull if the writes do not fit. They may create or drop tables only if no batch is
+// Throws EditorFull if the writes do not fit. They may create or drop tables only if no layer set is
 // published. Returns whether it left hidden trees to be freed.
 bool apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
 

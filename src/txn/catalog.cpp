@@ -15,22 +15,22 @@ std::optional<std::string> find_copy(PageReader& pages, PageId root, Bytes key) 
   return std::string(tree::read_value(pages, *found.value, buffer));
 }
 
-std::optional<std::string> find_entry(PageReader& pages, const Batch& batch, DirectoryKey::Kind kind,
+std::optional<std::string> find_entry(PageReader& pages, const LayerSet& set, DirectoryKey::Kind kind,
                                       uint64_t table) {
-  return find_copy(pages, batch.directory.root, DirectoryKey(kind, table).bytes());
+  return find_copy(pages, set.directory.root, DirectoryKey(kind, table).bytes());
 }
 
 uint64_t parse_table_id(const PageReader& pages, Bytes stored) {
-  if (stored.size() != sizeof(uint64_t)) fail_batch_damaged(pages);
+  if (stored.size() != sizeof(uint64_t)) fail_layer_set_damaged(pages);
   return load<uint64_t>(stored.data());
 }
 
-Shape resolve(PageReader& pages, const PublishedBatches& published, uint64_t table) {
+Shape resolve(PageReader& pages, const PublishedSets& published, uint64_t table) {
   Shape shape;
   if (const auto record = tree::find_table(pages, table)) shape.base = record->root;
-  for (const Batch& batch : published.newest_first()) {
-    if (find_entry(pages, batch, DirectoryKey::Kind::dropped, table)) return {};
-    const auto stored = find_entry(pages, batch, DirectoryKey::Kind::layer, table);
+  for (const LayerSet& set : published.newest_first()) {
+    if (find_entry(pages, set, DirectoryKey::Kind::dropped, table)) return {};
+    const auto stored = find_entry(pages, set, DirectoryKey::Kind::layer, table);
     if (!stored) continue;
     const LayerEntry entry = LayerEntry::parse(pages, *stored);
     if (entry.created != 0) {
@@ -47,7 +47,7 @@ Shape resolve(PageReader& pages, const PublishedBatches& published, uint64_t tab
 void Catalog::refresh(PageReader& pages) {
   const LogPosition stamp = pages.read(tree::root_page).stamp();
   if (stamp == stamp_ && shapes_.size() <= limits::tables_max) return;
-  published_ = PublishedBatches::read(pages);
+  published_ = PublishedSets::read(pages);
   shapes_.clear();
   recent_ = {};
   stamp_ = stamp;
@@ -60,28 +60,28 @@ const Shape& Catalog::look_up(PageReader& pages, uint64_t table) {
 }
 
 uint64_t Catalog::table_named(PageReader& pages, Bytes name) const {
-  for (const Batch& batch : published_.newest_first()) {
-    if (batch.names_root == 0) continue;
-    if (const auto stored = find_copy(pages, batch.names_root, name)) return parse_table_id(pages, *stored);
+  for (const LayerSet& set : published_.newest_first()) {
+    if (set.names_root == 0) continue;
+    if (const auto stored = find_copy(pages, set.names_root, name)) return parse_table_id(pages, *stored);
   }
   return tree::find_table_id(pages, name).value_or(0);
 }
 
 std::string Catalog::name_of(PageReader& pages, uint64_t table) const {
   if (auto record = tree::find_table(pages, table)) return std::move(record->name);
-  for (const Batch& batch : published_.oldest_first()) {
-    const auto stored = find_entry(pages, batch, DirectoryKey::Kind::layer, table);
+  for (const LayerSet& set : published_.oldest_first()) {
+    const auto stored = find_entry(pages, set, DirectoryKey::Kind::layer, table);
     if (stored && LayerEntry::parse(pages, *stored).created != 0) return stored->substr(sizeof(LayerEntry));
   }
-  fail_batch_damaged(pages);
+  fail_layer_set_damaged(pages);
 }
 
 std::vector<std::string> Catalog::names(PageReader& pages) const {
   std::set<std::string> names;
   for (tree::TableRecord& table : tree::list_tables(pages)) names.insert(names.end(), std::move(table.name));
-  for (const Batch& batch : published_.oldest_first()) {
-    if (batch.names_root == 0) continue;
-    tree::Cursor cursor(pages, batch.names_root);
+  for (const LayerSet& set : published_.oldest_first()) {
+    if (set.names_root == 0) continue;
+    tree::Cursor cursor(pages, set.names_root);
     std::string buffer;
     for (cursor.first(); cursor.valid(); cursor.next()) {
       if (parse_table_id(pages, tree::read_value(pages, cursor.value(), buffer)) != 0) {
@@ -95,7 +95,7 @@ std::vector<std::string> Catalog::names(PageReader& pages) const {
 }
 
 uint64_t Catalog::table_count(PageReader& pages) const {
-  if (has_batches()) return published_.oldest_first().back().table_count;
+  if (has_layer_sets()) return published_.oldest_first().back().table_count;
   return tree::read_root_record(pages).table_count;
 }
 

@@ -1,9 +1,9 @@
-// The tables as transactions see them: the tree's catalogue with the published batches over it.
+// The tables as transactions see them: the tree's catalogue with the published layer sets over it.
 #pragma once
 
 #include <unordered_map>
 
-#include "txn/large/batch.h"
+#include "txn/large/layer_set.h"
 
 namespace wharf::txn {
 
@@ -17,7 +17,7 @@ struct Layer {
 struct Shape {
   PageId base = 0;  // 0 if there is no such table
   uint32_t layer_count = 0;
-  std::array<Layer, batches_max> layers;
+  std::array<Layer, layer_sets_max> layers;
 
   bool exists() const { return base != 0; }
   std::span<const Layer> newest_first() const { return {layers.data(), layer_count}; }
@@ -30,7 +30,7 @@ class Catalog {
  public:
   void refresh(PageReader& pages);
   LogPosition stamp() const { return stamp_; }  // of the root page
-  bool has_batches() const { return published_.count != 0; }
+  bool has_layer_sets() const { return published_.count != 0; }
 
   const Shape& shape(PageReader& pages, uint64_t table) {
     Recent& recent = recent_[table % recent_.size()];
@@ -52,7 +52,7 @@ class Catalog {
   const Shape& look_up(PageReader& pages, uint64_t table);
 
   LogPosition stamp_ = last_position;
-  PublishedBatches published_;
+  PublishedSets published_;
   std::unordered_map<uint64_t, Shape> shapes_;
   std::array<Recent, 64> recent_;
 };

@@ -3,7 +3,7 @@
 #include "base/hooks.h"
 #include "commit/commit_loop.h"
 #include "txn/apply.h"
-#include "txn/large/batch_writer.h"
+#include "txn/large/layer_set_writer.h"
 
 namespace wharf::txn {
 namespace {
@@ -22,21 +22,21 @@ class Commit final : public Change {
       : engine_(engine), workspace_(workspace), rank_(rank), deadline_(deadline), catch_up_(deadline) {}
   Commit(const Commit&) = delete;
   Commit& operator=(const Commit&) = delete;
-  ~Commit() override { abandon_batch(); }
+  ~Commit() override { abandon_layer_set(); }
 
   std::optional<Ordered> run() {
     const std::optional<LogPosition> position = wharf::order(*this, deadline_);
     catch_up_.let_go();
     if (position) {
-      const bool leaves_work = batch_ || left_garbage_;
-      if (batch_) reached("txn.published");
-      batch_.reset();
+      const bool leaves_work = layer_set_ || left_garbage_;
+      if (layer_set_) reached("txn.published");
+      layer_set_.reset();
       return Ordered{.position = *position, .wrote = true, .leaves_work = leaves_work};
     }
     workspace_.lane().committer().count_conflict();
-    // After an Error this would most likely fail too, and keep the caller waiting. Later commits see to
-    // those.
-    if (abandon_batch()) engine_.janitor().try_to_finish(workspace_.lane(), deadline_);
+    // Its trees are freed at once only after a conflict. After an Error, such as a timeout, freeing them
+    // would most likely meet the same trouble and keep the caller waiting, so later commits do it.
+    if (abandon_layer_set()) engine_.cleanup().try_to_finish(workspace_.lane(), deadline_);
     return std::nullopt;
   }
 
@@ -44,11 +44,11 @@ class Commit final : public Change {
   Committer& committer() override { return workspace_.lane().committer(); }
   bool exclusive() const { return workspace_.mode() == Mode::exclusive; }
 
-  bool abandon_batch() {
-    if (!batch_) return false;
-    batch_->abandon();
-    batch_.reset();
-    reached("txn.abandoned_batch");
+  bool abandon_layer_set() {
+    if (!layer_set_) return false;
+    layer_set_->abandon();
+    layer_set_.reset();
+    reached("txn.abandoned_layer_set");
     return true;
   }
 
@@ -68,25 +68,27 @@ class Commit final : public Change {
            !untouched(workspace_.reads(), workspace_.lane(), workspace_.position());
   }
 
-  // After giving way it is all the transaction's own work. The timeout is not for that, unless it is futile.
+  // Only giving way to claims is waiting. The rest is the transaction's own work, which grows with its size,
+  // so it is discounted from the deadline. A round that others have made futile counts, or it might never
+  // end.
   Retry prepare(Retry last) override {
     if (last != Retry::none) reached("txn.sent_back");
     catch_up_.let_go();
     if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline_, cleared_);
-    if (last == Retry::too_large && batch_)
+    if (last == Retry::too_large && layer_set_)
       last = Retry::behind;  // its commit grows only by changed counters
     const bool futile = last == Retry::behind ? !catch_up_.fell_short(round_)
-                                              : last == Retry::priority || last == Retry::too_many_batches;
+                                              : last == Retry::priority || last == Retry::too_many_layer_sets;
     Nanos began = platform::now();
     if (last == Retry::too_large) {
       reached("txn.large");
-      const bool holds = batch_.emplace(engine_, workspace_, catch_up_, deadline_).build();
+      const bool holds = layer_set_.emplace(engine_, workspace_, catch_up_, deadline_).build();
       const Nanos built_at = platform::now();
       deadline_.discount(built_at - std::exchange(began, built_at));
       if (!holds) return Retry::conflict;
     }
-    if (last == Retry::too_many_batches) drain_batches();
-    const Retry retry = batch_ ? prepare_large() : prepare_small(last);
+    if (last == Retry::too_many_layer_sets) drain_layer_sets();
+    const Retry retry = layer_set_ ? prepare_large() : prepare_small(last);
     round_ = platform::now() - began;
     deadline_.discount(round_);
     if (futile) {
@@ -106,18 +108,18 @@ class Commit final : public Change {
   }
 
   Retry prepare_large() {
-    if (!batch_.value().advance()) return Retry::conflict;
+    if (!layer_set_.value().advance()) return Retry::conflict;
     reached("txn.before_publish");
     return Retry::none;
   }
 
   // The workspace's own lane must keep its snapshot, but an exclusive one is alone in being able to commit.
-  void drain_batches() {
-    reached("txn.too_many_batches");
+  void drain_layer_sets() {
+    reached("txn.too_many_layer_sets");
     if (exclusive()) {
-      engine_.janitor().finish(workspace_.lane(), deadline_);
+      engine_.cleanup().finish(workspace_.lane(), deadline_);
     } else {
-      engine_.janitor().finish(*engine_.pager().lane(), deadline_);
+      engine_.cleanup().finish(*engine_.pager().lane(), deadline_);
     }
   }
 
@@ -141,19 +143,19 @@ class Commit final : public Change {
       reached("txn.validation_over_budget");
       return Retry::behind;
     }
-    return batch_ ? write_large(*batch_, pages, now) : write_small(pages, now);
+    return layer_set_ ? write_large(*layer_set_, pages, now) : write_small(pages, now);
   }
 
   Retry write_small(PageEditor& pages, const View& now) {
-    // The tree's catalogue lies under the batches, so changes to it must queue behind them.
-    if (now.catalog.has_batches() && !workspace_.writes().names().empty()) return Retry::too_large;
+    // The tree's catalogue lies under the layer sets, so changes to it must queue behind them.
+    if (now.catalog.has_layer_sets() && !workspace_.writes().names().empty()) return Retry::too_large;
     left_garbage_ = apply(pages, now.catalog, workspace_.writes());
     return Retry::none;
   }
 
-  Retry write_large(BatchWriter& batch, PageEditor& pages, const View& now) {
-    if (PublishedBatches::read(pages).count >= batches_max) return Retry::too_many_batches;
-    batch.publish(pages, now, changed_counters_);
+  Retry write_large(LayerSetWriter& set, PageEditor& pages, const View& now) {
+    if (PublishedSets::read(pages).count >= layer_sets_max) return Retry::too_many_layer_sets;
+    set.publish(pages, now, changed_counters_);
     return Retry::none;
   }
 
@@ -162,8 +164,8 @@ class Commit final : public Change {
   Claims::Rank rank_;
   Deadline& deadline_;
   CatchUp catch_up_;
-  std::optional<BatchWriter> batch_;  // until it is published
-  Nanos round_ = 0;                   // how long the last try took to prepare
+  std::optional<LayerSetWriter> layer_set_;  // until it is published
+  Nanos round_ = 0;                          // how long the last try took to prepare
   Claims::Cleared cleared_;
   std::vector<size_t> changed_counters_;
   bool left_garbage_ = false;
@@ -180,9 +182,9 @@ LogPosition complete(Engine& engine, Workspace& workspace, const Ordered& ordere
                      const Deadline& deadline) {
   workspace.end();
   if (ordered.leaves_work) {
-    engine.janitor().try_to_finish(workspace.lane(), deadline);
+    engine.cleanup().try_to_finish(workspace.lane(), deadline);
   } else if (ordered.wrote) {
-    engine.janitor().help(workspace.lane(), deadline);
+    engine.cleanup().help(workspace.lane(), deadline);
   }
 
   if (wait == Wait::deferred) {

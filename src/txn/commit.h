@@ -12,7 +12,7 @@ namespace wharf::txn {
 struct Ordered {
   LogPosition position{};
   bool wrote = false;        // if not, the position is the snapshot's
-  bool leaves_work = false;  // a batch to drain, or trees to free
+  bool leaves_work = false;  // a layer set to drain, or trees to free
 };
 
 // Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
@@ -21,7 +21,7 @@ std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank 
 
 enum class Wait { until_durable, deferred };
 
-// Ends the workspace's transaction, does its share of tidying, and waits as asked.
+// Ends the workspace's transaction, does its share of cleanup, and waits as asked.
 LogPosition complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
                      const Deadline& deadline);
 

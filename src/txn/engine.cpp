@@ -10,12 +10,12 @@ constexpr size_t beats_bytes = 64;
 
 }  // namespace
 
-// The upper area holds the count of janitors' chunks, in a cache line of its own, and then the claims.
+// The upper area holds the count of cleanup's chunks, in a cache line of its own, and then the claims.
 Engine::Engine(const std::string& path, const Options& options)
     : pager_(path, options),
       file_identity_(pager_.files().main_reader().status().identity),
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
-      janitor_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
+      cleanup_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
       idle_(idle_workspaces_max) {}
 
 Engine::~Engine() {

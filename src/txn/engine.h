@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "pager/idle_pool.h"
-#include "txn/large/janitor.h"
+#include "txn/large/cleanup.h"
 #include "txn/priority/claims.h"
 #include "txn/workspace.h"
 
@@ -39,7 +39,7 @@ class Engine {
 
   Pager& pager() { return pager_; }
   Claims& claims() { return claims_; }
-  Janitor& janitor() { return janitor_; }
+  Cleanup& cleanup() { return cleanup_; }
   uint64_t file_identity() const { return file_identity_; }  // the same for every handle on the database
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
@@ -48,7 +48,7 @@ class Engine {
   Pager pager_;
   uint64_t file_identity_;
   Claims claims_;
-  Janitor janitor_;
+  Cleanup cleanup_;
   platform::Atomic<LogPosition> last_deferred_{};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without a lock
   IdlePool<Workspace> idle_;

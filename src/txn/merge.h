@@ -121,7 +121,7 @@ class MergeCursor {
   Write buffered_;
   uint32_t input_count_ = 0;
   uint32_t winner_ = 0;
-  std::array<Input, batches_max + 2> inputs_;  // topmost first
+  std::array<Input, layer_sets_max + 2> inputs_;  // topmost first
   BufferSource buffer_;
   std::vector<std::unique_ptr<TreeSource>> layers_;
   std::optional<TreeSource> base_;  // none for a table that is not committed yet

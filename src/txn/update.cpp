@@ -36,7 +36,7 @@ class Contender {
   Contender& operator=(const Contender&) = delete;
   ~Contender() { withdraw(); }
 
-  Claims::Rank rank() const { return {began_at_, claim_ ? claim_->slot : Claims::slot_count}; }
+  Claims::Rank rank() const { return {began_at_, claim_ ? claim_->seat : Claims::seat_count}; }
 
   void withdraw() {
     if (claim_ && !engine_.inherited()) engine_.claims().release(*claim_);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "txn/arena.h"
-#include "txn/large/batch.h"
+#include "txn/large/layer_set.h"
 
 namespace wharf::txn {
 

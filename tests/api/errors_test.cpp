@@ -117,7 +117,7 @@ TEST_F(Errors, BusyBehindAnExclusiveTransactionMeansNotCommitted) {
 TEST_F(Errors, AnInterruptedLargeTransactionLeavesNothing) {
   std::atomic<bool> interrupt = false;
   Database other = Database::open(path(), {.interrupted = [&] { return interrupt.load(); }});
-  at_step("txn.wrote_batch_chunk", [&] { interrupt = true; });
+  at_step("txn.wrote_layer_chunk", [&] { interrupt = true; });
   Transaction transaction = other.begin();
   put_all(transaction, table_, numbered_rows(5000, 100));
   EXPECT_THAT([&] { transaction.commit(); }, FailsWith(Errc::interrupted));

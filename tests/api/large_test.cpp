@@ -104,7 +104,7 @@ TEST_F(Large, ItsAddsDoNotConflictWithOthersMadeMeanwhile) {
   Transaction transaction = db().begin();
   change(transaction);
   for (const char* key : {"early", "late", "alone"}) transaction.add(table_, key, 1);
-  at_step("txn.wrote_batch_chunk", adds("early"));
+  at_step("txn.wrote_layer_chunk", adds("early"));
   at_step("txn.before_publish", adds("late"));
   transaction.commit();
   Snapshot snapshot = db().snapshot();
@@ -113,7 +113,7 @@ TEST_F(Large, ItsAddsDoNotConflictWithOthersMadeMeanwhile) {
   EXPECT_EQ(counter_in(snapshot, table_, "alone"), 1);
 }
 
-TEST_F(Large, MoreUndrainedBatchesThanFitAreServedInOrder) {
+TEST_F(Large, MoreUndrainedLayerSetsThanFitAreServedInOrder) {
   std::vector<std::unique_ptr<Child>> sleepers;
   Rows expected = before_;
   for (uint64_t round = 0; round < 8; ++round) {
@@ -252,9 +252,9 @@ TEST_F(LargeByDefault, LargeValuesThatLengthenTheFileBypassTheLog) {
   db().checkpoint();
   load(values);
   EXPECT_GT(times_reached("txn.bulk_borrowed"), 0);
-  const uint64_t chunks = times_reached("txn.wrote_batch_chunk");
+  const uint64_t chunks = times_reached("txn.wrote_layer_chunk");
   put("more", patterned(20 << 20, 1));
-  EXPECT_LT(times_reached("txn.wrote_batch_chunk") - chunks, 5);
+  EXPECT_LT(times_reached("txn.wrote_layer_chunk") - chunks, 5);
   reopen();
   Rows expected = values;
   expected["more"] = patterned(20 << 20, 1);

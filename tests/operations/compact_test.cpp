@@ -179,7 +179,7 @@ TEST_P(CompactAtStep, KilledItLosesNoPage) {
 
 INSTANTIATE_TEST_SUITE_P(Each, CompactAtStep,
                          testing::Values("compact.scrubbed_nodes", "compact.moved", "compact.long_value",
-                                         "compact.claimed_tail", "compact.before_punch",
+                                         "compact.reserved_tail", "compact.before_punch",
                                          "compact.gave_up_tail", "compact.scrubbed_free_pages"),
                          [](const auto& step) { return std::string(step.param).substr(sizeof "compact"); });
 

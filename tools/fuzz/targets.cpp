@@ -7,7 +7,7 @@
 #include "formats/dump.h"
 #include "log/record.h"
 #include "ops/backup_format.h"
-#include "txn/large/janitor.h"
+#include "txn/large/cleanup.h"
 
 namespace wharf::fuzz {
 namespace {

@@ -15,7 +15,7 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, Fresh fresh, ui
 // The main file is let go first: no write to it may come after the pages are freed.
 Aside::~Aside() {
   main_file_.reset();
-  if (hidden_id_ != 0) engine_.janitor().abandon(hidden_id_);
+  if (hidden_id_ != 0) engine_.cleanup().abandon(hidden_id_);
 }
 
 // Past what is expected, each request adds half to those before it, which bounds both their number and the
@@ -70,7 +70,7 @@ void Aside::log_pending() {
     for (size_t i = 0; i < pending_ids_.size(); ++i)
       std::memcpy(pages.create(pending_ids_[i]), pending_bodies_.data() + i * size, size);
   });
-  reached("txn.wrote_batch_chunk");
+  reached("txn.wrote_layer_chunk");
   pending_ids_.clear();
   pending_bodies_.clear();
 }

@@ -38,7 +38,7 @@ LogPosition BulkLoad::commit() {
   const Hidden rows = pages_.finish_as_tree(root);
   LogPosition position = no_position;
   const ScopeExit unless_committed([&]() noexcept {
-    if (position == no_position) engine_.janitor().abandon(rows.id);
+    if (position == no_position) engine_.cleanup().abandon(rows.id);
   });
   const auto body = [&] {
     read_as_empty(*workspace_, table_, Errc::conflict);

@@ -16,8 +16,8 @@ struct Entry {
   std::string value;
 };
 
-std::optional<Entry> first_entry(PageReader& pages, const Batch& batch) {
-  tree::Cursor directory(pages, batch.directory.root);
+std::optional<Entry> first_entry(PageReader& pages, const LayerSet& set) {
+  tree::Cursor directory(pages, set.directory.root);
   if (!directory.first()) return std::nullopt;
   std::string buffer;
   return Entry{DirectoryKey::parse(pages, directory.key()),
@@ -43,7 +43,8 @@ void discard(PageEditor& pages, uint64_t hidden_id, PageId root) {
   tree::discard_tree(pages, root);
 }
 
-// Nothing new enters the base under a range while that is listed, so each chunk can start at its beginning.
+// While a range is listed, puts of its keys go into the layer (apply.h). So whatever the base holds there is
+// old, and each chunk can start again at the range's beginning.
 void erase_ranges(Chunk& pages, const LayerEntry& layer, PageId base, uint32_t ranges_max) {
   for (uint32_t done = 0; done < ranges_max && (done == 0 || pages.pages_left() > 0); ++done) {
     const auto range = first_range(pages, layer);
@@ -105,19 +106,19 @@ bool drain_layer(Chunk& pages, const Entry& entry, uint32_t rows_max) {
   return true;
 }
 
-void retire_oldest(PageEditor& pages, PublishedBatches published) {
-  const Batch batch = published.batches[0];
-  discard(pages, batch.directory.id, batch.directory.root);
-  discard(pages, batch.names_id, batch.names_root);
-  std::shift_left(published.batches.begin(), published.batches.end(), 1);
-  published.batches.back() = {};
+void retire_oldest(PageEditor& pages, PublishedSets published) {
+  const LayerSet set = published.sets[0];
+  discard(pages, set.directory.id, set.directory.root);
+  discard(pages, set.names_id, set.names_root);
+  std::shift_left(published.sets.begin(), published.sets.end(), 1);
+  published.sets.back() = {};
   --published.count;
   published.write(pages);
 }
 
 }  // namespace
 
-uint32_t warm_drain(PageReader& pages, const Batch& oldest, uint32_t budget_pages) {
+uint32_t warm_drain(PageReader& pages, const LayerSet& oldest, uint32_t budget_pages) {
   const auto entry = first_entry(pages, oldest);
   if (!entry || entry->key.kind() == DirectoryKey::Kind::dropped) return 1;
   const LayerEntry layer = LayerEntry::parse(pages, entry->value);
@@ -149,10 +150,10 @@ uint32_t warm_drain(PageReader& pages, const Batch& oldest, uint32_t budget_page
 
 void drain(Chunk& pages, uint32_t rows_max) {
   for (uint32_t done = 0; done < tables_per_chunk_max && (done == 0 || pages.pages_left() > 0); ++done) {
-    const PublishedBatches published = PublishedBatches::read(pages);
+    const PublishedSets published = PublishedSets::read(pages);
     if (published.count == 0) return;
-    const Batch& batch = published.batches[0];
-    const auto entry = first_entry(pages, batch);
+    const LayerSet& set = published.sets[0];
+    const auto entry = first_entry(pages, set);
     if (!entry) return retire_oldest(pages, published);
 
     if (entry->key.kind() == DirectoryKey::Kind::dropped) {
@@ -160,8 +161,8 @@ void drain(Chunk& pages, uint32_t rows_max) {
     } else if (!drain_layer(pages, *entry, done == 0 ? rows_max : 1)) {
       return;
     }
-    tree::Writer(pages, batch.directory.root).erase(entry->key.bytes());
-    PublishedBatches(published).write(pages);  // the table's shape has changed
+    tree::Writer(pages, set.directory.root).erase(entry->key.bytes());
+    PublishedSets(published).write(pages);  // the table's shape has changed
   }
 }
 

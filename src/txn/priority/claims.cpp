@@ -8,12 +8,12 @@
 namespace wharf::txn {
 namespace {
 
-// A buffer outlives its claim, and is replaced only by a larger one. So all the slots together take at most
+// A buffer outlives its claim, and is replaced only by a larger one. So all the seats together take at most
 // 64 * 2 * 16 segments, which is half of what the shared file may grow by.
 constexpr uint64_t buffer_segments_max = 16;
 constexpr uint64_t size_bits_mask = 63;
 
-// A slot that is being filled delays nobody, and a large buffer may take a while to allocate.
+// A seat that is being filled delays nobody, and a large buffer may take a while to allocate.
 constexpr platform::Nanos unready_duration = 10 * platform::second;
 constexpr platform::Nanos liveness_interval = 5 * platform::millisecond;
 
@@ -29,13 +29,13 @@ uint64_t this_thread() {
 
 }  // namespace
 
-// Whoever sets a slot's bit in `taken` fills the slot, and then makes its state odd. Whoever moves the state
+// Whoever sets a seat's bit in `taken` fills the seat, and then makes its state odd. Whoever moves the state
 // on to even ends the claim and clears the bit: the holder, or a waiter that finds it expired or its holder
-// dead. A process that stops between any two of these steps leaves a slot that is taken and not ready, which
+// dead. A process that stops between any two of these steps leaves a seat that is taken and not ready, which
 // delays nobody and is ended after unready_duration. If it wakes later it may overwrite or free another's
 // claim, which costs that one its priority and nothing else.
 struct Claims::Shared {
-  struct alignas(64) Slot {
+  struct alignas(64) Seat {
     // Odd while the claim counts. It only grows, and waiters sleep on it.
     platform::Atomic<uint32_t> state;
     // Set by waiters, and cleared by whoever ends the claim. A lost wake-up costs one liveness_interval.
@@ -45,7 +45,7 @@ struct Claims::Shared {
     platform::Counter duration;
     platform::Counter summary;
     platform::Counter owner;
-    // Where the keys are, as offset | log2(size), or 0 for the slot's first buffer. A holder sets it once the
+    // Where the keys are, as offset | log2(size), or 0 for the seat's first buffer. A holder sets it once the
     // space exists. That space is never used for anything else, so a late write there spoils only a claim.
     platform::Atomic<uint64_t> buffer;
     platform::Counter thread;  // the holder's to write, like `owner`
@@ -56,17 +56,17 @@ struct Claims::Shared {
   Rank inherited_rank(uint64_t among, Rank rank) const {
     for (const uint64_t thread = this_thread(); among != 0; among &= among - 1) {
       const auto index = static_cast<uint32_t>(std::countr_zero(among));
-      if (slots[index].thread.get() == thread && is_ready(slots[index].state.load())) {
-        rank = std::min(rank, Rank{LogPosition{slots[index].began_at.get()}, index});
+      if (seats[index].thread.get() == thread && is_ready(seats[index].state.load())) {
+        rank = std::min(rank, Rank{LogPosition{seats[index].began_at.get()}, index});
       }
     }
     return rank;
   }
 
-  platform::Atomic<uint64_t> taken;  // a bit for each slot
+  platform::Atomic<uint64_t> taken;  // a bit for each seat
   // Raised by a holder once its claim counts. If it stops first, commits already under way are not sent back.
   platform::Atomic<uint64_t> long_claims_made;
-  Slot slots[slot_count];
+  Seat seats[seat_count];
 };
 
 Claims::Claims(Pager& pager, MutableBytes shared)
@@ -76,36 +76,36 @@ Claims::Claims(Pager& pager, MutableBytes shared)
   INVARIANT(shared.size() >= 2 * sizeof(Shared));
 }
 
-MutableBytes Claims::keys_in(uint32_t slot) const {
-  if (const uint64_t word = shared_.slots[slot].buffer.load(); word != 0) {
+MutableBytes Claims::keys_in(uint32_t seat) const {
+  if (const uint64_t word = shared_.seats[seat].buffer.load(); word != 0) {
     const Region& region = pager_.log().region();
     region.check_quickly();  // before that size is believed
     return {region.staging((word & ~size_bits_mask) / 8), uint64_t{1} << (word & size_bits_mask)};
   }
-  const size_t bytes = first_buffers_.size() / slot_count;
-  return first_buffers_.subspan(slot * bytes, bytes);
+  const size_t bytes = first_buffers_.size() / seat_count;
+  return first_buffers_.subspan(seat * bytes, bytes);
 }
 
 // It may be less than was asked for: at the limit, or on a full disk.
-MutableBytes Claims::room_for_keys(uint32_t slot, size_t bytes) {
+MutableBytes Claims::room_for_keys(uint32_t seat, size_t bytes) {
   const Region& region = pager_.log().region();
   const uint64_t size =
       std::min(std::bit_ceil(bytes), std::bit_floor(buffer_segments_max * region.header().segment_bytes));
-  if (const size_t held = keys_in(slot).size(); bytes > held && size > held) {
+  if (const size_t held = keys_in(seat).size(); bytes > held && size > held) {
     succeeds(
-        [&] { shared_.slots[slot].buffer.store(region.allocate_staging(size) | std::countr_zero(size)); });
+        [&] { shared_.seats[seat].buffer.store(region.allocate_staging(size) | std::countr_zero(size)); });
   }
-  return keys_in(slot);
+  return keys_in(seat);
 }
 
-// Large claims start from one end and small ones from the other, so that few slots need a large buffer.
-std::optional<uint32_t> Claims::take_slot(bool large) {
+// Large claims start from one end and small ones from the other, so that few seats need a large buffer.
+std::optional<uint32_t> Claims::take_seat(bool large) {
   for (;;) {
     const uint64_t taken = shared_.taken.load();
     const uint32_t passed = large ? std::countl_one(taken) : std::countr_one(taken);
-    if (passed >= slot_count) return std::nullopt;
-    const uint32_t slot = large ? slot_count - 1 - passed : passed;
-    if (shared_.taken.compare_exchange(taken, taken | uint64_t{1} << slot)) return slot;
+    if (passed >= seat_count) return std::nullopt;
+    const uint32_t seat = large ? seat_count - 1 - passed : passed;
+    if (shared_.taken.compare_exchange(taken, taken | uint64_t{1} << seat)) return seat;
   }
 }
 
@@ -114,59 +114,59 @@ std::optional<Claims::Held> Claims::claim(const ReadSet& reads, LogPosition bega
   ClaimedKeys keys(reads);
   // The earlier claim stops counting first, so that nobody gives way to a mix of its keys and the new ones.
   const bool reuses = earlier && holds(*earlier) &&
-                      shared_.slots[earlier->slot].state.compare_exchange(earlier->state, earlier->state + 1);
+                      shared_.seats[earlier->seat].state.compare_exchange(earlier->state, earlier->state + 1);
   const auto index =
-      reuses ? earlier->slot : take_slot(keys.bytes().size() > first_buffers_.size() / slot_count);
+      reuses ? earlier->seat : take_seat(keys.bytes().size() > first_buffers_.size() / seat_count);
   if (!index) return std::nullopt;
-  Shared::Slot& slot = shared_.slots[*index];
+  Shared::Seat& seat = shared_.seats[*index];
   const MutableBytes room = room_for_keys(*index, keys.bytes().size());
   if (!keys.shrink_to(room.size())) {
-    release({*index, slot.state.load()});
+    release({*index, seat.state.load()});
     return std::nullopt;
   }
   platform::copy_shared(room.data(), keys.bytes().data(), keys.bytes().size());
-  slot.summary.set(keys.summary());
-  slot.began_at.set(number_of(began_at));
-  slot.duration.set(duration);
-  slot.owner.set(pager_.incarnation());
-  slot.thread.set(this_thread());
-  const uint32_t state = (slot.state.load() + 1) | 1;
-  slot.state.store(state);
+  seat.summary.set(keys.summary());
+  seat.began_at.set(number_of(began_at));
+  seat.duration.set(duration);
+  seat.owner.set(pager_.incarnation());
+  seat.thread.set(this_thread());
+  const uint32_t state = (seat.state.load() + 1) | 1;
+  seat.state.store(state);
   reached("txn.claimed");
   if (duration > duration_min) shared_.long_claims_made.fetch_add(1);
   return Held{*index, state};
 }
 
 bool Claims::holds(Held claim) const {
-  return shared_.slots[claim.slot].state.load() == claim.state &&
-         (shared_.taken.load() >> claim.slot & 1) != 0;
+  return shared_.seats[claim.seat].state.load() == claim.state &&
+         (shared_.taken.load() >> claim.seat & 1) != 0;
 }
 
 std::optional<Claims::Held> Claims::renew(Held claim) {
-  if (!holds(claim) || !shared_.slots[claim.slot].state.compare_exchange(claim.state, claim.state + 2)) {
+  if (!holds(claim) || !shared_.seats[claim.seat].state.compare_exchange(claim.state, claim.state + 2)) {
     return std::nullopt;
   }
-  return Held{claim.slot, claim.state + 2};
+  return Held{claim.seat, claim.state + 2};
 }
 
 void Claims::release(Held claim) {
-  Shared::Slot& slot = shared_.slots[claim.slot];
-  if (!slot.state.compare_exchange(claim.state, (claim.state | 1) + 1)) return;
-  const bool has_waiters = slot.has_waiters.get() != 0;
-  slot.has_waiters.set(0);
+  Shared::Seat& seat = shared_.seats[claim.seat];
+  if (!seat.state.compare_exchange(claim.state, (claim.state | 1) + 1)) return;
+  const bool has_waiters = seat.has_waiters.get() != 0;
+  seat.has_waiters.set(0);
   for (uint64_t taken = shared_.taken.load();
-       !shared_.taken.compare_exchange(taken, taken & ~(uint64_t{1} << claim.slot));) {
+       !shared_.taken.compare_exchange(taken, taken & ~(uint64_t{1} << claim.seat));) {
     taken = shared_.taken.load();
   }
-  if (has_waiters) platform::futex_wake(slot.state);
+  if (has_waiters) platform::futex_wake(seat.state);
 }
 
 // Ends the claim if it has none left.
 platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
-  const auto stated = static_cast<platform::Nanos>(shared_.slots[claim.slot].duration.get());
+  const auto stated = static_cast<platform::Nanos>(shared_.seats[claim.seat].duration.get());
   const auto duration =
       is_ready(claim.state) ? std::clamp(stated, duration_min, duration_max) : unready_duration;
-  const platform::Nanos left = duration - sightings_[claim.slot].unchanged_for(claim.state, now);
+  const platform::Nanos left = duration - sightings_[claim.seat].unchanged_for(claim.state, now);
   if (left > 0) return left;
   if (planted("claims_never_expire")) return duration;
   reached("txn.claim_expired");
@@ -186,13 +186,13 @@ std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank r
   Rank nearest_rank;
   for (; taken != 0; taken &= taken - 1) {
     const auto index = static_cast<uint32_t>(std::countr_zero(taken));
-    const Shared::Slot& slot = shared_.slots[index];
-    const Held claim{index, slot.state.load()};
-    if (index == rank.slot || time_left(claim, now) == 0 || !is_ready(claim.state)) continue;
-    const Rank other{LogPosition{slot.began_at.get()}, index};
+    const Shared::Seat& seat = shared_.seats[index];
+    const Held claim{index, seat.state.load()};
+    if (index == rank.seat || time_left(claim, now) == 0 || !is_ready(claim.state)) continue;
+    const Rank other{LogPosition{seat.began_at.get()}, index};
     if (rank < other || (nearest && other < nearest_rank)) continue;
     if (cleared.states[index] == claim.state) continue;
-    if (writes != nullptr && ((slot.summary.get() & summary) == 0 || !overlaps(keys_in(index), *writes))) {
+    if (writes != nullptr && ((seat.summary.get() & summary) == 0 || !overlaps(keys_in(index), *writes))) {
       cleared.states[index] = claim.state;
       continue;
     }
@@ -203,18 +203,18 @@ std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank r
 }
 
 void Claims::await_end(Held claim, const Deadline& deadline) {
-  Shared::Slot& slot = shared_.slots[claim.slot];
+  Shared::Seat& seat = shared_.seats[claim.seat];
   const platform::Nanos began = platform::now();
   for (platform::Nanos now = began; holds(claim); now = platform::now()) {
     const platform::Nanos left = time_left(claim, now);
     if (left == 0) return;
-    if (now - began >= liveness_interval && !pager_.alive(slot.owner.get())) {
+    if (now - began >= liveness_interval && !pager_.alive(seat.owner.get())) {
       reached("txn.claim_of_dead_holder");
       return release(claim);
     }
     deadline.check(pager_.path(), "a transaction that has priority on the same keys");
-    slot.has_waiters.set(1);
-    platform::futex_wait(slot.state, claim.state, deadline.nap(std::min(left, liveness_interval)));
+    seat.has_waiters.set(1);
+    platform::futex_wait(seat.state, claim.state, deadline.nap(std::min(left, liveness_interval)));
   }
 }
 

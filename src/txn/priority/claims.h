@@ -2,6 +2,8 @@
 //
 // Claims are hints. Validation never relies on them, so a torn, lost or stale one costs only time.
 //
+// Shared memory has a fixed number of seats, each for one claim.
+//
 // A claim states a duration and no time. Each handle times it from when it first sees it, by its own
 // clock, and then ends it for everybody. So nobody waits for one claim for longer than its duration,
 // whatever becomes of its holder. A transaction waits only for older ones, so waits form no cycle, and
@@ -19,30 +21,30 @@ namespace wharf::txn {
 // Thread-safe.
 class Claims {
  public:
-  static constexpr uint32_t slot_count = 64;
+  static constexpr uint32_t seat_count = 64;
   static constexpr platform::Nanos duration_min = 2 * platform::millisecond;
   static constexpr platform::Nanos duration_max = 60 * platform::second;
 
   struct Held {
-    uint32_t slot;
+    uint32_t seat;
     uint32_t state;
   };
   // Smaller goes first.
   struct Rank {
     LogPosition began_at{};      // its first snapshot
-    uint32_t slot = slot_count;  // of its claim
+    uint32_t seat = seat_count;  // of its claim
     bool operator<(const Rank& other) const {
-      return std::pair(began_at, slot) < std::pair(other.began_at, other.slot);
+      return std::pair(began_at, seat) < std::pair(other.began_at, other.seat);
     }
   };
 
   // What one commit has found out about the claims, so that it compares its writes with each only once.
   struct Cleared {
     uint64_t long_claims_made = 0;
-    std::array<uint32_t, slot_count> states{};
+    std::array<uint32_t, seat_count> states{};
   };
 
-  // `shared` is divided among the slots. A claim that needs more gets a buffer at the end of the shared file.
+  // `shared` is divided among the seats. A claim that needs more gets a buffer at the end of the shared file.
   Claims(Pager& pager, MutableBytes shared);
 
   // Claims `reads` in place of `earlier`. There may be no room.
@@ -67,9 +69,9 @@ class Claims {
  private:
   struct Shared;
 
-  MutableBytes keys_in(uint32_t slot) const;
-  MutableBytes room_for_keys(uint32_t slot, size_t bytes);
-  std::optional<uint32_t> take_slot(bool large);
+  MutableBytes keys_in(uint32_t seat) const;
+  MutableBytes room_for_keys(uint32_t seat, size_t bytes);
+  std::optional<uint32_t> take_seat(bool large);
   platform::Nanos time_left(Held claim, platform::Nanos now);
   std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared);
   void await_end(Held claim, const Deadline& deadline);
@@ -77,7 +79,7 @@ class Claims {
   Pager& pager_;
   Shared& shared_;
   MutableBytes first_buffers_;
-  std::array<Sighting, slot_count> sightings_{};
+  std::array<Sighting, seat_count> sightings_{};
 };
 
 }  // namespace wharf::txn

@@ -1,4 +1,4 @@
-#include "txn/large/batch_writer.h"
+#include "txn/large/layer_set_writer.h"
 
 #include "base/hooks.h"
 #include "tree/builder.h"
@@ -21,7 +21,7 @@ Bytes as_bytes(const T& value) {
 
 }  // namespace
 
-bool BatchWriter::build() {
+bool LayerSetWriter::build() {
   const WriteSet& writes = workspace_.writes();
   for (const auto& [id, table] : writes.tables()) {
     if (table.has_rows_to_commit()) plan_layer(id, table);
@@ -45,7 +45,7 @@ bool BatchWriter::build() {
   return true;
 }
 
-void BatchWriter::plan_tree(Hidden& tree, Rows rows) {
+void LayerSetWriter::plan_tree(Hidden& tree, Rows rows) {
   const uint32_t body_bytes = workspace_.lane().body_bytes();
   uint64_t value_pages = 0;
   uint64_t leaf_bytes = 0;
@@ -57,7 +57,7 @@ void BatchWriter::plan_tree(Hidden& tree, Rows rows) {
   plans_.push_back({&tree, std::move(rows), value_pages, value_pages + leaf_bytes / body_bytes + 1});
 }
 
-void BatchWriter::plan_layer(uint64_t id, const TableWrites& table) {
+void LayerSetWriter::plan_layer(uint64_t id, const TableWrites& table) {
   LayerEntry& layer = layers_[id] = {.rows = table.loaded, .created = table.created ? 1U : 0U};
   if (table.loaded.root != 0) return;
   const size_t first_sum = sums_.size();
@@ -80,7 +80,7 @@ void BatchWriter::plan_layer(uint64_t id, const TableWrites& table) {
   });
 }
 
-void BatchWriter::list_directory(const AddRow& add) const {
+void LayerSetWriter::list_directory(const AddRow& add) const {
   const WriteSet& writes = workspace_.writes();
   for (const auto& [id, table] : writes.tables()) {
     if (table.drops_committed_table()) add(DirectoryKey(DirectoryKey::Kind::dropped, id).bytes(), "", false);
@@ -93,11 +93,11 @@ void BatchWriter::list_directory(const AddRow& add) const {
 
 // Long keys can leave leaves half empty and need as many branches again. Four times half a chunk is half a
 // commit, so even then the tree fits.
-bool BatchWriter::is_small(const Plan& plan) const {
+bool LayerSetWriter::is_small(const Plan& plan) const {
   return plan.pages <= chunker_.budget_pages() / 2;
 }
 
-void BatchWriter::build_small_trees() {
+void LayerSetWriter::build_small_trees() {
   size_t next = built_;
   chunker_.commit(workspace_.lane(), [&](Chunk& pages) {
     tree::CommitSink sink(pages);
@@ -111,11 +111,11 @@ void BatchWriter::build_small_trees() {
     } while (++next < plans_.size() && is_small(plans_[next]) && plans_[next].pages <= pages.pages_left());
   });
   built_ = next;
-  reached("txn.wrote_batch_chunk");
+  reached("txn.wrote_layer_chunk");
 }
 
-bool BatchWriter::build_aside(const Plan& plan) {
-  // With reads to compare, advancing gives the workspace another lane.
+bool LayerSetWriter::build_aside(const Plan& plan) {
+  // Advancing with reads to compare swaps the workspace's lane for another, so the pages need their own.
   Pager& pager = workspace_.pager();
   const Pager::LanePtr own =
       workspace_.reads().keys.empty() ? Pager::LanePtr(nullptr, {&pager}) : pager.lane();
@@ -147,28 +147,28 @@ bool BatchWriter::build_aside(const Plan& plan) {
   return true;
 }
 
-// Writing the batch is no part of catching up, so it does not keep the turn.
-bool BatchWriter::still_holds() {
+// Writing the layer set is no part of catching up, so it does not keep the turn.
+bool LayerSetWriter::still_holds() {
   const bool holds = workspace_.advance(stale_counters_, catch_up_);
   catch_up_.let_go();
   return holds;
 }
 
-void BatchWriter::abandon() noexcept {
-  for (const Plan& plan : std::span(plans_).first(built_)) engine_.janitor().abandon(plan.tree->id);
+void LayerSetWriter::abandon() noexcept {
+  for (const Plan& plan : std::span(plans_).first(built_)) engine_.cleanup().abandon(plan.tree->id);
 }
 
-uint64_t BatchWriter::amount_of(const Read& counter) const {
+uint64_t LayerSetWriter::amount_of(const Read& counter) const {
   return workspace_.writes().find(counter.table)->rows.at(counter.begin).amount;
 }
 
-void BatchWriter::put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const {
-  reached("txn.rewrote_batch_counter");
-  if (planted("stale_batch_counter")) return;
+void LayerSetWriter::put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const {
+  reached("txn.rewrote_layer_counter");
+  if (planted("stale_layer_counter")) return;
   tree::Writer(pages, layers_.at(counter.table).rows.root).put(counter.begin, sum.bytes());
 }
 
-bool BatchWriter::advance() {
+bool LayerSetWriter::advance() {
   if (!workspace_.advance(stale_counters_, catch_up_)) return false;
   const std::vector<Read>& reads = workspace_.reads().keys;
   sums_.clear();
@@ -195,7 +195,8 @@ bool BatchWriter::advance() {
   return true;
 }
 
-void BatchWriter::publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters) {
+void LayerSetWriter::publish(PageEditor& pages, const View& now,
+                             const std::vector<size_t>& changed_counters) {
   for (const size_t index : changed_counters) {
     const Read& counter = workspace_.reads().keys[index];
     const tree::Found found = find_committed(pages, now.shape(counter.table), counter.begin);
@@ -204,12 +205,12 @@ void BatchWriter::publish(PageEditor& pages, const View& now, const std::vector<
   const uint64_t table_count = now.catalog.table_count(pages) + workspace_.writes().totals().tables_added;
   check_table_count(pages.path(), table_count);
 
-  PublishedBatches published = PublishedBatches::read(pages);
-  published.batches[published.count++] = {.directory = directory_,
-                                          .names_root = names_.root,
-                                          .table_count = static_cast<uint32_t>(table_count),
-                                          .names_id = names_.id,
-                                          .owner = engine_.pager().incarnation()};
+  PublishedSets published = PublishedSets::read(pages);
+  published.sets[published.count++] = {.directory = directory_,
+                                       .names_root = names_.root,
+                                       .table_count = static_cast<uint32_t>(table_count),
+                                       .names_id = names_.id,
+                                       .owner = engine_.pager().incarnation()};
   published.write(pages);
 }
 

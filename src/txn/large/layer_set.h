@@ -1,12 +1,12 @@
-// How a large transaction lies in the file between being published and being drained.
+// A layer set: how a large transaction lies in the file between being published and being drained.
 //
-//   root page: PublishedBatches -> Batch -> directory tree: table -> dropped, or LayerEntry -> rows tree
+//   root page: PublishedSets -> LayerSet -> directory tree: table -> dropped, or LayerEntry -> rows tree
 //                                        -> names tree: name -> table, or 0                 -> erased tree
 //
 // A rows tree holds keys and values as a table does; a flagged row is a tombstone. An erased tree maps
 // the beginning of each erased range to its end; a flagged row has no end. The pair is one layer. A layer
-// hides what is under it, first by its ranges and then by its rows, and later batches lie over earlier
-// ones. All these are hidden trees owned by the batch's owner, so they count in the check of pages.
+// hides what is under it, first by its ranges and then by its rows, and later layer sets lie over earlier
+// ones. All these are hidden trees owned by the layer set's owner, so they count in the check of pages.
 //
 // Whatever changes a table's shape (catalog.h) also changes the root page.
 #pragma once
@@ -22,7 +22,7 @@
 
 namespace wharf::txn {
 
-inline constexpr uint32_t batches_max = 6;  // a further one waits, and helps, until one is drained
+inline constexpr uint32_t layer_sets_max = 6;  // a further one waits, and helps, until one is drained
 
 struct Hidden {
   uint64_t id = 0;  // in the catalogue of hidden trees
@@ -30,33 +30,33 @@ struct Hidden {
   uint32_t unused = 0;
 };
 
-struct Batch {
+struct LayerSet {
   Hidden directory;
   PageId names_root = 0;
-  uint32_t table_count = 0;  // of the whole database, with this batch
+  uint32_t table_count = 0;  // of the whole database, with this layer set
   uint64_t names_id = 0;
   Incarnation owner = 0;
 };
 
-struct PublishedBatches {
+struct PublishedSets {
   static constexpr size_t offset = tree::root_record_bytes_max;  // in the root page's body
 
-  static PublishedBatches read(PageReader& pages) {
-    return load<PublishedBatches>(pages.read(tree::root_page).body() + offset);
+  static PublishedSets read(PageReader& pages) {
+    return load<PublishedSets>(pages.read(tree::root_page).body() + offset);
   }
   void write(PageEditor& pages) {
     ++changes;
     store(pages.edit(tree::root_page) + offset, *this);
   }
-  std::span<const Batch> oldest_first() const { return {batches.data(), std::min(count, batches_max)}; }
-  std::vector<Batch> newest_first() const { return {oldest_first().rbegin(), oldest_first().rend()}; }
+  std::span<const LayerSet> oldest_first() const { return {sets.data(), std::min(count, layer_sets_max)}; }
+  std::vector<LayerSet> newest_first() const { return {oldest_first().rbegin(), oldest_first().rend()}; }
 
   uint64_t changes = 0;
   uint32_t count = 0;
   uint32_t unused = 0;
-  std::array<Batch, batches_max> batches;
+  std::array<LayerSet, layer_sets_max> sets;
 };
-static_assert(sizeof(PublishedBatches) == 256);
+static_assert(sizeof(PublishedSets) == 256);
 
 // Drops sort first, so a drain frees a name before it gives it out again.
 class DirectoryKey {
@@ -90,6 +90,6 @@ static_assert(sizeof(LayerEntry) == 40);
 // The range that a cursor in an erased tree is on. Good until the cursor moves or `buffer` changes.
 KeyRange erased_range_at(PageReader& pages, const tree::Cursor& ranges, std::string& buffer);
 
-[[noreturn]] void fail_batch_damaged(const PageReader& pages);
+[[noreturn]] void fail_layer_set_damaged(const PageReader& pages);
 
 }  // namespace wharf::txn

@@ -1,21 +1,21 @@
-#include "txn/large/batch.h"
+#include "txn/large/layer_set.h"
 
 namespace wharf::txn {
 
-void fail_batch_damaged(const PageReader& pages) {
+void fail_layer_set_damaged(const PageReader& pages) {
   fail(Errc::corrupt, pages.path(),
        "the directory of a large transaction is damaged; restore the file from a backup");
 }
 
 DirectoryKey DirectoryKey::parse(const PageReader& pages, Bytes stored) {
   DirectoryKey key(Kind::layer, 0);
-  if (stored.size() != key.bytes_.size()) fail_batch_damaged(pages);
+  if (stored.size() != key.bytes_.size()) fail_layer_set_damaged(pages);
   stored.copy(key.bytes_.data(), stored.size());
   return key;
 }
 
 LayerEntry LayerEntry::parse(const PageReader& pages, Bytes stored) {
-  if (stored.size() < sizeof(LayerEntry)) fail_batch_damaged(pages);
+  if (stored.size() < sizeof(LayerEntry)) fail_layer_set_damaged(pages);
   return load<LayerEntry>(stored.data());
 }
 

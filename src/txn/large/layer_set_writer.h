@@ -1,4 +1,4 @@
-// Building a large transaction's batch (batch.h) out of sight, and publishing it.
+// Building a large transaction's layer set (layer_set.h) out of sight, and publishing it.
 //
 // Each of its trees is laid out by a tree::Builder from rows that are sorted already. Small trees are built
 // inside a chunk, many to each; a larger one is built aside.
@@ -12,17 +12,17 @@ namespace wharf::txn {
 
 // An add is written as a put of its sum at the workspace's snapshot, and noted as a counter read. Whoever
 // validates those reads has each changed one written again, so adds do not conflict.
-class BatchWriter {
+class LayerSetWriter {
  public:
-  BatchWriter(Engine& engine, Workspace& workspace, CatchUp& catch_up, const Deadline& call)
+  LayerSetWriter(Engine& engine, Workspace& workspace, CatchUp& catch_up, const Deadline& call)
       : engine_(engine), workspace_(workspace), catch_up_(catch_up), chunker_(workspace.pager(), call) {}
 
-  // Writes the batch. Returns false if the transaction turned out on the way to have a conflict.
+  // Writes the layer set. Returns false if the transaction turned out on the way to have a conflict.
   bool build();
   // Moves the workspace's snapshot forward, with the counters. Returns false on a conflict.
   bool advance();
 
-  // Makes the batch visible, within the commit that has validated the transaction at `now`.
+  // Makes the layer set visible, within the commit that has validated the transaction at `now`.
   void publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters);
   // Has its trees freed, if it is not to be published.
   void abandon() noexcept;

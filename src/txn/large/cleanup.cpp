@@ -1,12 +1,12 @@
-#include "txn/large/janitor.h"
+#include "txn/large/cleanup.h"
 
 #include <map>
 #include <mutex>
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
-#include "txn/large/batch.h"
 #include "txn/large/drain.h"
+#include "txn/large/layer_set.h"
 
 namespace wharf::txn {
 namespace {
@@ -19,15 +19,15 @@ constexpr size_t trees_per_chunk_max = 32;
 }  // namespace
 
 // Returns false if there was nothing to do.
-bool Janitor::drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_batches) {
+bool Cleanup::drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets) {
   lane.pin(Start::ordered);
-  const PublishedBatches published = PublishedBatches::read(lane);
+  const PublishedSets published = PublishedSets::read(lane);
   if (published.count == 0) return false;
-  if (only_batches != nullptr && std::ranges::count(*only_batches, published.batches[0].directory.id) == 0) {
+  if (only_sets != nullptr && std::ranges::count(*only_sets, published.sets[0].directory.id) == 0) {
     return false;
   }
   beats_.add();
-  const uint32_t rows_warmed = warm_drain(lane, published.batches[0], chunker.budget_pages());
+  const uint32_t rows_warmed = warm_drain(lane, published.sets[0], chunker.budget_pages());
   lane.unpin();
   chunker.commit(lane, [&](Chunk& pages) { drain(pages, rows_warmed); });
   reached("txn.drained_chunk");
@@ -35,8 +35,8 @@ bool Janitor::drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64
 }
 
 // Owners are asked about before the snapshot that decides. One that was dead by then publishes nothing
-// later, so its trees are garbage unless that snapshot has a batch of its own.
-std::vector<uint64_t> Janitor::find_garbage(Lane& lane) {
+// later, so its trees are garbage unless that snapshot has a layer set of its own.
+std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
   lane.pin(Start::ordered);
   const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane, tree::Loans::left_out);
   std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
@@ -45,12 +45,12 @@ std::vector<uint64_t> Janitor::find_garbage(Lane& lane) {
     done[hidden.owner] = !pager_.alive(hidden.owner) || planted("free_live_hidden_trees");
   }
   lane.pin(planted("garbage_misses_last_commit") ? Start::ordered : Start::settled);
-  const PublishedBatches published = PublishedBatches::read(lane);
-  for (const Batch& batch : published.oldest_first()) done[batch.owner] = false;
+  const PublishedSets published = PublishedSets::read(lane);
+  for (const LayerSet& set : published.oldest_first()) done[set.owner] = false;
 
   // Should a publishing commit have failed after it was ordered, its trees are not garbage yet.
   std::set<uint64_t> abandoned;
-  if (std::ranges::count(published.oldest_first(), pager_.incarnation(), &Batch::owner) == 0) {
+  if (std::ranges::count(published.oldest_first(), pager_.incarnation(), &LayerSet::owner) == 0) {
     const std::lock_guard lock(mutex_);
     abandoned = abandoned_;
   }
@@ -65,7 +65,7 @@ std::vector<uint64_t> Janitor::find_garbage(Lane& lane) {
 }
 
 // Works from the back of `garbage`, and takes off it the trees that are gone.
-void Janitor::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage) {
+void Cleanup::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage) {
   beats_.add();
   size_t gone = 0;
   chunker.commit(lane, [&](Chunk& pages) {
@@ -84,32 +84,33 @@ void Janitor::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& ga
   }
 }
 
-void Janitor::finish(Lane& lane, const Deadline& call) {
+void Cleanup::finish(Lane& lane, const Deadline& call) {
   lane.pin(Start::ordered);
-  const PublishedBatches published = PublishedBatches::read(lane);
-  std::vector<uint64_t> batches;
-  for (const Batch& batch : published.oldest_first()) batches.push_back(batch.directory.id);
+  const PublishedSets published = PublishedSets::read(lane);
+  std::vector<uint64_t> sets;
+  for (const LayerSet& set : published.oldest_first()) sets.push_back(set.directory.id);
 
   Chunker chunker(pager_, call);
-  while (drain_chunk(lane, chunker, &batches)) {
+  while (drain_chunk(lane, chunker, &sets)) {
   }
   for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
     free_chunk(lane, chunker, garbage);
   }
 }
 
-void Janitor::try_to_finish(Lane& lane, const Deadline& call) {
-  if (sometimes("txn.leave_tidying_to_others")) return;
-  if (!succeeds([&] { finish(lane, call); })) reached("txn.tidying_left");
+void Cleanup::try_to_finish(Lane& lane, const Deadline& call) {
+  if (sometimes("txn.leave_cleanup_to_others")) return;
+  if (!succeeds([&] { finish(lane, call); })) reached("txn.cleanup_left");
   lane.unpin();
 }
 
-void Janitor::help(Lane& lane, const Deadline& call) {
+void Cleanup::help(Lane& lane, const Deadline& call) {
   const platform::Nanos now = platform::now();
   const auto look_at = static_cast<platform::Nanos>(next_look_at_.get());
   if (now < look_at && !sometimes("txn.help_early")) return;
 
-  // A new handle has seen no beat, and may be the only one that there will be.
+  // A handle's first look has no earlier count to compare with. It helps regardless, because a program that
+  // opens, commits once and closes would otherwise never do so.
   const bool others_at_work = look_at != 0 && last_beat_.unchanged_for(beats_.get(), now) == 0;
   bool worked = false;
   next_look_at_.set(now + busy_look_interval);
@@ -130,7 +131,7 @@ void Janitor::help(Lane& lane, const Deadline& call) {
   next_look_at_.set(done_at + (worked || others_at_work ? busy_look_interval : idle_look_interval));
 }
 
-void Janitor::abandon(uint64_t hidden_id) noexcept {
+void Cleanup::abandon(uint64_t hidden_id) noexcept {
   const std::lock_guard lock(mutex_);
   succeeds([&] { abandoned_.insert(hidden_id); });
 }

@@ -1,4 +1,4 @@
-// Work that commits leave behind: draining published batches into their tables, and freeing hidden trees.
+// Work that commits leave behind: draining published layer sets into their tables, and freeing hidden trees.
 //
 // Every chunk reads what is left to do from the pages that it edits, and changes no table's contents. So
 // anyone may do any chunk at any time, and nobody has to finish.
@@ -14,11 +14,11 @@
 namespace wharf::txn {
 
 // Thread-safe. The lanes given to it lose their snapshots.
-class Janitor {
+class Cleanup {
  public:
   // `beats` is shared by all processes. Each raises it before a chunk, and helps only while it stands still,
   // so one that stops is replaced at the next look. A lost count costs at most a wasted chunk.
-  Janitor(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
+  Cleanup(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
 
   // Does everything that is outstanding at the time of the call.
   void finish(Lane& lane, const Deadline& call);
@@ -34,7 +34,7 @@ class Janitor {
   void abandon(uint64_t hidden_id) noexcept;
 
  private:
-  bool drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_batches);
+  bool drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets);
   std::vector<uint64_t> find_garbage(Lane& lane);
   void free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage);
 
