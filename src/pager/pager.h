@@ -4,15 +4,10 @@
 // but Pager::upper_area.
 #pragma once
 
-#include <functional>
-#include <memory>
-#include <optional>
-#include <string>
-#include <vector>
-
+#include "attach/session.h"
+#include "pager/idle_pool.h"
 #include "pager/lane.h"
-#include "wharf/options.h"
-#include "wharf/stats.h"
+#include "pager/stats.h"
 
 namespace wharf {
 
@@ -37,44 +32,53 @@ class Pager {
   // `reserved_at` is the position of the first commit that reserved any of the pages to be written.
   std::unique_ptr<DirectPages> direct_pages(LogPosition reserved_at);
 
-  const std::string& path() const;  // resolved
-  const Options& options() const;
+  const std::string& path() const { return files().path(); }  // resolved
+  const Options& options() const { return session_.options(); }
   void check_writable() const;  // Errc::read_only unless it is
-  uint32_t body_bytes() const;
-  uint32_t commit_pages_max() const;  // pages that one commit may edit: 512, or 16 at the least
-  Deadline deadline() const;          // the handle's timeout, from now
+  uint32_t body_bytes() const { return region().page_bytes() - sizeof(PageHeader); }
+  uint32_t commit_pages_max() const { return wharf::commit_pages_max(region()); }
+  Deadline deadline() const { return session_.deadline(); }  // the handle's timeout, from now
 
   LogPosition ordered() const;
   LogPosition durable() const;
   // Call before telling the application that its commit is durable. Errc::outcome_unknown if the files are
   // gone.
-  void confirm_durable() const;
+  void confirm_durable();
   void flush_in_background(LogPosition position);  // makes it durable soon, with nobody waiting
   // Sleeps until the durable position is above `position`, or for at most `longest`. It may return early.
   void await_commit_after(LogPosition position, platform::Nanos longest);
   void checkpoint(const Deadline& deadline);
 
-  Incarnation incarnation() const;
-  bool alive(Incarnation incarnation) const;  // a system call. Once false, it stays false
+  Incarnation incarnation() const { return region().incarnation(); }
+  // A system call. Once false, it stays false.
+  bool alive(Incarnation incarnation) const { return region().alive(incarnation); }
 
   // Shared memory for the layers above, 64-byte aligned. It is all zeros after the first opener's open.
-  MutableBytes upper_area() const;  // at least 256 KiB
+  MutableBytes upper_area() const { return region().upper_area(); }  // at least 256 KiB
 
   // For operations that read the log or work on the files themselves.
-  const Log& log() const;
-  const FileSet& files() const;
+  const Log& log() const { return session_.log(); }
+  const FileSet& files() const { return session_.files(); }
 
   // For a compaction, which is about to give pages up.
   bool has_snapshot_before(LogPosition position) const;
   bool checkpoints_are_done_with(PageRun pages) const;  // none is carried, and none is about to be written
-  void distrust_caches_below(LogPosition position);
+  void distrust_caches_below(LogPosition position) { PageBuilder::distrust_caches_below(region(), position); }
 
-  Stats stats() const;
-  std::vector<Attachment> attachments() const;
+  Stats stats() const { return report_stats(log(), files()); }
+  std::vector<Attachment> attachments() const { return report_attachments(region()); }
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  const Region& region() const { return session_.region(); }
+  std::optional<platform::Nanos> flush_deferred();
+
+  Session session_;
+  LogKeeper keeper_;
+  IdlePool<Lane> idle_lanes_;
+  Atomic<LogPosition> deferred_{};
+  std::optional<OwnSlot> flush_slot_;
+  std::optional<Flusher> flusher_;
+  Worker deferred_flusher_{[this] { return flush_deferred(); }};
 };
 
 }  // namespace wharf
