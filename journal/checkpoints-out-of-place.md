@@ -30,6 +30,9 @@ chunks, a fifth of them growing the file, with a sync every 4 MB, and C's as one
 The local ranges overlap, and the disk was in a fast hour in which even format 1 cost little. So this shows only that E is no worse. The throttle
 does not make a flush queue behind a large request, as a real volume would, so we take 64 KB. Reads cost the same in both designs.
 
+A later series replayed the design as chosen, at 760 bytes with a sync every 8 MiB. Locally p99 was 0.80 ms at 64 KB and 0.79 at 256 KB, against the
+log's 0.73. But p99.9 was 2.2 ms (1.2 to 5.2) and 1.9, against 1.0, which is at the edge of the goal of twice. On the cloud disk p99 was 5.5 ms for all three.
+
 That leaves safety to decide. C keeps every hazard of writing in place and adds runs to them. It also cannot promise that any mixture of a file's bytes
 gives a committed state or an error, unless it adds a checked map of its pages, which is most of E.
 
