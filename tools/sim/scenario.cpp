@@ -123,11 +123,14 @@ void reader_after_failed_close(Plan& plan) {
                  {.step = "read.mid_copy", .fault = Fault::drop_cache}};
 }
 
+// Only a log that has outgrown its working set is trimmed. The trimmer sleeps until its segment is in use
+// again.
 void slow_trim(Plan& plan) {
-  cast(plan, {2, 4, 30}, {{update, 6}, {reopen, 1}}, Ending::kill_all);
+  cast(plan, {4, 8, 60}, {{update, 1}, {update_deferred, 6}, {reopen, 1}}, Ending::kill_all);
   open_generations_often(plan);
+  plan.value_bytes_max = 1500;
   plan.script = {{.step = "pool.chose_block_to_trim", .fault = Fault::pause},
-                 {.step = "log.before_new_generation", .fault = Fault::wake, .one_in = 5}};
+                 {.step = "log.before_new_generation", .fault = Fault::wake, .one_in = 12}};
 }
 
 // The log and its recovery.
@@ -171,17 +174,23 @@ void cut_after_reset(Plan& plan) {
                  {.step = "flush.before_sync", .fault = Fault::cut_power}};
 }
 
-// A power cut takes part of the second segment away, and it is reused on a full disk. The first flush that
-// follows a commit opens several generations, so their segments are new.
+// A power cut ends the log inside a segment, which a reset frees, and which is then reused on a full disk.
+// Only a growing log can be cut short, so each round starts with a new one, and holds its first flush up
+// meanwhile.
 void segment_with_holes(Plan& plan) {
-  cast(plan, {3, 1, 80}, {{update_deferred, 8}, {checkpoint, 1}});
+  cast(plan, {3, 5, 80}, {{update_deferred, 1}});
   open_generations_often(plan);
+  plan.unusual_one_in = 4;
+  plan.options.geometry.checkpoint_bytes = 32 << 10;
+  plan.sync_time = 10 * microsecond;
   plan.value_bytes_max = 1500;
   plan.operations_max = 6;
   plan.script = {{.step = "commit.after_order"},
                  {.step = "flush.before_announce", .fault = Fault::pause},
-                 {.step = "flush.before_sync", .fault = Fault::cut_power}};
-  plan.script.resize(30, {.step = "log.before_new_generation", .fault = Fault::fill_disk});
+                 {.step = "flush.before_sync", .fault = Fault::cut_power},
+                 {.step = "checkpoint.before_reset"}};
+  plan.script.resize(10, {.step = "segments.taken", .fault = Fault::fill_disk});
+  plan.script.push_back({.step = "close.last"});
 }
 
 // The log is full, a sleeper's pages must be carried, and one checkpointer after another dies having done so.
