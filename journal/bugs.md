@@ -1,7 +1,7 @@
 # Bugs found
 
 Every fault in the engine that testing found after the code was first thought to work. Most tests named without
-a prefix are under `sim.regression.`, and keep the old behaviour as a planted bug (`tools/sim/aims.txt`).
+a prefix are under `sim.regression.`, and keep the old behaviour as a planted bug ([simulator.md](../docs/simulator.md)).
 
 | | what went wrong | found by | fix | test |
 |---|---|---|---|---|
@@ -12,7 +12,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 5 | **A database that would not open.** With two last closers, the second stamped page 1 beyond the first's closed mark, and died: "newer than its log" | simulator, 1 of 5,000 | The opener lifts a closed file's floor past that stamp | the scenario `two-closers` |
 | 6 | **Lost commits, from our first fix for 5**, which had the checkpoint mark the file in use. A closer is no longer a user, so it could pause and write its mark over a newer one | simulator, 1 of 19,382: the model | That fix was taken out | none: the code is gone |
 | 7 | **A commit slipped past an exclusive transaction**, which then committed on stale reads. The taker bumped the head once, and took a failure for a fence; but the mover had ordered a segment header and went on to its commit | suspected from reading; then the model, in two runs meant for planted bugs | The bump is retried until it succeeds | `NobodyCommitsPastAnExclusiveTransaction` |
-| 8 | **A committed large transaction's pages were freed.** Its process died between ordering the publish and indexing it, so the garbage collector's snapshot missed the publish | simulator, 2 of 11,710: a double free | That snapshot first finishes the last record | `ADeadPublishersBatchIsNotGarbage` |
+| 8 | **A committed large transaction's pages were freed.** Its process died between ordering the publish and indexing it, so the garbage collector's snapshot missed the publish | simulator, 2 of 11,710: a double free | That snapshot first finishes the last record | `ADeadPublishersLayerSetIsNotGarbage` |
 | 9 | An expired snapshot was reported as corruption if the checkpoint target moved during the diagnosis | simulator, 1 of 19,382 | The target is rechecked | `AnExpiredSnapshotIsNotCorruption` |
 | 10 | A creator died before syncing its last write; the next opener used the database; a power cut took it away | simulator, 1 of 19,382 | As for 15 | `ADeadCreatorsDatabaseSurvivesAPowerCut` |
 | 11 | A position that a snapshot had seen was used again: a new log's first record was durable before its name | simulator, 1 of 7,082 seeds focused on opening | The directory is synced first | `TheLogsNameSurvivesAPowerCut` |

@@ -128,6 +128,7 @@ void Committer::await_turn(uint32_t doublings, const Deadline& deadline) {
 // A record's bytes depend on its place, and its place on its size. So it may be made more than once.
 Retry Committer::order() {
   if (draft_.empty()) {
+    // It is still a barrier: a commit that was built before it, perhaps blind to a new claim, builds again.
     fence_committers(region_);
     return Retry::none;
   }

@@ -10,8 +10,8 @@
 //   durable   flusher       syncs a segment header that names the horizon  a recovery starts there
 //   reusable  flusher       frees the generations below it                 their segments can be overwritten
 //
-// Anyone can do any stage, and each is one atomic step on a word that only grows. So a process that stops
-// between two stages leaves the rest to others, and one that wakes and repeats a stage changes nothing.
+// Any process can take any of those roles. Each stage raises one word that only grows; note_durable does the
+// last two at once. So one that stops leaves the rest to others, and one that repeats a stage does no harm.
 //
 // Whoever reads the log or trusts a cached page does so first and asks has_passed afterwards. A segment is
 // reused only after the horizon has passed it, so "no" proves that the bytes were still the right ones.

@@ -7,7 +7,7 @@ enum class Retry {
   none,
 
   // The same change can be tried again.
-  displaced,     // another commit came first
+  displaced,     // the head or the horizon moved under it
   exclusive,     // another lane's exclusive transaction is open
   staging_full,  // this lane's earlier records are not durable yet
   log_full,      // at the cap, until a checkpoint
