@@ -23,12 +23,12 @@ need no special case, and a death at any point leaves a valid database with some
 ## Choices within it
 
 - **One list in the root page, not a field in each table.** Publishing must be one small commit even for 10,000 tables,
-  which cannot edit 10,000 catalogue rows. A batch has a directory tree instead, and creations and drops are entries
+  which cannot edit 10,000 catalogue rows. A layer set has a directory tree instead, and creations and drops are entries
   in it. Readers cache each table's shape until the root page changes, so an ordinary read pays nothing for this.
 - **A directory, not one tree keyed by table and key.** The prefix would push a 2,000-byte key past what a node holds.
 - **Random table ids.** `create_table` returns an id before the commit. A counter would make any two creations conflict, or
   hand a rolled-back id to another table.
-- **Small erases go through every layer.** Then only a batch makes tombstones, and a layer that has none can become an empty table's
+- **Small erases go through every layer.** Then only a layer set makes tombstones, and a layer that has none can become an empty table's
   tree without being copied.
 - **Adds are written as sums and repaired.** A third kind of row would have to be resolved by every reader, and checked for size
   at publishing anyway. Treating them as reads would make them conflict. So validation reports a changed counter instead of
@@ -71,7 +71,7 @@ chunk, so they wait already. It was removed, and the 7 to 8 ms remain unexplaine
 
 ## A bug that the simulator found
 
-A hidden tree is garbage if its owner is dead and has no published batch. We asked in that order, so that the answer could not go stale,
-but read the batches at the newest *indexed* position. A process that dies between ordering its publishing commit and
+A hidden tree is garbage if its owner is dead and has no published layer set. We asked in that order, so that the answer could not go stale,
+but read the layer sets at the newest *indexed* position. A process that dies between ordering its publishing commit and
 indexing it has published, and that snapshot does not show it. Its layers were freed under the table. The decision is now made
 at `Start::settled`, which first finishes the last commit.

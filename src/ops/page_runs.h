@@ -21,7 +21,7 @@ std::vector<PageId> listed_roots(PageReader& pages);
 std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
                              const Meter& meter);
 
-// Whether a bulk load has begun and has been neither published nor cleaned up.
+// Whether pages are being filled aside, as by a bulk load, and are neither finished nor cleaned up.
 bool has_bulk_load(PageReader& pages);
 
 }  // namespace wharf::ops

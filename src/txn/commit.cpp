@@ -1,6 +1,7 @@
 #include "txn/commit.h"
 
 #include "base/hooks.h"
+#include "base/scope_exit.h"
 #include "commit/commit_loop.h"
 #include "txn/apply.h"
 #include "txn/large/layer_set_writer.h"
@@ -11,6 +12,7 @@ namespace {
 using platform::Nanos;
 
 constexpr size_t few_leaves = 16;
+constexpr uint32_t long_builds_per_round = 3;  // a rehearsal, the build that counts, and one more
 // A snapshot this far behind the log is a poor guide to the pages that the commit will need.
 constexpr uint64_t stale_log_bytes = 64 << 10;
 // A caller who retries at once would not see a winner that is not durable yet, and would lose again.
@@ -74,6 +76,7 @@ class Commit final : public Change {
   Retry prepare(Retry last) override {
     if (last != Retry::none) reached("txn.sent_back");
     catch_up_.let_go();
+    long_builds_ = 0;
     if (!exclusive()) engine_.claims().await_elders(&workspace_.writes(), rank_, deadline_, cleared_);
     if (last == Retry::too_large && layer_set_)
       last = Retry::behind;  // its commit grows only by changed counters
@@ -129,6 +132,26 @@ class Commit final : public Change {
       return Retry::priority;
     }
     const View now{pages, workspace_.catalog_for(pages)};
+    const Verdict verdict = workspace_.reads().by_leaf ? validate_many(now) : validate(now);
+    if (verdict == Verdict::conflict) return Retry::conflict;
+    if (verdict == Verdict::over_budget) {
+      reached("txn.validation_over_budget");
+      return Retry::behind;
+    }
+    return layer_set_ ? write_large(*layer_set_, pages, now) : write_small(pages, now);
+  }
+
+  // With many reads, a build can take so long that other commits or a reset of the log spoil it every time.
+  // That is falling behind too, and only another round can raise the pressure. Since such builds are thus
+  // few, they are discounted like the round's other work.
+  Verdict validate_many(const View& now) {
+    if (++long_builds_ > long_builds_per_round) return Verdict::over_budget;
+    const Nanos began = platform::now();
+    const ScopeExit discount([&]() noexcept { deadline_.discount(platform::now() - began); });
+    return validate(now);
+  }
+
+  Verdict validate(const View& now) {
     changed_counters_.clear();
     Validation validation{.lane = workspace_.lane(),
                           .snapshot = workspace_.position(),
@@ -137,13 +160,7 @@ class Commit final : public Change {
                           .budget = catch_up_.budget_leaves(),
                           .changed_counters = changed_counters_,
                           .on_progress = [this] { catch_up_.keep_turn(); }};
-    const Verdict verdict = validation.run(workspace_.reads());
-    if (verdict == Verdict::conflict) return Retry::conflict;
-    if (verdict == Verdict::over_budget) {
-      reached("txn.validation_over_budget");
-      return Retry::behind;
-    }
-    return layer_set_ ? write_large(*layer_set_, pages, now) : write_small(pages, now);
+    return validation.run(workspace_.reads());
   }
 
   Retry write_small(PageEditor& pages, const View& now) {
@@ -166,6 +183,7 @@ class Commit final : public Change {
   CatchUp catch_up_;
   std::optional<LayerSetWriter> layer_set_;  // until it is published
   Nanos round_ = 0;                          // how long the last try took to prepare
+  uint32_t long_builds_ = 0;                 // since then
   Claims::Cleared cleared_;
   std::vector<size_t> changed_counters_;
   bool left_garbage_ = false;
