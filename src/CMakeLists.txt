@@ -31,7 +31,7 @@ target_link_libraries(wharf PUBLIC wharf_objects)
 set_target_properties(wharf PROPERTIES EXCLUDE_FROM_ALL ON)
 
 if(WHARF_BUILD_TESTS)
-  # Real processes that can be stopped at a named step, or given a planted bug.
+  # Real processes that can be stopped at a named step.
   add_engine(wharf_instrumented STATIC ${linux_sources} ${hook_sources})
   target_compile_definitions(wharf_instrumented PUBLIC WHARF_HOOKS)
 

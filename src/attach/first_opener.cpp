@@ -47,10 +47,10 @@ void Session::settle_marks(FileHeader& file) const {
       check_has_no_later_page(files_.main(), file.identity.page_bytes, file.closed.floor - 1);
     file.unchanged_since_close = true;
     file.closed.floor = unused;
-    file.closed_is_durable = file.closed_is_durable && planted("lifted_floor_not_written");
+    file.closed_is_durable = false;
   }
-  if (file.closed_is_durable || planted("unsynced_closed_mark_trusted")) return;
-  if (!files_.main_is_writable() || (frozen_ && planted("lone_reader_only_syncs_mark"))) {
+  if (file.closed_is_durable) return;
+  if (!files_.main_is_writable()) {
     // It cannot write the mark, but can sync what it worked the floor out from.
     files_.main().sync();
     log.sync();

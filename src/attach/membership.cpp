@@ -44,7 +44,7 @@ bool Membership::vouched_for(const SessionHeader& header) const {
 
 std::optional<SessionHeader> Membership::try_join(const platform::File& shared_file) const {
   const std::optional<SessionHeader> seen = read_session_header(shared_file);
-  if (!seen || (!vouched_for(*seen) && !planted("trust_stale_shared_file"))) return std::nullopt;
+  if (!seen || !vouched_for(*seen)) return std::nullopt;
   const auto still_current = [&] {
     const bool contested = frozen();
     const std::optional<SessionHeader> header = read_session_header(shared_file);
@@ -55,8 +55,7 @@ std::optional<SessionHeader> Membership::try_join(const platform::File& shared_f
   // begun to replace it. We vouch for it and then look for a first opener, who does the reverse. So we take
   // the presence lock only for a session that others can join, and a pause here holds up nobody.
   reached("open.joining");
-  if (locks_.try_lock(vouching_byte(seen->session), 1, LockKind::shared) &&
-      (planted("joiner_holds_ended_session") || still_current())) {
+  if (locks_.try_lock(vouching_byte(seen->session), 1, LockKind::shared) && still_current()) {
     reached("open.vouched");
     if (locks_.try_lock(presence_byte, 1, LockKind::shared)) {
       reached("open.present");

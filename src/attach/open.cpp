@@ -66,8 +66,6 @@ Session::Attempt Session::try_attach() {
     const bool no_room =
         error.code() == Errc::no_space && options_.read_alone_if_full && !membership_.other_users();
     if (!options_.read_only || (error.code() != Errc::read_only && !no_room)) throw;
-    if (no_room && planted("lone_reader_refused_early"))
-      fail(Errc::read_only, files_.path(), "is open for writing");
     if (no_room) otherwise = Attempt::again;
     withdraw();
   }
@@ -85,7 +83,7 @@ bool Session::try_share() {
     if (!files_.side().have_their_names()) return false;
     const std::optional<SessionHeader> last = read_session_header(files_.side().shared());
     // A joiner may be about to carry the last session on.
-    if (!last || !membership_.vouched_for(*last) || planted("first_opener_ignores_joiner")) {
+    if (!last || !membership_.vouched_for(*last)) {
       const std::optional<FileHeader> header = read_header();
       if (!files_.side().try_make_own(header)) return false;
       files_.side().follow_rights();

@@ -1,7 +1,6 @@
 #include "files/direct_pages.h"
 
 #include "base/fail.h"
-#include "base/hooks.h"
 
 namespace wharf {
 
@@ -31,7 +30,7 @@ void MainFilePages::write_run() {
 
 void MainFilePages::sync() {
   write_run();
-  if (!planted("skip_bulk_sync")) writer_.sync();
+  writer_.sync();
 }
 
 }  // namespace wharf

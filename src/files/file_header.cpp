@@ -129,7 +129,7 @@ FileHeader write_first_pages(const platform::File& file, const Geometry& geometr
     file.write(uint64_t{id} * page.size(), page);
   }
   file.sync();
-  if (!planted("creation_not_durable")) file.sync_directory(file.path());
+  file.sync_directory(file.path());
   write_closed_mark(file, 1, floor);
   note_unchanged(file);
   return {.identity = identity,
@@ -145,7 +145,6 @@ FileHeader write_first_pages(const platform::File& file, const Geometry& geometr
 void check_is_database(const platform::File& file) {
   const uint64_t file_bytes = file.status().size;
   const Sector sector = read_sector(file);
-  if (planted("header_checked_during_creation")) parse_identity(file, sector, file.status().size);
   if (std::memcmp(sector.data(), read_sector(file).data(), sizeof(Identity)) == 0)
     parse_identity(file, sector, file_bytes);
 }

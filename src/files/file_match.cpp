@@ -78,10 +78,9 @@ LogKind kind_of_log(const File& log, const std::optional<FileHeader>& main) {
 }
 
 LogPosition first_unused_position(const FileHeader& main, const File& log) {
-  Generation used = generation_of(main.closed.floor) - 1;
-  used = std::max({used, generation_of(main.last_target), generation_of(main.log_reached)});
-  if (!planted("floor_ignores_late_generation"))
-    used = std::max(used, survey_all(log, main.identity).highest_generation);
+  const Generation in_log = survey_all(log, main.identity).highest_generation;
+  const Generation used = std::max({generation_of(main.closed.floor) - 1, generation_of(main.last_target),
+                                    generation_of(main.log_reached), in_log});
   return start_of(used + 1);
 }
 

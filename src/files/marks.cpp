@@ -46,16 +46,14 @@ bool Marks::mark_in_use(Appender& appender, const Deadline& deadline) {
   const SessionHeader& header = region_.header();
   const platform::File& log = files_.side().log();
   // The log's name first, or a position that snapshots have seen could be lost with it and used again.
-  if (!planted("log_name_not_durable")) log.sync_directory(log.path());
+  log.sync_directory(log.path());
   // A file marked in use always has a log with a segment header, so a missing log is noticed.
   appender.leave_generation(header.first_generation - 1, Room::for_commits, deadline);
   if (generation_of(region_->flush.durable.load()) < header.first_generation) return false;
   reached("open.before_in_use_mark");
   region_.check_exactly();
-  if (!planted("skip_in_use_mark")) {
-    write_in_use_mark(files_.main(), closing + 1, header.floor, own_tag(header.salt),
-                      home_of(files_.main(), log));
-  }
+  write_in_use_mark(files_.main(), closing + 1, header.floor, own_tag(header.salt),
+                    home_of(files_.main(), log));
   region_->flush.durable_in.store(Witness::log_run(header.database_id, header.floor, own_tag(header.salt)));
   region_->marks.reopened.raise(closing);
   return true;

@@ -82,7 +82,7 @@ bool SideFiles::try_hold() {
     if (!files_[index]->try_lock(lock_byte, 1, platform::LockKind::shared)) return false;
   }
   reached("open.holds_side_files");
-  if (!planted("late_removal_not_fenced")) Trash::close(trash_path(main_));
+  Trash::close(trash_path(main_));
   return have_their_names();
 }
 
@@ -238,13 +238,11 @@ bool SideFiles::try_remove_if_unneeded() {
   std::vector<Index> free;
   // "-shm" goes last, since it may be all that shows whose the others are.
   for (const Index index : {log_index, retained_index, shared_index}) {
-    if (unlocked(files_[index]) || (files_[index] && planted("removal_ignores_holders")))
-      free.push_back(index);
+    if (unlocked(files_[index])) free.push_back(index);
   }
   // Read after the locks were seen free, so that no session can have come and gone unnoticed.
   const std::optional<FileHeader> header = read_file_header(main_);
-  const bool whole = !header || (!header->needs_log() &&
-                                 (header->closed_is_durable || planted("removal_trusts_closed_mark")));
+  const bool whole = !header || (!header->needs_log() && header->closed_is_durable);
   for (const Index index : free) {
     const File& file = *files_[index];
     // Without its log, a file must itself say which positions have been used.

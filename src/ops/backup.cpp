@@ -110,7 +110,7 @@ BackupHeader describe(Pager& pager, Lane& lane, Position position, const BackupO
          "is not the database that the earlier backup was taken from; take a full backup");
   }
   // A bulk load stamps all its pages with the position at which it began, which is behind us.
-  const bool stamps_lag = has_bulk_load(lane) && !planted("increment_misses_bulk_load");
+  const bool stamps_lag = has_bulk_load(lane);
   return {.magic = backup_magic,
           .version = backup_version,
           .database_version = format_version,

@@ -198,10 +198,8 @@ class Compaction {
     };
 
     pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before the tail was reserved
-    while (pager_.has_snapshot_before(reserved_at_) && !planted("compact_ignores_snapshots"))
-      nap("an older snapshot to end");
-    while (!pager_.checkpoints_are_done_with({tail.first, tail.count}) &&
-           !planted("compact_ignores_checkpointers")) {
+    while (pager_.has_snapshot_before(reserved_at_)) nap("an older snapshot to end");
+    while (!pager_.checkpoints_are_done_with({tail.first, tail.count})) {
       reached("compact.waits_for_checkpointer");
       nap("a paused checkpointer");
       pager_.checkpoint(pager_.deadline());
@@ -224,7 +222,7 @@ class Compaction {
 
   void shorten(Run tail) {
     const platform::File file = pager_.files().open_main_writer();
-    if (!planted("truncate_without_exclusion")) lane_->committer().begin_exclusive(pager_.deadline());
+    lane_->committer().begin_exclusive(pager_.deadline());
     if (in_snapshot(tree::page_count) == tail.end() && file.status().size > offset_of_page(tail.first)) {
       reached("compact.before_truncate");
       file.truncate(offset_of_page(tail.first));

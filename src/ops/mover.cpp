@@ -21,7 +21,7 @@ PageId move_node(PageEditor& pages, PageId id) {
   tree::HeldNode old = tree::read_node(pages, id);
   const PageId moved = tree::allocate_page(pages);
   tree::copy_without_remains(old.node, {pages.create(moved), pages.body_bytes()});
-  if (old.node.is_leaf() && !planted("moved_leaf_unchanged")) tree::NodeEditor(pages, old.node).retire();
+  if (old.node.is_leaf()) tree::NodeEditor(pages, old.node).retire();
   tree::free_run(pages, {id, 1});
   return moved;
 }

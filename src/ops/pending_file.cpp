@@ -56,7 +56,7 @@ PendingFile::~PendingFile() {
 }
 
 void PendingFile::publish() {
-  if (!planted("publish_file_before_sync")) writer_.sync();
+  writer_.sync();
   reached("pending_file.before_rename");
   platform::rename_file(file_.path(), path_);
   published_ = true;

@@ -59,7 +59,6 @@ bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
     pager.await_commit_after(seen, deadline.nap(abandoned_after));
     if (ordered <= pager.durable() || platform::now() - start < abandoned_after / 2) continue;
     reached("watch.flushes_abandoned_commit");
-    if (planted("watch_relies_on_committer")) continue;
     txn::succeeds(
         [&] { pager.lane()->committer().await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
   }
@@ -170,7 +169,7 @@ class Watch {
     reached("watch.falls_back_on_stamps");
     after_->let_go();
     const LogPosition since = std::exchange(seen_, before_->move_to_newest());
-    const bool possible = before_->touched_since(since) && !planted("watch_ignores_gap");
+    const bool possible = before_->touched_since(since);
     if (!possible) take_stock();
     return {possible ? Change::Kind::possible : Change::Kind::none, number_of(seen_)};
   }

@@ -21,7 +21,6 @@ void for_each_tree(const Shape& shape, Visit visit) {
 }
 
 PageId tree_to_put_in(PageReader& pages, const Shape& shape, Bytes key) {
-  if (planted("write_under_layers")) return shape.base;
   for (const Layer& layer : shape.newest_first()) {
     if (tree::find(pages, layer.rows, key).value || layer_erases(pages, layer, key)) return layer.rows;
   }

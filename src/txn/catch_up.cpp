@@ -34,7 +34,7 @@ bool CatchUp::fell_short(Nanos round) {
     shortest_round_ = round;
     return true;
   }
-  if (pressure_ == pressure_max || planted("catch_up_never_presses")) return false;
+  if (pressure_ == pressure_max) return false;
   reached("txn.pressing");
   ++pressure_;
   shortest_round_ = Deadline::forever;  // the next round still has all that came during this one

@@ -44,7 +44,7 @@ Engine::WorkspacePtr Engine::begin_snapshot() {
 Engine::WorkspacePtr Engine::begin_writing() {
   check_writable();
   WorkspacePtr result = workspace();
-  const bool has_deferred = last_deferred_.load() > pager_.durable() && !planted("miss_own_deferred_commit");
+  const bool has_deferred = last_deferred_.load() > pager_.durable();
   result->begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
   return result;
 }
@@ -68,7 +68,7 @@ Ticket Engine::defer(LogPosition position) {
 }
 
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
-  if (position <= pager_.durable() || planted("ack_read_before_durable")) return;
+  if (position <= pager_.durable()) return;
   reached("txn.await_read_durable");
   try {
     lane.committer().await_durable(position, deadline);

@@ -64,7 +64,6 @@ class Contender {
     const Nanos allowance = commit_allowance(workspace);
     const bool starving = conflicts_ >= conflicts_before_priority &&
                           platform::now() - first_started_at_ >= lost_time_before_priority;
-    if (planted("no_priority")) return;
     if (starving || allowance >= dear_work || sometimes("txn.early_priority")) {
       duration_ = duration(allowance);
       take_priority(workspace, duration_);

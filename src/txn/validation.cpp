@@ -10,7 +10,6 @@ constexpr uint32_t lookups_per_report = 1024;
 constexpr uint32_t reads_per_report = 16;
 
 bool same_catalog(const ReadSet& reads, const View& after) {
-  if (planted("skip_catalog_validation")) return true;
   for (const auto& [table, existed] : reads.tables) {
     if (after.shape(table).exists() != existed) return false;
   }
@@ -36,8 +35,7 @@ bool Validation::spend(uint64_t leaves) {
 }
 
 bool Validation::reshaped(uint64_t table) const {
-  return before.catalog.stamp() != after.catalog.stamp() && before.shape(table) != after.shape(table) &&
-         !planted("ignore_new_layers");
+  return before.catalog.stamp() != after.catalog.stamp() && before.shape(table) != after.shape(table);
 }
 
 // With no budget left to look, the answer is no, and then there is none to compare with either.
@@ -53,8 +51,6 @@ Verdict Validation::check(ReadSet& reads, uint32_t index) {
     return lane.unchanged_since(leaf, snapshot) || (reads.by_leaf && has_same_stamp(leaf));
   };
   if (!reshaped(read.table) && std::ranges::all_of(read.leaves, unchanged)) return Verdict::holds;
-  if (read.is_point() ? planted("skip_point_validation") : planted("skip_range_validation"))
-    return Verdict::holds;
   if (!spend(read.leaves.size())) return Verdict::over_budget;
 
   reached("txn.validate_by_value");

@@ -38,7 +38,7 @@ class Concurrency : public Api {
   }
 
   // On a busy machine a claim could otherwise run out before the test has looked at it.
-  static void make_claims_last() { instrumented::plant("claims_never_expire"); }
+  static void make_claims_last() { instrumented::always_choose("txn.claim_ends_late"); }
 
   bool gives_way(const std::function<void(Transaction&)>& body) {
     const uint64_t before = times_reached("txn.gave_way");

@@ -59,7 +59,7 @@ Api::~Api() {
   database_.reset();
   instrumented::on_step(nullptr);
   instrumented::take_unusual_paths(0);
-  instrumented::plant({});
+  instrumented::always_choose(nullptr);
 }
 
 void Api::TearDown() {

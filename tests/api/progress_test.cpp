@@ -20,7 +20,7 @@ class Progress : public TinyApi {
 
   // A process that is stopped with a lasting claim on "lost" + `name` and on whatever `read` reads.
   std::unique_ptr<Child> claimant(const std::string& name, const std::function<void(Transaction&)>& read) {
-    instrumented::plant("claims_never_expire");
+    instrumented::always_choose("txn.claim_ends_late");
     return stopped_at("txn.has_priority", [&] {
       db().update([&](Transaction& writer) {
         read(writer);

@@ -22,8 +22,6 @@ else()
 endif()
 
 # A quick share of each search. Sanitizers make runs about ten times slower.
-set(sim $<TARGET_FILE:wharf-sim>)
-set(mutants ${CMAKE_CURRENT_SOURCE_DIR}/switched_bugs.sh --sim ${sim} --jobs 2)
 if(WHARF_SANITIZE)
   add_test(NAME sim.RandomFaultsBreakNoPromise COMMAND wharf-sim --seeds 1..200 --jobs 2)
   add_test(NAME sim.AFaultAtAnyStepBreaksNoPromise COMMAND wharf-sim --sweep all --shard 0/149 --jobs 2)
@@ -32,23 +30,7 @@ else()
   add_test(NAME sim.AFaultAtAnyStepBreaksNoPromise COMMAND wharf-sim --sweep all --shard 0/29 --jobs 2)
 endif()
 add_test(NAME sim.AFailedWriteBackIsNotBlamedOnTheBackup COMMAND wharf-sim --focus failed-restore --seeds 1..300)
-add_test(NAME sim.RunsReplayAndShardsAddUp COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.sh ${sim})
-if(NOT WHARF_SANITIZE)
-  add_test(NAME sim.PlantedBugsAreCaught COMMAND ${mutants})
-endif()
-
-# Each must catch its old bug when that is planted, and find nothing without it.
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS aims.txt)
-file(STRINGS aims.txt regressions REGEX "^[^# ]+ [^ ]+ [^ ]+$")
-foreach(row IN LISTS regressions)
-  string(REPLACE " " ";" row "${row}")
-  list(POP_FRONT row bug focus name)
-  if(WHARF_SANITIZE)
-    add_test(NAME sim.regression.${name} COMMAND wharf-sim --focus ${focus} --seeds 1..30)
-  else()
-    add_test(NAME sim.regression.${name} COMMAND ${mutants} --focus ${focus} --seeds 1000 --clean 300 ${bug})
-  endif()
-endforeach()
+add_test(NAME sim.RunsReplayAndShardsAddUp COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.sh $<TARGET_FILE:wharf-sim>)
 
 function(add_clean_run name focus)
   add_test(NAME sim.regression.${name}

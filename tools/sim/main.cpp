@@ -4,7 +4,6 @@
 #include <regex>
 
 #include "focus.h"
-#include "hook_names.h"
 #include "scenario.h"
 #include "search/search.h"
 #include "search/sweep.h"
@@ -19,7 +18,6 @@ struct Arguments {
   std::string shard = "0/1";
   std::string report;
   std::vector<std::string> merge;
-  bool list_bugs = false;
   bool counters = false;
   Search search;
 };
@@ -37,9 +35,6 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--seconds", search.seconds, "Start no run after this long")->check(CLI::PositiveNumber);
   app.add_option("--violations", search.violations_max, "Stop after this many (default 1)")
       ->check(CLI::PositiveNumber);
-  app.add_option("--plant", search.settings.planted_bug, "Switch a bug on")
-      ->check(CLI::IsMember(bug_names).description("NAME"));
-  app.add_flag("--list-bugs", arguments.list_bugs, "List the bugs that can be planted");
   app.add_flag("--trace", search.settings.trace, "Tell what happens, step by step");
   app.add_flag("--counters", arguments.counters, "Print how often each step, fault and error came up");
   app.add_option("--report", arguments.report, "Write the result to this JSON file");
@@ -67,8 +62,7 @@ void choose_numbers(const Arguments& arguments, Search& search) {
 Report run_search(const Arguments& arguments) {
   Search search = arguments.search;
   choose_numbers(arguments, search);
-  const std::string& bug = search.settings.planted_bug;
-  search.replay = "wharf-sim --trace" + (bug.empty() ? "" : " --plant " + bug);
+  search.replay = "wharf-sim --trace";
   if (arguments.sweep.empty()) {
     if (arguments.numbers.empty()) throw std::runtime_error("give --seeds, --sweep or --merge; see --help");
     search.plan = [&](uint64_t seed) { return random_plan(seed, arguments.focus); };
@@ -83,10 +77,6 @@ Report run_search(const Arguments& arguments) {
 }
 
 int execute(const Arguments& arguments) {
-  if (arguments.list_bugs) {
-    for (const std::string& name : bug_names) std::cout << name << '\n';
-    return 0;
-  }
   Report report = arguments.merge.empty() ? run_search(arguments) : Report();
   for (const std::string& path : arguments.merge) report.merge(nlohmann::json::parse(std::ifstream(path)));
   report.print(std::cout, arguments.counters || !arguments.merge.empty());

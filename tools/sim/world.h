@@ -22,7 +22,6 @@ using Counters = std::map<std::string, uint64_t, std::less<>>;
 
 // The same for every run of a search.
 struct Settings {
-  std::string planted_bug;
   bool trace = false;
 };
 

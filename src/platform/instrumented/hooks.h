@@ -13,10 +13,10 @@ namespace wharf::instrumented {
 // exactly there, raise a signal from it. Set it while no handle is open in this process.
 void on_step(std::function<void(std::string_view step)> handler);
 
-// Switches one planted bug on, for this process and those forked from it. `bug` must last; null is none.
-void plant(const char* bug);
-
 // Makes each `sometimes` choice true once in `one_in` times; 0 is never.
 void take_unusual_paths(uint32_t one_in);
+
+// Makes one choice true every time, here and in processes forked from here. `choice` must last; null is none.
+void always_choose(const char* choice);
 
 }  // namespace wharf::instrumented

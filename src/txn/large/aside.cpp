@@ -55,8 +55,7 @@ void Aside::acquire(uint32_t count) {
 }
 
 void Aside::write(PageId id, ByteSpan body) {
-  if (tree::contains(direct_, id) || (main_file_ && planted("lent_pages_skip_the_log")))
-    return main_file_->write(id, body);
+  if (tree::contains(direct_, id)) return main_file_->write(id, body);
   char* const copy = pending_bodies_.extend(lane_.body_bytes()).data();
   std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_.body_bytes(), '\0');
   pending_ids_.push_back(id);

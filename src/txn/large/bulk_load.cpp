@@ -33,7 +33,7 @@ BulkLoad::BulkLoad(Engine& engine, Table table)
 
 LogPosition BulkLoad::commit() {
   const PageId root = builder_.finish();
-  if (!planted("publish_bulk_load_before_sync")) pages_.sync();
+  pages_.sync();
   reached("txn.bulk_synced");
   const Hidden rows = pages_.finish_as_tree(root);
   LogPosition position = no_position;

@@ -42,9 +42,9 @@ std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
   std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
   for (const tree::HiddenTree& hidden : trees) {
     if (done.contains(hidden.owner)) continue;
-    done[hidden.owner] = !pager_.alive(hidden.owner) || planted("free_live_hidden_trees");
+    done[hidden.owner] = !pager_.alive(hidden.owner);
   }
-  lane.pin(planted("garbage_misses_last_commit") ? Start::ordered : Start::settled);
+  lane.pin(Start::settled);
   const PublishedSets published = PublishedSets::read(lane);
   for (const LayerSet& set : published.oldest_first()) done[set.owner] = false;
 

@@ -164,7 +164,6 @@ uint64_t LayerSetWriter::amount_of(const Read& counter) const {
 
 void LayerSetWriter::put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const {
   reached("txn.rewrote_layer_counter");
-  if (planted("stale_layer_counter")) return;
   tree::Writer(pages, layers_.at(counter.table).rows.root).put(counter.begin, sum.bytes());
 }
 

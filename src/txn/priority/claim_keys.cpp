@@ -1,7 +1,6 @@
 #include "txn/priority/claim_keys.h"
 
 #include "base/checksum.h"
-#include "base/hooks.h"
 #include "platform/atomic.h"
 
 namespace wharf::txn {
@@ -162,7 +161,7 @@ ClaimedKeys::ClaimedKeys(const ReadSet& reads) {
   }
   const auto beginning = [](const Stretch& stretch) { return std::pair(stretch.table, stretch.keys.begin); };
   if (!std::ranges::is_sorted(stretches_, {}, beginning)) std::ranges::sort(stretches_, {}, beginning);
-  encode(planted("claim_covers_gaps") ? stretches_.size() + 1 : 1);
+  encode(1);
 }
 
 void ClaimedKeys::encode(size_t stretches_per_range) {

@@ -168,7 +168,7 @@ platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
       is_ready(claim.state) ? std::clamp(stated, duration_min, duration_max) : unready_duration;
   const platform::Nanos left = duration - sightings_[claim.seat].unchanged_for(claim.state, now);
   if (left > 0) return left;
-  if (planted("claims_never_expire")) return duration;
+  if (sometimes("txn.claim_ends_late")) return duration;
   reached("txn.claim_expired");
   release(claim);
   return 0;

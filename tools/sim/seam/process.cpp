@@ -92,11 +92,6 @@ void reached(const char* step) {
   world.step(Step::store);
 }
 
-bool planted(const char* bug) {
-  const std::string& chosen = World::current().settings.planted_bug;
-  return !chosen.empty() && chosen == bug;
-}
-
 bool sometimes(const char* choice) {
   World& world = World::current();
   const std::vector<std::string_view>& allowed = world.plan.choices;
