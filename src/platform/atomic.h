@@ -88,7 +88,7 @@ class alignas(16) AtomicPair {
   }
   bool compare_exchange(Words expected, Words desired) {
     before_shared_access(this, true);
-    return __sync_bool_compare_and_swap(&both_, join(expected), join(desired));
+    return compare_and_swap(both_, join(expected), join(desired));
   }
   // Sets the pair if that increases the key, and says whether it did.
   bool raise(Words desired) {
@@ -99,7 +99,6 @@ class alignas(16) AtomicPair {
   }
 
  private:
-  __extension__ using Wide = unsigned __int128;
   using Half [[gnu::may_alias]] = uint64_t;
   static Wide join(Words pair) {
     return Wide{static_cast<uint64_t>(pair.value)} << 64 | static_cast<uint64_t>(pair.key);
