@@ -1,6 +1,5 @@
 #include "shared/region.h"
 
-#include "base/fail.h"
 #include "base/hooks.h"
 
 namespace wharf {

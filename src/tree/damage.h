@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string_view>
-
 #include "base/fail.h"
 #include "base/page.h"
 

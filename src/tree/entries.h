@@ -7,7 +7,6 @@
 #include <array>
 #include <memory_resource>
 #include <string>
-#include <vector>
 
 #include "tree/node.h"
 

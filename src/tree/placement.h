@@ -1,7 +1,6 @@
 // Where a node's cells go. Every byte that moves is logged, so cells stay where they are if they can.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 

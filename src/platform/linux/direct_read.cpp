@@ -1,7 +1,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <memory>
 #include <vector>
 
 #include "base/scope_exit.h"

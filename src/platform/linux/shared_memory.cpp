@@ -2,10 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
-#include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -40,9 +38,8 @@ bool take_write_back_error(int descriptor) {
 
 // An overlay does not pass that call on to the file beneath it. Only a sync gets there, and waits for the
 // disk.
-bool on_overlay(int descriptor) {
-  struct statfs status {};
-  return fstatfs(descriptor, &status) == 0 && status.f_type == OVERLAYFS_SUPER_MAGIC;
+bool on_overlay(const File& file) {
+  return file.file_system() == FileSystemKind::overlay;
 }
 
 }  // namespace
@@ -50,7 +47,7 @@ bool on_overlay(int descriptor) {
 void SharedMemory::prepare(const File& file) {
   const Uncancellable uncancellable;
   take_write_back_error(file.descriptor_);
-  if (on_overlay(file.descriptor_)) fdatasync(file.descriptor_);
+  if (on_overlay(file)) fdatasync(file.descriptor_);
   int flags = 0;
   if (ioctl(file.descriptor_, FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_NOCOW_FL) != 0) return;
   flags = (flags | FS_NOCOW_FL) & ~FS_COMPR_FL;
@@ -60,7 +57,7 @@ void SharedMemory::prepare(const File& file) {
 // The canary is in a private copy of the last fixed page. Cutting a file drops even private copies of what
 // was cut off, and nothing else does. It lies at the end of the guarded range, so a fault wipes it too.
 SharedMemory::SharedMemory(const File& file, size_t fixed_bytes, size_t bytes_max) : file_(file) {
-  if (on_overlay(file.descriptor_)) next_sync_ = 0;
+  if (on_overlay(file)) next_sync_ = 0;
   const size_t page_bytes = sysconf(_SC_PAGESIZE);
   const size_t shared_bytes = round_up(bytes_max, page_bytes);
   mapping_ = file.map(shared_bytes + page_bytes, Access::write);
