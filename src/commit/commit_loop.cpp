@@ -45,13 +45,18 @@ Retry try_once(Change& change, Committer& committer, const Deadline& deadline) {
 
 class Edits final : public Change {
  public:
-  Edits(Committer& committer, const std::function<bool(PageEditor&)>& build)
-      : committer_(committer), build_(build) {}
+  Edits(Committer& committer, const std::function<bool(PageEditor&)>& build,
+        const std::function<void()>& shrink)
+      : committer_(committer), build_(build), shrink_(shrink) {}
 
   Retry prepare(Retry last) override {
     if (last == Retry::none) return last;
-    fail(Errc::limit_exceeded, committer_.draft().path(),
-         "a step needs more pages than a commit can hold; use a larger Geometry::segment_bytes");
+    if (!shrink_) {
+      fail(Errc::limit_exceeded, committer_.draft().path(),
+           "a step needs more pages than a commit can hold; use a larger Geometry::segment_bytes");
+    }
+    shrink_();
+    return Retry::none;
   }
   Retry build(PageEditor& pages) override { return build_(pages) ? Retry::none : Retry::conflict; }
   Committer& committer() override { return committer_; }
@@ -59,6 +64,7 @@ class Edits final : public Change {
  private:
   Committer& committer_;
   const std::function<bool(PageEditor&)>& build_;
+  const std::function<void()>& shrink_;
 };
 
 }  // namespace
@@ -78,8 +84,8 @@ std::optional<LogPosition> order(Change& change, const Deadline& deadline) {
 }
 
 std::optional<LogPosition> order_edits(Committer& committer, const std::function<bool(PageEditor&)>& build,
-                                       const Deadline& deadline) {
-  Edits edits(committer, build);
+                                       const Deadline& deadline, const std::function<void()>& shrink) {
+  Edits edits(committer, build, shrink);
   return order(edits, deadline);
 }
 

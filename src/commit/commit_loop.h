@@ -37,8 +37,9 @@ class Change {
 // that it saw. Returns nullopt on a conflict. Then, and if it throws, nothing was ordered.
 std::optional<LogPosition> order(Change& change, const Deadline& deadline);
 
-// The same for a `build` that needs no preparing. It returns false for a conflict.
+// The same for a `build` that needs no preparing. It returns false for a conflict. If its edits overflow the
+// commit, `shrink` is to make the next try smaller, or throw.
 std::optional<LogPosition> order_edits(Committer& committer, const std::function<bool(PageEditor&)>& build,
-                                       const Deadline& deadline);
+                                       const Deadline& deadline, const std::function<void()>& shrink = {});
 
 }  // namespace wharf

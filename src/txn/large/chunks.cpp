@@ -9,40 +9,6 @@ namespace {
 
 constexpr platform::Nanos room_max = platform::millisecond;
 
-class ChunkChange final : public Change {
- public:
-  ChunkChange(const Pager& pager, Lane& lane, const std::function<void(Chunk&)>& work, uint32_t budget_pages)
-      : pager_(pager), lane_(lane), work_(work), budget_pages_(budget_pages) {}
-
-  Retry prepare(Retry last) override {
-    if (last == Retry::none) return last;
-    if (budget_pages_ == 0) {
-      fail(Errc::limit_exceeded, pager_.path(), "one row needs more than the ", pager_.commit_pages_max(),
-           " pages that a commit can hold; use shorter keys, or a larger Geometry::segment_bytes");
-    }
-    reached("txn.chunk_overflowed");
-    budget_pages_ /= 2;
-    return Retry::none;
-  }
-
-  Retry build(PageEditor& pages) override {
-    built_from_ = platform::now();
-    Chunk chunk(pages, budget_pages_);
-    work_(chunk);
-    return Retry::none;
-  }
-
-  Committer& committer() override { return lane_.committer(); }
-  platform::Nanos built_from() const { return built_from_; }
-
- private:
-  const Pager& pager_;
-  Lane& lane_;
-  const std::function<void(Chunk&)>& work_;
-  uint32_t budget_pages_;
-  platform::Nanos built_from_ = 0;
-};
-
 }  // namespace
 
 // If others are committing, they get at least as long as the last chunk took. Alone, there is no pause.
@@ -63,10 +29,25 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work)
 
 LogPosition Chunker::commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work) {
   check_interrupt();
-  ChunkChange chunk(pager_, lane, work, sometimes("txn.tiny_chunk") ? 1 : budget_pages());
-  last_position_ = order(chunk, deadline());
+  uint32_t budget = sometimes("txn.tiny_chunk") ? 1 : budget_pages();
+  platform::Nanos built_from = 0;
+  const auto build = [&](PageEditor& pages) {
+    built_from = platform::now();
+    Chunk chunk(pages, budget);
+    work(chunk);
+    return true;
+  };
+  const auto shrink = [&] {
+    if (budget == 0) {
+      fail(Errc::limit_exceeded, pager_.path(), "one row needs more than the ", pager_.commit_pages_max(),
+           " pages that a commit can hold; use shorter keys, or a larger Geometry::segment_bytes");
+    }
+    reached("txn.chunk_overflowed");
+    budget /= 2;
+  };
+  last_position_ = order_edits(lane.committer(), build, deadline(), shrink);
   last_ended_at_ = platform::now();
-  last_duration_ = last_ended_at_ - chunk.built_from();
+  last_duration_ = last_ended_at_ - built_from;
   INVARIANT(last_position_);
   reached("txn.chunk_ordered");
   return last_position_.value();
