@@ -34,8 +34,7 @@ txn::BulkLoad& open(const std::unique_ptr<BulkLoader::State>& state) {
 }  // namespace
 
 BulkLoader Database::bulk_load(Table table) {
-  if (!state_) fail_ended("database handle");
-  check_outside_update(state_->engine());
+  check_outside_update(State::engine_behind(*this));
   return BulkLoader(std::make_unique<BulkLoader::State>(state_, table));
 }
 

@@ -5,7 +5,9 @@ namespace {
 
 txn::WorkspaceCursor& open(const std::unique_ptr<Cursor::State>& state) {
   if (!state) fail_ended("cursor");
-  return state->open_cursor();
+  if (state->owner == nullptr) fail_ended("cursor's transaction");
+  if (state->owner->engine->inherited()) fail_inherited("cursor", *state->owner->engine);
+  return state->cursor;
 }
 
 txn::WorkspaceCursor& on_row(const std::unique_ptr<Cursor::State>& state) {
@@ -30,12 +32,6 @@ Cursor::State::State(Snapshot::State& of_owner, Table table, Range range)
       cursor(*owner->workspace, table, std::move(range)) {
   if (next != nullptr) next->link = &next;
   *link = this;
-}
-
-txn::WorkspaceCursor& Cursor::State::open_cursor() {
-  if (owner == nullptr) fail_ended("cursor's transaction");
-  if (owner->engine->inherited()) fail_inherited("cursor", *owner->engine);
-  return cursor;
 }
 
 void Cursor::State::detach() noexcept {

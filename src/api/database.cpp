@@ -1,5 +1,6 @@
 #include "api/running_body.h"
 #include "api/state.h"
+#include "base/scope_exit.h"
 #include "platform/shared_memory.h"
 #include "txn/update.h"
 
@@ -28,15 +29,10 @@ Position run_update(const DatabasePtr& database, const std::function<void(Transa
   state->in_update = true;
 
   // Even a body that moves its Transaction away cannot use it after its run.
-  struct Closer {
-    Snapshot::State& state;
-    void (Snapshot::State::*close)() noexcept;
-    ~Closer() { (state.*close)(); }
-  };
-  const Closer at_end{*state, &Snapshot::State::end};
+  const ScopeExit at_end([&]() noexcept { state->end(); });
   bool has_run = false;
   const auto attempt = [&] {
-    const Closer after_run{*state, &Snapshot::State::close};
+    const ScopeExit after_run([&]() noexcept { state->close(); });
     Transaction transaction(state);
     state->open = true;
     const RunningBody running(*state->engine, std::exchange(has_run, true));

@@ -36,8 +36,6 @@ struct [[gnu::visibility("hidden")]] Snapshot::State {
     end();
   }
 
-  // The workspace, for a transaction that is still open and was begun by this process.
-  txn::Workspace& open_workspace() const;
   // Ends its use through handles and cursors. The workspace is left as it is.
   void close() noexcept;
   // Rolls back and lets go of the workspace and the database.
@@ -59,7 +57,6 @@ struct [[gnu::visibility("hidden")]] Cursor::State {
     detach();
   }
 
-  txn::WorkspaceCursor& open_cursor();
   void detach() noexcept;
 
   Snapshot::State* owner;  // null once its transaction has ended

@@ -7,8 +7,9 @@ namespace wharf {
 namespace {
 
 txn::Workspace& reading(const std::shared_ptr<Snapshot::State>& state) {
-  if (!state) fail_ended("transaction");
-  return state->open_workspace();
+  if (!state || !state->open) fail_ended("transaction");
+  if (state->engine->inherited()) fail_inherited("transaction", *state->engine);
+  return *state->workspace;
 }
 
 txn::Workspace& writing(const std::shared_ptr<Snapshot::State>& state) {
@@ -44,12 +45,6 @@ void fail_ended(const char* what) {
 void fail_inherited(const char* what, txn::Engine& engine) {
   fail(Errc::invalid_argument, engine.pager().path(), "this ", what,
        " belongs to the parent process and does not survive fork; make a new one in the child");
-}
-
-txn::Workspace& Snapshot::State::open_workspace() const {
-  if (!open) fail_ended("transaction");
-  if (engine->inherited()) fail_inherited("transaction", *engine);
-  return *workspace;
 }
 
 void Snapshot::State::close() noexcept {
