@@ -14,11 +14,8 @@ AtomicPair<LogPosition>& carry_hint(const Region& region, PageId id) {
 }  // namespace
 
 bool any_announced(const Region& region, PageRun pages) {
-  bool announced = false;
-  region.for_each_live(
-      &Slot::pages, [&](uint64_t run) { return PageRun::unpack(run).overlaps(pages); },
-      [&](uint64_t, const Slot&) { announced = true; });
-  return announced;
+  return region.count_live(&Slot::pages,
+                           [&](uint64_t run) { return PageRun::unpack(run).overlaps(pages); }) != 0;
 }
 
 Carrier::Carrier(const Log& log, Appender& appender, PageBuilder& versions)

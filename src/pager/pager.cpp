@@ -90,11 +90,7 @@ void Pager::checkpoint(const Deadline& deadline) {
 }
 
 bool Pager::has_snapshot_before(LogPosition position) const {
-  bool found = false;
-  region().for_each_live(
-      &Slot::snapshot, [&](LogPosition snapshot) { return snapshot < position; },
-      [&](LogPosition, const Slot&) { found = true; });
-  return found;
+  return region().count_live(&Slot::snapshot, [&](LogPosition snapshot) { return snapshot < position; }) != 0;
 }
 
 // The horizon is read first: a checkpointer that announces later has none of those pages to write, or fails

@@ -33,11 +33,7 @@ bool BlockPool::grow(uint32_t count_max) const {
 }
 
 uint32_t BlockPool::announcers(uint32_t index) const {
-  uint32_t found = 0;
-  region_.for_each_live(
-      announcement_, [&](uint64_t announced) { return announced == index + 1; },
-      [&](uint64_t, const Slot&) { ++found; });
-  return found;
+  return region_.count_live(announcement_, [&](uint64_t announced) { return announced == index + 1; });
 }
 
 bool BlockPool::take(uint32_t index, uint64_t free_below, uint64_t tag) const {

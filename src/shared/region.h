@@ -70,6 +70,13 @@ class Region {
     }
   }
 
+  template <class Word, class Wanted>
+  uint32_t count_live(Atomic<Word> Slot::*word, Wanted wanted) const {
+    uint32_t count = 0;
+    for_each_live(word, wanted, [&](Word, const Slot&) { ++count; });
+    return count;
+  }
+
   // Hands out `bytes` of staging space for good, and returns its offset.
   uint64_t allocate_staging(uint64_t bytes) const;
   // Garbage leads to somewhere inside the mapping.

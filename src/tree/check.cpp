@@ -219,8 +219,7 @@ class Checker {
       const PageId id = std::exchange(next, 0);
       guarded(id, [&] {
         if (id != space_page) take({id, 1});
-        const PageRef held = pages_.read(id);
-        const RunPage list(pages_, id, held.body());
+        const HeldRunPage list(pages_, id);
         next = list.header().next;
         for (uint32_t index = 0; index < list.count(); ++index) take(list.run(index));
       });

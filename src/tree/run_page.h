@@ -57,6 +57,11 @@ class RunPage {
   RunPageHeader header_;
 };
 
+// One that keeps its page in memory itself.
+struct HeldRunPage : private PageRef, RunPage {
+  HeldRunPage(PageReader& pages, PageId id) : PageRef(pages.read(id)), RunPage(pages, id, body()) {}
+};
+
 class RunPageEditor : public RunPage {
  public:
   static RunPageEditor edit(PageEditor& pages, PageId id) { return {pages, id, pages.edit(id)}; }

@@ -81,8 +81,7 @@ class Space {
   bool sort_one_page() {
     const PageId id = root_.unsorted;
     if (id == 0) return false;
-    const PageRef held = pages_->read(id);
-    const RunPage list(*pages_, id, held.body());
+    const HeldRunPage list(*pages_, id);
     set(root_.unsorted, list.header().next);
     for (uint32_t index = 0; index < list.count(); ++index) free(list.run(index));
     free({id, 1});
@@ -189,8 +188,7 @@ class Space {
   void take_in_next() {
     reached("tree.free_list_refilled");
     const PageId id = page_.header().next;
-    const PageRef held = pages_->read(id);
-    const RunPage next(*pages_, id, held.body());
+    const HeldRunPage next(*pages_, id);
     for (uint32_t index = 0; index < next.count(); ++index) page_.push(next.run(index, page_count()));
     page_.set_next(next.header().next);
     page_.push(join_neighbours({id, 1}));
@@ -205,8 +203,7 @@ void walk_chain(PageReader& pages, PageId id, const std::function<void(Run)>& on
                 const std::function<void(PageId)>& on_run_page) {
   const uint32_t end = page_count(pages);
   for (uint32_t length = 0; id != 0; ++length) {
-    const PageRef held = pages.read(id);
-    const RunPage list(pages, id, held.body());
+    const HeldRunPage list(pages, id);
     if (id >= end || length == end) list.damaged("its chain has no end");
     if (id != space_page) on_run_page(id);
     for (uint32_t index = 0; index < list.count(); ++index) on_run(list.run(index, end));
@@ -218,8 +215,7 @@ void walk_chain(PageReader& pages, PageId id, const std::function<void(Run)>& on
 
 uint32_t page_count(PageReader& pages) {
   if (read_root_record(pages).has_space_page == 0) return space_page;
-  const PageRef held = pages.read(space_page);
-  const RunPage space(pages, space_page, held.body());
+  const HeldRunPage space(pages, space_page);
   check_page_count(space);
   return space.header().page_count;
 }

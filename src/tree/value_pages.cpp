@@ -14,8 +14,7 @@ Run only_run(const PageReader& pages, const Value& value) {
 }
 
 PageId last_run_page(PageReader& pages, const Value& value) {
-  const PageRef held = pages.read(value.page);
-  const RunPage first(pages, value.page, held.body());
+  const HeldRunPage first(pages, value.page);
   if (first.header().last == 0) first.damaged("it should start a value and does not");
   return first.header().last;
 }
@@ -74,8 +73,7 @@ Value write_value(PageSink& sink, uint32_t body_bytes, uint64_t key_bytes, std::
 void free_value(PageEditor& pages, const Value& value) {
   if (!value.indexed) return free_run(pages, only_run(pages, value));
   const PageId last = last_run_page(pages, value);
-  const PageRef held = pages.read(value.page);
-  const RunPage list(pages, value.page, held.body());
+  const HeldRunPage list(pages, value.page);
   if (last != value.page || list.count() > runs_max(pages.body_bytes()) / 8) {
     reached("tree.value_chain_freed");
     return free_chain(pages, value.page, last);
@@ -90,8 +88,7 @@ void walk_value(PageReader& pages, const Value& value, const std::function<void(
   const PageId last = last_run_page(pages, value);
   uint32_t pages_left = pages_for(value.paged_bytes, pages.body_bytes());
   for (PageId id = value.page; pages_left > 0;) {
-    const PageRef held = pages.read(id);
-    const RunPage list(pages, id, held.body());
+    const HeldRunPage list(pages, id);
     if (on_run_page) on_run_page(id);
     for (uint32_t index = 0; index < list.count(); ++index) {
       const Run run = list.run(index);
