@@ -58,3 +58,21 @@ again, up to an eighth of the timeout a time. Without that, an `update` that rea
 
 The simulator's new check on a call's total wait found one more case within 7,000 seeds: the pages of a layer were written under a
 timeout of their own.
+
+## On a slow processor
+
+Under ThreadSanitizer, with four test programs sharing one core, two of four runs of the tests for many adds and many reads ended in
+`busy` after about 90 s. Tracing each round and build showed two causes.
+
+- **False alarms kept the rounds from shrinking.** With the tiny index's 16 buckets, a few commits made all 30,000 reads suspect at
+  nearly every pressure, and so did the transaction's own chunks. A leaf's stamps now clear it before its reads are compared.
+  We guessed that this was all, but three of four runs still failed.
+- **Spoilt builds never raised the pressure.** Once the budget had doubled a few times, a build outlasted a generation of the log, and
+  was overtaken by the reset before it could report being behind. It was simply tried again, and the tries counted as waiting. Now a
+  round has three builds, which are discounted, and then counts as having fallen short.
+
+After both, seven of eight such runs passed, in 160 to 186 s. With two cores to itself each test takes 11 to 15 s, and with 32 about 7.
+
+The eighth ended in `busy` at full pressure. With 16 threads on a core, the holder is probably descheduled for longer than the 26 ms
+for which others leave it the turn. Asking them to wait for a whole slice should cure that, and was not done: a dead holder would then
+keep the turn for up to a second, and handles that time out and close sooner would never replace it.
