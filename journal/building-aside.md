@@ -24,6 +24,9 @@ A bulk load is now a transaction that reads its table as empty and commits a fin
 adopts a layer only if the table is still empty, so one put between publishing and draining would have had it copy the whole load.
 A put now goes into the layer while the table under it is empty.
 
+We first committed the load through `update`. The simulator objected in three of five searches of a few thousand seeds: a load that had
+lost, and so could only fail, asked for priority on its whole table. It now tries once.
+
 ## Figures
 
 One process, milliseconds, medians of three alternate runs on an otherwise quiet 32-core guest. Times include the drain. Rows have

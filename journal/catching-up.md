@@ -61,12 +61,12 @@ timeout of their own.
 
 ## On a slow processor
 
-Under ThreadSanitizer, with four test programs sharing one core, two of four runs of the tests for many adds and many reads ended in
+Under ThreadSanitizer, with four test programs sharing one core, three of four runs of the tests for many adds and many reads ended in
 `busy` after about 90 s. Tracing each round and build showed two causes.
 
 - **False alarms kept the rounds from shrinking.** With the tiny index's 16 buckets, a few commits made all 30,000 reads suspect at
   nearly every pressure, and so did the transaction's own chunks. A leaf's stamps now clear it before its reads are compared.
-  We guessed that this was all, but three of four runs still failed.
+  We guessed that this was all, but five of eight runs still failed.
 - **Spoilt builds never raised the pressure.** Once the budget had doubled a few times, a build outlasted a generation of the log, and
   was overtaken by the reset before it could report being behind. It was simply tried again, and the tries counted as waiting. Now a
   round has three builds, which are discounted, and then counts as having fallen short.
