@@ -192,8 +192,8 @@ void Injector::pause(Process& process) {
   stops_.push_back(world_.now());
   process.paused_until = world_.now() + length;
   const bool first_opener = process.opening && world_.files.locks_exclusively(process);
-  const bool exclusive = process.exclusive_transactions > 0 &&
-                         exclusive_holder(world_.files.find(database_path + "-shm")->file) == process.id;
+  const bool exclusive =
+      process.exclusive_transactions > 0 && exclusive_holder(world_.side_file("-shm")) == process.id;
   pauses_.push_back({&process, process.paused_until, commits, exclusive, first_opener});
 }
 

@@ -108,6 +108,14 @@ void late_remover(Plan& plan) {
                  {.step = "flush.before_publish", .fault = Fault::kill_all, .one_in = 2}};
 }
 
+// The last closer sleeps before it looks at the side files, and wakes as the next session is being started.
+void remover_beside_opener(Plan& plan) {
+  cast(plan, {2, 4, 10}, {{update, 2}, {reopen, 1}});
+  plan.script = {{.step = "close.before_mark"},
+                 {.step = "close.withdrawn", .fault = Fault::pause, .delay_max = 24},
+                 {.step = "open.first", .fault = Fault::wake, .delay_max = 60}};
+}
+
 void reader_on_full_disk(Plan& plan) {
   cast(plan, {3, 12, 3}, {{read, 1}, {reopen, 2}});
   plan.read_only_one_in = 1;
@@ -174,23 +182,23 @@ void cut_after_reset(Plan& plan) {
                  {.step = "flush.before_sync", .fault = Fault::cut_power}};
 }
 
-// A power cut ends the log inside a segment, which a reset frees, and which is then reused on a full disk.
-// Only a growing log can be cut short, so each round starts with a new one, and holds its first flush up
-// meanwhile.
+// A power cut ends the log inside a segment, which is then freed and reused. The disk fills up before zeros
+// can be written over its holes. Only a growing log can be cut short, so each round starts with a new one,
+// and holds its first flush up while it grows.
 void segment_with_holes(Plan& plan) {
-  cast(plan, {3, 5, 80}, {{update_deferred, 1}});
+  cast(plan, {3, 6, 60}, {{update_deferred, 1}});
   open_generations_often(plan);
-  plan.unusual_one_in = 4;
-  plan.options.geometry.checkpoint_bytes = 32 << 10;
-  plan.sync_time = 10 * microsecond;
+  plan.sync_time = 30 * microsecond;
   plan.value_bytes_max = 1500;
   plan.operations_max = 6;
   plan.script = {{.step = "commit.after_order"},
                  {.step = "flush.before_announce", .fault = Fault::pause},
                  {.step = "flush.before_sync", .fault = Fault::cut_power},
-                 {.step = "checkpoint.before_reset"}};
-  plan.script.resize(10, {.step = "segments.taken", .fault = Fault::fill_disk});
-  plan.script.push_back({.step = "close.last"});
+                 {.step = "checkpoint.after_reset"},
+                 {.step = "checkpoint.after_reset"},
+                 {.step = "segments.before_fill", .fault = Fault::fill_disk},
+                 {.step = "segments.before_fill", .fault = Fault::fill_disk},
+                 {.step = "close.last"}};
 }
 
 // The log is full, a sleeper's pages must be carried, and one checkpointer after another dies having done so.
@@ -357,6 +365,7 @@ const std::map<std::string, void (*)(Plan&)> scenarios{
     {"dead-first-opener", dead_first_opener},
     {"late-joiner", late_joiner},
     {"late-remover", late_remover},
+    {"remover-beside-opener", remover_beside_opener},
     {"reader-on-full-disk", reader_on_full_disk},
     {"reader-after-failed-close", reader_after_failed_close},
     {"slow-trim", slow_trim},

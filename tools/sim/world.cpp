@@ -23,6 +23,12 @@ World::World(const Plan& chosen_plan, const Settings& chosen_settings, Counters&
   current_ = this;
 }
 
+const StoredFile& World::side_file(const char* suffix) {
+  const Inode* inode = files.find(database_path + suffix);
+  if (inode == nullptr) violate(suffix, " was removed while the database was in use");
+  return inode->file;
+}
+
 void World::step(Step kind) {
   if (++steps > steps_max) violate("no end after ", steps_max, " steps");
   injector.at_step(kind);

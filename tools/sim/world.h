@@ -48,6 +48,9 @@ class World {
   Nanos now() const { return scheduler.now(); }
   // A place where the calling thread may be switched, paused or killed.
   void step(Step kind);
+  // Of a database that is in use, which must therefore have it.
+  const StoredFile& side_file(const char* suffix);
+
   // Ends the run. Call it from a simulated thread.
   template <class... Parts>
   [[noreturn]] void violate(const Parts&... what) {

@@ -98,7 +98,7 @@ Position checked_stamp(World& world, const StoredFile& file, uint64_t offset, By
                   " over its image as of ", sim::position_text(newest));
   }
   if (world.plan.request_time != 0 && at % page_bytes == 0 && world.scheduler.process().attached)
-    ++world.page_writes[{sim::horizon_of(world.files.find(sim::database_path + "-shm")->file), page}];
+    ++world.page_writes[{sim::horizon_of(world.side_file("-shm")), page}];
   if (world.settings.trace && at % page_bytes == 0) {
     world.trace("      page ", page, " as of ", sim::position_text(number_of(header.stamp)));
   }

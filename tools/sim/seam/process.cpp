@@ -35,7 +35,7 @@ void check_mapped(World& world, const void* address, size_t size) {
 
 void check_log_cap(World& world) {
   if (world.scheduler.process().may_read_alone) return;  // it may be outside the session
-  const uint64_t backlog = sim::backlog_bytes(world.files.find(sim::database_path + "-shm")->file);
+  const uint64_t backlog = sim::backlog_bytes(world.side_file("-shm"));
   const uint64_t cap = world.plan.options.log_bytes_max;
   if (backlog > cap) world.violate("the log holds ", backlog, " bytes, and its cap is ", cap);
 }
@@ -44,11 +44,10 @@ void check_log_cap(World& world) {
 // to a quarter of the cap, or four segments.
 void check_reset_size(World& world) {
   const Options& options = world.plan.options;
-  const sim::StoredFile& shared_file = world.files.find(sim::database_path + "-shm")->file;
+  const sim::StoredFile& shared_file = world.side_file("-shm");
   const Position horizon = sim::horizon_of(shared_file);
   if (std::exchange(world.checked_horizon, horizon) == horizon) return;  // the standby's log was reset
-  const uint64_t bytes =
-      sim::bytes_reset_at_once(shared_file, world.files.find(sim::database_path + "-log")->file);
+  const uint64_t bytes = sim::bytes_reset_at_once(shared_file, world.side_file("-log"));
   if (bytes > std::max<uint64_t>(options.log_bytes_max / 4, 4 * uint64_t{options.geometry.segment_bytes})) {
     world.violate("one checkpoint copied ", bytes, " bytes of a log whose cap is ", options.log_bytes_max);
   }
