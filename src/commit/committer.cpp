@@ -129,7 +129,7 @@ void Committer::await_turn(uint32_t doublings, const Deadline& deadline) {
 Retry Committer::order() {
   if (draft_.empty()) {
     // It is still a barrier: a commit that was built before it, perhaps blind to a new claim, builds again.
-    fence_committers(region_);
+    fence_committers(region_);  // so no commit that was built before this one is ordered after it
     return Retry::none;
   }
   for (size_t bytes = sizeof(RecordHeader); !staged_; bytes = appender_.record_bytes()) {

@@ -15,8 +15,8 @@ using StagedAt = uint32_t;
 
 class Region {
  public:
-  // Maps `file`, which must have been sized with fixed_bytes. `locks` is a description of the main file
-  // that is never mapped; a lock on an incarnation's byte of it proves that incarnation alive.
+  // Maps `file`, which must have been sized with fixed_bytes. `locks` is the main file: a lock
+  // on an incarnation's byte of it proves that incarnation alive.
   Region(const platform::File& file, const platform::File& locks, const SessionHeader& header);
 
   static uint64_t fixed_bytes(const SessionHeader& header);
