@@ -70,6 +70,7 @@ class PageReader {
   virtual void prefetch(PageId first, uint32_t count) = 0;
 
   uint32_t body_bytes() const { return body_bytes_; }
+  uint32_t page_bytes() const { return body_bytes_ + sizeof(PageHeader); }
   std::string_view path() const { return path_; }  // for error messages
 
  protected:
@@ -96,14 +97,5 @@ class PageEditor : public PageReader {
 };
 
 struct EditorFull {};
-
-// Takes pages that nothing refers to yet straight to the main file, without the log. Their numbers must
-// have been reserved by a durable commit, and never used before. Runs of consecutive numbers are fastest.
-class DirectPages {
- public:
-  virtual ~DirectPages() = default;
-  virtual void write(PageId id, ByteSpan body) = 0;  // a short body is padded with zeros
-  virtual void sync() = 0;                           // after this, a commit may refer to the pages
-};
 
 }  // namespace wharf

@@ -4,13 +4,13 @@
 
 namespace wharf {
 
-MainFilePages::MainFilePages(const FileSet& files, uint32_t page_bytes, LogPosition stamp)
+DirectPages::DirectPages(const FileSet& files, uint32_t page_bytes, LogPosition stamp)
     : file_(files.open_main_writer()),
       writer_(file_, files.main_reader()),
       page_bytes_(page_bytes),
       stamp_(stamp) {}
 
-void MainFilePages::write(PageId id, ByteSpan body) {
+void DirectPages::write(PageId id, ByteSpan body) {
   INVARIANT(id > first_user_page && body.size() + sizeof(PageHeader) <= page_bytes_);
   const uint64_t offset = id * page_bytes_;
   if (offset != run_offset_ + run_.size() || offset % PacedWriter::piece_bytes == 0) {
@@ -22,13 +22,13 @@ void MainFilePages::write(PageId id, ByteSpan body) {
   stamp_page(page, id, stamp_);
 }
 
-void MainFilePages::write_run() {
+void DirectPages::write_run() {
   writer_.write(run_offset_, run_.span());
   run_offset_ += run_.size();
   run_.clear();
 }
 
-void MainFilePages::sync() {
+void DirectPages::sync() {
   write_run();
   writer_.sync();
 }

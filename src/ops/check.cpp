@@ -34,7 +34,7 @@ class MeteredPages final : public PageReader {
   static constexpr uint32_t read_ahead_pages = 256;
 
   void note(PageId id) {
-    meter_.add(body_bytes() + sizeof(PageHeader));
+    meter_.add(page_bytes());
     streak_ = id - std::exchange(last_, id) <= stride_max ? streak_ + 1 : 0;
     if (streak_ % (read_ahead_pages / 2) == streak_min) pages_.prefetch(id, read_ahead_pages);
   }

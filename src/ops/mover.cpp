@@ -186,7 +186,7 @@ void Mover::move_long_value(const std::string& key, const tree::Value& value) {
 
 void Mover::count(uint64_t pages) {
   moved_ += pages;
-  meter_.add(pages * (lane_.body_bytes() + sizeof(PageHeader)));
+  meter_.add(pages * lane_.page_bytes());
 }
 
 }  // namespace wharf::ops

@@ -58,8 +58,7 @@ RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
     : PageReader((header ? header->identity.page_bytes : find_page_bytes(main)) - sizeof(PageHeader),
                  main.path()),
       main_(main),
-      page_bytes_(body_bytes() + sizeof(PageHeader)),
-      page_limit_(std::min(main.status().size / page_bytes_, limits::pages_max)) {
+      page_limit_(std::min(main.status().size / page_bytes(), limits::pages_max)) {
   if (header && !header->needs_log()) {
     end_ = header->floor();
     return;
@@ -79,7 +78,7 @@ RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
 // False if the log holds nothing for this file.
 bool RawPages::follow_log(const File& log, const std::optional<FileHeader>& header) {
   const LogPosition floor = header ? header->floor() : no_position;
-  const LogSurvey survey(log, header ? header->identity.segment_bytes : find_segment_bytes(log, page_bytes_),
+  const LogSurvey survey(log, header ? header->identity.segment_bytes : find_segment_bytes(log, page_bytes()),
                          header ? std::optional(header->identity.database_id) : std::nullopt, floor,
                          LogSurvey::IfForeign::pass_over);
   if (survey.headers.empty()) return false;
@@ -93,7 +92,7 @@ bool RawPages::follow_log(const File& log, const std::optional<FileHeader>& head
   const LogPosition horizon = survey.horizon.position;
   if (header) end_ = end;
 
-  std::vector<char> page(page_bytes_);
+  std::vector<char> page(page_bytes());
   read_main(checkpoint_page, page);
   const bool dated = is_intact(page, checkpoint_page) && floor != no_position;
   if (scanner.ends_in_damage() || (dated && header_of(page).stamp > end) ||
@@ -117,7 +116,7 @@ void RawPages::index_entries(const RecordHeader& header, ByteSpan record, uint64
     if (header.kind == RecordKind::commit) {
       if (entry.whole()) logged.changes.clear();
       logged.changes.emplace_back(file_offset + offset, header.position + offset);
-    } else if (entry.delta_bytes == page_bytes_) {
+    } else if (entry.delta_bytes == page_bytes()) {
       logged.carried = file_offset + offset;
     }
   });
@@ -133,7 +132,7 @@ EntryHeader RawPages::read_entry(uint64_t offset) {
 }
 
 void RawPages::read_main(PageId id, MutableBytes page) const {
-  std::ranges::fill(page.subspan(main_.read(uint64_t{id} * page_bytes_, page)), 0);
+  std::ranges::fill(page.subspan(main_.read(uint64_t{id} * page_bytes(), page)), 0);
 }
 
 // If the entries do not fit the page, an intact base is better than nothing.
@@ -165,9 +164,9 @@ void RawPages::replay(const Logged& logged, PageId id, MutableBytes page) {
 PageRef RawPages::read(PageId id) {
   const auto unused = std::ranges::find(frames_, 0U, &Frame::pins);
   OwnFrame& frame = unused != frames_.end() ? *unused : frames_.emplace_back();
-  frame.storage.resize(page_bytes_ + frame_slack_bytes);
+  frame.storage.resize(page_bytes() + frame_slack_bytes);
   frame.bytes = frame.storage.data();
-  const MutableBytes page(frame.bytes, page_bytes_);
+  const MutableBytes page(frame.bytes, page_bytes());
   try {
     read_main(id, page);
   } catch (const Error&) {  // a bad sector is one more damaged page
@@ -188,7 +187,7 @@ void RawPages::read_into(PageId id, MutableBytes body) {
 }
 
 void RawPages::prefetch(PageId first, uint32_t count) {
-  main_.start_read(uint64_t{first} * page_bytes_, uint64_t{count} * page_bytes_);
+  main_.start_read(uint64_t{first} * page_bytes(), uint64_t{count} * page_bytes());
 }
 
 }  // namespace wharf::ops

@@ -48,7 +48,6 @@ class RawPages final : public PageReader {
 
   const platform::File& main_;
   std::optional<platform::File> log_;
-  uint32_t page_bytes_;
   PageId page_limit_;
   LogPosition end_ = last_position;  // of the last commit that the files hold, if that is known
   std::unordered_map<PageId, Logged> logged_;

@@ -296,7 +296,7 @@ SalvageReport copy_out(PageReader& pages, PageId page_limit, bool doubtful, cons
   const ScopeExit remove_side_files([&]() noexcept { SideFiles::remove(path); });
 
   Options options{.timeout = std::chrono::nanoseconds::max()};  // its close must finish
-  options.geometry.page_bytes = pages.body_bytes() + sizeof(PageHeader);
+  options.geometry.page_bytes = pages.page_bytes();
   Meter meter(source.path(), {0, on_progress});
   meter.begin("salvaging", uint64_t{page_limit} * options.geometry.page_bytes);
   SalvageReport report;
@@ -338,7 +338,7 @@ SalvageReport salvage(const std::filesystem::path& source, const std::filesystem
   if (const std::unique_ptr<Pager> pager = in_use ? ops::try_to_join(file->path()) : nullptr) {
     const Pager::LanePtr lane = pager->lane();
     lane->pin(Start::durable);
-    PageId page_limit = file->status().size / (lane->body_bytes() + sizeof(PageHeader));
+    PageId page_limit = file->status().size / lane->page_bytes();
     ops::undamaged([&] { page_limit = tree::page_count(*lane); });
     return ops::copy_out(*lane, page_limit, false, *file, target_path, on_progress);
   }

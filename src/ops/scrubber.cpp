@@ -112,7 +112,7 @@ void Scrubber::scrub_paths(const tree::ListedTree& listed, std::span<const std::
     reached("compact.scrubbed_nodes");
     for (const PageId id : cleared) cross_off(id);
     keys = keys.subspan(done);
-    count(done);
+    meter_.add(done * lane_.page_bytes());
   }
 }
 
@@ -142,15 +142,11 @@ void Scrubber::zero_if_free(const std::vector<PageId>& sorted_ids) {
     tree::walk_free_pages(pages, zero, [](PageId /*run_page*/) {});
   });
   reached("compact.scrubbed_free_pages");
-  count(sorted_ids.size());
+  meter_.add(sorted_ids.size() * lane_.page_bytes());
 }
 
 void Scrubber::cross_off(PageId id) {
   if (id < pending_.size()) pending_[id] = false;
-}
-
-void Scrubber::count(uint64_t pages) {
-  meter_.add(pages * (lane_.body_bytes() + sizeof(PageHeader)));
 }
 
 }  // namespace wharf::ops

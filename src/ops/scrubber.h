@@ -44,7 +44,6 @@ class Scrubber {
   void zero_if_free(const std::vector<PageId>& sorted_ids);
   bool is_pending(PageId id) const { return id < pending_.size() && pending_[id]; }
   void cross_off(PageId id);
-  void count(uint64_t pages);
 
   Lane& lane_;
   txn::Chunker chunker_;

@@ -29,7 +29,7 @@ std::optional<TolerantWalk::SoundNode> TolerantWalk::read_sound(PageId id, const
     }
     for (uint32_t index = 0; !node.is_leaf() && index <= node.count(); ++index) node.child(index);
   });
-  meter_.add(pages_.body_bytes() + sizeof(PageHeader));
+  meter_.add(pages_.page_bytes());
   return is_sound ? std::optional(std::move(sound)) : std::nullopt;
 }
 

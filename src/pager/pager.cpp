@@ -1,7 +1,5 @@
 #include "pager/pager.h"
 
-#include "files/direct_pages.h"
-
 namespace wharf {
 namespace {
 
@@ -39,10 +37,6 @@ Pager::LanePtr Pager::lane() {
 
 std::unique_ptr<Lane> Pager::cold_lane() {
   return std::make_unique<Lane>(log(), files(), session_.marks(), keeper_, options().geometry.cache_pages);
-}
-
-std::unique_ptr<DirectPages> Pager::direct_pages(LogPosition reserved_at) {
-  return std::make_unique<MainFilePages>(files(), region().page_bytes(), reserved_at);
 }
 
 void Pager::check_writable() const {

@@ -7,7 +7,7 @@
 #include "attach/session.h"
 #include "pager/idle_pool.h"
 #include "pager/lane.h"
-#include "pager/stats.h"
+#include "wharf/stats.h"
 
 namespace wharf {
 
@@ -29,8 +29,6 @@ class Pager {
 
   LanePtr lane();
   std::unique_ptr<Lane> cold_lane();  // with an empty cache, so that it reads what the files hold
-  // `reserved_at` is the position of the first commit that reserved any of the pages to be written.
-  std::unique_ptr<DirectPages> direct_pages(LogPosition reserved_at);
 
   const std::string& path() const { return files().path(); }  // resolved
   const Options& options() const { return session_.options(); }
@@ -65,8 +63,8 @@ class Pager {
   bool checkpoints_are_done_with(PageRun pages) const;  // none is carried, and none is about to be written
   void distrust_caches_below(LogPosition position) { PageBuilder::distrust_caches_below(region(), position); }
 
-  Stats stats() const { return report_stats(log(), files()); }
-  std::vector<Attachment> attachments() const { return report_attachments(region()); }
+  Stats stats() const;
+  std::vector<Attachment> attachments() const;
 
  private:
   const Region& region() const { return session_.region(); }

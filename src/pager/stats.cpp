@@ -1,8 +1,8 @@
-#include "pager/stats.h"
-
+// The shared state, as users see it.
 #include <map>
 
 #include "commit/exclusive_gate.h"
+#include "pager/pager.h"
 #include "read/retained.h"
 
 namespace wharf {
@@ -41,7 +41,8 @@ void add_snapshot(const Slot& slot, Attachment& attachment) {
 
 }  // namespace
 
-Stats report_stats(const Log& log, const FileSet& files) {
+Stats Pager::stats() const {
+  const Log& log = session_.log();
   const Region& region = log.region();
   const Counters& counters = region->counters;
   Stats stats;
@@ -72,13 +73,14 @@ Stats report_stats(const Log& log, const FileSet& files) {
   stats.flush_takeovers = counters.flush_takeovers.get();
   stats.checkpoint_takeovers = counters.checkpoint_takeovers.get();
   stats.backlog_bytes = backlog_bytes(log, horizon, ordered);
-  stats.main_file_bytes = files.main().status().size;
+  stats.main_file_bytes = files().main().status().size;
   stats.log_file_bytes = log.file().status().size;
   stats.retained_bytes = retained_bytes_after(region, no_position);
   return stats;
 }
 
-std::vector<Attachment> report_attachments(const Region& region) {
+std::vector<Attachment> Pager::attachments() const {
+  const Region& region = session_.region();
   const std::array<std::pair<std::optional<uint32_t>, const char*>, 4> roles = {{
       {Lease::holder(region->commit.turn), "committer"},
       {Lease::holder(region->flush.turn), "flusher"},

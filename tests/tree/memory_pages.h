@@ -10,7 +10,7 @@
 
 namespace wharf::tree {
 
-class MemoryPages final : public PageEditor, public DirectPages {
+class MemoryPages final : public PageEditor {
  public:
   struct Counts {
     uint64_t reads = 0;
@@ -51,11 +51,10 @@ class MemoryPages final : public PageEditor, public DirectPages {
   uint32_t pages_left() const override { return commit_pages_max_ - replaced_.size(); }
   uint32_t pages_edited() const { return replaced_.size(); }
 
-  void write(PageId id, ByteSpan body) override {
+  void write(PageId id, ByteSpan body) {
     INVARIANT(!is_written(id) && body.size() <= body_bytes());
     std::copy(body.begin(), body.end(), (slot(id) = blank(id))->body());
   }
-  void sync() override {}
 
   void commit() {
     position_ = position_ + 1;

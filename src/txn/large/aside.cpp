@@ -9,7 +9,7 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, Fresh fresh, ui
     : engine_(engine), lane_(lane), chunker_(chunker), expected_pages_(expected_pages) {
   const LogPosition position = chunker_.commit(
       lane, [&](Chunk& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
-  if (fresh == Fresh::direct) main_file_ = engine.pager().direct_pages(position);
+  if (fresh == Fresh::direct) main_file_.emplace(engine.pager().files(), lane.page_bytes(), position);
 }
 
 // The main file is let go first: no write to it may come after the pages are freed.
@@ -55,7 +55,7 @@ void Aside::acquire(uint32_t count) {
 }
 
 void Aside::write(PageId id, ByteSpan body) {
-  if (tree::contains(direct_, id)) return main_file_->write(id, body);
+  if (tree::contains(direct_, id)) return main_file_.value().write(id, body);
   char* const copy = pending_bodies_.extend(lane_.body_bytes()).data();
   std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_.body_bytes(), '\0');
   pending_ids_.push_back(id);
@@ -77,7 +77,7 @@ void Aside::log_pending() {
 // The logged pages need no sync of their own: the commit that refers to them follows them in the log.
 void Aside::sync() {
   log_pending();
-  if (!direct_.empty()) main_file_->sync();
+  if (!direct_.empty()) main_file_.value().sync();
 }
 
 void Aside::finish(const std::function<void(PageEditor&)>& adopt) {

@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "base/buffer.h"
+#include "files/direct_pages.h"
 #include "tree/page_sink.h"
 #include "txn/engine.h"
 
@@ -45,7 +46,7 @@ class Aside : public tree::PageSink {
   uint32_t loans_ = 0;
   uint64_t hidden_id_ = 0;
   std::deque<tree::Run> unused_;
-  std::unique_ptr<DirectPages> main_file_;
+  std::optional<DirectPages> main_file_;
   std::vector<tree::Run> direct_;
   // Pages on their way to the log.
   std::vector<PageId> pending_ids_;
