@@ -15,6 +15,9 @@ namespace wharf {
 // is all zeros. They allocate every higher number themselves.
 using PageId = uint32_t;
 inline constexpr PageId first_user_page = 2;
+inline constexpr uint32_t page_bytes_min = 512;
+inline constexpr uint32_t page_bytes_max = 16384;
+inline constexpr uint32_t segment_pages_min = 32;  // so every segment starts at a multiple of this many pages
 
 // The start of every page. The pager fills it in; the rest of the page is the body.
 struct PageHeader {
@@ -27,7 +30,8 @@ static_assert(sizeof(PageHeader) == 24);
 
 // A page image in this process's memory.
 struct Frame {
-  char* bytes = nullptr;  // 8-byte aligned, and followed by at least 32 readable bytes
+  static constexpr size_t slack_bytes = 32;
+  char* bytes = nullptr;  // 8-byte aligned, and followed by at least slack_bytes readable ones
   uint32_t pins = 0;      // while above 0, its owner neither changes nor reuses the frame
 };
 

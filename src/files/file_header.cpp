@@ -4,6 +4,7 @@
 #include <bit>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/fail.h"
 #include "base/hooks.h"
 #include "base/page_image.h"
@@ -13,7 +14,6 @@ namespace wharf {
 namespace {
 
 constexpr std::array<char, 8> magic = {'\x89', 'W', 'h', 'a', 'r', 'f', '\r', '\n'};
-constexpr size_t sector_bytes = 512;
 constexpr size_t closed_mark_offset = 64;
 constexpr size_t in_use_mark_offset = 128;
 constexpr size_t unchanged_note_offset = 176;
@@ -24,7 +24,7 @@ constexpr uint32_t initial_pages = first_user_page + 1;
 // Writing a note changes the file too, so it allows for that. Replacing a file takes longer.
 constexpr platform::FileTime note_write_time = 500'000;
 constexpr int note_attempts_max = 4;
-using Sector = std::array<char, sector_bytes>;
+using Sector = std::array<char, disk_sector_bytes>;
 
 struct InUseMark {
   Mark mark;
@@ -56,8 +56,8 @@ bool all_zeros(ByteSpan bytes) {
 }
 
 bool valid_sizes(uint32_t page_bytes, uint32_t segment_bytes) {
-  return std::has_single_bit(page_bytes) && page_bytes >= 512 && page_bytes <= 16384 &&
-         std::has_single_bit(segment_bytes) && segment_bytes >= 32 * page_bytes &&
+  return std::has_single_bit(page_bytes) && page_bytes >= page_bytes_min && page_bytes <= page_bytes_max &&
+         std::has_single_bit(segment_bytes) && segment_bytes >= segment_pages_min * page_bytes &&
          segment_bytes <= 1U << offset_bits;
 }
 
@@ -67,7 +67,7 @@ bool valid_sizes(uint32_t page_bytes, uint32_t segment_bytes) {
 
 std::optional<Identity> parse_identity(const platform::File& file, const Sector& sector,
                                        uint64_t file_bytes) {
-  if (all_zeros(sector) && file_bytes <= sector_bytes) return std::nullopt;
+  if (all_zeros(sector) && file_bytes <= disk_sector_bytes) return std::nullopt;
   const auto identity = load<Identity>(sector.data());
   if (identity.magic != magic) {
     fail(Errc::incompatible, file.path(), "is not a Wharf database, and was left untouched; check the path");
@@ -174,7 +174,7 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
 
 // Three synced steps, so that whatever a crash leaves is recognisably ours and unfinished.
 FileHeader create_database(const platform::File& file, const Geometry& geometry) {
-  file.truncate(sector_bytes);  // the identity never goes back to zeros; see check_is_database
+  file.truncate(disk_sector_bytes);  // the identity never goes back to zeros; see check_is_database
   file.sync();
   return write_first_pages(file, geometry, initial_pages, start_of(1));
 }

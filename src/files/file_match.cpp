@@ -12,7 +12,7 @@ namespace {
 using platform::File;
 
 constexpr size_t scan_bytes = 1 << 20;
-constexpr uint32_t segment_bytes_min = 32 * 512;
+constexpr uint32_t segment_bytes_min = segment_pages_min * page_bytes_min;
 
 static_assert(offsetof(SharedState, flush.durable_in) - offsetof(SharedState, flush.durable) ==
               offsetof(Witness, durable_in));

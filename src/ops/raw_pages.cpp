@@ -12,12 +12,8 @@ namespace {
 
 using platform::File;
 
-constexpr uint32_t page_bytes_min = 512;
-constexpr uint32_t page_bytes_max = 16384;
-constexpr uint32_t segment_pages_min = 32;  // so every segment starts at a multiple of this many pages
 constexpr uint64_t unwritten_pages_max = 1 << 14;
 constexpr uint64_t samples = 1024;
-constexpr size_t frame_slack_bytes = 32;
 
 std::optional<FileHeader> header_if_sound(const File& file) {
   try {
@@ -164,7 +160,7 @@ void RawPages::replay(const Logged& logged, PageId id, MutableBytes page) {
 PageRef RawPages::read(PageId id) {
   const auto unused = std::ranges::find(frames_, 0U, &Frame::pins);
   OwnFrame& frame = unused != frames_.end() ? *unused : frames_.emplace_back();
-  frame.storage.resize(page_bytes() + frame_slack_bytes);
+  frame.storage.resize(page_bytes() + Frame::slack_bytes);
   frame.bytes = frame.storage.data();
   const MutableBytes page(frame.bytes, page_bytes());
   try {

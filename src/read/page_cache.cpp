@@ -10,7 +10,6 @@ namespace {
 constexpr uint32_t busy_growth = 8;  // of the cache of a lane that reads fast
 constexpr size_t kept_max = 64;
 constexpr size_t huge_page_bytes = 2 << 20;
-constexpr size_t frame_slack_bytes = 32;  // promised by Frame
 constexpr size_t page_start_bytes = 256;  // hold a page's headers, and most of a leaf's cell pointers
 
 }  // namespace
@@ -171,8 +170,8 @@ CachedFrame& PageCache::add_frames() {
   const size_t frame_bytes = sizeof(CachedFrame) + page_bytes_;
   const bool huge = builder_.main().reads_fast() && size_t{capacity_} * page_bytes_ >= huge_page_bytes;
   const size_t alignment = huge ? huge_page_bytes : alignof(CachedFrame);
-  const size_t slab_bytes = huge ? huge_page_bytes : frame_bytes + frame_slack_bytes;
-  const size_t count = (slab_bytes - frame_slack_bytes) / frame_bytes;
+  const size_t slab_bytes = huge ? huge_page_bytes : frame_bytes + Frame::slack_bytes;
+  const size_t count = (slab_bytes - Frame::slack_bytes) / frame_bytes;
 
   const size_t room = std::bit_ceil(frames_.size() + count);
   table_.reserve(room);

@@ -13,7 +13,7 @@ struct Extent {
   uint16_t bytes;
 };
 
-inline constexpr uint32_t cells_max = 16384 / sizeof(CellPointer);  // in the largest page
+inline constexpr uint32_t cells_max = page_bytes_max / sizeof(CellPointer);
 
 struct Placement {
   uint16_t cells_start;
