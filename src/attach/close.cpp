@@ -40,13 +40,12 @@ void Session::withdraw() {
 // The side files stay held until we are no longer attached. Otherwise they could be removed while we are
 // paused, and a newcomer could neither join us nor be first.
 void Session::detach() noexcept {
-  try {
+  // If this fails, closing the files drops the locks all the same.
+  succeeds([&] {
     withdraw();
     reached("close.withdrawn");
     files_.side().let_go();
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-    // Closing the files drops the locks all the same.
-  }
+  });
 }
 
 }  // namespace wharf

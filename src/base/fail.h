@@ -1,6 +1,7 @@
 // The two ways to fail: an Error for the caller, and an abort for our own bugs.
 #pragma once
 
+#include <optional>
 #include <sstream>
 #include <string_view>
 
@@ -19,6 +20,28 @@ std::string concat(const Parts&... parts) {
 template <class... Parts>
 [[noreturn, gnu::cold, gnu::noinline]] void fail(Errc code, std::string_view file, const Parts&... message) {
   throw Error(code, concat(file, ": ", message...));
+}
+
+// Runs `work`, and says whether it ended without an Error or a failed allocation.
+template <class Work>
+bool succeeds(Work work) {
+  try {
+    work();
+    return true;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+// Runs `work`, and returns the Error that ended it if that has one of the `codes`. Any other is passed on.
+std::optional<Error> caught(const auto& work, auto... codes) {
+  try {
+    work();
+    return std::nullopt;
+  } catch (const Error& error) {
+    if (((error.code() != codes) && ...)) throw;
+    return error;
+  }
 }
 
 [[noreturn]] void invariant_failed(const char* condition, const char* file, int line);

@@ -214,15 +214,14 @@ void SideFiles::follow_rights() const {
 // Those who leave together unlock first, so at least one of them finds the files free.
 void SideFiles::let_go() noexcept {
   if (!std::exchange(held_, false)) return;
-  try {
+  // If this fails they stay, as after a crash.
+  succeeds([&] {
     for (const std::optional<File>& file : files_) {
       if (file) file->unlock(0, lock_bytes);
     }
     for (int tries = 0; tries < removals_max && !try_remove_if_unneeded(); ++tries)
       reached("close.removal_called_off");
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-    // They stay, as after a crash.
-  }
+  });
 }
 
 // False if it was called off.
@@ -268,13 +267,12 @@ bool SideFiles::is_held(const File& file) {
 }
 
 void SideFiles::remove(const std::string& main_path) noexcept {
-  try {
+  succeeds([&] {  // or the next opener deals with them
     for (size_t index = 0; index < suffixes.size(); ++index) {
       const std::optional<File> file = File::open(name_of(main_path, index), Access::read);
       if (file && file->is_flagged()) platform::remove_file(file->path());
     }
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next opener deals with them
-  }
+  });
 }
 
 }  // namespace wharf

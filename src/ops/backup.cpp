@@ -139,7 +139,7 @@ void finish_erasures(txn::Engine& engine) {
   if (tree::list_hidden(*lane, tree::Loans::left_out).empty()) return;
   if (!pager.options().read_only) engine.cleanup().try_to_finish(*lane);
   // A backup is needed most when the database can no longer be written.
-  txn::succeeds([&] { engine.await_read_durable(*lane, pager.ordered()); });
+  succeeds([&] { engine.await_read_durable(*lane, pager.ordered()); });
 }
 
 // Only an earlier backup is replaced, or a file that is empty and that nobody holds.

@@ -4,7 +4,6 @@
 #include "base/page_image.h"
 #include "ops/meter.h"
 #include "ops/page_runs.h"
-#include "txn/succeeds.h"
 
 namespace wharf {
 namespace ops {
@@ -47,19 +46,15 @@ class MeteredPages final : public PageReader {
 
 // Runs `action`, and lists the damage that it finds under `page`.
 void note_damage(CheckReport& report, PageId page, const char* owner, const std::function<void()>& action) {
-  try {
-    action();
-  } catch (const Error& error) {
-    if (error.code() != Errc::corrupt && error.code() != Errc::incompatible) throw;
-    report.damage.push_back({page, page * report.page_bytes, owner, error.what()});
-  }
+  if (const std::optional<Error> error = caught(action, Errc::corrupt, Errc::incompatible))
+    report.damage.push_back({page, page * report.page_bytes, owner, error->what()});
 }
 
 // The header's marks may be being written as we read them, so only damage that stays is real.
 void check_header(const platform::File& file) {
   constexpr int looks = 20;
   for (int look = 1; look < looks; ++look) {
-    if (txn::succeeds([&] { read_file_header(file); })) return;
+    if (succeeds([&] { read_file_header(file); })) return;
     platform::sleep_for(platform::millisecond);
   }
   read_file_header(file);
@@ -77,7 +72,7 @@ CheckReport check(Database& database, const Pace& pace) {
                    [&] { ops::check_header(pager.files().main_reader()); });
 
   uint64_t pages_expected = 0;
-  txn::succeeds([&] { pages_expected = ops::pages_in(ops::runs_in_use(*lane)); });
+  succeeds([&] { pages_expected = ops::pages_in(ops::runs_in_use(*lane)); });
   ops::Meter meter(pager.path(), pace, pager.options().interrupted);
   meter.begin("checking", pages_expected * report.page_bytes);
   ops::MeteredPages pages(*lane, meter);

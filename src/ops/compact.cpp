@@ -53,7 +53,7 @@ class Compaction {
   ~Compaction() {
     lane_->committer().end_exclusive();
     if (hidden_.id != 0) engine_.cleanup().abandon(hidden_.id);
-    txn::succeeds([&] {
+    succeeds([&] {
       if (has_ceiling_) commit(tree::lift_ceiling);
       if (hidden_.id != 0) engine_.cleanup().finish(*lane_);
     });

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "tree/check.h"
 #include "tree/value_pages.h"
 
 namespace wharf::ops {
@@ -18,15 +19,8 @@ std::optional<TolerantWalk::SoundNode> TolerantWalk::read_sound(PageId id, const
   const bool is_sound = undamaged([&] {
     sound = {tree::read_node(pages_, id)};
     const tree::Node& node = sound.node;
-    for (uint32_t index = 0; index < node.count(); ++index) {
-      std::string key = node.key(index);
-      if (key.size() > tree::key_bytes_max(pages_.body_bytes()) || (keys.end && key >= *keys.end) ||
-          (index == 0 ? key < keys.begin : key <= sound.keys.back())) {
-        node.damaged("a key is out of place");
-      }
-      sound.keys.push_back(std::move(key));
-      if (node.is_leaf()) node.value(index);
-    }
+    sound.keys = tree::checked_keys(pages_, node, {keys.begin, keys.end});
+    for (uint32_t index = 0; node.is_leaf() && index < node.count(); ++index) node.value(index);
     for (uint32_t index = 0; !node.is_leaf() && index <= node.count(); ++index) node.child(index);
   });
   meter_.add(pages_.page_bytes());

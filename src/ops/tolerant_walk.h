@@ -59,15 +59,8 @@ class TolerantWalk {
 };
 
 // Runs `action`, and says whether it met no damage.
-template <class Action>
-bool undamaged(const Action& action) {
-  try {
-    action();
-    return true;
-  } catch (const Error& error) {
-    if (error.code() != Errc::corrupt) throw;
-    return false;
-  }
+bool undamaged(const auto& action) {
+  return !caught(action, Errc::corrupt);
 }
 
 }  // namespace wharf::ops

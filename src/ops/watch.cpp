@@ -44,7 +44,6 @@ std::optional<std::vector<Commit>> commits_between(const Pager& pager, LogPositi
     if (error.code() != Errc::corrupt) throw;
     return std::nullopt;  // `begin` may be a position at which no record starts
   }
-  std::ranges::sort(commits, {}, &Commit::end);
   return commits;
 }
 
@@ -59,7 +58,7 @@ bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
     pager.await_commit_after(seen, deadline.nap(abandoned_after));
     if (ordered <= pager.durable() || platform::now() - start < abandoned_after / 2) continue;
     reached("watch.flushes_abandoned_commit");
-    txn::succeeds(
+    succeeds(
         [&] { pager.lane()->committer().await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
   }
   return true;
@@ -161,11 +160,9 @@ class Watch {
 
   // Accounts for the commits that are durable now.
   Change catch_up() {
-    try {
-      if (const std::optional<Change> change = follow_log()) return *change;
-    } catch (const Error& error) {
-      if (error.code() != Errc::snapshot_expired) throw;
-    }
+    std::optional<Change> change;
+    caught([&] { change = follow_log(); }, Errc::snapshot_expired);
+    if (change) return *change;
     reached("watch.falls_back_on_stamps");
     after_->let_go();
     const LogPosition since = std::exchange(seen_, before_->move_to_newest());

@@ -10,12 +10,6 @@
 namespace wharf::tree {
 namespace {
 
-// The keys that a node may hold.
-struct Bounds {
-  std::string_view lower;
-  std::optional<std::string_view> upper;
-};
-
 // Every byte from the first cell on belongs to one cell or is counted as dead.
 void check_cells(const Node& node) {
   const NodeHeader header = node.header();
@@ -40,19 +34,6 @@ void check_cells(const Node& node) {
   if (end > body_bytes || header.cells_start + total != body_bytes) {
     node.damaged("its free space is recorded wrongly");
   }
-}
-
-std::vector<std::string> checked_keys(const Node& node, Bounds bounds, uint32_t key_bytes_limit) {
-  std::vector<std::string> keys;
-  for (uint32_t index = 0; index < node.count(); ++index) {
-    keys.push_back(node.key(index));
-    if (keys.back().size() > key_bytes_limit) node.damaged("a key is too long");
-    if (index > 0 && keys[index - 1] >= keys[index]) node.damaged("its keys are out of order");
-  }
-  if (!keys.empty() && (keys.front() < bounds.lower || (bounds.upper && keys.back() >= *bounds.upper))) {
-    node.damaged("its keys are outside the range that its parent gives it");
-  }
-  return keys;
 }
 
 class Checker {
@@ -91,14 +72,9 @@ class Checker {
   // Runs a step of the walk, and blames any damage that it finds on `page`.
   template <class Action>
   bool guarded(PageId page, const Action& action) {
-    try {
-      action();
-      return true;
-    } catch (const Error& error) {
-      if (error.code() != Errc::corrupt) throw;
-      report(page, error.what());
-      return false;
-    }
+    const std::optional<Error> error = caught(action, Errc::corrupt);
+    if (error) report(page, error->what());
+    return !error;
   }
 
   // Since no page can have two owners, the walk ends whatever the pages say.
@@ -157,7 +133,7 @@ class Checker {
 
   void check_node(const Node& node, Bounds bounds) {
     check_cells(node);
-    const std::vector<std::string> keys = checked_keys(node, bounds, key_bytes_max(pages_.body_bytes()));
+    const std::vector<std::string> keys = checked_keys(pages_, node, bounds);
     if (node.is_leaf()) return check_leaf(node, keys);
     ++report_.trees.back().branch_pages;
     if (keys.empty() && (root_flags_ & NodeHeader::being_destroyed) == 0) {
@@ -256,6 +232,19 @@ class Checker {
 };
 
 }  // namespace
+
+std::vector<std::string> checked_keys(const PageReader& pages, const Node& node, Bounds bounds) {
+  std::vector<std::string> keys;
+  for (uint32_t index = 0; index < node.count(); ++index) {
+    keys.push_back(node.key(index));
+    if (keys.back().size() > key_bytes_max(pages.body_bytes())) node.damaged("a key is too long");
+    if (index > 0 && keys[index - 1] >= keys[index]) node.damaged("its keys are out of order");
+  }
+  if (!keys.empty() && (keys.front() < bounds.lower || (bounds.upper && keys.back() >= *bounds.upper))) {
+    node.damaged("its keys are outside the range that its parent gives it");
+  }
+  return keys;
+}
 
 CheckReport check(PageReader& pages) {
   return Checker(pages).run();

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/page.h"
+#include "tree/node.h"
 
 namespace wharf::tree {
 
@@ -38,6 +38,14 @@ struct CheckReport {
   uint64_t free_pages = 0;
   uint64_t reserved_pages = 0;
 };
+
+// The keys that a node may hold.
+struct Bounds {
+  std::string_view lower;
+  std::optional<std::string_view> upper;
+};
+// Errc::corrupt unless they are short enough, in order and within the bounds.
+std::vector<std::string> checked_keys(const PageReader& pages, const Node& node, Bounds bounds);
 
 // Reads every page that holds data. Errc::corrupt becomes an entry in the report, and the walk goes on
 // around it; any other error is passed on. It needs one bit of memory for each page.

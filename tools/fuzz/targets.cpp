@@ -12,8 +12,6 @@
 namespace wharf::fuzz {
 namespace {
 
-using txn::succeeds;
-
 constexpr uint32_t page_bytes = Geometry::tiny().page_bytes;
 constexpr uint32_t segment_bytes = Geometry::tiny().segment_bytes;
 

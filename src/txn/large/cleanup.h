@@ -9,7 +9,6 @@
 
 #include "shared/sighting.h"
 #include "txn/large/chunks.h"
-#include "txn/succeeds.h"
 
 namespace wharf::txn {
 

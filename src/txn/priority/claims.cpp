@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/hooks.h"
-#include "txn/succeeds.h"
 
 namespace wharf::txn {
 namespace {
