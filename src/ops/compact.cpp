@@ -20,7 +20,6 @@
 #include "ops/mover.h"
 #include "ops/page_runs.h"
 #include "ops/scrubber.h"
-#include "read/page_builder.h"
 #include "tree/catalog.h"
 #include "tree/writer.h"
 

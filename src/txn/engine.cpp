@@ -61,10 +61,9 @@ Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   return result;
 }
 
-Ticket Engine::defer(LogPosition position) {
+void Engine::defer(LogPosition position) {
   last_deferred_.raise(position);
   if (position > pager_.durable()) pager_.flush_in_background(position);
-  return {number_of(position)};
 }
 
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {

@@ -30,7 +30,7 @@ class Engine {
   void check_writable() const { pager_.check_writable(); }
 
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers.
-  Ticket defer(LogPosition position);
+  void defer(LogPosition position);
   // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
   void await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline);
   void await_read_durable(Lane& lane, LogPosition position) {

@@ -33,9 +33,7 @@ class Claims {
   struct Rank {
     LogPosition began_at{};      // its first snapshot
     uint32_t seat = seat_count;  // of its claim
-    bool operator<(const Rank& other) const {
-      return std::pair(began_at, seat) < std::pair(other.began_at, other.seat);
-    }
+    auto operator<=>(const Rank&) const = default;
   };
 
   // What one commit has found out about the claims, so that it compares its writes with each only once.
