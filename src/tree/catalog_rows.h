@@ -74,13 +74,6 @@ std::optional<Row> find_row(PageReader& pages, RootField tree, std::string_view 
   return decode(key, fields);
 }
 
-template <class Change>
-void change_root_record(PageEditor& pages, const Change& change) {
-  RootRecord root = read_root_record(pages);
-  change(root);
-  write_root_record(pages, root);
-}
-
 inline Writer writer_of(PageEditor& pages, RootField tree) {
   PageId id = read_root_record(pages).*tree;
   if (id == 0) {

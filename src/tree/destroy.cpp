@@ -73,9 +73,7 @@ bool destroy_chunk(PageEditor& pages, PageId root, uint32_t frees_max) {
   HeldNode held = read_node(pages, root);
   if (Destroyer(pages, held.node, frees_max).destroy(held.node)) return true;
   reached("tree.destroy_paused");
-  if ((held.node.header().root_flags & NodeHeader::being_destroyed) == 0) {
-    NodeEditor(pages, held.node).set_root_flag(NodeHeader::being_destroyed);
-  }
+  NodeEditor::set_root_flag(pages, held.node, NodeHeader::being_destroyed);
   return false;
 }
 

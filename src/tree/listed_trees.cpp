@@ -16,9 +16,7 @@ void ListedTree::set_root(PageEditor& pages, PageId root) const {
     table.root = root;
     return update_table(pages, table);
   }
-  RootRecord record = read_root_record(pages);
-  record.*field = root;
-  write_root_record(pages, record);
+  change_root_record(pages, [&](RootRecord& record) { record.*field = root; });
 }
 
 std::vector<ListedTree> list_trees(PageReader& pages) {

@@ -129,10 +129,9 @@ void NodeEditor::note_insert(uint32_t index, int16_t streak) {
   publish(changed);
 }
 
-void NodeEditor::set_root_flag(uint8_t flag) {
-  NodeHeader changed = header();
-  changed.root_flags |= flag;
-  publish(changed);
+void NodeEditor::set_root_flag(PageEditor& pages, Node& root, uint8_t flag) {
+  if ((root.header().root_flags & flag) != 0) return;
+  NodeEditor(pages, root).bytes_[offsetof(NodeHeader, root_flags)] |= static_cast<char>(flag);
 }
 
 void NodeEditor::retire() {

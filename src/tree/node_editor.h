@@ -23,7 +23,8 @@ class NodeEditor : public Node {
   // Changes a leaf's bytes and nothing else, so that whoever read it before looks again.
   void touch();
   void note_insert(uint32_t index, int16_t streak);
-  void set_root_flag(uint8_t flag);
+  // Leaves the page unedited if it has the flag already.
+  static void set_root_flag(PageEditor& pages, Node& root, uint8_t flag);
   // Marks a leaf that is about to be freed.
   void retire();
 

@@ -29,4 +29,10 @@ inline void write_root_record(PageEditor& pages, const RootRecord& root) {
   store(pages.edit(root_page), root);
 }
 
+void change_root_record(PageEditor& pages, const auto& change) {
+  RootRecord root = read_root_record(pages);
+  change(root);
+  write_root_record(pages, root);
+}
+
 }  // namespace wharf::tree

@@ -24,11 +24,6 @@ class Space {
 
   uint32_t page_count() const { return page_.header().page_count; }
 
-  Run allocate(uint32_t wanted) {
-    const std::optional<Run> run = take_free(wanted);
-    return run ? *run : extend(wanted);
-  }
-
   std::optional<Run> take_free(uint32_t wanted) {
     if (page_.count() == 0) refill();
     if (page_.count() == 0) return std::nullopt;
@@ -221,7 +216,9 @@ uint32_t page_count(PageReader& pages) {
 }
 
 Run allocate_run(PageEditor& pages, uint32_t wanted) {
-  return Space(pages).allocate(wanted);
+  Space space(pages);
+  const std::optional<Run> run = space.take_free(wanted);
+  return run ? *run : space.extend(wanted);
 }
 
 PageId allocate_page(PageEditor& pages) {

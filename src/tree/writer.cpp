@@ -50,7 +50,7 @@ void Writer::adopt(std::string_view key, const Value& value) {
 }
 
 void Writer::store_row(std::string_view key, bool exists, const Value& value) {
-  if (value.is_large()) mark_large_values();
+  if (value.is_large()) NodeEditor::set_root_flag(*pages_, path_[0].node, NodeHeader::has_large_values);
   Step& at = path_.leaf();
   const Payload payload(value);
   const std::string_view old = exists ? at.node.payload(at.index) : std::string_view();
@@ -62,12 +62,6 @@ void Writer::store_row(std::string_view key, bool exists, const Value& value) {
   if (exists) leaf.remove(at.index, at.index + 1);
   if (!leaf.try_insert(at.index, key, payload)) insert_with_reshape(*pages_, path_, key, payload);
   if (payload.size() < old.size() && path_.depth() > 0) rebalance(*pages_, path_);
-}
-
-void Writer::mark_large_values() {
-  Node& root = path_[0].node;
-  if ((root.header().root_flags & NodeHeader::has_large_values) != 0) return;
-  NodeEditor(*pages_, root).set_root_flag(NodeHeader::has_large_values);
 }
 
 void Writer::release_value(uint32_t index) {

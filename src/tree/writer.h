@@ -48,7 +48,6 @@ class Writer {
   void store_row(std::string_view key, bool exists, const Value& value);
   void release_value(uint32_t index);
   void erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages);
-  void mark_large_values();
 
   PageEditor* pages_;
   Path path_;
