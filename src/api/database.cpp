@@ -23,7 +23,7 @@ std::shared_ptr<Snapshot::State> begin_with(const DatabasePtr& database, Begin b
 
 Position run_update(const DatabasePtr& database, const std::function<void(Transaction&)>& body,
                     txn::Wait wait) {
-  engine_of(database).check_writable();
+  engine_of(database).pager().check_writable();
   check_outside_update(engine_of(database));
   const auto state = begin_with(database, &txn::Engine::workspace);
   state->in_update = true;
@@ -129,7 +129,7 @@ bool Database::poll(Ticket ticket) {
 
 void Database::checkpoint() {
   txn::Engine& engine = engine_of(state_);
-  engine.check_writable();
+  engine.pager().check_writable();
   engine.cleanup().finish(engine.workspace()->lane());
   engine.pager().checkpoint(engine.pager().deadline());
 }

@@ -263,7 +263,7 @@ class Compaction {
 
 CompactReport compact(Database& database, const CompactOptions& options) {
   txn::Engine& engine = Database::State::engine_behind(database);
-  engine.check_writable();
+  engine.pager().check_writable();
   check_outside_update(engine);
   return ops::Compaction(engine, options).run();
 }

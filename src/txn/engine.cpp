@@ -42,7 +42,7 @@ Engine::WorkspacePtr Engine::begin_snapshot() {
 }
 
 Engine::WorkspacePtr Engine::begin_writing() {
-  check_writable();
+  pager_.check_writable();
   WorkspacePtr result = workspace();
   const bool has_deferred = last_deferred_.load() > pager_.durable();
   result->begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
@@ -50,7 +50,7 @@ Engine::WorkspacePtr Engine::begin_writing() {
 }
 
 Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
-  check_writable();
+  pager_.check_writable();
   WorkspacePtr result = workspace();
   const Deadline deadline = pager_.deadline();
   // It may write any key, and cannot give way later: nobody else can commit until it ends.
@@ -69,14 +69,12 @@ void Engine::defer(LogPosition position) {
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
   if (position <= pager_.durable()) return;
   reached("txn.await_read_durable");
-  try {
-    lane.committer().await_durable(position, deadline);
-  } catch (const Error& error) {
-    if (error.code() != Errc::outcome_unknown) throw;
-    deadline.check(pager_.path(), "the commits that this transaction read to become durable");
-    fail(Errc::io, pager_.path(), "this transaction committed nothing, and the commits that it read could ",
-         "not be made durable: ", error.what());
-  }
+  const std::optional<Error> error =
+      caught([&] { lane.committer().await_durable(position, deadline); }, Errc::outcome_unknown);
+  if (!error) return;
+  deadline.check(pager_.path(), "the commits that this transaction read to become durable");
+  fail(Errc::io, pager_.path(), "this transaction committed nothing, and the commits that it read could ",
+       "not be made durable: ", error->what());
 }
 
 void check_position(const Pager& pager, LogPosition position) {

@@ -27,7 +27,6 @@ class Engine {
   WorkspacePtr begin_snapshot();
   WorkspacePtr begin_writing();
   WorkspacePtr begin_exclusive(Sees sees);
-  void check_writable() const { pager_.check_writable(); }
 
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers.
   void defer(LogPosition position);

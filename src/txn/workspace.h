@@ -39,9 +39,7 @@ class Workspace {
   void erase(Table table, Bytes key);
   void erase(Table table, const Range& range);
   void add(Table table, Bytes key, uint64_t amount);
-  void put_loaded(Table table, Hidden rows) {
-    writes_.put_loaded(table.id, rows);
-  }  // the only write of a bulk load
+  void put_loaded(Table table, Hidden rows) { writes_.put_loaded(table.id, rows); }  // a load's only write
   Table create_table(Bytes name);
   void drop_table(Table table);
   Savepoint savepoint();

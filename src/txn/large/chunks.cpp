@@ -22,12 +22,8 @@ void Chunker::check_interrupt() const {
   call_.check_interrupted(pager_.path(), "a large transaction to be written");
 }
 
-LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work) {
-  leave_room();
-  return commit_at_once(lane, work);
-}
-
-LogPosition Chunker::commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work) {
+LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work, bool at_once) {
+  if (!at_once) leave_room();
   check_interrupt();
   uint32_t budget = sometimes("txn.tiny_chunk") ? 1 : budget_pages();
   platform::Nanos built_from = 0;

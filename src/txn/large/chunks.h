@@ -43,9 +43,8 @@ class Chunker {
 
   // Commits one chunk. `work` may run more than once, the last time for good, and with a smaller budget
   // each time that it overflows the commit. It must do one step even with no room.
-  LogPosition commit(Lane& lane, const std::function<void(Chunk&)>& work);
-  // The same with no room left before it, for a caller that sees to that itself.
-  LogPosition commit_at_once(Lane& lane, const std::function<void(Chunk&)>& work);
+  // `at_once` leaves no room before it, for a caller that sees to that itself.
+  LogPosition commit(Lane& lane, const std::function<void(Chunk&)>& work, bool at_once = false);
 
   Deadline deadline() const { return call_.for_step(patience_); }  // for one chunk, from now
   void check_interrupt() const;                                    // as `commit` does first

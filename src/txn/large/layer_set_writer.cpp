@@ -184,11 +184,7 @@ bool LayerSetWriter::advance() {
       } while (++next < std::min<size_t>(sums_.size(), done + Chunk::rows_max) && pages.pages_left() > 0);
     };
     catch_up_.pace(workspace_.lane());
-    if (catch_up_.pressing()) {
-      chunker_.commit_at_once(workspace_.lane(), rewrite);
-    } else {
-      chunker_.commit(workspace_.lane(), rewrite);
-    }
+    chunker_.commit(workspace_.lane(), rewrite, catch_up_.pressing());
   }
   stale_counters_.clear();
   return true;
