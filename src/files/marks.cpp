@@ -72,11 +72,10 @@ void Marks::after_flush() {
   const Generation generation = generation_of(durable);
   if (generation < region_.header().first_generation || !region_->marks.noted_generation.raise(generation))
     return;
-  try {
+  succeeds([&] {  // the commit is durable without it
     region_.check_exactly();
     note_log_reached(files_.main(), region_.header().database_id, durable);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the commit is durable without it
-  }
+  });
 }
 
 uint64_t Marks::draw_closing_number() {

@@ -194,14 +194,10 @@ void SideFiles::sign() const {
 bool SideFiles::open_unshared() {
   let_go();
   const auto path = [&](Index index) { return name_of(main_.path(), index); };
-  bool writable = true;
-  try {  // so that recovery can make durable what we are about to read
-    files_[log_index] = File::open(path(log_index), Access::write);
-  } catch (const Error& error) {
-    if (error.code() != Errc::read_only) throw;
-    files_[log_index] = File::open(path(log_index), Access::read);
-    writable = false;
-  }
+  const auto open_log = [&](Access access) { files_[log_index] = File::open(path(log_index), access); };
+  // For writing, so that recovery can make durable what we are about to read.
+  const bool writable = !caught([&] { open_log(Access::write); }, Errc::read_only);
+  if (!writable) open_log(Access::read);
   if (!files_[log_index]) files_[log_index] = File::anonymous(path(log_index));
   for (const Index index : {shared_index, retained_index}) files_[index] = File::anonymous(path(index));
   return writable;

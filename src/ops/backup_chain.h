@@ -5,7 +5,6 @@
 #include <unordered_map>
 
 #include "ops/backup_format.h"
-#include "ops/origin.h"
 
 namespace wharf::ops {
 

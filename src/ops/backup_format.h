@@ -11,7 +11,6 @@
 #include "base/buffer.h"
 #include "base/page_image.h"
 #include "ops/meter.h"
-#include "ops/origin.h"
 #include "platform/file.h"
 
 namespace wharf::ops {
@@ -46,6 +45,16 @@ struct BackupFrame {
   PageId first = 0;
   uint32_t count = 0;
   uint64_t digest = 0;
+};
+
+// Which backup a main file was restored from. It lies in page 0, sealed with the file's own database id.
+struct Origin {
+  static constexpr uint64_t offset = 256;
+
+  uint64_t checksum;
+  uint64_t database_id;
+  Position position;
+  Position next_since;
 };
 
 inline uint64_t add_to_digest(uint64_t digest, uint64_t page_checksum) {

@@ -16,11 +16,9 @@ constexpr uint64_t unwritten_pages_max = 1 << 14;
 constexpr uint64_t samples = 1024;
 
 std::optional<FileHeader> header_if_sound(const File& file) {
-  try {
-    return read_file_header(file);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
+  std::optional<FileHeader> header;
+  succeeds([&] { header = read_file_header(file); });
+  return header;
 }
 
 // A page passes its checksum only at its own size.
@@ -163,11 +161,8 @@ PageRef RawPages::read(PageId id) {
   frame.storage.resize(page_bytes() + Frame::slack_bytes);
   frame.bytes = frame.storage.data();
   const MutableBytes page(frame.bytes, page_bytes());
-  try {
-    read_main(id, page);
-  } catch (const Error&) {  // a bad sector is one more damaged page
-    std::ranges::fill(page, 0);
-  }
+  // A bad sector is one more damaged page.
+  if (!succeeds([&] { read_main(id, page); })) std::ranges::fill(page, 0);
   if (const auto found = logged_.find(id); found != logged_.end()) replay(found->second, id, page);
   if (!is_intact(page, id)) fail(Errc::corrupt, path(), "page ", id, " is damaged or missing");
   if (header_of(page).stamp > end_ && doubts_.empty()) {

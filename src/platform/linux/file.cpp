@@ -61,13 +61,14 @@ FileTime as_file_time(int64_t seconds, int64_t nanoseconds) {
   return seconds * second + nanoseconds;
 }
 
-struct flock byte_lock(int type, uint64_t offset, uint64_t size) {
+// Returns the type of lock that the kernel answers with, or -1 with errno set.
+int byte_lock(int descriptor, int command, int type, uint64_t offset, uint64_t size) {
   struct flock lock {};
   lock.l_type = static_cast<short>(type);
   lock.l_whence = SEEK_SET;
   lock.l_start = static_cast<off_t>(offset);
   lock.l_len = static_cast<off_t>(size);
-  return lock;
+  return uninterrupted([&] { return fcntl(descriptor, command, &lock); }) == 0 ? lock.l_type : -1;
 }
 
 off_t as_offset(uint64_t value) {
@@ -320,25 +321,21 @@ Mapping File::map(size_t size, Access access) const {
 }
 
 bool File::try_lock(uint64_t offset, uint64_t size, LockKind kind) const {
-  struct flock lock = byte_lock(kind == LockKind::shared ? F_RDLCK : F_WRLCK, offset, size);
-  if (uninterrupted([&] { return fcntl(checked_descriptor(), F_OFD_SETLK, &lock); }) == 0) return true;
+  const int type = kind == LockKind::shared ? F_RDLCK : F_WRLCK;
+  if (byte_lock(checked_descriptor(), F_OFD_SETLK, type, offset, size) >= 0) return true;
   if (errno != EAGAIN && errno != EACCES) fail_with(errno, path_, "lock");
   return false;
 }
 
 void File::unlock(uint64_t offset, uint64_t size) const {
-  struct flock lock = byte_lock(F_UNLCK, offset, size);
-  if (uninterrupted([&] { return fcntl(checked_descriptor(), F_OFD_SETLK, &lock); }) != 0) {
+  if (byte_lock(checked_descriptor(), F_OFD_SETLK, F_UNLCK, offset, size) < 0)
     fail_with(errno, path_, "unlock");
-  }
 }
 
 bool File::locked_by_another(uint64_t offset, uint64_t size) const {
-  struct flock lock = byte_lock(F_WRLCK, offset, size);
-  if (uninterrupted([&] { return fcntl(checked_descriptor(), F_OFD_GETLK, &lock); }) != 0) {
-    fail_with(errno, path_, "test a lock");
-  }
-  return lock.l_type != F_UNLCK;
+  const int found = byte_lock(checked_descriptor(), F_OFD_GETLK, F_WRLCK, offset, size);
+  if (found < 0) fail_with(errno, path_, "test a lock");
+  return found != F_UNLCK;
 }
 
 std::string resolve_path(const std::string& path) {

@@ -1,8 +1,8 @@
+#include "ops/backup_format.h"
 #include "workload/operations.h"
 
 #include <algorithm>
 
-#include "ops/origin.h"
 #include "platform/file.h"
 #include "wharf/operations.h"
 
