@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <string>
 #include <type_traits>
 
 namespace wharf {
@@ -36,6 +37,13 @@ ByteSpan bytes_of(const T& value) {
 template <class T>
 MutableBytes mutable_bytes_of(T& value) {
   return {reinterpret_cast<char*>(&value), sizeof value};
+}
+
+template <class... Parts>
+std::string pack(const Parts&... parts) {
+  std::string bytes;
+  (bytes.append(bytes_of(parts).data(), sizeof parts), ...);
+  return bytes;
 }
 
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) {

@@ -137,7 +137,7 @@ void finish_erasures(txn::Engine& engine) {
   const Pager::LanePtr lane = pager.lane();
   lane->pin(Start::durable);
   if (tree::list_hidden(*lane, tree::Loans::left_out).empty()) return;
-  if (!pager.options().read_only) engine.cleanup().try_to_finish(*lane);
+  if (!pager.options().read_only) engine.cleanup().try_to_finish(*lane, pager.deadline());
   // A backup is needed most when the database can no longer be written.
   succeeds([&] { engine.await_read_durable(*lane, pager.ordered()); });
 }

@@ -9,13 +9,6 @@ namespace wharf::tree::catalog_rows {
 
 using RootField = PageId RootRecord::*;
 
-template <class... Parts>
-std::string pack(const Parts&... parts) {
-  std::string bytes;
-  (bytes.append(bytes_of(parts).data(), sizeof parts), ...);
-  return bytes;
-}
-
 inline std::string key_of(uint64_t id) {
   return pack(__builtin_bswap64(id));
 }

@@ -156,7 +156,6 @@ class Checker {
     TreeSummary& tree = report_.trees.back();
     ++tree.leaf_pages;
     tree.leaf_used_bytes += leaf.used_bytes();
-    tree.leaf_capacity_bytes += leaf.capacity();
     for (uint32_t index = 0; index < keys.size(); ++index) {
       if (keys[index].size() + leaf.payload(index).size() - sizeof(Tag) >
           row_bytes_max(pages_.body_bytes())) {

@@ -26,7 +26,6 @@ struct TreeSummary {
   uint64_t branch_pages = 0;
   uint64_t value_pages = 0;
   uint64_t leaf_used_bytes = 0;
-  uint64_t leaf_capacity_bytes = 0;
 };
 
 struct CheckReport {

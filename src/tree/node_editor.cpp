@@ -109,10 +109,7 @@ void NodeEditor::set_child(uint32_t index, PageId child) {
 }
 
 void NodeEditor::remove_child(uint32_t index) {
-  if (index == 0) {
-    store(bytes_ + offsetof(NodeHeader, first_child), child(1));
-    ++index;
-  }
+  if (index == 0) set_child(index++, child(1));
   remove(index - 1, index);
 }
 

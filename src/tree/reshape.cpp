@@ -351,15 +351,11 @@ class Reshaper {
     return write(id, pages_.create(id), begin, end).id();
   }
 
-  bool has_newcomer(uint32_t begin, uint32_t end) const {
-    return begin <= newcomer_index_ && newcomer_index_ < end;
-  }
-
   Node write(PageId id, char* body, uint32_t begin, uint32_t end) {
     entries_.write(begin, end, body, id);
     Node node(pages_, id, body);
     begin += entries_.unkeyed();
-    if (has_newcomer(begin, end))
+    if (begin <= newcomer_index_ && newcomer_index_ < end)
       NodeEditor(pages_, node).note_insert(newcomer_index_ - begin, newcomer_streak_);
     return node;
   }

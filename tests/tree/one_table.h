@@ -117,7 +117,8 @@ struct OneTable {
   }
   double leaf_fill() {
     const TreeSummary tree = summary();
-    return static_cast<double>(tree.leaf_used_bytes) / static_cast<double>(tree.leaf_capacity_bytes);
+    return static_cast<double>(tree.leaf_used_bytes) /
+           static_cast<double>(tree.leaf_pages * node_capacity(pages.body_bytes()));
   }
 
   MemoryPages pages;

@@ -24,7 +24,6 @@ class Cleanup {
   void finish(Lane& lane) { finish(lane, pager_.deadline()); }
   // The same, for a caller whose outcome is settled: after an Error the rest is left to others.
   void try_to_finish(Lane& lane, const Deadline& call);
-  void try_to_finish(Lane& lane) { try_to_finish(lane, pager_.deadline()); }
   // Does one chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
   void help(Lane& lane, const Deadline& call);
 

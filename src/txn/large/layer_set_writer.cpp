@@ -14,11 +14,6 @@ namespace {
 constexpr uint32_t chunks_per_advance = 64;
 constexpr uint32_t row_overhead_bytes = 24;  // a generous share of cell pointers, branches and room left over
 
-template <class T>
-Bytes as_bytes(const T& value) {
-  return {bytes_of(value).data(), sizeof value};
-}
-
 }  // namespace
 
 bool LayerSetWriter::build() {
@@ -28,7 +23,7 @@ bool LayerSetWriter::build() {
   }
   if (!writes.names().empty()) {
     plan_tree(names_, [&writes](const AddRow& add) {
-      for (const auto& [name, table] : writes.names()) add(name, as_bytes(table), false);
+      for (const auto& [name, table] : writes.names()) add(name, pack(table), false);
     });
   }
   // Last, because its rows name the other trees.
@@ -86,8 +81,8 @@ void LayerSetWriter::list_directory(const AddRow& add) const {
     if (table.drops_committed_table()) add(DirectoryKey(DirectoryKey::Kind::dropped, id).bytes(), "", false);
   }
   for (const auto& [id, layer] : layers_) {
-    add(DirectoryKey(DirectoryKey::Kind::layer, id).bytes(),
-        std::string(as_bytes(layer)).append(writes.find(id)->name), false);
+    add(DirectoryKey(DirectoryKey::Kind::layer, id).bytes(), pack(layer).append(writes.find(id)->name),
+        false);
   }
 }
 
