@@ -16,9 +16,11 @@ constexpr uint64_t unwritten_pages_max = 1 << 14;
 constexpr uint64_t samples = 1024;
 
 std::optional<FileHeader> header_if_sound(const File& file) {
-  std::optional<FileHeader> header;
-  succeeds([&] { header = read_file_header(file); });
-  return header;
+  try {
+    return read_file_header(file);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
 
 // A page passes its checksum only at its own size.

@@ -28,9 +28,12 @@ std::optional<Origin> origin_of(const File& file, const FileHeader& header) {
 
 // Nullopt for anything but a database with a sound header.
 std::optional<FileHeader> sound_header(const File& file) {
-  std::optional<FileHeader> header;
-  caught([&] { header = read_file_header(file); }, Errc::corrupt, Errc::incompatible);
-  return header;
+  try {
+    return read_file_header(file);
+  } catch (const Error& error) {
+    if (error.code() != Errc::corrupt && error.code() != Errc::incompatible) throw;
+    return std::nullopt;
+  }
 }
 
 // Why the file must not be replaced by that backup unasked, or null.

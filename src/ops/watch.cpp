@@ -160,9 +160,11 @@ class Watch {
 
   // Accounts for the commits that are durable now.
   Change catch_up() {
-    std::optional<Change> change;
-    caught([&] { change = follow_log(); }, Errc::snapshot_expired);
-    if (change) return *change;
+    try {
+      if (const std::optional<Change> change = follow_log()) return *change;
+    } catch (const Error& error) {
+      if (error.code() != Errc::snapshot_expired) throw;
+    }
     reached("watch.falls_back_on_stamps");
     after_->let_go();
     const LogPosition since = std::exchange(seen_, before_->move_to_newest());
