@@ -1,40 +1,18 @@
 #include "base/fail.h"
 
+#include <array>
 #include <cstdio>
 #include <cstdlib>
 
 namespace wharf {
 
 std::string_view to_string(Errc code) noexcept {
-  switch (code) {
-    case Errc::conflict:
-      return "conflict";
-    case Errc::busy:
-      return "busy";
-    case Errc::no_space:
-      return "no_space";
-    case Errc::outcome_unknown:
-      return "outcome_unknown";
-    case Errc::snapshot_expired:
-      return "snapshot_expired";
-    case Errc::corrupt:
-      return "corrupt";
-    case Errc::limit_exceeded:
-      return "limit_exceeded";
-    case Errc::invalid_argument:
-      return "invalid_argument";
-    case Errc::not_found:
-      return "not_found";
-    case Errc::read_only:
-      return "read_only";
-    case Errc::incompatible:
-      return "incompatible";
-    case Errc::interrupted:
-      return "interrupted";
-    case Errc::io:
-      return "io";
-  }
-  return "unknown";
+  static constexpr auto names = std::to_array<std::string_view>(
+      {"conflict", "busy", "no_space", "outcome_unknown", "snapshot_expired", "corrupt", "limit_exceeded",
+       "invalid_argument", "not_found", "read_only", "incompatible", "interrupted", "io"});
+  static_assert(names.size() == static_cast<size_t>(Errc::io));
+  const size_t index = static_cast<size_t>(code) - 1;
+  return index < names.size() ? names[index] : "unknown";
 }
 
 void invariant_failed(const char* condition, const char* file, int line) {

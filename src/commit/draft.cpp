@@ -31,7 +31,7 @@ void Draft::begin(LogPosition at) {
 }
 
 void Draft::end(std::optional<LogPosition> ordered_end) noexcept {
-  for (Change& change : changes_) {
+  for (EditedPage& change : changes_) {
     changed_.erase(*change.after);
     --change.after->pins;
     if (ordered_end) {
@@ -94,11 +94,11 @@ char* Draft::create(PageId id) {
 void Draft::encode(Buffer& record, LogPosition position, StagedAt staged) {
   // Pages that share a bucket become adjacent, so each finds the one before it in last_encoded_.
   const uint32_t mask = region_.header().index_buckets - 1;
-  std::ranges::sort(changes_, {}, [&](const Change& change) {
+  std::ranges::sort(changes_, {}, [&](const EditedPage& change) {
     return std::pair(change.after->id & mask, change.after->id);
   });
   last_encoded_ = {};
-  for (const Change& change : changes_) {
+  for (const EditedPage& change : changes_) {
     show_progress();
     encode_entry(change, record, position, staged);
   }
@@ -141,7 +141,7 @@ void Draft::find_links(PageId id, LogPosition horizon, const Buffer& record, Log
   }
 }
 
-void Draft::encode_entry(const Change& change, Buffer& record, LogPosition position, StagedAt staged) {
+void Draft::encode_entry(const EditedPage& change, Buffer& record, LogPosition position, StagedAt staged) {
   const PageId id = change.after->id;
   const MutableBytes page = cache_.bytes(*change.after);
   const size_t offset = record.size();

@@ -29,7 +29,7 @@ class Draft final : public PageEditor {
   void encode(Buffer& record, LogPosition position, StagedAt staged);
 
  private:
-  struct Change {
+  struct EditedPage {
     CachedFrame* after;
     PageRef before;  // empty for a page that was created
   };
@@ -38,7 +38,7 @@ class Draft final : public PageEditor {
   void show_progress();
   void find_links(PageId id, LogPosition horizon, const Buffer& record, LogPosition position,
                   EntryHeader& entry);
-  void encode_entry(const Change& change, Buffer& record, LogPosition position, StagedAt staged);
+  void encode_entry(const EditedPage& change, Buffer& record, LogPosition position, StagedAt staged);
 
   const Region& region_;
   const Log& log_;
@@ -48,7 +48,7 @@ class Draft final : public PageEditor {
   LogPosition at_{};
   uint32_t steps_ = 0;
   FrameTable changed_;
-  std::vector<Change> changes_;
+  std::vector<EditedPage> changes_;
   Bucket last_encoded_;
   std::vector<Link> neighbours_;
   Buffer scratch_;

@@ -1,7 +1,5 @@
 #include "files/file_match.h"
 
-#include <ranges>
-
 #include "base/fail.h"
 #include "base/hooks.h"
 #include "base/page_image.h"
@@ -64,7 +62,8 @@ LogKind kind_of_log(const File& log, const std::optional<FileHeader>& main) {
     return has_segment_header(log) ? LogKind::unsaved : LogKind::unmarked;
   if (survey->has_foreign_segments) return LogKind::unsaved;
   bool own_history = false;
-  for (const auto& [generation, header] : survey->headers | std::views::reverse) {
+  for (auto newest = survey->headers.rbegin(); newest != survey->headers.rend(); ++newest) {
+    const auto& [generation, header] = *newest;
     if (std::exchange(own_history, of_same_history(header, *main)) && !own_history) break;
     const bool own = written_by_last_committers(header, *main);
     // Those between the last checkpoint and the floor were cut off by a recovery, and never acknowledged.
@@ -86,8 +85,8 @@ LogPosition first_unused_position(const FileHeader& main, const File& log) {
 
 LogSurvey survey_own_log(const FileHeader& main, const std::string& main_path, const File& log) {
   LogSurvey survey(log, main.identity.segment_bytes, main.identity.database_id, main.floor());
-  if (std::ranges::none_of(survey.headers | std::views::values,
-                           [&](const SegmentHeader& header) { return of_same_history(header, main); })) {
+  if (std::ranges::none_of(survey.headers,
+                           [&](const auto& entry) { return of_same_history(entry.second, main); })) {
     fail(Errc::incompatible, main_path, "was not closed cleanly, and ", log.path(),
          " is missing or is not the log that it was using; put that log back, or salvage the database ",
          "without its latest commits. If another database has had this name since, the log was set aside as ",

@@ -38,11 +38,11 @@ class SharedMemory {
  private:
   static constexpr uint64_t canary_value = 0x7972'616E'6163'6877;
 
-  const File& file_;
+  [[maybe_unused]] const File& file_;
   Mapping mapping_;
   std::atomic<uint64_t>* canary_ = nullptr;
   mutable std::mutex asking_;
-  mutable Nanos next_sync_ = INT64_MAX;  // under asking_
+  [[maybe_unused]] mutable Nanos next_sync_ = INT64_MAX;  // under asking_
   mutable std::atomic<bool> failed_ = false;
   mutable std::atomic<Nanos> asked_in_tick_ = 0;
 };

@@ -163,6 +163,7 @@ struct alignas(128) SegmentState {
 };
 
 // checkpoint/.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): committers read carried_bytes, so it lies apart
 struct alignas(128) CheckpointState {
   LeaseWord turn;
   AtomicPair<> turn_sighted;

@@ -28,7 +28,7 @@ struct Trash::State {
 Trash::Trash(std::string path) : path_(std::move(path)) {
   sim::World& world = enter("open", path_);
   maybe_fail(world, path_);
-  state_ = std::make_unique<State>(world.files.open_trash(path_));
+  state_ = std::make_unique<State>(State{world.files.open_trash(path_)});
 }
 
 Trash::~Trash() {
