@@ -77,6 +77,11 @@ We guessed 0.25 µs a call, and it is 0.75. One writer on tmpfs, where a sync is
 
 Those include the other fixes made at the time, about 1.5 µs. On a disk a commit costs 175 µs of CPU, so this was accepted.
 
+**A handle whose descriptors are closed** would lose its locks, and others would reuse its slots while it went on reading. So each handle maps one page of its
+lock's description, which keeps the locks until the process ends. The price showed in the torture, on a machine with seven processes for each core:
+in 13 of 1,300 runs a killed process's lock outlasted its reaping, by up to 34 ms where we looked, and a restore was refused. Without the mapping it was 0 of 600. We did not find
+what delays the kernel. Everything else waits for a lock anyway, so the mapping stayed, and a restore now waits up to a second too.
+
 ### What the review of this design found
 
 Twelve faults, three of which lost data, although the fourteen reproductions and 300,000 simulated runs passed. The simulator has one database and

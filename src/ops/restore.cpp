@@ -4,11 +4,12 @@
 // neither's log or increments may ever be applied to the other. So the rename is the only step that matters:
 // a crash leaves the old database with its log, or the new one, whose first opener sets that log aside.
 #include "attach/membership.h"
-#include "base/fail.h"
+#include "base/hooks.h"
 #include "files/file_header.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/pending_file.h"
+#include "shared/deadline.h"
 
 namespace wharf {
 namespace ops {
@@ -86,9 +87,13 @@ class Restore {
   }
 
  private:
+  // The kernel may drop a killed process's locks a little after its death, so a holder is given a moment.
   void lock_out_others(const File& file) const {
-    if (!Membership(file).try_be_first()) {
-      fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
+    for (const Deadline grace(platform::second); !Membership(file).try_be_first();) {
+      if (grace.passed())
+        fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
+      reached("restore.waits_for_holder");
+      platform::sleep_for(grace.nap(10 * platform::millisecond));
     }
   }
 

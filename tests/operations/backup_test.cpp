@@ -229,6 +229,17 @@ TEST_F(Backup, IsNoMoreReadableThanItsDatabaseAndNeverOverwritesOne) {
 
 using Restore = Backup;
 
+TEST_F(Restore, OutwaitsTheLocksOfAProcessThatIsDying) {
+  back_up("full");
+  const auto holder = stop_child_at("open.recovering", [&] { Database::open(file("target")); });
+  const auto restorer =
+      stop_child_at("restore.waits_for_holder", [&] { restore_to("target", {"full"}, true); });
+  holder->kill();
+  restorer->resume();
+  EXPECT_TRUE(restorer->succeeds());
+  expect_holds("target", now());
+}
+
 TEST_F(Restore, RefusesATargetInUseOrWithNewerOrOtherData) {
   back_up("full");
   const Contents old = now();
