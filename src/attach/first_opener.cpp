@@ -4,6 +4,7 @@
 #include "base/hooks.h"
 #include "log/recovery.h"
 #include "read/page_builder.h"
+#include "sweep/room.h"
 
 namespace wharf {
 namespace {
@@ -26,6 +27,11 @@ SessionHeader new_session_header(const FileHeader& file, const Options& options,
   header.checkpoint_bytes =
       std::min(options.geometry.checkpoint_bytes, uint64_t{header.segments_cap} * header.segment_bytes / 6);
   header.retained_bytes_max = options.retained_bytes_max;
+  if (file.identity.is_format_2()) {  // whose window is 128 MiB by default
+    header.layout_version = format_2_layout_version;
+    header.checkpoint_bytes =
+        std::min(header.checkpoint_bytes * 8 / 3, uint64_t{header.segments_cap} * header.segment_bytes / 4);
+  }
   return header;
 }
 
@@ -56,7 +62,7 @@ void Session::settle_marks(FileHeader& file) const {
     log.sync();
     return;
   }
-  write_closed_mark(files_.main(), file.closed.number, file.closed.floor);
+  write_closed_mark(files_.main(), file.closed.number, file.closed.floor, file.closed_root);
   if (file.unchanged_since_close) note_unchanged(files_.main());
 }
 
@@ -82,6 +88,8 @@ void Session::start_session(const std::optional<FileHeader>& found) {
   shared.allocate(0, Region::fixed_bytes(header));
   map_files(header);
   inherit_retained(*region_, files_.side().retained(), file.needs_log());
+  if (file.closed_root)
+    install_root(*region_, file.closed_root->root, no_position);  // the log may name later ones
   reached("open.recovering");
   recover(*log_, survey, log_is_writable_);
   check_recovered(file, survey, witness);
@@ -90,6 +98,12 @@ void Session::start_session(const std::optional<FileHeader>& found) {
   if (const uint64_t bytes = log.status().size; file.needs_log() && !frozen_) {
     if (bytes % header.segment_bytes != 0) log.truncate(round_up(bytes, header.segment_bytes));
     log.sync();
+  }
+
+  if (file.closed_root && file.needs_log() && !frozen_ && !tried_emptying_ &&
+      !log_->segments().has_whole_reserve()) {
+    empty_the_log(file);
+    return start_session(read_header());
   }
 
   const Region& region = *region_;
@@ -104,17 +118,47 @@ void Session::start_session(const std::optional<FileHeader>& found) {
   membership_.enter(header.session);
 }
 
+// Format 2 resets the log by a record, and each session needs a new generation for its records. So crashes
+// that each came before the reset would use up the reserve, and then pass the cap or find the disk full for
+// good. Hence this checkpoint, which needs no room in the log, and leaves the file closed.
+void Session::empty_the_log(const FileHeader& file) {
+  reached("open.empties_the_log");
+  tried_emptying_ = true;
+  try {
+    region_->incarnate();
+    const OwnSlot slot(region());
+    Appender appender(log(), slot);
+    Sweeper(log(), files_, marks_for_checkpoints(), slot, appender).sweep_all_alone();
+    const ClosedRoot root{log().reset().horizon_position(), newest_root(region())};
+    region().check_exactly();
+    write_closed_mark(files_.main(), file.in_use.number + 1, start_of(region().header().first_generation),
+                      root);
+  } catch (const Error& error) {
+    if (error.code() != Errc::no_space && error.code() != Errc::corrupt) throw;  // it can still be read
+  }
+  marks_.reset();
+  log_.reset();
+  region_.reset();
+}
+
 void Session::check_recovered(const FileHeader& file, const LogSurvey& survey, const Witness& witness) const {
   const Region& region = *region_;
   const Horizon horizon = Reset(region).horizon();
   const LogPosition end = region->flush.durable.load();
   std::vector<char> page(region_->page_bytes());
-  PageBuilder(*log_, files_).read_base(checkpoint_page, horizon, page);
+  if (!file.closed_root) PageBuilder(*log_, files_).read_base(checkpoint_page, horizon, page);
   region->flush.durable.store(witness.durable);  // for the next opener, if we refuse
+  if (file.closed_root) {                        // the root says what page 1 does in format 1
+    const std::optional<Root> root =
+        read_root(files_.main_reader(), grid_of(region), newest_root(region), Sections::first);
+    if (!root) fail_root_damaged(files_.path());
+    recover_room(region, *root);
+    make_checkpoint_page(page, root->target, root->horizon);
+  }
   check_same_time(file, files_.path(), files_.side().log(), survey, witness, {horizon.position, end, page});
   region->flush.durable.store(end);
   // This changes nothing, so every first opener of a copy repeats it until a commit renews the mark.
-  if (file.needs_log() &&
+  if (file.needs_log() && !file.closed_root &&
       (file.home != home_of(files_.main(), files_.side().log()) || sometimes("open.as_a_copy")))
     check_has_no_later_page(files_.main(), region_->page_bytes(), end);
 }

@@ -37,6 +37,7 @@ class Session {
   const Region& region() const { return *region_; }
   const Log& log() const { return *log_; }
   Marks* marks() { return options_.read_only ? nullptr : &*marks_; }
+  Marks& marks_for_checkpoints() { return *marks_; }  // which a read-only handle makes too, as it closes
 
   // Stops being a user. The last one checkpoints everything and marks the file closed. At the deadline it
   // throws, and leaves the files as a crash would: the next opener recovers from the log.
@@ -54,9 +55,11 @@ class Session {
   void check_closed_copy() const;
 
   void start_session(const std::optional<FileHeader>& found);
+  void empty_the_log(const FileHeader& file);
   void settle_marks(FileHeader& file) const;
   void check_recovered(const FileHeader& file, const LogSurvey& survey, const Witness& witness) const;
 
+  void close_on_root(LogKeeper& keeper, const Deadline& deadline);
   void withdraw();
   void detach() noexcept;
 
@@ -65,6 +68,7 @@ class Session {
   Membership membership_;
   bool frozen_ = false;  // it cannot write the side files, and shares nothing
   bool log_is_writable_ = true;
+  bool tried_emptying_ = false;
   std::optional<Region> region_;
   std::optional<Log> log_;
   std::optional<Marks> marks_;

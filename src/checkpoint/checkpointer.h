@@ -14,6 +14,7 @@
 #include "checkpoint/carrier.h"
 #include "checkpoint/image_builder.h"
 #include "checkpoint/pacer.h"
+#include "sweep/sweeper.h"
 
 namespace wharf {
 
@@ -22,10 +23,7 @@ class Checkpointer {
   // Paced checkpoints keep step with the commits. Urgent ones go at full speed, start however short the
   // log is, and are quicker to take over.
   enum class Pace { paced, urgent };
-  struct Step {
-    enum { idle, working, waiting_for_another } state;
-    platform::Nanos nap = 0;
-  };
+  using Step = CheckpointStep;
 
   Checkpointer(const Log& log, const FileSet& files, const OwnSlot& slot, Appender& appender);
 

@@ -1,8 +1,11 @@
 #include "checkpoint/log_keeper.h"
 
 #include <mutex>
+#include <variant>
 
 #include "base/hooks.h"
+#include "sweep/load.h"
+#include "sweep/room.h"
 
 namespace wharf {
 namespace {
@@ -19,36 +22,52 @@ constexpr uint32_t extents_kept = 4;
 }  // namespace
 
 struct LogKeeper::Tools {
-  Tools(const Log& log, const FileSet& files)
+  using Either = std::variant<Checkpointer, Sweeper>;
+
+  Tools(const Log& log, const FileSet& files, Marks& marks)
       : slot(log.region()),
         appender(log, slot),
-        checkpointer(log, files, slot, appender),
+        checkpointer(log.region().header().is_format_2()
+                         ? Either(std::in_place_type<Sweeper>, log, files, marks, slot, appender)
+                         : Either(std::in_place_type<Checkpointer>, log, files, slot, appender)),
         spare_slot(log.region()),
         filler(log.segments(), *spare_slot),
         trim_turn(log.region()->checkpoint.trim_turn, slot.index()) {}
   ~Tools() {
-    checkpointer.abandon();
+    std::visit([](auto& either) { either.abandon(); }, checkpointer);
     trim_turn.release();
+  }
+
+  // A sweeper hears from the shared state that it is awaited.
+  CheckpointStep step(Checkpointer::Pace pace, const Deadline& deadline) {
+    Sweeper* sweeper = std::get_if<Sweeper>(&checkpointer);
+    return sweeper != nullptr ? sweeper->step(deadline)
+                              : std::get<Checkpointer>(checkpointer).step(pace, deadline);
   }
 
   OwnSlot slot;
   Appender appender;
-  Checkpointer checkpointer;
+  Either checkpointer;
   OwnSlot spare_slot;  // for announcements that overlap those of a checkpoint
   SegmentFiller filler;
   Lease trim_turn;
 };
 
-LogKeeper::LogKeeper(const Log& log, const FileSet& files, Nanos timeout)
-    : log_(log), files_(files), timeout_(timeout), region_(log.region()), worker_([this] {
+LogKeeper::LogKeeper(const Log& log, const FileSet& files, Marks& marks, Nanos timeout)
+    : log_(log), files_(files), marks_(marks), timeout_(timeout), region_(log.region()), worker_([this] {
         return background_step();
       }) {}
 
 LogKeeper::~LogKeeper() = default;
 
 LogKeeper::Tools& LogKeeper::tools() {
-  if (!tools_) tools_ = std::make_unique<Tools>(log_, files_);
+  if (!tools_) tools_ = std::make_unique<Tools>(log_, files_, marks_);
   return *tools_;
+}
+
+void LogKeeper::allocate_for(PageId page_limit) const {
+  if (region_.header().is_format_2() && page_limit != 0)
+    make_room_for_pages(region_, files_.main(), page_limit);
 }
 
 void LogKeeper::nudge_if_needed(Lease& watch) noexcept {
@@ -60,14 +79,19 @@ void LogKeeper::nudge_if_needed(Lease& watch) noexcept {
     filling_.store(1);
     worker_.nudge();
   }
-  if (checkpoint_due(log_) && watch.wait_left(checkpoint_patience(log_)) == 0) worker_.nudge();
+  if (region_.header().is_format_2()) {
+    const Pacing pacing = pace(current_load(log_));
+    if (pacing.due && watch.wait_left(pacing.patience) == 0) worker_.nudge();
+  } else if (checkpoint_due(log_) && watch.wait_left(checkpoint_patience(log_)) == 0) {
+    worker_.nudge();
+  }
 }
 
 std::optional<Nanos> LogKeeper::background_step() {
   const std::lock_guard lock(mutex_);
   Tools& with = tools();
   const Deadline deadline(timeout_);
-  const Checkpointer::Step step = with.checkpointer.step(Checkpointer::Pace::paced, deadline);
+  const Checkpointer::Step step = with.step(Checkpointer::Pace::paced, deadline);
   std::optional<Nanos> nap;
   const auto want = [&](Nanos longest) { nap = std::min(nap.value_or(longest), longest); };
   if (step.state == Checkpointer::Step::working) want(step.nap);
@@ -126,10 +150,11 @@ void LogKeeper::checkpoint(Deadline deadline) {
 
 void LogKeeper::raise_horizon(LogPosition wanted, const Deadline& deadline) {
   const LogPosition ordered = region_->log.head.key();
+  if (region_.header().is_format_2()) region_->checkpoint.sweep.awaited.raise(wanted);
   while (log_.reset().horizon_position() < wanted) {
     std::unique_lock lock = deadline.lock(mutex_, region_.path(), "a checkpoint");
     tools().appender.await_durable(ordered, deadline);
-    const Checkpointer::Step step = tools().checkpointer.step(Checkpointer::Pace::urgent, deadline);
+    const Checkpointer::Step step = tools().step(Checkpointer::Pace::urgent, deadline);
     lock.unlock();
     if (log_.reset().horizon_position() >= wanted) return;
     deadline.check(region_.path(), "a checkpoint");
@@ -149,6 +174,17 @@ void LogKeeper::make_room(const Deadline& deadline) {
   const LogPosition horizon = log_.reset().horizon_position();
   raise_horizon(std::min(horizon + 1, region_->log.head.key()), deadline);  // one checkpoint
   force_reuse(deadline);
+}
+
+std::optional<LogPosition> LogKeeper::end_without_commits(LogPosition horizon, const Deadline& deadline) {
+  const std::unique_lock lock = deadline.lock(mutex_, region_.path(), "a checkpoint");
+  const LogPosition end = region_->log.head.key();
+  tools().appender.await_durable(end, deadline);
+  try {
+    return has_commits(log_, horizon, end) ? std::nullopt : std::optional(end);
+  } catch (const Overtaken&) {
+    return std::nullopt;
+  }
 }
 
 void LogKeeper::stop() {

@@ -10,9 +10,11 @@ namespace wharf {
 
 class LogKeeper {
  public:
-  LogKeeper(const Log& log, const FileSet& files, platform::Nanos timeout);
+  LogKeeper(const Log& log, const FileSet& files, Marks& marks, platform::Nanos timeout);
   ~LogKeeper();
 
+  // Before each commit is ordered, so that a checkpoint will have room for its new pages. Errc::no_space.
+  void allocate_for(PageId page_limit) const;
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
   void nudge_if_needed(Lease& watch) noexcept;
 
@@ -23,6 +25,9 @@ class LogKeeper {
 
   // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it.
   void raise_horizon(LogPosition wanted, const Deadline& deadline);
+
+  // Flushes the log, and returns its end unless a commit lies between `horizon` and there.
+  std::optional<LogPosition> end_without_commits(LogPosition horizon, const Deadline& deadline);
 
   // Stops the background thread for good, and gives up its checkpoint.
   void stop();
@@ -37,6 +42,7 @@ class LogKeeper {
 
   const Log& log_;
   const FileSet& files_;
+  Marks& marks_;
   platform::Nanos timeout_;
   const Region& region_;
   platform::Mutex mutex_;

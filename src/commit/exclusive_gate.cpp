@@ -1,6 +1,7 @@
 #include "commit/exclusive_gate.h"
 
 #include "base/hooks.h"
+#include "log/log.h"
 #include "shared/sighting.h"
 
 namespace wharf {
@@ -41,15 +42,6 @@ void ExclusiveGate::acquire(const Deadline& deadline) {
   held_ = true;
   stop_waiting();
   fence_committers(region_);
-}
-
-void fence_committers(const Region& region) {
-  // A swap that fails is no fence. The mover may have ordered an opening or a reset record, and would go on
-  // from that head to its commit without another look at the gate.
-  for (;;) {
-    const Pair head = region->log.head.load();
-    if (region->log.head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)})) return;
-  }
 }
 
 void ExclusiveGate::release() noexcept {

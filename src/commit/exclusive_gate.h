@@ -11,9 +11,6 @@
 
 namespace wharf {
 
-// Makes every committer that has already read the head start again.
-void fence_committers(const Region& region);
-
 class ExclusiveGate {
  public:
   ExclusiveGate(const Region& region, uint32_t slot);

@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "checkpoint/pacer.h"
+#include "sweep/load.h"
 
 namespace wharf {
 namespace {
@@ -21,6 +22,11 @@ constexpr Nanos nap_max = 4 * platform::millisecond;
 }  // namespace
 
 Nanos Throttle::delay() const {
+  if (log_.region().header().is_format_2()) {
+    Load load = current_load(log_);
+    load.record_bytes = record_bytes_;
+    return pace(load).delay;
+  }
   // No checkpoint can free what is carried, so waiting for one would not help.
   const SessionHeader& header = log_.region().header();
   const double carried = static_cast<double>(log_.region()->checkpoint.carried_bytes.get()) /

@@ -6,9 +6,11 @@
 
 #include "base/buffer.h"
 #include "base/fail.h"
+#include "base/format_2.h"
 #include "base/hooks.h"
 #include "base/page_image.h"
 #include "log/record.h"
+#include "store/first_root.h"
 
 namespace wharf {
 namespace {
@@ -25,6 +27,11 @@ constexpr uint32_t initial_pages = first_user_page + 1;
 constexpr platform::FileTime note_write_time = 500'000;
 constexpr int note_attempts_max = 4;
 using Sector = std::array<char, disk_sector_bytes>;
+
+struct MarkWithRoot {
+  Mark mark;
+  ClosedRoot root;
+};
 
 struct InUseMark {
   Mark mark;
@@ -72,7 +79,7 @@ std::optional<Identity> parse_identity(const platform::File& file, const Sector&
   if (identity.magic != magic) {
     fail(Errc::incompatible, file.path(), "is not a Wharf database, and was left untouched; check the path");
   }
-  if (identity.version != format_version) {
+  if (identity.version != format_version && !identity.is_format_2()) {
     fail(Errc::incompatible, file.path(), "has format version ", identity.version,
          ", but this Wharf reads version ", format_version, "; upgrade Wharf");
   }
@@ -84,7 +91,8 @@ std::optional<Identity> parse_identity(const platform::File& file, const Sector&
 }
 
 Mark parse_mark(const platform::File& file, const Sector& sector, size_t offset, const Identity& identity) {
-  const ByteSpan bytes = ByteSpan(sector).subspan(offset, sizeof(Mark));
+  const bool has_root = offset == closed_mark_offset && identity.is_format_2();
+  const ByteSpan bytes = ByteSpan(sector).subspan(offset, has_root ? sizeof(MarkWithRoot) : sizeof(Mark));
   if (!all_zeros(bytes) && !is_sealed(bytes, identity.database_id)) fail_damaged(file);
   return load<Mark>(bytes.data());
 }
@@ -106,16 +114,15 @@ LogPosition read_last_target(const platform::File& file, const Identity& identit
   return is_intact(page, checkpoint_page) ? header_of(page).stamp : no_position;
 }
 
-Mark sealed_mark(const platform::File& file, uint64_t number, LogPosition floor) {
-  Mark mark{0, number, floor};
-  seal(mutable_bytes_of(mark), load<Identity>(read_sector(file).data()).database_id);
-  return mark;
+void seal_mark(const platform::File& file, MutableBytes mark) {
+  seal(mark, load<Identity>(read_sector(file).data()).database_id);
 }
 
 FileHeader write_first_pages(const platform::File& file, const Geometry& geometry, PageId end,
                              LogPosition floor) {
   Identity identity{
       magic, format_version, geometry.page_bytes, geometry.segment_bytes, 0, platform::random_u64(), 0};
+  if (creates_format_2(geometry)) identity.version = 2;
   identity.checksum = checksum_of(identity);
   Sector sector{};
   store(sector.data(), identity);
@@ -123,19 +130,26 @@ FileHeader write_first_pages(const platform::File& file, const Geometry& geometr
   file.sync();
   reached("open.creating");
 
-  std::vector<char> page(geometry.page_bytes);
-  for (PageId id = checkpoint_page; id < end; ++id) {
-    stamp_page(page, id, no_position);
-    file.write(uint64_t{id} * page.size(), page);
+  std::optional<ClosedRoot> root;
+  if (identity.is_format_2()) {
+    root = {no_position,
+            write_first_root(file, {geometry.page_bytes, geometry.segment_bytes}, identity.database_id)};
+  } else {
+    std::vector<char> page(geometry.page_bytes);
+    for (PageId id = checkpoint_page; id < end; ++id) {
+      stamp_page(page, id, no_position);
+      file.write(uint64_t{id} * page.size(), page);
+    }
   }
   file.sync();
   file.sync_directory(file.path());
-  write_closed_mark(file, 1, floor);
+  write_closed_mark(file, 1, floor, root);
   note_unchanged(file);
   return {.identity = identity,
           .closed = {0, 1, floor},
           .closed_is_durable = true,
-          .unchanged_since_close = true};
+          .unchanged_since_close = true,
+          .closed_root = root};
 }
 
 }  // namespace
@@ -164,11 +178,16 @@ std::optional<FileHeader> read_file_header(const platform::File& file) {
     header.unchanged_since_close =
         load<UnchangedNote>(&sector[unchanged_note_offset]).holds_for(file.provenance());
     header.log_reached = parse_log_note(sector, *identity);
-    header.last_target = read_last_target(file, *identity);
+    if (identity->is_format_2()) {
+      header.closed_root = load<MarkWithRoot>(&sector[closed_mark_offset]).root;
+      header.unchanged_since_close =
+          true;  // a page from another time fails its seal, so no closer look is needed
+    }
+    header.last_target = header.closed_root ? header.closed_root->horizon : read_last_target(file, *identity);
     return header;
   }
-  if (header.in_use.number != 0 || file.status().size > initial_pages * identity->page_bytes)
-    fail_damaged(file);
+  const uint32_t new_blocks = identity->is_format_2() ? new_file_blocks : initial_pages;
+  if (header.in_use.number != 0 || file.status().size > new_blocks * identity->page_bytes) fail_damaged(file);
   return std::nullopt;
 }
 
@@ -187,18 +206,22 @@ uint64_t home_of(const platform::File& file, const platform::File& log) {
   return checksum(bytes_of(std::array{file.provenance().birthmark, log.provenance().birthmark}));
 }
 
-bool write_closed_mark(const platform::File& file, uint64_t number, LogPosition floor) {
-  const Mark mark = sealed_mark(file, number, floor);
-  file.write(closed_mark_offset, bytes_of(mark));
+bool write_closed_mark(const platform::File& file, uint64_t number, LogPosition floor,
+                       const std::optional<ClosedRoot>& root) {
+  MarkWithRoot closed{{0, number, floor}, root.value_or(ClosedRoot{})};
+  const MutableBytes bytes = mutable_bytes_of(closed).first(root ? sizeof closed : sizeof closed.mark);
+  seal_mark(file, bytes);
+  file.write(closed_mark_offset, bytes);
   file.sync();
   if (load<Mark>(&read_sector(file)[closed_mark_offset]).number != number) return false;
-  file.write(receipt_offset, bytes_of(mark.checksum));
+  file.write(receipt_offset, bytes_of(closed.mark.checksum));
   return true;
 }
 
 void write_in_use_mark(const platform::File& file, uint64_t number, LogPosition floor, HistoryTag tag,
                        uint64_t home) {
-  InUseMark in_use{.mark = sealed_mark(file, number, floor), .home = home, .tag = static_cast<uint32_t>(tag)};
+  InUseMark in_use{.mark = {0, number, floor}, .home = home, .tag = static_cast<uint32_t>(tag)};
+  seal_mark(file, mutable_bytes_of(in_use.mark));
   in_use.tag_checksum = checksum(bytes_of(in_use.tag), in_use.mark.checksum);
   file.write(in_use_mark_offset, bytes_of(in_use));
   file.sync();
@@ -217,6 +240,11 @@ void note_unchanged(const platform::File& file) {
     file.write(unchanged_note_offset, bytes_of(note));
     if (note.holds_for(file.provenance())) return;
   }
+}
+
+void fail_format_2(const std::string& path, std::string_view operation) {
+  fail(Errc::incompatible, path, "has format 2, for which ", operation,
+       " is not built yet; restore a backup of it");
 }
 
 void check_geometry(const Geometry& geometry, const std::string& path) {

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "base/position.h"
+#include "log/root_ref.h"
 #include "platform/file.h"
 #include "wharf/options.h"
 
@@ -20,6 +20,8 @@ struct Identity {
   uint32_t unused;
   uint64_t database_id;
   uint64_t checksum;
+
+  bool is_format_2() const { return version == 2; }
 };
 
 // The file is whole without its log unless the in-use mark has the higher number. Each mark has its own
@@ -28,6 +30,12 @@ struct Mark {
   uint64_t checksum = 0;
   uint64_t number = 0;
   LogPosition floor{};  // the log before this is of no interest; no stamp written before the mark reaches it
+};
+
+// What follows the closed mark in format 2, under the same checksum.
+struct ClosedRoot {
+  LogPosition horizon{};  // no commit came after this, and the root has all before it
+  RootRef root;
 };
 
 // Ties a log to one history of a database. Each session draws a tag. The salt in its segment headers holds
@@ -49,12 +57,13 @@ struct FileHeader {
   Identity identity;
   Mark closed;
   Mark in_use;
-  HistoryTag tag = HistoryTag::unknown;  // of the last session that committed
-  uint64_t home = 0;                     // of the files that were marked in use; see home_of
-  bool closed_is_durable = false;        // as far as is known
-  bool unchanged_since_close = false;    // likewise; see note_unchanged
-  LogPosition log_reached{};             // see note_log_reached
-  LogPosition last_target{};             // the stamp of page 1, or 0 if that is damaged
+  HistoryTag tag = HistoryTag::unknown;   // of the last session that committed
+  uint64_t home = 0;                      // of the files that were marked in use; see home_of
+  bool closed_is_durable = false;         // as far as is known
+  bool unchanged_since_close = false;     // likewise; see note_unchanged
+  LogPosition log_reached{};              // see note_log_reached
+  LogPosition last_target{};              // the stamp of page 1, or 0 if that is damaged
+  std::optional<ClosedRoot> closed_root;  // in format 2, whose horizon is also the last target
 
   bool needs_log() const { return in_use.number > closed.number; }
   LogPosition floor() const { return needs_log() ? in_use.floor : closed.floor; }
@@ -74,7 +83,8 @@ FileHeader finish_database(const platform::File& file, const Geometry& geometry,
 uint64_t home_of(const platform::File& file, const platform::File& log);
 
 // Both sync. The first is false if another closer's mark had replaced it by then.
-bool write_closed_mark(const platform::File& file, uint64_t number, LogPosition floor);
+bool write_closed_mark(const platform::File& file, uint64_t number, LogPosition floor,
+                       const std::optional<ClosedRoot>& root);
 void write_in_use_mark(const platform::File& file, uint64_t number, LogPosition floor, HistoryTag tag,
                        uint64_t home);
 
@@ -84,6 +94,9 @@ void note_log_reached(const platform::File& file, uint64_t database_id, LogPosit
 // Notes that this very file is whole as it stands, until anything changes it. A note that is lost only costs
 // a closer look at the file.
 void note_unchanged(const platform::File& file);
+
+// For what does not work on format 2 yet.
+[[noreturn]] void fail_format_2(const std::string& path, std::string_view operation);
 
 void check_geometry(const Geometry& geometry, const std::string& path);
 

@@ -95,6 +95,16 @@ void MainReader::read_quickly(PageId id, MutableBytes page) {
   if (timed) note_wait(start);
 }
 
+bool MainReader::try_copy_mapped(uint64_t offset, MutableBytes into, uint64_t page_bytes) {
+  if (!reads_fast()) return false;
+  if (offset + into.size() > mapped_pages_ * page_bytes) {
+    read_past_mapping_ = true;
+    return false;
+  }
+  platform::copy_shared(into.data(), mapping_->data() + offset, into.size());
+  return true;
+}
+
 void MainReader::review(size_t page_bytes) {
   const Nanos now = platform::now();
   const Nanos elapsed = now - std::exchange(reviewed_at_, now);
@@ -111,6 +121,10 @@ void MainReader::map_to_end(size_t page_bytes) {
   } catch (const Error&) {
     mapped_pages_ = 0;  // short of address space; reads go on without
   }
+}
+
+bool MainReader::may_prefetch(uint32_t count) const {
+  return count >= cheap_prefetch_pages || cold_credit_ > 0;
 }
 
 void MainReader::prefetch(PageId first, uint32_t count, uint64_t page_bytes) {

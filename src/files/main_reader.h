@@ -34,6 +34,11 @@ class MainReader {
   // The same, but through the mapping if that is worthwhile, where a failure also reads as zeros.
   void read_quickly(PageId id, MutableBytes page);
   void prefetch(PageId first, uint32_t count, uint64_t page_bytes);
+  bool may_prefetch(uint32_t count) const;  // if not, a call for that many pages would do nothing
+
+  // For less than a page, where the call costs far more than the copy. False, with nothing done, unless the
+  // lane reads fast and the mapping has those bytes.
+  bool try_copy_mapped(uint64_t offset, MutableBytes into, uint64_t page_bytes);
 
   // Whether it has lately read tens of thousands of pages at a high rate.
   bool reads_fast() const;

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "files/file_match.h"
+#include "store/root.h"
 
 namespace wharf {
 namespace {
@@ -35,10 +36,17 @@ void Marks::check_files() {
 
 bool Marks::before_commit(Appender& appender, const Deadline& deadline) {
   check_files();
-  return region_->marks.reopened.load() >= region_->marks.closing.load() || mark_in_use(appender, deadline);
+  return region_->marks.reopened.load() >= region_->marks.closing.load() ||
+         mark_in_use(appender, Room::for_commits, deadline);
 }
 
-bool Marks::mark_in_use(Appender& appender, const Deadline& deadline) {
+void Marks::before_piece(Appender& appender, const Deadline& deadline) {
+  if (mark_in_use(appender, Room::reserve, deadline)) return;
+  fail(Errc::no_space, files_.side().log().path(),
+       "has no room for a checkpoint; resume or end stopped processes");
+}
+
+bool Marks::mark_in_use(Appender& appender, Room room, const Deadline& deadline) {
   const std::unique_lock lock = deadline.lock(mutex_, files_.path(), "another thread's first commit");
   const uint64_t closing = region_->marks.closing.load();
   if (region_->marks.reopened.load() >= closing) return true;
@@ -48,7 +56,7 @@ bool Marks::mark_in_use(Appender& appender, const Deadline& deadline) {
   // The log's name first, or a position that snapshots have seen could be lost with it and used again.
   log.sync_directory(log.path());
   // A file marked in use always has a log with a segment header, so a missing log is noticed.
-  appender.leave_generation(header.first_generation - 1, Room::for_commits, deadline);
+  appender.leave_generation(header.first_generation - 1, room, deadline);
   if (generation_of(region_->flush.durable.load()) < header.first_generation) return false;
   reached("open.before_in_use_mark");
   region_.check_exactly();
@@ -78,6 +86,15 @@ void Marks::after_flush() {
   });
 }
 
+void Marks::name_root(const RootRef& root) {
+  const std::optional<FileHeader> file = read_file_header(files_.main());
+  if (!file || !file->closed_root) fail_root_damaged(files_.path());
+  region_.check_exactly();
+  write_closed_mark(files_.main(), file->closed.number, file->closed.floor,
+                    ClosedRoot{file->closed_root->horizon, root});
+  install_root(region_, root, no_position);
+}
+
 uint64_t Marks::draw_closing_number() {
   return region_->marks.closing.fetch_add(1) + 1;
 }
@@ -86,11 +103,15 @@ bool Marks::mark_closed(uint64_t number) {
   const Horizon horizon = log_.reset().horizon();
   const bool whole = horizon.position == region_->log.head.key() && horizon.carry_list == no_position;
   region_.check_quickly();  // or garbage would keep the caller trying for ever
-  if (!whole) return false;
+  return whole && mark_closed(number, horizon.position, std::nullopt);
+}
+
+bool Marks::mark_closed(uint64_t number, LogPosition end, const std::optional<ClosedRoot>& root) {
   reached("close.before_mark");
   region_.check_exactly();
-  const Generation unused = std::max(generation_of(horizon.position) + 1, region_.header().first_generation);
-  if (!write_closed_mark(files_.main(), number, start_of(unused))) return true;  // its successor sees to it
+  const Generation unused = std::max(generation_of(end) + 1, region_.header().first_generation);
+  if (!write_closed_mark(files_.main(), number, start_of(unused), root))
+    return true;  // its successor sees to it
   note_unchanged(files_.main());
   // We may just have written over a later closer's mark, or its receipt.
   const std::optional<FileHeader> file = read_file_header(files_.main());

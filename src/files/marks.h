@@ -21,17 +21,24 @@ class Marks {
   // Call before ordering a commit, and only as a user: a late mark from anyone else could undo a newer one.
   // It throws unless a later open would find the commit. False if the log must be checkpointed first.
   [[nodiscard]] bool before_commit(Appender& appender, const Deadline& deadline);
+  // The same before format 2 writes to the main file. It may draw on the log's reserve.
+  void before_piece(Appender& appender, const Deadline& deadline);
   // Call between a commit's flush and its acknowledgement. Errc::outcome_unknown if the files have gone
   // since.
   void after_flush();
 
+  // For a first opener that is still alone: makes a root the newest, durably, and leaves the file in use.
+  void name_root(const RootRef& root);
+
   uint64_t draw_closing_number();
   // Call after drawing the number and then finding no other user. False if there is more to checkpoint.
   [[nodiscard]] bool mark_closed(uint64_t number);
+  // The same, for a caller who knows that the main file lacks no commit before the log's `end`.
+  [[nodiscard]] bool mark_closed(uint64_t number, LogPosition end, const std::optional<ClosedRoot>& root);
 
  private:
   void check_files();
-  bool mark_in_use(Appender& appender, const Deadline& deadline);
+  bool mark_in_use(Appender& appender, Room room, const Deadline& deadline);
 
   const Log& log_;
   const Region& region_;

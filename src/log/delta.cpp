@@ -5,12 +5,7 @@
 namespace wharf {
 namespace {
 
-struct Run {
-  uint16_t first_word;
-  uint16_t words;
-};
-
-constexpr size_t word_bytes = 8;
+constexpr size_t word_bytes = delta_word_bytes;
 constexpr size_t block_bytes = 64;
 alignas(64) constexpr std::array<char, 16384> zeros{};
 
@@ -28,14 +23,14 @@ bool same_block(const char* left, const char* right) {
   return (difference[0] | difference[1]) == 0;
 }
 
-char* put_run(ByteSpan after, size_t begin, size_t end, char* out) {
-  store(out,
-        Run{static_cast<uint16_t>(begin / word_bytes), static_cast<uint16_t>((end - begin) / word_bytes)});
-  std::memcpy(out + sizeof(Run), after.data() + begin, end - begin);
-  return out + sizeof(Run) + (end - begin);
-}
-
 }  // namespace
+
+char* put_run(ByteSpan after, size_t begin, size_t end, char* out) {
+  store(out, DeltaRun{static_cast<uint16_t>(begin / word_bytes),
+                      static_cast<uint16_t>((end - begin) / word_bytes)});
+  std::memcpy(out + sizeof(DeltaRun), after.data() + begin, end - begin);
+  return out + sizeof(DeltaRun) + (end - begin);
+}
 
 size_t encode_delta(const char* before, ByteSpan after, char* out) {
   if (before == nullptr) before = zeros.data();
@@ -57,15 +52,9 @@ size_t encode_whole(ByteSpan after, char* out) {
 }
 
 bool apply_delta(ByteSpan delta, MutableBytes onto) {
-  while (delta.size() >= sizeof(Run)) {
-    const auto run = load<Run>(delta.data());
-    const size_t begin = run.first_word * word_bytes;
-    const size_t size = run.words * word_bytes;
-    if (size > delta.size() - sizeof(Run) || begin + size > onto.size()) return false;
-    std::memcpy(onto.data() + begin, delta.data() + sizeof(Run), size);
-    delta = delta.subspan(sizeof(Run) + size);
-  }
-  return delta.empty();
+  return for_each_run(delta, onto.size(), [&](size_t offset, ByteSpan words) {
+    std::memcpy(onto.data() + offset, words.data(), words.size());
+  });
 }
 
 }  // namespace wharf

@@ -7,6 +7,13 @@
 
 namespace wharf {
 
+inline constexpr size_t delta_word_bytes = 8;
+
+struct DeltaRun {
+  uint16_t first_word;
+  uint16_t words;
+};
+
 constexpr size_t delta_bytes_max(size_t size) {
   return size + 8;
 }
@@ -17,7 +24,23 @@ size_t encode_delta(const char* before, ByteSpan after, char* out);
 // The same, as one run that holds all of `after`.
 size_t encode_whole(ByteSpan after, char* out);
 
-// False if the delta is malformed.
+// Writes the run for the bytes from `begin` to `end` of `after`, and returns where it ends.
+char* put_run(ByteSpan after, size_t begin, size_t end, char* out);
+
+// Calls `visit(offset, words)` for each run of a delta of `size` bytes. Both are false if the delta is
+// malformed.
+template <class Visit>
+[[nodiscard]] bool for_each_run(ByteSpan delta, size_t size, Visit visit) {
+  while (delta.size() >= sizeof(DeltaRun)) {
+    const auto run = load<DeltaRun>(delta.data());
+    const size_t begin = run.first_word * delta_word_bytes;
+    const size_t bytes = run.words * delta_word_bytes;
+    if (bytes > delta.size() - sizeof run || begin + bytes > size) return false;
+    visit(begin, delta.subspan(sizeof run, bytes));
+    delta = delta.subspan(sizeof run + bytes);
+  }
+  return delta.empty();
+}
 [[nodiscard]] bool apply_delta(ByteSpan delta, MutableBytes onto);
 
 }  // namespace wharf

@@ -7,6 +7,15 @@
 
 namespace wharf {
 
+void fence_committers(const Region& region) {
+  // A swap that fails is no fence. The mover may have ordered an opening or a reset record, and would go on
+  // from that head to its commit without another look at the gate.
+  for (;;) {
+    const Pair head = region->log.head.load();
+    if (region->log.head.compare_exchange(head, {head.key, head.value + (uint64_t{1} << 32)})) return;
+  }
+}
+
 Log::Log(const Region& region, const platform::File& file, const platform::File& reader)
     : region_(region),
       file_(file),

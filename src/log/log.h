@@ -23,6 +23,9 @@ struct Head {
   StagedAt last_record() const { return static_cast<StagedAt>(word.value); }
 };
 
+// Makes everyone who has already read the head start again.
+void fence_committers(const Region& region);
+
 // A private, verified copy of one entry, at `offset` in some Buffer.
 struct Entry {
   LogPosition position;

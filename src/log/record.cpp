@@ -1,5 +1,7 @@
 #include "log/record.h"
 
+#include "log/root_ref.h"
+
 namespace wharf {
 
 std::optional<RecordHeader> parse_record(ByteSpan bytes, LogPosition position, uint64_t salt) {
@@ -46,6 +48,8 @@ bool is_well_formed(ByteSpan record) {
 
 void index_record(const Region& region, ByteSpan record, StagedAt staged) {
   const auto header = load<RecordHeader>(record.data());
+  if (header.kind == RecordKind::reset && record.size() == sizeof header + sizeof(RootReset))
+    install_root(region, load<RootReset>(&record[sizeof header]).root, header.end());
   if (header.kind != RecordKind::commit) return;
   for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
     install_bucket(region,

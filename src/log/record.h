@@ -13,7 +13,8 @@ enum class RecordKind : uint32_t {
   commit,       // one entry for each page that it changes
   carry,        // one entry, whose delta is the whole image of a page that a checkpoint had to skip
   carry_list,   // one entry, whose delta is the Links to those
-  reset,        // the horizon and its carry list, before the first commit whose links stop at that horizon
+  reset,        // the horizon and its carry list, before the first commit whose links stop at that horizon.
+                // In format 2 it may name a root too: log/root_ref.h
 };
 
 struct RecordHeader {
@@ -91,7 +92,7 @@ void for_each_entry(ByteSpan record, Visit visit) {
 // Whether an intact record's entries fill it, and all its links lead backwards, so that following them ends.
 bool is_well_formed(ByteSpan record);
 
-// Puts a commit's entries in the index. `staged` is where the record is staged.
+// Puts a commit's entries in the index, or installs a root. `staged` is where the record is staged.
 void index_record(const Region& region, ByteSpan record, StagedAt staged);
 
 }  // namespace wharf

@@ -67,9 +67,25 @@ bool Segments::has_room_for_commits() const {
   return count_in_use() <= count_for_commits();
 }
 
+bool Segments::has_whole_reserve() const {
+  if (!has_room_for_commits()) return false;
+  std::vector<uint32_t> free;
+  while ((free = pool_.free_blocks(Reset(region_).reusable_below())).size() < reserve_segments_min) {
+    if (!pool_.grow(segments_max)) return false;
+  }
+  try {
+    for (uint32_t index = 0; index < reserve_segments_min; ++index) allocate(free[index]);
+  } catch (const Error& error) {
+    if (error.code() != Errc::no_space) throw;
+    return false;
+  }
+  return true;
+}
+
 bool Segments::assign(Generation generation, Room room) const {
   AtomicPair<Generation>& entry = region_->segments.of_generation[generation % segments_max];
-  const size_t wanted = room == Room::for_commits ? 2 : 1;
+  // After a crash, format 2 needs one generation to log its roots in, and another to name the new horizon.
+  const size_t wanted = room == Room::reserve ? 1 : region_.header().is_format_2() ? 3 : 2;
   while (entry.key() < generation) {
     const Generation free_below = Reset(region_).reusable_below();
     if (room == Room::for_commits && count_in_use() >= count_for_commits()) return false;

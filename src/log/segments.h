@@ -29,6 +29,9 @@ class Segments {
   bool assign(Generation generation, Room room) const;
   // False while the log is past what commits may use, as it is when it has had to draw on the reserve.
   bool has_room_for_commits() const;
+  uint32_t count_for_commits() const;
+  // Whether the reserve is unused, and its segments have disk space or can get it.
+  bool has_whole_reserve() const;
   void adopt(Generation generation, uint32_t segment) const;  // for recovery
 
   // Gives the disk space of one free segment back, if more than `keep` segments have some.
@@ -38,7 +41,6 @@ class Segments {
   friend class SegmentFiller;
   void allocate(uint32_t segment) const;
   uint32_t count_in_use() const;
-  uint32_t count_for_commits() const;
 
   const Region& region_;
   const platform::File& file_;

@@ -4,6 +4,7 @@
 #include "base/page_image.h"
 #include "ops/meter.h"
 #include "ops/page_runs.h"
+#include "store/audit.h"
 
 namespace wharf {
 namespace ops {
@@ -60,6 +61,18 @@ void check_header(const platform::File& file) {
   read_file_header(file);
 }
 
+// A root's blocks may be reused once there is a newer one, so only damage to the newest is real.
+void check_blocks(const Region& region, const platform::File& file) {
+  for (;;) {
+    const RootRef root = newest_root(region);
+    try {
+      return audit_blocks(file, grid_of(region), root);
+    } catch (const Error& error) {
+      if (error.code() != Errc::corrupt || newest_root(region).serial == root.serial) throw;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ops
 
@@ -70,6 +83,10 @@ CheckReport check(Database& database, const Pace& pace) {
                      .page_bytes = pager.log().region().page_bytes()};
   ops::note_damage(report, file_header_page, "the file's header",
                    [&] { ops::check_header(pager.files().main_reader()); });
+  if (const Region& region = pager.log().region(); region.header().is_format_2()) {
+    ops::note_damage(report, file_header_page, "the file's root",
+                     [&] { ops::check_blocks(region, pager.files().main_reader()); });
+  }
 
   uint64_t pages_expected = 0;
   succeeds([&] { pages_expected = ops::pages_in(ops::runs_in_use(*lane)); });

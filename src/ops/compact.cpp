@@ -265,6 +265,8 @@ CompactReport compact(Database& database, const CompactOptions& options) {
   txn::Engine& engine = Database::State::engine_behind(database);
   engine.pager().check_writable();
   check_outside_update(engine);
+  if (engine.pager().log().region().header().is_format_2())
+    fail_format_2(engine.pager().path(), "compaction");
   return ops::Compaction(engine, options).run();
 }
 

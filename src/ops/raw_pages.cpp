@@ -55,6 +55,7 @@ RawPages::RawPages(const File& main, const std::optional<FileHeader>& header)
                  main.path()),
       main_(main),
       page_limit_(std::min(main.status().size / page_bytes(), limits::pages_max)) {
+  if (header && header->identity.is_format_2()) fail_format_2(main.path(), "salvage");
   if (header && !header->needs_log()) {
     end_ = header->floor();
     return;

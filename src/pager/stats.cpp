@@ -75,7 +75,8 @@ Stats Pager::stats() const {
   stats.backlog_bytes = backlog_bytes(log, horizon, ordered);
   stats.main_file_bytes = files().main().status().size;
   stats.log_file_bytes = log.file().status().size;
-  stats.retained_bytes = retained_bytes_after(region, no_position);
+  stats.retained_bytes =
+      retained_bytes_after(region, no_position) + region->checkpoint.sweep.kept_bytes.get();
   return stats;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "log/delta.h"
+#include "store/image.h"
 
 namespace wharf {
 
@@ -9,7 +10,14 @@ PageBuilder::PageBuilder(const Log& log, const FileSet& files)
     : region_(log.region()),
       log_(log),
       main_(files.main_reader(), files.main_mapping()),
-      retained_(files.side().retained()) {}
+      retained_(files.side().retained()) {
+  if (region_.header().is_format_2())
+    stored_.emplace(files.main_reader(), main_, grid_of(region_), region_.header().floor);
+}
+
+void PageBuilder::prefetch(PageId first, uint32_t count) {
+  stored_ ? stored_->prefetch(first, count) : main_.prefetch(first, count, region_.page_bytes());
+}
 
 Link PageBuilder::newest_entry(PageId id, LogPosition floor) {
   const Bucket bucket = load_bucket(region_, id);
@@ -111,8 +119,44 @@ bool PageBuilder::try_read_retained(PageId id, LogPosition at, Horizon horizon, 
   return false;
 }
 
+// Commits leave out their links below the horizon. So the entries from the root's floor on were all found
+// only if the horizon has still not passed that. A root's blocks are reused only after the next one is
+// installed, so a failed check is damage only if the root is still the newest.
+void PageBuilder::read_through_root(StoredPages& stored, PageId id, LogPosition at, bool registered,
+                                    MutableBytes page) {
+  using enum StoredPages::Found;
+  for (bool quickly = true;; quickly = false) {
+    const RootRef root = newest_root(region_);
+    const bool has_root = stored.use(root);
+    const LogPosition floor = stored.floor_of(id);
+    region_.check_quickly();
+    if (has_root && !registered && at < floor) throw Overtaken{};
+    StoredPages::Found found = damage;
+    try {
+      if (has_root) {
+        reached("read.has_root");
+        find_chain(at > floor ? newest_entry(id, floor) : Link{}, floor, at);
+        reached("read.mid_copy");
+        found = needs_base() ? stored.read(id, at, quickly, page) : newest;
+        apply_chain(id, page);
+        if (log_.reset().has_passed(floor)) throw Overtaken{};
+      }
+    } catch (const Overtaken&) {
+      reached("versions.restarted");
+      continue;
+    }
+    region_.check_quickly();
+    if (found == older && at < stored.root().expired_below) fail_expired(id);
+    if (found != damage && is_sound(page, id) && header_of(page).stamp < at) return;
+    if (quickly || newest_root(region_).serial != root.serial) continue;
+    region_.check_exactly();
+    has_root ? fail_damaged(id) : fail_root_damaged(region_.path());
+  }
+}
+
 void PageBuilder::read(PageId id, LogPosition at, bool registered, MutableBytes page) {
   platform::expect_faults();
+  if (stored_) return read_through_root(*stored_, id, at, registered, page);
   std::optional<uint64_t> failed_base;
   for (bool first = true;; first = false) {
     const Horizon horizon = log_.reset().horizon();
@@ -147,11 +191,16 @@ void PageBuilder::fail_unreadable(PageId id, LogPosition at, Horizon horizon, Mu
   if (log_.reset().horizon_position() != horizon.position || log_.reset().target() != target)
     throw Overtaken{};
   region_.check_exactly();  // or the main file would get the blame
-  if (sound) {
-    fail(Errc::snapshot_expired, region_.path(), "this snapshot's version of page ", id,
-         " is gone: old versions outgrew Options::retained_bytes_max, or the disk was full or failed; ",
-         "take a new snapshot");
-  }
+  sound ? fail_expired(id) : fail_damaged(id);
+}
+
+void PageBuilder::fail_expired(PageId id) const {
+  fail(Errc::snapshot_expired, region_.path(), "this snapshot's version of page ", id,
+       " is gone: old versions outgrew Options::retained_bytes_max, or the disk was full or failed; ",
+       "take a new snapshot");
+}
+
+void PageBuilder::fail_damaged(PageId id) const {
   fail(Errc::corrupt, region_.path(), "page ", id,
        " is damaged or missing; check the database, then salvage it or restore a backup");
 }

@@ -5,6 +5,8 @@
 // so. The entries hold every byte that differs, so the result is still right for any position at or past
 // that checkpoint's target. Hence we apply first and verify afterwards. For an earlier position the
 // checksum or the stamp gives it away, and the page comes from the retained versions.
+//
+// In format 2 the base is the version that the newest root stores (read/stored_pages.h), for any snapshot.
 #pragma once
 
 #include <unordered_map>
@@ -12,6 +14,7 @@
 #include "files/file_set.h"
 #include "log/log.h"
 #include "read/retained.h"
+#include "read/stored_pages.h"
 
 namespace wharf {
 
@@ -23,6 +26,8 @@ class PageBuilder {
   // The page as of `at`. If no snapshot is registered there and a checkpoint has passed it, this throws
   // Overtaken.
   void read(PageId id, LogPosition at, bool registered, MutableBytes page);
+
+  void prefetch(PageId first, uint32_t count);
 
   // Finds what changed the page in [since, at). False if the log no longer says.
   bool find_changes(PageId id, LogPosition since, LogPosition at);
@@ -51,15 +56,19 @@ class PageBuilder {
   MainReader& main() { return main_; }
 
  private:
+  void read_through_root(StoredPages& stored, PageId id, LogPosition at, bool registered, MutableBytes page);
   bool read_carried(PageId id, Horizon horizon, MutableBytes page);
   bool try_read(PageId id, LogPosition at, Horizon horizon, MutableBytes page, bool quickly = false);
   bool try_read_retained(PageId id, LogPosition at, Horizon horizon, MutableBytes page);
   bool try_find_changes(PageId id, LogPosition since, LogPosition at);
   [[noreturn]] void fail_unreadable(PageId id, LogPosition at, Horizon horizon, MutableBytes page);
+  [[noreturn]] void fail_expired(PageId id) const;
+  [[noreturn]] void fail_damaged(PageId id) const;
 
   const Region& region_;
   const Log& log_;
   MainReader main_;
+  std::optional<StoredPages> stored_;  // in format 2
   RetainedReader retained_;
   Buffer entries_;
   std::vector<Entry> chain_;  // newest first

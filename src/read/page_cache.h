@@ -59,7 +59,7 @@ class PageCache {
   // The same into `body`. Only a lane that reads fast caches the page, and only when it is read again.
   void read_into(PageId id, LogPosition at, bool registered, MutableBytes body);
 
-  void prefetch(PageId first, uint32_t count) { builder_.main().prefetch(first, count, page_bytes_); }
+  void prefetch(PageId first, uint32_t count) { builder_.prefetch(first, count); }
 
   // While `snapshot` is not 0, versions that it sees stay at hand when newer ones are read.
   void keep_versions_for(LogPosition snapshot);

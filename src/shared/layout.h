@@ -26,6 +26,7 @@ using Incarnation = uint64_t;
 
 inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
 inline constexpr uint32_t shared_layout_version = 2;
+inline constexpr uint32_t format_2_layout_version = 3;  // the same, with the state of roots and sweeps in use
 inline constexpr uint32_t lobby_places = 12;
 inline constexpr uint32_t slice_count = 16;
 inline constexpr uint32_t segments_max = 2048;
@@ -51,6 +52,8 @@ struct SessionHeader {
   uint32_t segments_cap;
   uint64_t checkpoint_bytes;
   uint64_t retained_bytes_max;
+
+  bool is_format_2() const { return layout_version == format_2_layout_version; }
 };
 
 // One transaction's, or one background thread's, notice board. Only its owner writes it. A dead owner's
@@ -64,7 +67,7 @@ struct alignas(128) Slot {
   // its right to write, then writes. Nobody reuses the target until it is withdrawn or the owner is dead.
   Atomic<uint64_t> segment;  // a log segment, plus one
   Atomic<uint64_t> extent;   // an extent of the "-retained" file, plus one
-  Atomic<uint64_t> pages;    // main-file pages: first << 32 | count
+  Atomic<uint64_t> pages;    // main-file pages, or in format 2 blocks: first << 32 | count
 
   Atomic<LogPosition> pages_horizon;  // where the checkpoint that `pages` is for starts; set before it
 
@@ -141,6 +144,13 @@ struct FlushState {
   AtomicPair<> turn_sighted;  // by impatient waiters: the word, and when
 };
 
+// log/root_ref.h. Raised in this order by whoever installs the root's record; if it stops, the next one does.
+struct RootState {
+  std::array<AtomicPair<>, 2> checksums;  // by the parity of the serial, which is the key
+  Atomic<LogPosition> logged_to;          // the end of that record
+  AtomicPair<> newest;                    // the serial, and the blocks
+};
+
 // log/reset.h, which names the stage that raises each.
 struct alignas(128) ResetState {
   AtomicPair<LogPosition, LogPosition> horizon;
@@ -148,6 +158,7 @@ struct alignas(128) ResetState {
   // The highest horizon in a reset record. A death before it is raised costs a second record.
   Atomic<LogPosition> logged;
   Atomic<Generation> reusable_below;
+  RootState root;
 };
 
 // log/segments.h.
@@ -160,6 +171,25 @@ struct alignas(128) SegmentState {
   // generation, by the first who is ready to open it and before its first record is ordered.
   alignas(128) std::array<AtomicPair<Generation>, segments_max> of_generation;
   std::array<Block, segments_max> blocks;
+};
+
+// sweep/room.h. Each only grows. A death between two of them leaves too much asked for, or costs a second
+// call.
+struct RoomState {
+  Atomic<uint32_t> pages_wanted;   // above every page that a commit has set out to create
+  Atomic<uint32_t> pages_covered;  // the same, once room was allocated for them
+  Atomic<uint32_t> end;            // above every block that a piece has set out to take
+  Atomic<uint32_t> full_images;    // of a durable root
+  Atomic<uint64_t> blocks_allocated;
+};
+
+// sweep/.
+struct SweepState {
+  Atomic<uint64_t> fence;       // raised by whoever takes the checkpoint turn; see sweep/fence.h
+  Atomic<LogPosition> awaited;  // someone wants the horizon there. If it dies, one sweep hurries for nothing
+  // Hints, from the holder of the fence.
+  Counter swept;
+  Counter kept_bytes;
 };
 
 // checkpoint/.
@@ -185,6 +215,8 @@ struct alignas(128) CheckpointState {
   // Hints, by page number: the newest entry that carries an image, and its page. Its checkpointer raises one
   // after ordering the entry, which spares the log a copy for each successor.
   std::array<AtomicPair<LogPosition>, 256> last_carried;
+  SweepState sweep;
+  RoomState room;
 };
 
 // read/retained.h.

@@ -8,6 +8,7 @@
 
 #include "check/checker.h"
 #include "pager/pager.h"
+#include "store/audit.h"
 #include "tree/catalog.h"
 #include "tree/check.h"
 #include "workload/client.h"
@@ -196,6 +197,8 @@ class Director {
     for (const tree::Damage& damage : tree::check(*lane).damage) {
       world_.violate("page ", damage.page, " of ", damage.owner, ": ", damage.cause);
     }
+    if (const Region& region = pager.log().region(); plan_.is_format_2())
+      audit_blocks(pager.files().main_reader(), grid_of(region), newest_root(region));
     if (!tree::list_hidden(*lane).empty()) world_.violate("a checkpoint left hidden trees behind");
   }
 

@@ -85,6 +85,28 @@ void dead_second_closer(Plan& plan) {
                  {.step = "open.before_in_use_mark", .fault = Fault::cut_power}};
 }
 
+// A closer sleeps before it marks the file in use for its own checkpoint, while one handle closes and the
+// next commits.
+void late_closing_piece(Plan& plan) {
+  cast(plan, {2, 1, 80}, {{update, 1}, {read, 2}, {reopen, 4}});
+  plan.script = {{.step = "flush.before_publish", .fault = Fault::kill_all},
+                 {.step = "close.last"},
+                 {.step = "open.before_in_use_mark", .fault = Fault::pause},
+                 {.step = "close.before_mark"},
+                 {.step = "commit.after_order"},
+                 {.step = "read.mid_copy", .fault = Fault::wake},
+                 {.step = "piece.before_announce", .fault = Fault::kill_all}};
+}
+
+// A newcomer commits while a closer sleeps, and everyone dies once that has marked the file.
+void commit_across_close(Plan& plan) {
+  cast(plan, {2, 1, 60}, {{update, 1}, {read, 3}, {reopen, 2}});
+  plan.script = {{.step = "close.before_mark", .fault = Fault::pause},
+                 {.step = "flush.before_publish"},
+                 {.step = "read.mid_copy", .fault = Fault::wake},
+                 {.step = "close.withdrawn", .fault = Fault::kill_all}};
+}
+
 void dead_first_opener(Plan& plan) {
   cast(plan, {3, 8, 6}, {{update, 1}}, Ending::cut_power);
   plan.script = {{.step = "open.first", .fault = Fault::pause},
@@ -362,6 +384,8 @@ const std::map<std::string, void (*)(Plan&)> scenarios{
     {"two-closers", two_closers},
     {"generation-after-close", generation_after_close},
     {"dead-second-closer", dead_second_closer},
+    {"late-closing-piece", late_closing_piece},
+    {"commit-across-close", commit_across_close},
     {"dead-first-opener", dead_first_opener},
     {"late-joiner", late_joiner},
     {"late-remover", late_remover},

@@ -6,6 +6,7 @@
 
 #include "base/fail.h"
 #include "check/history.h"
+#include "check/live_blocks.h"
 #include "check/progress.h"
 #include "injector.h"
 #include "machine/disk.h"
@@ -73,6 +74,7 @@ class World {
   FileSystem files;
   History history;
   Progress progress{*this};
+  LiveBlocks live_blocks;
   Backups backups;
   Injector injector;
   Process& director;  // starts the clients' processes; no fault touches it

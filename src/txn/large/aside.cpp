@@ -9,7 +9,9 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, Fresh fresh, ui
     : engine_(engine), lane_(lane), chunker_(chunker), expected_pages_(expected_pages) {
   const LogPosition position = chunker_.commit(
       lane, [&](Chunk& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
-  if (fresh == Fresh::direct) main_file_.emplace(engine.pager().files(), lane.page_bytes(), position);
+  // Format 2 has no way yet for pages to bypass the log.
+  if (fresh == Fresh::direct && !engine.pager().log().region().header().is_format_2())
+    main_file_.emplace(engine.pager().files(), lane.page_bytes(), position);
 }
 
 // The main file is let go first: no write to it may come after the pages are freed.

@@ -73,10 +73,25 @@ void take_disk_time(World& world) {
   world.step(Step::call);
 }
 
+bool is_format_2(const World& world, const StoredFile& file) {
+  return world.plan.is_format_2() && file.name() == sim::database_path;
+}
+
+// Format 2's form of the promise that no older page is written over a newer one.
+void check_nothing_live(World& world, const StoredFile& file, uint64_t offset, uint64_t size,
+                        const char* call) {
+  if (!is_format_2(world, file)) return;
+  const sim::Inode* shared = world.files.find(sim::database_path + "-shm");
+  if (const auto owner =
+          world.live_blocks.owner(file, shared != nullptr ? &shared->file : nullptr, offset, size))
+    world.violate("a ", call, " at ", offset, " hit a block of ", *owner);
+}
+
 // Whether File::write promises that. Addresses differ from run to run, so aligned memory is taken for granted
 // where the engine needs it, and is required there: for the pages of a main file that is in use.
 bool keeps_sectors_whole(World& world, const StoredFile& file, uint64_t offset, ByteSpan bytes) {
   if (offset % sim::sector_bytes + bytes.size() <= sim::sector_bytes) return true;
+  if (is_format_2(world, file)) return false;
   if (file.name() != sim::database_path && file.name() != sim::standby_path) return false;
   if (load<PageHeader>(bytes.data()).stamp == no_position) return false;  // it is being created
   if (reinterpret_cast<uintptr_t>(bytes.data()) % sim::sector_bytes != 0)
@@ -89,7 +104,7 @@ bool keeps_sectors_whole(World& world, const StoredFile& file, uint64_t offset, 
 Position checked_stamp(World& world, const StoredFile& file, uint64_t offset, ByteSpan bytes, uint64_t at) {
   const uint64_t page_bytes = world.plan.options.geometry.page_bytes;
   const uint64_t page = at / page_bytes;
-  if (file.name() != sim::database_path || page == 0) return 0;
+  if (file.name() != sim::database_path || page == 0 || is_format_2(world, file)) return 0;
   if (offset % page_bytes != 0 || bytes.size() % page_bytes != 0) world.violate("wrote part of page ", page);
   const auto header = load<PageHeader>(&bytes[page * page_bytes - offset]);
   if (header.id != page) world.violate("wrote an image of page ", header.id, " over page ", page);
@@ -207,6 +222,7 @@ void File::write(uint64_t offset, ByteSpan bytes) const {
     if (at > offset && at == split) world.step(Step::call);
     if (failure <= next) fail_call(world, Errc::io, path_, "write");
     need_space(world, file, at, next - at, "write");
+    check_nothing_live(world, file, at, next - at, "write");
     file.write(at, bytes.subspan(at - offset, next - at), checked_stamp(world, file, offset, bytes, at));
     at = next;
   }
@@ -237,6 +253,7 @@ void File::sync() const {
 
 void File::truncate(uint64_t size) const {
   maybe_fail(enter("truncate ", path_, " to ", size), path_, "truncate");
+  check_nothing_live(World::current(), stored(descriptor_), size, StoredFile::bytes_max, "truncate");
   writable(descriptor_).truncate(size);
 }
 
@@ -252,6 +269,7 @@ void File::allocate(uint64_t offset, uint64_t size) const {
 void File::discard(uint64_t offset, uint64_t size) const {
   World& world = enter("discard ", size, " bytes of ", path_, " at ", offset);
   const uint64_t done = world.injector.take_call_failure(false) ? part_done(world, size) : size;
+  check_nothing_live(world, stored(descriptor_), offset, done, "discard");
   writable(descriptor_).discard(offset, done);
 }
 

@@ -61,8 +61,10 @@ std::vector<std::string> Sweep::scenario_names() {
 Sweep::Sweep(const std::string& scenario) {
   for (const auto& [name, plan] : scenarios()) {
     if (scenario != name && scenario != "all") continue;
-    parts_.push_back({plan, count_steps(plan) * swept_faults.size()});
-    cases_ += parts_.back().cases;
+    for (const Plan& each : {plan, in_format_2(plan)}) {
+      parts_.push_back({each, count_steps(each) * swept_faults.size()});
+      cases_ += parts_.back().cases;
+    }
   }
 }
 

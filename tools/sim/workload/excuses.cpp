@@ -1,5 +1,7 @@
 #include "workload/excuses.h"
 
+#include <algorithm>
+
 namespace wharf::sim {
 namespace {
 
@@ -49,12 +51,25 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
   }
 }
 
+// Format 2's commits allocate the room that their checkpoint will need. Only a power cut can take that away
+// again.
+bool checkpoint_should_have_had_room(const World& world, const Error& error) {
+  const auto changed_something = [](const Record& record) {
+    return record.outcome == Record::ordered && record.position != record.snapshot;
+  };
+  const std::string_view text = error.what();
+  return text.find("a checkpoint has no room") != std::string_view::npos &&
+         text.find("(" + database_path + ": ") != std::string_view::npos &&
+         text.find("sync") == std::string_view::npos && !world.injector.has_cut_power() &&
+         std::ranges::any_of(world.history.records(), changed_something);
+}
+
 }  // namespace
 
 void require_excuse(World& world, const Error& error, const Attempt& attempt) {
   world.count("error.", to_string(error.code()));
   world.trace("fails with ", to_string(error.code()), ": ", error.what());
-  if (!excused(world, error.code(), attempt)) {
+  if (!excused(world, error.code(), attempt) || checkpoint_should_have_had_room(world, error)) {
     world.violate("no fault justifies ", to_string(error.code()), ": ", error.what());
   }
 }

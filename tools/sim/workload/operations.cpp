@@ -1,8 +1,8 @@
-#include "ops/backup_format.h"
 #include "workload/operations.h"
 
 #include <algorithm>
 
+#include "ops/backup_format.h"
 #include "platform/file.h"
 #include "wharf/operations.h"
 
@@ -104,6 +104,7 @@ void Operations::use_standby(bool write) {
 }
 
 void Operations::compact() {
+  if (world_.plan.is_format_2()) return;  // which refuses it
   const CompactOptions options{.snapshot_wait = std::chrono::milliseconds(world_.random.pick({1, 100})),
                                .shorten_file = !world_.random.one_in(3),
                                .pace = {.bytes_per_second = 0}};

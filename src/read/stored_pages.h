@@ -1,0 +1,50 @@
+// Reads pages out of a main file of format 2, through one root.
+//
+// Nothing keeps that root's blocks from being reused meanwhile. But every byte that is used is tied to the
+// root by seals, so the result is the root's own page or a failure. After a failure the caller looks for a
+// newer root.
+#pragma once
+
+#include "files/main_reader.h"
+#include "store/root.h"
+
+namespace wharf {
+
+// For one thread at a time.
+class StoredPages {
+ public:
+  enum class Found {
+    newest,  // the root has no later version of the page
+    older,   // it has, so this one is right only for a snapshot whose versions were kept
+    damage,
+  };
+
+  // `floor` is the session's.
+  StoredPages(const platform::File& file, MainReader& reader, const Grid& grid, LogPosition floor)
+      : file_(file), reader_(reader), grid_(grid), floor_(floor) {}
+
+  [[nodiscard]] bool use(const RootRef& ref);  // false if the file does not hold that root
+  const Root& root() const { return root_; }
+  LogPosition floor_of(PageId id) const { return root_.floor_of(grid_.group_of(id)); }
+
+  // Builds the last version before `at`. The caller verifies it, with is_sound, once it has applied what the
+  // log adds. `quickly` allows the mapping, where a failed read looks like damage.
+  Found read(PageId id, LogPosition at, bool quickly, MutableBytes page);
+  void prefetch(PageId first, uint32_t count);
+
+ private:
+  const Line* find_line(uint32_t group, bool quickly);
+  std::optional<ByteSpan> read_versions(const Part& bundle, uint32_t index, bool quickly);
+  void read_bytes(uint64_t offset, MutableBytes into, bool quickly);
+
+  const platform::File& file_;
+  MainReader& reader_;
+  Grid grid_;
+  LogPosition floor_;
+  Root root_;
+  Line line_;  // the last that was read, since a scan wants it again
+  std::optional<uint32_t> line_group_;
+  Buffer versions_;
+};
+
+}  // namespace wharf

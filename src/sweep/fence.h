@@ -1,0 +1,40 @@
+// The right to change the main file. Only whoever raised the fence last may start a write or order a root.
+//
+// The turn says who should raise it, and is only a hint. The fence is what safety rests on: a holder that was
+// displaced may wake at any time, but finds out before its next write or its reset. It then has nothing to
+// undo.
+#pragma once
+
+#include "files/file_set.h"
+#include "log/log.h"
+
+namespace wharf {
+
+class Fence {
+ public:
+  Fence(const Log& log, const FileSet& files, const OwnSlot& slot);
+
+  // Takes the turn if it is free, or its holder has been silent for `patience`, and then raises the fence.
+  [[nodiscard]] bool try_take(platform::Nanos patience);
+  platform::Nanos wait_left(platform::Nanos patience) { return turn_.wait_left(patience); }
+  void release() noexcept { turn_.release(); }
+
+  // Shows progress. False if the turn is not ours, or no longer.
+  bool renew();
+  void renew_for_long_step();  // such as a sync, which is no pause
+  void note_published() { displacements_ = 0; }
+
+  // Throws Overtaken if another has raised it since.
+  void check();
+
+ private:
+  void note_displaced();
+
+  const Region& region_;
+  const FileSet& files_;
+  Lease turn_;
+  uint64_t number_ = 0;
+  uint32_t displacements_ = 0;  // since our last root
+};
+
+}  // namespace wharf

@@ -1,0 +1,33 @@
+// The controller: when a sweep writes, and when commits give way to it.
+//
+// There is one measure of room: how far the log has got *ahead* of what the sweep is dealing with. A sweep
+// that keeps pace ends before that is three quarters of a window, and delays nobody. One that falls behind
+// goes at full speed, and commits are admitted in step with its progress, the large ones more slowly.
+#pragma once
+
+#include "platform/process.h"
+
+namespace wharf {
+
+// Sizes are bytes of log.
+struct Load {
+  uint64_t cap = 0;       // what commits may use
+  uint64_t window = 0;    // the backlog that starts a sweep; at most a third of the cap
+  uint64_t backlog = 0;   // from the horizon to the durable position
+  uint64_t in_sweep = 0;  // from the horizon to the target; 0 between sweeps
+  double swept = 0;       // the share of the sweep's pages that is done
+  platform::Nanos sweep_age = 0;
+  bool awaited = false;       // someone is waiting for the horizon to rise
+  uint64_t record_bytes = 0;  // of the asker's last commit
+};
+
+struct Pacing {
+  bool due;                  // a sweep is under way, or should begin
+  bool write;                // it should go on now, rather than rest
+  platform::Nanos delay;     // of the asker's next commit
+  platform::Nanos patience;  // with a checkpointer that shows no progress
+};
+
+Pacing pace(const Load& load);
+
+}  // namespace wharf

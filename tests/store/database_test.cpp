@@ -1,0 +1,275 @@
+// Whole databases of format 2, on real files.
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "api/fixture.h"
+#include "base/format_2.h"
+#include "files/file_header.h"
+#include "support/random.h"
+#include "wharf/operations.h"
+
+namespace wharf::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+Options format_2_options() {
+  return {.geometry = with_format_2(Geometry::tiny())};
+}
+
+std::string contents(const std::string& path) {
+  std::string bytes(fs::file_size(path), '\0');
+  std::ifstream(path, std::ios::binary).read(bytes.data(), std::ssize(bytes));
+  return bytes;
+}
+
+void replace_contents(const std::string& path, const std::string& bytes) {
+  std::ofstream(path, std::ios::binary | std::ios::trunc) << bytes;
+}
+
+void change_rows(Database& database, Rows& rows, Random& random, uint64_t keys, int count) {
+  Rows changes;
+  for (int index = 0; index < count; ++index)
+    changes[key_of(random.below(keys))] = patterned(random.one_in(20) ? 1500 : 40, random.next());
+  database.update([&](Transaction& change) { put_all(change, change.create_table("main"), changes); });
+  for (const auto& [key, value] : changes) rows[key] = value;
+}
+
+Rows all_rows(Database& database) {
+  Snapshot snapshot = database.snapshot();
+  const std::optional<Table> table = snapshot.find_table("main");
+  return table ? rows_of(snapshot, *table) : Rows{};
+}
+
+class Format2 : public Api {
+ protected:
+  Format2() : Api(format_2_options()) {}
+
+  void churn(Rows& model, int sweeps) {
+    for (int sweep = 0; sweep < sweeps; ++sweep) {
+      change_rows(db(), model, random_, 4000, 12);
+      db().checkpoint();
+    }
+  }
+
+  Random random_{1};
+};
+
+TEST_F(Format2, OnlyAskingForItCreatesIt) {
+  const auto version = [](const std::string& path) {
+    return wharf::load<Identity>(contents(path).data()).version;
+  };
+  const TempDir other;
+  Database::open(other.file());
+  EXPECT_EQ(version(other.file()), 1);
+  EXPECT_EQ(version(path()), 2);
+}
+
+TEST_F(Format2, RowsSurviveMergesRewritesAndReopening) {
+  Rows model = numbered_rows(4000, 40);
+  load(model);
+  for (int round = 0; round < 4; ++round) {
+    churn(model, 50);
+    ASSERT_EQ(rows(), model);
+    reopen();
+    ASSERT_EQ(rows(), model);
+    ASSERT_THAT(check(db()).damage, testing::IsEmpty());
+  }
+}
+
+TEST_F(Format2, FreedBlocksAreUsedAgain) {
+  Rows model = numbered_rows(4000, 40);
+  load(model);
+  churn(model, 600);
+  const CheckReport report = check(db());
+  EXPECT_LT(fs::file_size(path()), 2 * report.pages * report.page_bytes);
+}
+
+TEST_F(Format2, SnapshotsKeepTheirVersionsAndHoldUpNoReset) {
+  Rows model = numbered_rows(4000, 40);
+  load(model);
+  std::vector<std::pair<Snapshot, Rows>> held;
+  for (int round = 0; round < 4; ++round) {
+    held.emplace_back(db().snapshot(), model);
+    churn(model, 40);
+  }
+  EXPECT_GT(db().stats().horizon, held.back().first.position());
+  EXPECT_GT(db().stats().retained_bytes, 0);
+  for (auto& [snapshot, expected] : held) EXPECT_EQ(rows_of(snapshot, table_), expected);
+}
+
+TEST_F(Format2, OverTheCapTheOldestSnapshotExpires) {
+  options_.retained_bytes_max = 8 << 10;
+  reopen();
+  Rows model = numbered_rows(4000, 40);
+  load(model);
+  Snapshot snapshot = db().snapshot();
+  churn(model, 60);
+  EXPECT_THAT([&] { rows_of(snapshot, table_); }, FailsWith(Errc::snapshot_expired));
+  EXPECT_EQ(rows(), model);
+}
+
+TEST_F(Format2, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
+  Rows model = numbered_rows(4000, 40);
+  load(model);
+  for (const char* step :
+       {"piece.before_announce", "checkpoint.before_write", "piece.before_order", "piece.ordered"}) {
+    db().checkpoint();
+    change_rows(db(), model, random_, 4000, 12);
+    Child child([&] {
+      instrumented::on_step([&, stopped = false](std::string_view reached) mutable {
+        if (reached == step && !std::exchange(stopped, true)) raise(SIGSTOP);
+      });
+      Database::open(path(), options_).checkpoint();
+    });
+    ASSERT_TRUE(child.stops()) << step;
+    churn(model, 20);
+    child.resume();
+    EXPECT_TRUE(child.succeeds()) << step;
+    reopen();
+    ASSERT_EQ(rows(), model) << step;
+    ASSERT_THAT(check(db()).damage, testing::IsEmpty()) << step;
+  }
+}
+
+TEST_F(Format2, ABackupRestores) {
+  Rows model = numbered_rows(1000, 40);
+  load(model);
+  churn(model, 10);
+  const TempDir other;
+  backup(db(), other.file() + ".backup");
+  restore({other.file() + ".backup"}, other.file());
+  Database restored = Database::open(other.file());
+  EXPECT_EQ(all_rows(restored), model);
+}
+
+TEST_F(Format2, CompactionAndSalvageRefuseIt) {
+  const TempDir other;
+  { Database::open(other.file(), options_); }
+  EXPECT_THAT([&] { compact(db()); }, FailsWith(Errc::incompatible, "format 2"));
+  EXPECT_THAT([&] { salvage(other.file(), other.file() + ".saved"); },
+              FailsWith(Errc::incompatible, "format 2"));
+}
+
+// Copies of one database's files, and every state that it has committed.
+class Mixtures : public testing::Test {
+ protected:
+  struct Copy {
+    std::string main;
+    std::string log;  // empty if it was closed
+  };
+
+  Copy go_on(int sweeps, bool closed) {
+    std::optional<Database> database = Database::open(source_.file(), format_2_options());
+    for (int sweep = 0; sweep < sweeps; ++sweep) {
+      database->checkpoint();
+      change_rows(*database, rows_, random_, 200, states_.size() == 1 ? 200 : 4);
+      states_.push_back(rows_);
+    }
+    if (!closed) return {contents(source_.file()), contents(source_.file() + "-log")};
+    database.reset();
+    return {contents(source_.file()), ""};
+  }
+
+  // Reads the copy, commits to it across checkpoints, and reads it again. Any step may find damage.
+  void expect_committed_state_or_error(const std::string& main, const std::string& log) {
+    const TempDir dir;
+    replace_contents(dir.file(), main);
+    if (!log.empty()) replace_contents(dir.file() + "-log", log);
+    std::optional<Database> database;
+    const auto attempt = [](const std::function<void()>& action) {
+      try {
+        action();
+        return true;
+      } catch (const Error& error) {
+        EXPECT_THAT(error.code(), testing::AnyOf(Errc::corrupt, Errc::incompatible)) << error.what();
+        return false;
+      }
+    };
+    std::vector<Rows> candidates = states_;
+    // Row by row, so that an error in one page cannot hide a stale row in another.
+    const auto read_what_can_be_read = [&] {
+      for (uint64_t number = 0; number < 200; ++number) {
+        const bool read = attempt([&] {
+          Snapshot snapshot = database->snapshot();
+          const std::optional<Table> table = snapshot.find_table("main");
+          const std::optional<std::string> value =
+              table ? snapshot.get(*table, key_of(number)) : std::nullopt;
+          std::erase_if(candidates, [&](const Rows& rows) {
+            const auto row = rows.find(key_of(number));
+            return value != (row == rows.end() ? std::nullopt : std::optional(row->second));
+          });
+        });
+        ++(read ? rows_read_ : errors_);
+      }
+      EXPECT_FALSE(candidates.empty());
+    };
+    if (!attempt([&] { database = Database::open(dir.file(), format_2_options()); })) return;
+    read_what_can_be_read();
+    for (int round = 0; round < 6; ++round) {
+      attempt([&] {
+        database->update([&](Transaction& change) {
+          change.put(change.create_table("other"), "", patterned(900, round));
+        });
+        database->checkpoint();
+      });
+    }
+    database.reset();
+    if (attempt([&] { database = Database::open(dir.file(), format_2_options()); })) read_what_can_be_read();
+  }
+
+  // Every cut between a front and a back, each sector alone, and random shares of sectors and of bytes.
+  void mix(const Copy& one, const Copy& other) {
+    constexpr size_t sector = 512;
+    std::string from = other.main;
+    from.resize(std::max(from.size(), one.main.size()));
+    const auto try_taking = [&](size_t unit, const std::function<bool(size_t)>& takes) {
+      std::string main = one.main;
+      main.resize(from.size());
+      for (size_t at = 0; at < main.size(); at += unit) {
+        if (takes(at)) main.replace(at, unit, from, at, unit);
+      }
+      if (!tried_.insert(main).second) return;
+      expect_committed_state_or_error(main, one.log);
+      if (other.log != one.log) expect_committed_state_or_error(main, other.log);
+    };
+    for (size_t cut = 0; cut < from.size(); cut += sector) {
+      try_taking(sector, [&](size_t at) { return at >= cut; });
+      try_taking(sector, [&](size_t at) { return at == cut; });
+    }
+    for (uint64_t share = 2; share < 20; ++share) {
+      try_taking(sector, [&](size_t) { return random_.one_in(share); });
+      try_taking(1, [&](size_t) { return random_.one_in(share * share * share * 4); });
+    }
+    tried_.clear();
+    EXPECT_GT(rows_read_, 0);
+    EXPECT_GT(errors_, 0);
+  }
+
+ private:
+  TempDir source_;
+  Random random_{2};
+  Rows rows_;
+  std::vector<Rows> states_{{}};
+  std::set<std::string> tried_;
+  uint64_t rows_read_ = 0;
+  uint64_t errors_ = 0;
+};
+
+TEST_F(Mixtures, OfTwoClosedFilesGiveACommittedStateOrAnError) {
+  const Copy older = go_on(5, true);
+  const Copy newer = go_on(9, true);
+  mix(older, newer);
+  mix(newer, older);
+}
+
+TEST_F(Mixtures, OfTwoLiveFilesGiveACommittedStateOrAnError) {
+  const Copy older = go_on(5, false);
+  const Copy newer = go_on(9, false);
+  mix(older, newer);
+  mix(newer, older);
+}
+
+}  // namespace
+}  // namespace wharf::test

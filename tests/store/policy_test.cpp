@@ -1,0 +1,133 @@
+// The controller and the merge policy, which are pure functions.
+#include <gtest/gtest.h>
+
+#include "sweep/merge_policy.h"
+#include "sweep/pace.h"
+
+namespace wharf::test {
+namespace {
+
+constexpr uint64_t mib = 1 << 20;
+constexpr uint64_t cap = 480 * mib;
+constexpr uint64_t window = 128 * mib;
+
+Load sweeping(uint64_t ahead, double swept, uint64_t record_bytes = 500) {
+  return {.cap = cap,
+          .window = window,
+          .backlog = window + ahead,
+          .in_sweep = window,
+          .swept = swept,
+          .record_bytes = record_bytes};
+}
+
+TEST(Pace, ASweepIsDueOnlyAtAWindowOrWhenAwaited) {
+  EXPECT_FALSE(pace({.cap = cap, .window = window, .backlog = window - 1}).due);
+  EXPECT_FALSE(pace({.cap = cap, .window = window, .backlog = window - 1}).write);
+  EXPECT_TRUE(pace({.cap = cap, .window = window, .backlog = window}).write);
+  EXPECT_TRUE(pace({.cap = cap, .window = window, .backlog = 1, .awaited = true}).write);
+}
+
+TEST(Pace, ASweepThatKeepsPaceDelaysNobodyAndOneThatIsAheadRests) {
+  for (uint64_t percent = 0; percent <= 100; ++percent) {
+    const uint64_t ahead = window * 3 / 4 * percent / 100;
+    const double swept = static_cast<double>(percent) / 100;
+    EXPECT_EQ(pace(sweeping(ahead, swept)).delay, 0);
+    EXPECT_TRUE(pace(sweeping(ahead, swept - 0.01)).write);
+    EXPECT_FALSE(pace(sweeping(ahead, swept + 0.01)).write);
+  }
+}
+
+TEST(Pace, ASweepEndsThoughCommitsHaveStopped) {
+  Load load = sweeping(0, 0.99);
+  load.sweep_age = 20 * platform::second;
+  EXPECT_TRUE(pace(load).write);
+}
+
+TEST(Pace, FallingBehindNeverShortensADelayOrLengthensPatience) {
+  for (const double swept : {0.0, 0.3, 1.0}) {
+    Pacing last = pace(sweeping(0, swept));
+    for (uint64_t ahead = 0; ahead <= cap; ahead += mib) {
+      const Pacing next = pace(sweeping(ahead, swept));
+      EXPECT_GE(next.delay, last.delay);
+      EXPECT_LE(next.patience, last.patience);
+      EXPECT_TRUE(next.delay == 0 || next.write);
+      EXPECT_GE(pace(sweeping(ahead, swept, mib)).delay, next.delay);
+      EXPECT_LE(pace(sweeping(ahead, swept, mib)).delay, 100 * platform::millisecond);
+      last = next;
+    }
+    EXPECT_GT(last.delay, 0);
+  }
+}
+
+// 48 writers, whose commits take 1 ms and the delay. Returns the highest backlog of an hour.
+uint64_t peak_backlog(double log_bytes_swept_per_second) {
+  constexpr double tick_seconds = 0.001;
+  Load load{.cap = cap, .window = window, .record_bytes = 500};
+  uint64_t peak = 0;
+  for (int tick = 0; tick < 3'600'000; ++tick) {
+    const Pacing pacing = pace(load);
+    const double commit_seconds = 0.001 + static_cast<double>(pacing.delay) / platform::second;
+    load.backlog += static_cast<uint64_t>(48 * 500 * tick_seconds / commit_seconds);
+    peak = std::max(peak, load.backlog);
+    load.sweep_age = load.in_sweep == 0 ? 0 : load.sweep_age + platform::millisecond;
+    if (!pacing.write) continue;
+    if (load.in_sweep == 0) load.in_sweep = load.backlog;
+    load.swept += log_bytes_swept_per_second * tick_seconds / static_cast<double>(load.in_sweep);
+    if (load.swept < 1) continue;
+    load.backlog -= std::exchange(load.in_sweep, 0);
+    load.swept = 0;
+  }
+  return peak;
+}
+
+// The longest delay leaves those writers 0.24 MB/s. On a disk slower still they reach the cap, and wait
+// there.
+TEST(Pace, TheBacklogSettlesBelowTheCapOnFastDisksAndSlow) {
+  for (const double speed : {5e5, 1e6, 3e6, 6e6, 12e6, 24e6, 1e8, 1e9})
+    EXPECT_LT(peak_backlog(speed), cap) << speed;
+  EXPECT_LT(peak_backlog(1e9), 2 * window);
+}
+
+TEST(MergePolicy, UnusedLevelsAreFilledFirstAndACrowdedZoneIsMergedWhole) {
+  std::array<uint32_t, level_count> credits{};
+  EXPECT_EQ(choose_level({.page_bytes = 1000}, credits, 0), 0);
+  EXPECT_EQ(choose_level({{10, 10, 0, 0}, 1000, 20}, credits, 0), 2);
+  EXPECT_EQ(choose_level({{200, 51, 0, 0}, 1000, 251}, credits, 0), 0);
+  EXPECT_EQ(choose_level({{200, 51, 0, 0}, 1000, 100}, credits, 0), 2);  // the rest is for snapshots
+}
+
+// Merging everything each time would copy each byte 500 times on average.
+TEST(MergePolicy, AThousandSweepsCopyEachByteFewTimes) {
+  constexpr uint64_t sweeps = 1000;
+  constexpr uint64_t sweep_bytes = 10'000;
+  ZoneSizes zone{.page_bytes = uint64_t{1} << 40};
+  std::array<uint32_t, level_count> credits{};
+  uint64_t written = 0;
+  for (uint64_t sweep = 0; sweep < sweeps; ++sweep) {
+    const uint32_t level = choose_level(zone, credits, scramble(sweep));
+    uint64_t run = sweep_bytes;
+    for (uint32_t newer = level; newer < level_count; ++newer)
+      run += std::exchange(zone.run_bytes.at(newer), 0);
+    written += zone.run_bytes.at(level) = run;
+  }
+  EXPECT_LT(written, 12 * sweeps * sweep_bytes);
+}
+
+TEST(MergePolicy, AGroupIsRewrittenOnlyForDeltasThatAnImageWouldAbsorb) {
+  EXPECT_TRUE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 400}, 3, false));
+  EXPECT_FALSE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 399, .spent_bytes = 800}, 3, true));
+  EXPECT_TRUE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 101}, 0, true));
+  EXPECT_FALSE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 101}, 0, false));
+  EXPECT_TRUE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 1, .spent_bytes = 800}, 0, false));
+  EXPECT_FALSE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 0, .spent_bytes = 8000}, 0, true));
+}
+
+TEST(MergePolicy, NothingIsHeldForSnapshotsThatHaveEnded) {
+  Line line{.kept_bytes = 100};
+  line.bundles[0] = {.pages = 1, .place = {0, 640}, .newest = LogPosition{50}};
+  EXPECT_EQ(bytes_held(line, LogPosition{50}), 100);
+  EXPECT_EQ(bytes_held(line, LogPosition{51}), 0);
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,80 @@
+#include "check/live_blocks.h"
+
+#include "base/fail.h"
+#include "files/file_header.h"
+#include "store/root.h"
+
+namespace wharf::sim {
+namespace {
+
+constexpr uint64_t closed_mark_offset = 64;
+constexpr uint64_t in_use_mark_offset = 128;
+
+template <class Value>
+Value peek(const StoredFile& file, uint64_t offset) {
+  return offset + sizeof(Value) <= file.size() ? load<Value>(file.data() + offset) : Value{};
+}
+
+}  // namespace
+
+// It follows the places, and trusts neither the free list nor the engine's own idea of what a map reaches.
+LiveBlocks::Reach LiveBlocks::reach_of(const StoredFile& main_file, const RootRef& root) {
+  const uint64_t page_bytes = peek<Identity>(main_file, 0).page_bytes;
+  Reach reach{root, {}};
+  const auto add = [&](uint64_t offset, uint64_t size) {
+    for (uint64_t at = offset; at < offset + size; at = round_up(at + 1, page_bytes))
+      reach.blocks.insert(at / page_bytes);
+  };
+  const uint64_t start = root.blocks.first * page_bytes;
+  add(start, root.blocks.count * page_bytes);
+  const auto header = peek<RootHeader>(main_file, start);
+  if (header.magic != RootHeader::magic_number || header.serial != root.serial) return reach;
+  for (uint64_t index = 0; index < header.zone_count; ++index) {
+    const Place map = peek<Zone>(main_file, start + sizeof header + index * sizeof(Zone)).map;
+    add(map.offset(), map.bytes());
+    for (uint64_t at = 0; at + sizeof(Line) <= map.bytes(); at += sizeof(Line)) {
+      const auto line = peek<Line>(main_file, map.offset() + at);
+      add(line.image.place.offset(), line.image.place.bytes());
+      for (const Part& bundle : line.bundles) add(bundle.place.offset(), bundle.place.bytes());
+    }
+  }
+  return reach;
+}
+
+std::optional<std::string> LiveBlocks::owner(const StoredFile& main_file, const StoredFile* shared_file,
+                                             uint64_t offset, uint64_t size) {
+  const uint64_t page_bytes = peek<Identity>(main_file, 0).page_bytes;
+  const uint64_t closed_number = peek<Mark>(main_file, closed_mark_offset).number;
+  if (closed_number == 0 || shared_file == nullptr || offset + size <= page_bytes) return std::nullopt;
+  const auto hits = [&](const Reach& reach) {
+    const auto block = reach.blocks.lower_bound(offset / page_bytes);
+    return block != reach.blocks.end() && *block * page_bytes < offset + size;
+  };
+
+  if (closed_number >= peek<Mark>(main_file, in_use_mark_offset).number) {
+    const RootRef root = peek<ClosedRoot>(main_file, closed_mark_offset + sizeof(Mark)).root;
+    if (hits(reach_of(main_file, root))) return concat("root ", root.serial, ", which the closed mark names");
+  }
+
+  constexpr uint64_t state = offsetof(SharedState, reset.root);
+  const auto newest = peek<Pair<>>(*shared_file, state + offsetof(RootState, newest));
+  const auto sum =
+      peek<Pair<>>(*shared_file, state + offsetof(RootState, checksums) + newest.key % 2 * sizeof newest);
+  if (sum.value != newest_.root.checksum) {
+    before_ = newest_.root.serial + 1 == newest.key ? newest_ : Reach{};
+    newest_ = reach_of(main_file, {newest.key, Extent::unpack(newest.value), sum.value});
+  }
+  if (hits(newest_)) return concat("root ", newest.key, ", the newest");
+
+  // The next root's record may be the one that is noted, if it is half installed. This one is durable then.
+  const auto next = peek<Pair<>>(
+      *shared_file, state + offsetof(RootState, checksums) + (newest.key + 1) % 2 * sizeof newest);
+  const bool durable =
+      next.key > newest.key || peek<LogPosition>(*shared_file, state + offsetof(RootState, logged_to)) <=
+                                   peek<LogPosition>(*shared_file, offsetof(SharedState, flush.durable));
+  if (!durable && hits(before_))
+    return concat("root ", before_.root.serial, ", whose successor is not durable");
+  return std::nullopt;
+}
+
+}  // namespace wharf::sim
