@@ -91,7 +91,11 @@ no users, and all twelve needed a second of either. Beside the blank files:
 - One shared trash could not be removed by another user in a sticky directory. Each remover now has a bin inside it. That also ended a livelock, in which
   two removers called each other off.
 - A link count misses `mv -b`. A commit now also asks what the name leads to.
-- Each rename over a writer left 8 MiB behind. The last handle of a deleted and replaced database now removes its log.
+- Each rename over a writer leaves its log behind. We made the last handle of a deleted and replaced database remove it, and a second review lost commits through
+  that: `mv` to another disk is a copy and a deletion, and that copy needs the log. Nothing tells the two apart, so the log stays.
+
+The second review also met, after a real power cut, a `-retained` file that had lost its signature. It was set aside for good, with erased values in it. A flagged
+scratch file is now reused whatever a cut left of it.
 
 ### Torn copies of a file that was marked closed
 

@@ -102,17 +102,16 @@ SideFiles::Contents SideFiles::contents_of(Index index, const std::optional<File
   if (file.is_flagged() && held_for_another_main(index)) return Contents::own;
   const std::optional<uint64_t> zeros = leading_zeros(file);
   // A copy of a directory has lost the flags, and the first release set none, so its company counts too.
-  const bool made_by_wharf =
-      file.is_flagged() || start_of_file(shared()).magic == shared_magic || first_releases_old_file();
+  const bool made_by_wharf = file.is_flagged() || start_of_file(shared()).magic == shared_magic ||
+                             (header && header->needs_log()) || first_releases_old_file();
   if (!made_by_wharf || zeros.value_or(UINT64_MAX) < disk_sector_bytes) return Contents::foreign;
-  return zeros ? Contents::unknown : Contents::own;
+  return !zeros || (file.is_flagged() && index != log_index) ? Contents::own : Contents::unknown;
 }
 
 // That release kept retained versions in "-old". It made that file together with "-shm", and never signed it.
 std::optional<File> SideFiles::first_releases_old_file() const {
   const SessionHeader last = start_of_file(shared());
-  const bool by_first_release =
-      last.magic == shared_magic ? last.layout_version == 1 : shared().status().size == 0;
+  const bool by_first_release = last.magic == shared_magic ? last.layout_version == 1 : last.magic == 0;
   if (shared().is_flagged() || !by_first_release) return std::nullopt;
   std::optional<File> old = File::open(main_.path() + "-old", Access::read);
   if (!old || leading_zeros(*old).value_or(UINT64_MAX) < sizeof shared_magic) return std::nullopt;
@@ -185,9 +184,10 @@ void SideFiles::describe(SessionHeader& header) const {
 void SideFiles::sign() const {
   SessionHeader unpublished{.magic = shared_magic, .layout_version = shared_layout_version};
   describe(unpublished);
-  shared().truncate(0);
   platform::SharedMemory::prepare(shared());
+  // In this order, so that a kill leaves it signed.
   shared().write(0, bytes_of(unpublished));
+  shared().truncate(sizeof unpublished);
   retained().write(0, bytes_of(shared_magic));
 }
 
@@ -245,8 +245,8 @@ bool SideFiles::try_remove_if_unneeded() {
         whole && contents_of(index, header) == Contents::own &&
         (index != log_index || !header || first_unused_position(*header, file) == header->closed.floor);
     const bool unused = file.is_flagged() && file.status().size == 0;
-    // Its database was deleted, and another has the name, so nothing is left to recover.
-    const bool orphaned = in_session_ && main_.status().links == 0 && !file.has_its_name();
+    // A deleted main file may have been moved to another disk, and still need its log, but not the others.
+    const bool orphaned = in_session_ && index != log_index && main_.status().links == 0;
     if (!spent && !unused && !orphaned) continue;
     reached("close.before_removal");
     if (!file.has_its_name()) {

@@ -5,7 +5,7 @@
 //   is this database's own, or blank and ours        use it                          use it
 //   is a log with commits that the main file lacks   set it aside                    recover, or refuse
 //   is in use with another main file                 set a log aside; remove others  wait for a log
-//   is ours but starts with zeros (a power cut)      set it aside                    same, but refuse a log
+//   may be ours, but starts with zeros               set it aside                    same, but refuse a log
 //   is anything else                                 refuse                          refuse
 //
 // To set a file aside is to rename it, so no byte is lost. Whoever leaves last removes the side files, if the

@@ -16,8 +16,8 @@ namespace wharf::platform {
 
 class SharedMemory {
  public:
-  // For a file that has just been emptied. Forgets the failures of its past, and asks the file system to
-  // overwrite it in place, so that a store to allocated space works on a full disk.
+  // Forgets the failures of the file's past. If it is empty, this also asks the file system to overwrite it
+  // in place, so that a store to allocated space works on a full disk.
   static void prepare(const File& file);
 
   // `file` must outlive this, and never be shorter than `fixed_bytes`. It may grow to `bytes_max`.

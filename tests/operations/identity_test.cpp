@@ -283,16 +283,39 @@ TEST_F(Identity, AfterARenameOverItNewOpensGetTheNewOneAndOldHandlesOnlyRead) {
   }
 }
 
-TEST_F(Identity, AnOldHandleOfAReplacedDatabaseLeavesNothingBehind) {
+TEST_F(Identity, AnOldReaderOfAReplacedDatabaseLeavesNothingBehind) {
   commit(open(path_), "old");
   commit(open(file("new")), "new");
   {
     const Database old = open(path_);
-    commit(old, "more");
     fs::rename(file("new"), path_);
     EXPECT_THAT(tables_of(path_), ElementsAre("new"));
   }
   EXPECT_THAT(names(), ElementsAre("db"));
+}
+
+TEST_F(Identity, AnOldWriterLeavesItsLogForAMainFileThatWasMovedToAnotherDisk) {
+  {
+    const Database old = open(path_);
+    commit(old, "acknowledged");
+    fs::copy_file(path_, file("moved"));
+    fs::remove(path_);
+    commit(open(path_), "new");
+  }
+  fs::rename(log_set_aside(), file("moved-log"));
+  EXPECT_THAT(tables_of(file("moved")), ElementsAre("acknowledged"));
+}
+
+TEST_F(Identity, ScratchFilesThatAPowerCutLeftUnsignedAreReused) {
+  for (const bool flagged : {true, false}) {
+    commit_and_crash(path_, "t");
+    for (const char* suffix : {"-shm", "-retained"}) {
+      write_file(path_ + suffix, std::string(8192, 0) + (flagged ? "rows" : ""));
+      if (!flagged) fs::permissions(path_ + suffix, fs::perms{0644});
+    }
+    EXPECT_THAT(tables_of(path_), ElementsAre("t"));
+    EXPECT_THAT(names(), ElementsAre("db"));
+  }
 }
 
 TEST_F(Identity, ARemoverThatWakesLateTakesNothingFromTheNextSession) {
