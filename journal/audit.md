@@ -66,6 +66,20 @@ and put faults into a copy of the engine where the answer was in doubt.
 Commit dd02c5e made the three repairs that this check proposed. The faults and the teller's long spell are back, and a run is repeated only
 if its totals show no commit.
 
+### Changes from 86cdf6d to 8e35323
+
+A model that wrote none of them read the difference, and ran the planted bugs.
+
+| change | as strict? |
+|---|---|
+| Planted bugs are patches | Yes. All 93 remain and are caught, and each regression keeps its scenario. The sanitizer build now plants none; it planted 3 |
+| The simulator deletes the side files after a clean close, even in a run with an I/O error; three scenarios have tests again; a side file that goes missing in use is a violation | Stricter |
+| The scenarios `slow-trim` and `segment-with-holes` have new scripts | Yes. Their bugs are still caught |
+| A commit through another handle is refused only in a rerun of `update` | The product's rule is weaker, and the C++ tests cover the new one. Python's check through another handle went, with nothing in its place |
+| A test sleeps 5 ms before it expects a deletion to be noticed | It follows the product, which looks again only after a commit that took a millisecond |
+| A handle whose name another database took must fail to commit; blank files count as a user's | Stricter |
+| The bound on a load's reservations moved from the tree's tests to `Large.*` | Yes. It is still 25, and now counts the real loader's |
+
 [system-calls.md](system-calls.md) lists the ways in which the simulated machine was kinder than Linux.
 
 ## Each promise and its check
@@ -97,6 +111,7 @@ if its totals show no commit.
 | A full disk gives `no_space`, reads go on, and writes resume | sim; `NoRoom.*` |
 | Deferred commits are seen by their handle, and durable after `wait`, or by themselves | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
 | Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
+| Erased values reach no later backup, and leave all files; one deadline for a call; a slow disk stops no commit | with real processes and faults, [once](#the-audit-of-8e35323); the last two also by sim |
 | The main file alone is whole after the last close | sim; every eighth torture round; `PagerTest.*` |
 | Backup, restore, compaction and waiting beside writers and faults | sim; `Backup.*`, `Restore.*`, `Compact*`, `Watch.*`; all but waiting also by `reads-see-a-prefix` |
 | Damage is reported, not served; salvage | `Damages.*`, `Damaged.*`, `Salvage.*`; the fuzzers |
@@ -120,11 +135,9 @@ if its totals show no commit.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
 - **The plain copies that are not refused.** [promises.md](../docs/promises.md#plain-copies-of-a-live-database) lists them, and
   some may serve stale or later pages. The list may be incomplete: neither the simulator nor torture makes plain copies.
-- **A failed write-back of `-shm`**, which could serve a stale page, and **a reader with no write access after a failed
-  write-back.** Both are among [the assumptions](../docs/promises.md#what-they-rest-on), as is a full copy-on-write file
-  system. Nothing injects the first.
+- **A full copy-on-write file system under random faults.** It is among [the assumptions](../docs/promises.md#what-they-rest-on).
 - **That files are not taken for a copy after a real reboot.** It would cost a read of the whole file, while others wait.
-- **Failed syncs on a real disk.** Only the simulator and the stand-ins of `FileCalls.*` fail one.
+- **Failed write-backs on a real disk under random faults.** Only the scripted tests of `tests/platform/` have them.
 - **Hundreds of paused checkpointers, as processes.** Slots stand in for them, at the smallest geometry and with no crash. That
   their list always fits a segment of 2 MiB is arithmetic.
 - **The log file's size under random faults.** Those runs judge the backlog; only the scripted tests look at the file.
@@ -132,11 +145,59 @@ if its totals show no commit.
 - **A handle's two threads and 24 GiB of address space**.
 - **That a commit is slowed by at most 100 ms near the cap**, and that the room then lasts.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
-- **A power cut on 40 GB.** The largest file that was cut had 6 GB, and 109 MB with d3994ee.
-- **Any cut of the current engine but a simulated one.** Nor has a real disk failed a write-back beside the thread that sends a load.
+- **A power cut on 40 GB.** The largest file that was cut had 6 GB, and 123 MB with 8e35323.
+- **Any cut of format 2 but a simulated one.** Nor has a real disk failed a write-back beside the thread that sends a load.
+- **What a cut leaves in the directory.** The torture test neither lists it nor searches it for erased values.
 - **The current engine at scale**; see [the wide runs](#the-wide-runs).
 - **Any processor but x86-64**, and so weak memory ordering.
 - **A stable C ABI**, beyond the status numbers. There is no earlier release to compare with.
+
+## The audit of 8e35323
+
+A model that wrote none of the engine ran the torture test and the simulator ([the wide runs](#the-wide-runs)), and a recorder and checker
+of its own, which are not in the repository. No run lost a commit, served a wrong row or stalled. The faults were all in the handling of side files.
+
+| fault | found by | since |
+|---|---|---|
+| A cut kept blocks of `-retained` but not its signature. The file was set aside for ever, with erased values that `compact` never reached | 20 of 39 real cuts on one machine | before 86cdf6d |
+| An open database was moved to another file system, and a new one took its name. The old handle's close then deleted the log that the moved file needed, with acknowledged commits | reading | 2fb7c9d |
+| A blank `-shm` without its sticky bit was taken for a user's file, and the database was refused. A cut blanks it, and so does a kill of the first opener. `chmod` and `cp` drop the bit, and 0.1.0 never set it | a real cut; 1 of 171 kills at system calls | 2fb7c9d |
+| A symbolic link put over the name went unnoticed if the file had another name, so old handles went on committing | probes | |
+| A user's own directory `db.wharf-trash` became writable by all. In a sticky directory, a dead closer's trash made other users leave their side files | probes | |
+
+Commit 1c17173 fixed the first three, and their reproductions pass on it. It has had no real cuts.
+
+Three of the twelve [earlier faults](open-and-close.md#what-the-review-of-this-design-found) were fixed only in part. 1,811 renames over a database
+with writers still left about 340 logs of 8 MiB. In a sticky directory a copy put back could not be opened past another user's log. An opener still
+needs to create files in the directory, which is now documented.
+
+The simulator saw none of this: it has one database and no users, never loses a sticky bit, and does not search the files for erased values.
+
+**The recorder** starts 1 to 24 processes at a time. Each opens the database, makes up to three calls and closes it, while they are killed and stopped.
+Every transaction extends one chain, so the checker can compare each answer and each reopening with it. Five doctored records each failed as they should.
+
+| on tmpfs and ext4, both geometries | |
+|---|---|
+| opens; acknowledged commits | 613,228; 583,652, of which 6,058 were large and 2,302 were bulk loads |
+| kills, stops | 45,407, 77,343 |
+| power cuts | 163 on 4 machines, 53 of them while a process was opening or closing |
+| one file after the last close, which is whole when copied alone | 3,269 times. Always whole, but 149 times the files of the first fault lay beside it |
+| no erased value in any file after `compact` and close | 240 times; the one failure was that fault |
+| no replaced value in a later backup | 1,350 backups, all clean |
+| calls with a timeout of 200 ms, beside exclusive holders that sleep | 36,474. The longest took 218 ms, apart from its own stops. Large transactions were not timed |
+
+Two stopped workers also died of the `SIGHUP` that came when their shell ended.
+
+**A slow disk.** 48 writers changed three random rows a commit in 865 MB, for 240 s on 2 cores, with about 2 kills and 7 stops a second.
+The cap was on the machine's device, where a sync takes 8 to 10 requests. No call failed, and no acknowledged commit was missing.
+
+| requests a second | commits | in the worst second | longest time with none | backlog at the end |
+|---|--:|--:|--:|--:|
+| 3,000 | 2,586,760 | 5,122 | 91 ms | 199 MB |
+| 1,000 | 936,574 | 422 | 190 ms | 424 MB |
+| 300 | 272,233 | 561 | 198 ms | 259 MB |
+
+The last run ended before its log neared the cap or was reset, so it says nothing of a full log on that disk.
 
 ## Torture runs
 
@@ -189,8 +250,11 @@ Each row used new seeds. None is left out.
 | 3ef619e | 0.2 core-hours, 41,640 runs, from seeds 1172227000000000 to 1172227500000000; the sweep; 90 of 90 planted bugs | nothing |
 | 3ef619e | 4 runs on tmpfs, seeds 298720 to 298723, no cuts; 1.4 million commits, 179 backups; longest stall 0.56 s | nothing |
 | 3ef619e | 35,648 runs, from seed 8013000000000; 2 runs on tmpfs, 352,277 commits; longest stall 0.73 s | nothing; reading and probes found 58 |
-| **a085a8d** | 0.9 core-hours, 193,961 runs, from seeds 9258513227200 and 9360513227200 to 9360813227200; the sweep | nothing |
-| **a085a8d** | 4 runs on tmpfs, seeds 1673472584, 535317205, 2924677381 and 2387506704, no cuts; 940,261 commits; longest stall 0.39 s | nothing |
+| a085a8d | 0.9 core-hours, 193,961 runs, from seeds 9258513227200 and 9360513227200 to 9360813227200; the sweep | nothing |
+| a085a8d | 4 runs on tmpfs, seeds 1673472584, 535317205, 2924677381 and 2387506704, no cuts; 940,261 commits; longest stall 0.39 s | nothing |
+| **8e35323** | 0.8 core-hours, 399,097 runs, from seeds 1151929428000000 to 1151929480000000; the sweep; 93 of 93 planted bugs | nothing |
+| **8e35323** | 2 runs on tmpfs, seeds 1151929429 and 1151929430, no cuts; 1.6 million commits; longest stall 0.32 s | nothing |
+| **8e35323** | 3 machines, seeds 1151929500, 1151929502 and 1151929504, 124 cuts, 2.4 million commits; longest stall 0.22 s | nothing; [another recorder](#the-audit-of-8e35323) did |
 
 Probes of a085a8d with real processes, at a backlog over 87% of the cap: no call was delayed twice, and handles that commit once took 0.5 ms.
 A stopped checkpointer was replaced, and the slowest commit took 100.5 ms. Timeouts cut the delay short, but `Options::interrupted` is not asked
@@ -208,7 +272,5 @@ which races by design.
 Bugs 52 and 53 each came once in 55 core-hours, so 101 clean ones do not rule out another of that rarity. Bugs 54 to 57 were in
 34e56a3, and that search missed them all: it makes no plain copies, does not judge the log file's size, and has too few processes.
 
-**The current engine has had no wide run.** Nineteen commits changed `src/` between 34e56a3 and d3994ee. Since then the write-back of
-loads, the wait for the commit turn and the throttle have changed. A search of about 25
-core-hours was planned for d3994ee, but its 25 machines failed to start, and the attempt used up the machine time that was left. The short runs
-above would probably miss bugs as rare as 21 to 23, 34, 35 and 50 to 53. Repeating the search is the first thing to do next.
+**No engine since 34e56a3 has had a wide run**, and none of these runs covers format 2. The short runs above would probably miss
+bugs as rare as 21 to 23, 34, 35 and 50 to 53. Repeating the search is the first thing to do next.
