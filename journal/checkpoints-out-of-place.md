@@ -9,7 +9,7 @@ An earlier cost model compared seven designs and left two. Both keep deltas in u
 - **C** sweeps them into the pages, in place.
 - **E** writes 256 KB of pages afresh, and never overwrites anything in use.
 
-**We chose E, with several mechanisms taken out.** [format-2.md](format-2.md) is the result. It is not built. The figures below come from
+**We chose E, with several mechanisms taken out.** [format-2.md](format-2.md) is the result. The figures below come from
 models and from throwaway probes, on a 32-core guest with ext4.
 
 ## Why not C

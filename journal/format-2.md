@@ -1,7 +1,9 @@
 # Format 2
 
-**This is a design. None of it is built.** [checkpoints-out-of-place.md](checkpoints-out-of-place.md) says why it was chosen, and
-has the numbers. A rule marked **[M]** is one without which a model in [tools/models](../tools/models) fails. The rest is reasoned only.
+**The core is built, and is not released:** steps 2, 5 and 6 of [the order of building](#the-order-of-building), and step 4 but for restoring.
+A section or a sentence marked *not built* is still a design. [checkpoints-out-of-place.md](checkpoints-out-of-place.md) says why it was chosen, and
+[building-format-2.md](building-format-2.md) what building changed, with the first timings. A rule marked **[M]** is one without which a model in
+[tools/models](../tools/models) fails.
 
 A checkpoint never overwrites anything that is in use. It writes the log's changes to free blocks of the main file, as deltas sorted by
 page or as fresh images. It syncs, and orders a reset record that names a new root. Versions that snapshots see are kept among those
@@ -10,16 +12,16 @@ deltas. So **only the newest root is alive**: nothing pins a root or the log, an
 | word | meaning |
 |---|---|
 | block | `page_bytes` of the main file. An *extent* is consecutive blocks |
-| group, zone | 64 consecutive page numbers; 256 consecutive groups |
+| group, zone | 64 consecutive page numbers; 256 consecutive groups. At most an eighth and a quarter of a segment's pages, so that small tests have many |
 | image | whole pages of one group, in one extent |
 | version | one page's delta from its version before, with its stamp and resulting checksum |
 | bundle | versions of one group's pages. A *run* is the bundles of one level in a zone, which lie end to end |
-| part | an image or a bundle. A group's *line* lists up to five, and a zone's *map* is its lines |
-| root | the list of maps, free extents and loans, and how far the checkpoint has got |
+| part | an image or a bundle. A group's *line* lists an image and four bundles, and a zone's *map* is its lines |
+| root | the list of maps and free extents, and how far the checkpoint has got |
 | sweep | one checkpoint: each changed group in order, up to one target |
 | piece | up to 8 MiB of writes and one new root. Sweeps, merges, loans and compaction are all made of pieces |
 | fence | a shared counter. Only whoever raised it last may start a write or order a reset |
-| loan | blocks that one handle may write without the fence |
+| loan | blocks that one handle may write without the fence. *Not built* |
 
 ## The main file
 
@@ -27,7 +29,7 @@ Integers are little-endian. Checksums are CRC-64/XZ. A thing's **digest** is the
 SplitMix64's finalizer, so that a CRC's linearity cannot cancel it. The reference to a thing holds its digest, and each separately read
 portion is *sealed* with it. So one page or line can be checked alone, and bytes from another moment pass only if they are the same **[M]**.
 
-Every block below the root's `end` has disk space, and is in exactly one of: the header, the root, a map, an image, a run, a loan and the free list.
+Every block below the root's `end` has disk space, and is in exactly one of: the header, the root, a map, an image, a run and the free list.
 
 ### Header
 
@@ -36,14 +38,14 @@ Block 0. All of it is in the first 512 bytes, and it is the only thing written i
 | offset | field |
 |---|---|
 | 0 | as in format 1, with version 2: magic, geometry, database id, checksum |
-| 64 | *closed* mark: `u64` checksum (seed: the database id), number, floor; a root reference |
-| 128 | *in-use* mark: `u64` checksum, number, floor, tag |
+| 64 | *closed* mark: `u64` checksum (seed: the database id), number, floor, a horizon that no commit follows; a root reference |
+| 128 | *in-use* mark, as in format 1 |
 | 192 | the closed mark's receipt, as in format 1 |
 | 208 | the note of how far the log was durable, as in format 1 |
 | 256 | a restored file's origin, as in format 1 |
 
-A **root reference** is `u64` block, `u32` blocks of one copy, `u32` bytes of its first section, and `u64` that section's checksum **[M]**.
-The *home* and the note of the inode's times go, with the two full reads that they caused: a page that is too new now fails its seal.
+A **root reference** is `u64` serial, `u32` block, `u32` blocks of both copies, and `u64` the checksum of its first section **[M]**.
+The *home* and the note of the inode's times are still written, but cause no full read: a page that is too new fails its seal.
 
 ### Root
 
@@ -53,17 +55,15 @@ Two copies, one after the other, since damage here would lose everything. Reader
 |---|---|
 | 0 | `u64` magic `WharfRoo`, database id, serial |
 | 24 | `u64` horizon, target. They are equal between sweeps |
-| 40 | `u32` cursor: groups below it are as of the target, and the others as of the horizon. `u32` the level to which the cursor's zone is being merged |
+| 40 | `u32` cursor: groups below it are as of the target, and the others as of the horizon. `u16` the level to which the cursor's zone is being merged; `u16` whether the sweep is purging |
 | 48 | `u64` `expired_below`: versions are no longer kept for older snapshots **[M]** |
-| 56 | `u64` `end`, in blocks; `u64` pages stored |
-| 72 | `u32` zones, free extents, loans, 0; `u64` checksum of the second section |
-| 96 | for each zone, 40 bytes: `u64` place of its map, or 0; `u64` its digest; `u64` newest stamp; `u64` bytes kept only for snapshots; four `u16` merge credits, in KiB |
+| 56 | `u32` `end`, in blocks; a limit above every stored page; groups with a full image; 0 |
+| 72 | `u32` zones, free extents; `u64` checksum of the second section |
+| 88 | for each zone, 48 bytes: `u64` place of its map, or 0; `u64` its digest; `u64` newest stamp; `u64` bytes kept only for snapshots; four `u32` merge credits |
 
-The second section lists the free extents in order, as `u64` block and `u32` count. Then come the loans: `u64` block, `u32` count,
-`u32` number, `u64` the owner's incarnation, and `u64` the head when it ended, or 0.
+The second section lists the free extents in order, as `u32` block and count.
 
-A **place** is bits 0 to 39, an offset in units of 64 bytes; 40 to 60, a size in the same units; and 61 to 63, a kind: 0 none, 1 image,
-2 placed image, 3 map, 4 to 7 a bundle of level 0 to 3.
+A **place** is bits 0 to 39, an offset in units of 64 bytes, and 40 to 63, a size in the same units.
 
 ### Maps
 
@@ -71,16 +71,16 @@ Lines of 176 bytes, up to the zone's last group that has pages. A full map is el
 
 | offset | line |
 |---|---|
-| 0 | `u64` checksum of the rest (seed: the map's digest XOR the group's number) **[M]** |
+| 0 | `u64` checksum of the rest (seed: the map's digest XOR the group's number, scrambled) **[M]** |
 | 8 | `u32` bytes of bundles written since its image; `u32` bytes kept only for snapshots |
-| 16 | five parts of 32 bytes, newest first: `u64` bitmap of its pages, place, digest, newest stamp |
+| 16 | the image, and the bundles of levels 0 to 3, which is oldest first. Each is 32 bytes, or zeros: `u64` bitmap of its pages, place, digest, newest stamp |
 
 ### Images
 
 The pages of the bitmap, in order. A page is as in format 1, but for its seal **[M]**: the `u32` at offset 0 is the low half of the
 digest, and the high half is XORed into the low half of its checksum. The other 32 bits let salvage recognise a page that has lost its map.
 
-A *placed* image was written before its pages had numbers. Each has the low half of its block number as its id, and stamp 0. The reader
+*Not built:* a *placed* image was written before its pages had numbers. Each has the low half of its block number as its id, and stamp 0. The reader
 checks that, and fills in the page's number and the part's stamp. Its digest is that of the whole write, which may span several groups.
 
 ### Bundles
@@ -89,15 +89,18 @@ A `u32` offset for each page of the bitmap, and one for the end. Then each page'
 
 | offset | version |
 |---|---|
-| 0 | `u32` low half of the checksum of the rest (seed: the bundle's digest XOR the page's number and this offset) **[M]** |
-| 4 | `u16`: bits 0 to 9, the number of ranges; 10 and 11: 0 delta, 1 whole, which is a delta from zeros, 2 discarded; 12, another follows |
+| 0 | `u32` low half of the checksum of the rest (seed: the bundle's digest, the page's number, and how many of its versions come before) **[M]** |
+| 4 | `u16`: bits 0 to 12, the delta's size in units of 4 bytes; 13 and 14: 0 delta, 1 whole, which is a delta from zeros, 2 discarded; 15, another follows |
 | 6 | `u64` stamp |
 | 14 | `u64` the resulting page's checksum **[M]**, XOR the bundle's digest |
-| 22 | the ranges, and then their words |
-
-A **range** is a `u16`: the first word in bits 0 to 10, and the count less one in bits 11 to 15. The log uses the same.
+| 22 | the delta, as in format 1's log |
 
 ## The log
+
+The log is format 1's, with one addition: a reset record may have a root reference after its horizon. Openings name no root.
+
+**The rest of this section is step 10, and is not built.** A **range** is a `u16`: the first word in bits 0 to 10, and the count less one in bits 11 to 15.
+Bundles would use the same.
 
 Segments, generations, positions and salts are as in format 1. The file may end inside a segment, so a small log starts at 64 KiB.
 
@@ -110,7 +113,7 @@ A generation is closed once it is 2^24 ms old. Where the record before is staged
 
 | kind | body |
 |---|---|
-| 1, opening | `u64` database id, salt, generation, the end and the salt of the generation before, time in ms since 1970, index buckets, horizon; a root reference. Its seed is 0 |
+| 1, opening | `u64` database id, salt, generation, the end and the salt of the generation before, time in ms since 1970, index buckets, horizon. Its seed is 0 |
 | 2, commit | an entry for each changed page |
 | 3, reset | `u64` horizon; a root reference |
 
@@ -132,20 +135,20 @@ By arithmetic, a gateway commit is then 16 bytes of header, 84 of entry headers 
 | word | written by | a death leaves |
 |---|---|---|
 | `fence` | raised by whoever takes the checkpoint turn | nothing |
-| `reset`: a link to the newest reset record | installed like an index entry, by its orderer or the next to build on it or flush it | work for that one |
-| `horizon` | raised by the same, after `reset` | the same |
+| the newest root's reference, and where its record ends | installed like an index entry, by its orderer or the next to build on it or flush it | work for that one |
+| `horizon` | raised to a root's by a checkpointer, once that root's record is durable | work for the next piece |
 | `target` | raised before snapshots are scanned | a sweep that the next holder does |
-| `blocks_needed`, `blocks_allocated` | committers that add pages; each finished sweep recounts the first | an estimate that is too high |
-| a slot's `extent` | its owner, for one write, zeroing or truncate | ignored |
-| a slot's `loan`: the lowest that it still uses, and the blocks that it wants | its owner | loans that the next piece ends |
+| `awaited` | whoever waits for a checkpoint | one sweep that hurries |
+| the room's words | committers that add pages, and pieces that grow | an estimate that is too high |
+| a slot's `pages` | its owner, for one extent | ignored |
 
 ## A piece
 
 1. Be a user of the database, and see that the file is marked in use **[M]**. Take the turn, from a live holder if it is silent **[M]**.
    Raise the fence, then bump the head, so that a rival who has read it cannot order a reset **[M]**.
-2. Settle the head, load the root, and wait until its reset is durable **[M]**. Only then are the blocks that it dropped free.
+2. Settle the head, load the root, and wait until its reset is durable **[M]**. Only then are the blocks that it dropped free, and the horizon raised.
 3. Scan the slots for announced extents, and leave those out of the free list **[M]**.
-4. For each write of up to 64 KiB: take the smallest free extent that holds the whole image, map or 256 KiB of bundles, or else grow.
+4. For each write, in requests of up to 64 KiB: take the smallest free extent that holds the whole image, map or 256 KiB of bundles, or else grow.
    Announce it **[M]**, recheck the fence **[M]**, write, start the write-back, withdraw. Grow with `fallocate`, never by setting the length **[M]**.
 5. Write the changed maps and the root in the same way. The new free list is the old, less what was taken, plus the old root and the blocks
    that each old map reaches and its successor does not. Runs of different zones share no block.
@@ -173,8 +176,7 @@ They happen as the sweep passes a zone, so they have no job, turn or rival of th
 | a zone's runs pass a quarter of its pages | all are merged, and each group whose deltas are over an eighth of it is rewritten |
 | a group's deltas reach half of it | it is rewritten. New and bulk data go this way at once |
 | all runs are being merged, and a group's bundles have cost as much as its image | it is rewritten |
-| a line would need a sixth part | it is rewritten |
-| the log is idle | groups with deltas are rewritten, slowly |
+| the log is idle | *not built:* groups with deltas are rewritten, slowly |
 
 A **merge** overlays versions with no open snapshot between them **[M]**. So whatever no snapshot sees is freed, whatever its age.
 
@@ -182,41 +184,50 @@ A **rewrite** builds each page, verified. The new image holds the *oldest* versi
 So the rules count only deltas that a rewrite would absorb, and a long snapshot postpones rewrites with no rule of its own. The bound is one
 version of a page for each snapshot. A page that is discarded, or cannot be built, is left out, and reads as damaged.
 
-Over `retained_bytes_max`, the zones that keep most are merged. If that is not enough, `expired_below` passes the oldest snapshot.
+Over `retained_bytes_max`, a sweep *purges*: it merges every zone that keeps anything. If the next finds that this was not enough, `expired_below`
+passes the oldest snapshot. So the cap can be overshot by two sweeps' versions.
+
+A damaged bundle gives its pages a discarded version, and a damaged line is taken for empty. So neither stops the log, or lets an older page pass.
 
 ## A read
 
-1. Load `horizon`, then `reset`. If that has changed, read the root's first section, which a handle's lanes share.
+1. Load the newest root's reference. If that has changed, read the root's first section. Each lane has its own copy.
 2. The *floor* is the root's target if the group is below the cursor, and otherwise its horizon. Follow the page's log entries
-   from the floor to the snapshot. If they end in a whole or placed one, go to step 5.
-3. Read the line. The base is the page in the newest image that has it. If its stamp is not before the snapshot, check its seal and try the next image.
-4. From the bundles that have the page, apply in order the versions from the base's stamp to the snapshot. Check each, also one that is skipped.
+   from the floor to the snapshot. If they end in a whole one, go to step 5.
+3. Read the line, and the page from its image.
+4. From the bundles that have the page, apply in order the versions before the snapshot. Check each, also one that is skipped.
 5. Apply the log's entries. Verify the last checksum, or the image's seal if nothing was applied.
-6. If `horizon` has passed the root's, start over **[M]**. After a failed check, start over if `reset` has changed. Otherwise it is damage.
+6. If `horizon` has passed the floor, start over **[M]**. After a failed check, start over if there is a newer root. Otherwise it is damage.
 
-Nothing is cached in `db-shm`. A lane that reads fast maps lines and bundles before it maps images, and asks for them ahead of the page's copy.
+Nothing is cached in `db-shm`. A lane that reads fast maps lines and bundles, and the others use `pread`.
 
 **An old snapshot** reads in just that way, through the newest root. It registers, then rechecks the target **[M]**. One below
-`expired_below`, or not registered, may skip no stored version **[M]**, and gets `snapshot_expired` where it would have to.
+`expired_below` may skip no stored version **[M]**, and gets `snapshot_expired` where it would have to. A commit's draft is not registered, and
+starts again if it is older than the floor.
 
-**A reader without write access** maps `db-shm` read-only, and starts at the durable position, where the index is complete. It registers by a
+*Not built:* **a reader without write access** maps `db-shm` read-only, and starts at the durable position, where the index is complete. It registers by a
 read lock on byte `position / 8` of the main file, which is below the other locks and needs no right to write, and the scan finds such locks with `F_OFD_GETLK`. With no
 live session it uses the closed mark's root, or indexes a crashed log privately. It then looks for a session, and at the marks, after taking each
 snapshot's lock and after any failed check. So it keeps nobody out, and costs at most `retained_bytes_max`.
 
 ## Recovery and closing
 
-**Recovery** finds the log's end as in format 1, but a successor must also name its predecessor's salt. The root is that of the last reset or opening.
-It reads that root, indexes the log from its horizon, and allocates the file up to `end` and the reserve. There are no torn pages and no leaked
-blocks. All loans have dead owners. A sweep under way goes on from its cursor. An older main file fails the root's checksum, or a seal later.
+**Recovery** is format 1's. The root is the one with the highest serial, of the closed mark and the records that it adopts. A segment header names
+a horizon only once the record that set it is durable, and that record lies after it, so recovery comes to it. There are no torn pages and no leaked
+blocks. A sweep under way goes on from its cursor. An older main file fails the root's checksum, or a seal later.
 
-**The last close** sweeps while it is still a user **[M]**. Then it leaves, takes a number **[M]**, finds no other user, and reads the root **[M]**.
-If only resets and openings follow that root's horizon, it writes the closed mark. If a commit does, it joins again. It merges only where it must.
+If the log's reserve has been drawn on, or cannot get disk space, the first opener **empties the log** before it lets others in. Being alone, it names its
+roots in the header, so it needs no room in the log. It then marks the file closed, and starts afresh.
+
+**The last close** leaves, and finds no other user. If a commit follows the horizon, it becomes a user again to sweep **[M]**. Then it leaves, takes a
+number **[M]**, finds no other user, and reads the root **[M]**. If still no commit follows the horizon, it writes the closed mark.
 
 **A mixed copy** has one root, from its header or its log. Each byte that a read uses is tied to that root by digests, so it gives that
 state or an error, whatever is committed later. Opening does not read the whole file to find out which; `wharf check` does.
 
 ## Pages that bypass the log
+
+*Not built.* Bulk loads go through the log, and so are written twice. A line has no place yet for a second image, nor a root for loans.
 
 Bulk loads and values of 64 KiB or more use **loans**. A handle posts what it wants, from 1 MiB and doubling to 64 MiB, and the next piece lends
 it extents. If there is no holder, it makes that piece itself. It asks again when half is used. Until then a value goes through the log.
@@ -232,16 +243,20 @@ So any free page number can be loaded, and "never used before" and `cut_at` go. 
 
 ## A full disk
 
-The **reserve** is one free extent with room for four of: the largest image, the largest map and the root. For one row that is about 110 KiB.
+Holes between other things promise no length, so all that a checkpoint counts on is one stretch of the file, allocated past the root's `end`. It has an
+image's room for each group that has no full image yet, and the **reserve**: four of the largest image, the largest map and a root.
 
-- A commit that adds pages first allocates the file, in steps of a sixty-fourth, to hold every page as an image beside the maps, loans and reserve **[M]**.
-  If it cannot, it counts again without the pages that already have images, and then gives `no_space`. Erasing adds none.
-- A piece that finds no room turns *tight*. Snapshots expire **[M]**, and it rewrites the groups that free most, changed or not **[M]**.
-- Only a piece that frees as much as it takes may use the reserve **[M]**. It has room for paused writes too **[M]**, but past three of them
-  commits get `no_space` until one wakes or dies.
-- If no hole is long enough, the part after the lowest hole is moved to the reserve and back down, which joins two holes. This is not modelled.
+- A commit that adds pages first allocates that stretch **[M]**, or gets `no_space`. Erasing adds none. So does a piece before it takes any block **[M]**.
+- A piece that cannot is made again as a *tight* one. Snapshots expire **[M]**, and it rewrites the next changed group. That either uses the group's own
+  room, or frees as long an extent as it takes. The reserve has room for three paused writes too **[M]**.
+- Commits keep two spare segments for the log: one for roots, and one for the header that frees the rest.
+
+A tight piece syncs twice for each group, so checkpoints on a full disk are slow. The room that bundles take is not won back for new pages. A power cut can
+undo an allocation, and if the disk fills before that is made again, a checkpoint may have to wait for space.
 
 ## Compaction and erasure
+
+*Not built.* `compact` refuses format 2.
 
 Page numbers no longer decide the file's size, so no page changes its number, and the tree's mover, ceiling and reserved tail go.
 
@@ -257,48 +272,33 @@ that promises.md already states. A late write or `fallocate` past `end` lengthen
 
 ## Backups, check and salvage
 
-A **backup** reads through a snapshot, as now. An increment skips, unread, each zone and part whose newest stamp is before `since`. It still reads
+A **backup** reads through a snapshot, as in format 1, and restores as format 1. **`check`** also verifies the root and the maps, and that each block has one owner.
+
+*Not built:* an increment skips, unread, each zone and part whose newest stamp is before `since`. It still reads
 the branches and the free list. So it cannot give the digest of the pages that it leaves out. In backup version 2 the header names the base's tag
 and position instead, and the *histories* tree below proves that they are in this snapshot's past. A **restore** writes full images, maps and a root.
 
-**`check`** also verifies every seal, and that each block has one owner. **Salvage** tries both copies of the root, then older roots and maps
+*Not built, and refused:* **salvage** tries both copies of the root, then older roots and maps
 by their seals, and then loose pages. It reports what it took from anywhere but the current root, since that may be stale.
 
 ## The controller
 
-There is one measure of room, and one pure function, in `checkpoint/pace.h`. The checkpointer asks it before each write, and a committer before each commit.
+There is one measure of room, and one pure function, in `sweep/pace.cpp`. The checkpointer asks it before each write, and a committer before each commit.
+It serves format 2 only. The measure is how far the log is *ahead* of the sweep's target or, between sweeps, of one *window*, which is 128 MiB by default.
 
-```cpp
-struct Load {
-  uint64_t cap, window;   // the log's cap less its reserve; min(checkpoint_bytes, cap / 4), 128 MiB by default
-  uint64_t backlog;       // from the horizon to the head
-  uint64_t in_sweep;      // from the horizon to the target; 0 between sweeps
-  double swept;           // the share of the sweep's pages that is done
-  Nanos sweep_age;
-  bool awaited;           // by checkpoint(), a close or a loan
-  uint64_t record_bytes;  // of the asker's last commit
-};
-struct Pace { bool write; bool full; Nanos delay; Nanos patience; };
+| | when |
+|---|---|
+| a sweep begins | the backlog is a window, or someone waits for it |
+| it writes, rather than rests | its share done is behind `ahead` over three quarters of a window, or its age over 20 s; or someone waits, or is delayed |
+| commits are delayed | `ahead` passes an eighth of the cap, and a quarter more times the share done. The *excess* `e` goes from 0 to 1 over another eighth |
+| by | 4 ms times `e² / (1 - e)`, and as much again for each 4 KiB of the last record; at most 100 ms |
+| a silent holder is displaced | after 100 ms, falling to 4 ms with the excess or when someone waits |
 
-Pace pace(const Load& load) {
-  const double ahead = load.backlog - (load.in_sweep > 0 ? load.in_sweep : std::min(load.backlog, load.window));
-  const double due = std::max(ahead / (0.75 * load.window), load.sweep_age / (20.0 * second));
-  const double excess = std::clamp((ahead / load.cap - 0.125 - load.swept / 4) * 8, 0.0, 1.0);
-  const bool full = load.backlog >= load.cap;
-  const double weight = 1 + load.record_bytes / 4096.0;
-  return {.write = load.awaited || full || excess > 0 || (load.in_sweep > 0 ? load.swept <= due : load.backlog >= load.window),
-          .full = full,
-          .delay = Nanos(std::min(100.0, 10 * weight * excess * excess) * millisecond),
-          .patience = Nanos((load.awaited || full ? 4 : 100 - 96 * excess) * millisecond)};
-}
-```
-
-A sweep that keeps pace ends within three quarters of a window, and delays nobody. One that falls behind goes at full speed, and commits are
-admitted in step with its progress, the large ones more slowly. When the log is full they make pieces themselves. A process that cannot
-keep a thread, or closes while `write` holds, makes one piece, so short-lived writers get the work done. Unit tests should show that the delay
-never falls as `ahead` grows, that it is 0 on pace, and that a simulated disk of any speed settles below the cap. The constants are guesses.
+When the log is full, committers make pieces themselves. *Not built:* a process that closes while a sweep is due makes one piece. The constants are guesses.
 
 ## Migration
+
+*Not built.*
 
 `src/format1/` holds one reader: it finds a format 1 database's last committed state from its header, log and carried pages, and writes nothing.
 A read-only open uses it directly. The first open that may write, with nobody else attached, does this:
@@ -316,7 +316,7 @@ refuses a format 1 file that has a live user, and says to close them all. The wa
 
 | need | what serves it |
 |---|---|
-| a tiny database | Nothing is rounded up past a block. One row is a header, four pages, a map, two roots and the reserve: about 150 KiB. The log starts at 64 KiB |
+| a tiny database | Nothing is rounded up past a block. One row is a header, four pages, a map, two roots and the reserve: about 150 KiB by design. The log starts at 64 KiB |
 | opening without a write | A closed file is read from its header's root |
 | 100 KB values written once | Loans. A value is copied again only when its group is rewritten, so the tree should keep large values in groups of their own |
 | commit times | Each record has its millisecond. A clock that steps back repeats the last one, so times never fall. A backup's header has its time |
@@ -329,17 +329,18 @@ refuses a format 1 file that has a live user, and says to close them all. The wa
 
 ## The order of building
 
-Each step leaves the engine whole, with its tests passing. From step 4 to step 8 both formats run behind one temporary interface, `PageStore`. Only the tests
-and the simulator can create format 2, and the simulator draws either. Steps 1 to 3 do not depend on each other.
+Each step leaves the engine whole, with its tests passing. Until step 9 both formats run, and only the tests, the simulator and the benchmark can create
+format 2 (`base/format_2.h`). No interface lies between them: `is_format_2` and `closed_root` mark each place where they part. Step 1 was dropped, so that format 1
+stays the rival that it was. The new folders are `store/` and `sweep/`, whatever the table calls their files.
 
 | | step | adds | changes | deletes | tested by |
 |---|---|---|---|---|---|
-| 1 | The controller, under format 1, with `swept` from its plan | `checkpoint/pace` | `checkpointer`, `log_keeper`, `commit/committer`, `log/segments`, `pager/stats` | `checkpoint/pacer`, `commit/throttle` | unit tests; the gateway, unchanged |
-| 2 | The bytes, as pure code | `store/{seal, bundle, map, root, extents}`, `base/word_mask` | `log/delta` gains ranges and overlays | | round trips, random overlays against whole pages, a fuzz target |
+| 1 | *Dropped.* The controller, under format 1, with `swept` from its plan | `checkpoint/pace` | `checkpointer`, `log_keeper`, `commit/committer`, `log/segments`, `pager/stats` | `checkpoint/pacer`, `commit/throttle` | unit tests; the gateway, unchanged |
+| 2 | *Built.* The bytes, as pure code | `store/{seal, bundle, map, root, extents}`, `base/word_mask` | `log/delta` gains ranges and overlays | | round trips, random overlays against whole pages, a fuzz target |
 | 3 | Format 1's reader | `format1/{header, log, reader}` | read-only opens that work alone, `ops/raw_pages` | | the fixtures |
-| 4 | Reading a root | `store/{page_store, stored_pages, whole_file_writer}` | `read/page_builder`, `files/{file_header, main_reader}`, `ops/{restore, check}` | | restore to format 2 and read it; every mixture of two small files |
-| 5 | Pieces and sweeps, with one run, merged each time. Loads use the log | `checkpoint/{piece, sweep, group_writer}` | `log/{reset, appender, recovery}`, `shared/layout`, `attach/*`, `files/marks` | | the simulator, which checks that no write hits a block of a live root; a planted bug for each **[M]** so far |
-| 6 | Levels, rewrites, expiry, the reserve and tight pieces | `checkpoint/{merge_policy, room}` | `sweep`, `commit/draft` | | unit tests of the policy; full disks in the simulator; the first timings, fresh and aged |
+| 4 | *Built, but for restoring.* Reading a root | `store/{page_store, stored_pages, whole_file_writer}` | `read/page_builder`, `files/{file_header, main_reader}`, `ops/{restore, check}` | | restore to format 2 and read it; every mixture of two small files |
+| 5 | *Built.* Pieces and sweeps, with one run, merged each time. Loads use the log | `checkpoint/{piece, sweep, group_writer}` | `log/{reset, appender, recovery}`, `shared/layout`, `attach/*`, `files/marks` | | the simulator, which checks that no write hits a block of a live root; a planted bug for each **[M]** so far |
+| 6 | *Built.* Levels, rewrites, expiry, the reserve and tight pieces | `checkpoint/{merge_policy, room}` | `sweep`, `commit/draft` | | unit tests of the policy; full disks in the simulator; the first timings, fresh and aged |
 | 7 | Loans | `store/loans` | `files/direct_pages`, `commit/draft`, `txn/large/load_pages`, `piece` | | the simulator's loads and power cuts |
 | 8 | Compaction and salvage; migration | `checkpoint/vacate`, `format1/migrate` | `ops/{compact, scrubber, salvage, raw_pages}` | | the erasure tests; a kill and a power cut at each step of a migration |
 | 9 | **The switch.** Docs, and new fixtures | | `attach/*`, `files/{file_match, file_set, side_files}`, `tree/{space, hidden}`, `tools/sim/aims.txt` | `store/page_store`, `checkpoint/{checkpointer, plan, carrier, image_builder}`, `read/retained`, `ops/mover`, `cut_at`, the home | everything, and a wide search |
@@ -348,5 +349,4 @@ and the simulator can create format 2, and the simulator draws either. Steps 1 t
 | 12 | Readers without write access | `attach/lock_pins` | `attach/{open, membership}`, `sweep` | the frozen lock | such a reader in the simulator |
 | 13 | Values written once; idle rewrites; small logs | | `tree/value_pages`, `txn/workspace`, `merge_policy`, `log/segments` | | bytes written; aged reads |
 
-Until step 10 format 2 uses format 1's records, with the root reference added to openings and resets, and two more kinds of entry. Time aged reads at
-step 6, before anything is deleted: they are the figure most likely to miss.
+Time aged reads before anything is deleted: they are the figure most likely to miss.

@@ -21,6 +21,22 @@ uint64_t first_section_checksum(const RootHeader& header, const std::vector<Zone
   return checksum(bytes_of_all(zones), checksum(bytes_of(header)));
 }
 
+// A checksum shows only that these are the bytes that were written. A piece must not write or allocate at the
+// word of a root that makes no sense.
+bool makes_sense(const Root& root, const Grid& grid, uint64_t file_bytes) {
+  const uint64_t groups = uint64_t{grid.zone_groups} * root.zones.size();
+  const auto is_inside = [&](Extent blocks) {
+    return blocks.count == 0 || (blocks.first > 0 && blocks.end() <= root.end);
+  };
+  const auto is_map = [&](const Zone& zone) {
+    return zone.line_count() <= grid.zone_groups && is_inside(zone.map.blocks(grid));
+  };
+  return root.horizon <= root.target && root.cursor <= groups && root.level < level_count && root.end > 0 &&
+         grid.offset_of_block(root.end) <= file_bytes && root.page_limit > first_user_page &&
+         root.page_limit <= groups * grid.group_pages && std::ranges::all_of(root.zones, is_map) &&
+         std::ranges::all_of(root.free, is_inside);
+}
+
 std::optional<Root> read_copy(const platform::File& file, const Grid& grid, const RootRef& ref,
                               uint64_t offset, Sections sections) {
   RootHeader header;
@@ -68,8 +84,8 @@ RootRef encode_root(const Root& root, const Grid& grid, Extent blocks, Buffer& o
 std::optional<Root> read_root(const platform::File& file, const Grid& grid, const RootRef& ref,
                               Sections sections) {
   for (const uint32_t block : {ref.blocks.first, ref.blocks.first + ref.blocks.count / 2}) {
-    if (std::optional<Root> root = read_copy(file, grid, ref, grid.offset_of_block(block), sections))
-      return root;
+    std::optional<Root> root = read_copy(file, grid, ref, grid.offset_of_block(block), sections);
+    if (root && makes_sense(*root, grid, file.status().size)) return root;
   }
   return std::nullopt;
 }

@@ -161,10 +161,9 @@ void Sweeper::sweep_group(Work& work) {
     root.level = choose_level(writer.sizes(), zone.credits, scramble(root.serial << 32 | writer.zone()));
     if (root.purging != 0 && zone.kept_bytes != 0) root.level = 0;
   }
-  const uint32_t level = std::min<uint32_t>(root.level, level_count - 1);
-  if (changes_->next_group(root.cursor) == root.cursor || writer.has_bundles_from(root.cursor, level)) {
+  if (changes_->next_group(root.cursor) == root.cursor || writer.has_bundles_from(root.cursor, root.level)) {
     changes_->append_versions(root.cursor, versions_, [&] { work.piece.show_progress(); });
-    writer.merge(root.cursor, level, versions_);
+    writer.merge(root.cursor, root.level, versions_);
     work.piece.show_progress();
   }
   if (++root.cursor % grid.zone_groups != 0) return;

@@ -100,7 +100,7 @@ void ZoneWriter::write_image(uint32_t group, GroupVersions& versions) {
     const PageId id = grid_.first_page(group) + index;
     const MutableBytes page = image_.extend(grid_.page_bytes);
     const uint64_t offset = grid_.offset_of_block(line.image.pages_before(index));
-    const bool has_base = line.image.has(index) && offset < old_image.size();
+    const bool has_base = line.image.has(index) && offset + page.size() <= old_image.size();
     if (has_base) {
       std::memcpy(page.data(), &old_image[offset], page.size());
       unseal_page(page, line.image);
@@ -131,7 +131,8 @@ void ZoneWriter::add_bundle(uint32_t group, uint32_t level, GroupVersions& versi
   line.spent_bytes = saturated(line.spent_bytes + added.all);
   if (added.pages != 0) {
     PageId& limit = piece_.root().page_limit;
-    limit = std::max<PageId>(limit, grid_.first_page(group) + std::bit_width(added.pages));
+    limit = std::max(
+        limit, grid_.first_page(group) + std::min<uint32_t>(std::bit_width(added.pages), grid_.group_pages));
   }
   if (added.all == 0) return;
 

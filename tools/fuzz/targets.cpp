@@ -4,9 +4,12 @@
 #include <iterator>
 #include <map>
 
+#include "base/format_2.h"
+#include "files/file_header.h"
 #include "formats/dump.h"
 #include "log/record.h"
 #include "ops/backup_format.h"
+#include "store/root.h"
 #include "txn/large/cleanup.h"
 
 namespace wharf::fuzz {
@@ -191,6 +194,14 @@ Samples::Samples(const std::string& folder) {
     backup(database, append_to(backups), {.since = full.next_since});
   }
   closed = read_file(path);
+  {
+    Database database = Database::open(path + "-2", {.geometry = with_format_2(small_options().geometry)});
+    for (const int count : {2000, 300, 100, 50}) {
+      write_rows(database, "first", count, 3 + count % 7);
+      database.checkpoint();
+    }
+  }
+  format_2 = read_file(path + "-2");
   Database database = Database::open(path, small_options());
   write_rows(database, "first", 300, 5);
   crashed = read_file(path);
@@ -205,6 +216,34 @@ bool fuzz_page(const Samples& samples, Mutator& mutator, const std::string& fold
     id == 0 || mutator.one_in(8) ? mutator.change(page) : spoil_page(mutator, page);
   }
   write_file(folder + "/db", file);
+  return exercise(folder + "/db");
+}
+
+// Spoils a line, a zone, the free list or the root's header, and mends all that leads to it.
+bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& folder) {
+  write_file(folder + "/db", samples.format_2);
+  const platform::File file = platform::File::open(folder + "/db", platform::Access::write).value();
+  const Grid grid(page_bytes, segment_bytes);
+  const FileHeader header = read_file_header(file).value();
+  ClosedRoot closed = header.closed_root.value();
+  Root root = read_root(file, grid, closed.root, Sections::both).value();
+  const auto index = static_cast<uint32_t>(mutator.below(root.zones.size()));
+  Zone& zone = root.zones[index];
+  Buffer bytes;
+  if (mutator.one_in(2)) {
+    std::vector<Line> lines = ZoneMap(file, zone, grid.first_group(index)).lines;
+    mutator.change(mutable_bytes_of(lines.at(mutator.below(lines.size()))).subspan(offsetof(Line, image)));
+    encode_map(lines, grid.first_group(index), zone, bytes);
+    file.write(zone.map.offset(), bytes.span());
+  } else if (mutator.one_in(2)) {
+    mutator.change(mutable_bytes_of<RootHeader>(root).subspan(offsetof(RootHeader, horizon)));
+  } else {
+    mutator.change(mutator.one_in(2) ? mutable_bytes_of(zone)
+                                     : mutable_bytes_of(root.free.at(mutator.below(root.free.size()))));
+  }
+  closed.root = encode_root(root, grid, closed.root.blocks, bytes);
+  file.write(grid.offset_of_block(closed.root.blocks.first), bytes.span());
+  write_closed_mark(file, header.closed.number, header.closed.floor, closed);
   return exercise(folder + "/db");
 }
 

@@ -14,13 +14,15 @@ struct Samples {
   std::string closed;   // a main file
   std::string crashed;  // another, and its log
   std::string log;
-  std::string backups;  // a full one and an increment
+  std::string format_2;  // a closed main file
+  std::string backups;   // a full one and an increment
   std::string lmdb_text;
   std::string json_lines;
 };
 
 // Each works in an empty folder, and returns whether its input was accepted.
 bool fuzz_page(const Samples& samples, Mutator& mutator, const std::string& folder);
+bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& folder);
 bool fuzz_log(const Samples& samples, Mutator& mutator, const std::string& folder);
 bool fuzz_backup(const Samples& samples, Mutator& mutator, const std::string& folder);
 bool fuzz_dump(const Samples& samples, Mutator& mutator, const std::string& folder);
