@@ -151,8 +151,8 @@ void Session::check_recovered(const FileHeader& file, const LogSurvey& survey, c
   if (file.closed_root) {                        // the root says what page 1 does in format 1
     const std::optional<Root> root =
         read_root(files_.main_reader(), grid_of(region), newest_root(region), Sections::first);
-    if (!root) fail_root_damaged(files_.path());
-    recover_room(region, *root);
+    if (!root || (!file.needs_log() && root->target > end)) fail_root_damaged(files_.path());
+    recover_room(region, files_.main(), *root);
     make_checkpoint_page(page, root->target, root->horizon);
   }
   check_same_time(file, files_.path(), files_.side().log(), survey, witness, {horizon.position, end, page});

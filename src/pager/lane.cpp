@@ -1,5 +1,7 @@
 #include "pager/lane.h"
 
+#include "base/hooks.h"
+
 namespace wharf {
 
 Lane::Lane(const Log& log, const FileSet& files, Marks* marks, LogKeeper& keeper, uint32_t cache_pages)
@@ -26,6 +28,7 @@ LogPosition Lane::pin(Start start) {
   LogPosition target{};
   do {
     pinned_ = start == Start::durable ? region_->flush.durable.load() : region_->log.indexed.load();
+    reached("read.chose_position");
     slot_->snapshot.store(pinned_);
     target = Reset(region_).target();
     region_.check_quickly();

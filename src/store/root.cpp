@@ -23,7 +23,7 @@ uint64_t first_section_checksum(const RootHeader& header, const std::vector<Zone
 
 // A checksum shows only that these are the bytes that were written. A piece must not write or allocate at the
 // word of a root that makes no sense.
-bool makes_sense(const Root& root, const Grid& grid, uint64_t file_bytes) {
+bool makes_sense(const Root& root, const Grid& grid) {
   const uint64_t groups = uint64_t{grid.zone_groups} * root.zones.size();
   const auto is_inside = [&](Extent blocks) {
     return blocks.count == 0 || (blocks.first > 0 && blocks.end() <= root.end);
@@ -32,9 +32,8 @@ bool makes_sense(const Root& root, const Grid& grid, uint64_t file_bytes) {
     return zone.line_count() <= grid.zone_groups && is_inside(zone.map.blocks(grid));
   };
   return root.horizon <= root.target && root.cursor <= groups && root.level < level_count && root.end > 0 &&
-         grid.offset_of_block(root.end) <= file_bytes && root.page_limit > first_user_page &&
-         root.page_limit <= groups * grid.group_pages && std::ranges::all_of(root.zones, is_map) &&
-         std::ranges::all_of(root.free, is_inside);
+         root.page_limit > first_user_page && root.page_limit <= groups * grid.group_pages &&
+         std::ranges::all_of(root.zones, is_map) && std::ranges::all_of(root.free, is_inside);
 }
 
 std::optional<Root> read_copy(const platform::File& file, const Grid& grid, const RootRef& ref,
@@ -48,6 +47,7 @@ std::optional<Root> read_copy(const platform::File& file, const Grid& grid, cons
   Root root{header, read_items<Zone>(file, offset + sizeof header, header.zone_count), {}};
   if (first_section_checksum(header, root.zones) != ref.checksum) return std::nullopt;
   if (sections == Sections::first) return root;
+  if (grid.offset_of_block(root.end) > file.status().size) return std::nullopt;  // it can still be read
   root.free = read_items<Extent>(file, offset + first_bytes, header.free_count);
   if (checksum(bytes_of_all(root.free)) != header.free_checksum) return std::nullopt;
   return root;
@@ -85,7 +85,7 @@ std::optional<Root> read_root(const platform::File& file, const Grid& grid, cons
                               Sections sections) {
   for (const uint32_t block : {ref.blocks.first, ref.blocks.first + ref.blocks.count / 2}) {
     std::optional<Root> root = read_copy(file, grid, ref, grid.offset_of_block(block), sections);
-    if (root && makes_sense(*root, grid, file.status().size)) return root;
+    if (root && makes_sense(*root, grid)) return root;
   }
   return std::nullopt;
 }

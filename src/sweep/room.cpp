@@ -53,11 +53,11 @@ void allocate_to(const Region& region, const platform::File& file, uint64_t bloc
 
 }  // namespace
 
-void recover_room(const Region& region, const Root& root) {
+void recover_room(const Region& region, const platform::File& file, const Root& root) {
   RoomState& room = region->checkpoint.room;
   room.pages_wanted.raise(root.page_limit);
   room.pages_covered.store(room.pages_wanted.load());
-  room.end.store(root.end);
+  room.end.store(std::min<uint64_t>(root.end, file.status().size / region.page_bytes()));
   room.full_images.store(root.full_images);
 }
 

@@ -18,7 +18,7 @@
 namespace wharf {
 
 // For the first opener, after the log's recovery.
-void recover_room(const Region& region, const Root& root);
+void recover_room(const Region& region, const platform::File& file, const Root& root);
 
 // These throw Errc::no_space. `file` is open for writing.
 

@@ -1,4 +1,6 @@
 // Whole databases of format 2, on real files.
+#include <sys/resource.h>
+
 #include <filesystem>
 #include <fstream>
 #include <set>
@@ -131,6 +133,33 @@ TEST_F(Format2, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
     ASSERT_EQ(rows(), model) << step;
     ASSERT_THAT(check(db()).damage, testing::IsEmpty()) << step;
   }
+}
+
+// The limit on a file's size stands in for a full disk. The log and "-shm" have all that they need by then.
+TEST_F(Format2, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
+  options_.log_bytes_max = 512 << 10;
+  reopen();
+  load(numbered_rows(40'000, 100));
+  db().checkpoint();
+  Child child([&] {
+    Database database = Database::open(path(), options_);
+    signal(SIGXFSZ, SIG_IGN);
+    const rlimit limit{fs::file_size(path()) + (64 << 10), RLIM_INFINITY};
+    ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+    const auto put = [&](uint64_t number, uint64_t seed) {
+      database.update([&](Transaction& change) { change.put(table_, key_of(number), patterned(100, seed)); });
+    };
+    const auto fill = [&] {
+      for (uint64_t number = 40'000; number < 100'000; ++number) put(number, number);
+    };
+    EXPECT_THAT(fill, FailsWith(Errc::no_space));
+    for (uint64_t round = 0; round < 3000; ++round) put(random_.below(40'000), round);
+    for (uint64_t number = 0; number < 40'000; number += 40)
+      database.update([&](Transaction& change) { change.erase(table_, key_of(number)); });
+    database.checkpoint();
+  });
+  EXPECT_TRUE(child.succeeds());
+  EXPECT_THAT(check(db()).damage, testing::IsEmpty());
 }
 
 TEST_F(Format2, ABackupRestores) {

@@ -94,8 +94,8 @@ void late_closing_piece(Plan& plan) {
                  {.step = "open.before_in_use_mark", .fault = Fault::pause},
                  {.step = "close.before_mark"},
                  {.step = "commit.after_order"},
-                 {.step = "read.mid_copy", .fault = Fault::wake},
-                 {.step = "piece.before_announce", .fault = Fault::kill_all}};
+                 {.step = "flush.before_publish", .fault = Fault::wake},
+                 {.step = "close.last", .fault = Fault::kill_all}};
 }
 
 // A newcomer commits while a closer sleeps, and everyone dies once that has marked the file.
@@ -221,6 +221,38 @@ void segment_with_holes(Plan& plan) {
                  {.step = "segments.before_fill", .fault = Fault::fill_disk},
                  {.step = "segments.before_fill", .fault = Fault::fill_disk},
                  {.step = "close.last"}};
+}
+
+// The disk fills once there are some pages, and stays full while they are changed and checkpointed many
+// times.
+void checkpoints_on_full_disk(Plan& plan) {
+  cast(plan, {3, 1, 300}, {{update, 12}, {checkpoint, 3}, {hold_snapshot, 1}});
+  plan.keys = 60;
+  plan.value_bytes_max = 100;
+  plan.operations_max = 12;
+  plan.sync_time = 10 * microsecond;
+  plan.script = {{.step = "checkpoint.after_reset", .one_in = 8}};
+  plan.script.insert(plan.script.end(), 400, {.step = "flush.before_publish", .fault = Fault::fill_disk});
+}
+
+// The same, and checkpointers sleep with the blocks that they have announced.
+void sleeper_on_full_disk(Plan& plan) {
+  checkpoints_on_full_disk(plan);
+  plan.processes = 4;
+  plan.options.geometry.page_bytes = 2048;
+  plan.options.geometry.segment_bytes = 64 * 2048;
+  plan.options.log_bytes_max = 1 << 20;
+  plan.value_bytes_max = 600;
+  for (size_t cue = 10; cue < plan.script.size(); cue += 3)
+    plan.script[cue] = {.step = "checkpoint.before_write", .fault = Fault::pause};
+}
+
+// A reader has chosen its position, and sleeps before registering it until a checkpoint is under way.
+void late_snapshot(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{update, 4}, {checkpoint, 2}, {hold_snapshot, 4}});
+  plan.script = {{.step = "read.chose_position", .fault = Fault::pause},
+                 {.step = "flush.before_publish"},
+                 {.step = "checkpoint.before_write", .fault = Fault::wake, .one_in = 2}};
 }
 
 // The log is full, a sleeper's pages must be carried, and one checkpointer after another dies having done so.
@@ -398,6 +430,9 @@ const std::map<std::string, void (*)(Plan&)> scenarios{
     {"sleeping-flusher", sleeping_flusher},
     {"cut-after-reset", cut_after_reset},
     {"segment-with-holes", segment_with_holes},
+    {"checkpoints-on-full-disk", checkpoints_on_full_disk},
+    {"sleeper-on-full-disk", sleeper_on_full_disk},
+    {"late-snapshot", late_snapshot},
     {"full-log", full_log},
     {"long-backlog", long_backlog},
     {"half-written-page", half_written_page},
