@@ -1,0 +1,51 @@
+# Building format 2
+
+[format-2.md](format-2.md) was a design with small models behind it. This is where building it showed the design to be wrong, or more than was needed.
+
+## What the simulator found
+
+**Crashes used up the log.** Format 2 resets the log by a record, and each session needs a new generation for its records. So a process that recovered a full
+log, and died before its first reset, left it one segment fuller. In 22 of the first 1,394 seeds the log passed its cap. On a full disk it would never
+have been reset again. No model had the log's room in it.
+
+| option | why not |
+|---|---|
+| open the generation only when the root is ready | It narrows the window, and bounds nothing |
+| reuse a last generation that has no commit | Snapshots have seen its positions, and it may hold roots |
+| **a first opener that finds the reserve drawn on checkpoints alone, with its roots in the header** | Chosen. Others wait for it, as for any recovery, but only after a crash with the reserve in use or with the disk full |
+
+**Counting free blocks did not keep a full disk from wedging.** As designed, commits allocated room for every page, bundles could borrow it, and a tight piece won
+it back by rewriting the groups that freed most. We built that, and made a checkpoint's `no_space` a violation. It failed in 8 of 2,104 seeds of `--focus full-disk`.
+We did not take those seeds apart, but the design had a known hole: it counted blocks, and an image needs them adjacent. Its model left that out, and its remedy of
+sliding parts down had no argument that it ends. Now bundles may not borrow, and the room is one stretch past the root's end. That also removed the search for a group
+to rewrite. Of the same focus, 9,617 seeds then passed, once the check excused a database that had never had a commit. So `tools/models/room.py` models a scheme that was dropped.
+
+**Two checkpointers displaced each other for ever** on a slow disk, each just before its reset. Waiters share the time at which a holder was first seen silent, and
+processes may disagree on the time, so doubling the patience changed nothing. Format 1 survives that because a successor keeps what was synced. Here one that has been
+displaced goes by its own clock.
+
+## What the tests found
+
+**The controller's delay had to grow without bound.** At 10 ms times the excess squared, 48 writers still log 2 MB/s. In the unit test's model, a disk that sweeps 3 MB/s
+then took the backlog to 583 MiB of a 480 MiB cap, since each sweep inherited more than the last. With `e² / (1 - e)` it stays below from 0.5 MB/s up.
+
+**A root with a right checksum was believed.** The fuzzer made one whose target lay past the log's end, which tripped an assertion. Roots are now checked for sense.
+
+## What was not needed
+
+| designed | built | why |
+|---|---|---|
+| Openings name a root, and the horizon rises when its reset is ordered | The horizon rises once the reset is durable | An orphaned header could otherwise name a root that the log had lost. Now the record always lies after the horizon that recovery starts from, and openings are format 1's |
+| Readers find the root through a link to its record | The reference itself is in shared memory | They need not read the log for it |
+| A version's seal is seeded with its offset | With its rank among the page's versions | The table of offsets has no seal, and a wrong offset that met the second version would have hidden the first |
+| Ranges of two bytes | The log's runs of four | One codec. Step 10 can change both |
+| A line is a list of five parts, with kinds | An image, and a place for each level | Only placed images need more |
+| One interface, `PageStore` | A test of the format at each seam | The switch deletes the other branch, and has no interface to take down |
+
+## Planted bugs
+
+Each guard of the protocol has a patch that says `Format: 2`. Two kinds have none:
+
+- **Seals.** With the check of a line, a page, a version or a root taken out, the simulator found nothing in 1,500 seeds each. It never mixes files, and a reader that
+  meets a reused block has nearly always been passed by the horizon too. `tests/store` checks the seals.
+- **The reserve's room for paused writes.** With no reserve a bug is caught, but one of a single piece survived 1,000 aimed seeds. The estimates around it are generous.
