@@ -105,6 +105,10 @@ bool MainReader::try_copy_mapped(uint64_t offset, MutableBytes into, uint64_t pa
   return true;
 }
 
+void MainReader::preload_mapped(uint64_t offset, size_t size, uint64_t page_bytes) const {
+  if (offset + size <= mapped_pages_ * page_bytes) preload(mapping_->data() + offset, size);
+}
+
 void MainReader::review(size_t page_bytes) {
   const Nanos now = platform::now();
   const Nanos elapsed = now - std::exchange(reviewed_at_, now);

@@ -40,6 +40,8 @@ class MainReader {
   // lane reads fast and the mapping has those bytes.
   bool try_copy_mapped(uint64_t offset, MutableBytes into, uint64_t page_bytes);
 
+  void preload_mapped(uint64_t offset, size_t size, uint64_t page_bytes) const;  // a hint for the processor
+
   // Whether it has lately read tens of thousands of pages at a high rate.
   bool reads_fast() const;
 

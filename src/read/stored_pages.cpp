@@ -10,6 +10,8 @@ namespace {
 // Copying this much costs less than a second system call.
 constexpr uint64_t read_at_once_bytes_max = 4096;
 
+constexpr size_t look_ahead_bytes = 256;
+
 }  // namespace
 
 bool StoredPages::use(const RootRef& ref) {
@@ -41,6 +43,27 @@ const Line* StoredPages::find_line(uint32_t group, bool quickly) {
   return &line_;
 }
 
+// Each bundle costs two waits for memory, one after the other. This has them overlap each other and the
+// page's.
+void StoredPages::look_ahead(const Line& line, uint32_t index) {
+  const auto ask_for = [&](uint64_t offset, size_t size) {
+    reader_.preload_mapped(offset, size, grid_.page_bytes);
+  };
+  for (const Part& bundle : line.bundles) {
+    if (bundle.has(index))
+      ask_for(bundle.place.offset() + VersionRange::offset(bundle, index), sizeof(VersionRange));
+  }
+  ask_for(line.image.place.offset() + grid_.offset_of_block(line.image.pages_before(index)),
+          look_ahead_bytes);
+  for (const Part& bundle : line.bundles) {
+    VersionRange range;
+    const uint64_t start = bundle.place.offset();
+    if (bundle.has(index) && reader_.try_copy_mapped(start + VersionRange::offset(bundle, index),
+                                                     mutable_bytes_of(range), grid_.page_bytes))
+      ask_for(start + range.begin, look_ahead_bytes);
+  }
+}
+
 std::optional<ByteSpan> StoredPages::read_versions(const Part& bundle, uint32_t index, bool quickly) {
   const Place place = bundle.place;
   const uint64_t range_offset = VersionRange::offset(bundle, index);
@@ -63,6 +86,7 @@ StoredPages::Found StoredPages::read(PageId id, LogPosition at, bool quickly, Mu
   const Line* line = find_line(grid_.group_of(id), quickly);
   if (line == nullptr) return Found::damage;
   const uint32_t index = grid_.index_of(id);
+  if (quickly && reader_.reads_fast()) look_ahead(*line, index);
   if (line->image.has(index)) {
     const uint32_t block = line->image.place.blocks(grid_).first + line->image.pages_before(index);
     quickly ? reader_.read_quickly(block, page) : reader_.read(block, page);

@@ -34,6 +34,7 @@ class StoredPages {
 
  private:
   const Line* find_line(uint32_t group, bool quickly);
+  void look_ahead(const Line& line, uint32_t index);
   std::optional<ByteSpan> read_versions(const Part& bundle, uint32_t index, bool quickly);
   void read_bytes(uint64_t offset, MutableBytes into, bool quickly);
 
