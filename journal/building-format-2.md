@@ -14,6 +14,9 @@ have been reset again. No model had the log's room in it.
 | reuse a last generation that has no commit | Snapshots have seen its positions, and it may hold roots |
 | **a first opener that finds the reserve drawn on checkpoints alone, with its roots in the header** | Chosen. Others wait for it, as for any recovery, but only after a crash with the reserve in use or with the disk full |
 
+That remedy had a bug of its own, in 2 of 32,510 later seeds. The header's sync failed for lack of space, and the opener went on to a tight piece, over the blocks of the
+root that the header by then named. Now any failure there ends the opening.
+
 **Counting free blocks did not keep a full disk from wedging.** As designed, commits allocated room for every page, bundles could borrow it, and a tight piece won
 it back by rewriting the groups that freed most. We built that, and made a checkpoint's `no_space` a violation. It failed in 8 of 2,104 seeds of `--focus full-disk`.
 We did not take those seeds apart, but the design had a known hole: it counted blocks, and an image needs them adjacent. Its model left that out, and its remedy of

@@ -101,7 +101,7 @@ void Session::start_session(const std::optional<FileHeader>& found) {
   }
 
   if (file.closed_root && file.needs_log() && !frozen_ && !tried_emptying_ &&
-      !log_->segments().has_whole_reserve()) {
+      (!log_->segments().has_whole_reserve() || sometimes("open.without_reserve"))) {
     empty_the_log(file);
     return start_session(read_header());
   }

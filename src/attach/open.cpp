@@ -105,7 +105,7 @@ std::optional<FileHeader> Session::read_header() const {
 }
 
 void Session::join(const SessionHeader& header) {
-  if (header.layout_version != shared_layout_version && !header.is_format_2()) {
+  if (!header.has_known_layout()) {
     fail(Errc::incompatible, files_.path(), "is open in processes that use shared-memory layout ",
          header.layout_version, ", but this Wharf uses layout ", shared_layout_version, "; close them first");
   }

@@ -90,8 +90,14 @@ void Marks::name_root(const RootRef& root) {
   const std::optional<FileHeader> file = read_file_header(files_.main());
   if (!file || !file->closed_root) fail_root_damaged(files_.path());
   region_.check_exactly();
-  write_closed_mark(files_.main(), file->closed.number, file->closed.floor,
-                    ClosedRoot{file->closed_root->horizon, root});
+  try {
+    write_closed_mark(files_.main(), file->closed.number, file->closed.floor,
+                      ClosedRoot{file->closed_root->horizon, root});
+  } catch (const Error& error) {
+    // The header may now name either root, so no piece is safe until it has been read and synced afresh.
+    fail(Errc::io, files_.path(), "its header could not be stored (", error.what(),
+         "); open the database again");
+  }
   install_root(region_, root, no_position);
 }
 

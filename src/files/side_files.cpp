@@ -130,8 +130,8 @@ bool SideFiles::held_for_another_main(Index index) const {
 bool SideFiles::seen_across_an_overlay() const {
   const SessionHeader last = start_of_file(shared());
   const bool overlay = shared().file_system() == platform::FileSystemKind::overlay;
-  return last.magic == shared_magic && last.layout_version == shared_layout_version &&
-         (last.through_overlay != 0) != overlay && last.shared_file_born == shared().provenance().born;
+  return last.magic == shared_magic && last.has_known_layout() && (last.through_overlay != 0) != overlay &&
+         last.shared_file_born == shared().provenance().born;
 }
 
 bool SideFiles::try_make_own(const std::optional<FileHeader>& header) {

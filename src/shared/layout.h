@@ -54,6 +54,7 @@ struct SessionHeader {
   uint64_t retained_bytes_max;
 
   bool is_format_2() const { return layout_version == format_2_layout_version; }
+  bool has_known_layout() const { return layout_version == shared_layout_version || is_format_2(); }
 };
 
 // One transaction's, or one background thread's, notice board. Only its owner writes it. A dead owner's

@@ -107,6 +107,16 @@ void commit_across_close(Plan& plan) {
                  {.step = "close.withdrawn", .fault = Fault::kill_all}};
 }
 
+// A first opener empties the log, and the sync that should make its root durable fails.
+void failed_emptying(Plan& plan) {
+  cast(plan, {1, 1, 40}, {{update, 1}});
+  plan.unusual_one_in = 1;
+  plan.choices = {"open.without_reserve"};
+  plan.script = {{.step = "flush.before_publish", .fault = Fault::kill_all, .one_in = 3},
+                 {.step = "open.empties_the_log"},
+                 {.step = "checkpoint.before_reset", .fault = Fault::fail_sync}};
+}
+
 void dead_first_opener(Plan& plan) {
   cast(plan, {3, 8, 6}, {{update, 1}}, Ending::cut_power);
   plan.script = {{.step = "open.first", .fault = Fault::pause},
@@ -418,6 +428,7 @@ const std::map<std::string, void (*)(Plan&)> scenarios{
     {"dead-second-closer", dead_second_closer},
     {"late-closing-piece", late_closing_piece},
     {"commit-across-close", commit_across_close},
+    {"failed-emptying", failed_emptying},
     {"dead-first-opener", dead_first_opener},
     {"late-joiner", late_joiner},
     {"late-remover", late_remover},

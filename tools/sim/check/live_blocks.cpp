@@ -51,13 +51,13 @@ std::optional<std::string> LiveBlocks::owner(const StoredFile& main_file, const 
     return block != reach.blocks.end() && *block * page_bytes < offset + size;
   };
 
-  if (closed_number >= peek<Mark>(main_file, in_use_mark_offset).number) {
-    const RootRef root = peek<ClosedRoot>(main_file, closed_mark_offset + sizeof(Mark)).root;
-    if (hits(reach_of(main_file, root))) return concat("root ", root.serial, ", which the closed mark names");
-  }
-
   constexpr uint64_t state = offsetof(SharedState, reset.root);
   const auto newest = peek<Pair<>>(*shared_file, state + offsetof(RootState, newest));
+  const RootRef marked = peek<ClosedRoot>(main_file, closed_mark_offset + sizeof(Mark)).root;
+  if ((closed_number >= peek<Mark>(main_file, in_use_mark_offset).number || marked.serial > newest.key) &&
+      hits(reach_of(main_file, marked)))
+    return concat("root ", marked.serial, ", which the closed mark names");
+
   const auto sum =
       peek<Pair<>>(*shared_file, state + offsetof(RootState, checksums) + newest.key % 2 * sizeof newest);
   if (sum.value != newest_.root.checksum) {
