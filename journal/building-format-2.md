@@ -52,3 +52,47 @@ Each guard of the protocol has a patch that says `Format: 2`. Two kinds have non
 - **Seals.** With the check of a line, a page, a version or a root taken out, the simulator found nothing in 1,500 seeds each. It never mixes files, and a reader that
   meets a reused block has nearly always been passed by the horizon too. `tests/store` checks the seals.
 - **The reserve's room for paused writes.** With no reserve a bug is caught, but one of a single piece survived 1,000 aimed seeds. The estimates around it are generous.
+
+## First timings
+
+`wharf-bench gateway --gb 2`, with no faults, on a 32-core guest with ext4, in a fast hour. **These are single runs of 22 to 33 s, and none is sustained.** They followed one
+another on one file for each format, which ended with 3.5 million commits in format 1 and 4.2 million in format 2. That is a fifth of what counts as aged, so format 2 has
+not yet paid for its large merges, and its 2 GB has few maps to write. Requests and bytes are the workers' writes of blocks to the main file, counted at `pwrite`.
+
+| | format | commits/s | p99, ms | p99.9 | requests a commit | bytes a commit |
+|---|---|--:|--:|--:|--:|--:|
+| local, 48 processes at 25,000/s | 1 | 25,000 | 1.39 | 2.65 | 0.46 | 2,670 |
+| | 2 | 25,000 | 1.07 | 1.87 | 0.003 | 210 |
+| local, 48 saturated | 1 | 74,600 | 1.00 | 1.47 | 0.25 | 1,510 |
+| | 2 | 94,700 | 0.88 | 1.13 | 0.004 | 230 |
+| cloud disk, 200 at 25,000/s | 1 | 25,000 | 38 | 88 | 0.09 | 610 |
+| | 2 | 25,000 | 6.9 | 21 | 0.004 | 230 |
+| cloud disk, 48 saturated | 1 | 18,600 | 15 | 22 | 0.13 | 760 |
+| | 2 | 20,900 | 2.7 | 2.9 | 0.004 | 270 |
+
+The cloud rows flatter format 1: it reset the log in neither run, and they ended before its backlog reached the cap. Format 2 reset it twice in the first, and had not
+finished a sweep in the second. Reopening after all were killed took 0.11 to 0.22 s in both.
+
+**The worst gap was in reads,** as feared. One reader on those files, for 4 s, in thousands of gets a second:
+
+| | format 1 | format 2, at first | format 1, later | format 2, looking ahead |
+|---|--:|--:|--:|--:|
+| uniform | 543 | 449 | 717 | 561 |
+| Zipf | 903 | 595 | 979 | 770 |
+| a scan, in millions of rows a second | 7.8 | 6.9 | 7.8 | 7.0 |
+
+A third of the time was in `memmove`, which we took for waits for memory: a bundle's offsets and then its versions, one bundle after another. A fast reader now asks
+for them all before it copies the page. In two interleaved pairs of runs on a busy machine that gave 16 and 31% more uniform gets, and 23 and 37% more by Zipf's law. The
+table's uniform figures are too noisy to show it. **Gets are still 21% slower than in format 1, and scans 11%, against a goal of 10%.** Rewrites while idle are the next thing to try.
+
+Loading the 2 GB took 6.6 s through the log. Format 1 loads it and runs for a second in 3.3 s. Loans are for that.
+
+## For the switch
+
+We made format 2 the default in a scratch copy, and ran the API's, the processes' and the operations' tests, without those of compaction, salvage and erasure. One failure
+was a bug, now fixed: a session of format 2 was not recognised across an overlay. Twenty other tests fail. By their names or messages they need compaction, or expect what
+only format 1 does: carried pages, `db-retained`, a page's offset, a file's size, or a mixed copy being refused as it opens and with that code. `wharf-torture` passed for
+30 s with each geometry, with compaction skipped.
+
+**Two of those tests fill the disk.** `api.Limit` makes a sparse file of the largest size, and format 2 allocates room for every group below the highest page. The same would undo a
+compaction, so the rule in `sweep/room.h` has to leave out groups that have no pages.

@@ -8,6 +8,7 @@
 #include "api/fixture.h"
 #include "base/format_2.h"
 #include "files/file_header.h"
+#include "store/root.h"
 #include "support/random.h"
 #include "wharf/operations.h"
 
@@ -179,6 +180,61 @@ TEST_F(Format2, CompactionAndSalvageRefuseIt) {
   EXPECT_THAT([&] { compact(db()); }, FailsWith(Errc::incompatible, "format 2"));
   EXPECT_THAT([&] { salvage(other.file(), other.file() + ".saved"); },
               FailsWith(Errc::incompatible, "format 2"));
+}
+
+// What a checkpoint has dropped stays in the file, sound in itself, until its blocks are used again.
+class Seals : public testing::Test {
+ protected:
+  static void put_and_close(const std::string& path, const std::string& value) {
+    Database::open(path, format_2_options()).update([&](Transaction& change) {
+      change.put(change.create_table("main"), "key", value);
+    });
+  }
+
+  static RootRef root_of(const std::string& path) {
+    return read_file_header(platform::File::open(path, platform::Access::read).value())
+        .value()
+        .closed_root.value()
+        .root;
+  }
+
+  static Place first_map(const std::string& path) {
+    const Grid grid(Geometry::tiny().page_bytes, Geometry::tiny().segment_bytes);
+    const platform::File file = platform::File::open(path, platform::Access::read).value();
+    return read_root(file, grid, root_of(path), Sections::first).value().zones.at(0).map;
+  }
+
+  void expect_damaged(const std::string& bytes) {
+    replace_contents(path_, bytes);
+    const auto read = [&] {
+      Database database = Database::open(path_, format_2_options());
+      all_rows(database);
+    };
+    EXPECT_THAT(read, FailsWith(Errc::corrupt));
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+};
+
+TEST_F(Seals, AnOlderMapInTheNewOnesPlaceServesNoOldRow) {
+  put_and_close(path_, "old");
+  const Place old_map = first_map(path_);
+  put_and_close(path_, "new");
+  const std::string bytes = contents(path_);
+  expect_damaged(std::string(bytes).replace(first_map(path_).offset(), old_map.bytes(), bytes,
+                                            old_map.offset(), old_map.bytes()));
+}
+
+TEST_F(Seals, ACopysRootWithTheSameSerialAndPlaceIsNotTakenForOurs) {
+  const std::string copy = path_ + ".copy";
+  put_and_close(path_, "old");
+  fs::copy_file(path_, copy);
+  put_and_close(path_, "one");
+  put_and_close(copy, "two");
+  ASSERT_EQ(root_of(path_).serial, root_of(copy).serial);
+  ASSERT_EQ(root_of(path_).blocks, root_of(copy).blocks);
+  expect_damaged(contents(path_).substr(0, 512) + contents(copy).substr(512));
 }
 
 // Copies of one database's files, and every state that it has committed.
