@@ -154,12 +154,13 @@ void reader_on_full_disk(Plan& plan) {
   plan.script = {{.step = "read.mid_copy"}, {.step = "open.first", .fault = Fault::fill_disk}};
 }
 
-// A reader that works alone rests on a closed mark whose sync failed.
+// A reader that works alone rests on a closed mark whose sync failed. It works alone because its own sync of
+// that mark, as a first opener, failed too, for lack of space.
 void reader_after_failed_close(Plan& plan) {
   cast(plan, {1, 8, 4}, {{update, 1}, {read, 1}, {reopen, 2}});
   plan.read_only_one_in = 2;
   plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
-                 {.step = "open.first", .fault = Fault::fill_disk},
+                 {.step = "open.first", .fault = Fault::fail_sync},
                  {.step = "read.mid_copy", .fault = Fault::drop_cache}};
 }
 
