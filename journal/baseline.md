@@ -7,6 +7,22 @@ reopened in 96 ms.
 
 [docs/performance.md](../docs/performance.md) compares it with the current engine.
 
+## The last of format 1
+
+**1c17173 is the last of format 1**: the commit at which its known faults were fixed. There all 53 reproductions of them were right, and 36,271 fresh
+simulator seeds and 711,406 tortured commits broke no promise. It already holds the first, unused code of format 2. **2ea2a05** is the same without that
+code, and without two fixes to side files that no benchmark reaches. It may be slightly faster, so it is the fairer rival for timing.
+
+40 GB at 25,000/s with faults, 70 s each, in turn on one file, with 2ea2a05 always first. Every answer was right, and the rate held. The runs are too short to be
+sustained: the backlog was still rising towards its level, and no report finished.
+
+| | 2ea2a05 | 1c17173 |
+|---|--:|--:|
+| p99, ms | 3.31; 4.13; 4.16 | 4.85; 4.39; 4.92 |
+| CPU a commit, µs | 152; 160; 161 | 158; 163; 161 |
+
+Under an imitated slow disk, builds from before 8f22775 need `--sync-ms 1`, since their benchmark went around it ([measuring.md](measuring.md)).
+
 ## Against 4403a91
 
 `tools/bench/series.sh DIR baseline`, on a 32-core AMD EPYC virtual machine, ext4 without a journal: 10 GB, 15 s

@@ -67,6 +67,18 @@ class Bodies(DatabaseTest):
         self.db.update(body)
         self.assertEqual(self.rows(), {b"outer": b""})
 
+    def test_a_commit_through_another_handle_is_not_repeated_by_a_rerun(self):
+        def count(txn):
+            txn.put(self.table, b"count", txn.get(self.table, b"count", b"") + b"|")
+
+        def body(txn):
+            count(txn)
+            other.update(count)
+
+        with wharf.open(self.path) as other:
+            self.assertRaisesRegex(wharf.InvalidArgumentError, "body of an update", self.db.update, body)
+        self.assertEqual(self.rows(), {b"count": b"|"})
+
 
 class Files(DatabaseTest):
     def setUp(self):
