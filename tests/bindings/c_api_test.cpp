@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "bindings/c_fixture.h"
+#include "support/cancel.h"
 
 namespace wharf::test {
 namespace {
@@ -93,7 +94,7 @@ TEST_F(CApi, AThreadCancelledInABodyRollsBack) {
   auto body = [&](wharf_txn* txn) {
     wharf_put(txn, table, bytes("k"), bytes("v"));
     pthread_cancel(pthread_self());
-    pthread_testcancel();
+    cancellation_point();
     return WHARF_OK;
   };
   std::thread([&] { wharf_update(db, call<decltype(body), wharf_txn*>, &body, nullptr); }).join();

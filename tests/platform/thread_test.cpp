@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "operations/fixture.h"
+#include "support/cancel.h"
 
 namespace wharf::test {
 namespace {
@@ -114,7 +115,7 @@ TEST_F(Application, ACancelledThreadFinishesEachCallFirst) {
       restore({dir_.file("backup")}, dir_.file("restored"));
       salvage(path_, dir_.file("salvaged"));
       finished = true;
-      pthread_testcancel();
+      cancellation_point();
     }));
     EXPECT_TRUE(finished);
     for (const std::string& path : {path_, dir_.file("restored"), dir_.file("salvaged")})
@@ -131,7 +132,7 @@ TEST_F(Application, AThreadCancelledInItsOwnTransactionBodyCommitsNothing) {
       database.update([&](Transaction& transaction) {
         transaction.put(table, "half", "done");
         pthread_cancel(pthread_self());
-        pthread_testcancel();
+        cancellation_point();
       });
     }));
     EXPECT_TRUE(contents_of(database.snapshot()) == rows_);
