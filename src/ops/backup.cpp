@@ -174,7 +174,7 @@ BackupInfo backup(Database& database, const WriteBytes& output, const BackupOpti
         hinted = std::max(hinted, id);
         lane->prefetch(std::exchange(hinted, hinted + ops::read_ahead_pages), ops::read_ahead_pages);
       }
-      if (nodes[id]) {
+      if (id < nodes.size() && nodes[id]) {
         writer.add_node(tree::read_node(*lane, id), header.page_bytes);
       } else {
         writer.add(lane->read(id), header.page_bytes);

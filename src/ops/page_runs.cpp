@@ -24,25 +24,34 @@ std::vector<Run> joined(PageReader& pages, std::vector<Run> runs) {
   return result;
 }
 
-// No page can be marked twice, so the walk is short whatever the pages say.
-void mark_node(const PageReader& pages, PageId id, std::vector<bool>& nodes) {
-  if (id >= nodes.size() || nodes[id])
-    tree::fail_damaged(pages, id, "it has two owners, or lies outside the file");
-  nodes[id] = true;
-}
+// No page can be marked twice, so the walk is short whatever the pages say. The marks end at the last node,
+// since a damaged count of pages may be huge.
+struct NodeMarker {
+  PageReader& pages;
+  const Meter& meter;
+  uint32_t level_min;
+  uint32_t page_count = tree::page_count(pages);
+  std::vector<bool> nodes{};
 
-void mark_subtree(PageReader& pages, const tree::Node& node, uint32_t level_min, const Meter& meter,
-                  std::vector<bool>& nodes) {
-  meter.check_interrupted();
-  if (node.level() >= level_min) mark_node(pages, node.id(), nodes);
-  for (uint32_t index = 0; node.level() > level_min && index <= node.count(); ++index) {
-    if (node.level() == level_min + 1) {
-      mark_node(pages, node.child(index), nodes);
-    } else {
-      mark_subtree(pages, tree::read_child(pages, node, index).node, level_min, meter, nodes);
+  void mark(PageId id) {
+    if (id >= page_count || (id < nodes.size() && nodes[id]))
+      tree::fail_damaged(pages, id, "it has two owners, or lies outside the file");
+    if (id >= nodes.size()) nodes.resize(id + 1);
+    nodes[id] = true;
+  }
+
+  void mark_subtree(const tree::Node& node) {
+    meter.check_interrupted();
+    if (node.level() >= level_min) mark(node.id());
+    for (uint32_t index = 0; node.level() > level_min && index <= node.count(); ++index) {
+      if (node.level() == level_min + 1) {
+        mark(node.child(index));
+      } else {
+        mark_subtree(tree::read_child(pages, node, index).node);
+      }
     }
   }
-}
+};
 
 }  // namespace
 
@@ -86,11 +95,11 @@ std::vector<PageId> listed_roots(PageReader& pages) {
 
 std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
                              const Meter& meter) {
-  std::vector<bool> nodes(tree::page_count(pages));
+  NodeMarker marker{pages, meter, level_min};
   for (const PageId root : roots) {
-    if (root != 0) mark_subtree(pages, tree::read_node(pages, root).node, level_min, meter, nodes);
+    if (root != 0) marker.mark_subtree(tree::read_node(pages, root).node);
   }
-  return nodes;
+  return std::move(marker.nodes);
 }
 
 bool has_bulk_load(PageReader& pages) {

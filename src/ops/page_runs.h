@@ -16,8 +16,9 @@ uint64_t pages_in(const std::vector<tree::Run>& runs);
 
 // The roots of the tables and the catalogue's trees.
 std::vector<PageId> listed_roots(PageReader& pages);
-// For each page, whether it is a node of one of those trees, at that level or above. A page cannot say so
-// itself, since a large value's pages may hold anything. It reads only the roots and the branches.
+// For each page up to the last such node, whether it is a node of one of those trees, at that level or above.
+// A page cannot say so itself, since a large value's pages may hold anything. It reads only the roots and the
+// branches.
 std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
                              const Meter& meter);
 
