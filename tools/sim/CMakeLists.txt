@@ -21,26 +21,30 @@ else()
   target_link_options(wharf-sim PRIVATE -static-libstdc++ -static-libgcc)
 endif()
 
-# A quick share of each search. Sanitizers make runs about ten times slower.
-if(WHARF_SANITIZE)
-  add_test(NAME sim.RandomFaultsBreakNoPromise COMMAND wharf-sim --seeds 1..200 --jobs 2)
-  add_test(NAME sim.AFaultAtAnyStepBreaksNoPromise COMMAND wharf-sim --sweep all --shard 0/149 --jobs 2)
-else()
-  add_test(NAME sim.RandomFaultsBreakNoPromise COMMAND wharf-sim --seeds 1..1000 --jobs 2)
-  add_test(NAME sim.AFaultAtAnyStepBreaksNoPromise COMMAND wharf-sim --sweep all --shard 0/29 --jobs 2)
-endif()
-add_test(NAME sim.AFailedWriteBackIsNotBlamedOnTheBackup COMMAND wharf-sim --focus failed-restore --seeds 1..300)
-add_test(NAME sim.RunsReplayAndShardsAddUp COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.sh $<TARGET_FILE:wharf-sim>)
-
-function(add_clean_run name focus)
-  add_test(NAME sim.regression.${name}
-           COMMAND wharf-sim --focus ${focus} --seeds 1..$<IF:$<BOOL:${WHARF_SANITIZE}>,30,300>)
+# Sanitizers make runs about ten times slower.
+function(add_clean_run name focus seeds)
+  if(WHARF_SANITIZE)
+    math(EXPR seeds "${seeds} / 10")
+  endif()
+  add_test(NAME sim.regression.${name} COMMAND wharf-sim --focus ${focus} --seeds 1..${seeds} ${ARGN})
 endfunction()
 
-# Scenarios that have no planted bug of their own.
-add_clean_run(ASecondCloserLeavesTheFileOpenable two-closers)
-add_clean_run(ALiftedFloorSurvivesAPowerCut dead-second-closer)
-add_clean_run(ACutDuringARestoreLeavesTheOldDatabaseWhole restore-after-dead-closer)
+# A quick share of each search.
+add_test(NAME sim.AFaultAtAnyStepBreaksNoPromise
+         COMMAND wharf-sim --sweep all --shard 0/$<IF:$<BOOL:${WHARF_SANITIZE}>,149,29> --jobs 2)
+add_test(NAME sim.RunsReplayAndShardsAddUp COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay_test.sh $<TARGET_FILE:wharf-sim>)
+foreach(format 1 2)
+  add_test(NAME sim.RandomFaultsBreakNoPromise/${format}
+           COMMAND wharf-sim --format ${format} --seeds 1..$<IF:$<BOOL:${WHARF_SANITIZE}>,200,1000> --jobs 2)
+  add_test(NAME sim.AFailedWriteBackIsNotBlamedOnTheBackup/${format}
+           COMMAND wharf-sim --format ${format} --focus failed-restore --seeds 1..300)
+  # Scenarios that have no planted bug of their own.
+  add_clean_run(ASecondCloserLeavesTheFileOpenable/${format} two-closers 300 --format ${format})
+  add_clean_run(ALiftedFloorSurvivesAPowerCut/${format} dead-second-closer 300 --format ${format})
+  add_clean_run(ACutDuringARestoreLeavesTheOldDatabaseWhole/${format} restore-after-dead-closer 300 --format ${format})
+endforeach()
+# Few seeds reach this scenario's rare case, so it needs more than its planted bug's test gives it.
+add_clean_run(AFailedCloseMisleadsNoReader reader-after-failed-close 2600 --format 1)
 
 # Each planted bug must be caught, in the plain build only. One whose heading says "Focus: NAME TEST" is a bug that
 # the engine once had: that scenario must catch it soon, and find nothing without it.
@@ -57,7 +61,7 @@ foreach(patch IN LISTS patches)
     string(REPLACE " " ";" words "${line}")
     list(POP_FRONT words label focus name)
     if(WHARF_SANITIZE)
-      add_clean_run(${name} ${focus})
+      add_clean_run(${name} ${focus} 300)
     else()
       add_test(NAME sim.regression.${name} COMMAND ${hunt} --focus ${focus} --seeds 1000 --clean 300 ${bug})
     endif()
