@@ -1,4 +1,4 @@
-// Format 2 is not released. Until it is, only code that sees this header can create it.
+// Format 2 is not released. Until it is, only this key in Geometry::reserved creates it.
 #pragma once
 
 #include "wharf/options.h"
