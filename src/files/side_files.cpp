@@ -184,11 +184,14 @@ void SideFiles::describe(SessionHeader& header) const {
 void SideFiles::sign() const {
   SessionHeader unpublished{.magic = shared_magic, .layout_version = shared_layout_version};
   describe(unpublished);
+  // In this order, so that after a kill each file still shows that it is ours, by its flag or its first
+  // bytes.
+  retained().write(0, bytes_of(shared_magic));
+  shared().set_flag(true);
+  if (shared().is_flagged()) shared().truncate(0);  // prepare() does more for an empty file
   platform::SharedMemory::prepare(shared());
-  // In this order, so that a kill leaves it signed.
   shared().write(0, bytes_of(unpublished));
   shared().truncate(sizeof unpublished);
-  retained().write(0, bytes_of(shared_magic));
 }
 
 bool SideFiles::open_unshared() {

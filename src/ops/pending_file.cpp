@@ -60,7 +60,7 @@ void PendingFile::publish() {
   reached("pending_file.before_rename");
   platform::rename_file(file_.path(), path_);
   published_ = true;
-  file_.clear_flag();
+  file_.set_flag(false);
   file_.sync_directory(path_);
 }
 

@@ -97,7 +97,7 @@ class File {
   // The flag shows that we made a file even while it is empty, as it may be after a power cut. It is the
   // sticky bit, which means nothing on a file, and comes into being with the file itself.
   bool is_flagged() const;
-  void clear_flag() const;
+  void set_flag(bool flag) const;  // as far as this user may
   // Takes on the owner, mode and access list of `model`, as far as this user may, and grants no more.
   void copy_rights(const File& model) const;
 

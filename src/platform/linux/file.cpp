@@ -169,8 +169,8 @@ bool File::is_flagged() const {
   return created_ || (mode_of(checked_descriptor()) & S_ISVTX) != 0;
 }
 
-void File::clear_flag() const {
-  fchmod(checked_descriptor(), mode_of(descriptor_) & 0777);
+void File::set_flag(bool flag) const {
+  fchmod(checked_descriptor(), (mode_of(descriptor_) & 0777) | (flag ? S_ISVTX : 0));
 }
 
 void File::copy_rights(const File& model) const {

@@ -185,8 +185,8 @@ bool File::is_flagged() const {
   return World::current().files.description(descriptor_).inode->flagged;
 }
 
-void File::clear_flag() const {
-  World::current().files.description(descriptor_).inode->flagged = false;
+void File::set_flag(bool flag) const {
+  World::current().files.description(descriptor_).inode->flagged = flag;
 }
 
 void File::copy_rights(const File& /*model*/) const {}
