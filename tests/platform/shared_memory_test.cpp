@@ -1,5 +1,6 @@
 // Whatever befalls the "-shm" file, at whatever step: each call is right or an error, and no commit is lost.
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -49,9 +50,10 @@ class SharedMemory : public testing::TestWithParam<Mishap> {
       case Mishap::own_stores_fail:
         for (const std::span<char> mapping : mappings_of(path)) {
           const int empty = memfd_create("empty", 0);
-          ASSERT_NE(
-              mmap(mapping.data(), mapping.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, empty, 0),
-              MAP_FAILED);
+          // Not mmap(), which ThreadSanitizer takes for a store that races with the engine's threads.
+          ASSERT_NE(syscall(SYS_mmap, mapping.data(), mapping.size(), PROT_READ | PROT_WRITE,
+                            MAP_SHARED | MAP_FIXED, empty, 0L),
+                    -1);
         }
     }
   }

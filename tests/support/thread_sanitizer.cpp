@@ -1,5 +1,5 @@
-// What ThreadSanitizer needs to run the tests. A test may fork while the engine's threads run, and start
-// threads in the child. The sanitizer checks nothing in such a child, but must survive it.
+// Lets a test under ThreadSanitizer fork while the engine's threads run, and start threads in the child. The
+// sanitizer checks nothing in such a child, but must survive it.
 #ifdef __SANITIZE_THREAD__
 
 #include <pthread.h>
@@ -24,11 +24,5 @@ void avoid_stacks_of_lost_threads() {
 
 }  // namespace
 }  // namespace wharf::test
-
-// The sanitizer takes mmap() for a plain store to the whole range. But the kernel swaps a mapping in one
-// step, so another thread reaches either the old page or the new one.
-extern "C" const char* __tsan_default_suppressions() {
-  return "race:^map_zeros$\n";
-}
 
 #endif

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -40,12 +41,14 @@ Range* range_around(const void* address) {
   return nullptr;
 }
 
+// It asks the kernel directly. An allocator's or a sanitizer's own mmap() may be unsafe in a signal handler,
+// or take this for a store that races with other threads.
 bool map_zeros(char* begin, size_t size, int protection) {
   const int saved_errno = errno;
-  const void* zeros =
-      mmap(begin, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0);
+  const long zeros = syscall(SYS_mmap, begin, size, protection,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0L);
   errno = saved_errno;
-  return zeros != MAP_FAILED;
+  return zeros != -1;
 }
 
 bool replace_with_zeros(char* address) {
