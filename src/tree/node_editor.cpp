@@ -128,7 +128,8 @@ void NodeEditor::note_insert(uint32_t index, int16_t streak) {
 
 void NodeEditor::set_root_flag(PageEditor& pages, Node& root, uint8_t flag) {
   if ((root.header().root_flags & flag) != 0) return;
-  NodeEditor(pages, root).bytes_[offsetof(NodeHeader, root_flags)] |= static_cast<char>(flag);
+  char& flags = NodeEditor(pages, root).bytes_[offsetof(NodeHeader, root_flags)];
+  flags = static_cast<char>(flags | flag);
 }
 
 void NodeEditor::retire() {

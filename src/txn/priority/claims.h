@@ -31,9 +31,9 @@ class Claims {
   };
   // Smaller goes first.
   struct Rank {
-    LogPosition began_at{};      // its first snapshot
-    uint32_t seat = seat_count;  // of its claim
-    auto operator<=>(const Rank&) const = default;
+    LogPosition began_at{};                         // its first snapshot
+    uint32_t seat = seat_count;                     // of its claim
+    auto operator<=>(const Rank&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
   };
 
   // What one commit has found out about the claims, so that it compares its writes with each only once.
