@@ -184,14 +184,18 @@ void SideFiles::describe(SessionHeader& header) const {
 void SideFiles::sign() const {
   SessionHeader unpublished{.magic = shared_magic, .layout_version = shared_layout_version};
   describe(unpublished);
-  // In this order, so that after a kill each file still shows that it is ours, by its flag or its first
-  // bytes.
-  retained().write(0, bytes_of(shared_magic));
-  shared().set_flag(true);
-  if (shared().is_flagged()) shared().truncate(0);  // prepare() does more for an empty file
+  // Only an empty file gets all of prepare(). Emptying "-shm" takes away its first bytes, which vouch for any
+  // side file that has lost its flag, so the flags come first.
+  const auto flag = [](const std::optional<File>& file) {
+    if (!file->is_flagged()) file->set_flag(true);
+    return file->is_flagged();
+  };
+  if (held_ && std::ranges::all_of(files_, flag)) shared().truncate(0);
+  reached("open.emptied_shared");
   platform::SharedMemory::prepare(shared());
   shared().write(0, bytes_of(unpublished));
   shared().truncate(sizeof unpublished);
+  retained().write(0, bytes_of(shared_magic));
 }
 
 bool SideFiles::open_unshared() {

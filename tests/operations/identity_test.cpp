@@ -318,6 +318,17 @@ TEST_F(Identity, ScratchFilesThatAPowerCutLeftUnsignedAreReused) {
   }
 }
 
+TEST_F(Identity, AnOpenerThatDiesLeavesSideFilesThatHadLostTheirFlagsUsable) {
+  commit_and_crash(path_, "t");
+  const std::string signed_shared = read_file(path_ + "-shm");
+  EXPECT_THAT(tables_of(path_), ElementsAre("t"));
+  write_file(path_ + "-shm", signed_shared);
+  for (const char* suffix : {"-log", "-retained"}) write_file(path_ + suffix, "");
+  stop_child_at("open.emptied_shared", [&] { open(path_); }).reset();
+  EXPECT_EQ(fs::file_size(path_ + "-shm"), 0);
+  EXPECT_THAT(tables_of(path_), ElementsAre("t"));
+}
+
 TEST_F(Identity, ARemoverThatWakesLateTakesNothingFromTheNextSession) {
   for (const char* step : {"close.withdrawn", "close.opened_trash", "close.before_removal"}) {
     const auto closer = stop_child_at(step, [&] { commit(open(path_), "first"); });
