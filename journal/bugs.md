@@ -83,6 +83,8 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 76 | A commit with many reads did not catch up on a slow processor | ThreadSanitizer's slowness | [catching-up.md](catching-up.md) | `Progress.*` |
 | 77 | A restore was refused just after the target's last user had been killed | torture, 13 runs of 1,300 | It waits a moment for the locks to go | `Restore.OutwaitsTheLocks...` |
 | 78 | **A main file that was moved to another disk lost its log**, and blank side files were refused or kept for good | a second review, with real power cuts | [open-and-close.md](open-and-close.md#what-the-review-of-this-design-found) | `Identity.AnOldWriter...`, `Identity.ScratchFiles...` |
+| 79 | A damaged count of pages made compaction allocate and walk a huge map of nodes | the page fuzzer, which timed out | The map ends at the last node found | `fuzz.page` |
+| 80 | The fix for 78 no longer emptied a reused `-shm`, so Btrfs could not be asked to overwrite it in place. Our first repair let a kill make a copied, empty `-log` look foreign | two reviews; the Btrfs case was read, not reproduced | All side files are flagged, and then `-shm` is emptied. One gap is left: if only the first release's `-old` vouches for blank side files, a kill just after its removal makes openers ask for them to be moved | `Identity.AnOpenerThatDies...` |
 
 Two in five of the first 58 (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50
