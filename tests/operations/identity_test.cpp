@@ -306,6 +306,15 @@ TEST_F(Identity, AnOldWriterLeavesItsLogForAMainFileThatWasMovedToAnotherDisk) {
   EXPECT_THAT(tables_of(file("moved")), ElementsAre("acknowledged"));
 }
 
+TEST_F(Identity, TheLastWriterOfADeletedMainFileLeavesOnlyTheLog) {
+  {
+    const Database old = open(path_);
+    commit(old, "acknowledged");
+    fs::remove(path_);
+  }
+  EXPECT_THAT(names(), ElementsAre("db-log"));
+}
+
 TEST_F(Identity, ScratchFilesThatAPowerCutLeftUnsignedAreReused) {
   for (const bool flagged : {true, false}) {
     commit_and_crash(path_, "t");
