@@ -60,6 +60,13 @@ The simulator cannot do this: its processes share the file's own bytes, so one c
 | Strict overcommit or a limit on data refuses the zeros | The fault then ends the process, as before |
 | A commit on a full disk whose log has been reflinked gives `outcome_unknown` | Any process may share the blocks between our reserving and our writing them. The answer is true, and nothing is lost |
 
+## ThreadSanitizer and the swap to zeros
+
+The sanitizer takes `mmap` for a plain store to the whole range. So four of the six mishap tests reported a race between the handler's swap and
+another thread's atomic access, though the kernel swaps a mapping in one step. We guessed that a suppression of that function would do (12c30da).
+The same number still failed, since the sanitizer often cannot restore the handler's stack, and then nothing matches. The handler and the test now
+make the system call directly, and nothing is suppressed.
+
 ## The other caveats
 
 - **A reader that cannot write, after a failed sync,** saw commits that were only in the page cache, and could vanish after it had served
