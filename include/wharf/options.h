@@ -16,7 +16,6 @@ struct Geometry {
   uint64_t checkpoint_bytes = 48 << 20;  // log growth that starts a checkpoint
   // For this handle.
   uint32_t cache_pages = 1024;  // private cache of each concurrent transaction
-  uint32_t reserved = 0;        // leave it so
 
   // Small enough for a few dozen commits to fill a generation and force a reset.
   static constexpr Geometry tiny() { return {1024, 64 << 10, 16, 16 << 10, 8}; }

@@ -3,7 +3,7 @@
 // full. Thread-safe.
 #pragma once
 
-#include "checkpoint/checkpointer.h"
+#include "checkpoint/sweeper.h"
 #include "shared/worker.h"
 
 namespace wharf {
@@ -18,7 +18,7 @@ class LogKeeper {
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
   void nudge_if_needed(Lease& watch) noexcept;
 
-  // Returns once everything ordered so far is in the main file, or carried.
+  // Returns once everything ordered so far is in the main file.
   void checkpoint(Deadline deadline);
   // Does one thing that frees log segments.
   void make_room(const Deadline& deadline);
@@ -37,7 +37,7 @@ class LogKeeper {
   Tools& tools();  // under mutex_
   std::optional<platform::Nanos> background_step();
   bool fill_step(Tools& tools, const Deadline& deadline);
-  bool trim_step(Tools& tools, bool log_too);
+  void trim(Tools& tools, bool idle);
   bool force_reuse(const Deadline& deadline);
 
   const Log& log_;
@@ -49,7 +49,6 @@ class LogKeeper {
   std::unique_ptr<Tools> tools_;
   platform::Atomic<uint32_t> filling_{};
   bool was_refused_ = false;
-  bool trimming_ = false;
   platform::Nanos next_trim_ = 0;
   Worker worker_;
 };

@@ -83,7 +83,8 @@ CheckReport check(Database& database, const Pace& pace) {
                      .page_bytes = pager.log().region().page_bytes()};
   ops::note_damage(report, file_header_page, "the file's header",
                    [&] { ops::check_header(pager.files().main_reader()); });
-  if (const Region& region = pager.log().region(); region.header().is_format_2()) {
+  {
+    const Region& region = pager.log().region();
     ops::note_damage(report, file_header_page, "the file's root",
                      [&] { ops::check_blocks(region, pager.files().main_reader()); });
   }

@@ -198,11 +198,6 @@ class Compaction {
 
     pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before the tail was reserved
     while (pager_.has_snapshot_before(reserved_at_)) nap("an older snapshot to end");
-    while (!pager_.checkpoints_are_done_with({tail.first, tail.count})) {
-      reached("compact.waits_for_checkpointer");
-      nap("a paused checkpointer");
-      pager_.checkpoint(pager_.deadline());
-    }
   }
 
   void punch(Run tail) {
@@ -233,7 +228,6 @@ class Compaction {
   // tail as never used, those pages would carry a stamp older than their own earlier versions. So while
   // there is one, the tail goes to the free list, whose pages are written through the log.
   void give_up(Run tail) {
-    pager_.distrust_caches_below(reserved_at_);
     commit([&](PageEditor& pages) {
       if (has_bulk_load(pages)) {
         tree::free_run(pages, tail);
@@ -265,8 +259,7 @@ CompactReport compact(Database& database, const CompactOptions& options) {
   txn::Engine& engine = Database::State::engine_behind(database);
   engine.pager().check_writable();
   check_outside_update(engine);
-  if (engine.pager().log().region().header().is_format_2())
-    fail_format_2(engine.pager().path(), "compaction");
+  fail_format_2(engine.pager().path(), "compaction");
   return ops::Compaction(engine, options).run();
 }
 

@@ -167,8 +167,7 @@ void Mover::move_long_value(const std::string& key, const tree::Value& value) {
   const LogPosition stamp = snapshot_->read(value.page).stamp();
   const uint32_t body_bytes = snapshot_->body_bytes();
 
-  CountedAside aside(engine_, lane_, chunker_, txn::Aside::Fresh::logged,
-                     tree::pages_for(value.paged_bytes, body_bytes));
+  CountedAside aside(engine_, lane_, chunker_, tree::pages_for(value.paged_bytes, body_bytes));
   aside.on_page = [this] { count(1); };
   const tree::Value copy = tree::write_value(aside, body_bytes, key.size(), bytes, value.flag);
   aside.sync();

@@ -3,21 +3,9 @@
 
 #include "commit/exclusive_gate.h"
 #include "pager/pager.h"
-#include "read/retained.h"
 
 namespace wharf {
 namespace {
-
-// The space of the extents that were filled for targets after `position`.
-uint64_t retained_bytes_after(const Region& region, LogPosition position) {
-  uint64_t extents = 0;
-  for (uint32_t index = 0, count = std::min(region->retained.extent_count.load(), extents_max); index < count;
-       ++index) {
-    const Block& extent = region->retained.extents[index];
-    if (extent.space.load() != Block::none && extent.tag.load() > number_of(position)) ++extents;
-  }
-  return extents * retained_extent_bytes(region);
-}
 
 // Less the generation numbers that recoveries skipped, which take no space.
 uint64_t backlog_bytes(const Log& log, LogPosition horizon, LogPosition end) {
@@ -68,15 +56,13 @@ Stats Pager::stats() const {
   stats.longest_sync_ns = counters.longest_sync_ns.load();
   stats.log_resets = counters.log_resets.get();
   stats.checkpointed_pages = counters.checkpointed_pages.get();
-  stats.carried_pages = counters.carried_pages.get();
   stats.commit_takeovers = counters.commit_takeovers.get();
   stats.flush_takeovers = counters.flush_takeovers.get();
   stats.checkpoint_takeovers = counters.checkpoint_takeovers.get();
   stats.backlog_bytes = backlog_bytes(log, horizon, ordered);
   stats.main_file_bytes = files().main().status().size;
   stats.log_file_bytes = log.file().status().size;
-  stats.retained_bytes =
-      retained_bytes_after(region, no_position) + region->checkpoint.sweep.kept_bytes.get();
+  stats.retained_bytes = region->checkpoint.sweep.kept_bytes.get();
   return stats;
 }
 
@@ -103,8 +89,8 @@ std::vector<Attachment> Pager::attachments() const {
   std::vector<Attachment> attachments;
   for (auto& [owner, attachment] : by_owner) {
     if (!region.alive(owner)) continue;
-    if (attachment.snapshots != 0)
-      attachment.retained_bytes = retained_bytes_after(region, LogPosition{attachment.oldest_snapshot});
+    if (attachment.snapshots != 0 && LogPosition{attachment.oldest_snapshot} < log().reset().target())
+      attachment.retained_bytes = region->checkpoint.sweep.kept_bytes.get();
     attachments.push_back(std::move(attachment));
   }
   return attachments;

@@ -33,7 +33,7 @@ struct Zone {
   uint64_t digest = 0;
   LogPosition newest{};  // the highest stamp in the zone
   uint64_t kept_bytes = 0;
-  std::array<uint32_t, level_count> credits{};  // see sweep/merge_policy.h
+  std::array<uint32_t, level_count> credits{};  // see checkpoint/merge_policy.h
 
   uint32_t line_count() const { return map.bytes() / sizeof(Line); }
 };

@@ -33,7 +33,7 @@ struct RootHeader {
   LogPosition expired_below{};  // versions are no longer kept for older snapshots
   uint32_t end = 0;             // in blocks
   PageId page_limit = 0;        // above every page that is stored
-  uint32_t full_images = 0;     // groups whose image has every page; see sweep/room.h
+  uint32_t full_images = 0;     // groups whose image has every page; see checkpoint/room.h
   uint32_t unused = 0;
   // These are filled in as it is encoded.
   uint32_t zone_count = 0;

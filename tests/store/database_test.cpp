@@ -6,7 +6,6 @@
 #include <set>
 
 #include "api/fixture.h"
-#include "base/format_2.h"
 #include "files/file_header.h"
 #include "store/root.h"
 #include "support/random.h"
@@ -18,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 Options format_2_options() {
-  return {.geometry = with_format_2(Geometry::tiny())};
+  return {.geometry = Geometry::tiny()};
 }
 
 std::string contents(const std::string& path) {

@@ -1,8 +1,8 @@
 // The controller and the merge policy, which are pure functions.
 #include <gtest/gtest.h>
 
-#include "sweep/merge_policy.h"
-#include "sweep/pace.h"
+#include "checkpoint/merge_policy.h"
+#include "checkpoint/pace.h"
 
 namespace wharf::test {
 namespace {

@@ -4,7 +4,6 @@
 #include <iterator>
 #include <map>
 
-#include "base/format_2.h"
 #include "files/file_header.h"
 #include "formats/dump.h"
 #include "log/record.h"
@@ -195,7 +194,7 @@ Samples::Samples(const std::string& folder) {
   }
   closed = read_file(path);
   {
-    Database database = Database::open(path + "-2", {.geometry = with_format_2(small_options().geometry)});
+    Database database = Database::open(path + "-2", small_options());
     for (const int count : {2000, 300, 100, 50}) {
       write_rows(database, "first", count, 3 + count % 7);
       database.checkpoint();

@@ -18,7 +18,6 @@ struct Arguments {
   std::string shard = "0/1";
   std::string report;
   std::vector<std::string> merge;
-  int format = 0;
   bool counters = false;
   Search search;
 };
@@ -28,7 +27,6 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--seeds,--cases", arguments.numbers, "A, A..B (both included) or A..");
   app.add_option("--focus", arguments.focus, "Aim every seed at one part of the engine, or at one scenario")
       ->check(CLI::IsMember(focus_names()) | CLI::IsMember(scenario_names()));
-  app.add_option("--format", arguments.format, "Give every seed this file format")->check(CLI::Range(1, 2));
   app.add_option("--sweep", arguments.sweep, "Try each fault at every step of a scenario")
       ->check(CLI::IsMember(Sweep::scenario_names()));
   app.add_option("--shard", arguments.shard,
@@ -67,8 +65,7 @@ Report run_search(const Arguments& arguments) {
   search.replay = "wharf-sim --trace";
   if (arguments.sweep.empty()) {
     if (arguments.numbers.empty()) throw std::runtime_error("give --seeds, --sweep or --merge; see --help");
-    search.plan = [&](uint64_t seed) { return random_plan(seed, arguments.focus, arguments.format); };
-    if (arguments.format != 0) search.replay += " --format " + std::to_string(arguments.format);
+    search.plan = [&](uint64_t seed) { return random_plan(seed, arguments.focus); };
     search.replay += (arguments.focus.empty() ? "" : " --focus " + arguments.focus) + " --seeds ";
   } else {
     const Sweep sweep(arguments.sweep);

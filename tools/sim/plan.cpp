@@ -100,16 +100,7 @@ Options smallest_options() {
   return options;
 }
 
-Plan in_format_2(Plan plan) {
-  plan.options.geometry = with_format_2(plan.options.geometry);
-  if (std::ranges::count(plan.choices, "checkpoint.in_turns") != 0)
-    plan.choices.emplace_back("sweep.small_piece");
-  if (std::ranges::count(plan.targets, "checkpoint.") != 0)
-    plan.targets.insert(plan.targets.end(), {"piece.", "room."});
-  return plan;
-}
-
-Plan random_plan(uint64_t seed, const std::string& focus, int format) {
+Plan random_plan(uint64_t seed, const std::string& focus) {
   Random random(seed);
   Plan plan{.seed = random.next()};
   choose_options(plan, random);
@@ -130,20 +121,22 @@ Plan random_plan(uint64_t seed, const std::string& focus, int format) {
   } else if (!plan.focus.empty()) {
     apply_focus(plan, random);
   }
-  return format == 2 || (format == 0 && random.one_in(2)) ? in_format_2(plan) : plan;
+  if (std::ranges::count(plan.targets, "checkpoint.") != 0)
+    plan.targets.insert(plan.targets.end(), {"piece.", "room."});
+  return plan;
 }
 
 std::string to_string(const Plan& plan) {
   const Geometry& geometry = plan.options.geometry;
   return concat(
-      plan.is_format_2() ? "format 2, " : "", "pages of ", geometry.page_bytes, " bytes, segments of ",
-      geometry.segment_bytes, ", ", geometry.index_buckets, " buckets, a checkpoint every ",
-      geometry.checkpoint_bytes, ", log cap ", plan.options.log_bytes_max, ", retention cap ",
-      plan.options.retained_bytes_max, ", timeout ", plan.options.timeout.count() / millisecond, " ms\n",
-      plan.processes, " processes of up to ", plan.threads_max, " clients, ", plan.rounds, " rounds of ",
-      plan.actions_per_round, " actions, ", plan.tables, " tables of ", plan.keys, " keys, ",
-      plan.schedule.by_priority ? "priority" : "uniform", " turns of ", plan.schedule.turn_steps,
-      " steps\naction weights", weights_text(plan.actions), ", fault weights", weights_text(plan.faults),
+      "pages of ", geometry.page_bytes, " bytes, segments of ", geometry.segment_bytes, ", ",
+      geometry.index_buckets, " buckets, a checkpoint every ", geometry.checkpoint_bytes, ", log cap ",
+      plan.options.log_bytes_max, ", retention cap ", plan.options.retained_bytes_max, ", timeout ",
+      plan.options.timeout.count() / millisecond, " ms\n", plan.processes, " processes of up to ",
+      plan.threads_max, " clients, ", plan.rounds, " rounds of ", plan.actions_per_round, " actions, ",
+      plan.tables, " tables of ", plan.keys, " keys, ", plan.schedule.by_priority ? "priority" : "uniform",
+      " turns of ", plan.schedule.turn_steps, " steps\naction weights", weights_text(plan.actions),
+      ", fault weights", weights_text(plan.faults),
       plan.request_time == 0 ? "" : concat(", disk requests of ", plan.request_time / microsecond, " us"),
       plan.focus.empty() ? "" : ", focus on ", plan.focus);
 }

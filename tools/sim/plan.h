@@ -8,7 +8,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/format_2.h"
 #include "check/history.h"
 #include "machine/scheduler.h"
 #include "wharf/options.h"
@@ -137,16 +136,14 @@ struct Plan {
   };
   std::optional<Strike> strike;
 
-  bool is_format_2() const { return creates_format_2(options.geometry); }
   bool impatient() const { return options.timeout.count() < patient_timeout; }
   bool retention_is_tight() const { return options.retained_bytes_max < Options().retained_bytes_max; }
 };
 
 Options smallest_options();
 
-// With no `focus`, the seed chooses one or none. With a `format` of 0, it chooses that too.
-Plan random_plan(uint64_t seed, const std::string& focus, int format);
-Plan in_format_2(Plan plan);
+// With no `focus`, the seed chooses one or none.
+Plan random_plan(uint64_t seed, const std::string& focus);
 std::string to_string(const Plan& plan);
 
 }  // namespace wharf::sim

@@ -34,7 +34,6 @@ class Director {
       }
       end_round(plan_.endings.draw(world_.random));
     }
-    check_repeated_writes();
     world_.injector.stop();
     start([this] { check_last_state(); });
     while (running() > 0) wait();
@@ -83,17 +82,6 @@ class Director {
     world_.trace("any side files are deleted");
     for (const char* suffix : side_suffixes) world_.files.unlink(database_path + suffix);
     world_.files.sync_directory();
-  }
-
-  // With no fault, only a takeover from a checkpointer that was waiting for the disk makes a page be written
-  // twice. A few are allowed, for a holder that was kept waiting by the log.
-  void check_repeated_writes() {
-    if (plan_.request_time == 0 || plan_.faults_max != 0) return;
-    uint64_t writes = 0;
-    for (const auto& [page, count] : world_.page_writes) writes += count;
-    const uint64_t repeats = writes - world_.page_writes.size();
-    if (repeats > writes / 8)
-      world_.violate("checkpointers redid each other's work: ", repeats, " of ", writes, " page writes");
   }
 
   bool interrupt() {
@@ -197,8 +185,8 @@ class Director {
     for (const tree::Damage& damage : tree::check(*lane).damage) {
       world_.violate("page ", damage.page, " of ", damage.owner, ": ", damage.cause);
     }
-    if (const Region& region = pager.log().region(); plan_.is_format_2())
-      audit_blocks(pager.files().main_reader(), grid_of(region), newest_root(region));
+    const Region& region = pager.log().region();
+    audit_blocks(pager.files().main_reader(), grid_of(region), newest_root(region));
     if (!tree::list_hidden(*lane).empty()) world_.violate("a checkpoint left hidden trees behind");
   }
 

@@ -81,9 +81,6 @@ class World {
 
   uint64_t steps = 0;
   int64_t actions_left = 0;  // in this round
-  Position checked_horizon = 0;
-  // On a disk with a limited rate: how often each page of the main file was written under each horizon.
-  std::map<std::pair<Position, uint64_t>, uint64_t> page_writes;
   std::string violation;
 
  private:

@@ -5,18 +5,13 @@
 
 namespace wharf::txn {
 
-Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, Fresh fresh, uint32_t expected_pages)
+Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expected_pages)
     : engine_(engine), lane_(lane), chunker_(chunker), expected_pages_(expected_pages) {
-  const LogPosition position = chunker_.commit(
+  chunker_.commit(
       lane, [&](Chunk& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
-  // Format 2 has no way yet for pages to bypass the log.
-  if (fresh == Fresh::direct && !engine.pager().log().region().header().is_format_2())
-    main_file_.emplace(engine.pager().files(), lane.page_bytes(), position);
 }
 
-// The main file is let go first: no write to it may come after the pages are freed.
 Aside::~Aside() {
-  main_file_.reset();
   if (hidden_id_ != 0) engine_.cleanup().abandon(hidden_id_);
 }
 
@@ -39,7 +34,7 @@ tree::Run Aside::take(uint32_t wanted) {
 void Aside::acquire(uint32_t count) {
   std::vector<tree::Run> runs;
   bool lent = false;
-  const LogPosition position = chunker_.commit(lane_, [&](Chunk& pages) {
+  chunker_.commit(lane_, [&](Chunk& pages) {
     runs = tree::lend_to_hidden(pages, hidden_id_, loans_, count);
     lent = !runs.empty();
     if (!lent) runs = {tree::reserve_for_hidden(pages, hidden_id_, count)};
@@ -47,24 +42,19 @@ void Aside::acquire(uint32_t count) {
   if (lent) {
     reached("txn.bulk_borrowed");
     ++loans_;
-  } else if (main_file_) {
-    engine_.await_read_durable(lane_, position, chunker_.deadline());
-    reached("txn.bulk_reserved");
-    tree::append_run(direct_, runs[0]);
   }
   unused_.assign(runs.begin(), runs.end());
   for (const tree::Run& run : runs) acquired_pages_ += run.count;
 }
 
 void Aside::write(PageId id, ByteSpan body) {
-  if (tree::contains(direct_, id)) return main_file_.value().write(id, body);
   char* const copy = pending_bodies_.extend(lane_.body_bytes()).data();
   std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_.body_bytes(), '\0');
   pending_ids_.push_back(id);
-  if (pending_ids_.size() == chunker_.budget_pages()) log_pending();
+  if (pending_ids_.size() == chunker_.budget_pages()) sync();
 }
 
-void Aside::log_pending() {
+void Aside::sync() {
   if (pending_ids_.empty()) return;
   const size_t size = lane_.body_bytes();
   chunker_.commit(lane_, [&](Chunk& pages) {
@@ -74,12 +64,6 @@ void Aside::log_pending() {
   reached("txn.wrote_layer_chunk");
   pending_ids_.clear();
   pending_bodies_.clear();
-}
-
-// The logged pages need no sync of their own: the commit that refers to them follows them in the log.
-void Aside::sync() {
-  log_pending();
-  if (!direct_.empty()) main_file_.value().sync();
 }
 
 void Aside::finish(const std::function<void(PageEditor&)>& adopt) {

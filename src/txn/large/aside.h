@@ -1,16 +1,10 @@
 // Pages for what is too large to build in one commit: a layer, a bulk load, or a value that compaction moves.
 // A hidden entry owns them until `finish`, so they are freed if the work is abandoned or its process dies.
-//
-// Free pages are used first. They have a past that a late checkpoint write, an old snapshot or a cache may
-// still hold, so they go through the log like any other change. Pages from the end of the file have none:
-// they can be reserved by a durable commit and written straight to the main file, at the cost of syncing
-// that.
 #pragma once
 
 #include <deque>
 
 #include "base/buffer.h"
-#include "files/direct_pages.h"
 #include "tree/page_sink.h"
 #include "txn/engine.h"
 
@@ -18,17 +12,15 @@ namespace wharf::txn {
 
 class Aside : public tree::PageSink {
  public:
-  enum class Fresh { direct, logged };  // how pages from the end of the file are written
-
   // `expected_pages` is 0 if there is no telling.
-  Aside(Engine& engine, Lane& lane, const Chunker& chunker, Fresh fresh, uint32_t expected_pages = 0);
+  Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expected_pages = 0);
   Aside(const Aside&) = delete;
   Aside& operator=(const Aside&) = delete;
   ~Aside() override;
 
   tree::Run take(uint32_t wanted) override;
   void write(PageId id, ByteSpan body) override;
-  void sync();  // after this, a commit may refer to the pages
+  void sync();  // logs what is pending; after this, a commit may refer to the pages
 
   // After `sync`: one commit gives back the unused pages, and calls `adopt` to find the others an owner.
   void finish(const std::function<void(PageEditor&)>& adopt);
@@ -36,7 +28,6 @@ class Aside : public tree::PageSink {
 
  private:
   void acquire(uint32_t count);
-  void log_pending();
 
   Engine& engine_;
   Lane& lane_;
@@ -46,8 +37,6 @@ class Aside : public tree::PageSink {
   uint32_t loans_ = 0;
   uint64_t hidden_id_ = 0;
   std::deque<tree::Run> unused_;
-  std::optional<DirectPages> main_file_;
-  std::vector<tree::Run> direct_;
   // Pages on their way to the log.
   std::vector<PageId> pending_ids_;
   Buffer pending_bodies_;

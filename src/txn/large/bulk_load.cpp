@@ -32,7 +32,7 @@ BulkLoad::BulkLoad(Engine& engine, Table table)
     : engine_(engine),
       table_(table),
       workspace_(workspace_for(engine, table)),
-      pages_(engine, workspace_->lane(), Chunker(engine.pager()), Aside::Fresh::direct),
+      pages_(engine, workspace_->lane(), Chunker(engine.pager())),
       builder_(workspace_->lane(), pages_) {}
 
 LogPosition BulkLoad::commit() {

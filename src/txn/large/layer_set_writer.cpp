@@ -115,9 +115,7 @@ bool LayerSetWriter::build_aside(const Plan& plan) {
   const Pager::LanePtr own =
       workspace_.reads().keys.empty() ? Pager::LanePtr(nullptr, {&pager}) : pager.lane();
   Lane& lane = own ? *own : workspace_.lane();
-  // Large values keep their pages when the layer is drained, so only they are worth a sync of the main file.
-  const bool direct = plan.value_pages >= pager.commit_pages_max() / 2;
-  Aside pages(engine_, lane, chunker_, direct ? Aside::Fresh::direct : Aside::Fresh::logged, plan.pages + 1);
+  Aside pages(engine_, lane, chunker_, plan.pages + 1);
   tree::Builder builder(lane, pages);
 
   const uint64_t bytes_per_advance =

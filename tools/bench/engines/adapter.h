@@ -14,7 +14,6 @@ struct Adapter {
 };
 
 Adapter wharf_adapter();
-Adapter wharf_format_2_adapter();
 Adapter wharf_c_adapter();
 Adapter sqlite_adapter();
 Adapter lmdb_adapter();

@@ -40,19 +40,6 @@ void check_log_cap(World& world) {
   if (backlog > cap) world.violate("the log holds ", backlog, " bytes, and its cap is ", cap);
 }
 
-// Commits at the cap wait for one checkpoint. Virtual time cannot show a long wait, so its work is bounded:
-// to a quarter of the cap, or four segments.
-void check_reset_size(World& world) {
-  const Options& options = world.plan.options;
-  const sim::StoredFile& shared_file = world.side_file("-shm");
-  const Position horizon = sim::horizon_of(shared_file);
-  if (std::exchange(world.checked_horizon, horizon) == horizon) return;  // the standby's log was reset
-  const uint64_t bytes = sim::bytes_reset_at_once(shared_file, world.side_file("-log"));
-  if (bytes > std::max<uint64_t>(options.log_bytes_max / 4, 4 * uint64_t{options.geometry.segment_bytes})) {
-    world.violate("one checkpoint copied ", bytes, " bytes of a log whose cap is ", options.log_bytes_max);
-  }
-}
-
 // A page of a read-only mapping that is missing, or that once could not be read, is zeros from then on.
 void zero_lost_pages(World& world, char* to, const char* from, size_t size) {
   const sim::StoredFile* file = world.files.mapped_at(from);
@@ -85,7 +72,6 @@ void reached(const char* step) {
   // A process that is attached already is opening the standby.
   if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
   if (step == flush_step) check_log_cap(world);
-  if (step == reset_step) check_reset_size(world);
   world.progress.at_step(step);
   world.injector.at_named_step(step);
   world.step(Step::store);

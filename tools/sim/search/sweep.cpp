@@ -23,7 +23,7 @@ Plan short_plan(std::initializer_list<std::pair<Action, uint32_t>> actions, Endi
 
 Plan by_slice(Plan plan) {
   plan.unusual_one_in = 1;
-  plan.choices = {"checkpoint.in_turns"};
+  plan.choices = {"sweep.small_piece"};
   return plan;
 }
 
@@ -61,10 +61,8 @@ std::vector<std::string> Sweep::scenario_names() {
 Sweep::Sweep(const std::string& scenario) {
   for (const auto& [name, plan] : scenarios()) {
     if (scenario != name && scenario != "all") continue;
-    for (const Plan& each : {plan, in_format_2(plan)}) {
-      parts_.push_back({each, count_steps(each) * swept_faults.size()});
-      cases_ += parts_.back().cases;
-    }
+    parts_.push_back({plan, count_steps(plan) * swept_faults.size()});
+    cases_ += parts_.back().cases;
   }
 }
 

@@ -1,0 +1,63 @@
+#include "checkpoint/fence.h"
+
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+constexpr platform::Nanos time_to_wake =
+    platform::millisecond;  // for a holder whose wait for the disk has ended
+constexpr uint32_t long_step_doublings = 3;
+
+}  // namespace
+
+Fence::Fence(const Log& log, const FileSet& files, const OwnSlot& slot)
+    : region_(log.region()), files_(files), turn_(region_->checkpoint.turn, slot.index()) {}
+
+// A holder that waits for the disk is as silent as a paused one, and a takeover would waste its piece. So we
+// first queue at the disk behind it. One that is displaced all the same asks for twice the patience next
+// time.
+bool Fence::try_take(platform::Nanos patience) {
+  // Processes may disagree on the time, and two that each took the other for stalled would never finish a
+  // piece.
+  if (displacements_ == 0) turn_.share_sighting(region_->checkpoint.turn_sighted);
+  if (turn_.wait_left(patience) > 0) return false;
+  if (Lease::holder(region_->checkpoint.turn)) {
+    files_.main_reader().await_write_back(0, INT64_MAX);
+    platform::sleep_for(time_to_wake);
+  }
+  const Lease::Attempt attempt = turn_.try_take(patience, displacements_);
+  if (attempt == Lease::Attempt::refused) return false;
+  if (attempt == Lease::Attempt::taken_over) {
+    reached("checkpoint.takeover");
+    region_->counters.checkpoint_takeovers.add();
+  }
+  number_ = region_->checkpoint.sweep.fence.fetch_add(1) + 1;
+  // A rival may have checked the fence and be about to order its root, over blocks that we will take for
+  // free.
+  fence_committers(region_);
+  return true;
+}
+
+void Fence::note_displaced() {
+  displacements_ = std::min(displacements_ + 1, Lease::doublings_max);
+}
+
+bool Fence::renew() {
+  const bool held = turn_.held();
+  if (held && !turn_.renew()) note_displaced();
+  return turn_.held();
+}
+
+void Fence::renew_for_long_step() {
+  if (turn_.held() && !turn_.renew(long_step_doublings)) note_displaced();
+}
+
+void Fence::check() {
+  renew();
+  if (region_->checkpoint.sweep.fence.load() == number_) return;
+  reached("piece.fenced_off");
+  throw Overtaken{};
+}
+
+}  // namespace wharf

@@ -1,0 +1,52 @@
+#include "checkpoint/pace.h"
+
+#include <algorithm>
+
+namespace wharf {
+namespace {
+
+using platform::millisecond;
+using platform::Nanos;
+
+constexpr double growth_per_sweep = 0.75;                // of a window
+constexpr double sweep_age_max = 20 * platform::second;  // so that it ends though commits have stopped
+
+// In shares of the cap. The log may get ahead by `allowance`, and by `earned` more over the sweep, before
+// commits are delayed, and by `ramp` more before they are delayed in full. That is half of the cap, which is
+// then the next sweep's. So the two fit together.
+constexpr double allowance = 0.125;
+constexpr double earned = 0.25;
+constexpr double ramp = 0.125;
+
+constexpr double base_delay = 4 * millisecond;  // of a small commit, well up the ramp
+constexpr double delay_max = 100 * millisecond;
+constexpr double weight_unit_bytes = 4096;
+constexpr double easy_patience = 100 * millisecond;
+constexpr double urgent_patience = 4 * millisecond;
+
+double ratio(uint64_t part, uint64_t whole) {
+  return static_cast<double>(part) / static_cast<double>(whole);
+}
+
+}  // namespace
+
+Pacing pace(const Load& load) {
+  const bool sweeping = load.in_sweep > 0;
+  const uint64_t ahead = load.backlog - std::min(load.backlog, sweeping ? load.in_sweep : load.window);
+  const double share_due = std::max(ratio(ahead, load.window) / growth_per_sweep,
+                                    static_cast<double>(load.sweep_age) / sweep_age_max);
+  const double excess =
+      std::clamp((ratio(ahead, load.cap) - allowance - earned * load.swept) / ramp, 0.0, 1.0);
+  const bool urgent = load.awaited || load.backlog >= load.cap;
+  const bool due = urgent || sweeping || load.backlog >= load.window;
+  const double weight = 1 + static_cast<double>(load.record_bytes) / weight_unit_bytes;
+  // It grows without bound towards the ramp's end, so that a disk of any speed finds its balance before that.
+  const double delay = excess < 1 ? base_delay * weight * excess * excess / (1 - excess) : delay_max;
+  return {.due = due,
+          .write = due && (urgent || excess > 0 || load.swept <= share_due),
+          .delay = static_cast<Nanos>(std::min(delay, delay_max)),
+          .patience =
+              static_cast<Nanos>(easy_patience - (easy_patience - urgent_patience) * (urgent ? 1 : excess))};
+}
+
+}  // namespace wharf

@@ -1,0 +1,63 @@
+// Format 2's checkpoint. A *sweep* takes each changed group in order, and stores what the log holds of it up
+// to one target. It is made of pieces, and each root says how far it has got, so anyone can go on with it.
+// The piece that does the last group raises the horizon to the target.
+//
+// The versions that open snapshots see are stored too, so nothing pins a root or the log. The target is
+// published before the snapshots are scanned, and a reader registers before it looks at the target. So a
+// snapshot that the scan misses is not older than the target, and sees only the newest versions.
+//
+// A piece that finds no room is made again as a *tight* one. That lets the snapshots expire and rewrites a
+// single group, and it may use the room that is kept for this (checkpoint/room.h).
+#pragma once
+
+#include "checkpoint/log_changes.h"
+#include "checkpoint/zone_writer.h"
+
+namespace wharf {
+
+struct CheckpointStep {
+  enum { idle, working, waiting_for_another } state;
+  platform::Nanos nap = 0;
+};
+
+class Sweeper {
+ public:
+  Sweeper(const Log& log, const FileSet& files, Marks& marks, const OwnSlot& slot, Appender& appender);
+
+  // One bounded step of work. Call it only as a user of the database. After an error the piece starts again.
+  CheckpointStep step(const Deadline& deadline);
+  void abandon() noexcept;
+
+  // Raises the horizon to the end of the log, without adding to it. See PieceTools::alone.
+  void sweep_all_alone();
+
+ private:
+  // A piece in the making. Its members go in the reverse order.
+  struct Work {
+    Work(PieceTools& tools, const Deadline& deadline) : piece(tools, deadline) {}
+    Piece piece;
+    Snapshots snapshots;
+    std::optional<ZoneWriter> zone;
+  };
+
+  CheckpointStep take_step(const Deadline& deadline);
+  bool begin_piece(const Deadline& deadline);
+  void begin_sweep(Root& root);
+  Snapshots open_snapshots(const Root& root) const;
+  void make_progress(Work& work, const Deadline& deadline);
+  void sweep_group(Work& work);
+  std::optional<uint32_t> next_zone(const Root& root) const;
+  void make_do(LogPosition target, const Deadline& deadline);
+  void make_tight_piece(LogPosition target, const Deadline& deadline);
+  void publish(Work& work, const Deadline& deadline);
+
+  const Log& log_;
+  const Region& region_;
+  PieceTools tools_;
+  std::unique_ptr<LogChanges> changes_;  // of the sweep under way
+  platform::Nanos began_ = 0;
+  std::unique_ptr<Work> work_;
+  GroupVersions versions_;  // empty between groups
+};
+
+}  // namespace wharf

@@ -1,0 +1,76 @@
+// Checkpoints, and the room that they need.
+#include "scenarios/cast.h"
+
+namespace wharf::sim {
+namespace {
+
+using enum Action;
+
+// The disk fills once there are some pages, and stays full while they are changed and checkpointed many
+// times.
+void checkpoints_on_full_disk(Plan& plan) {
+  cast(plan, {3, 1, 300}, {{update, 12}, {checkpoint, 3}, {hold_snapshot, 1}});
+  plan.keys = 60;
+  plan.value_bytes_max = 100;
+  plan.operations_max = 12;
+  plan.sync_time = 10 * microsecond;
+  plan.script = {{.step = "checkpoint.after_reset", .one_in = 8}};
+  plan.script.insert(plan.script.end(), 400, {.step = "flush.before_publish", .fault = Fault::fill_disk});
+}
+
+// The same, and checkpointers sleep with the blocks that they have announced.
+void sleeper_on_full_disk(Plan& plan) {
+  checkpoints_on_full_disk(plan);
+  plan.processes = 4;
+  plan.options.geometry.page_bytes = 2048;
+  plan.options.geometry.segment_bytes = 64 * 2048;
+  plan.options.log_bytes_max = 1 << 20;
+  plan.value_bytes_max = 600;
+  for (size_t cue = 10; cue < plan.script.size(); cue += 3)
+    plan.script[cue] = {.step = "checkpoint.before_write", .fault = Fault::pause};
+}
+
+// A reader has chosen its position, and sleeps before registering it until a checkpoint is under way.
+void late_snapshot(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{update, 4}, {checkpoint, 2}, {hold_snapshot, 4}});
+  plan.script = {{.step = "read.chose_position", .fault = Fault::pause},
+                 {.step = "flush.before_publish"},
+                 {.step = "checkpoint.before_write", .fault = Fault::wake, .one_in = 2}};
+}
+
+// The log is full, a sleeper's pages must be carried, and one checkpointer after another dies having done so.
+void full_log(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{update, 1}, {update_deferred, 1}});
+  plan.keys = 60;
+  plan.value_bytes_max = 1500;
+  plan.operations_max = 12;
+  plan.sync_time = 2 * millisecond;
+  plan.script = {{.step = "checkpoint.before_write", .fault = Fault::pause},
+                 {.step = "checkpoint.before_reset"},
+                 {.step = "commit.log_full"}};
+  plan.script.resize(12, {.step = "checkpoint.before_reset", .fault = Fault::kill});
+}
+
+// Everyone dies whenever a checkpoint begins to write, until the log is full.
+void long_backlog(Plan& plan) {
+  cast(plan, {2, 1, 120}, {{update, 1}});
+  plan.options.log_bytes_max *= 2;
+  plan.keys = 60;
+  plan.value_bytes_max = 1500;
+  plan.operations_max = 12;
+  plan.script = {{.step = "checkpoint.before_write", .fault = Fault::kill_all}};
+}
+
+}  // namespace
+
+Scenarios checkpoints_scenarios() {
+  return {
+      {"checkpoints-on-full-disk", checkpoints_on_full_disk},
+      {"sleeper-on-full-disk", sleeper_on_full_disk},
+      {"late-snapshot", late_snapshot},
+      {"full-log", full_log},
+      {"long-backlog", long_backlog},
+  };
+}
+
+}  // namespace wharf::sim

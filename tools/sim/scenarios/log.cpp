@@ -1,0 +1,67 @@
+// The log and its recovery.
+#include "scenarios/cast.h"
+
+namespace wharf::sim {
+namespace {
+
+using enum Action;
+
+void evicted_tail(Plan& plan) {
+  cast(plan, {1, 3, 10}, {{update, 1}}, Ending::cut_power);
+  plan.script = {{.step = "commit.after_order", .fault = Fault::fail_sync, .one_in = 2},
+                 {.step = "flush.before_sync"},
+                 {.step = "flush.before_announce", .fault = Fault::kill_all},
+                 {.step = "recovery.before_rewrite", .fault = Fault::drop_cache}};
+}
+
+// Records are so alike that a sleeper's offset soon comes round again.
+void sleeping_flusher(Plan& plan) {
+  cast(plan, {3, 1, 120}, {{blind_write, 1}});
+  plan.keys = 1;
+  plan.operations_max = 1;
+  plan.value_bytes_max = 8;
+  open_generations_often(plan);
+  plan.script = {{.step = "flush.before_announce", .fault = Fault::pause},
+                 {.step = "commit.before_order", .fault = Fault::wake, .one_in = 12}};
+}
+
+void cut_after_reset(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{update_deferred, 4}, {checkpoint, 1}});
+  open_generations_often(plan);
+  plan.script = {{.step = "checkpoint.before_reset"},
+                 {.step = "log.before_new_generation"},
+                 {.step = "flush.before_sync", .fault = Fault::pause},
+                 {.step = "flush.before_sync", .fault = Fault::cut_power}};
+}
+
+// A power cut ends the log inside a segment, which is then freed and reused. The disk fills up before zeros
+// can be written over its holes. Only a growing log can be cut short, so each round starts with a new one,
+// and holds its first flush up while it grows.
+void segment_with_holes(Plan& plan) {
+  cast(plan, {3, 6, 60}, {{update_deferred, 1}});
+  open_generations_often(plan);
+  plan.sync_time = 30 * microsecond;
+  plan.value_bytes_max = 1500;
+  plan.operations_max = 6;
+  plan.script = {{.step = "commit.after_order"},
+                 {.step = "flush.before_announce", .fault = Fault::pause},
+                 {.step = "flush.before_sync", .fault = Fault::cut_power},
+                 {.step = "checkpoint.after_reset"},
+                 {.step = "checkpoint.after_reset"},
+                 {.step = "segments.before_fill", .fault = Fault::fill_disk},
+                 {.step = "segments.before_fill", .fault = Fault::fill_disk},
+                 {.step = "close.last"}};
+}
+
+}  // namespace
+
+Scenarios log_scenarios() {
+  return {
+      {"evicted-tail", evicted_tail},
+      {"sleeping-flusher", sleeping_flusher},
+      {"cut-after-reset", cut_after_reset},
+      {"segment-with-holes", segment_with_holes},
+  };
+}
+
+}  // namespace wharf::sim

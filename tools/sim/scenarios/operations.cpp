@@ -1,0 +1,88 @@
+// Operations.
+#include "scenarios/cast.h"
+
+namespace wharf::sim {
+namespace {
+
+using enum Action;
+
+void backup_during_load(Plan& plan) {
+  cast(plan, {2, 1, 30}, {{bulk_load, 1}, {back_up, 3}, {restore, 1}});
+  plan.keys = 30;
+  plan.script = {{.step = "txn.bulk_synced", .fault = Fault::pause},
+                 {.step = "backup.before_end", .fault = Fault::wake}};
+}
+
+void failed_restore(Plan& plan) {
+  cast(plan, {1, 1, 20}, {{update, 1}, {back_up, 2}, {restore, 1}});
+  plan.script = {{.step = "restore.keeps_pages", .fault = Fault::drop_cache}};
+}
+
+void crashed_standby(Plan& plan) {
+  cast(plan, {2, 1, 30}, {{update, 1}, {back_up, 1}, {restore, 2}, {write_standby, 2}});
+  plan.script = {
+      {.step = "close.last", .fault = Fault::kill},
+      {.step = "pending_file.before_rename", .fault = Fault::cut_power, .one_in = 2, .delay_max = 300}};
+}
+
+// The standby's closer dies before it syncs its mark, and the next restore gets as far as its rename.
+void restore_after_dead_closer(Plan& plan) {
+  cast(plan, {1, 1, 30}, {{update, 1}, {back_up, 1}, {restore, 3}, {write_standby, 2}});
+  plan.script = {{.step = "close.before_mark", .fault = Fault::kill, .delay_min = 3, .delay_max = 6},
+                 {.step = "pending_file.before_rename", .fault = Fault::cut_power}};
+}
+
+void abandoned_commit(Plan& plan) {
+  cast(plan, {2, 1, 40}, {{update, 1}, {wait_for_change, 3}});
+  plan.script = {{.step = "flush.before_write", .fault = Fault::kill, .one_in = 2}};
+}
+
+void shrinking(Plan& plan) {
+  cast(plan, {2, 1, 40}, {{update, 2}, {bulk_load, 3}, {change_tables, 2}, {compact, 4}, {checkpoint, 1}});
+  plan.keys = 40;
+  plan.value_bytes_max = 400;
+}
+
+void commit_across_compaction(Plan& plan) {
+  cast(plan, {2, 1, 100}, {{begin_and_commit, 10}, {compact, 1}});
+  plan.options.geometry.index_buckets = 1024;  // with few, every leaf looks changed
+  plan.options.geometry.checkpoint_bytes = 1 << 20;
+  plan.options.log_bytes_max = 8 << 20;
+  plan.keys = 24;
+  plan.value_bytes_max = 100;
+  plan.huge_value_one_in = 8;
+  plan.operations_max = 6;
+  plan.script = {{.step = "compact.planned", .fault = Fault::pause},
+                 {.step = "commit.before_order", .fault = Fault::pause},
+                 {.step = "commit.after_order", .fault = Fault::wake, .one_in = 24}};
+}
+
+void checkpoint_across_compaction(Plan& plan) {
+  shrinking(plan);
+  plan.script = {{.step = "checkpoint.before_write", .fault = Fault::pause, .one_in = 3},
+                 {.step = "compact.gave_up_tail"},
+                 {.step = "txn.bulk_synced", .fault = Fault::wake}};
+}
+
+void growth_during_compaction(Plan& plan) {
+  shrinking(plan);
+  plan.script = {{.step = "compact.before_truncate", .fault = Fault::pause},
+                 {.step = "txn.bulk_synced", .fault = Fault::wake}};
+}
+
+}  // namespace
+
+Scenarios operations_scenarios() {
+  return {
+      {"backup-during-load", backup_during_load},
+      {"failed-restore", failed_restore},
+      {"crashed-standby", crashed_standby},
+      {"restore-after-dead-closer", restore_after_dead_closer},
+      {"abandoned-commit", abandoned_commit},
+      {"commit-across-compaction", commit_across_compaction},
+      {"checkpoint-across-compaction", checkpoint_across_compaction},
+      {"growth-during-compaction", growth_during_compaction},
+  };
+}
+
+}  // namespace wharf::sim

@@ -1,0 +1,41 @@
+// Transactions.
+#include "scenarios/cast.h"
+
+namespace wharf::sim {
+namespace {
+
+using enum Action;
+
+void contended_gate(Plan& plan) {
+  cast(plan, {2, 1, 50}, {{blind_write, 1}, {exclusive, 1}});
+  plan.keys = 1;
+  open_generations_often(plan);
+  plan.script = {{.step = "log.before_new_generation", .fault = Fault::pause},
+                 {.step = exclusive_step, .fault = Fault::wake, .delay_min = 8, .delay_max = 16},
+                 {.step = "commit.before_order", .fault = Fault::pause},
+                 {.step = "commit.before_order", .fault = Fault::wake}};
+}
+
+void slow_update(Plan& plan) {
+  cast(plan, {3, 1, 400}, {{blind_write, 1}});
+  plan.sync_time = 400 * microsecond;
+  plan.slow_one_in = 200;
+}
+
+void dead_publisher(Plan& plan) {
+  cast(plan, {2, 1, 30}, {{large_transaction, 1}, {checkpoint, 4}});
+  plan.keys = 30;
+  plan.script = {{.step = "txn.before_publish"}, {.step = "commit.after_order", .fault = Fault::kill}};
+}
+
+}  // namespace
+
+Scenarios transactions_scenarios() {
+  return {
+      {"contended-gate", contended_gate},
+      {"slow-update", slow_update},
+      {"dead-publisher", dead_publisher},
+  };
+}
+
+}  // namespace wharf::sim
