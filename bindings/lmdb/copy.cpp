@@ -26,7 +26,7 @@ void load_new_file(Snapshot snapshot, const fs::path& file) {
 void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
   if ((flags & ~unsigned{MDB_CP_COMPACT}) != 0) refuse(EINVAL, "a flag is unknown");
   load_new_file(env.opened().snapshot(), file);
-  fs::remove(file.string() + "-log");
+  fs::remove(file.string() + "-wal");
   try {
     Database::open(file, {.read_only = true});
   } catch (const Error& error) {

@@ -17,7 +17,7 @@ class ScratchFolder {
   ScratchFolder& operator=(const ScratchFolder&) = delete;
   ~ScratchFolder() {
     std::error_code ignored;
-    if (!is_shared_ || !std::filesystem::exists(path_ + "/data.mdb-log", ignored)) {
+    if (!is_shared_ || !std::filesystem::exists(path_ + "/data.mdb-wal", ignored)) {
       std::filesystem::remove_all(path_, ignored);
     }
   }

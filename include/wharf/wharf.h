@@ -192,7 +192,7 @@ concept CoroutineBody = requires {
 // A handle on one database. Copies share it; it closes when the last copy and transaction are gone.
 class WHARF_API Database {
  public:
-  // Opens `path`, recovering it if need be. Side files are `path` plus "-log", "-shm" and "-retained".
+  // Opens `path`, recovering it if need be. Side files are `path` plus "-wal" and "-shm".
   static Database open(const std::filesystem::path& path, const Options& options = {});
 
   // The table of that name, created if there is none and the handle can write.

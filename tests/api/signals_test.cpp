@@ -27,7 +27,7 @@ TEST_F(Signals, ABackgroundThreadSurvivesReadingATruncatedFile) {
 TEST_F(Signals, AHandleReadsTheLogAgainAfterABusError) {
   put("key", "value");
   Database reader = Database::open(path(), {.read_only = true});
-  const std::string log_path = path() + "-log";
+  const std::string log_path = path() + "-wal";
   std::ifstream original(log_path);
   const std::string log(std::istreambuf_iterator<char>(original), {});
   std::filesystem::resize_file(log_path, 0);

@@ -54,7 +54,7 @@ head -c 8 wharf.lmdb | grep -q Wharf
 before=$(cksum real.lmdb)
 if on_wharf -q user1@example.org lmdb:real 2>refusal.txt; then exit 1; fi
 grep 'mdb_dump -n real.lmdb | wharf load' refusal.txt
-[[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-log ]]
+[[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-wal ]]
 
 # The command in that message works.
 mdb_dump -n real.lmdb | "$3" load moved.lmdb

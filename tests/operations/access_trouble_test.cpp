@@ -48,7 +48,7 @@ class Users : public Access {
   }
 
   void expect_side_files(uid_t owner, mode_t mode) const {
-    for (const char* suffix : {"-log", "-shm", "-retained"}) {
+    for (const char* suffix : {"-wal", "-shm"}) {
       struct stat status {};
       ASSERT_EQ(stat((path_ + suffix).c_str(), &status), 0);
       EXPECT_EQ(status.st_uid, owner) << suffix;
@@ -96,7 +96,7 @@ TEST_F(Users, OneWhoMayOnlyReadDoesSoWhileNobodyWritesAndLeavesNothingInTheWay) 
     EXPECT_TRUE(contents_of(path_) == expected_);
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "open the database read-only"));
   });
-  EXPECT_FALSE(fs::exists(path_ + "-log"));
+  EXPECT_FALSE(fs::exists(path_ + "-wal"));
   const Database writer = open();
   as_user(bob,
           [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "open for writing")); });
@@ -191,7 +191,7 @@ class NoRoom : public Access {
     expect_sound(*database);
     database.reset();
     EXPECT_TRUE(contents_of(path_, options)["t"] == acknowledged);
-    for (const char* suffix : {"", "-log", "-shm", "-retained"}) fs::remove(path_ + suffix);
+    for (const char* suffix : {"", "-wal", "-shm"}) fs::remove(path_ + suffix);
   }
 
   void sweep(const std::function<void(uint64_t bytes)>& set_room) {

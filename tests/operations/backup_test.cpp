@@ -222,7 +222,7 @@ TEST_F(Backup, IsNoMoreReadableThanItsDatabaseAndNeverOverwritesOne) {
   for (const char* name : {"full", "copy"}) {
     EXPECT_EQ(fs::status(file(name)).permissions(), fs::status(path()).permissions());
   }
-  for (const char* suffix : {"", "-log", "-shm", "-retained"}) {
+  for (const char* suffix : {"", "-wal", "-shm"}) {
     EXPECT_THAT([&] { backup(db(), path() + suffix); }, FailsWith(Errc::invalid_argument, "left untouched"));
   }
 }

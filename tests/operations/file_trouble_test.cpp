@@ -66,7 +66,7 @@ TEST_F(Files, SymbolicLinksLeadToTheSameDatabase) {
   add_and_crash();
   add(open(file("folder/link")));
   EXPECT_TRUE(contents_of(Database(linked).snapshot()) == expected_);
-  EXPECT_FALSE(fs::exists(file("link-log")));
+  EXPECT_FALSE(fs::exists(file("link-wal")));
 }
 
 TEST_F(Files, ABindMountOfTheDirectoryLeadsToTheSameDatabaseAndOneOfTheFileAloneIsRefused) {
@@ -132,7 +132,7 @@ TEST_F(Files, RenamedAfterACrashItNeedsItsLog) {
   add_and_crash();
   fs::rename(path_, file("moved"));
   expect_refused(file("moved"), Errc::incompatible, "put that log back");
-  fs::rename(path_ + "-log", file("moved-log"));
+  fs::rename(path_ + "-wal", file("moved-wal"));
   expect_whole(file("moved"));
 }
 
@@ -149,7 +149,7 @@ TEST_P(SideFile, DeletedOrReplacedWhileInUseItCostsNoCommit) {
       fs::copy_file(side_, file("copy"), fs::copy_options::overwrite_existing);
       replace ? fs::rename(file("copy"), side_) : void(fs::remove(side_));
       expect_refused(path_, Errc::incompatible, "deleted or replaced");
-      if (GetParam() == "log") {
+      if (GetParam() == "wal") {
         EXPECT_THAT([&] { put_rows(database, "late", {}); }, FailsWith(Errc::incompatible, "deleted"));
       } else {
         add(database, 300);
@@ -164,7 +164,7 @@ TEST_P(SideFile, DeletedOrOverwrittenAfterACrashOnlyTheLogMatters) {
     add_and_crash();
     fs::rename(side_, file("saved"));
     if (overwritten) write_file(side_, patterned(300'000, 1));
-    if (GetParam() == "log") {
+    if (GetParam() == "wal") {
       expect_refused(path_, Errc::incompatible, "put that log back");
       fs::rename(file("saved"), side_);
     } else if (overwritten) {
@@ -175,18 +175,18 @@ TEST_P(SideFile, DeletedOrOverwrittenAfterACrashOnlyTheLogMatters) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, SideFile, testing::Values("log", "shm", "retained"),
+INSTANTIATE_TEST_SUITE_P(Each, SideFile, testing::Values("wal", "shm"),
                          [](const auto& side) { return side.param; });
 
 TEST_F(Files, AnOlderCopyOfTheLogIsRefusedAfterACrash) {
   add(open(path_));
   add_and_crash(3, {});
-  fs::copy_file(path_ + "-log", file("older"));
+  fs::copy_file(path_ + "-wal", file("older"));
   add_and_crash(3, {});
-  fs::rename(path_ + "-log", file("current"));
-  fs::rename(file("older"), path_ + "-log");
+  fs::rename(path_ + "-wal", file("current"));
+  fs::rename(file("older"), path_ + "-wal");
   expect_refused(path_, Errc::incompatible, "not the log that it was using");
-  fs::rename(file("current"), path_ + "-log");
+  fs::rename(file("current"), path_ + "-wal");
   expect_whole(path_);
 }
 
@@ -194,10 +194,10 @@ TEST_F(Files, SoIsOneFromEarlierInTheSameGeneration) {
   add(open(path_));
   crash_after(path_, {}, [&](Database& database) {
     put_rows(database, "early", {});
-    fs::copy_file(path_ + "-log", file("older"));
+    fs::copy_file(path_ + "-wal", file("older"));
     put_rows(database, "late", {});
   });
-  fs::rename(file("older"), path_ + "-log");
+  fs::rename(file("older"), path_ + "-wal");
   expect_refused(path_, Errc::corrupt, "older copy");
 }
 
@@ -289,7 +289,7 @@ class SlowCopy : public Files {
     add(database);
     database.checkpoint();
     add(database, 1);
-    write_file(copy_ + "-log", read_file(path_ + "-log"));
+    write_file(copy_ + "-wal", read_file(path_ + "-wal"));
     const std::string front = read_file(path_).substr(0, first_user_page * options_.geometry.page_bytes);
     put_rows(database, "t", {{key_of(0), patterned(expected_["t"][key_of(0)].size(), 999)}});
     database.checkpoint();
@@ -314,7 +314,7 @@ TEST_F(SlowCopy, IsRefusedToReadersAndAfterAnOpenerWasKilled) {
   expect_refused(copy_, Errc::incompatible, "copied while in use");
 
   fs::permissions(dir_.path(), fs::perms::others_exec, fs::perm_options::add);
-  for (const char* suffix : {"", "-log"}) fs::permissions(copy_ + suffix, fs::perms{0444});
+  for (const char* suffix : {"", "-wal"}) fs::permissions(copy_ + suffix, fs::perms{0444});
   EXPECT_TRUE(Child([&] {
                 if (may_change_user()) become_user(1234);
                 expect_refused(copy_, Errc::incompatible, "copied while in use");
@@ -389,7 +389,7 @@ class LiveCopies : public Files {
     const std::string later = read_file(moment(back));
     const size_t half = std::min(main.size(), later.size() / 2);
     write_file(file("copy"), main.substr(0, half) + later.substr(half));
-    write_file(file("copy-log"), read_file(moment(log) + "-log"));
+    write_file(file("copy-wal"), read_file(moment(log) + "-wal"));
     fs::remove(file("copy-shm"));
     std::optional<Database> copy;
     try {
@@ -410,7 +410,7 @@ class LiveCopies : public Files {
 
  private:
   void keep_moment() {
-    for (const char* suffix : {"", "-log"}) fs::copy_file(path_ + suffix, moment(moments_) + suffix);
+    for (const char* suffix : {"", "-wal"}) fs::copy_file(path_ + suffix, moment(moments_) + suffix);
     ++moments_;
   }
 };
@@ -474,7 +474,7 @@ TEST_F(Damages, FlippedBytesAndCutsInTheFilesOfACrashedDatabaseAreNeverServed) {
   for (int round = 0; round < 200; ++round) {
     SCOPED_TRACE(round);
     copy_database(path_, file("copy"));
-    const std::string victim = file(round % 2 == 0 ? "copy" : "copy-log");
+    const std::string victim = file(round % 2 == 0 ? "copy" : "copy-wal");
     const std::string bytes = read_file(victim);
     const uint64_t offset = 1 + random() % bytes.find_last_not_of('\0');
     if (round % 4 < 2) {
@@ -489,7 +489,7 @@ TEST_F(Damages, FlippedBytesAndCutsInTheFilesOfACrashedDatabaseAreNeverServed) {
 
 TEST_F(Damages, FilesCutShortWhileInUseRaiseNoSignal) {
   checkpoint_only_when_asked();
-  for (const char* suffix : {"", "-log"}) {
+  for (const char* suffix : {"", "-wal"}) {
     expected_.clear();
     const std::string path = file(std::string("db") + suffix + "-cut");
     Database database = open(path);

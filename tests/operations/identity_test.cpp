@@ -38,8 +38,8 @@ class Identity : public testing::Test {
   }
   std::string log_set_aside() const {
     const std::set<std::string> all = names();
-    const auto found = all.lower_bound("db-log-aside-");
-    return found == all.end() || !found->starts_with("db-log-aside-") ? "" : file(*found);
+    const auto found = all.lower_bound("db-wal-aside-");
+    return found == all.end() || !found->starts_with("db-wal-aside-") ? "" : file(*found);
   }
 
   TempDir dir_;
@@ -60,7 +60,7 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
   commit(open(file("other")), "t");
   for (const bool exists : {false, true}) {
     if (exists) commit(open(path_), "t");
-    for (const char* suffix : {"-log", "-shm", "-retained"}) {
+    for (const char* suffix : {"-wal", "-shm"}) {
       for (const std::string& bytes : {std::string(), std::string(5000, 0), std::string("x"),
                                        patterned(100'000, 1), read_file(file("other"))}) {
         write_file(path_ + suffix, bytes);
@@ -77,7 +77,7 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
 
 TEST_F(Identity, AnotherDatabasesEmptyLogIsNotMadeADatabase) {
   const Database database = open(path_);
-  EXPECT_THAT([&] { open(path_ + "-log"); }, FailsWith(Errc::incompatible, "side file"));
+  EXPECT_THAT([&] { open(path_ + "-wal"); }, FailsWith(Errc::incompatible, "side file"));
   commit(database, "t");
 }
 
@@ -99,10 +99,10 @@ TEST_F(Identity, ANameMayBeAsLongAsLeavesRoomForTheLog) {
 
 TEST_F(Identity, ACrashedCopyPutBackWithItsLogHasItsOwnRows) {
   commit_and_crash(path_, "early");
-  const std::string main = read_file(path_), log = read_file(path_ + "-log");
+  const std::string main = read_file(path_), log = read_file(path_ + "-wal");
   commit_and_crash(path_, "late");
   write_file(path_, main);
-  write_file(path_ + "-log", log);
+  write_file(path_ + "-wal", log);
   EXPECT_THAT(tables_of(path_), ElementsAre("early"));
 }
 
@@ -116,23 +116,23 @@ TEST_F(Identity, ALateOpenerSetsAsideNoLogButTheOneThatItSaw) {
   late->resume();
   EXPECT_TRUE(late->succeeds());
   EXPECT_THAT(tables_of(path_), ElementsAre("new", "newer"));
-  fs::rename(log_set_aside(), file("saved-log"));
+  fs::rename(log_set_aside(), file("saved-wal"));
   EXPECT_THAT(tables_of(file("saved")), ElementsAre("first"));
 }
 
 TEST_F(Identity, BackupsRestoresAndSalvagesLeaveTheirNeighboursAlone) {
   commit(open(path_), "t");
-  const std::array neighbours = {"out-old", "out-partial", "out-partial-log", "out-shm", "db-old"};
+  const std::array neighbours = {"out-old", "out-partial", "out-partial-wal", "out-shm", "db-old"};
   for (const char* name : neighbours) write_file(file(name), name);
   salvage(path_, file("out"));
   fs::remove(file("out"));
   Database database = open(path_);
   backup(database, file("out"));
   backup(database, file("saved"));
-  write_file(file("out-log"), "mine");
+  write_file(file("out-wal"), "mine");
   restore({file("saved")}, file("out"), {.replace = true});
   for (const char* name : neighbours) EXPECT_EQ(read_file(file(name)), name);
-  EXPECT_EQ(read_file(file("out-log")), "mine");
+  EXPECT_EQ(read_file(file("out-wal")), "mine");
 }
 
 TEST_F(Identity, ALogWithCommitsOutlivesWhateverTakesItsMainFilesName) {
@@ -147,7 +147,7 @@ TEST_F(Identity, ALogWithCommitsOutlivesWhateverTakesItsMainFilesName) {
     fs::rename(path_, file("saved"));
     write_file(path_, bytes);
     EXPECT_EQ(tables_of(path_), tables);
-    fs::rename(log_set_aside(), file("saved-log"));
+    fs::rename(log_set_aside(), file("saved-wal"));
     EXPECT_EQ(contents_of(file("saved"))["late"].size(), 5U);
   }
 }
@@ -185,12 +185,12 @@ TEST_F(Identity, ALogCutShortAnywhereIsRefusedOrHasEveryCommit) {
   Options options = tiny_options();
   options.geometry.checkpoint_bytes = 64 << 20;
   crash_after(path_, options, [&](Database& database) { commit(database, "t", 300); });
-  const std::string log = read_file(path_ + "-log");
+  const std::string log = read_file(path_ + "-wal");
   int refused = 0;
   for (size_t size = 0; size <= log.size(); size += 4096) {
     const TempDir dir;
     write_file(dir.file(), read_file(path_));
-    write_file(dir.file() + "-log", log.substr(0, size));
+    write_file(dir.file() + "-wal", log.substr(0, size));
     try {
       ASSERT_EQ(contents_of(dir.file(), options)["t"].size(), 300U) << size;
     } catch (const Error&) {
@@ -240,7 +240,7 @@ TEST_F(Identity, ACopyOfAClosedDatabaseIsReadThroughOnceAndOnlyByAWriter) {
 }
 
 TEST_F(Identity, NoCommitIsAcknowledgedIntoADeletedFile) {
-  for (const char* suffix : {"-log", ""}) {
+  for (const char* suffix : {"-wal", ""}) {
     Database database = open(path_);
     commit(database, "before");
     fs::remove(path_ + suffix);
@@ -302,7 +302,7 @@ TEST_F(Identity, AnOldWriterLeavesItsLogForAMainFileThatWasMovedToAnotherDisk) {
     fs::remove(path_);
     commit(open(path_), "new");
   }
-  fs::rename(log_set_aside(), file("moved-log"));
+  fs::rename(log_set_aside(), file("moved-wal"));
   EXPECT_THAT(tables_of(file("moved")), ElementsAre("acknowledged"));
 }
 
@@ -312,13 +312,13 @@ TEST_F(Identity, TheLastWriterOfADeletedMainFileLeavesOnlyTheLog) {
     commit(old, "acknowledged");
     fs::remove(path_);
   }
-  EXPECT_THAT(names(), ElementsAre("db-log"));
+  EXPECT_THAT(names(), ElementsAre("db-wal"));
 }
 
 TEST_F(Identity, ScratchFilesThatAPowerCutLeftUnsignedAreReused) {
   for (const bool flagged : {true, false}) {
     commit_and_crash(path_, "t");
-    for (const char* suffix : {"-shm", "-retained"}) {
+    for (const char* suffix : {"-shm"}) {
       write_file(path_ + suffix, std::string(8192, 0) + (flagged ? "rows" : ""));
       if (!flagged) fs::permissions(path_ + suffix, fs::perms{0644});
     }
@@ -332,7 +332,7 @@ TEST_F(Identity, AnOpenerThatDiesLeavesSideFilesThatHadLostTheirFlagsUsable) {
   const std::string signed_shared = read_file(path_ + "-shm");
   EXPECT_THAT(tables_of(path_), ElementsAre("t"));
   write_file(path_ + "-shm", signed_shared);
-  for (const char* suffix : {"-log", "-retained"}) write_file(path_ + suffix, "");
+  for (const char* suffix : {"-wal"}) write_file(path_ + suffix, "");
   stop_child_at("open.emptied_shared", [&] { open(path_); }).reset();
   EXPECT_EQ(fs::file_size(path_ + "-shm"), 0);
   EXPECT_THAT(tables_of(path_), ElementsAre("t"));
@@ -497,7 +497,7 @@ TEST_F(Rights, AChangeUnderARunningWriterIsPassedOn) {
   const Database database = open(path_);
   expect_files_open_to({owner, guest, member});
   fs::permissions(path_, fs::perms{0600});
-  while ((fs::status(path_ + "-log").permissions() & fs::perms::all) != fs::perms{0600})
+  while ((fs::status(path_ + "-wal").permissions() & fs::perms::all) != fs::perms{0600})
     commit(database, "t");
   expect_files_open_to({owner});
 }

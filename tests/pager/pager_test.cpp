@@ -172,7 +172,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
   pager->flush_in_background(pager->ordered());
   pager.reset();
 
-  std::filesystem::remove(path_ + "-log");
+  std::filesystem::remove(path_ + "-wal");
   pager.emplace(path_, tiny_options());
   expect_newest_pages(*pager, model_);
 }
@@ -211,7 +211,7 @@ TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
   commit_and_crash(5);
   std::filesystem::permissions(dir_.path(), std::filesystem::perms{0755});
   std::filesystem::permissions(path_, std::filesystem::perms{0444});
-  std::filesystem::permissions(path_ + "-log", std::filesystem::perms{0444});
+  std::filesystem::permissions(path_ + "-wal", std::filesystem::perms{0444});
   const auto read_as_another_user = [&] {
     if (geteuid() == 0 && setuid(65534) != 0) _exit(2);
     bool synced = false;
@@ -253,7 +253,7 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
                 _exit(0);
               }).succeeds());
   std::filesystem::remove(path_ + "-shm");  // it knows that the new header was durable
-  const auto open_log = [&] { return platform::File::open(path_ + "-log", platform::Access::write).value(); };
+  const auto open_log = [&] { return platform::File::open(path_ + "-wal", platform::Access::write).value(); };
   const uint32_t segment_bytes = tiny_options().geometry.segment_bytes;
   const uint64_t database_id = read_segment_header(open_log(), 0, segment_bytes).value().opening.database_id;
   const SegmentHeader last =
@@ -273,7 +273,7 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
 
 TEST_F(PagerTest, ACrashedDatabaseWithoutItsLogIsRefused) {
   commit_and_crash(5);
-  std::filesystem::remove(path_ + "-log");
+  std::filesystem::remove(path_ + "-wal");
   EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
 }
 

@@ -74,7 +74,7 @@ TEST_F(FileCalls, AProcessThatGivesUpItsRightsAfterOpeningGoesOnCheckpointing) {
     become_user(alice);
     outgrow_the_log(database);
   });
-  fs::remove(path_ + "-log");
+  fs::remove(path_ + "-wal");
   EXPECT_TRUE(contents_of(path_) == expected_);
 }
 
@@ -97,7 +97,7 @@ TEST_F(FileCalls, AProcessThatChangesItsRootAfterOpeningGoesOnCommitting) {
     outgrow_the_log(database);
     EXPECT_EQ(calls.file_system_syncs, 1);
   });
-  fs::remove(path_ + "-log");
+  fs::remove(path_ + "-wal");
   EXPECT_TRUE(contents_of(path_) == expected_);
 }
 

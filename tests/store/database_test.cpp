@@ -251,7 +251,7 @@ class Mixtures : public testing::Test {
       change_rows(*database, rows_, random_, 200, states_.size() == 1 ? 200 : 4);
       states_.push_back(rows_);
     }
-    if (!closed) return {contents(source_.file()), contents(source_.file() + "-log")};
+    if (!closed) return {contents(source_.file()), contents(source_.file() + "-wal")};
     database.reset();
     return {contents(source_.file()), ""};
   }
@@ -260,7 +260,7 @@ class Mixtures : public testing::Test {
   void expect_committed_state_or_error(const std::string& main, const std::string& log) {
     const TempDir dir;
     replace_contents(dir.file(), main);
-    if (!log.empty()) replace_contents(dir.file() + "-log", log);
+    if (!log.empty()) replace_contents(dir.file() + "-wal", log);
     std::optional<Database> database;
     const auto attempt = [](const std::function<void()>& action) {
       try {

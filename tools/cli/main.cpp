@@ -91,7 +91,7 @@ CLI::App& Program::add(const std::string& name, const std::string& summary, cons
 void Program::check_output(const std::string& name) const {
   std::error_code absent_yet;
   const std::string main_file = std::filesystem::canonical(path_, absent_yet);
-  for (const char* suffix : {"", "-log", "-shm"}) {
+  for (const char* suffix : {"", "-wal", "-shm"}) {
     if (main_file.empty() || !std::filesystem::equivalent(name, main_file + suffix, absent_yet)) continue;
     throw Error(
         Errc::invalid_argument,

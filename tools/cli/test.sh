@@ -338,7 +338,7 @@ test_neighbours() {
   wait $! || true
   echo 'Dear all' >letter
   ln -s letter link
-  local files=(db other other-log other-shm letter link)
+  local files=(db other other-wal other-shm letter link)
   sha256sum "${files[@]}" full >sums
   for file in "${files[@]}"; do
     exits 2 'left untouched' wharf backup db "$file"

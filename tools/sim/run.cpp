@@ -18,7 +18,7 @@ namespace {
 
 constexpr Nanos run_time_max = 1000 * second;
 constexpr int final_attempts_max = 8;
-constexpr std::array side_suffixes = {"-log", "-shm", "-retained"};
+constexpr std::array side_suffixes = {"-wal", "-shm"};
 
 class Director {
  public:
