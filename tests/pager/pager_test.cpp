@@ -8,7 +8,6 @@
 #include <random>
 #include <thread>
 
-#include "checkpoint/plan.h"
 #include "commit/commit_loop.h"
 #include "log/recovery.h"
 #include "platform/instrumented/hooks.h"
@@ -91,7 +90,7 @@ class PagerTest : public testing::Test {
     commit_many(twin, count);
   }
 
-  // Leaves a log that is half full, and so is checkpointed slice by slice. Returns the options for it.
+  // Leaves a log of several segments that no checkpoint has touched. Returns the options for it.
   Options crash_with_long_backlog() {
     Options options = tiny_options();
     options.log_bytes_max = 2 << 20;
@@ -100,7 +99,7 @@ class PagerTest : public testing::Test {
                     if (step == "checkpoint.before_write") test::sleep_forever();
                   });
                   Pager pager(path_, options);
-                  while (pager.stats().backlog_bytes < options.log_bytes_max / 2) commit_many(pager, 10);
+                  while (pager.stats().backlog_bytes < options.log_bytes_max / 8) commit_many(pager, 10);
                   _exit(0);
                 }).succeeds());
     return options;
@@ -277,12 +276,12 @@ TEST_F(PagerTest, ACrashedDatabaseWithoutItsLogIsRefused) {
   EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
 }
 
-TEST_F(PagerTest, AMainFileFromAnEarlierSliceIsRefused) {
+TEST_F(PagerTest, AMainFileFromBeforeTheLogsRootIsRefused) {
   const Options options = crash_with_long_backlog();
   const std::string copy = dir_.file("copy.db");
   ASSERT_TRUE(test::Child([&] {
                 instrumented::on_step([&](std::string_view step) {
-                  if (step == "checkpoint.after_reset")
+                  if (step == "checkpoint.before_write")
                     std::filesystem::copy_file(path_, copy, std::filesystem::copy_options::skip_existing);
                 });
                 Pager pager(path_, options);
@@ -292,24 +291,6 @@ TEST_F(PagerTest, AMainFileFromAnEarlierSliceIsRefused) {
               }).succeeds());
   std::filesystem::rename(copy, path_);
   EXPECT_EQ(error_of([&] { const Pager pager(path_, options); }), Errc::incompatible);
-}
-
-TEST_F(PagerTest, TheNextPlanDoesNotDependOnTheLastFinisher) {
-  const Options options = crash_with_long_backlog();
-  ASSERT_TRUE(
-      test::Child([&] {
-        instrumented::on_step([](std::string_view step) {
-          if (step == "checkpoint.after_reset") throw Error(Errc::interrupted, "it goes no further");
-        });
-        Pager pager(path_, options);
-        const auto next_slice = [&] {
-          return agree_on_plan(pager.log(), pager.log().reset().horizon_position(), true).value().slice;
-        };
-        EXPECT_EQ(next_slice(), 0U);
-        EXPECT_EQ(error_of([&] { pager.checkpoint(pager.deadline()); }), Errc::interrupted);
-        EXPECT_EQ(next_slice(), 1U);
-        _exit(HasFailure() ? 1 : 0);
-      }).succeeds());
 }
 
 TEST_F(PagerTest, ConcurrentCommitsLoseNoUpdate) {

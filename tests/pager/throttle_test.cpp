@@ -2,7 +2,7 @@
 
 #include <latch>
 
-#include "checkpoint/pacer.h"
+#include "checkpoint/load.h"
 #include "commit/commit_loop.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
@@ -21,7 +21,7 @@ class Throttling : public testing::Test {
     });
     pager_.emplace(dir_.file(), Options{.log_bytes_max = 8 << 20, .geometry = Geometry::tiny()});
     filler_.emplace(pager().lane());
-    while (backlog_share(pager().log()) <= backlog_shares.all_slowed) commit(filler());
+    while (pace(current_load(pager().log())).delay == 0) commit(filler());
     delays_ = 0;
   }
 

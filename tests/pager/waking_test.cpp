@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "checkpoint/plan.h"
+#include "checkpoint/load.h"
 #include "commit/commit_loop.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
@@ -85,7 +85,7 @@ TEST_F(Waking, ACommitWakesTheBackgroundThreadWhenACheckpointIsDue) {
     const LogPosition horizon = log.reset().horizon_position();
     if (horizon <= passed) return false;
     passed = horizon;
-    while (log.reset().horizon_position() == horizon && !checkpoint_due(log)) commit(pager);
+    while (log.reset().horizon_position() == horizon && !pace(current_load(log)).due) commit(pager);
     commit(pager);
     return --rounds_left == 0;
   }));

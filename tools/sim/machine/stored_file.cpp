@@ -51,34 +51,18 @@ bool StoredFile::has_space(uint64_t offset, uint64_t size) const {
   return in_memory_ || boost::icl::contains(allocated_, blocks(offset, size));
 }
 
-Position& StoredFile::stamp_of(uint64_t sector) {
-  if (sector >= stamps_.size()) stamps_.resize(sector + 1);
-  return stamps_[sector];
-}
-
-Position StoredFile::newest_stamp(uint64_t offset) const {
-  const uint64_t sector = offset / sector_bytes;
-  Position newest = sector < stamps_.size() ? stamps_[sector] : 0;
-  if (const auto found = unsynced_.find(sector); found != unsynced_.end()) {
-    for (const Version& version : found->second.earlier) newest = std::max(newest, version.stamp);
-  }
-  return newest;
-}
-
-void StoredFile::before_change(uint64_t offset, uint64_t size, Position stamp) {
+void StoredFile::before_change(uint64_t offset, uint64_t size) {
   if (mapped_for_writing_) return;
   for (uint64_t sector = offset / sector_bytes; sector * sector_bytes < offset + size; ++sector) {
     Unsynced& unsynced = unsynced_[sector];
     unsynced.dirty = true;
     Version& version = unsynced.earlier.emplace_back();
-    std::memcpy(version.bytes.data(), data_ + sector * sector_bytes, sector_bytes);
-    version.stamp = std::exchange(stamp_of(sector), stamp);
+    std::memcpy(version.data(), data_ + sector * sector_bytes, sector_bytes);
   }
 }
 
 void StoredFile::restore(uint64_t sector, const Version& version) {
-  std::memcpy(data_ + sector * sector_bytes, version.bytes.data(), sector_bytes);
-  stamp_of(sector) = version.stamp;
+  std::memcpy(data_ + sector * sector_bytes, version.data(), sector_bytes);
 }
 
 void StoredFile::resize(uint64_t size) {
@@ -86,14 +70,13 @@ void StoredFile::resize(uint64_t size) {
   if (size < size_) {
     zero(data_, size, size_);
     allocated_ -= blocks(round_up(size, block_bytes), bytes_max);
-    stamps_.resize(std::min<uint64_t>(stamps_.size(), round_up(size, sector_bytes) / sector_bytes));
   }
   size_ = size;
 }
 
-void StoredFile::write(uint64_t offset, ByteSpan bytes, Position stamp) {
+void StoredFile::write(uint64_t offset, ByteSpan bytes) {
   allocate(offset, bytes.size());
-  before_change(offset, bytes.size(), stamp);
+  before_change(offset, bytes.size());
   std::memcpy(data_ + offset, bytes.data(), bytes.size());
 }
 
@@ -111,7 +94,7 @@ void StoredFile::discard(uint64_t offset, uint64_t size) {
   const uint64_t end = std::min(size_, offset + size);
   if (offset >= end) return;
   for (const auto& range : allocated_& Ranges::interval_type::right_open(offset, end)) {
-    before_change(range.lower(), range.upper() - range.lower(), 0);
+    before_change(range.lower(), range.upper() - range.lower());
     std::memset(data_ + range.lower(), 0, range.upper() - range.lower());
   }
   allocated_ -=

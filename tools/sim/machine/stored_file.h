@@ -15,7 +15,6 @@
 
 #include "base/bytes.h"
 #include "machine/random.h"
-#include "wharf/stats.h"
 
 namespace wharf::sim {
 
@@ -41,10 +40,7 @@ class StoredFile {
   uint64_t size() const { return size_; }
   bool has_space(uint64_t offset, uint64_t size) const;
 
-  // `stamp` labels the sectors with the version of the page that they belong to.
-  void write(uint64_t offset, ByteSpan bytes, Position stamp);
-  // The highest label that the sector has in the cache or may have on disk.
-  Position newest_stamp(uint64_t offset) const;
+  void write(uint64_t offset, ByteSpan bytes);
   void truncate(uint64_t size);
   void allocate(uint64_t offset, uint64_t size);
   void discard(uint64_t offset, uint64_t size);
@@ -64,10 +60,7 @@ class StoredFile {
   void cut_power(Random& random);
 
  private:
-  struct Version {
-    std::array<char, sector_bytes> bytes;
-    Position stamp;
-  };
+  using Version = std::array<char, sector_bytes>;
   struct Unsynced {
     std::vector<Version> earlier;  // the first is the last one known to be on disk
     bool dirty = true;
@@ -75,8 +68,7 @@ class StoredFile {
   using Ranges = boost::icl::interval_set<uint64_t>;
 
   static Ranges::interval_type blocks(uint64_t offset, uint64_t size);
-  Position& stamp_of(uint64_t sector);
-  void before_change(uint64_t offset, uint64_t size, Position stamp);
+  void before_change(uint64_t offset, uint64_t size);
   void restore(uint64_t sector, const Version& version);
   void resize(uint64_t size);
   void mix_mapping(Random& random);
@@ -88,7 +80,6 @@ class StoredFile {
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;
   Ranges allocated_;
-  std::vector<Position> stamps_;
   std::map<uint64_t, Unsynced> unsynced_;
   std::set<uint64_t> unsent_writes_;
   std::map<uint64_t, std::string> written_back_blocks_;
