@@ -14,18 +14,6 @@ uint64_t seal_of(const Line& line, const Zone& zone, uint32_t group) {
 
 }  // namespace
 
-uint64_t Line::pages() const {
-  uint64_t pages = image.pages;
-  for (const Part& bundle : bundles) pages |= bundle.pages;
-  return pages;
-}
-
-uint64_t Line::bundle_bytes() const {
-  uint64_t bytes = 0;
-  for (const Part& bundle : bundles) bytes += bundle.place.bytes();
-  return bytes;
-}
-
 void encode_map(std::span<const Line> lines, uint32_t first_group, Zone& zone, Buffer& out) {
   while (!lines.empty() && lines.back().pages() == 0) lines = lines.first(lines.size() - 1);
   std::vector<Line> sealed(lines.begin(), lines.end());
@@ -56,15 +44,6 @@ ZoneMap::ZoneMap(const platform::File& file, const Zone& zone, uint32_t first_gr
     lines[index] = {};
     ++damaged_lines;
   }
-}
-
-ExtentSet blocks_of(std::span<const Line> lines, const Grid& grid) {
-  ExtentSet blocks;
-  for (const Line& line : lines) {
-    blocks.add(line.image.place.blocks(grid));
-    for (const Part& bundle : line.bundles) blocks.add(bundle.place.blocks(grid));
-  }
-  return blocks;
 }
 
 }  // namespace wharf

@@ -8,24 +8,9 @@
 
 #include "base/buffer.h"
 #include "platform/file.h"
-#include "store/extent_set.h"
-#include "store/part.h"
+#include "store/line.h"
 
 namespace wharf {
-
-inline constexpr uint32_t level_count = 4;
-
-struct Line {
-  uint64_t seal = 0;         // the checksum of the rest, seeded with the map's digest and the group's number
-  uint32_t spent_bytes = 0;  // written as bundles since the image was
-  uint32_t kept_bytes = 0;   // of versions that a rewrite could not have absorbed, because of snapshots
-  Part image;
-  std::array<Part, level_count> bundles;  // oldest first. Any may be empty
-
-  uint64_t pages() const;  // a bit for each that any part has
-  uint64_t bundle_bytes() const;
-};
-static_assert(sizeof(Line) == 176);
 
 // A root's entry for one zone.
 struct Zone {
@@ -51,8 +36,5 @@ struct ZoneMap {
   std::vector<Line> lines;
   uint32_t damaged_lines = 0;
 };
-
-// The blocks of the parts. Bundles share blocks, but only with others of their zone.
-ExtentSet blocks_of(std::span<const Line> lines, const Grid& grid);
 
 }  // namespace wharf
