@@ -1,5 +1,7 @@
 #include "ops/backup_chain.h"
 
+#include <bit>
+
 #include "base/fail.h"
 #include "base/hooks.h"
 
@@ -33,7 +35,8 @@ void BackupChain::check_next(const BackupReader& reader) const {
   }
   if (!last_ && !standby_) fail_without_base(reader.name());
   const Origin under = last_ ? origin_of(*last_) : standby_->origin;
-  if (under.database_id != next.database_id || (last_ && last_->page_bytes != next.page_bytes)) {
+  if (under.database_id != next.database_id ||
+      (last_ && (last_->page_bytes != next.page_bytes || last_->segment_bytes != next.segment_bytes))) {
     fail_order(reader.name(), "is an increment of another database");
   }
   if (next.since > under.next_since || next.position < under.position) {
@@ -44,14 +47,20 @@ void BackupChain::check_next(const BackupReader& reader) const {
 
 void BackupChain::append(BackupReader& reader, Meter& meter, const Output& output) {
   const uint32_t page_bytes = reader.header().page_bytes;
+  for (auto& [number, run] : checksums_) run.in_use = 0;
+  page_limit_ = first_user_page + 1;
   while (reader.next_frame()) {
     const BackupFrame& frame = reader.frame();
     if (frame.kind == BackupFrame::stored) {
-      take(frame.first, reader.pages(), page_bytes, output);
+      take(reader.pages(), page_bytes, output);
     } else {
       reached("restore.keeps_pages");
       if (!last_) take_from_standby(reader, output);
       if (!has_pages(frame)) fail_other_versions(reader);
+    }
+    for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
+      checksums_[id / run_pages].in_use |= uint64_t{1} << id % run_pages;
+      page_limit_ = id + 1;
     }
     meter.add(uint64_t{frame.count} * page_bytes);
   }
@@ -59,31 +68,32 @@ void BackupChain::append(BackupReader& reader, Meter& meter, const Output& outpu
   last_ = reader.header();
 }
 
-void BackupChain::take(PageId first, ByteSpan pages, uint32_t page_bytes, const Output& output) {
-  output(uint64_t{first} * page_bytes, pages);
-  for (PageId id = first; !pages.empty(); ++id, pages = pages.subspan(page_bytes)) {
-    Checksums& run = checksums_[id / run_pages];
-    run.of[id % run_pages] = header_of(pages.first(page_bytes)).checksum;
-    run.known |= uint64_t{1} << id % run_pages;
+void BackupChain::for_each_stale_page(const std::function<void(PageId id)>& visit) const {
+  for (const auto& [number, run] : checksums_) {
+    for (uint64_t stale = run.known & ~run.in_use; stale != 0; stale &= stale - 1)
+      visit(number * run_pages + std::countr_zero(stale));
+  }
+}
+
+void BackupChain::take(ByteSpan pages, uint32_t page_bytes, const Output& output) {
+  for (; !pages.empty(); pages = pages.subspan(page_bytes)) {
+    output(pages.first(page_bytes));
+    const PageHeader header = header_of(pages);
+    Checksums& run = checksums_[header.id / run_pages];
+    run.of[header.id % run_pages] = header.checksum;
+    run.known |= uint64_t{1} << header.id % run_pages;
   }
 }
 
 void BackupChain::take_from_standby(const BackupReader& reader, const Output& output) {
-  const platform::File& file = *standby_.value().file;
+  PageReader& pages = *standby_.value().pages;
   const BackupFrame& frame = reader.frame();
-  const uint32_t page_bytes = reader.header().page_bytes;
-  file.start_read(uint64_t{frame.first} * page_bytes, uint64_t{frame.count} * page_bytes);
-  Buffer buffer;
-  for (uint32_t done = 0; done < frame.count; done += BackupFrame::stored_pages_max) {
-    const PageId first = frame.first + done;
-    buffer.clear();
-    const MutableBytes pages =
-        buffer.extend(size_t{std::min(frame.count - done, BackupFrame::stored_pages_max)} * page_bytes);
-    if (file.read(uint64_t{first} * page_bytes, pages) != pages.size() ||
-        !are_backup_pages(first, pages, page_bytes)) {
-      fail_other_versions(reader);
-    }
-    take(first, pages, page_bytes, output);
+  if (pages.page_bytes() != reader.header().page_bytes) fail_other_versions(reader);
+  pages.prefetch(frame.first, frame.count);
+  for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
+    PageRef page;
+    if (caught([&] { page = pages.read(id); }, Errc::corrupt)) fail_other_versions(reader);
+    take({page.body() - sizeof(PageHeader), pages.page_bytes()}, pages.page_bytes(), output);
   }
 }
 

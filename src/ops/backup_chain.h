@@ -2,7 +2,7 @@
 // same chains.
 #pragma once
 
-#include <unordered_map>
+#include <map>
 
 #include "ops/backup_format.h"
 
@@ -13,10 +13,10 @@ class BackupChain {
   // A restored database that has not been written since. Increments may build on it, as on a full backup.
   struct Standby {
     Origin origin;
-    const platform::File* file;
+    PageReader* pages;
   };
   // Takes the pages of the resulting database. A later version of a page replaces an earlier one.
-  using Output = std::function<void(uint64_t offset, ByteSpan pages)>;
+  using Output = std::function<void(ByteSpan page)>;
 
   explicit BackupChain(std::optional<Standby> standby = std::nullopt) : standby_(standby) {}
 
@@ -27,22 +27,27 @@ class BackupChain {
 
   // The header of the last backup that was appended.
   const std::optional<BackupHeader>& last() const { return last_; }
+  // Visits, in order, the pages that were output but that the last backup does not have: they are free.
+  void for_each_stale_page(const std::function<void(PageId id)>& visit) const;
+  PageId page_limit() const { return page_limit_; }  // above every page that the last backup has
 
  private:
   // In runs, so that memory follows the pages that were read and not the page numbers that a header states.
   static constexpr uint32_t run_pages = 64;
   struct Checksums {
     std::array<uint64_t, run_pages> of;
-    uint64_t known;  // a bit for each
+    uint64_t known;   // a bit for each
+    uint64_t in_use;  // those that the last backup has
   };
 
-  void take(PageId first, ByteSpan pages, uint32_t page_bytes, const Output& output);
+  void take(ByteSpan pages, uint32_t page_bytes, const Output& output);
   void take_from_standby(const BackupReader& reader, const Output& output);
   bool has_pages(const BackupFrame& frame) const;
 
   std::optional<Standby> standby_;
   std::optional<BackupHeader> last_;
-  std::unordered_map<PageId, Checksums> checksums_;  // of the newest version of each page
+  PageId page_limit_ = 0;
+  std::map<PageId, Checksums> checksums_;  // of the newest version of each page
 };
 
 [[noreturn]] void fail_without_base(const std::string& increment);

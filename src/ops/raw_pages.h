@@ -11,6 +11,7 @@
 #include "base/page.h"
 #include "files/file_header.h"
 #include "log/scanner.h"
+#include "read/stored_pages.h"
 
 namespace wharf::ops {
 
@@ -43,10 +44,13 @@ class RawPages final : public PageReader {
   bool follow_log(const platform::File& log, const std::optional<FileHeader>& header);
   void index_entries(const RecordHeader& header, ByteSpan record, uint64_t file_offset);
   EntryHeader read_entry(uint64_t offset);
-  void read_main(PageId id, MutableBytes page) const;
+  void read_main(PageId id, MutableBytes page);
   void replay(const Logged& logged, PageId id, MutableBytes page);
 
   const platform::File& main_;
+  MainMapping mapping_;
+  MainReader reader_{main_, mapping_};
+  std::optional<StoredPages> stored_;
   std::optional<platform::File> log_;
   PageId page_limit_;
   LogPosition end_ = last_position;  // of the last commit that the files hold, if that is known

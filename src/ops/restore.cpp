@@ -9,7 +9,9 @@
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/pending_file.h"
+#include "ops/raw_pages.h"
 #include "shared/deadline.h"
+#include "store/whole_file.h"
 
 namespace wharf {
 namespace ops {
@@ -72,17 +74,22 @@ class Restore {
 
   BackupInfo finish() {
     const File& file = new_.value().file();
-    file.truncate(last_.page_count * last_.page_bytes);
-    const FileHeader header = finish_database(file, {last_.page_bytes, last_.segment_bytes},
-                                              start_of(generation_of(LogPosition{last_.position}) + 1));
+    chain_.for_each_stale_page([&](PageId id) {
+      if (id < chain_.page_limit()) whole_->blank(id);
+    });
+    reached("restore.has_pages");
+    const uint64_t database_id = platform::random_u64();
+    const LogPosition horizon{last_.position};
+    finish_database(file, {last_.page_bytes, last_.segment_bytes}, database_id,
+                    start_of(generation_of(horizon) + 1),
+                    {horizon, whole_.value().finish(chain_.page_limit(), database_id, horizon)});
     Origin origin = origin_of(last_);
-    seal(mutable_bytes_of(origin), header.identity.database_id);
+    seal(mutable_bytes_of(origin), database_id);
     file.write(Origin::offset, bytes_of(origin));
     file.sync();
 
     const File target = take_target();
     new_->publish();
-    note_unchanged(file);
     return info_;
   }
 
@@ -103,18 +110,22 @@ class Restore {
     }
   }
 
-  std::optional<BackupChain::Standby> target_as_standby() const {
+  std::optional<BackupChain::Standby> target_as_standby() {
     const std::optional<FileHeader> header = sound_header(old_.value());
     const std::optional<Origin> origin = header ? origin_of(*old_, *header) : std::nullopt;
-    return origin ? std::optional(BackupChain::Standby{*origin, &*old_}) : std::nullopt;
+    return origin ? std::optional(BackupChain::Standby{*origin, &standby_.emplace(*old_)}) : std::nullopt;
   }
 
   void apply(BackupReader& reader) {
     chain_.check_next(reader);
     last_ = reader.header();
-    PendingFile& file = new_ ? *new_ : new_.emplace(path_, old_ ? &*old_ : reader.file());
+    if (!new_) {
+      new_.emplace(path_, old_ ? &*old_ : reader.file());
+      whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),
+                     Grid(last_.page_bytes, last_.segment_bytes));
+    }
     meter_.begin("restoring", last_.pages_in_use * last_.page_bytes);
-    chain_.append(reader, meter_, [&](uint64_t offset, ByteSpan pages) { file.write(offset, pages); });
+    chain_.append(reader, meter_, [&](ByteSpan page) { whole_->put(page); });
     info_ = reader.info();
   }
 
@@ -130,7 +141,9 @@ class Restore {
   bool replace_;
   Meter meter_;
   std::optional<File> old_;
+  std::optional<RawPages> standby_;
   std::optional<PendingFile> new_;
+  std::optional<WholeFile> whole_;
   BackupChain chain_;
   BackupHeader last_{};
   BackupInfo info_;

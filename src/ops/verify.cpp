@@ -24,7 +24,7 @@ BackupInfo verify(std::vector<BackupReader> readers, const OnProgress& on_progre
       meter.begin("verifying", header.pages_in_use * header.page_bytes);
       if (readers.size() == 1 && !chain.last() && header.since != 0) return verify_increment(reader, meter);
       chain.check_next(reader);
-      chain.append(reader, meter, [](uint64_t /*offset*/, ByteSpan /*pages*/) {});
+      chain.append(reader, meter, [](ByteSpan /*page*/) {});
     }
   }
   return last;

@@ -259,11 +259,23 @@ TEST_F(Restore, RefusesATargetInUseOrWithNewerOrOtherData) {
   }
 }
 
+TEST_F(Restore, LeavesOutThePagesThatAnIncrementFreed) {
+  put_rows(db(), "secrets", {{"a", std::string(20'000, 'Q')}});
+  put_rows(db(), "later", {{"b", std::string(20'000, 'x')}});
+  const BackupInfo full = back_up("full");
+  db().update([](Transaction& change) { change.erase(change.create_table("secrets"), "a"); });
+  back_up("increment", full.next_since);
+  restore_to("target", {"full", "increment"});
+  expect_holds("target", now());
+  EXPECT_NE(read_file(file("full")).find("QQQQQQQQ"), std::string::npos);
+  EXPECT_EQ(read_file(file("target")).find("QQQQQQQQ"), std::string::npos);
+}
+
 TEST_F(Restore, KilledAtAnyStepLeavesTheOldDatabaseWithAllItsCommits) {
   load(numbered_rows(500, 100));
   back_up("full");
   Contents old;
-  for (const char* step : {"open.creating", "pending_file.before_rename"}) {
+  for (const char* step : {"restore.has_pages", "pending_file.before_rename"}) {
     crash_after(file("target"), options_, [&](Database& database) {
       put_rows(database, step, {{"a", "b"}});
     });

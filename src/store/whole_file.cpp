@@ -1,0 +1,94 @@
+#include "store/whole_file.h"
+
+#include "base/fail.h"
+#include "store/image.h"
+
+namespace wharf {
+
+void WholeFile::put(ByteSpan page) {
+  const MutableBytes into = page_in_image(header_of(page).id);
+  std::copy(page.begin(), page.end(), into.begin());
+  store(into.data() + offsetof(PageHeader, older), uint32_t{0});
+}
+
+void WholeFile::blank(PageId id) {
+  const MutableBytes page = page_in_image(id);
+  std::ranges::fill(page, '\0');
+  stamp_page(page, id, no_position);
+}
+
+MutableBytes WholeFile::page_in_image(PageId id) {
+  INVARIANT(id >= first_user_page);
+  const uint32_t group = grid_.group_of(id);
+  open_group(group);
+  return image_.span().subspan(offset_of(id) - offset_of(first_in(group)), grid_.page_bytes);
+}
+
+void WholeFile::open_group(uint32_t group) {
+  if (open_group_ == group) return;
+  if (open_group_) store_image();
+  while (lines_.size() < group) {
+    load_image(lines_.size());
+    store_image();
+  }
+  load_image(group);
+}
+
+void WholeFile::load_image(uint32_t group) {
+  open_group_ = group;
+  const PageId first = first_in(group);
+  const PageId end = grid_.first_page(group) + grid_.group_pages;
+  image_.clear();
+  image_.extend(offset_of(end) - offset_of(first));
+  if (group == lines_.size()) {
+    for (PageId id = first; id != end; ++id) blank(id);
+    return;
+  }
+  file_.read(offset_of(first), image_.span());
+  for (PageId id = first; id != end; ++id) {
+    const MutableBytes page = page_in_image(id);
+    unseal_page(page, lines_[group].image);
+    if (!is_sound(page, id)) fail(Errc::io, file_.path(), "does not hold what was written; check the disk");
+  }
+}
+
+void WholeFile::store_image() {
+  const uint32_t group = std::exchange(open_group_, std::nullopt).value();
+  if (group == lines_.size()) lines_.emplace_back();
+  Part& image = lines_[group].image;
+  image = seal_image(grid_, image_.span());
+  image.place = {offset_of(first_in(group)), image_.size()};
+  write_(image.place.offset(), image_.span());
+}
+
+RootRef WholeFile::finish(PageId page_limit, uint64_t database_id, LogPosition horizon) {
+  INVARIANT(page_limit > first_user_page);
+  const uint32_t last_group = grid_.group_of(page_limit - 1);
+  open_group(last_group);
+  image_.shrink_to(offset_of(page_limit) - offset_of(first_in(last_group)));
+  store_image();
+  lines_.resize(last_group + 1);
+  file_.truncate(offset_of(page_limit));
+
+  Root root{{.database_id = database_id, .serial = 1, .horizon = horizon, .target = horizon}, {}, {}};
+  root.end = grid_.blocks_for(offset_of(page_limit));
+  root.page_limit = page_limit;
+  root.full_images =
+      std::ranges::count(lines_, grid_.group_pages, [](const Line& line) { return line.image.page_count(); });
+  Buffer bytes;
+  for (uint32_t first = 0; first < lines_.size(); first += grid_.zone_groups) {
+    Zone& zone = root.zones.emplace_back();
+    const size_t count = std::min<size_t>(grid_.zone_groups, lines_.size() - first);
+    encode_map(std::span(lines_).subspan(first, count), first, zone, bytes);
+    zone.map = {grid_.offset_of_block(root.end), bytes.size()};
+    write_(zone.map.offset(), bytes.span());
+    root.end += zone.map.blocks(grid_).count;
+  }
+  const Extent blocks{root.end, root_blocks(grid_, root.zones.size(), 0)};
+  root.end += blocks.count;
+  const RootRef ref = encode_root(root, grid_, blocks, bytes);
+  write_(grid_.offset_of_block(blocks.first), bytes.span());
+  return ref;
+}
+
+}  // namespace wharf
