@@ -14,7 +14,7 @@ class LogKeeper {
   ~LogKeeper();
 
   // Before each commit is ordered, so that a checkpoint will have room for its new pages. Errc::no_space.
-  void allocate_for(PageId page_limit) const;
+  void allocate_for(std::span<const PageId> created) const;
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
   void nudge_if_needed(Lease& watch) noexcept;
 

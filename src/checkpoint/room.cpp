@@ -1,77 +1,152 @@
 #include "checkpoint/room.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/hooks.h"
 
 namespace wharf {
 namespace {
 
-constexpr uint32_t pieces_in_reserve = 4;  // one to be made, and three whose writers are paused
-constexpr uint32_t free_extents_per_zone =
-    32;  // more make a larger root, which eats into the room of those three
-constexpr uint32_t growth_share = 64;
+constexpr uint32_t paused_writers = 3;  // each may hold an extent of the reserve
+// More make a larger root, which eats into the room of the paused writers.
+constexpr uint32_t free_extents_per_zone = 32;
+constexpr uint32_t reserve_share = 64;  // of the groups, up to a zone
+constexpr uint32_t growth_share = 64;   // of the file, up to a zone
+constexpr uint32_t small_gap_share = 8;
 
-// A group's share of its map is less than a block.
-uint64_t blocks_past_end(const Grid& grid, PageId page_limit, uint32_t full_images) {
-  const uint64_t groups = grid.group_of(page_limit - 1) + 1;
-  const uint64_t zones = grid.zone_of(groups - 1) + 1;
-  const uint64_t image = std::min(page_limit, grid.group_pages);
-  const uint64_t map = grid.blocks_for(std::min<uint64_t>(groups, grid.zone_groups) * sizeof(Line));
-  const uint64_t root = root_blocks(grid, zones, zones * free_extents_per_zone);
-  return (groups - std::min<uint64_t>(groups, full_images)) * (image + 1) +
-         pieces_in_reserve * (image + map + root);
+uint32_t groups_below(const Grid& grid, PageId page_limit) {
+  return grid.group_of(page_limit - 1) + 1;
+}
+
+// Page numbers can be reserved and never used. If few groups are empty for that, they get room too, so that
+// reusing a free page needs none.
+uint32_t groups_to_cover(const Grid& grid, PageId page_limit, uint64_t with_pages) {
+  const uint32_t all = groups_below(grid, page_limit);
+  return with_pages + with_pages / small_gap_share >= all ? all : with_pages;
+}
+
+uint32_t tight_groups(const Grid& grid, uint32_t groups) {
+  return std::clamp(groups / reserve_share, 1U, grid.zone_groups);
 }
 
 // An image is counted only after the end that covers it, so reading them in this order cannot ask for too
-// little.
+// little. A group's share of its map is less than a block.
 uint64_t blocks_needed(const Region& region) {
+  const Grid grid = grid_of(region);
   const RoomState& room = region->checkpoint.room;
   const uint32_t full_images = room.full_images.load();
-  return room.end.load() + blocks_past_end(grid_of(region), room.pages_wanted.load(), full_images);
+  const uint64_t end = room.end.load();
+  const uint32_t groups = room.groups_wanted.load();
+  const PageId page_limit = room.pages_wanted.load();
+  const uint64_t zones = grid.zone_of(groups_below(grid, page_limit) - 1) + 1;
+  const uint64_t image = std::min(page_limit, grid.group_pages);
+  const uint64_t map = grid.blocks_for(std::min(groups, grid.zone_groups) * sizeof(Line));
+  const uint64_t root = root_blocks(grid, zones, uint64_t{grid.zone_of(groups) + 1} * free_extents_per_zone);
+  return end + (groups - std::min(groups, full_images)) * (image + 1) +
+         (tight_groups(grid, groups) + paused_writers) * image + (1 + paused_writers) * (map + root);
+}
+
+uint64_t growth_step(const Region& region, uint64_t blocks) {
+  const Grid grid = grid_of(region);
+  return std::min<uint64_t>(blocks / growth_share, grid.first_page(grid.zone_groups));
 }
 
 // By fallocate, which never shortens the file: a late call that set the length could cut off a successor's
-// blocks. It allocates ahead, so that few pay for the call, but does not fail for lack of that.
+// blocks. The word is swapped, not raised, so that a call from before a compaction does not count.
 void allocate_to(const Region& region, const platform::File& file, uint64_t blocks) {
   Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
-  const uint64_t before = allocated.load();
-  if (blocks <= before) return;
-  const auto allocate = [&](uint64_t end) {
+  for (uint64_t before; (before = allocated.load()) < blocks; allocated.compare_exchange(before, blocks)) {
     reached("room.before_allocate");
     region.check_exactly();
-    file.allocate(before * region.page_bytes(), (end - before) * region.page_bytes());
-    allocated.raise(end);
-  };
-  // Not at a session's first call, or each session would add to a file that is long enough.
-  const uint64_t ahead = before == 0 ? 0 : blocks / growth_share;
-  try {
-    allocate(blocks + ahead);
-  } catch (const Error& error) {
-    if (error.code() != Errc::no_space || ahead == 0) throw;
-    allocate(blocks);
+    file.allocate(before * region.page_bytes(), (blocks - before) * region.page_bytes());
   }
+}
+
+// A file that has had to grow once will probably grow again.
+void allocate_needed(const Region& region, const platform::File& file) {
+  RoomState& room = region->checkpoint.room;
+  const uint64_t needed = blocks_needed(region);
+  allocate_to(region, file, needed);
+  if (needed > room.blocks_at_start.get() &&
+      needed + growth_step(region, needed) / 2 > room.blocks_allocated.load())
+    room.growth_wanted.set(1);
+}
+
+void set_room(const Region& region, const Root& root, PageId page_limit, uint64_t groups_with_pages) {
+  RoomState& room = region->checkpoint.room;
+  const uint32_t groups = groups_to_cover(grid_of(region), page_limit, groups_with_pages);
+  room.pages_covered.store(page_limit);
+  room.groups_covered.store(groups);
+  room.pages_wanted.store(page_limit);
+  room.groups_wanted.store(groups);
+  room.full_images.store(root.full_images);
+  room.end.store(root.end);
 }
 
 }  // namespace
 
+// A power cut may have undone an allocation past the root's end, so that much is allocated again.
 void recover_room(const Region& region, const platform::File& file, const Root& root) {
   RoomState& room = region->checkpoint.room;
-  room.pages_wanted.raise(root.page_limit);
-  room.pages_covered.store(room.pages_wanted.load());
-  room.end.store(std::min<uint64_t>(root.end, file.status().size / region.page_bytes()));
-  room.full_images.store(root.full_images);
+  const uint64_t file_blocks = file.status().size / region.page_bytes();
+  set_room(region, root, std::max(room.pages_wanted.load(), root.page_limit),
+           uint64_t{root.used_groups} + room.groups_wanted.load());
+  room.end.store(std::min<uint64_t>(root.end, file_blocks));
+  room.blocks_allocated.store(room.end.load());
+  room.blocks_at_start.set(file_blocks);
 }
 
-void make_room_for_pages(const Region& region, const platform::File& file, PageId page_limit) {
+uint64_t lower_room(const Region& region, const Root& root) {
   RoomState& room = region->checkpoint.room;
-  if (page_limit <= room.pages_covered.load()) return;
+  set_room(region, root, root.page_limit, root.used_groups);
+  const uint64_t needed = blocks_needed(region);
+  room.growth_wanted.set(0);
+  room.blocks_at_start.set(needed);
+  room.blocks_allocated.store(std::min(room.blocks_allocated.load(), needed));
+  return needed;
+}
+
+// Below a wide gap in the page numbers, it is not known which groups have pages. Then each that a commit
+// creates a page in is taken for new, but for the highest.
+void make_room_for_pages(const Region& region, const platform::File& file, std::span<const PageId> created) {
+  const Grid grid = grid_of(region);
+  RoomState& room = region->checkpoint.room;
+  const PageId page_limit = std::ranges::max(created) + 1;
+  const PageId covered = room.pages_covered.load();
+  if (page_limit <= covered && room.groups_covered.load() >= groups_below(grid, covered)) return;
+
+  std::set<uint32_t> new_groups;
+  for (const PageId page : created) new_groups.insert(grid.group_of(page));
+  new_groups.erase(grid.group_of(covered - 1));
   room.pages_wanted.raise(page_limit);
-  allocate_to(region, file, blocks_needed(region));
+  uint32_t before = 0, groups = 0;
+  do {
+    before = room.groups_wanted.load();
+    groups = groups_to_cover(grid, room.pages_wanted.load(), before + new_groups.size());
+  } while (!room.groups_wanted.compare_exchange(before, groups));
+  allocate_needed(region, file);
   room.pages_covered.raise(page_limit);
+  room.groups_covered.raise(groups);
 }
 
 void make_room_for_blocks(const Region& region, const platform::File& file, uint32_t end, bool tight) {
   region->checkpoint.room.end.raise(end);
-  allocate_to(region, file, tight ? end : blocks_needed(region));
+  tight ? allocate_to(region, file, end) : allocate_needed(region, file);
+}
+
+bool should_grow_ahead(const Region& region) {
+  return region->checkpoint.room.growth_wanted.get() != 0;
+}
+
+void grow_ahead(const Region& region, const platform::File& file) {
+  region->checkpoint.room.growth_wanted.set(0);
+  const uint64_t needed = blocks_needed(region);
+  allocate_to(region, file, needed + growth_step(region, needed));
+}
+
+uint32_t groups_per_tight_piece(const Region& region) {
+  return tight_groups(grid_of(region), region->checkpoint.room.groups_covered.load());
 }
 
 void note_published_images(const Region& region, const Root& root) {

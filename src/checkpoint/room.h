@@ -4,14 +4,15 @@
 // still have room, and in long enough extents. Holes between other things promise no length, so all that is
 // counted on lies in one stretch, allocated past the root's end:
 //
-//  - an image's room for each group that has no full image yet, whether its pages are stored or only in the
-//  log;
-//  - the *reserve*, for rewriting a group whose image is full. That frees as long an extent as it takes.
+//  - an image's room for each group that has pages but no full image, whether they are stored or in the log;
+//  - the *reserve*, for rewriting groups whose images are full. Each frees as long an extent as it takes.
 //
 // Only tight pieces use it, and they write no bundle (checkpoint/sweeper.h). A commit that adds pages and any
-// other piece each raise a shared word, and then allocate for both words. So the later of the two allows for
-// the other.
+// other piece each raise a shared word, and then allocate for all the words. So the later of the two allows
+// for the other.
 #pragma once
+
+#include <span>
 
 #include "store/root.h"
 
@@ -19,13 +20,23 @@ namespace wharf {
 
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
+// For a compaction that holds the fence and an exclusive transaction, once `root` is durable and has every
+// commit. Returns the blocks that the file must keep. The caller may then cut or punch out the rest.
+uint64_t lower_room(const Region& region, const Root& root);
 
 // These throw Errc::no_space. `file` is open for writing.
 
-// Call before ordering a commit that creates pages below `page_limit`.
-void make_room_for_pages(const Region& region, const platform::File& file, PageId page_limit);
+// Call before ordering a commit that creates these pages.
+void make_room_for_pages(const Region& region, const platform::File& file, std::span<const PageId> created);
 // Call before a piece takes blocks below `end`.
 void make_room_for_blocks(const Region& region, const platform::File& file, uint32_t end, bool tight);
+
+// Growing ahead of need, in the background, spares commits the call.
+bool should_grow_ahead(const Region& region);
+void grow_ahead(const Region& region, const platform::File& file);
+
+// How many groups the reserve lets one tight piece rewrite.
+uint32_t groups_per_tight_piece(const Region& region);
 
 void note_published_images(const Region& region, const Root& root);
 

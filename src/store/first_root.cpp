@@ -18,10 +18,13 @@ RootRef write_first_root(const platform::File& file, const Grid& grid, uint64_t 
   line.image = seal_image(grid, bytes.span());
   line.image.place = write_block(1);
 
-  Root root{
-      {.database_id = database_id, .serial = 1, .end = new_file_blocks, .page_limit = first_user_page + 1},
-      {Zone{}},
-      {}};
+  Root root{{.database_id = database_id,
+             .serial = 1,
+             .end = new_file_blocks,
+             .page_limit = first_user_page + 1,
+             .used_groups = 1},
+            {Zone{}},
+            {}};
   encode_map({&line, 1}, 0, root.zones[0], bytes);
   root.zones[0].map = write_block(2);
 

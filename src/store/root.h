@@ -34,7 +34,7 @@ struct RootHeader {
   uint32_t end = 0;             // in blocks
   PageId page_limit = 0;        // above every page that is stored
   uint32_t full_images = 0;     // groups whose image has every page; see checkpoint/room.h
-  uint32_t unused = 0;
+  uint32_t used_groups = 0;     // those that have any page
   // These are filled in as it is encoded.
   uint32_t zone_count = 0;
   uint32_t free_count = 0;

@@ -105,7 +105,7 @@ TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
 
 constexpr uint32_t pages_spare = 2000;
 
-// The file is sparse: all but its last pages are reserved and never written.
+// All but the last page numbers are reserved and never written.
 void create_nearly_largest(const std::string& path) {
   Pager pager(path, {});
   const auto reserve = [&](PageEditor& pages) {
@@ -149,7 +149,8 @@ TEST(Limit, RowsAtTheEndOfTheLargestFileSurviveAndTheNextPageIsRefused) {
     EXPECT_THAT([&] { database.update(too_much); }, FailsWith(Errc::limit_exceeded, "grow past its limit"));
     database.update([&](Transaction& transaction) { put_all(transaction, table, {*rows.begin()}); });
   }
-  EXPECT_GT(std::filesystem::file_size(dir.file()), (limits::pages_max - pages_spare) * 4096);
+  EXPECT_LT(std::filesystem::file_size(dir.file()), 256 << 20)
+      << "pages that were never written take no room";
   Database database = Database::open(dir.file());
   Snapshot snapshot = database.snapshot();
   EXPECT_TRUE(rows_of(snapshot, database.table("main")) == rows);
