@@ -61,7 +61,7 @@ void for_each_field(const Stats& stats, auto&& visit) {
   visit("longest_sync_ns", stats.longest_sync_ns);
   visit("log_resets", stats.log_resets);
   visit("checkpointed_pages", stats.checkpointed_pages);
-  visit("carried_pages", stats.carried_pages);
+  visit("carried_pages", uint64_t{0});  // format 1's. A name that was once reported stays
   visit("commit_takeovers", stats.commit_takeovers);
   visit("flush_takeovers", stats.flush_takeovers);
   visit("checkpoint_takeovers", stats.checkpoint_takeovers);

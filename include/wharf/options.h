@@ -12,13 +12,13 @@ struct Geometry {
   uint32_t page_bytes = 4096;        // 512 to 16,384
   uint32_t segment_bytes = 4 << 20;  // 32 pages to 4 MiB
   // Fixed by the first opener, until the last one has closed.
-  uint32_t index_buckets = 1 << 20;      // a power of two; a recovery keeps the one that it finds
-  uint64_t checkpoint_bytes = 48 << 20;  // log growth that starts a checkpoint
+  uint32_t index_buckets = 1 << 20;       // a power of two; a recovery keeps the one that it finds
+  uint64_t checkpoint_bytes = 128 << 20;  // the log that one checkpoint covers; at most a quarter of its cap
   // For this handle.
   uint32_t cache_pages = 1024;  // private cache of each concurrent transaction
 
   // Small enough for a few dozen commits to fill a generation and force a reset.
-  static constexpr Geometry tiny() { return {1024, 64 << 10, 16, 16 << 10, 8}; }
+  static constexpr Geometry tiny() { return {1024, 64 << 10, 16, (128 << 10) / 3, 8}; }
 };
 
 struct Options {
@@ -35,7 +35,7 @@ struct Options {
 
   // Fixed by the first opener, until the last one has closed.
   uint64_t log_bytes_max = uint64_t{512} << 20;      // commits slow down, then wait, to stay below it
-  uint64_t retained_bytes_max = uint64_t{16} << 30;  // old versions kept for snapshots; at most 64 GiB
+  uint64_t retained_bytes_max = uint64_t{16} << 30;  // of the main file, for old versions that snapshots see
 
   Geometry geometry;
 

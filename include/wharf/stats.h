@@ -36,7 +36,6 @@ struct Stats {
   uint64_t longest_sync_ns = 0;  // of the log; includes any time that the syncing process was stopped
   uint64_t log_resets = 0;
   uint64_t checkpointed_pages = 0;
-  uint64_t carried_pages = 0;  // pages that a checkpoint left in the log to go around a paused process
   uint64_t commit_takeovers = 0;
   uint64_t flush_takeovers = 0;
   uint64_t checkpoint_takeovers = 0;

@@ -38,7 +38,6 @@ constexpr auto figures = std::to_array<Figure>({
     {"longest_sync", "Longest sync of the log", &Stats::longest_sync_ns, false, Figure::nanoseconds},
     {"log_resets", "Resets of the log", &Stats::log_resets, true},
     {"checkpointed_pages", "Pages copied to the main file", &Stats::checkpointed_pages, true},
-    {"carried_pages", "Pages kept in the log for a paused process", &Stats::carried_pages, true},
     {"commit_takeovers", "Turns taken from a stalled committer", &Stats::commit_takeovers, true},
     {"flush_takeovers", "Turns taken from a stalled flusher", &Stats::flush_takeovers, true},
     {"checkpoint_takeovers", "Turns taken from a stalled checkpointer", &Stats::checkpoint_takeovers, true},

@@ -22,7 +22,7 @@ void choose_options(Plan& plan, Random& random) {
   geometry.page_bytes = random.pick({512, 512, 1024, 1024, 1024, 2048});
   geometry.segment_bytes = geometry.page_bytes * random.pick({32, 32, 32, 64});
   geometry.index_buckets = random.pick({1, 4, 16, 256});
-  geometry.checkpoint_bytes = geometry.segment_bytes / random.pick({1, 2, 4, 8});
+  geometry.checkpoint_bytes = geometry.segment_bytes / random.pick({1, 2, 4, 8}) * 8 / 3;
   geometry.cache_pages = random.pick({8, 8, 64});
   plan.options.log_bytes_max = uint64_t{geometry.segment_bytes} * random.pick({8, 8, 16, 1024});
   if (random.one_in(6)) plan.options.retained_bytes_max = random.scaled(4 << 10, 1 << 20);
@@ -94,7 +94,7 @@ Options smallest_options() {
   options.geometry = {.page_bytes = 512,
                       .segment_bytes = 16 << 10,
                       .index_buckets = 4,
-                      .checkpoint_bytes = 4 << 10,
+                      .checkpoint_bytes = (32 << 10) / 3,
                       .cache_pages = 8};
   options.timeout = std::chrono::nanoseconds(patient_timeout);
   return options;

@@ -115,7 +115,6 @@ Json tally_engine(const Board& board) {
           {"commits_per_flush", ratio(stats.commits, stats.flushes)},
           {"log_resets", stats.log_resets},
           {"checkpointed_pages", stats.checkpointed_pages},
-          {"carried_pages", stats.carried_pages},
           {"commit_takeovers", stats.commit_takeovers},
           {"flush_takeovers", stats.flush_takeovers},
           {"checkpoint_takeovers", stats.checkpoint_takeovers}};
