@@ -140,6 +140,7 @@ int mdb_env_create(MDB_env** env) {
 
 int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode) {
   return guarded([&] {
+    stop_if_in_lmdbs_format(path, flags);
     if ((flags & MDB_FIXEDMAP) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support MDB_FIXEDMAP");
     if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
     open(unopened(env), path, flags, mode);

@@ -1,8 +1,11 @@
 #include "lmdb/files.h"
 
 #include <sys/mman.h>
+#include <sysexits.h>
+#include <syslog.h>
 
 #include <array>
+#include <cstdio>
 
 namespace wharf::lmdb {
 namespace {
@@ -11,18 +14,22 @@ namespace fs = std::filesystem;
 
 constexpr int64_t second_ns = 1'000'000'000;
 
-enum class Format { wharf, lmdb, other };
-
-Format format_of(const Descriptor& file, const fs::path& path) {
-  std::array<char, 20> start{};
+std::string start_of(const Descriptor& file, const fs::path& path) {
+  std::string start(20, '\0');
   const ssize_t bytes = pread(file.number(), start.data(), start.size(), 0);
   if (bytes < 0) refuse(errno, path.c_str());
-  const Bytes seen(start.data(), bytes);
-  if (seen.empty() || seen.starts_with("\x89Wharf")) return Format::wharf;
-  // LMDB's magic number, whose offset and byte order depend on the machine that wrote it.
-  const bool has_magic =
-      seen.find("\xDE\xC0\xEF\xBE") != Bytes::npos || seen.find("\xBE\xEF\xC0\xDE") != Bytes::npos;
-  return has_magic ? Format::lmdb : Format::other;
+  start.resize(bytes);
+  return start;
+}
+
+bool is_wharfs(const std::string& start) {
+  return start.empty() || start.starts_with("\x89Wharf");
+}
+
+// By its magic number, whose offset and byte order depend on the machine that wrote it.
+bool is_lmdbs(const std::string& start) {
+  return !is_wharfs(start) &&
+         (start.find("\xDE\xC0\xEF\xBE") != Bytes::npos || start.find("\xBE\xEF\xC0\xDE") != Bytes::npos);
 }
 
 }  // namespace
@@ -30,6 +37,22 @@ Format format_of(const Descriptor& file, const fs::path& path) {
 fs::path data_file_of(const char* path, unsigned flags) {
   const fs::path given = fs::absolute(&required(path));
   return (flags & MDB_NOSUBDIR) != 0 ? given : given / "data.mdb";
+}
+
+// By _exit, so that none of the program's own tidying runs either.
+void stop_if_in_lmdbs_format(const char* path, unsigned flags) {
+  const fs::path data_path = data_file_of(path, flags);
+  const Descriptor data = Descriptor::try_open(data_path, O_RDONLY | O_NONBLOCK);
+  if (!data || !is_lmdbs(start_of(data, data_path))) return;
+  const bool one_file = (flags & MDB_NOSUBDIR) != 0;
+  const std::string message = "Wharf's drop-in for LMDB stops this program: " + std::string(path) +
+                              " is in LMDB's own format, and was left untouched. With the real LMDB, run: " +
+                              (one_file ? "mdb_dump -n " : "mdb_dump ") + path + " | wharf load " +
+                              (one_file ? "NEW" : "NEW/data.mdb") +
+                              "; then again with mdb_dump -a, for named databases";
+  std::fprintf(stderr, "%s\n", message.c_str());
+  syslog(LOG_ERR, "%s", message.c_str());  // a daemon may have no standard error
+  _exit(EX_CONFIG);
 }
 
 // Creating the data file here gives it the caller's mode, which Wharf passes on to the side files.
@@ -43,13 +66,7 @@ Files::Files(const char* path, unsigned flags, mode_t mode)
 // Programs delete a file that gives MDB_INVALID, so that is only for one that is nobody's database.
 Database Files::open_database() const {
   const bool one_file = (flags_ & MDB_NOSUBDIR) != 0;
-  const Format format = format_of(data_, data_path_);
-  if (format == Format::lmdb) {
-    refuse(ENOTSUP,
-           given_path_ + " is in LMDB's own format, and was left untouched. With the real LMDB, run: " +
-               (one_file ? "mdb_dump -n " : "mdb_dump ") + given_path_ + " | wharf load " +
-               (one_file ? "NEW" : "NEW/data.mdb") + "; then again with mdb_dump -a, for named databases");
-  }
+  const bool wharfs = is_wharfs(start_of(data_, data_path_));
   try {
     Database database = Database::open(
         data_path_, {.read_only = (flags_ & MDB_RDONLY) != 0, .timeout = std::chrono::nanoseconds::max()});
@@ -59,7 +76,7 @@ Database Files::open_database() const {
     }
     return database;
   } catch (const Error& error) {
-    if (format == Format::other && error.code() == Errc::incompatible) refuse(MDB_INVALID, error.what());
+    if (!wharfs && error.code() == Errc::incompatible) refuse(MDB_INVALID, error.what());
     throw;
   }
 }

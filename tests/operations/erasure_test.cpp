@@ -185,7 +185,7 @@ class Erasure : public testing::Test {
 
 class RandomErasure : public Erasure, public testing::WithParamInterface<int> {};
 
-TEST_P(RandomErasure, NoValueReachesALaterBackupOrIncrement) {
+TEST_P(RandomErasure, NoValueOrKeyReachesALaterBackupOrIncrement) {
   Database database = open();
   Churn churn(database, GetParam());
   Database reader = Database::open(path_, {.read_only = true});
@@ -197,6 +197,7 @@ TEST_P(RandomErasure, NoValueReachesALaterBackupOrIncrement) {
     last = backup(round % 2 == 0 ? reader : database, chain.back(),
                   {.since = last.next_since, .pace = full_speed});
     EXPECT_THAT(remains_in(chain.back(), value_mark, churn.contents()), IsEmpty()) << round;
+    EXPECT_THAT(remains_in(chain.back(), key_mark, churn.contents()), IsEmpty()) << round;
   }
   restore(chain, copy_);
   EXPECT_TRUE(contents_of(copy_) == churn.contents());
@@ -297,6 +298,63 @@ TEST_F(Erasure, ABackupLacksWhatAKilledCommitterHadErased) {
   const Contents contents = erase_and_get_killed(database);
   backup(database, dir_.file("full"));
   EXPECT_THAT(remains_in(dir_.file("full"), value_mark, contents), IsEmpty());
+}
+
+TEST_F(Erasure, SoDoesOneThroughAReadOnlyHandle) {
+  const Contents contents = erase_and_get_killed(open());
+  Database reader = Database::open(path_, {.read_only = true});
+  backup(reader, dir_.file("full"));
+  EXPECT_THAT(remains_in(dir_.file("full"), value_mark, contents), IsEmpty());
+}
+
+// Keys from few letters, with long shared starts, so that branches have prefixes and are full. A restore
+// refuses an increment that takes a branch for unchanged when its copy has changed.
+TEST_F(Erasure, ReplacedSeparatorsDivideTheSameRowsInEveryIncrement) {
+  Database database = open();
+  std::mt19937_64 random(1);
+  std::vector<std::string> keys;
+  for (int count = 0; count < 6000; ++count) {
+    std::string& key = keys.emplace_back(30, static_cast<char>(count / 40));
+    for (uint64_t letters = 1 + random() % 9; letters > 0; --letters) key += "\0a\xFF"[random() % 3];
+  }
+  std::ranges::sort(keys);
+  std::vector<fs::path> chain;
+  BackupInfo last;
+  for (int round = 0; round < 7; ++round) {
+    database.update([&](Transaction& transaction) {
+      const Table table = transaction.create_table("t");
+      for (const std::string& key : keys) {
+        if (round > 0 && random() % (round % 2 == 0 ? 200 : 8) != 0) continue;
+        round % 4 == 0 ? transaction.put(table, key, std::string(60, 'v')) : transaction.erase(table, key);
+      }
+    });
+    chain.emplace_back(dir_.file(std::to_string(round)));
+    last = backup(database, chain.back(), {.since = last.next_since, .pace = full_speed});
+    restore(chain, copy_);
+    EXPECT_TRUE(contents_of(copy_) == contents_of(database.snapshot()));
+    expect_sound(Database::open(copy_, {.read_only = true}));
+  }
+}
+
+TEST_F(Erasure, ASeparatorIsReplacedEvenIfNoKeyAboveItHasItsBranchsPrefix) {
+  int replaced_from_below = 0;
+  instrumented::on_step(
+      [&](std::string_view step) { replaced_from_below += step == "backup.separator_from_below"; });
+  Database database = open();
+  Rows rows{{"z", "last"}};
+  for (uint64_t number = 0; number < 40; ++number)
+    rows["a long prefix " + marked(key_mark, number, 1)] = std::string(60, 'v');
+  put_rows(database, "t", rows);
+  while (rows.size() > 20) {
+    const std::string key = rows.extract(std::prev(rows.end(), 2)).key();
+    database.update([&](Transaction& transaction) { transaction.erase(transaction.create_table("t"), key); });
+    backup(database, dir_.file("full"));
+    restore({dir_.file("full")}, copy_);
+    expect_no_remains(copy_, {{"t", rows}});
+    fs::remove(copy_);
+  }
+  instrumented::on_step({});
+  EXPECT_GT(replaced_from_below, 0);
 }
 
 TEST_F(Erasure, SalvageLeavesOutWhatAKilledCommitterHadErased) {

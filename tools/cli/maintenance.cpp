@@ -185,7 +185,8 @@ void add_maintenance_commands(Program& program) {
       ->required()
       ->check(path_check());
   CLI::Option* since =
-      backer.add_option("--since", given->since_file, "Make an increment on top of this backup");
+      backer.add_option("--since", given->since_file, "Make an increment on top of this backup")
+          ->check(path_check());
   backer.add_option("--since-position", given->since, "The same, by the number that the backup printed")
       ->check(whole_number_check())
       ->excludes(since);

@@ -82,6 +82,18 @@ test_rows() {
   exits 6 'is not a Wharf backup' wharf verify notes
   wharf put db t '' ''
   prints '' wharf get db t ''
+  wharf put db '' k v
+  rows=$(wharf dump db --format jsonl)
+  for option in --prefix --from --to; do exits 2 "$option is empty" wharf del db t $option ''; done
+  exits 2 '--from is empty' wharf del db t --hex --from '' --to ff
+  exits 2 'KEY is empty' wharf del db t ''
+  exits 2 'TABLE is empty' wharf del db '' k
+  exits 2 'TABLE is empty' wharf drop db ''
+  exits 2 'the path is empty' wharf backup db b --since ''
+  prints "$rows" wharf dump db --format jsonl
+  wharf drop db '' --allow-empty
+  wharf del db t '' --allow-empty
+  exits 1 'no key' wharf get db t ''
   for odd in '[a,b]' '{}' get 'a b' '"q"'; do
     wharf put db t "$odd" "$odd"
     prints "$odd" wharf get db t "$odd"
