@@ -9,10 +9,6 @@
 namespace wharf {
 
 inline constexpr PageId file_header_page = 0;
-// Ties the main file to its log. Every checkpoint stamps this page with its target, and begins its body with
-// the horizon that it is going to set. It is written after the checkpoint's other pages, so a copy of the
-// file that was read from front to back has them if it has this.
-inline constexpr PageId checkpoint_page = 1;
 
 inline PageHeader header_of(ByteSpan page) {
   return load<PageHeader>(page.data());
@@ -39,17 +35,6 @@ inline uint64_t stamp_page(MutableBytes page, PageId id, LogPosition stamp) {
   header.checksum = page_checksum(page, id);
   store(page.data(), header);
   return header.checksum;
-}
-
-inline void make_checkpoint_page(MutableBytes page, LogPosition target, LogPosition next_horizon) {
-  std::ranges::fill(page, 0);
-  store(body_of(page).data(), next_horizon);
-  stamp_page(page, checkpoint_page, target);
-}
-
-// The highest horizon that the main file with this checkpoint page can serve.
-inline LogPosition horizon_served(ByteSpan page) {
-  return load<LogPosition>(body_of(page).data());
 }
 
 }  // namespace wharf

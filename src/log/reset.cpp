@@ -11,19 +11,12 @@ void Reset::aim_at(LogPosition target) const {
   state_.target.raise(target);
 }
 
-bool Reset::raise(Horizon from, Horizon to) const {
-  PROTOCOL(region_, from.position < to.position && to.position <= target());
-  PROTOCOL(region_, to.carry_list < region_->flush.durable.load());
-  if (!state_.horizon.compare_exchange({from.position, from.carry_list}, {to.position, to.carry_list}))
-    return false;
+bool Reset::raise(LogPosition horizon) const {
+  PROTOCOL(region_, horizon <= target());
+  if (!state_.horizon.raise(horizon)) return false;
   reached("checkpoint.after_reset");
   check_order();
   return true;
-}
-
-void Reset::note_logged(Horizon horizon) const {
-  PROTOCOL(region_, horizon.position <= horizon_position());
-  state_.logged.raise(horizon.position);
 }
 
 void Reset::note_durable(LogPosition horizon) const {
@@ -41,8 +34,8 @@ bool Reset::force_reuse(Appender& appender, const Deadline& deadline) const {
   return true;
 }
 
-void Reset::recover(Horizon horizon, LogPosition end) const {
-  state_.horizon.raise({horizon.position, horizon.carry_list});
+void Reset::recover(LogPosition horizon, LogPosition end) const {
+  state_.horizon.store(horizon);
   state_.target.store(end);
 }
 

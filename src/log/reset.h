@@ -3,10 +3,10 @@
 //
 //   stage     by            what it does                                   so that
 //   aimed     checkpointer  publishes the target, before it writes a page  no new snapshot starts below it
-//   raised    checkpointer  swaps in the new horizon, once the main file   readers take older changes from
-//                           is synced                                      the main file
-//   logged    committer     orders a reset record, before the first        a recovery that adopts the commit
-//                           commit that rests on the new horizon           also adopts its horizon
+//   logged    checkpointer  syncs the main file, and orders a reset        a recovery that adopts a later
+//                           record, which names the new root               commit also adopts the root
+//   raised    checkpointer  raises the horizon to that root's, once the    readers take older changes from
+//                           record is durable                              the main file
 //   durable   flusher       syncs a segment header that names the horizon  a recovery starts there
 //   reusable  flusher       frees the generations below it                 their segments can be overwritten
 //
@@ -24,39 +24,28 @@ namespace wharf {
 class Appender;
 class Deadline;
 
-// As the log's records hold it.
-struct Horizon {
-  LogPosition position{};    // every change before this is durable in the main file, or in a carried page
-  LogPosition carry_list{};  // the entry that lists the carried pages, if there are any
-};
-
-// The only code that changes ResetState. It holds nothing of its own.
+// The only code that changes ResetState, but for its root (log/root_ref.h). It holds nothing of its own.
 class Reset {
  public:
   explicit Reset(const Region& region) : region_(region), state_(region->reset) {}
 
-  Horizon horizon() const {
-    const auto [position, carry_list] = state_.horizon.load();
-    return {position, carry_list};
-  }
-  LogPosition horizon_position() const { return state_.horizon.key(); }
+  // Every change before this is durable in the main file.
+  LogPosition horizon_position() const { return state_.horizon.load(); }
   bool has_passed(LogPosition position) const { return position < horizon_position(); }
   LogPosition target() const { return state_.target.load(); }
   Generation reusable_below() const { return state_.reusable_below.load(); }
 
-  // The stages, in order.
+  // The stages, in order. The second is an ordinary append.
   void aim_at(LogPosition target) const;
-  [[nodiscard]] bool raise(Horizon from, Horizon to) const;  // false if another checkpointer was first
-  bool needs_logging() const { return horizon_position() > state_.logged.load(); }
-  void note_logged(Horizon horizon) const;
+  bool raise(LogPosition horizon) const;  // false if it was there already
   void note_durable(LogPosition horizon) const;
 
   // The last two stages come with the next generation. If the log is full there is none, so this opens one
   // from the reserve. False if nothing was waiting for them.
   bool force_reuse(Appender& appender, const Deadline& deadline) const;
 
-  // For recovery, which is alone. An interrupted checkpoint may have written pages as new as the log's `end`.
-  void recover(Horizon horizon, LogPosition end) const;
+  // For recovery, which is alone. An interrupted checkpoint may have aimed as high as the log's `end`.
+  void recover(LogPosition horizon, LogPosition end) const;
 
   // Asserts horizon <= target <= durable <= indexed <= head.
   void check_order() const;

@@ -1,4 +1,4 @@
-// In format 2 a reset record names a root of the main file (store/root.h), and ordering it makes that root
+// A reset record names a root of the main file (store/root.h), and ordering it makes that root
 // the newest. It is installed in shared memory like an index entry: by its orderer, or by whoever next builds
 // on the record or flushes it.
 #pragma once
@@ -16,7 +16,7 @@ struct RootRef {
 
 // The body of such a record.
 struct RootReset {
-  Horizon horizon;
+  LogPosition horizon{};
   RootRef root;
 };
 

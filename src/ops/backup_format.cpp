@@ -58,9 +58,9 @@ bool BackupReader::next_backup() {
          " a Wharf backup; check the path");
   }
   read_all(bytes.subspan(count));
-  if (header_.version != backup_version || header_.database_version != format_version) {
+  if (header_.version != backup_version || header_.database_version != page_format_version) {
     fail(Errc::incompatible, name_, "has backup format ", header_.version, " and page format ",
-         header_.database_version, ", but this Wharf reads ", backup_version, " and ", format_version,
+         header_.database_version, ", but this Wharf reads ", backup_version, " and ", page_format_version,
          "; upgrade Wharf");
   }
   if (!is_sealed(bytes, 0) || header_.page_count > limits::pages_max || header_.position >> 63 != 0) {

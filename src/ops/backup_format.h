@@ -17,6 +17,7 @@ namespace wharf::ops {
 
 inline constexpr std::array<char, 8> backup_magic = {'W', 'h', 'a', 'r', 'f', 'B', 'a', 'k'};
 inline constexpr uint32_t backup_version = 1;
+inline constexpr uint32_t page_format_version = 1;  // the tree's pages are the same in file formats 1 and 2
 
 struct BackupHeader {
   uint64_t checksum;

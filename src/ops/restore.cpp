@@ -50,9 +50,9 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   }
   if (header->identity.database_id != backup.database_id) return "is another database than the backup's";
   if (header->needs_log()) return "was not closed cleanly, and may hold newer data than the backup";
-  if (header->last_target == no_position && header->in_use.number != 0)
+  if (header->closed.horizon == no_position && header->in_use.number != 0)
     return "is damaged, and may hold newer data than the backup";
-  return header->last_target > LogPosition{backup.position} ? "holds newer data than the backup" : nullptr;
+  return header->closed.horizon > LogPosition{backup.position} ? "holds newer data than the backup" : nullptr;
 }
 
 class Restore {
@@ -81,8 +81,8 @@ class Restore {
     const uint64_t database_id = platform::random_u64();
     const LogPosition horizon{last_.position};
     finish_database(file, {last_.page_bytes, last_.segment_bytes}, database_id,
-                    start_of(generation_of(horizon) + 1),
-                    {horizon, whole_.value().finish(chain_.page_limit(), database_id, horizon)});
+                    start_of(generation_of(horizon) + 1), horizon,
+                    whole_.value().finish(chain_.page_limit(), database_id, horizon));
     Origin origin = origin_of(last_);
     seal(mutable_bytes_of(origin), database_id);
     file.write(Origin::offset, bytes_of(origin));

@@ -311,7 +311,6 @@ SalvageReport copy_out(PageReader& pages, PageId page_limit, bool doubtful, cons
   }
   check_absent(target);
   pending.publish();
-  note_unchanged(pending.file());
   return report;
 }
 

@@ -205,8 +205,8 @@ TEST_F(Salvage, KeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) 
   });
   // Racing closers leave a generation whose header names a horizon from before the floor.
   const LogSurvey survey = survey_log();
-  const SegmentHeader holder = survey.headers.at(generation_of(survey.horizon.position));
-  ASSERT_LT(holder.opening.horizon, survey.horizon.position);
+  const SegmentHeader holder = survey.headers.at(generation_of(survey.horizon));
+  ASSERT_LT(holder.opening.horizon, survey.horizon);
   struct {
     RecordHeader header;
     Opening opening;

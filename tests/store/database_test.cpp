@@ -191,10 +191,7 @@ class Seals : public testing::Test {
   }
 
   static RootRef root_of(const std::string& path) {
-    return read_file_header(platform::File::open(path, platform::Access::read).value())
-        .value()
-        .closed_root.value()
-        .root;
+    return read_file_header(platform::File::open(path, platform::Access::read).value()).value().closed.root;
   }
 
   static Place first_map(const std::string& path) {

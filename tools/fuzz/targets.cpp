@@ -224,7 +224,7 @@ bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& fold
   const platform::File file = platform::File::open(folder + "/db", platform::Access::write).value();
   const Grid grid(page_bytes, segment_bytes);
   const FileHeader header = read_file_header(file).value();
-  ClosedRoot closed = header.closed_root.value();
+  ClosedMark closed = header.closed;
   Root root = read_root(file, grid, closed.root, Sections::both).value();
   const auto index = static_cast<uint32_t>(mutator.below(root.zones.size()));
   Zone& zone = root.zones[index];
@@ -242,7 +242,7 @@ bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& fold
   }
   closed.root = encode_root(root, grid, closed.root.blocks, bytes);
   file.write(grid.offset_of_block(closed.root.blocks.first), bytes.span());
-  write_closed_mark(file, header.closed.number, header.closed.floor, closed);
+  write_closed_mark(file, header.identity.database_id, closed);
   return exercise(folder + "/db");
 }
 

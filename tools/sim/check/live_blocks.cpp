@@ -7,9 +7,6 @@
 namespace wharf::sim {
 namespace {
 
-constexpr uint64_t closed_mark_offset = 64;
-constexpr uint64_t in_use_mark_offset = 128;
-
 template <class Value>
 Value peek(const StoredFile& file, uint64_t offset) {
   return offset + sizeof(Value) <= file.size() ? load<Value>(file.data() + offset) : Value{};
@@ -44,8 +41,9 @@ LiveBlocks::Reach LiveBlocks::reach_of(const StoredFile& main_file, const RootRe
 std::optional<std::string> LiveBlocks::owner(const StoredFile& main_file, const StoredFile* shared_file,
                                              uint64_t offset, uint64_t size) {
   const uint64_t page_bytes = peek<Identity>(main_file, 0).page_bytes;
-  const uint64_t closed_number = peek<Mark>(main_file, closed_mark_offset).number;
-  if (closed_number == 0 || shared_file == nullptr || offset + size <= page_bytes) return std::nullopt;
+  const auto closed = peek<Mark>(main_file, ClosedMark::offset);
+  const auto in_use = peek<Mark>(main_file, InUseMark::offset);
+  if (closed.number == 0 || shared_file == nullptr || offset + size <= page_bytes) return std::nullopt;
   const auto hits = [&](const Reach& reach) {
     const auto block = reach.blocks.lower_bound(offset / page_bytes);
     return block != reach.blocks.end() && *block * page_bytes < offset + size;
@@ -53,10 +51,9 @@ std::optional<std::string> LiveBlocks::owner(const StoredFile& main_file, const 
 
   constexpr uint64_t state = offsetof(SharedState, reset.root);
   const auto newest = peek<Pair<>>(*shared_file, state + offsetof(RootState, newest));
-  const RootRef marked = peek<ClosedRoot>(main_file, closed_mark_offset + sizeof(Mark)).root;
-  if ((closed_number >= peek<Mark>(main_file, in_use_mark_offset).number || marked.serial > newest.key) &&
-      hits(reach_of(main_file, marked)))
-    return concat("root ", marked.serial, ", which the closed mark names");
+  const RootRef marked = closed.number >= in_use.number ? closed.root : in_use.root;
+  if ((closed.number >= in_use.number || marked.serial > newest.key) && hits(reach_of(main_file, marked)))
+    return concat("root ", marked.serial, ", which the header names");
 
   const auto sum =
       peek<Pair<>>(*shared_file, state + offsetof(RootState, checksums) + newest.key % 2 * sizeof newest);
