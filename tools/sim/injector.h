@@ -53,7 +53,7 @@ class Injector {
     Nanos end;
     int64_t commits_left;  // by others, after which it ends at one of their named steps
     bool in_exclusive;
-    bool in_recovery;
+    bool in_recovery;  // or removing the side files
   };
 
   bool directed() const { return plan_.strike || !plan_.script.empty(); }

@@ -26,9 +26,11 @@ auto uninterrupted(Call call) {
 
 std::mutex& fork_mutex();  // no thread forks while this is held
 
+enum class Links { stop, follow };
+
 // Of the file at `path`, from the directory `descriptor`; or of `descriptor` itself. It asks for no times,
 // since the next write would then have to note a precise one. Nullopt, with errno set, on failure.
-std::optional<FileStatus> status_of(int descriptor, const char* path = "");
+std::optional<FileStatus> status_of(int descriptor, const char* path = "", Links links = Links::stop);
 
 class Description {
  public:

@@ -8,49 +8,58 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
+#include <string_view>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
+#include "platform/linux/description.h"
 
 namespace wharf::platform {
 namespace {
 
 constexpr const char* list_attribute = "system.posix_acl_access";
 constexpr uint16_t read_write = ACL_READ | ACL_WRITE;
-constexpr uint32_t nobody = ACL_UNDEFINED_ID;
+// The kernel shows an id that our user namespace does not map as the first in a list, and as the second
+// elsewhere.
+constexpr uint32_t no_id = ACL_UNDEFINED_ID, overflow_id = 65534;
 
 // What each class of user may do, by tag and id, which is the order that the kernel wants. It has no mask.
-using AccessList = std::map<std::pair<uint16_t, uint32_t>, uint16_t>;
+using Who = std::pair<uint16_t, uint32_t>;
+using AccessList = std::map<Who, uint16_t>;
+constexpr Who the_owner{ACL_USER_OBJ, no_id}, the_group{ACL_GROUP_OBJ, no_id}, others{ACL_OTHER, no_id};
 
-struct statx owner_and_mode(int file) {
+struct Rights {
+  uint32_t uid, gid, mode, links;
+  AccessList list;
+};
+
+Rights rights_of(int file) {
   struct statx status {};
   statx(file, "", AT_EMPTY_PATH, STATX_UID | STATX_GID | STATX_MODE | STATX_NLINK, &status);
-  return status;
-}
-
-AccessList read_list(int file, mode_t mode) {
   std::vector<char> bytes(std::max<ssize_t>(0, fgetxattr(file, list_attribute, nullptr, 0)));
   if (!bytes.empty())
     bytes.resize(std::max<ssize_t>(0, fgetxattr(file, list_attribute, bytes.data(), bytes.size())));
   // Where there is a list, the group's bits of the mode are its mask.
-  const uint16_t group_bits = mode >> 3 & read_write;
-  AccessList list = {{{ACL_USER_OBJ, nobody}, static_cast<uint16_t>(mode >> 6 & read_write)},
-                     {{ACL_GROUP_OBJ, nobody}, group_bits},
-                     {{ACL_OTHER, nobody}, static_cast<uint16_t>(mode & read_write)}};
+  const uint16_t group_bits = status.stx_mode >> 3 & read_write;
+  AccessList list;
   for (size_t at = sizeof(posix_acl_xattr_header); at < bytes.size(); at += sizeof(posix_acl_xattr_entry)) {
     const auto entry = load<posix_acl_xattr_entry>(&bytes[at]);
     if ((entry.e_tag & (ACL_USER | ACL_GROUP_OBJ | ACL_GROUP)) != 0)
-      list[{entry.e_tag, entry.e_id}] = entry.e_perm & group_bits;
+      list.try_emplace({entry.e_tag, entry.e_id}, group_bits).first->second &= entry.e_perm;
   }
-  return list;
+  list.try_emplace(the_group, group_bits);
+  list[the_owner] = status.stx_mode >> 6 & read_write;
+  list[others] = status.stx_mode & read_write;
+  return {status.stx_uid, status.stx_gid, status.stx_mode, status.stx_nlink, std::move(list)};
 }
 
 // A list that names nobody becomes a plain mode, and replaces any that the file inherited.
 bool write_list(int file, AccessList list) {
-  if (list.size() > 3) list[{ACL_MASK, nobody}] = read_write;
+  if (list.size() > 3) list[{ACL_MASK, no_id}] = read_write;
   const posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
   std::vector<char> bytes(bytes_of(header).begin(), bytes_of(header).end());
   for (const auto& [who, rights] : list) {
@@ -63,37 +72,124 @@ bool write_list(int file, AccessList list) {
 // What everyone but the owner may do, whichever entry applies to them.
 uint16_t least_rights(const AccessList& list) {
   uint16_t rights = read_write;
-  for (const auto& [who, allowed] : list) rights &= who.first == ACL_USER_OBJ ? read_write : allowed;
+  for (const auto& [who, allowed] : list) rights &= who == the_owner ? read_write : allowed;
   return rights;
+}
+
+// Whoever loses their entry falls under a wider one, which must then give no more than they had.
+void drop_entry(AccessList& list, Who who) {
+  const auto entry = list.extract(who);
+  if (!entry) return;
+  for (auto& [wider, rights] : list) {
+    if (wider == others || (who.first == ACL_USER && wider.first > ACL_USER)) rights &= entry.mapped();
+  }
+}
+
+void drop_unmapped(AccessList& list) {
+  drop_entry(list, {ACL_USER, no_id});
+  drop_entry(list, {ACL_GROUP, no_id});
+}
+
+// The overflow id is a real one only in a namespace that maps every id.
+uint32_t certain(uint32_t id, const char* map_path) {
+  if (id != overflow_id) return id;
+  std::array<char, 64> text{};
+  if (Description map; map.open([&] { return open(map_path, O_RDONLY | O_CLOEXEC); }))
+    uninterrupted([&] { return read(map.descriptor(), text.data(), text.size() - 1); });
+  return std::string_view(text.data()).ends_with(" 4294967295\n") ? id : no_id;
+}
+
+Rights certain_rights_of(int file) {
+  Rights rights = rights_of(file);
+  rights.uid = certain(rights.uid, "/proc/self/uid_map");
+  rights.gid = certain(rights.gid, "/proc/self/gid_map");
+  drop_unmapped(rights.list);
+  return rights;
+}
+
+// The model's list, for a file with another owner or group. The model's own are then named in it.
+AccessList list_for(const Rights& model, const Rights& file) {
+  AccessList list = model.list;
+  list[the_owner] = read_write;
+  if (file.gid != model.gid) {
+    const uint16_t groups = std::exchange(list[the_group], least_rights(list));
+    list[{ACL_GROUP, model.gid}] |= groups;
+  }
+  if (file.uid != model.uid) list[{ACL_USER, model.uid}] = model.list.at(the_owner) | ACL_READ;
+  return list;
+}
+
+// Only a member may give a file a group, so the file's group shows that its owner is one.
+bool owner_may_read(const Rights& model, const Rights& file, bool group_is_evidence) {
+  if (file.uid == 0 || file.uid == model.uid || file.uid == geteuid()) return true;
+  auto entry = model.list.find({ACL_USER, file.uid});
+  if (entry == model.list.end() && group_is_evidence)
+    entry = model.list.find(file.gid == model.gid ? the_group : Who{ACL_GROUP, file.gid});
+  return ((entry == model.list.end() ? least_rights(model.list) : entry->second) & ACL_READ) != 0;
+}
+
+// A user who is let in by a group takes that one, as the evidence for owner_may_read.
+void take_group(const Rights& model, int file) {
+  const auto take = [&](uint32_t gid) { return gid != no_id && fchown(file, no_id, gid) == 0; };
+  if (take(model.gid) && (model.list.at(the_group) & ACL_READ) != 0) return;
+  if (geteuid() == 0 || geteuid() == model.uid) return;
+  for (const auto& [who, rights] : model.list) {
+    if (who.first == ACL_GROUP && (rights & ACL_READ) != 0 && take(who.second)) return;
+  }
+}
+
+void set_list(int file, const Rights& own, AccessList list) {
+  drop_unmapped(list);
+  if (list == own.list || write_list(file, list)) return;
+  // The file system has no lists, or no room for one.
+  while (list.size() > 3) {
+    drop_entry(list, std::ranges::find_if(list, [](const auto& entry) {
+                       return entry.first.second != no_id;
+                     })->first);
+  }
+  const uint16_t groups =
+      own.list.size() > 3 ? 0 : list[the_group];  // an inherited list takes it for its mask
+  fchmod(file, (own.mode & S_ISVTX) | read_write << 6 | groups << 3 | list[others]);
 }
 
 }  // namespace
 
+// The owner comes last, since root may lack the right to change the list of another's file.
 void copy_rights(int model, int file) {
-  const struct statx wanted = owner_and_mode(model);
-  struct statx own = owner_and_mode(file);
-  if (own.stx_nlink > 1) return;  // under another name it may be somebody else's file
-  // Only root may give a file away, and only a member may set its group.
-  if (own.stx_uid != wanted.stx_uid || own.stx_gid != wanted.stx_gid) {
-    if (fchown(file, wanted.stx_uid, wanted.stx_gid) != 0)
-      std::ignore = fchown(file, static_cast<uid_t>(-1), wanted.stx_gid);
-    own = owner_and_mode(file);
+  const Rights wanted = certain_rights_of(model);
+  Rights own = rights_of(file);
+  if (own.links > 1) return;  // under another name it may be somebody else's file
+  // Someone who could tell the groups apart has been here.
+  if (wanted.gid == no_id && own.gid == overflow_id && own.list == rights_of(model).list) return;
+  if (own.gid != wanted.gid || !owner_may_read(wanted, own, true)) {
+    take_group(wanted, file);
+    own = rights_of(file);
   }
+  set_list(file, own, list_for(wanted, own));
+  if (own.uid == wanted.uid || wanted.uid == no_id || fchown(file, wanted.uid, no_id) != 0) return;
+  own = rights_of(file);
+  set_list(file, own, list_for(wanted, own));
+}
 
-  // An owner or a group that could not be copied is named in the list instead.
-  AccessList list = read_list(model, wanted.stx_mode);
-  const uint16_t owners = std::exchange(list[{ACL_USER_OBJ, nobody}], read_write);
-  if (own.stx_gid != wanted.stx_gid) {
-    const uint16_t groups = std::exchange(list[{ACL_GROUP_OBJ, nobody}], least_rights(list));
-    list[{ACL_GROUP, wanted.stx_gid}] |= groups;
+bool grants_no_more(int model, int file) {
+  const Rights wanted = rights_of(model), own = rights_of(file);
+  AccessList allowed = list_for(wanted, own);
+  allowed[{ACL_USER, wanted.uid}] = read_write;
+  AccessList granted = own.list;
+  for (const auto& [who, rights] : allowed) {
+    granted.try_emplace(who, own.list.at(others) | (who.first == ACL_USER ? own.list.at(the_group) : 0));
   }
-  const bool denies_some = list.size() > 3;
-  if (own.stx_uid != wanted.stx_uid) list[{ACL_USER, wanted.stx_uid}] = owners;
-  if (list == read_list(file, own.stx_mode) || write_list(file, list)) return;
+  return owner_may_read(wanted, own, true) && std::ranges::all_of(granted, [&](const auto& entry) {
+           const auto limit = allowed.find(entry.first);
+           return (entry.second & ~(limit == allowed.end() ? least_rights(allowed) : limit->second) &
+                   ACL_READ) == 0;
+         });
+}
 
-  const uint16_t others = denies_some ? least_rights(list) : list[{ACL_OTHER, nobody}];
-  const uint16_t groups = denies_some ? others : list[{ACL_GROUP_OBJ, nobody}];
-  fchmod(file, (own.stx_mode & S_ISVTX) | read_write << 6 | groups << 3 | others);
+bool owner_may_read(int model, int file, int directory) {
+  constexpr uint32_t gives_group_to_all = S_ISGID | S_IWOTH;
+  return owner_may_read(certain_rights_of(model), rights_of(file),
+                        (rights_of(directory).mode & gives_group_to_all) != gives_group_to_all);
 }
 
 }  // namespace wharf::platform

@@ -81,9 +81,10 @@ std::vector<const Process*> FileSystem::sharers(int descriptor, uint64_t offset)
   return owners;
 }
 
-bool FileSystem::locks_exclusively(const Process& owner) {
+bool FileSystem::locks_exclusively(const Process& owner, std::string_view suffix) {
   return std::ranges::any_of(locks_, [&](const Lock& lock) {
-    return lock.kind == LockKind::exclusive && description(lock.descriptor).owner == &owner;
+    return lock.kind == LockKind::exclusive && description(lock.descriptor).owner == &owner &&
+           description(lock.descriptor).inode->file.name().ends_with(suffix);
   });
 }
 

@@ -53,20 +53,12 @@ class FileSystem {
   bool blocked(int descriptor, uint64_t offset, uint64_t size, platform::LockKind kind);
   // Those whose shared locks cover that byte of the descriptor's file.
   std::vector<const Process*> sharers(int descriptor, uint64_t offset);
-  bool locks_exclusively(const Process& owner);
+  bool locks_exclusively(const Process& owner, std::string_view suffix);  // on a file so named
 
   void rename(const std::string& from, const std::string& to);
   void unlink(const std::string& path);
   void sync_directory();
   void cut_power(Random& random);  // nothing may be open
-
-  uint64_t open_trash(const std::string& path) {
-    return trashes_.emplace(path, ++identities_used_).first->second;
-  }
-  bool trash_is_open(const std::string& path, uint64_t number) const {
-    return trashes_.contains(path) && trashes_.at(path) == number;
-  }
-  void close_trash(const std::string& path) { trashes_.erase(path); }
 
   std::list<Inode>& inodes() { return inodes_; }
   Inode* find(const std::string& path);
@@ -105,7 +97,6 @@ class FileSystem {
   std::map<int, Description> descriptions_;
   std::vector<Lock> locks_;
   std::vector<Rename> renames_;
-  std::map<std::string, uint64_t> trashes_;
   int descriptors_used_ = 0;
   uint64_t identities_used_ = 0;
 };

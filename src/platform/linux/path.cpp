@@ -1,0 +1,108 @@
+#include "platform/path.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <climits>
+#include <cstdio>
+#include <filesystem>
+#include <optional>
+
+#include "base/checksum.h"
+#include "platform/linux/at.h"
+#include "platform/linux/system_error.h"
+
+namespace wharf::platform {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int links_max = 40;
+
+bool is_in_proc(const Description& directory) {
+  struct statfs status {};
+  return fstatfs(directory.descriptor(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC;
+}
+
+// Without links and dots, if that still leads to the same directory.
+fs::path plainest_text(const fs::path& text, const Description& directory) {
+  std::error_code error;
+  const fs::path plain = fs::canonical(text.parent_path(), error);
+  const bool same =
+      status_of(AT_FDCWD, plain.c_str()).value_or(FileStatus{}).identity == directory.identity();
+  return !error && same ? plain / text.filename() : text;
+}
+
+}  // namespace
+
+// The kernel finds each directory. Only a link in the last place is followed here, since the side files
+// belong beside its target. The links in /proc are not what their text says, so that text must lead to the
+// same file.
+Path resolve_path(const std::string& path) {
+  if (path.find('\0') != std::string::npos) {
+    fail(Errc::invalid_argument, path.c_str(),
+         "the path goes on with a zero byte, which no file name can hold");
+  }
+  std::error_code error;
+  fs::path text = fs::absolute(path, error), rest = path;
+  if (error) fail_with(error.value(), path, "resolve");
+  Path found;
+  std::optional<FileStatus> meant;
+  for (int links = 0;; ++links) {
+    const int from = found.directory_ ? found.directory_->descriptor() : AT_FDCWD;
+    if (!rest.has_filename()) rest /= ".", text /= ".";
+    const fs::path name = rest.filename(), parent = rest.replace_filename(".");
+    const auto directory = std::make_shared<Description>();
+    if (!directory->open([&] { return openat(from, parent.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC); })) {
+      if (errno != ENOENT) fail_with(errno, path, "resolve");
+      found = text.native();
+      break;
+    }
+    text = plainest_text(text, *directory);
+    found.text_ = text;
+    found.directory_ = directory;
+    std::string target(PATH_MAX, 0);
+    const ssize_t size = readlinkat(directory->descriptor(), name.c_str(), target.data(), target.size());
+    if (size < 0) break;
+    const std::optional<FileStatus> followed =
+        status_of(directory->descriptor(), name.c_str(), Links::follow);
+    if (!followed && errno != ENOENT) fail_with(errno, path, "resolve");  // the kernel would not follow it
+    if (links == links_max) fail_with(ELOOP, path, "resolve");
+    if (!meant && is_in_proc(*directory)) meant = followed;
+    rest = std::string_view(target.data(), size);
+    text = text.parent_path() / rest;
+  }
+  const At at = At::unchecked(found);
+  if (meant && meant->identity != status_of(at.directory, at.name).value_or(FileStatus{}).identity) {
+    fail(Errc::invalid_argument, path, "leads to a file that has no name here; give a path through its ",
+         "directory, such as /proc/PID/root/PATH");
+  }
+  return found;
+}
+
+Path sibling_path(const Path& path, const std::string& suffix) {
+  const std::string_view name = path.name();
+  if (name.size() + suffix.size() <= NAME_MAX) return path + suffix;
+  return path.with_name(concat(name.substr(0, NAME_MAX / 2), "-", checksum(name), suffix));
+}
+
+void rename_file(const Path& from, const Path& to) {
+  const At source(from), target(to);
+  if (renameat(source.directory, source.name, target.directory, target.name) != 0)
+    fail_with(errno, from, concat("rename it to ", to.name()).c_str());
+}
+
+bool remove_file(const Path& path) noexcept {
+  bool removed = false;
+  succeeds([&] {
+    const At at(path);
+    removed = unlinkat(at.directory, at.name, 0) == 0 || errno == ENOENT;
+  });
+  return removed;
+}
+
+}  // namespace wharf::platform

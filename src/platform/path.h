@@ -1,0 +1,56 @@
+// Where a file is: a name in a directory.
+#pragma once
+
+#include <memory>
+#include <ostream>
+#include <string>
+#include <string_view>
+
+namespace wharf::platform {
+
+class Description;
+
+// One that comes from resolve_path holds its directory open, so it stays in that directory whatever becomes
+// of the way there: a rename, a mount, a chroot. Its text is for messages. One that is made from text is
+// looked up afresh at each use.
+class Path {
+ public:
+  Path() = default;
+  Path(std::string text) : text_(std::move(text)) {}
+  Path(const char* text) : text_(text) {}
+
+  const std::string& text() const { return text_; }
+  operator const std::string&() const { return text_; }
+  operator std::string_view() const { return text_; }
+  friend std::ostream& operator<<(std::ostream& out, const Path& path) { return out << path.text_; }
+  friend bool operator==(const Path& a, const Path& b) { return a.text_ == b.text_; }
+
+  std::string_view name() const { return std::string_view(text_).substr(text_.rfind('/') + 1); }
+  // Other names in the same directory.
+  Path with_name(std::string_view other) const {
+    Path path = *this;
+    path.text_.replace(text_.rfind('/') + 1, std::string::npos, other);
+    return path;
+  }
+  Path operator+(std::string_view suffix) const { return with_name(std::string(name()).append(suffix)); }
+
+ private:
+  friend struct At;
+  friend Path resolve_path(const std::string& path);
+
+  std::string text_;
+  std::shared_ptr<Description> directory_;
+};
+
+// Where the kernel says that `path` leads, through any symbolic links. The file need not exist, nor its
+// directory. Errc::invalid_argument if it holds a zero byte, or leads to a file that has no name here.
+Path resolve_path(const std::string& path);
+// `path` and `suffix`, with part of the name replaced by a hash if it would be too long.
+Path sibling_path(const Path& path, const std::string& suffix);
+
+// Gives a file another name in its directory, in one step, in place of any file that has that name.
+void rename_file(const Path& from, const Path& to);
+// False if the file keeps its name.
+bool remove_file(const Path& path) noexcept;
+
+}  // namespace wharf::platform
