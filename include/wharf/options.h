@@ -12,8 +12,10 @@ struct Geometry {
   uint32_t page_bytes = 4096;        // 512 to 16,384
   uint32_t segment_bytes = 4 << 20;  // 32 pages to 4 MiB
   // Fixed by the first opener, until the last one has closed.
-  uint32_t index_buckets = 1 << 20;       // a power of two; a recovery keeps the one that it finds
-  uint64_t checkpoint_bytes = 128 << 20;  // the log that one checkpoint covers; at most a quarter of its cap
+  uint32_t index_buckets = 1 << 20;  // a power of two; a recovery keeps the one that it finds
+  // The log that one checkpoint covers: at most a quarter of its cap, and down to 3/16 of this if the database
+  // is smaller.
+  uint64_t checkpoint_bytes = 128 << 20;
   // For this handle.
   uint32_t cache_pages = 1024;  // private cache of each concurrent transaction
 

@@ -1,12 +1,14 @@
 #include "checkpoint/fence.h"
 
 #include "base/hooks.h"
+#include "log/root_ref.h"
 
 namespace wharf {
 namespace {
 
-constexpr platform::Nanos time_to_wake =
-    platform::millisecond;  // for a holder whose wait for the disk has ended
+// For a holder whose wait for the disk has ended.
+constexpr platform::Nanos time_to_wake = platform::millisecond;
+constexpr uint64_t doublings_limit = Lease::doublings_max + 1;
 constexpr uint32_t long_step_doublings = 3;
 
 }  // namespace
@@ -15,18 +17,21 @@ Fence::Fence(const Log& log, const FileSet& files, const OwnSlot& slot)
     : region_(log.region()), files_(files), turn_(region_->checkpoint.turn, slot.index()) {}
 
 // A holder that waits for the disk is as silent as a paused one, and a takeover would waste its piece. So we
-// first queue at the disk behind it. One that is displaced all the same asks for twice the patience next
-// time.
+// first queue at the disk behind it. If a live one is displaced all the same, every holder asks for twice
+// the patience until there is a new root.
 bool Fence::try_take(platform::Nanos patience) {
   // Processes may disagree on the time, and two that each took the other for stalled would never finish a
   // piece.
-  if (displacements_ == 0) turn_.share_sighting(region_->checkpoint.turn_sighted);
+  if (!was_displaced_) turn_.share_sighting(region_->checkpoint.turn_sighted);
   if (turn_.wait_left(patience) > 0) return false;
   if (Lease::holder(region_->checkpoint.turn)) {
     files_.main_reader().await_write_back(0, INT64_MAX);
     platform::sleep_for(time_to_wake);
   }
-  const Lease::Attempt attempt = turn_.try_take(patience, displacements_);
+  const uint64_t setbacks = region_->checkpoint.sweep.setbacks.load();
+  serial_ = newest_root(region_).serial;
+  doublings_ = setbacks / doublings_limit == serial_ ? setbacks % doublings_limit : 0;
+  const Lease::Attempt attempt = turn_.try_take(patience, doublings_);
   if (attempt == Lease::Attempt::refused) return false;
   if (attempt == Lease::Attempt::taken_over) {
     reached("checkpoint.takeover");
@@ -39,8 +44,20 @@ bool Fence::try_take(platform::Nanos patience) {
   return true;
 }
 
-void Fence::note_displaced() {
-  displacements_ = std::min(displacements_ + 1, Lease::doublings_max);
+void Fence::note_displaced() noexcept {
+  was_displaced_ = true;
+  region_->checkpoint.sweep.setbacks.raise(serial_ * doublings_limit +
+                                           std::min(doublings_ + 1, Lease::doublings_max));
+}
+
+void Fence::note_published() {
+  was_displaced_ = false;
+  serial_ = newest_root(region_).serial;
+}
+
+void Fence::release() noexcept {
+  renew();
+  turn_.release();
 }
 
 bool Fence::renew() {

@@ -17,24 +17,26 @@ class Fence {
   // Takes the turn if it is free, or its holder has been silent for `patience`, and then raises the fence.
   [[nodiscard]] bool try_take(platform::Nanos patience);
   platform::Nanos wait_left(platform::Nanos patience) { return turn_.wait_left(patience); }
-  void release() noexcept { turn_.release(); }
+  void release() noexcept;
 
   // Shows progress. False if the turn is not ours, or no longer.
   bool renew();
   void renew_for_long_step();  // such as a sync, which is no pause
-  void note_published() { displacements_ = 0; }
+  void note_published();
 
   // Throws Overtaken if another has raised it since.
   void check();
 
  private:
-  void note_displaced();
+  void note_displaced() noexcept;
 
   const Region& region_;
   const FileSet& files_;
   Lease turn_;
   uint64_t number_ = 0;
-  uint32_t displacements_ = 0;  // since our last root
+  uint64_t serial_ = 0;         // of the root that we build on
+  uint32_t doublings_ = 0;      // of patience, that we ask for
+  bool was_displaced_ = false;  // since our last root
 };
 
 }  // namespace wharf

@@ -4,6 +4,15 @@ namespace wharf {
 namespace {
 
 constexpr double swept_scale = 1 << 20;
+constexpr uint64_t widening_share = 16;
+
+// Waiting lets more changes share each write, but gains little once the log is as long as the database.
+uint64_t window_of(const Region& region) {
+  const uint64_t longest = region.header().checkpoint_bytes;
+  const uint64_t main_bytes = uint64_t{region->checkpoint.room.end.load()} * region.page_bytes();
+  const uint64_t limit = region->checkpoint.sweep.window_max.get();
+  return std::min(std::clamp(main_bytes, longest * 3 / 16 + 1, longest), limit == 0 ? longest : limit);
+}
 
 }  // namespace
 
@@ -14,14 +23,27 @@ Load current_load(const Log& log) {
   const LogPosition target = log.reset().target();
   const LogPosition horizon = log.reset().horizon_position();
   const bool sweeping = target > horizon;
-  // A session begins in a new generation, and what that skips is no backlog.
-  const LogPosition begin = sweeping ? horizon : std::max(horizon, start_of(header.first_generation));
+  // A closed file's log begins a generation after its floor, and what that skips is no backlog.
+  const Generation first = std::min(header.first_generation, generation_of(header.floor) + 1);
+  const LogPosition begin = sweeping ? horizon : std::max(horizon, start_of(first));
   return {.cap = uint64_t{log.segments().count_for_commits()} * header.segment_bytes,
-          .window = header.checkpoint_bytes,
+          .window = window_of(region),
           .backlog = log.distance(begin, region->flush.durable.load()),
           .in_sweep = log.distance(horizon, target),
           .swept = sweeping ? static_cast<double>(sweep.swept.get()) / swept_scale : 0,
           .awaited = sweep.awaited.load() > horizon};
+}
+
+void narrow_window(const Log& log) {
+  const Load load = current_load(log);
+  log.region()->checkpoint.sweep.window_max.set(
+      std::max<uint64_t>(std::min(load.window, load.backlog) / 2, log.region().header().segment_bytes));
+}
+
+void widen_window(const Region& region) {
+  Counter& limit = region->checkpoint.sweep.window_max;
+  const uint64_t wider = limit.get() + limit.get() / widening_share;
+  limit.set(wider < region.header().checkpoint_bytes ? wider : 0);
 }
 
 void publish_swept(const Region& region, double swept) {

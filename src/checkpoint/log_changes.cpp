@@ -1,9 +1,16 @@
 #include "checkpoint/log_changes.h"
 
+#include <algorithm>
+#include <map>
+
+#include "base/hooks.h"
+
 namespace wharf {
 namespace {
 
-constexpr size_t entries_per_progress = 256;
+constexpr uint32_t entries_per_progress = 256;
+constexpr uint32_t buckets_per_progress = 4096;
+constexpr size_t listed_pages_max = 1 << 20;  // 16 MiB
 
 bool is_commit(ByteSpan record) {
   return load<RecordHeader>(record.data()).kind == RecordKind::commit;
@@ -12,45 +19,155 @@ bool is_commit(ByteSpan record) {
 }  // namespace
 
 LogChanges::LogChanges(const Log& log, const Grid& grid, LogPosition begin, LogPosition end,
-                       const std::function<void(bool)>& show_progress)
-    : log_(log), grid_(grid), begin_(begin), end_(end) {
-  log.scan(log.spans(begin, end), [&](ByteSpan record) {
+                       std::function<void()> show_progress)
+    : log_(log),
+      grid_(grid),
+      begin_(begin),
+      end_(end),
+      show_progress_(std::move(show_progress)),
+      overlay_(grid.page_bytes - sizeof(PageHeader)) {
+  const uint64_t index_bytes = uint64_t{log.region().header().index_buckets} * sizeof(platform::Pair<>);
+  if ((log.distance(begin, end) < index_bytes / 2) != sometimes("sweep.lists_the_other_way")) list_from_log();
+}
+
+Entry LogChanges::read_entry(const Link& link) {
+  if (++entries_read_ % entries_per_progress == 0) show_progress_();
+  buffer_.clear();
+  return log_.read_entry(link, buffer_);
+}
+
+void LogChanges::list_from_log() {
+  log_.scan(log_.spans(begin_, end_), [&](ByteSpan record) {
     if (!is_commit(record)) return;
     const LogPosition position = load<RecordHeader>(record.data()).position;
     for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
-      entries_.push_back({.position = position + offset, .page = entry.page()});
-      if (entries_.size() % entries_per_progress == 0) show_progress(false);
+      pages_.push_back({.position = position + offset, .page = entry.page()});
+      if (pages_.size() % entries_per_progress == 0) show_progress_();
     });
   });
-  show_progress(true);
-  std::ranges::stable_sort(entries_, {}, &Link::page);
-  for (const Link& entry : entries_) {
-    if (pages_.empty() || pages_.back() != entry.page) pages_.push_back(entry.page);
+  std::ranges::sort(pages_, [&](const Link& left, const Link& right) {
+    if (++entries_read_ % buckets_per_progress == 0) show_progress_();
+    return std::pair(left.page, right.position) < std::pair(right.page, left.position);
+  });
+  pages_.erase(std::ranges::unique(pages_, {}, &Link::page).begin(), pages_.end());
+  lists_the_rest_ = true;
+  pages_in_all_ = pages_.size();
+}
+
+// Page numbers go round the buckets in *laps*, so each lap's pages come in order. If there are too many, the
+// last laps are left for another listing.
+void LogChanges::list_from_index() {
+  const Region& region = log_.region();
+  const uint32_t buckets = region.header().index_buckets;
+  const uint32_t lap_pages = std::max(buckets, grid_.group_pages);
+  const size_t count_max = sometimes("sweep.short_list") ? 1 : listed_pages_max;
+  std::map<uint32_t, std::vector<Link>> laps;
+  uint64_t limit = UINT64_MAX;
+  size_t count = 0;
+  const auto add = [&](const Link& link) {
+    if (link.position < begin_) return;
+    ++pages_in_all_;
+    if (link.page < listed_from_) ++pages_before_;
+    if (link.page < listed_from_ || link.page >= limit) return;
+    laps[link.page / buckets].push_back(link);
+    if (++count <= count_max) return;
+    const uint64_t last_lap = uint64_t{laps.rbegin()->first} * buckets / lap_pages * lap_pages;
+    if (last_lap <= uint64_t{laps.begin()->first} * buckets) return;
+    reached("sweep.list_cut_short");
+    for (limit = last_lap; uint64_t{laps.rbegin()->first} * buckets >= limit; laps.erase(--laps.end()))
+      count -= laps.rbegin()->second.size();
+  };
+
+  pages_ = std::vector<Link>();
+  lists_the_rest_ = false;
+  pages_before_ = pages_in_all_ = 0;
+  platform::expect_faults();
+  for (uint32_t index = 0; index < buckets; ++index) {
+    if (index % buckets_per_progress == 0) show_progress_();
+    if (region.bucket(index).key() < begin_) continue;
+    const Bucket bucket = load_bucket(region, index);
+    add(bucket.newest);
+    if (!bucket.has_neighbours) continue;
+    const Entry entry = read_entry(bucket.newest);
+    for (size_t neighbour = 0; neighbour < entry.header.neighbours; ++neighbour)
+      add(entry.neighbour(buffer_, neighbour));
   }
+  pages_.reserve(count);
+  for (; !laps.empty(); laps.erase(laps.begin())) {
+    pages_.insert(pages_.end(), laps.begin()->second.begin(), laps.begin()->second.end());
+    show_progress_();
+  }
+  lists_the_rest_ = limit == UINT64_MAX;
 }
 
-std::optional<uint32_t> LogChanges::next_group(uint32_t from) const {
-  const auto next = std::ranges::lower_bound(pages_, grid_.first_page(from));
-  return next == pages_.end() ? std::nullopt : std::optional(grid_.group_of(*next));
+// A list is cut only between groups, and is never empty then.
+std::vector<Link>::const_iterator LogChanges::first_page_from(uint32_t group) {
+  const uint64_t page = uint64_t{group} * grid_.group_pages;
+  if (page < listed_from_ || (!lists_the_rest_ && (pages_.empty() || pages_.back().page < page))) {
+    listed_from_ = page;
+    list_from_index();
+  }
+  return std::ranges::lower_bound(pages_, page, {}, &Link::page);
 }
 
-double LogChanges::share_before(uint32_t group) const {
-  const auto before = std::ranges::lower_bound(pages_, grid_.first_page(group)) - pages_.begin();
-  return pages_.empty() ? 0 : static_cast<double>(before) / static_cast<double>(pages_.size());
+std::optional<uint32_t> LogChanges::next_group(uint32_t from) {
+  const auto next = first_page_from(from);
+  return next == pages_.end() ? std::nullopt : std::optional(grid_.group_of(next->page));
 }
 
-void LogChanges::append_versions(uint32_t group, GroupVersions& versions,
-                                 const std::function<void()>& show_progress) {
-  auto link = std::ranges::lower_bound(entries_, grid_.first_page(group), {}, &Link::page);
-  for (size_t count = 1; link != entries_.end() && grid_.group_of(link->page) == group; ++link, ++count) {
-    if (count % entries_per_progress == 0) show_progress();
-    buffer_.clear();
-    const Entry entry = log_.read_entry(*link, buffer_);
+double LogChanges::share_before(uint32_t group) {
+  const auto next = first_page_from(group);
+  const uint64_t before = pages_before_ + (next - pages_.begin());
+  return pages_in_all_ == 0 ? 0 : static_cast<double>(before) / static_cast<double>(pages_in_all_);
+}
+
+// It goes from the newest entry back. A *series* is entries that no snapshot falls within, and makes one
+// version.
+Versions LogChanges::versions_of(Link link, const Snapshots& snapshots) {
+  Versions versions;
+  const auto end_series = [&] {
+    if (series_.empty()) return;
+    std::ranges::reverse(series_);
+    join_versions(series_, {}, overlay_);
+    versions.push_back(std::move(series_.front()));
+    series_.clear();
+  };
+  series_.clear();
+  VersionHeader last;  // the entry that was taken last
+  const auto is_needless = [&](LogPosition position) {
+    return position >= end_ ||
+           (last.kind == VersionHeader::whole && !snapshots.any_between(position, last.stamp));
+  };
+  while (link.position >= begin_ && !is_needless(begin_)) {
+    const Entry entry = read_entry(link);
+    const LogPosition base = entry.header.base;
+    link = entry.header.previous;
+    if (is_needless(entry.position)) {
+      if (base >= begin_ && is_needless(base) && base < log_.region()->flush.durable.load())
+        link.position = base;
+      continue;
+    }
+    if (snapshots.any_between(entry.position, last.stamp)) end_series();
+    last = {entry.header.whole() ? VersionHeader::whole : VersionHeader::delta, entry.position,
+            entry.header.page_checksum};
     const ByteSpan delta = entry.delta(buffer_);
-    const VersionHeader header{entry.header.whole() ? VersionHeader::whole : VersionHeader::delta,
-                               entry.position, entry.header.page_checksum};
-    versions.at(grid_.index_of(link->page)).push_back({header, {delta.data(), delta.size()}});
+    series_.push_back({last, {delta.data(), delta.size()}});
   }
+  end_series();
+  std::ranges::reverse(versions);
+  return versions;
+}
+
+uint32_t LogChanges::find_versions(uint32_t group, const Snapshots& snapshots, GroupVersions& versions) {
+  platform::expect_faults();
+  uint32_t pages = 0;
+  for (auto link = first_page_from(group); link != pages_.end() && grid_.group_of(link->page) == group;
+       ++link) {
+    Versions& of_page = versions.at(grid_.index_of(link->page));
+    of_page = versions_of(*link, snapshots);
+    pages += of_page.empty() ? 0 : 1;
+  }
+  return pages;
 }
 
 bool has_commits(const Log& log, LogPosition begin, LogPosition end) {

@@ -1,3 +1,8 @@
+// What a durable stretch of the log has changed, group by group.
+//
+// Neither the time before the first group nor the memory grows with the stretch. The pages are listed from the
+// index, unless the stretch is the shorter to read. A page's entries are then found as a reader finds them,
+// so those that a later whole entry replaces are never read.
 #pragma once
 
 #include "log/log.h"
@@ -5,30 +10,45 @@
 
 namespace wharf {
 
-// The entries in a durable stretch of the log, by page. It may throw Overtaken.
+// Every call may throw Overtaken.
 class LogChanges {
  public:
-  // `show_progress(long_step)` is called often, and with true before a step that cannot call it.
+  // `begin` is the horizon.
   LogChanges(const Log& log, const Grid& grid, LogPosition begin, LogPosition end,
-             const std::function<void(bool long_step)>& show_progress);
+             std::function<void()> show_progress);
 
   bool covers(LogPosition begin, LogPosition end) const { return begin == begin_ && end == end_; }
-  size_t page_count() const { return pages_.size(); }
 
-  std::optional<uint32_t> next_group(uint32_t from) const;  // that has changes
-  double share_before(uint32_t group) const;                // of the pages
+  // The next that has changes. It may also stop at one that has changed only since the stretch.
+  std::optional<uint32_t> next_group(uint32_t from);
+  double share_before(uint32_t group);  // of the pages
 
-  // Adds a version for each of the group's entries.
-  void append_versions(uint32_t group, GroupVersions& versions, const std::function<void()>& show_progress);
+  // Sets the versions of the group's pages: the last of each, and those that `snapshots` see. Returns how many
+  // pages have any.
+  uint32_t find_versions(uint32_t group, const Snapshots& snapshots, GroupVersions& versions);
 
  private:
+  std::vector<Link>::const_iterator first_page_from(uint32_t group);
+  void list_from_log();
+  void list_from_index();
+  Versions versions_of(Link link, const Snapshots& snapshots);
+  Entry read_entry(const Link& link);
+
   const Log& log_;
   Grid grid_;
   LogPosition begin_;
   LogPosition end_;
-  std::vector<Link> entries_;  // by page, and then oldest first
-  std::vector<PageId> pages_;
+  std::function<void()> show_progress_;
+  // The newest entry of each changed page from `listed_from_` on, by page. It may stop short.
+  std::vector<Link> pages_;
+  uint64_t listed_from_ = 0;
+  bool lists_the_rest_ = false;
+  uint64_t pages_before_ = 0;  // that have changed, below the list
+  uint64_t pages_in_all_ = 0;
+  uint32_t entries_read_ = 0;
   Buffer buffer_;
+  Versions series_;
+  Overlay overlay_;
 };
 
 // Whether any commit lies in that stretch.

@@ -22,6 +22,8 @@ class LogKeeper {
   void checkpoint(Deadline deadline);
   // Does one thing that frees log segments.
   void make_room(const Deadline& deadline);
+  // For a commit that got Errc::no_space: makes the log as short as it can be. False if it was already.
+  bool free_disk_space(const Deadline& deadline);
 
   // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it.
   void raise_horizon(LogPosition wanted, const Deadline& deadline);
@@ -29,8 +31,9 @@ class LogKeeper {
   // Flushes the log, and returns its end unless a commit lies between `horizon` and there.
   std::optional<LogPosition> end_without_commits(LogPosition horizon, const Deadline& deadline);
 
-  // Stops the background thread for good, and gives up its checkpoint.
-  void stop();
+  // Stops the background thread for good. A handle that has seen a sweep fall due makes one piece of it, or
+  // short-lived writers would never finish any.
+  void stop(const Deadline& deadline);
 
  private:
   struct Tools;
@@ -38,6 +41,7 @@ class LogKeeper {
   std::optional<platform::Nanos> background_step();
   bool fill_step(Tools& tools, const Deadline& deadline);
   void trim(Tools& tools, bool idle);
+  bool trim_all(const Deadline& deadline);
   bool force_reuse(const Deadline& deadline);
 
   const Log& log_;
@@ -48,6 +52,7 @@ class LogKeeper {
   platform::Mutex mutex_;
   std::unique_ptr<Tools> tools_;
   platform::Atomic<uint32_t> filling_{};
+  platform::Atomic<uint32_t> saw_sweep_due_{};
   bool was_refused_ = false;
   platform::Nanos next_trim_ = 0;
   Worker worker_;

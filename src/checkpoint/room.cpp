@@ -14,6 +14,7 @@ constexpr uint32_t free_extents_per_zone = 32;
 constexpr uint32_t reserve_share = 64;  // of the groups, up to a zone
 constexpr uint32_t growth_share = 64;   // of the file, up to a zone
 constexpr uint32_t small_gap_share = 8;
+constexpr uint64_t unused_segments_max = 2;
 
 uint32_t groups_below(const Grid& grid, PageId page_limit) {
   return grid.group_of(page_limit - 1) + 1;
@@ -95,6 +96,22 @@ void recover_room(const Region& region, const platform::File& file, const Root& 
   room.end.store(std::min<uint64_t>(root.end, file_blocks));
   room.blocks_allocated.store(room.end.load());
   room.blocks_at_start.set(file_blocks);
+}
+
+bool should_empty(const Log& log) {
+  const Region& region = log.region();
+  const uint64_t segment_bytes = region.header().segment_bytes;
+  const std::vector<Span> spans = log.spans(log.reset().horizon_position(), region->flush.durable.load());
+  uint64_t used = 0;
+  for (const Span& span : spans) used += offset_of(span.end);
+  if (spans.size() * segment_bytes - used > std::max(used, unused_segments_max * segment_bytes)) return true;
+  try {
+    region.allocate_staging(0);
+    return !log.segments().has_whole_reserve();
+  } catch (const Error& error) {
+    if (error.code() != Errc::no_space) throw;
+    return true;
+  }
 }
 
 uint64_t lower_room(const Region& region, const Root& root) {

@@ -1,11 +1,13 @@
-// Disk space for the main file.
+// Disk space. There is one rule: each file has a *reserve* that only a checkpoint may use, and a commit is
+// ordered only once there is room for its checkpoint too. log/segments.h and shared/region.h keep the reserves of
+// the side files, and this the main file's.
 //
 // A checkpoint writes before it frees, and the log cannot be reset without one. So on a full disk it must
 // still have room, and in long enough extents. Holes between other things promise no length, so all that is
 // counted on lies in one stretch, allocated past the root's end:
 //
 //  - an image's room for each group that has pages but no full image, whether they are stored or in the log;
-//  - the *reserve*, for rewriting groups whose images are full. Each frees as long an extent as it takes.
+//  - the reserve itself, for rewriting groups whose images are full. Each frees as long an extent as it takes.
 //
 // Only tight pieces use it, and they write no bundle (checkpoint/sweeper.h). A commit that adds pages and any
 // other piece each raise a shared word, and then allocate for all the words. So the later of the two allows
@@ -14,12 +16,16 @@
 
 #include <span>
 
+#include "log/log.h"
 #include "store/root.h"
 
 namespace wharf {
 
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
+// Whether it should then checkpoint alone: the side files lack their reserves, or the log is mostly the unused
+// ends of segments, as when one session after another commits a little and dies.
+bool should_empty(const Log& log);
 // For a compaction that holds the fence and an exclusive transaction, once `root` is durable and has every
 // commit. Returns the blocks that the file must keep. The caller may then cut or punch out the rest.
 uint64_t lower_room(const Region& region, const Root& root);

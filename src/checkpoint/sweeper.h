@@ -6,8 +6,11 @@
 // published before the snapshots are scanned, and a reader registers before it looks at the target. So a
 // snapshot that the scan misses is not older than the target, and sees only the newest versions.
 //
-// A piece that finds no room is made again as a *tight* one. That lets the snapshots expire and rewrites a
-// single group, and it may use the room that is kept for this (checkpoint/room.h).
+// A holder's first piece is short, and each next one may take twice as long. So one that is killed loses at most
+// about half of its work.
+//
+// A piece that finds no room, even once the log has given back what it can, is made again as a *tight* one.
+// That lets the snapshots expire and rewrites a few groups, and it may use the reserve (checkpoint/room.h).
 #pragma once
 
 #include "checkpoint/log_changes.h"
@@ -26,6 +29,8 @@ class Sweeper {
 
   // One bounded step of work. Call it only as a user of the database. After an error the piece starts again.
   CheckpointStep step(const Deadline& deadline);
+  // For a handle that closes: publishes what it has done, or one short piece if a sweep needs a holder.
+  void finish_piece(const Deadline& deadline);
   void abandon() noexcept;
 
   // Raises the horizon to the end of the log, without adding to it. See PieceTools::alone.
@@ -38,6 +43,8 @@ class Sweeper {
     Piece piece;
     Snapshots snapshots;
     std::optional<ZoneWriter> zone;
+    uint64_t pages = 0;  // that it has swept
+    platform::Nanos time = 0;
   };
 
   CheckpointStep take_step(const Deadline& deadline);
@@ -45,10 +52,10 @@ class Sweeper {
   void begin_sweep(Root& root);
   Snapshots open_snapshots(const Root& root) const;
   void make_progress(Work& work, const Deadline& deadline);
-  void sweep_group(Work& work);
-  std::optional<uint32_t> next_zone(const Root& root) const;
+  bool sweep_group(Work& work);
+  std::optional<uint32_t> next_zone(const Root& root);
   void make_do(LogPosition target, const Deadline& deadline);
-  void make_tight_piece(LogPosition target, const Deadline& deadline);
+  void make_tight_piece(LogPosition target, uint32_t groups, const Deadline& deadline);
   void publish(Work& work, const Deadline& deadline);
 
   const Log& log_;
@@ -56,6 +63,8 @@ class Sweeper {
   PieceTools tools_;
   std::unique_ptr<LogChanges> changes_;  // of the sweep under way
   platform::Nanos began_ = 0;
+  platform::Nanos time_published_ = 0;  // the work of our pieces since we took the turn
+  uint64_t pieces_ = 0;
   std::unique_ptr<Work> work_;
   GroupVersions versions_;  // empty between groups
 };

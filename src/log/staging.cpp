@@ -8,7 +8,8 @@ namespace wharf {
 namespace {
 
 constexpr uint64_t size_bits_mask = 63;
-constexpr uint32_t smallest_pages = 8;
+constexpr uint32_t smallest_pages = 8;    // for commits
+constexpr uint32_t smallest_bytes = 512;  // for a few roots and openings
 
 }  // namespace
 
@@ -21,17 +22,19 @@ Staging::Staging(const Region& region, Slot& slot) : region_(region), slot_(slot
   pending_.push_back({begin_, end_, region->log.head.key()});
 }
 
-void Staging::grow(uint32_t bytes) {
+void Staging::grow(uint32_t bytes, Room room) {
   reached("staging.grow");
-  const uint64_t size = std::bit_ceil(std::max(bytes, smallest_pages * region_.header().page_bytes));
-  begin_ = region_.allocate_staging(size);
+  const uint64_t size = std::bit_ceil(bytes);
+  begin_ = region_.allocate_staging(size, room);
   end_ = begin_ + size;
   slot_.staging.store(begin_ | std::countr_zero(size));
   pending_.clear();  // the old buffer is never used again
 }
 
-std::optional<StagedAt> Staging::find_room(uint32_t bytes) {
-  if (bytes > end_ - begin_) grow(bytes);
+std::optional<StagedAt> Staging::find_room(uint32_t bytes, Room room) {
+  const uint32_t size =
+      std::max(bytes, room == Room::for_commits ? smallest_pages * region_.page_bytes() : smallest_bytes);
+  if (size > end_ - begin_) grow(size, room);
   const LogPosition durable = region_->flush.durable.load();
   while (!pending_.empty() && pending_.front().end <= durable) pending_.pop_front();
   if (pending_.empty()) return begin_ / 8;

@@ -14,7 +14,7 @@ class Staging {
   Staging(const Region& region, Slot& slot);
 
   // Where a record of `bytes` can go, or nullopt until blocking() is durable. Grows if it is too small.
-  std::optional<StagedAt> find_room(uint32_t bytes);
+  std::optional<StagedAt> find_room(uint32_t bytes, Room room);
   LogPosition blocking() const { return pending_.front().end; }
 
   // Keeps the bytes from being reused until `end` is durable.
@@ -28,7 +28,7 @@ class Staging {
     LogPosition end;
   };
 
-  void grow(uint32_t bytes);
+  void grow(uint32_t bytes, Room room);
 
   const Region& region_;
   Slot& slot_;

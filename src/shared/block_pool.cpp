@@ -58,8 +58,11 @@ bool BlockPool::trim(Slot& slot, uint64_t free_below, uint32_t keep, const platf
                      uint64_t block_bytes) const {
   std::vector<uint32_t> spare = free_blocks(free_below);
   std::erase_if(spare, [&](uint32_t index) { return blocks_[index].space.load() == Block::none; });
-  if (spare.size() <= keep) return false;
-  const uint32_t index = spare.back();
+  return spare.size() > keep && discard(slot, spare.back(), free_below, file, block_bytes);
+}
+
+bool BlockPool::discard(Slot& slot, uint32_t index, uint64_t free_below, const platform::File& file,
+                        uint64_t block_bytes) const {
   reached("pool.chose_block_to_trim");
   const Announcement announcement(slot.*announcement_, index + 1);
   if (!holds_free(index, free_below)) return false;
