@@ -90,7 +90,7 @@ CheckReport check(Database& database, const Pace& pace) {
   }
 
   uint64_t pages_expected = 0;
-  succeeds([&] { pages_expected = ops::pages_in(ops::runs_in_use(*lane)); });
+  succeeds([&] { pages_expected = tree::pages_in(tree::runs_in_use(*lane)); });
   ops::Meter meter(pager.path(), pace, pager.options().interrupted);
   meter.begin("checking", pages_expected * report.page_bytes);
   ops::MeteredPages pages(*lane, meter);

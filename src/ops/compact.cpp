@@ -126,9 +126,9 @@ class Compaction {
 
   // Where the file could end, and how many pages in use lie past that. Nullopt if it is as short already.
   static std::optional<Run> plan(PageReader& pages) {
-    const std::vector<Run> free = free_runs(pages);
+    const std::vector<Run> free = tree::free_runs(pages);
     const uint32_t end = tree::page_count(pages);
-    const uint32_t used = end - pages_in(free);
+    const uint32_t used = end - tree::pages_in(free);
     const PageId ceiling = used + used / slack_share + slack_pages_min;
     if (ceiling >= end) return std::nullopt;
     uint32_t to_move = end - ceiling;
@@ -139,7 +139,7 @@ class Compaction {
 
   // The start of the free pages at the end, which may be fewer than planned. 0 if there are none.
   static PageId start_of_free_tail(PageReader& pages) {
-    const std::vector<Run> free = free_runs(pages);
+    const std::vector<Run> free = tree::free_runs(pages);
     return !free.empty() && free.back().end() == tree::page_count(pages) ? free.back().first : 0;
   }
 

@@ -1,18 +1,12 @@
-// What a snapshot's pages are used for. Runs are in file order.
+// What a snapshot's pages are used for.
 #pragma once
 
 #include <vector>
 
 #include "ops/meter.h"
-#include "tree/space.h"
+#include "tree/page_use.h"
 
 namespace wharf::ops {
-
-// The pages whose contents matter: neither free nor merely reserved.
-std::vector<tree::Run> runs_in_use(PageReader& pages);
-// The pages that could be allocated, with neighbours joined.
-std::vector<tree::Run> free_runs(PageReader& pages);
-uint64_t pages_in(const std::vector<tree::Run>& runs);
 
 // The roots of the tables and the catalogue's trees.
 std::vector<PageId> listed_roots(PageReader& pages);

@@ -9,8 +9,8 @@
 
 #include "attach/membership.h"
 #include "base/scope_exit.h"
+#include "files/pending_file.h"
 #include "files/side_files.h"
-#include "ops/pending_file.h"
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
 #include "pager/pager.h"

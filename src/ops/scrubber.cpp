@@ -119,7 +119,7 @@ void Scrubber::scrub_paths(const tree::ListedTree& listed, std::span<const std::
 // A page that is taken meanwhile needs nothing, since whoever takes a page starts it from zeros.
 void Scrubber::scrub_free_pages(tree::Run spared) {
   lane_.pin(Start::ordered);
-  const std::vector<tree::Run> runs = free_runs(lane_);
+  const std::vector<tree::Run> runs = tree::free_runs(lane_);
   lane_.unpin();
   std::vector<PageId> ids;
   for (const tree::Run& run : runs) {

@@ -1,9 +1,9 @@
-#include "ops/pending_file.h"
+#include "files/pending_file.h"
 
 #include "base/fail.h"
 #include "base/hooks.h"
 
-namespace wharf::ops {
+namespace wharf {
 namespace {
 
 using platform::Access;
@@ -64,4 +64,4 @@ void PendingFile::publish() {
   file_.sync_directory(path_);
 }
 
-}  // namespace wharf::ops
+}  // namespace wharf

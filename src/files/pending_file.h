@@ -6,7 +6,7 @@
 
 #include "files/paced_writer.h"
 
-namespace wharf::ops {
+namespace wharf {
 
 class PendingFile {
  public:
@@ -28,4 +28,4 @@ class PendingFile {
   bool published_ = false;
 };
 
-}  // namespace wharf::ops
+}  // namespace wharf

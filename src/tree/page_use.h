@@ -1,0 +1,16 @@
+// Which of a snapshot's pages are in use. Runs are in file order.
+#pragma once
+
+#include <vector>
+
+#include "tree/space.h"
+
+namespace wharf::tree {
+
+// The pages whose contents matter: neither free nor merely reserved.
+std::vector<Run> runs_in_use(PageReader& pages);
+// The pages that could be allocated, with neighbours joined.
+std::vector<Run> free_runs(PageReader& pages);
+uint64_t pages_in(const std::vector<Run>& runs);
+
+}  // namespace wharf::tree
