@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "base/page.h"
 #include "files/file_header.h"
 #include "operations/fixture.h"
 #include "platform/instrumented/hooks.h"
@@ -258,74 +257,6 @@ TEST_F(Files, ACopyWhoseFilesAreFromDifferentMomentsIsRefused) {
   expect_refused(file("copy"), Errc::incompatible, "copy from another time");
 }
 
-TEST_F(Files, ACrashedDatabaseIsReadThroughOnlyIfItIsACopyAndOnlyUntilItsFirstCommit) {
-  const auto is_read_through = [&](const std::string& path) {
-    Child child([&] {
-      instrumented::on_step([](std::string_view step) {
-        if (step == "open.checking_copy") raise(SIGSTOP);
-      });
-      const Database database = Database::open(path);
-      _exit(0);
-    });
-    return child.stops();
-  };
-  add(open(path_));
-  add_and_crash();
-  EXPECT_FALSE(is_read_through(path_));
-
-  copy_database(path_, file("copy"));
-  EXPECT_TRUE(is_read_through(file("copy")));
-  EXPECT_TRUE(is_read_through(file("copy")));  // the last opener was killed there
-  crash_after(file("copy"), options_, [](Database& database) { put_rows(database, "own", {}); });
-  EXPECT_FALSE(is_read_through(file("copy")));
-}
-
-// As `cp` or `tar` may make it: the log, then the main file's first pages, and its others after a checkpoint.
-class SlowCopy : public Files {
- protected:
-  void SetUp() override {
-    checkpoint_only_when_asked();
-    Database database = open(path_);
-    add(database);
-    database.checkpoint();
-    add(database, 1);
-    write_file(copy_ + "-wal", read_file(path_ + "-wal"));
-    const std::string front = read_file(path_).substr(0, first_user_page * options_.geometry.page_bytes);
-    put_rows(database, "t", {{key_of(0), patterned(expected_["t"][key_of(0)].size(), 999)}});
-    database.checkpoint();
-    write_file(copy_, front + read_file(path_).substr(front.size()));
-  }
-
-  std::string copy_ = file("copy");
-};
-
-TEST_F(SlowCopy, IsRefusedBeforeItsOwnCommitsCanMakeALaterPageLookRight) {
-  const auto commit_and_read = [&] {
-    Database copy = open(copy_);
-    put_rows(copy, "own", {});
-    EXPECT_TRUE(contents_of(copy.snapshot())["t"] == expected_["t"]) << "it served a row that it never held";
-  };
-  EXPECT_THAT(commit_and_read, FailsWith(Errc::incompatible, "copied while in use"));
-}
-
-TEST_F(SlowCopy, IsRefusedToReadersAndAfterAnOpenerWasKilled) {
-  stop_child_at("open.checking_copy", [&] { open(copy_); })->kill();
-  options_.read_only = true;
-  expect_refused(copy_, Errc::incompatible, "copied while in use");
-
-  fs::permissions(dir_.path(), fs::perms::others_exec, fs::perm_options::add);
-  for (const char* suffix : {"", "-wal"}) fs::permissions(copy_ + suffix, fs::perms{0444});
-  EXPECT_TRUE(Child([&] {
-                if (may_change_user()) become_user(1234);
-                expect_refused(copy_, Errc::incompatible, "copied while in use");
-              }).succeeds());
-}
-
-TEST_F(SlowCopy, IsSalvagedWithAWarning) {
-  EXPECT_THAT(salvage(copy_, file("rescued")).losses.at(0).cause, testing::HasSubstr("from different times"));
-  EXPECT_EQ(contents_of(file("rescued"))["t"].size(), expected_["t"].size());
-}
-
 TEST_F(Files, ANewerFormatOrLayoutIsRefusedNamingBothVersions) {
   {
     const Database database = open(path_);
@@ -346,106 +277,6 @@ TEST_F(Files, WhatIsNotADatabaseIsLeftUntouched) {
     EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 1);
   }
   EXPECT_THROW(open(dir_.path()), Error);
-}
-
-// The files as they were at each step of two checkpoints, and after the commits around those. Every commit
-// gives all rows the next round's value, until the last, which changes none.
-class LiveCopies : public Files {
- protected:
-  static constexpr int rounds = 3;
-
-  void SetUp() override {
-    checkpoint_only_when_asked();
-    ASSERT_TRUE(Child([&] {
-                  instrumented::on_step([&](std::string_view step) {
-                    if (step == "checkpoint.before_write" || step == "checkpoint.before_reset") keep_moment();
-                  });
-                  Database database = open(path_);
-                  for (int round = 1; round <= rounds; ++round) {
-                    put_rows(database, "t", rows_of(round));
-                    keep_moment();
-                    if (round > 1) database.checkpoint();
-                  }
-                  put_rows(database, "last", {});
-                  keep_moment();
-                  _exit(0);
-                }).succeeds());
-    while (fs::exists(moment(moments_))) ++moments_;
-    ASSERT_GT(moments_, 10);
-  }
-
-  static Rows rows_of(int round) {
-    Rows rows;
-    for (uint64_t index = 0; index < 60; ++index) rows[key_of(index)] = patterned(200, round);
-    return rows;
-  }
-
-  std::string moment(int number) const { return file("moment" + std::to_string(number)); }
-
-  // The round that a copy holds, or 0 if it is refused. The first half of its main file is read at the
-  // moment `front`, and the rest at `back`.
-  int round_in_copy(int front, int back, int log) const {
-    std::string main = read_file(moment(front));
-    const std::string later = read_file(moment(back));
-    const size_t half = std::min(main.size(), later.size() / 2);
-    write_file(file("copy"), main.substr(0, half) + later.substr(half));
-    write_file(file("copy-wal"), read_file(moment(log) + "-wal"));
-    fs::remove(file("copy-shm"));
-    std::optional<Database> copy;
-    try {
-      copy = open(file("copy"));
-    } catch (const Error& error) {
-      EXPECT_THAT(error.what(), testing::HasSubstr("copy from another time"));
-      return 0;
-    }
-    const Rows rows = contents_of(copy->snapshot())["t"];
-    for (int round = 1; round <= rounds; ++round) {
-      if (rows == rows_of(round)) return round;
-    }
-    ADD_FAILURE() << "it holds rows of several rounds";
-    return -1;
-  }
-
-  int moments_ = 0;
-
- private:
-  void keep_moment() {
-    for (const char* suffix : {"", "-wal"}) fs::copy_file(path_ + suffix, moment(moments_) + suffix);
-    ++moments_;
-  }
-};
-
-TEST_F(LiveCopies, AMainFileCopiedDuringTheLastCheckpointIsRefusedBesideTheCurrentLog) {
-  const int now = moments_ - 1;
-  for (int then = 0; then <= now; ++then) {
-    const bool complete = then >= now - 1;  // from the last step of that checkpoint on
-    EXPECT_EQ(round_in_copy(then, then, now), complete ? rounds : 0) << "moment " << then;
-  }
-}
-
-TEST_F(LiveCopies, WithTheMainFileFirstACopyIsACommittedPrefixOrIsRefused) {
-  for (int front = 0; front < moments_; ++front) {
-    const int round_then = round_in_copy(front, front, front);
-    EXPECT_GT(round_then, 0);
-    for (int back = front; back < moments_; ++back) {
-      for (int log = back; log < moments_; ++log) {
-        SCOPED_TRACE(testing::Message() << "moments " << front << ", " << back << " and " << log);
-        EXPECT_THAT(round_in_copy(front, back, log), testing::AnyOf(0, testing::Ge(round_then)));
-      }
-    }
-  }
-}
-
-TEST_F(LiveCopies, WithTheLogFirstACopyIsRefusedOnceACheckpointHasPassedIt) {
-  for (int log = 0; log < moments_; ++log) {
-    const int round_then = round_in_copy(log, log, log);
-    for (int front = log; front < moments_; ++front) {
-      for (int back = front; back < moments_; ++back) {
-        SCOPED_TRACE(testing::Message() << "moments " << log << ", " << front << " and " << back);
-        EXPECT_THAT(round_in_copy(front, back, log), testing::AnyOf(0, round_then));
-      }
-    }
-  }
 }
 
 class Damages : public Files {

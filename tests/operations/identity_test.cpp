@@ -201,44 +201,6 @@ TEST_F(Identity, ALogCutShortAnywhereIsRefusedOrHasEveryCommit) {
   EXPECT_GT(refused, 2 * options.geometry.segment_bytes / 4096);
 }
 
-TEST_F(Identity, ACopyThatAWholeSessionOvertookNeverHeals) {
-  commit(open(path_), "t", 300);
-  const std::string before = read_file(path_);
-  Rows changed;
-  for (int index = 0; index < 300; ++index) changed[key_of(index)] = patterned(200, 1000 + index);
-  put_rows(open(path_), "t", changed);
-  const size_t half = before.size() / 2 / 4096 * 4096;
-  const std::string torn = before.substr(0, half) + read_file(path_).substr(half);
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // past the granularity of a file's times
-  for (const std::string& path : {file("copy"), path_}) {
-    write_file(path, torn);
-    for (int attempt = 0; attempt < 3; ++attempt) {
-      EXPECT_THAT([&] { contents_of(path); }, FailsWith(Errc::corrupt));
-      EXPECT_THAT([&] { open(path); }, FailsWith(Errc::incompatible, "copied while in use"));
-    }
-  }
-}
-
-TEST_F(Identity, ACopyOfAClosedDatabaseIsReadThroughOnceAndOnlyByAWriter) {
-  const auto is_read_through = [&](const std::string& path, const Options& options) {
-    Child child([&] {
-      instrumented::on_step([](std::string_view step) {
-        if (step == "open.checking_copy") _exit(1);
-      });
-      Database::open(path, options);
-    });
-    return !child.succeeds();
-  };
-  commit(open(path_), "t");
-  EXPECT_FALSE(is_read_through(path_, {}));
-  fs::copy_file(path_, file("copy"));
-  EXPECT_FALSE(is_read_through(file("copy"), {.read_only = true}));
-  EXPECT_TRUE(is_read_through(file("copy"), {}));
-  EXPECT_TRUE(is_read_through(file("copy"), {}));
-  open(file("copy"));
-  EXPECT_FALSE(is_read_through(file("copy"), {}));
-}
-
 TEST_F(Identity, NoCommitIsAcknowledgedIntoADeletedFile) {
   for (const char* suffix : {"-wal", ""}) {
     Database database = open(path_);

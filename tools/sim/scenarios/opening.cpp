@@ -97,34 +97,43 @@ void evicted_root(Plan& plan) {
                                          {.step = "checkpoint.before_reset", .fault = Fault::kill_all}});
 }
 
-// A closer sleeps through a commit and two closes, and its late mark fails to reach the disk. The next opener
-// reads that mark, which is then evicted, and everyone dies after a commit.
+// A closer sleeps through a commit and two closes. If those did not leave the mark to it, its late one would
+// lower the number. That fails to reach the disk; the next opener reads it, it is evicted, and everyone dies
+// after a commit.
 void evicted_late_mark(Plan& plan) {
   cast(plan, {2, 1, 60}, {{update, 1}, {reopen, 1}});
   plan.script = {{.step = "close.last"},
                  {.step = "checkpoint.after_reset", .fault = Fault::fail_sync},
                  {.step = "close.before_mark", .fault = Fault::pause},
                  {.step = "open.before_in_use_mark"},
-                 {.step = "close.before_mark"},
-                 {.step = "close.before_mark"},
+                 {.step = "close.before_turn"},
+                 {.step = "close.before_turn"},
                  {.step = "close.withdrawn", .fault = Fault::wake},
                  {.step = "open.first", .fault = Fault::drop_cache},
                  {.step = "commit.after_order"},
                  {.step = "commit.before_order", .fault = Fault::kill_all}};
 }
 
-// A late closer hides a higher mark and dies. The next closer writes that mark again, and dies before its
-// sync. The power fails as the next one removes the log.
+// The same late closer dies. If it had hidden a higher mark, the next closer would write that one again, under
+// its old receipt. That closer dies before its sync, and the power fails as the next one removes the log.
 void repeated_mark(Plan& plan) {
   cast(plan, {2, 1, 120}, {{update, 1}, {read, 1}, {reopen, 4}});
   plan.script = {{.step = "close.before_mark", .fault = Fault::pause},
                  {.step = "open.before_in_use_mark"},
-                 {.step = "close.before_mark"},
-                 {.step = "close.before_mark"},
+                 {.step = "close.before_turn"},
+                 {.step = "close.before_turn"},
                  {.step = "close.withdrawn", .fault = Fault::wake},
                  {.step = "open.holds_side_files", .fault = Fault::kill_all},
                  {.step = "close.before_mark", .fault = Fault::kill, .delay_min = 4, .delay_max = 7},
                  {.step = "close.before_removal", .fault = Fault::cut_power, .delay_max = 12}};
+}
+
+// A closer sleeps with the header's turn, while another handle commits and leaves the closing to it.
+void closer_turned_away(Plan& plan) {
+  cast(plan, {2, 6, 4}, {{update, 2}, {reopen, 1}}, Ending::close_and_keep_main_file);
+  plan.script = {{.step = "close.before_mark", .fault = Fault::pause},
+                 {.step = "close.turn_taken"},
+                 {.step = "close.withdrawn", .fault = Fault::wake}};
 }
 
 // A closed mark fails to reach the disk, and the old one comes back while the next opener copies the header.
@@ -191,6 +200,18 @@ void reader_after_failed_close(Plan& plan) {
                  {.step = "read.mid_copy", .fault = Fault::drop_cache}};
 }
 
+// The same on a full disk, with two readers. The mark is evicted after one has read it, and before the other
+// does.
+void two_lone_readers(Plan& plan) {
+  cast(plan, {3, 12, 8}, {{update, 1}, {read, 4}, {reopen, 1}});
+  plan.read_only_one_in = 2;
+  plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
+                 {.step = "open.holds_side_files", .fault = Fault::fill_disk},
+                 {.step = "open.alone"},
+                 {.step = "open.first", .fault = Fault::stall_thread},
+                 {.step = "open.alone", .fault = Fault::drop_cache}};
+}
+
 // Only a log that has outgrown its working set is trimmed. The trimmer sleeps until its segment is in use
 // again.
 void slow_trim(Plan& plan) {
@@ -218,6 +239,7 @@ Scenarios opening_scenarios() {
       {"evicted-root", evicted_root},
       {"evicted-late-mark", evicted_late_mark},
       {"repeated-mark", repeated_mark},
+      {"closer-turned-away", closer_turned_away},
       {"header-changes-mid-read", header_changes_mid_read},
       {"failed-unlock", failed_unlock},
       {"dead-first-opener", dead_first_opener},
@@ -226,6 +248,7 @@ Scenarios opening_scenarios() {
       {"remover-beside-opener", remover_beside_opener},
       {"reader-on-full-disk", reader_on_full_disk},
       {"reader-after-failed-close", reader_after_failed_close},
+      {"two-lone-readers", two_lone_readers},
       {"slow-trim", slow_trim},
   };
 }
