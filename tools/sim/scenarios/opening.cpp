@@ -89,10 +89,13 @@ void failed_emptying(Plan& plan) {
                  {.step = "checkpoint.before_reset", .fault = Fault::fail_sync}};
 }
 
-// The same. The next opener reads the root that the header then names, and the header is evicted.
+// The same, in a sweep of several pieces. The next opener reads the root that the header then names, and the
+// header is evicted. It goes on with the sweep, and dies.
 void evicted_root(Plan& plan) {
   failed_emptying(plan);
-  plan.unusual_one_in = 2;
+  plan.choices.emplace_back("sweep.small_piece");
+  plan.keys = 16;
+  plan.value_bytes_max = 400;
   plan.script.insert(plan.script.end(), {{.step = "open.first", .fault = Fault::drop_cache},
                                          {.step = "checkpoint.before_reset", .fault = Fault::kill_all}});
 }
