@@ -133,10 +133,8 @@ A model that wrote none of them read the difference, and ran the planted bugs.
   hardly fail without a longer `--round-seconds`. Three runs below had rounds of 30 s; their longest call took 6.1 s.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
-- **The plain copies that are not refused.** [promises.md](../docs/promises.md#plain-copies-of-a-live-database) lists them, and
-  some may serve stale or later pages. The list may be incomplete: neither the simulator nor torture makes plain copies.
+- **Plain copies under random faults.** `Mixtures` blends the files of scripted sessions. Neither the simulator nor torture makes copies.
 - **A full copy-on-write file system under random faults.** It is among [the assumptions](../docs/promises.md#what-they-rest-on).
-- **That files are not taken for a copy after a real reboot.** It would cost a read of the whole file, while others wait.
 - **Failed write-backs on a real disk under random faults.** Only the scripted tests of `tests/platform/` have them.
 - **Hundreds of paused checkpointers, as processes.** Slots stand in for them, at the smallest geometry and with no crash. That
   their list always fits a segment of 2 MiB is arithmetic.
