@@ -19,4 +19,17 @@ struct Extent {
   uint64_t pack() const { return uint64_t{first} << 32 | count; }
 };
 
+// The two blocks of the main file that hold the same sheet (store/sheet.h).
+struct Copies {
+  uint32_t first = 0;
+  uint32_t second = 0;
+
+  bool operator==(const Copies&) const = default;
+
+  static Copies unpack(uint64_t word) {
+    return {static_cast<uint32_t>(word >> 32), static_cast<uint32_t>(word)};
+  }
+  uint64_t pack() const { return uint64_t{first} << 32 | second; }
+};
+
 }  // namespace wharf

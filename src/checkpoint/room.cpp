@@ -4,13 +4,12 @@
 #include <set>
 
 #include "base/hooks.h"
+#include "store/root_writer.h"
 
 namespace wharf {
 namespace {
 
 constexpr uint32_t paused_writers = 3;  // each may hold an extent of the reserve
-// More make a larger root, which eats into the room of the paused writers.
-constexpr uint32_t free_extents_per_zone = 32;
 constexpr uint32_t reserve_share = 64;  // of the groups, up to a zone
 constexpr uint32_t growth_share = 64;   // of the file, up to a zone
 constexpr uint32_t small_gap_share = 8;
@@ -40,12 +39,12 @@ uint64_t blocks_needed(const Region& region) {
   const uint64_t end = room.end.load();
   const uint32_t groups = room.groups_wanted.load();
   const PageId page_limit = room.pages_wanted.load();
-  const uint64_t zones = grid.zone_of(groups_below(grid, page_limit) - 1) + 1;
   const uint64_t image = std::min(page_limit, grid.group_pages);
-  const uint64_t map = grid.blocks_for(std::min(groups, grid.zone_groups) * sizeof(Line));
-  const uint64_t root = root_blocks(grid, zones, uint64_t{grid.zone_of(groups) + 1} * free_extents_per_zone);
-  return end + (groups - std::min(groups, full_images)) * (image + 1) +
-         (tight_groups(grid, groups) + paused_writers) * image + (1 + paused_writers) * (map + root);
+  const uint32_t tight = tight_groups(grid, groups);
+  const uint64_t stored = end + (groups - std::min(groups, full_images)) * (image + 1);
+  const uint64_t sheets = sheet_blocks_max(grid, groups_below(grid, page_limit), stored, tight);
+  // Sheets may split one hole that an image needed.
+  return stored + (tight + 1) * image + sheets + paused_writers * std::max(image, sheets);
 }
 
 uint64_t growth_step(const Region& region, uint64_t blocks) {

@@ -49,11 +49,11 @@ class Sweeper {
 
   CheckpointStep take_step(const Deadline& deadline);
   bool begin_piece(const Deadline& deadline);
-  void begin_sweep(Root& root);
+  void begin_sweep(Piece& piece);
   Snapshots open_snapshots(const Root& root) const;
   void make_progress(Work& work, const Deadline& deadline);
   bool sweep_group(Work& work);
-  std::optional<uint32_t> next_zone(const Root& root);
+  std::optional<uint32_t> next_zone(Piece& piece);
   void make_do(LogPosition target, const Deadline& deadline);
   void make_tight_piece(LogPosition target, uint32_t groups, const Deadline& deadline);
   void publish(Work& work, const Deadline& deadline);

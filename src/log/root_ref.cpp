@@ -8,7 +8,7 @@ void install_root(const Region& region, const RootRef& root, LogPosition logged_
   RootState& state = region->reset.root;
   state.checksums[root.serial % 2].raise({root.serial, root.checksum});
   state.logged_to.raise(logged_to);
-  state.newest.raise({root.serial, root.blocks.pack()});
+  state.newest.raise({root.serial, root.copies.pack()});
 }
 
 // A checksum is replaced only by that of the root after next, whose record is ordered only once the next one
@@ -18,7 +18,7 @@ RootRef newest_root(const Region& region) {
   for (;;) {
     const Pair newest = state.newest.load();
     const Pair checksum = state.checksums[newest.key % 2].load();
-    if (checksum.key == newest.key) return {newest.key, Extent::unpack(newest.value), checksum.value};
+    if (checksum.key == newest.key) return {newest.key, Copies::unpack(newest.value), checksum.value};
     PROTOCOL(region, state.newest.key() > newest.key);
   }
 }

@@ -9,9 +9,9 @@
 namespace wharf {
 
 struct RootRef {
-  uint64_t serial = 0;    // one more than that of the root that it replaced
-  Extent blocks;          // of both copies
-  uint64_t checksum = 0;  // of its first section
+  uint64_t serial = 0;  // one more than that of the root that it replaced
+  Copies copies;
+  uint64_t checksum = 0;
 };
 
 // The body of such a record.

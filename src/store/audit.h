@@ -4,7 +4,7 @@
 
 namespace wharf {
 
-// Throws Errc::corrupt unless the root and all its maps are sound, and each block has exactly one owner.
+// Throws Errc::corrupt unless both copies of each sheet are sound, and each block has exactly one owner.
 // Whoever reads a page checks the seals of its parts.
 void audit_blocks(const platform::File& file, const Grid& grid, const RootRef& ref);
 

@@ -3,9 +3,26 @@
 #include <algorithm>
 
 namespace wharf {
+namespace {
+
+Extent between(uint64_t first, uint64_t end) {
+  return {static_cast<uint32_t>(first), static_cast<uint32_t>(end - first)};
+}
+
+}  // namespace
 
 ExtentSet::ExtentSet(std::span<const Extent> extents) {
   for (const Extent extent : extents) add(extent);
+}
+
+void ExtentSet::insert(Ends::const_iterator before, uint64_t first, uint64_t end) {
+  ends_.emplace_hint(before, first, end);
+  if (by_size_) by_size_->emplace(end - first, first);
+}
+
+ExtentSet::Ends::iterator ExtentSet::erase(Ends::const_iterator at) {
+  if (by_size_) by_size_->erase({at->second - at->first, at->first});
+  return ends_.erase(at);
 }
 
 void ExtentSet::add(Extent extent) {
@@ -14,8 +31,8 @@ void ExtentSet::add(Extent extent) {
   uint64_t end = extent.end();
   auto at = ends_.upper_bound(first);
   if (at != ends_.begin() && std::prev(at)->second >= first) first = (--at)->first;
-  for (; at != ends_.end() && at->first <= end; at = ends_.erase(at)) end = std::max(end, at->second);
-  ends_.emplace_hint(at, first, end);
+  for (; at != ends_.end() && at->first <= end; at = erase(at)) end = std::max(end, at->second);
+  insert(at, first, end);
 }
 
 void ExtentSet::remove(Extent extent) {
@@ -24,9 +41,9 @@ void ExtentSet::remove(Extent extent) {
   if (at != ends_.begin() && std::prev(at)->second > extent.first) --at;
   while (at != ends_.end() && at->first < extent.end()) {
     const auto [first, end] = *at;
-    at = ends_.erase(at);
-    if (first < extent.first) ends_.emplace_hint(at, first, extent.first);
-    if (end > extent.end()) ends_.emplace_hint(at, extent.end(), end);
+    at = erase(at);
+    if (first < extent.first) insert(at, first, extent.first);
+    if (end > extent.end()) insert(at, extent.end(), end);
   }
 }
 
@@ -35,23 +52,47 @@ bool ExtentSet::overlaps(Extent extent) const {
   return extent.count != 0 && after != ends_.begin() && std::prev(after)->second > extent.first;
 }
 
-std::optional<Extent> ExtentSet::best_fit(uint32_t count) const {
-  std::optional<Extent> best;
-  uint64_t best_size = UINT64_MAX;
+const std::set<std::pair<uint64_t, uint64_t>>& ExtentSet::by_size() const {
+  if (by_size_) return *by_size_;
+  auto& sizes = by_size_.emplace();
+  for (const auto& [first, end] : ends_) sizes.emplace(end - first, first);
+  return sizes;
+}
+
+std::optional<Extent> ExtentSet::smallest_with(uint32_t count) const {
+  const auto found = by_size().lower_bound({count, 0});
+  if (found == by_size().end()) return std::nullopt;
+  return between(found->second, found->second + found->first);
+}
+
+std::optional<Extent> ExtentSet::largest_under(uint32_t count) const {
+  const auto above = by_size().lower_bound({count, 0});
+  return above == by_size().begin() ? std::nullopt : smallest_with(std::prev(above)->first);
+}
+
+std::optional<Extent> ExtentSet::lowest_with(uint32_t count) const {
   for (const auto& [first, end] : ends_) {
-    if (end - first < count || end - first >= best_size) continue;
-    best = {static_cast<uint32_t>(first), count};
-    best_size = end - first;
-    if (best_size == count) break;
+    if (end - first >= count) return between(first, end);
   }
-  return best;
+  return std::nullopt;
+}
+
+std::optional<Extent> ExtentSet::last() const {
+  if (ends_.empty()) return std::nullopt;
+  return between(ends_.rbegin()->first, ends_.rbegin()->second);
+}
+
+void ExtentSet::append_between(uint64_t first, uint64_t end, std::vector<Extent>& into) const {
+  if (first >= end) return;
+  auto at = ends_.upper_bound(first);
+  if (at != ends_.begin() && std::prev(at)->second > first) --at;
+  for (; at != ends_.end() && at->first < end; ++at)
+    into.push_back(between(std::max(at->first, first), std::min(at->second, end)));
 }
 
 std::vector<Extent> ExtentSet::extents() const {
   std::vector<Extent> extents;
-  extents.reserve(ends_.size());
-  for (const auto& [first, end] : ends_)
-    extents.push_back({static_cast<uint32_t>(first), static_cast<uint32_t>(end - first)});
+  append_between(0, UINT64_MAX, extents);
   return extents;
 }
 

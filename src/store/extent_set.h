@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -20,15 +21,29 @@ class ExtentSet {
   void remove(Extent extent);
 
   bool overlaps(Extent extent) const;
-  // The start of the smallest extent that has `count` blocks, and of those the lowest.
-  std::optional<Extent> best_fit(uint32_t count) const;
+
+  // Each gives a whole extent: of those with that many blocks or more, or with fewer.
+  std::optional<Extent> smallest_with(uint32_t count) const;
+  std::optional<Extent> lowest_with(uint32_t count) const;
+  std::optional<Extent> largest_under(uint32_t count) const;
+  std::optional<Extent> last() const;
+  // Appends what the set has of the blocks from `first` up to `end`.
+  void append_between(uint64_t first, uint64_t end, std::vector<Extent>& into) const;
 
   std::vector<Extent> extents() const;  // in order, and no two adjacent
   size_t extent_count() const { return ends_.size(); }
   uint64_t block_count() const;
 
  private:
-  std::map<uint64_t, uint64_t> ends_;  // by first block
+  using Ends = std::map<uint64_t, uint64_t>;  // by first block
+
+  void insert(Ends::const_iterator before, uint64_t first, uint64_t end);
+  Ends::iterator erase(Ends::const_iterator at);
+  const std::set<std::pair<uint64_t, uint64_t>>& by_size() const;
+
+  Ends ends_;
+  // Count and first block. Most sets are never searched by size, so it is kept only after the first search.
+  mutable std::optional<std::set<std::pair<uint64_t, uint64_t>>> by_size_;
 };
 
 }  // namespace wharf

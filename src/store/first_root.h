@@ -4,9 +4,15 @@
 
 namespace wharf {
 
-inline constexpr uint32_t new_file_blocks = 5;  // the header, a page, its map, and the root twice
+using WriteAt = std::function<void(uint64_t offset, ByteSpan bytes)>;
 
-// Writes all of a new database but its header. It does not sync.
+// Writes the map and the root of a new file, whose images fill the blocks from 1 to `header.end`. `lines`
+// start at group 0. It does not sync.
+RootRef write_first_root(const platform::File& file, const WriteAt& write, const Grid& grid,
+                         const RootHeader& header, std::span<const Line> lines);
+
+// Writes all of an empty database but its header. That takes at most so many blocks.
 RootRef write_first_root(const platform::File& file, const Grid& grid, uint64_t database_id);
+inline constexpr uint32_t new_file_blocks = 10;
 
 }  // namespace wharf

@@ -14,6 +14,12 @@ uint64_t Line::bundle_bytes() const {
   return bytes;
 }
 
+LogPosition Line::newest() const {
+  LogPosition newest = image.newest;
+  for (const Part& bundle : bundles) newest = std::max(newest, bundle.newest);
+  return newest;
+}
+
 ExtentSet blocks_of(std::span<const Line> lines, const Grid& grid) {
   ExtentSet blocks;
   for (const Line& line : lines) {

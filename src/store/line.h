@@ -13,16 +13,22 @@ namespace wharf {
 inline constexpr uint32_t level_count = 4;
 
 struct Line {
-  uint64_t seal = 0;         // the checksum of the rest, seeded with the map's digest and the group's number
+  static constexpr uint32_t credit_max = INT32_MAX;
+
+  uint64_t seal = 0;         // the checksum of the rest, seeded with its leaf's digest and the group's number
   uint32_t spent_bytes = 0;  // written as bundles since the image was
-  uint32_t kept_bytes = 0;   // of versions that a rewrite could not have absorbed, because of snapshots
+  // These two are the map's to set. A zone's first lines hold its credits, one for each level.
+  uint32_t credit : 31 = 0;
+  uint32_t lost : 1 = 0;  // damage once took both copies of the line, so parts may be missing
   Part image;
   std::array<Part, level_count> bundles;  // oldest first. Any may be empty
+  uint64_t kept_bytes = 0;  // of versions that a rewrite could not have absorbed, because of snapshots
 
   uint64_t pages() const;  // a bit for each that any part has
   uint64_t bundle_bytes() const;
+  LogPosition newest() const;  // the highest stamp in its parts
 };
-static_assert(sizeof(Line) == 176);
+static_assert(sizeof(Line) == 184);
 
 // The blocks of the parts. Bundles share blocks, but only with others of their zone.
 ExtentSet blocks_of(std::span<const Line> lines, const Grid& grid);

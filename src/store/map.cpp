@@ -1,49 +1,182 @@
 #include "store/map.h"
 
+#include "base/hooks.h"
+#include "log/record.h"
+
 namespace wharf {
 namespace {
 
-template <class Lines>
-ByteSpan bytes_of_all(const Lines& lines) {
-  return {reinterpret_cast<const char*>(lines.data()), lines.size() * sizeof(Line)};
-}
+constexpr size_t unchanged_leaves_max = 256;  // more than a zone has
+// For each level. With pages of 4 KiB, that is 1 MiB for each reader, and covers 180 GB.
+constexpr size_t remembered_indexes_max = 256;
 
-uint64_t seal_of(const Line& line, const Zone& zone, uint32_t group) {
-  return checksum(bytes_of(line).subspan(sizeof line.seal), zone.digest ^ scramble(group + 1));
+uint64_t seal_of(const Line& line, uint64_t leaf_digest, uint64_t group) {
+  return checksum(bytes_of(line).subspan(sizeof line.seal), leaf_digest ^ scramble(group + 1));
 }
 
 }  // namespace
 
-void encode_map(std::span<const Line> lines, uint32_t first_group, Zone& zone, Buffer& out) {
-  while (!lines.empty() && lines.back().pages() == 0) lines = lines.first(lines.size() - 1);
-  std::vector<Line> sealed(lines.begin(), lines.end());
-  zone.kept_bytes = 0;
-  for (Line& line : sealed) {
-    line.seal = 0;
-    zone.kept_bytes += line.kept_bytes;
-    zone.newest = std::max(zone.newest, line.image.newest);
-    for (const Part& bundle : line.bundles) zone.newest = std::max(zone.newest, bundle.newest);
-  }
-  zone.digest = digest_of(bytes_of_all(sealed));
-  for (uint32_t index = 0; index < sealed.size(); ++index)
-    sealed[index].seal = seal_of(sealed[index], zone, first_group + index);
-  out.clear();
-  out.append(bytes_of_all(sealed));
+SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const SheetRef& ref, uint64_t leaf,
+                        std::vector<Line>& into) {
+  into.assign(lines_per_leaf(grid), {.lost = ref.is_empty() ? 0U : 1U});
+  if (!ref.is_stored()) return ref.is_empty() ? SoundCopy::first : SoundCopy::none;
+  std::vector<char> bytes(grid.page_bytes);
+  std::vector<bool> found(into.size());
+  return read_sheet(file, grid, ref.copies, 0, bytes, [&] {
+    for (size_t index = 0; index < into.size(); ++index) {
+      const auto line = load<Line>(&bytes[index * sizeof(Line)]);
+      if (line.seal != seal_of(line, ref.digest, leaf * into.size() + index)) continue;
+      into[index] = line;
+      into[index].seal = 0;
+      found[index] = true;
+    }
+    return std::ranges::count(found, false) == 0 &&
+           all_zeros(ByteSpan(bytes).subspan(into.size() * sizeof(Line)));
+  });
 }
 
-bool is_sealed_for(const Line& line, const Zone& zone, uint32_t group) {
-  return line.seal == seal_of(line, zone, group);
+std::vector<Line>& Map::leaf_at(uint64_t leaf) {
+  for (auto* leaves : {&changed_, &unchanged_}) {
+    if (const auto found = leaves->find(leaf); found != leaves->end()) return found->second;
+  }
+  if (unchanged_.size() == unchanged_leaves_max) unchanged_.clear();
+  std::vector<Line> lines;
+  const SoundCopy sound = read_map_leaf(source_.file, source_.grid, tree_.ref_at({0, leaf}), leaf, lines);
+  source_.show_progress();
+  unchanged_[leaf] = std::move(lines);
+  if (sound == SoundCopy::second && source_.mends) {
+    reached("map.mends_a_copy");
+    note_changed(leaf);
+  }
+  return leaf_at(leaf);
 }
 
-ZoneMap::ZoneMap(const platform::File& file, const Zone& zone, uint32_t first_group)
-    : lines(zone.line_count()) {
-  if (lines.empty()) return;
-  file.read(zone.map.offset(), {reinterpret_cast<char*>(lines.data()), lines.size() * sizeof(Line)});
-  for (uint32_t index = 0; index < lines.size(); ++index) {
-    if (is_sealed_for(lines[index], zone, first_group + index)) continue;
-    lines[index] = {};
-    ++damaged_lines;
+void Map::note_changed(uint64_t leaf) {
+  changed_.insert(unchanged_.extract(leaf));
+  tree_.change({0, leaf}, std::ranges::all_of(changed_.at(leaf),
+                                              [](const Line& line) { return all_zeros(bytes_of(line)); }));
+}
+
+void Map::move_leaf(uint64_t leaf) {
+  leaf_at(leaf);
+  note_changed(leaf);
+}
+
+// The leaves may lie anywhere, so the disk is asked for them all at once.
+std::vector<Line> Map::lines_of_zone(uint32_t zone) {
+  const Grid& grid = source_.grid;
+  const uint32_t first = grid.first_group(zone);
+  for (uint64_t leaf = first / per_leaf_ + 1; leaf < map_leaves(grid, first + grid.zone_groups); ++leaf) {
+    if (const SheetRef ref = tree_.ref_at({0, leaf}); ref.is_stored())
+      source_.file.start_read(grid.offset_of_block(ref.copies.first), grid.page_bytes);
   }
+  std::vector<Line> lines(grid.zone_groups);
+  for (uint32_t index = 0; index < lines.size(); ++index) lines[index] = line(first + index);
+  return lines;
+}
+
+void Map::store_line(uint32_t group, const Line& line) {
+  Line& stored = leaf_at(group / per_leaf_)[group % per_leaf_];
+  if (std::memcmp(&stored, &line, sizeof line) == 0) return;
+  stored = line;
+  note_changed(group / per_leaf_);
+}
+
+void Map::set_line(uint32_t group, Line line) {
+  const Line old = this->line(group);
+  line.seal = 0;
+  line.credit = old.credit;
+  line.lost |= old.lost;
+  store_line(group, line);
+}
+
+Map::Credits Map::credits(uint32_t zone) {
+  Credits credits{};
+  for (uint32_t level = 0; level < level_count; ++level)
+    credits[level] = line(source_.grid.first_group(zone) + level).credit;
+  return credits;
+}
+
+void Map::set_credits(uint32_t zone, const Credits& credits) {
+  for (uint32_t level = 0; level < level_count; ++level) {
+    const uint32_t group = source_.grid.first_group(zone) + level;
+    Line changed = line(group);
+    changed.credit = std::min(credits[level], Line::credit_max);
+    store_line(group, changed);
+  }
+}
+
+uint64_t Map::kept_bytes(LogPosition oldest_snapshot) {
+  uint64_t bytes = 0;
+  tree_.walk([&](SheetTree::Position position, const SheetRef& ref) {
+    if (ref.total == 0 || LogPosition{ref.most} < oldest_snapshot) return SheetTree::Next::skip;
+    bytes += position.level == 0 ? ref.total : 0;
+    return SheetTree::Next::descend;
+  });
+  return bytes;
+}
+
+std::optional<uint32_t> Map::next_keeping(uint32_t group) {
+  std::optional<uint32_t> found;
+  tree_.walk([&](SheetTree::Position position, const SheetRef& ref) {
+    const uint64_t end = ((position.number + 1) << index_bits(source_.grid) * position.level) * per_leaf_;
+    if (ref.total == 0 || end <= group) return SheetTree::Next::skip;
+    if (position.level > 0) return SheetTree::Next::descend;
+    for (uint64_t next = std::max<uint64_t>(group, end - per_leaf_); next < end && !found; ++next) {
+      if (line(next).kept_bytes != 0) found = next;
+    }
+    return found ? SheetTree::Next::stop : SheetTree::Next::skip;
+  });
+  return found;
+}
+
+TreeTop Map::write(const SheetTree::Place& place) {
+  const auto encode = [&](uint64_t leaf, MutableBytes bytes) {
+    const std::vector<Line>& lines = changed_.at(leaf);
+    std::memcpy(bytes.data(), lines.data(), lines.size() * sizeof(Line));
+    SheetRef ref{.digest = digest_of(bytes)};
+    for (size_t index = 0; index < lines.size(); ++index) {
+      store(&bytes[index * sizeof(Line)], seal_of(lines[index], ref.digest, leaf * per_leaf_ + index));
+      ref.most = std::max(ref.most, static_cast<uint64_t>(lines[index].newest()));
+      ref.total += lines[index].kept_bytes;
+    }
+    return ref;
+  };
+  const TreeTop top = tree_.write(encode, place);
+  changed_.clear();
+  return top;
+}
+
+bool LinePlace::has_sealed(const Line& line) const {
+  return line.seal == seal_of(line, leaf.digest, group);
+}
+
+LinePlace MapReader::locate(const TreeTop& map, uint32_t group) {
+  const uint32_t bits = index_bits(grid_);
+  const uint64_t leaf = group / lines_per_leaf(grid_);
+  LinePlace place{leaf >> bits * map.height == 0 ? map.sheet : SheetRef{}, group,
+                  static_cast<uint32_t>(group % lines_per_leaf(grid_) * sizeof(Line))};
+  if (levels_.size() < map.height) levels_.resize(map.height);
+  for (uint64_t level = map.height; level > 0 && place.leaf.is_stored(); --level) {
+    std::vector<Index>& remembered = levels_[level - 1];
+    const size_t slot = (leaf >> bits * level) % remembered_indexes_max;
+    if (remembered.size() <= slot) remembered.resize(slot + 1);
+    Index& index = remembered[slot];
+    if (index.digest != place.leaf.digest || index.digest == 0) {
+      index.digest = 0;
+      if (read_index_sheet(file_, grid_, place.leaf, index.refs) != SoundCopy::none)
+        index.digest = place.leaf.digest;
+    }
+    place.leaf = index.refs[(leaf >> bits * (level - 1)) & (index.refs.size() - 1)];
+  }
+  return place;
+}
+
+bool MapReader::read(const LinePlace& place, Line& line) const {
+  line = {};
+  if (!place.leaf.is_stored()) return place.leaf.is_empty();
+  return read_sheet(file_, grid_, place.leaf.copies, place.offset, mutable_bytes_of(line),
+                    [&] { return place.has_sealed(line); }) != SoundCopy::none;
 }
 
 }  // namespace wharf

@@ -1,40 +1,94 @@
-// A zone's map has a line for each of its groups, up to the last that has pages. A line says where the
-// group's parts are. A page is the image's, with its versions from each bundle applied in the order of their
-// levels.
+// The map has a line for each group. It is a tree of sheets, whose leaves hold as many lines as fit, in the
+// order of their groups. Each line is sealed with its leaf's digest, so a reader fetches and checks one alone.
+//
+// In a leaf's reference, `most` is the highest stamp in its lines, and `total` the sum of their kept bytes.
 #pragma once
 
-#include <array>
-#include <vector>
+#include <optional>
 
 #include "base/buffer.h"
-#include "platform/file.h"
 #include "store/line.h"
+#include "store/sheet_tree.h"
 
 namespace wharf {
 
-// A root's entry for one zone.
-struct Zone {
-  Place map;
-  uint64_t digest = 0;
-  LogPosition newest{};  // the highest stamp in the zone
-  uint64_t kept_bytes = 0;
-  std::array<uint32_t, level_count> credits{};  // see checkpoint/merge_policy.h
+inline uint32_t lines_per_leaf(const Grid& grid) {
+  return grid.page_bytes / sizeof(Line);
+}
 
-  uint32_t line_count() const { return map.bytes() / sizeof(Line); }
+inline uint64_t map_leaves(const Grid& grid, uint64_t groups) {
+  return (groups + lines_per_leaf(grid) - 1) / lines_per_leaf(grid);
+}
+
+// Takes each line from whichever copy has it sound. One that neither has comes back marked as lost.
+SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const SheetRef& ref, uint64_t leaf,
+                        std::vector<Line>& into);
+
+// One root's map, and the changes that the next root makes to it.
+class Map {
+ public:
+  using Credits = std::array<uint32_t, level_count>;  // see checkpoint/merge_policy.h
+
+  Map(const SheetSource& source, const TreeTop& top) : source_(source), tree_(source, top) {}
+
+  Line line(uint32_t group) { return leaf_at(group / per_leaf_)[group % per_leaf_]; }
+  std::vector<Line> lines_of_zone(uint32_t zone);
+  // It leaves the line's credit as it is, and a line that was lost stays marked.
+  void set_line(uint32_t group, Line line);
+
+  Credits credits(uint32_t zone);
+  void set_credits(uint32_t zone, const Credits& credits);
+
+  // These two go by the references, so they know of no line that was set since the last `write`.
+  // A leaf with nothing as new as the oldest snapshot keeps nothing for it, and is not counted.
+  uint64_t kept_bytes(LogPosition oldest_snapshot);
+  // The first group from `group` on whose line has kept bytes.
+  std::optional<uint32_t> next_keeping(uint32_t group);
+
+  SheetTree& tree() { return tree_; }
+  const SheetTree& tree() const { return tree_; }
+  void move_leaf(uint64_t leaf);  // has it written again as it is
+  TreeTop write(const SheetTree::Place& place);
+
+ private:
+  std::vector<Line>& leaf_at(uint64_t leaf);
+  void store_line(uint32_t group, const Line& line);
+  void note_changed(uint64_t leaf);
+
+  const SheetSource& source_;
+  uint32_t per_leaf_ = lines_per_leaf(source_.grid);
+  SheetTree tree_;
+  std::map<uint64_t, std::vector<Line>> unchanged_;  // some leaves that were lately read
+  std::map<uint64_t, std::vector<Line>> changed_;
 };
-static_assert(sizeof(Zone) == 48);
 
-// Puts the map in `out`, and brings `zone` up to date but for its place.
-void encode_map(std::span<const Line> lines, uint32_t first_group, Zone& zone, Buffer& out);
-bool is_sealed_for(const Line& line, const Zone& zone, uint32_t group);
+// Where one line is.
+struct LinePlace {
+  SheetRef leaf;  // if that is empty, so is the line
+  uint32_t group = 0;
+  uint32_t offset = 0;  // in either copy
 
-struct ZoneMap {
-  // A line that fails its seal comes back empty, so its pages read as damaged and its blocks are never
-  // reused.
-  ZoneMap(const platform::File& file, const Zone& zone, uint32_t first_group);
+  bool has_sealed(const Line& line) const;
+};
 
-  std::vector<Line> lines;
-  uint32_t damaged_lines = 0;
+// Finds lines for a reader. It remembers index sheets by their digests, so after a new root it reads only
+// those that have changed, and only when it needs them. For one thread at a time.
+class MapReader {
+ public:
+  MapReader(const platform::File& file, const Grid& grid) : file_(file), grid_(grid) {}
+
+  LinePlace locate(const TreeTop& map, uint32_t group);
+  [[nodiscard]] bool read(const LinePlace& place, Line& line) const;  // false if neither copy has it
+
+ private:
+  struct Index {
+    uint64_t digest = 0;
+    std::vector<SheetRef> refs;
+  };
+
+  const platform::File& file_;
+  Grid grid_;
+  std::vector<std::vector<Index>> levels_;
 };
 
 }  // namespace wharf

@@ -1,56 +1,21 @@
 #include "store/root.h"
 
 #include "base/fail.h"
+#include "log/record.h"
 
 namespace wharf {
 namespace {
 
-template <class Item>
-ByteSpan bytes_of_all(const std::vector<Item>& items) {
-  return {reinterpret_cast<const char*>(items.data()), items.size() * sizeof(Item)};
-}
-
-template <class Item>
-std::vector<Item> read_items(const platform::File& file, uint64_t offset, size_t count) {
-  std::vector<Item> items(count);
-  if (count != 0) file.read(offset, {reinterpret_cast<char*>(items.data()), count * sizeof(Item)});
-  return items;
-}
-
-uint64_t first_section_checksum(const RootHeader& header, const std::vector<Zone>& zones) {
-  return checksum(bytes_of_all(zones), checksum(bytes_of(header)));
-}
+constexpr uint64_t leaf_number_bits_max = 40;
 
 // A checksum shows only that these are the bytes that were written. A piece must not write or allocate at the
 // word of a root that makes no sense.
 bool makes_sense(const Root& root, const Grid& grid) {
-  const uint64_t groups = uint64_t{grid.zone_groups} * root.zones.size();
-  const auto is_inside = [&](Extent blocks) {
-    return blocks.count == 0 || (blocks.first > 0 && blocks.end() <= root.end);
-  };
-  const auto is_map = [&](const Zone& zone) {
-    return zone.line_count() <= grid.zone_groups && is_inside(zone.map.blocks(grid));
-  };
-  return root.horizon <= root.target && root.cursor <= groups && root.level < level_count && root.end > 0 &&
+  if (std::max(root.map.height, root.bitmap.height) > leaf_number_bits_max / index_bits(grid)) return false;
+  const uint64_t groups = uint64_t{lines_per_leaf(grid)} << index_bits(grid) * root.map.height;
+  return root.horizon <= root.target && root.level < level_count && root.end > 0 && root.spare == 0 &&
          root.page_limit > first_user_page && root.page_limit <= groups * grid.group_pages &&
-         std::ranges::all_of(root.zones, is_map) && std::ranges::all_of(root.free, is_inside);
-}
-
-std::optional<Root> read_copy(const platform::File& file, const Grid& grid, const RootRef& ref,
-                              uint64_t offset, Sections sections) {
-  RootHeader header;
-  file.read(offset, mutable_bytes_of(header));
-  const uint64_t first_bytes = sizeof header + uint64_t{header.zone_count} * sizeof(Zone);
-  if (header.serial != ref.serial ||
-      first_bytes + uint64_t{header.free_count} * sizeof(Extent) > grid.offset_of_block(ref.blocks.count / 2))
-    return std::nullopt;
-  Root root{header, read_items<Zone>(file, offset + sizeof header, header.zone_count), {}};
-  if (first_section_checksum(header, root.zones) != ref.checksum) return std::nullopt;
-  if (sections == Sections::first) return root;
-  if (grid.offset_of_block(root.end) > file.status().size) return std::nullopt;  // it can still be read
-  root.free = read_items<Extent>(file, offset + first_bytes, header.free_count);
-  if (checksum(bytes_of_all(root.free)) != header.free_checksum) return std::nullopt;
-  return root;
+         std::ranges::all_of(root.loose, [&](Extent blocks) { return root.has_inside(blocks); });
 }
 
 }  // namespace
@@ -61,33 +26,33 @@ void Root::start_at(LogPosition floor) {
   if (horizon == target) cursor = 0;
 }
 
-uint32_t root_blocks(const Grid& grid, uint64_t zones, uint64_t free_extents) {
-  return 2 * grid.blocks_for(sizeof(RootHeader) + zones * sizeof(Zone) + free_extents * sizeof(Extent));
-}
-
-RootRef encode_root(const Root& root, const Grid& grid, Extent blocks, Buffer& out) {
-  INVARIANT(blocks.count % 2 == 0 && blocks.count >= root_blocks(grid, root.zones.size(), root.free.size()));
+std::vector<char> encode_root(const Root& root, const Grid& grid) {
+  INVARIANT(root.loose.size() <= loose_extents_max(grid));
   RootHeader header = root;
-  header.zone_count = root.zones.size();
-  header.free_count = root.free.size();
-  header.free_checksum = checksum(bytes_of_all(root.free));
-  out.clear();
-  for (const uint32_t end : {blocks.count / 2, blocks.count}) {
-    out.append(bytes_of(header));
-    out.append(bytes_of_all(root.zones));
-    out.append(bytes_of_all(root.free));
-    std::ranges::fill(out.extend(grid.offset_of_block(end) - out.size()), '\0');
-  }
-  return {root.serial, blocks, first_section_checksum(header, root.zones)};
+  header.loose_count = root.loose.size();
+  std::vector<char> sheet(grid.page_bytes);
+  store(sheet.data(), header);
+  for (size_t index = 0; index < root.loose.size(); ++index)
+    store(&sheet[sizeof header + index * sizeof(Extent)], root.loose[index]);
+  return sheet;
 }
 
-std::optional<Root> read_root(const platform::File& file, const Grid& grid, const RootRef& ref,
-                              Sections sections) {
-  for (const uint32_t block : {ref.blocks.first, ref.blocks.first + ref.blocks.count / 2}) {
-    std::optional<Root> root = read_copy(file, grid, ref, grid.offset_of_block(block), sections);
-    if (root && makes_sense(*root, grid)) return root;
+std::optional<Root> read_root(const platform::File& file, const Grid& grid, const RootRef& ref) {
+  std::vector<char> sheet(grid.page_bytes);
+  if (read_sheet(file, grid, ref.copies, 0, sheet, [&] { return checksum(sheet) == ref.checksum; }) ==
+      SoundCopy::none)
+    return std::nullopt;
+  Root root{load<RootHeader>(sheet.data()), {}};
+  if (const uint64_t unknown = root.features & ~known_features) {
+    fail(Errc::incompatible, file.path(), "uses feature ", std::countr_zero(unknown),
+         " of the file format, which this release of Wharf does not have; open it with a newer one");
   }
-  return std::nullopt;
+  if (root.loose_count > loose_extents_max(grid)) return std::nullopt;
+  for (size_t index = 0; index < root.loose_count; ++index)
+    root.loose.push_back(load<Extent>(&sheet[sizeof(RootHeader) + index * sizeof(Extent)]));
+  const ByteSpan spare = ByteSpan(sheet).subspan(sizeof(RootHeader) + root.loose.size() * sizeof(Extent));
+  if (root.serial != ref.serial || !all_zeros(spare) || !makes_sense(root, grid)) return std::nullopt;
+  return root;
 }
 
 void fail_root_damaged(const std::string& path) {

@@ -1,8 +1,8 @@
-// A root says where everything in the main file is, and how much of the log that holds.
+// A root says where everything in the main file is, and how much of the log that holds. It is one sheet: the
+// header below, the loose extents (store/free_space.h), and zeros.
 //
-// Its first section is the header and the zones, which is all that readers need. The second is the free
-// extents. It is stored twice over, since damage here would lose everything. Every block below `end` is in
-// exactly one of: block 0, the root, a map, an image, a zone's bundles, and the free extents.
+// Every block below `end` is in exactly one of: block 0, a sheet, an image, a zone's bundles, and the free
+// blocks. docs/main-file.md explains the whole.
 #pragma once
 
 #include <optional>
@@ -16,12 +16,17 @@ inline Grid grid_of(const Region& region) {
   return {region.page_bytes(), region.header().segment_bytes};
 }
 
+// A later change to the format takes a bit of RootHeader::features. A root with that bit must be durable
+// before any byte that needs it is written, here or in the log, so an older release never meets such a byte.
+inline constexpr uint64_t known_features = 0;
+
 struct RootHeader {
   static constexpr uint64_t magic_number = 0x6F6F'5266'7261'6857;  // "WharfRoo"
 
   uint64_t magic = magic_number;
   uint64_t database_id = 0;
   uint64_t serial = 0;
+  uint64_t features = 0;  // what follows means nothing to a release that lacks one of these
   // Groups below the cursor are as of the target, and the others as of the horizon. Between sweeps those are
   // equal.
   LogPosition horizon{};
@@ -35,33 +40,35 @@ struct RootHeader {
   PageId page_limit = 0;        // above every page that is stored
   uint32_t full_images = 0;     // groups whose image has every page; see checkpoint/room.h
   uint32_t used_groups = 0;     // those that have any page
-  // These are filled in as it is encoded.
-  uint32_t zone_count = 0;
-  uint32_t free_count = 0;
-  uint64_t free_checksum = 0;
+  TreeTop map;
+  TreeTop bitmap;
+  uint32_t loose_count = 0;  // filled in as it is encoded
+  uint32_t spare = 0;
 };
-static_assert(sizeof(RootHeader) == 88);
+static_assert(sizeof(RootHeader) == 168);
 
 struct Root : RootHeader {
-  std::vector<Zone> zones;
-  std::vector<Extent> free;
+  std::vector<Extent> loose;
 
   // The main file has the group's changes before this, and the log has the rest.
   LogPosition floor_of(uint32_t group) const { return group < cursor ? target : horizon; }
-  Zone zone(uint32_t index) const { return index < zones.size() ? zones[index] : Zone{}; }
+  bool has_inside(Extent blocks) const { return blocks.first > 0 && blocks.end() <= end; }
+  // A file that was cut short can still be read, but not changed.
+  bool fits_in(const platform::File& file, const Grid& grid) const {
+    return grid.offset_of_block(end) <= file.status().size;
+  }
   // For a root that a close left. The log before `floor` is gone, and had no commit that the root lacks.
   void start_at(LogPosition floor);
 };
 
-// For both copies.
-uint32_t root_blocks(const Grid& grid, uint64_t zones, uint64_t free_extents);
-// Puts in `out` what is to be written to `blocks`, which are enough.
-RootRef encode_root(const Root& root, const Grid& grid, Extent blocks, Buffer& out);
+inline size_t loose_extents_max(const Grid& grid) {
+  return (grid.page_bytes - sizeof(RootHeader)) / sizeof(Extent);
+}
 
-enum class Sections { first, both };
-// Nullopt if neither copy is that root.
-std::optional<Root> read_root(const platform::File& file, const Grid& grid, const RootRef& ref,
-                              Sections sections);
+std::vector<char> encode_root(const Root& root, const Grid& grid);
+
+// Nullopt if neither copy is that root. Errc::incompatible if it has a feature that this release lacks.
+std::optional<Root> read_root(const platform::File& file, const Grid& grid, const RootRef& ref);
 [[noreturn]] void fail_root_damaged(const std::string& path);
 
 }  // namespace wharf

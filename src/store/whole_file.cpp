@@ -1,6 +1,7 @@
 #include "store/whole_file.h"
 
 #include "base/fail.h"
+#include "store/first_root.h"
 #include "store/image.h"
 
 namespace wharf {
@@ -70,25 +71,12 @@ RootRef WholeFile::finish(PageId page_limit, uint64_t database_id, LogPosition h
   lines_.resize(last_group + 1);
   file_.truncate(offset_of(page_limit));
 
-  Root root{{.database_id = database_id, .serial = 1, .horizon = horizon, .target = horizon}, {}, {}};
-  root.end = grid_.blocks_for(offset_of(page_limit));
-  root.page_limit = page_limit;
-  root.full_images =
-      std::ranges::count(lines_, grid_.group_pages, [](const Line& line) { return line.image.page_count(); });
-  Buffer bytes;
-  for (uint32_t first = 0; first < lines_.size(); first += grid_.zone_groups) {
-    Zone& zone = root.zones.emplace_back();
-    const size_t count = std::min<size_t>(grid_.zone_groups, lines_.size() - first);
-    encode_map(std::span(lines_).subspan(first, count), first, zone, bytes);
-    zone.map = {grid_.offset_of_block(root.end), bytes.size()};
-    write_(zone.map.offset(), bytes.span());
-    root.end += zone.map.blocks(grid_).count;
-  }
-  const Extent blocks{root.end, root_blocks(grid_, root.zones.size(), 0)};
-  root.end += blocks.count;
-  const RootRef ref = encode_root(root, grid_, blocks, bytes);
-  write_(grid_.offset_of_block(blocks.first), bytes.span());
-  return ref;
+  const RootHeader header{.database_id = database_id,
+                          .horizon = horizon,
+                          .target = horizon,
+                          .end = grid_.blocks_for(offset_of(page_limit)),
+                          .page_limit = page_limit};
+  return write_first_root(file_, write_, grid_, header, lines_);
 }
 
 }  // namespace wharf

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "store/bundle.h"
+#include "store/extent_set.h"
 #include "store/image.h"
-#include "store/map.h"
 #include "support/random.h"
 
 namespace wharf::test {
@@ -154,19 +154,6 @@ TEST(Image, APagePassesOnlyAsPartOfItsOwnImage) {
   EXPECT_FALSE(is_sound(images[1], first_page));
 }
 
-TEST(Map, ALinePassesOnlyInItsOwnPlaceInItsOwnMap) {
-  std::vector<Line> lines(3, Line{.image = {.pages = 1}});
-  Buffer bytes;
-  Zone zone;
-  encode_map(lines, 0, zone, bytes);
-  const auto line = load<Line>(bytes.data());
-  EXPECT_TRUE(is_sealed_for(line, zone, 0));
-  EXPECT_FALSE(is_sealed_for(line, zone, 1));
-  lines[2].image.digest = 7;
-  encode_map(lines, 0, zone, bytes);
-  EXPECT_FALSE(is_sealed_for(line, zone, 0));
-}
-
 TEST(ExtentSet, AgreesWithASetOfBlocks) {
   Random random(6);
   ExtentSet set;
@@ -187,7 +174,7 @@ TEST(ExtentSet, AgreesWithASetOfBlocks) {
     ASSERT_EQ(set.extents(), runs);
     std::erase_if(runs, [](Extent run) { return run.count < 5; });
     const auto best = std::ranges::min_element(runs, {}, &Extent::count);
-    ASSERT_EQ(set.best_fit(5), best == runs.end() ? std::nullopt : std::optional(Extent{best->first, 5}));
+    ASSERT_EQ(set.smallest_with(5), best == runs.end() ? std::nullopt : std::optional(*best));
   }
 }
 

@@ -58,16 +58,6 @@ class Format2 : public Api {
   Random random_{1};
 };
 
-TEST_F(Format2, OnlyAskingForItCreatesIt) {
-  const auto version = [](const std::string& path) {
-    return wharf::load<Identity>(contents(path).data()).version;
-  };
-  const TempDir other;
-  Database::open(other.file());
-  EXPECT_EQ(version(other.file()), 1);
-  EXPECT_EQ(version(path()), 2);
-}
-
 TEST_F(Format2, RowsSurviveMergesRewritesAndReopening) {
   Rows model = numbered_rows(4000, 40);
   load(model);
@@ -194,10 +184,10 @@ class Seals : public testing::Test {
     return read_file_header(platform::File::open(path, platform::Access::read).value()).value().closed.root;
   }
 
-  static Place first_map(const std::string& path) {
+  static Copies first_leaf(const std::string& path) {
     const Grid grid(Geometry::tiny().page_bytes, Geometry::tiny().segment_bytes);
     const platform::File file = platform::File::open(path, platform::Access::read).value();
-    return read_root(file, grid, root_of(path), Sections::first).value().zones.at(0).map;
+    return MapReader(file, grid).locate(read_root(file, grid, root_of(path)).value().map, 0).leaf.copies;
   }
 
   void expect_damaged(const std::string& bytes) {
@@ -215,11 +205,12 @@ class Seals : public testing::Test {
 
 TEST_F(Seals, AnOlderMapInTheNewOnesPlaceServesNoOldRow) {
   put_and_close(path_, "old");
-  const Place old_map = first_map(path_);
+  const size_t size = Geometry::tiny().page_bytes;
+  const std::string old_leaf = contents(path_).substr(first_leaf(path_).first * size, size);
   put_and_close(path_, "new");
-  const std::string bytes = contents(path_);
-  expect_damaged(std::string(bytes).replace(first_map(path_).offset(), old_map.bytes(), bytes,
-                                            old_map.offset(), old_map.bytes()));
+  const Copies leaf = first_leaf(path_);
+  expect_damaged(
+      contents(path_).replace(leaf.first * size, size, old_leaf).replace(leaf.second * size, size, old_leaf));
 }
 
 TEST_F(Seals, ACopysRootWithTheSameSerialAndPlaceIsNotTakenForOurs) {
@@ -229,7 +220,7 @@ TEST_F(Seals, ACopysRootWithTheSameSerialAndPlaceIsNotTakenForOurs) {
   put_and_close(path_, "one");
   put_and_close(copy, "two");
   ASSERT_EQ(root_of(path_).serial, root_of(copy).serial);
-  ASSERT_EQ(root_of(path_).blocks, root_of(copy).blocks);
+  ASSERT_EQ(root_of(path_).copies, root_of(copy).copies);
   expect_damaged(contents(path_).substr(0, 512) + contents(copy).substr(512));
 }
 

@@ -8,7 +8,7 @@
 #include "formats/dump.h"
 #include "log/record.h"
 #include "ops/backup_format.h"
-#include "store/root.h"
+#include "store/root_writer.h"
 #include "txn/large/cleanup.h"
 
 namespace wharf::fuzz {
@@ -218,30 +218,40 @@ bool fuzz_page(const Samples& samples, Mutator& mutator, const std::string& fold
   return exercise(folder + "/db");
 }
 
-// Spoils a line, a zone, the free list or the root's header, and mends all that leads to it.
+class PlainWriter final : public RootWriter {
+ public:
+  using RootWriter::RootWriter;
+  void overwrite(Extent blocks, ByteSpan bytes) override {
+    file().write(grid().offset_of_block(blocks.first), bytes);
+  }
+};
+
+// Spoils a line, the free blocks or the root, and mends all that leads to it.
 bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& folder) {
   write_file(folder + "/db", samples.format_2);
   const platform::File file = platform::File::open(folder + "/db", platform::Access::write).value();
   const Grid grid(page_bytes, segment_bytes);
   const FileHeader header = read_file_header(file).value();
   ClosedMark closed = header.closed;
-  Root root = read_root(file, grid, closed.root, Sections::both).value();
-  const auto index = static_cast<uint32_t>(mutator.below(root.zones.size()));
-  Zone& zone = root.zones[index];
-  Buffer bytes;
-  if (mutator.one_in(2)) {
-    std::vector<Line> lines = ZoneMap(file, zone, grid.first_group(index)).lines;
-    mutator.change(mutable_bytes_of(lines.at(mutator.below(lines.size()))).subspan(offsetof(Line, image)));
-    encode_map(lines, grid.first_group(index), zone, bytes);
-    file.write(zone.map.offset(), bytes.span());
-  } else if (mutator.one_in(2)) {
-    mutator.change(mutable_bytes_of<RootHeader>(root).subspan(offsetof(RootHeader, horizon)));
-  } else {
-    mutator.change(mutator.one_in(2) ? mutable_bytes_of(zone)
-                                     : mutable_bytes_of(root.free.at(mutator.below(root.free.size()))));
+  PlainWriter writer(file, grid, read_root(file, grid, closed.root).value(), closed.root.copies);
+  const uint64_t kind = mutator.below(3);
+  if (kind == 0) {
+    const auto group = static_cast<uint32_t>(mutator.below(grid.group_of(writer.root().page_limit - 1) + 1));
+    Line line = writer.map().line(group);
+    mutator.change(mutable_bytes_of(line).subspan(offsetof(Line, image)));
+    writer.map().set_line(group, line);
+  } else if (kind == 1) {  // at times too many for the root, so that there is a bitmap
+    for (uint64_t count = 1 + mutator.below(100); count > 0; --count)
+      writer.release({static_cast<uint32_t>(mutator.below(writer.root().end)), 1});
   }
-  closed.root = encode_root(root, grid, closed.root.blocks, bytes);
-  file.write(grid.offset_of_block(closed.root.blocks.first), bytes.span());
+  closed.root = writer.write_root();
+  if (kind == 2) {
+    std::vector<char> sheet = encode_root(writer.root(), grid);
+    const size_t end = sizeof(RootHeader) + writer.root().loose.size() * sizeof(Extent);
+    mutator.change(MutableBytes(sheet).first(end).subspan(offsetof(RootHeader, features)));
+    writer.overwrite({closed.root.copies.first, 1}, sheet);
+    closed.root.checksum = checksum(sheet);
+  }
   write_closed_mark(file, header.identity.database_id, closed);
   return exercise(folder + "/db");
 }

@@ -22,19 +22,25 @@ LiveBlocks::Reach LiveBlocks::reach_of(const StoredFile& main_file, const RootRe
     for (uint64_t at = offset; at < offset + size; at = round_up(at + 1, page_bytes))
       reach.blocks.insert(at / page_bytes);
   };
-  const uint64_t start = root.blocks.first * page_bytes;
-  add(start, root.blocks.count * page_bytes);
-  const auto header = peek<RootHeader>(main_file, start);
-  if (header.magic != RootHeader::magic_number || header.serial != root.serial) return reach;
-  for (uint64_t index = 0; index < header.zone_count; ++index) {
-    const Place map = peek<Zone>(main_file, start + sizeof header + index * sizeof(Zone)).map;
-    add(map.offset(), map.bytes());
-    for (uint64_t at = 0; at + sizeof(Line) <= map.bytes(); at += sizeof(Line)) {
-      const auto line = peek<Line>(main_file, map.offset() + at);
+  const auto add_sheet = [&](Copies copies) { reach.blocks.insert({copies.first, copies.second}); };
+  const std::function<void(const SheetRef&, uint64_t, bool)> follow = [&](const SheetRef& ref,
+                                                                          uint64_t height, bool has_lines) {
+    if (!ref.is_stored()) return;
+    add_sheet(ref.copies);
+    const uint64_t start = ref.copies.first * page_bytes;
+    for (uint64_t at = 0; height > 0 && at < page_bytes; at += sizeof(SheetRef))
+      follow(peek<SheetRef>(main_file, start + at), height - 1, has_lines);
+    for (uint64_t at = 0; height == 0 && has_lines && at + sizeof(Line) <= page_bytes; at += sizeof(Line)) {
+      const auto line = peek<Line>(main_file, start + at);
       add(line.image.place.offset(), line.image.place.bytes());
       for (const Part& bundle : line.bundles) add(bundle.place.offset(), bundle.place.bytes());
     }
-  }
+  };
+  add_sheet(root.copies);
+  const auto header = peek<RootHeader>(main_file, root.copies.first * page_bytes);
+  if (header.magic != RootHeader::magic_number || header.serial != root.serial) return reach;
+  follow(header.map.sheet, header.map.height, true);
+  follow(header.bitmap.sheet, header.bitmap.height, false);
   return reach;
 }
 
@@ -59,7 +65,7 @@ std::optional<std::string> LiveBlocks::owner(const StoredFile& main_file, const 
       peek<Pair<>>(*shared_file, state + offsetof(RootState, checksums) + newest.key % 2 * sizeof newest);
   if (sum.value != newest_.root.checksum) {
     before_ = newest_.root.serial + 1 == newest.key ? newest_ : Reach{};
-    newest_ = reach_of(main_file, {newest.key, Extent::unpack(newest.value), sum.value});
+    newest_ = reach_of(main_file, {newest.key, Copies::unpack(newest.value), sum.value});
   }
   if (hits(newest_)) return concat("root ", newest.key, ", the newest");
 

@@ -1,0 +1,22 @@
+#include "store/sheet.h"
+
+#include "base/hooks.h"
+#include "store/reread.h"
+
+namespace wharf {
+
+SoundCopy read_sheet(const platform::File& file, const Grid& grid, Copies copies, size_t offset,
+                     MutableBytes into, const std::function<bool()>& is_sound) {
+  const auto start = [&](uint32_t block) { return grid.offset_of_block(block) + offset; };
+  if (read_or_reread(file, start(copies.first), into, is_sound) != Reading::damaged) return SoundCopy::first;
+  reached("sheet.tries_second_copy");
+  if (read_or_reread(file, start(copies.second), into, is_sound) != Reading::damaged)
+    return SoundCopy::second;
+  for (const uint32_t block : {copies.first, copies.second}) {
+    file.read(start(block), into);
+    if (is_sound()) return SoundCopy::second;
+  }
+  return SoundCopy::none;
+}
+
+}  // namespace wharf

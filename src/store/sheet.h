@@ -1,0 +1,44 @@
+// The root, the map and the free bitmap are made of *sheets*. A sheet is one block, and is stored twice,
+// since its loss would cost far more than its own bytes. Any two free blocks will do that do not share a
+// physical sector, so sheets can be written however scattered the free space is.
+#pragma once
+
+#include <functional>
+
+#include "base/extent.h"
+#include "platform/file.h"
+#include "store/grid.h"
+
+namespace wharf {
+
+inline constexpr uint32_t physical_sector_bytes = 4096;
+
+struct SheetRef {
+  Copies copies;
+  uint64_t digest = 0;
+  // Two figures that let a search skip the sheet. The map and the bitmap each say what they mean in a leaf.
+  // In an index sheet they are the highest and the sum of its references'.
+  uint64_t most = 0;
+  uint64_t total = 0;
+
+  // A reference with no copies stands for a sheet of zeros, or else for one that damage took.
+  static constexpr SheetRef lost() { return {.digest = 1}; }
+  bool is_stored() const { return copies.first != 0; }
+  bool is_empty() const { return !is_stored() && digest == 0; }
+};
+static_assert(sizeof(SheetRef) == 32);
+
+inline bool share_a_sector(const Grid& grid, uint32_t one, uint32_t other) {
+  return grid.offset_of_block(one) / physical_sector_bytes ==
+         grid.offset_of_block(other) / physical_sector_bytes;
+}
+
+enum class SoundCopy { first, second, none };
+
+// Reads from `offset` in a sheet until `is_sound` accepts what is in `into`: each copy twice, since a read
+// can go wrong where the disk is right. If none is sound and one cannot be read, it throws that error: the
+// sheet may only be out of reach, and must not be given up for lost.
+SoundCopy read_sheet(const platform::File& file, const Grid& grid, Copies copies, size_t offset,
+                     MutableBytes into, const std::function<bool()>& is_sound);
+
+}  // namespace wharf

@@ -1,0 +1,123 @@
+#include "store/sheet_tree.h"
+
+#include "base/hooks.h"
+#include "store/part.h"
+
+namespace wharf {
+
+uint64_t tree_sheets(const Grid& grid, uint64_t leaves) {
+  return leaves <= 1 ? leaves : leaves + tree_sheets(grid, ((leaves - 1) >> index_bits(grid)) + 1);
+}
+
+uint32_t path_sheets(const Grid& grid, uint64_t leaves) {
+  return leaves <= 1 ? 1 : 1 + path_sheets(grid, ((leaves - 1) >> index_bits(grid)) + 1);
+}
+
+SoundCopy read_index_sheet(const platform::File& file, const Grid& grid, const SheetRef& ref,
+                           std::vector<SheetRef>& into) {
+  into.assign(size_t{1} << index_bits(grid), {});
+  if (ref.is_empty()) return SoundCopy::first;
+  const MutableBytes bytes(reinterpret_cast<char*>(into.data()), grid.page_bytes);
+  const auto is_sound = [&] { return digest_of(bytes) == ref.digest; };
+  const SoundCopy sound =
+      ref.is_stored() ? read_sheet(file, grid, ref.copies, 0, bytes, is_sound) : SoundCopy::none;
+  if (sound == SoundCopy::none) std::ranges::fill(into, SheetRef::lost());
+  return sound;
+}
+
+// For a position that the tree is high enough to have.
+SheetRef& SheetTree::entry_for(Position position) {
+  if (position.level == top_.height) return top_.sheet;
+  return index_at(parent_of(position))[position.number % (uint64_t{1} << bits_)];
+}
+
+std::vector<SheetRef>& SheetTree::index_at(Position position) {
+  if (const auto found = indexes_.find(position); found != indexes_.end()) return found->second;
+  std::vector<SheetRef> refs;
+  const SoundCopy sound = read_index_sheet(source_.file, source_.grid, entry_for(position), refs);
+  source_.show_progress();
+  if (sound == SoundCopy::second && source_.mends) change(position);
+  return indexes_[position] = std::move(refs);
+}
+
+SheetRef SheetTree::ref_at(Position position) {
+  return position.number >> bits_ * (top_.height - position.level) == 0 ? entry_for(position) : SheetRef{};
+}
+
+void SheetTree::walk(const std::function<Next(Position, const SheetRef&)>& visit) {
+  walk_from({static_cast<uint32_t>(top_.height), 0}, visit);
+}
+
+bool SheetTree::walk_from(Position position, const std::function<Next(Position, const SheetRef&)>& visit) {
+  const SheetRef ref = entry_for(position);
+  const Next next = ref.is_empty() ? Next::skip : visit(position, ref);
+  if (next != Next::descend || position.level == 0 || ref.digest == SheetRef::lost().digest)
+    return next != Next::stop;
+  const std::vector<SheetRef>& refs = index_at(position);
+  for (size_t slot = 0; slot < refs.size(); ++slot) {
+    if (!refs[slot].is_empty() && !walk_from(child_of(position, slot), visit)) return false;
+  }
+  return true;
+}
+
+// Until it is written, the new top has the old one's figures and no copies, so that a walk goes through it.
+void SheetTree::cover(uint64_t leaf) {
+  while (leaf >> bits_ * top_.height != 0) {
+    reached("sheets.tree_grows");
+    const Position position{static_cast<uint32_t>(++top_.height), 0};
+    indexes_[position].resize(size_t{1} << bits_);
+    indexes_[position][0] = top_.sheet;
+    top_.sheet.copies = {};
+    changed_[position] = false;
+  }
+}
+
+void SheetTree::change(Position position, bool empty) {
+  cover(position.number << bits_ * position.level);
+  const SheetRef old = entry_for(position);
+  if (!changed_.insert_or_assign(position, empty).second) return;
+  if (old.is_stored()) dropped_.push_back(old.copies);
+  if (position.level < top_.height) change(parent_of(position));
+}
+
+size_t SheetTree::count_sheets_to_write() {
+  size_t count = 0;
+  for (auto& [position, empty] : changed_) {
+    if (position.level > 0) {
+      const std::vector<SheetRef>& refs = index_at(position);
+      empty = true;
+      for (size_t slot = 0; slot < refs.size() && empty; ++slot) {
+        const auto child = changed_.find(child_of(position, slot));
+        empty = child == changed_.end() ? refs[slot].is_empty() : child->second;
+      }
+    }
+    count += empty ? 0 : 1;
+  }
+  return count;
+}
+
+TreeTop SheetTree::write(const Encode& encode, const Place& place) {
+  std::vector<char> bytes(source_.grid.page_bytes);
+  for (const auto& [position, empty] : changed_) {
+    SheetRef ref;
+    if (!empty && position.level == 0) {
+      std::ranges::fill(bytes, '\0');
+      ref = encode(position.number, bytes);
+    } else if (!empty) {
+      const std::vector<SheetRef>& refs = indexes_.at(position);
+      std::memcpy(bytes.data(), refs.data(), bytes.size());
+      ref.digest = digest_of(bytes);
+      for (const SheetRef& below : refs) {
+        ref.most = std::max(ref.most, below.most);
+        ref.total += below.total;
+      }
+    }
+    if (!empty) ref.copies = place(bytes);
+    entry_for(position) = ref;
+    source_.show_progress();
+  }
+  changed_.clear();
+  return top_;
+}
+
+}  // namespace wharf

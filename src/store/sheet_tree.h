@@ -1,0 +1,90 @@
+// An array of sheets, the *leaves*, that is changed by copying.
+//
+// An *index sheet* is a block of references to the sheets one level down, so a leaf's number spells the way
+// to it. To change a leaf is to write it and the few index sheets above it to free blocks. The cost therefore
+// follows the number of changed leaves, and hardly the length of the array.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "store/sheet.h"
+
+namespace wharf {
+
+// What a root holds of one tree.
+struct TreeTop {
+  SheetRef sheet;
+  uint64_t height = 0;  // levels of index sheets. At 0 the top is leaf 0
+};
+
+// An index sheet has 2 to the power of this many references.
+inline uint32_t index_bits(const Grid& grid) {
+  return std::countr_zero(grid.page_bytes / sizeof(SheetRef));
+}
+
+// The most sheets that a tree with that many leaves has: in all, and on the way to one leaf.
+uint64_t tree_sheets(const Grid& grid, uint64_t leaves);
+uint32_t path_sheets(const Grid& grid, uint64_t leaves);
+
+// If the sheet is lost, so is each reference in `into`.
+SoundCopy read_index_sheet(const platform::File& file, const Grid& grid, const SheetRef& ref,
+                           std::vector<SheetRef>& into);
+
+// What the trees of one root are read with.
+struct SheetSource {
+  const platform::File& file;
+  Grid grid;
+  std::function<void()> show_progress = [] {};
+  bool mends = true;  // whether a sheet whose first copy proves bad is written again
+};
+
+// One root's tree, and the changes that the next root makes to it. The leaves' bytes are the caller's matter.
+class SheetTree {
+ public:
+  struct Position {
+    uint32_t level = 0;  // 0 for a leaf
+    uint64_t number = 0;
+    auto operator<=>(const Position&) const = default;
+  };
+
+  SheetTree(const SheetSource& source, const TreeTop& top) : source_(source), top_(top) {}
+
+  // These two give the references as the last `write` left them.
+  SheetRef ref_at(Position position);
+  // Goes through those that are not empty, in order, each before those below it.
+  enum class Next { descend, skip, stop };
+  void walk(const std::function<Next(Position, const SheetRef&)>& visit);
+
+  // The sheet will be written again, or left out if it is a leaf and is `empty`.
+  void change(Position position, bool empty = false);
+  void cover(uint64_t leaf);  // makes the tree high enough to have it
+  bool is_changed(Position position) const { return changed_.contains(position); }
+  size_t changed_count() const { return changed_.size(); }
+  // The copies of the sheets that were changed since the last call, which the next root does not reach.
+  std::vector<Copies> take_dropped() { return std::exchange(dropped_, {}); }
+
+  size_t count_sheets_to_write();
+  // `encode` fills a leaf's zeroed block, and returns its reference but for the copies. `place` gives those.
+  using Encode = std::function<SheetRef(uint64_t leaf, MutableBytes)>;
+  using Place = std::function<Copies(ByteSpan)>;
+  TreeTop write(const Encode& encode, const Place& place);
+
+ private:
+  Position parent_of(Position child) const { return {child.level + 1, child.number >> bits_}; }
+  Position child_of(Position parent, size_t slot) const {
+    return {parent.level - 1, parent.number << bits_ | slot};
+  }
+  SheetRef& entry_for(Position position);
+  std::vector<SheetRef>& index_at(Position position);
+  bool walk_from(Position position, const std::function<Next(Position, const SheetRef&)>& visit);
+
+  const SheetSource& source_;
+  uint32_t bits_ = index_bits(source_.grid);
+  TreeTop top_;
+  std::map<Position, std::vector<SheetRef>> indexes_;  // that have been read
+  std::map<Position, bool> changed_;                   // and whether each is empty. Leaves come first
+  std::vector<Copies> dropped_;
+};
+
+}  // namespace wharf
