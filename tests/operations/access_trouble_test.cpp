@@ -159,6 +159,8 @@ TEST_F(Mounts, ANetworkFileSystemIsRefusedUnlessAllowed) {
 // Runs out of room at another point for each amount of it.
 class NoRoom : public Access {
  protected:
+  static constexpr uint64_t plenty = 200 << 20;
+
   void run_out_and_recover(const Options& options, const std::function<void()>& make_room) {
     Rows acknowledged;
     std::optional<Database> database;
@@ -179,7 +181,7 @@ class NoRoom : public Access {
     if (database) {
       EXPECT_TRUE(contents_of(database->snapshot())["t"] == acknowledged);
       EXPECT_TRUE(contents_of(path_)["t"] == acknowledged) << "through a new handle";
-      if (std::exchange(reopen_, !reopen_)) {
+      if (reopen_) {
         database.reset();
         EXPECT_TRUE(contents_of(path_, reader)["t"] == acknowledged) << "after closing on a full disk";
       }
@@ -194,12 +196,16 @@ class NoRoom : public Access {
     for (const char* suffix : {"", "-wal", "-shm"}) fs::remove(path_ + suffix);
   }
 
-  void sweep(const std::function<void(uint64_t bytes)>& set_room) {
-    constexpr uint64_t plenty = 200 << 20;
-    const auto run = [&](uint64_t bytes, const Options& options) {
-      SCOPED_TRACE(bytes);
-      set_room(bytes);
-      run_out_and_recover(options, [&] { set_room(plenty); });
+  // Each amount has a child of its own, so that no wait is for more than a moment's work.
+  void sweep(const std::function<void(uint64_t bytes)>& limit_room, const std::function<void()>& make_room) {
+    const auto run = [&](uint64_t bytes, Options options) {
+      options.timeout = patience;
+      reopen_ = !reopen_;
+      EXPECT_TRUE(Child([&] {
+                    limit_room(bytes);
+                    run_out_and_recover(options, make_room);
+                  }).succeeds())
+          << "with " << bytes << " bytes";
     };
     for (uint64_t bytes = 4096; bytes < 7 << 20 && !HasFailure();
          bytes += bytes < 32 << 10 ? 4096 : 140 << 10) {
@@ -214,14 +220,12 @@ class NoRoom : public Access {
 
 TEST_F(NoRoom, AFullDiskIsAnErrorReadsGoOnAndWritesResume) {
   if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
-  with_own_mounts([&] {
-    ASSERT_EQ(mount("none", dir_.path().c_str(), "tmpfs", 0, nullptr), 0);
-    sweep([&](uint64_t bytes) {
-      ASSERT_EQ(
-          mount("none", dir_.path().c_str(), "tmpfs", MS_REMOUNT, ("size=" + std::to_string(bytes)).c_str()),
-          0);
-    });
-  });
+  const auto mount_with = [&](uint64_t bytes, int flags) {
+    const std::string size = "size=" + std::to_string(bytes);
+    ASSERT_EQ(mount("none", dir_.path().c_str(), "tmpfs", flags, size.c_str()), 0);
+  };
+  sweep([&](uint64_t bytes) { enter_private_mounts(), mount_with(bytes, 0); },
+        [&] { mount_with(plenty, MS_REMOUNT); });
 }
 
 TEST_F(NoRoom, AClosedDatabaseIsReadableThoughThereIsNoneForItsSideFiles) {
@@ -229,21 +233,21 @@ TEST_F(NoRoom, AClosedDatabaseIsReadableThoughThereIsNoneForItsSideFiles) {
   const TempDir small;
   put_rows(open(), "t", expected_["t"]);
   with_own_mounts([&] {
-    ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=100k"), 0);
+    const std::string size = "size=" + std::to_string(fs::file_size(path_) + (16 << 10));
+    ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, size.c_str()), 0);
     fs::copy_file(path_, small.file());
     EXPECT_TRUE(contents_of(small.file(), {.read_only = true, .read_alone_if_full = true}) == expected_);
   });
 }
 
 TEST_F(NoRoom, AFileSizeLimitIsAnErrorAndNoSignal) {
-  EXPECT_TRUE(Child([&] {
-                sweep([](uint64_t bytes) {
-                  rlimit limit{};
-                  getrlimit(RLIMIT_FSIZE, &limit);
-                  limit.rlim_cur = bytes;
-                  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
-                });
-              }).succeeds());
+  const auto set_limit = [](uint64_t bytes) {
+    rlimit limit{};
+    getrlimit(RLIMIT_FSIZE, &limit);
+    limit.rlim_cur = bytes;
+    ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  };
+  sweep(set_limit, [&] { set_limit(plenty); });
 }
 
 TEST_F(NoRoom, ABackupOrRestoreThatRunsOutLeavesNoFileBehind) {

@@ -80,7 +80,7 @@ TEST_F(Files, ABindMountOfTheDirectoryLeadsToTheSameDatabaseAndOneOfTheFileAlone
                 ASSERT_EQ(mount(path_.c_str(), file("alone").c_str(), nullptr, MS_BIND, nullptr), 0);
                 expect_whole(inside.file());
                 put_rows(open(inside.file()), "inside", {});
-                expect_refused(file("alone"), Errc::incompatible, "another name");
+                expect_refused(file("alone"), Errc::read_only, "mount the directory");
               }).succeeds());
   EXPECT_TRUE(database.snapshot().find_table("inside"));
 }

@@ -31,6 +31,11 @@ class Identity : public testing::Test {
     return open(path).snapshot().table_names();
   }
 
+  void expect_busy() const {
+    EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
+                FailsWith(Errc::busy, "side files"));
+  }
+
   std::set<std::string> names() const {
     std::set<std::string> found;
     for (const auto& entry : fs::directory_iterator(dir_.path())) found.insert(entry.path().filename());
@@ -112,9 +117,10 @@ TEST_F(Identity, ALateOpenerSetsAsideNoLogButTheOneThatItSaw) {
   const auto late = stop_child_at("open.setting_aside", [&] { open(path_); });
   commit(open(file("new")), "new");
   fs::rename(file("new"), path_);
-  commit_and_crash(path_, "newer");
+  expect_busy();
   late->resume();
   EXPECT_TRUE(late->succeeds());
+  commit_and_crash(path_, "newer");
   EXPECT_THAT(tables_of(path_), ElementsAre("new", "newer"));
   fs::rename(log_set_aside(), file("saved-wal"));
   EXPECT_THAT(tables_of(file("saved")), ElementsAre("first"));
@@ -280,10 +286,8 @@ TEST_F(Identity, TheLastWriterOfADeletedMainFileLeavesOnlyTheLog) {
 TEST_F(Identity, ScratchFilesThatAPowerCutLeftUnsignedAreReused) {
   for (const bool flagged : {true, false}) {
     commit_and_crash(path_, "t");
-    for (const char* suffix : {"-shm"}) {
-      write_file(path_ + suffix, std::string(8192, 0) + (flagged ? "rows" : ""));
-      if (!flagged) fs::permissions(path_ + suffix, fs::perms{0644});
-    }
+    write_file(path_ + "-shm", std::string(8192, 0) + (flagged ? "rows" : ""));
+    if (!flagged) fs::permissions(path_ + "-shm", fs::perms{0644});
     EXPECT_THAT(tables_of(path_), ElementsAre("t"));
     EXPECT_THAT(names(), ElementsAre("db"));
   }
@@ -294,19 +298,27 @@ TEST_F(Identity, AnOpenerThatDiesLeavesSideFilesThatHadLostTheirFlagsUsable) {
   const std::string signed_shared = read_file(path_ + "-shm");
   EXPECT_THAT(tables_of(path_), ElementsAre("t"));
   write_file(path_ + "-shm", signed_shared);
-  for (const char* suffix : {"-wal"}) write_file(path_ + suffix, "");
+  write_file(path_ + "-wal", "");
   stop_child_at("open.emptied_shared", [&] { open(path_); }).reset();
   EXPECT_EQ(fs::file_size(path_ + "-shm"), 0);
   EXPECT_THAT(tables_of(path_), ElementsAre("t"));
 }
 
 TEST_F(Identity, ARemoverThatWakesLateTakesNothingFromTheNextSession) {
-  for (const char* step : {"close.withdrawn", "close.opened_trash", "close.before_removal"}) {
-    const auto closer = stop_child_at(step, [&] { commit(open(path_), "first"); });
-    commit(open(path_), "second");
-    commit_and_crash(path_, step);
-    closer->resume();
-    EXPECT_TRUE(closer->succeeds());
+  const auto closer = stop_child_at("close.withdrawn", [&] { commit(open(path_), "first"); });
+  commit(open(path_), "second");
+  commit_and_crash(path_, "third");
+  closer->resume();
+  EXPECT_TRUE(closer->succeeds());
+  EXPECT_THAT(tables_of(path_), ElementsAre("first", "second", "third"));
+  EXPECT_THAT(names(), ElementsAre("db"));
+}
+
+TEST_F(Identity, OpenersWaitForARemoverOnlyWhileItLives) {
+  for (const char* step : {"close.locked_side_files", "close.before_removal"}) {
+    const auto closer = stop_child_at(step, [&] { commit(open(path_), step); });
+    expect_busy();
+    closer->kill();
     EXPECT_TRUE(open(path_).snapshot().find_table(step));
     EXPECT_THAT(names(), ElementsAre("db"));
   }
