@@ -8,6 +8,7 @@ namespace {
 
 using platform::Access;
 using platform::File;
+using platform::Path;
 
 constexpr uint64_t pending_byte = uint64_t{1} << 60;  // apart from those that a database's handles lock
 
@@ -21,35 +22,39 @@ File open_again(const File& file) {
   return std::move(*again);
 }
 
-File open_locked(const std::string& path, const File* like) {
-  std::optional<File> file = File::open(path, Access::create_flagged, like);
-  if (!file) fail(Errc::not_found, path, "its directory does not exist; create it, or check the path");
-  if (!file->try_lock(pending_byte, 1, platform::LockKind::exclusive)) fail_taken(path);
-  if (!file->has_its_name()) fail_taken(path);  // the last holder of the lock may have published it
-  if (!file->is_flagged())
-    fail(Errc::invalid_argument, path,
-         "is not a file that Wharf made, and was left untouched; move it, or choose another name");
-  if (like != nullptr && file->status().size == 0) file->copy_rights(*like);
-  return std::move(*file);
+void lock(const File& file) {
+  // The last holder of the lock may have published the file, or removed it.
+  if (!file.try_lock(pending_byte, 1, platform::LockKind::exclusive) || !file.has_its_name())
+    fail_taken(file.path());
 }
 
-// A leftover is removed rather than emptied, since it may have another owner or mode.
-File create_locked(const std::string& path, const File* like) {
-  File file = open_locked(path, like);
-  if (file.status().size == 0) return file;
+// A file that is there already is never written to, since anyone may have made it and have it open.
+void remove_leftover(const Path& path) {
+  const std::optional<File> leftover = File::open(path, Access::write);
+  if (!leftover) return;
   reached("pending_file.leftover");
-  platform::remove_file(path);
-  file = open_locked(path, like);
-  if (file.status().size != 0) fail_taken(path);
-  return file;
+  lock(*leftover);
+  if (!leftover->is_flagged())
+    fail(Errc::invalid_argument, path,
+         "is not a file that Wharf made, and was left untouched; move it, or choose another name");
+  if (!platform::remove_file(path))
+    fail(Errc::io, path,
+         "is in the way, and cannot be removed; have its owner remove it, or choose another name");
+}
+
+File create_locked(const Path& target, const File* like) {
+  const Path path = platform::sibling_path(target, ".wharf-partial");
+  remove_leftover(path);
+  std::optional<File> file = File::create_for(target, path, like);
+  if (!file) fail_taken(path);
+  lock(*file);
+  return std::move(*file);
 }
 
 }  // namespace
 
-PendingFile::PendingFile(std::string path, const File* like)
-    : path_(std::move(path)),
-      file_(create_locked(platform::sibling_path(path_, ".wharf-partial"), like)),
-      waiter_(open_again(file_)) {}
+PendingFile::PendingFile(Path path, const File* like)
+    : path_(std::move(path)), file_(create_locked(path_, like)), waiter_(open_again(file_)) {}
 
 PendingFile::~PendingFile() {
   if (!published_) platform::remove_file(file_.path());

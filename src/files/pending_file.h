@@ -10,8 +10,9 @@ namespace wharf {
 
 class PendingFile {
  public:
-  // It gets the owner and mode of `like`, which may be null.
-  PendingFile(std::string path, const platform::File* like);
+  // It gets the owner and mode of `like`, which may be null, but no right that the umask or the file that it
+  // replaces would deny.
+  PendingFile(platform::Path path, const platform::File* like);
   PendingFile(const PendingFile&) = delete;
   PendingFile& operator=(const PendingFile&) = delete;
   ~PendingFile();
@@ -21,7 +22,7 @@ class PendingFile {
   void publish();
 
  private:
-  std::string path_;
+  platform::Path path_;
   platform::File file_;
   platform::File waiter_;
   PacedWriter writer_{file_, waiter_};

@@ -5,6 +5,7 @@
 #include <ostream>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace wharf::platform {
 
@@ -47,6 +48,9 @@ class Path {
 Path resolve_path(const std::string& path);
 // `path` and `suffix`, with part of the name replaced by a hash if it would be too long.
 Path sibling_path(const Path& path, const std::string& suffix);
+
+// All the files in the directory that `path` is in.
+std::vector<Path> neighbours_of(const Path& path);
 
 // Gives a file another name in its directory, in one step, in place of any file that has that name.
 void rename_file(const Path& from, const Path& to);

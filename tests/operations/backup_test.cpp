@@ -1,3 +1,7 @@
+#include <sys/stat.h>
+
+#include <fstream>
+
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -177,6 +181,52 @@ TEST_F(Backup, VerifyingAndRestoringAgreeOnEveryChainOfUpToThree) {
     accepted += fs::exists(file("copy")) ? 1 : 0;
   }
   EXPECT_EQ(accepted, 3);  // full and first, then nothing, first again, or second
+}
+
+TEST_F(Backup, AnIncrementReplacesNoBackupThatItBuildsOn) {
+  const std::vector<std::string> week = {"monday", "tuesday", "wednesday", "thursday"};
+  for (int weeks = 0; weeks < 2; ++weeks) {
+    Position since = 0;
+    for (const std::string& day : week) {
+      put(day, std::to_string(weeks));
+      since = back_up(day, since).next_since;
+    }
+    // Neither another name for a backup nor a part of a copy stands in for it.
+    fs::remove(file("first"));
+    fs::create_symlink("monday", file("first"));
+    write_file(file("cut short"), read_file(file("monday")).substr(0, 1000));
+    for (const std::string& day : week)
+      EXPECT_THAT([&] { back_up(day, since); }, FailsWith(Errc::invalid_argument, "builds on")) << day;
+    restore_to("copy", week);
+    expect_holds("copy", now());
+  }
+  // Each night's changes since the full backup may take the place of the last night's.
+  put("friday", "x");
+  back_up("tuesday", describe_backup(file("monday")).next_since);
+  restore_to("copy", {"monday", "tuesday"});
+  expect_holds("copy", now());
+}
+
+TEST_F(Backup, GrantsNoMoreThanTheDatabaseTheUmaskOrTheFileThatItReplaces) {
+  const auto mode_under = [&](mode_t mask, const std::string& name) {
+    const mode_t before = umask(mask);
+    back_up(name);
+    umask(before);
+    return static_cast<int>(fs::status(file(name)).permissions());
+  };
+  fs::permissions(path(), fs::perms{0664});
+  EXPECT_EQ(mode_under(0, "open"), 0664);
+  EXPECT_EQ(mode_under(027, "open"), 0640);
+  EXPECT_EQ(mode_under(0, "open"), 0640);
+  EXPECT_EQ(mode_under(077, "private"), 0600);
+}
+
+TEST_F(Backup, IsNotWrittenIntoAPartialFileThatSomeoneHoldsOpen) {
+  write_file(file("out.wharf-partial"), "");
+  fs::permissions(file("out.wharf-partial"), fs::perms{01666});
+  std::ifstream held(file("out.wharf-partial"));
+  back_up("out");
+  EXPECT_EQ(held.get(), EOF);
 }
 
 TEST_F(Backup, AKilledOneNeverLooksCompleteAndSparesTheLastGoodOne) {

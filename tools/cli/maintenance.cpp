@@ -68,9 +68,6 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   BackupOptions options{.since = given.since, .pace = {given.read_rate, bar.callback()}};
   if (given.since_file) {
     const BackupInfo earlier = describe_backup(*given.since_file);
-    std::error_code absent_yet;
-    if (fs::equivalent(*given.since_file, given.file, absent_yet))
-      reject("an increment must not replace its base");
     options.since = earlier.next_since;
     options.database_id = earlier.database_id;
   }

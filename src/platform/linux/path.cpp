@@ -1,18 +1,22 @@
 #include "platform/path.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <cstdio>
 #include <filesystem>
 #include <optional>
+#include <span>
 
 #include "base/checksum.h"
+#include "base/scope_exit.h"
 #include "platform/linux/at.h"
 #include "platform/linux/system_error.h"
 
@@ -88,6 +92,21 @@ Path sibling_path(const Path& path, const std::string& suffix) {
   const std::string_view name = path.name();
   if (name.size() + suffix.size() <= NAME_MAX) return path + suffix;
   return path.with_name(concat(name.substr(0, NAME_MAX / 2), "-", checksum(name), suffix));
+}
+
+std::vector<Path> neighbours_of(const Path& path) {
+  const At at(path);
+  const Uncancellable uncancellable;
+  dirent** entries = nullptr;
+  const int count = scandirat(at.directory, at.parent().c_str(), &entries, nullptr, nullptr);
+  if (count < 0) fail_with(errno, path, "list its directory");
+  const ScopeExit release([&]() noexcept {
+    std::for_each_n(entries, count, std::free);
+    std::free(entries);
+  });
+  std::vector<Path> paths;
+  for (const dirent* entry : std::span(entries, count)) paths.push_back(path.with_name(entry->d_name));
+  return paths;
 }
 
 void rename_file(const Path& from, const Path& to) {

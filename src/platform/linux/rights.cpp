@@ -9,7 +9,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <tuple>
 #include <utility>
@@ -152,11 +154,29 @@ void set_list(int file, const Rights& own, AccessList list) {
   fchmod(file, (own.mode & S_ISVTX) | read_write << 6 | groups << 3 | list[others]);
 }
 
-}  // namespace
+// The umask call cannot read it without changing it for other threads. If it is unknown, it denies everything.
+uint32_t current_umask() {
+  std::array<char, 256> text{};
+  if (Description status; status.open([] { return open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC); }))
+    uninterrupted([&] { return read(status.descriptor(), text.data(), text.size() - 1); });
+  constexpr std::string_view label = "\nUmask:";
+  const size_t at = std::string_view(text.data()).find(label);
+  return at == std::string_view::npos ? 0777 : std::strtoul(&text[at + label.size()], nullptr, 8);
+}
 
 // The owner comes last, since root may lack the right to change the list of another's file.
-void copy_rights(int model, int file) {
+void take_rights(int model, int file, uint32_t umask, const std::optional<Rights>& replaced) {
   const Rights wanted = certain_rights_of(model);
+  const auto list_of = [&](const Rights& copy) {
+    AccessList list = list_for(wanted, copy);
+    const AccessList before = replaced ? list_for(*replaced, copy) : list;
+    for (auto& [who, rights] : list) {
+      if (who == the_owner) continue;
+      rights &= ~(who == others ? umask : umask >> 3);
+      if (replaced) rights &= who != others && before.contains(who) ? before.at(who) : least_rights(before);
+    }
+    return list;
+  };
   Rights own = rights_of(file);
   if (own.links > 1) return;  // under another name it may be somebody else's file
   // Someone who could tell the groups apart has been here.
@@ -165,10 +185,21 @@ void copy_rights(int model, int file) {
     take_group(wanted, file);
     own = rights_of(file);
   }
-  set_list(file, own, list_for(wanted, own));
+  set_list(file, own, list_of(own));
   if (own.uid == wanted.uid || wanted.uid == no_id || fchown(file, wanted.uid, no_id) != 0) return;
   own = rights_of(file);
-  set_list(file, own, list_for(wanted, own));
+  set_list(file, own, list_of(own));
+}
+
+}  // namespace
+
+void copy_rights(int model, int file) {
+  take_rights(model, file, 0, std::nullopt);
+}
+
+void copy_rights_to_output(int model, int file, int replaced) {
+  take_rights(model, file, current_umask(),
+              replaced < 0 ? std::nullopt : std::optional(certain_rights_of(replaced)));
 }
 
 bool grants_no_more(int model, int file) {
