@@ -93,7 +93,8 @@ class WHARF_API Cursor {
 
 // An unchanging view of the database: a prefix of the commit order that holds every commit which had
 // returned when it began, deferred ones once they were durable. It holds up no writer, however long it
-// lives.
+// lives. Taking one waits only to settle a commit that this process was told is in doubt, or that was in doubt
+// or a dead process's when this handle was opened.
 class WHARF_API Snapshot {
  public:
   Snapshot(Snapshot&&) noexcept;
@@ -125,7 +126,8 @@ struct Savepoint {
   uint64_t id = 0;
 };
 
-// A commit that has its place in the order and may not be durable yet. See Database::wait.
+// A commit that has its place in the order and may not be durable yet. Any handle on the database can
+// be asked about it; see Database::wait.
 struct Ticket {
   Position position = 0;
 };
@@ -219,9 +221,11 @@ class WHARF_API Database {
   // A transaction that never conflicts, because other commits wait until it ends or its process dies.
   [[nodiscard]] Transaction begin_exclusive(Sees sees = Sees::durable);
 
-  // Returns once the ticket's commit is durable, or throws Errc::outcome_unknown.
+  // Returns once the ticket's commit is durable. Errc::outcome_unknown if its flush fails or takes too long,
+  // or if a crash has lost it or may have.
   Position wait(Ticket ticket);
-  // Whether it is durable by now. Deferred commits become durable without anyone waiting for them.
+  // Whether it is durable by now, which it becomes without anyone waiting. It fails as `wait` does, but has no
+  // timeout.
   [[nodiscard]] bool poll(Ticket ticket);
 
   [[nodiscard]] BulkLoader bulk_load(Table table);

@@ -1,6 +1,9 @@
 #include "commit/exclusive_gate.h"
 
+#include <mutex>
+
 #include "base/hooks.h"
+#include "base/scope_exit.h"
 #include "log/log.h"
 #include "shared/sighting.h"
 
@@ -17,8 +20,14 @@ constexpr Nanos heir_after = 2 * millisecond;
 constexpr Nanos heir_patience = 500 * microsecond;
 constexpr uint32_t sleepers_bit = 1;  // of GateState::signal
 
+static_assert(limits::slots_max < UINT16_MAX);
+
 uint32_t slot_of(uint64_t name) {
-  return static_cast<uint32_t>(name) - 1;
+  return (static_cast<uint16_t>(name) - 1U) % limits::slots_max;
+}
+
+uint32_t lifeline_slot_of(uint64_t name) {
+  return static_cast<uint16_t>(name >> 16) % limits::slots_max;
 }
 
 void wake_sleepers(const Region& region) {
@@ -30,24 +39,53 @@ void wake_sleepers(const Region& region) {
 
 }  // namespace
 
-ExclusiveGate::ExclusiveGate(const Region& region, uint32_t slot)
-    : region_(region), name_(region.incarnation() << 32 | (slot + 1)) {}
+uint32_t HandleLifeline::hold() {
+  const std::lock_guard lock(mutex_);
+  if (!lifeline_) {
+    slot_.emplace(region_);
+    (*slot_)->lifeline.store(0);  // an earlier owner's may be cut
+    lifeline_.emplace((*slot_)->lifeline);
+  }
+  lifeline_->hold();
+  return slot_->index();
+}
+
+ExclusiveGate::ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot)
+    : region_(region), lifeline_(lifeline), name_(region.incarnation() << 32 | (slot + 1)) {}
 
 void ExclusiveGate::acquire(const Deadline& deadline) {
-  if (held_) return;
+  if (held_as_ != 0) return;
+  const uint64_t name = name_ | lifeline_.hold() << 16;
+  const ScopeExit unless_held([&]() noexcept {
+    if (held_as_ == 0) lifeline_.release();
+  });
   do {
     wait_until_open(deadline);
     make_way_for_heir();
-  } while (!region_->gate.holder.compare_exchange(0, name_));
-  held_ = true;
+  } while (!region_->gate.holder.compare_exchange(0, name));
+  held_as_ = name;
   stop_waiting();
   fence_committers(region_);
 }
 
 void ExclusiveGate::release() noexcept {
-  if (!std::exchange(held_, false)) return;
-  region_->gate.holder.store(0);
+  if (held_as_ == 0) return;
+  region_->gate.holder.compare_exchange(std::exchange(held_as_, 0), 0);
   wake_sleepers(region_);
+  lifeline_.release();
+}
+
+// The lifeline is quick. The file lock is sure: it needs no thread, and outlasts the reuse of the slot.
+bool ExclusiveGate::is_dead(uint64_t holder) const {
+  if ((region_->slots[lifeline_slot_of(holder)].lifeline.load() & platform::Lifeline::cut) != 0) return true;
+  return !region_.alive(region_.incarnation() >> 32 << 32 | holder >> 32);
+}
+
+void ExclusiveGate::fail_taken_for_dead() const {
+  region_.check_exactly();
+  fail(Errc::io, region_.path(),
+       "this exclusive transaction lost its lock, since a thread of the process was ",
+       "killed; nothing was committed, so open the database again");
 }
 
 void ExclusiveGate::wait_until_open(const Deadline& deadline) {
@@ -73,14 +111,13 @@ void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) 
   if (region_->gate.holder.load() != holder) return;
   platform::futex_wait(region_->gate.signal, signal, deadline.nap(probe_interval));
 
-  if (region_->gate.holder.load() == holder &&
-      !region_.alive(region_.incarnation() >> 32 << 32 | holder >> 32)) {
+  if (region_->gate.holder.load() == holder && is_dead(holder)) {
     reached("exclusive.holder_dead");
     region_->gate.holder.compare_exchange(holder, 0);
     wake_sleepers(region_);
     return;
   }
-  const Slot& slot = region_->slots[slot_of(holder) % limits::slots_max];
+  const Slot& slot = region_->slots[slot_of(holder)];
   try {
     deadline.check(region_.path(), "the exclusive transaction of process ", slot.process_id.get(), " (",
                    program_of(slot), ")");

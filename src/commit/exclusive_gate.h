@@ -2,23 +2,44 @@
 //
 // A taker sets GateState::holder and then bumps the head; a committer reads the head and then checks for a
 // holder. So a committer that missed the holder fails its compare-and-swap. Anyone may clear the word
-// once the holder is proven dead. GateState::heir is a hint that keeps a long waiter from starving: new
+// once the holder is dead or dying. A dying one may run on for an instant, so it too checks the word after
+// reading the head. GateState::heir is a hint that keeps a long waiter from starving: new
 // takers hold back for it, but only for a moment.
 #pragma once
 
+#include "platform/lifeline.h"
 #include "shared/deadline.h"
 #include "shared/region.h"
 
 namespace wharf {
 
+// Shows a handle's death at once, while any of its lanes has the gate or asks for it. Thread-safe.
+class HandleLifeline {
+ public:
+  explicit HandleLifeline(const Region& region) : region_(region) {}
+
+  uint32_t hold();  // returns the slot that has its word
+  void release() noexcept { lifeline_->release(); }
+
+ private:
+  const Region& region_;
+  platform::Mutex mutex_;
+  std::optional<OwnSlot> slot_;
+  std::optional<platform::Lifeline> lifeline_;
+};
+
 class ExclusiveGate {
  public:
-  ExclusiveGate(const Region& region, uint32_t slot);
+  ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot);
 
   void acquire(const Deadline& deadline);
   void release() noexcept;
 
-  bool closed_to_me() const { return !held_ && region_->gate.holder.load() != 0; }
+  bool closed_to_me() const {
+    const uint64_t holder = region_->gate.holder.load();
+    if (held_as_ != 0 && holder != held_as_) fail_taken_for_dead();
+    return holder != held_as_;
+  }
   // Waits until it is open. Call stop_waiting once the commit has been tried.
   void wait_until_open(const Deadline& deadline);
   void stop_waiting() noexcept;
@@ -28,10 +49,13 @@ class ExclusiveGate {
  private:
   void sleep_while_held(uint64_t holder, const Deadline& deadline);
   void make_way_for_heir();
+  bool is_dead(uint64_t holder) const;
+  [[noreturn]] void fail_taken_for_dead() const;
 
   const Region& region_;
-  uint64_t name_;  // the low half of our incarnation, and our slot plus one
-  bool held_ = false;
+  HandleLifeline& lifeline_;
+  uint64_t name_;         // the low half of our incarnation, and our slot plus one
+  uint64_t held_as_ = 0;  // the name, with the lifeline's slot from bit 16
   bool heir_ = false;
   platform::Nanos waiting_since_ = 0;
 };

@@ -45,6 +45,9 @@ uint64_t fork_count();
 // One pointer for each thread, null at first. It is api/running_body.cpp's.
 void*& thread_pointer();
 
+// One word for the whole process, 0 at first. It is pager/outcomes.cpp's.
+std::atomic<uint64_t>& process_counter();
+
 // Runs `body` with all signals but faults blocked. Destruction waits for it to return.
 class Thread {
  public:

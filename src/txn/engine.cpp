@@ -35,18 +35,25 @@ Engine::WorkspacePtr Engine::workspace() {
   return {std::make_unique<Workspace>(pager_).release(), {this}};
 }
 
-Engine::WorkspacePtr Engine::begin_snapshot() {
+Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
   WorkspacePtr result = workspace();
-  result->begin(Mode::reading, Start::durable);
+  result->begin(mode, start);
+  if (const LogPosition must_see = pager_.outcomes().must_see(); must_see > result->position()) {
+    reached("txn.settles_orphans");
+    await_read_durable(result->lane(), must_see);
+    result->begin(mode, start);
+  }
   return result;
+}
+
+Engine::WorkspacePtr Engine::begin_snapshot() {
+  return begin(Mode::reading, Start::durable);
 }
 
 Engine::WorkspacePtr Engine::begin_writing() {
   pager_.check_writable();
-  WorkspacePtr result = workspace();
   const bool has_deferred = last_deferred_.load() > pager_.durable();
-  result->begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
-  return result;
+  return begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
 }
 
 Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
@@ -61,9 +68,10 @@ Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   return result;
 }
 
-void Engine::defer(LogPosition position) {
+bool Engine::defer(LogPosition position) {
+  if (!pager_.outcomes().defer(position)) return false;
   last_deferred_.raise(position);
-  if (position > pager_.durable()) pager_.flush_in_background(position);
+  return true;
 }
 
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
@@ -72,8 +80,8 @@ void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline
   const std::optional<Error> error =
       caught([&] { lane.committer().await_durable(position, deadline); }, Errc::outcome_unknown);
   if (!error) return;
-  deadline.check(pager_.path(), "the commits that this transaction read to become durable");
-  fail(Errc::io, pager_.path(), "this transaction committed nothing, and the commits that it read could ",
+  deadline.check(pager_.path(), "the commits that this transaction must see to become durable");
+  fail(Errc::io, pager_.path(), "this transaction committed nothing, and the commits that it must see could ",
        "not be made durable: ", error->what());
 }
 

@@ -28,8 +28,9 @@ class Engine {
   WorkspacePtr begin_writing();
   WorkspacePtr begin_exclusive(Sees sees);
 
-  // Has the position made durable with nobody waiting, and shows it to this handle's later writers.
-  void defer(LogPosition position);
+  // Has the position made durable with nobody waiting, and shows it to this handle's later writers. False
+  // if the caller must wait for it after all.
+  [[nodiscard]] bool defer(LogPosition position);
   // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
   void await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline);
   void await_read_durable(Lane& lane, LogPosition position) {
@@ -43,6 +44,8 @@ class Engine {
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
  private:
+  WorkspacePtr begin(Mode mode, Start start);
+
   uint64_t fork_count_ = platform::fork_count();
   Pager pager_;
   uint64_t file_identity_;

@@ -168,7 +168,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
     _exit(1);
   });
   child.join();
-  pager->flush_in_background(pager->ordered());
+  ASSERT_TRUE(pager->outcomes().defer(pager->ordered()));
   pager.reset();
 
   std::filesystem::remove(path_ + "-wal");

@@ -100,11 +100,12 @@ class Director {
     world_.trace(read_only ? "opens, read-only" : "opens");
     main_file_is_whole_ = false;
     std::optional<Handle> handle;
+    const Tick called = world_.history.tick();
     Process& process = world_.scheduler.process();
     process.opening = true;
     process.asked_to_read_alone = options.read_alone_if_full;
     try {
-      handle = {Database::open(database_path, options), read_only};
+      handle = {Database::open(database_path, options), read_only, called};
       created_ = true;
     } catch (const Error& error) {
       require_excuse(world_, error, attempt);

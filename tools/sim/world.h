@@ -76,6 +76,7 @@ class World {
   Progress progress{*this};
   LiveBlocks live_blocks;
   Backups backups;
+  std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
   Injector injector;
   Process& director;  // starts the clients' processes; no fault touches it
 

@@ -108,6 +108,11 @@ void*& thread_pointer() {
   return pointer;
 }
 
+std::atomic<uint64_t>& process_counter() {
+  static std::atomic<uint64_t> counter;
+  return counter;
+}
+
 struct Thread::State {
   std::thread thread;
 };

@@ -90,7 +90,8 @@ class EpochChecker {
       pending.pop_back();
       for (size_t index = 0; index < undetermined_.size(); ++index) {
         const Record& record = *undetermined_[index];
-        if (from.settled[index] || record.position_floor >= position || record.commit_called > first_known)
+        if (from.settled[index] || record.position_floor >= position || record.commit_called > first_known ||
+            record.settled_at < position)
           continue;
         Candidate next = from;
         if (next.model.commit(record)) continue;

@@ -76,7 +76,7 @@ Record& History::begin(int process, std::optional<Position> snapshot) {
   highest_known_ = std::max(highest_known_, snapshot.value_or(0));
   return records_.emplace_back(Record{.id = records_.size(),
                                       .process = process,
-                                      .epoch = durable_by_epoch_.size() - 1,
+                                      .epoch = epoch(),
                                       .snapshot = snapshot,
                                       .changes_since = snapshot.value_or(0),
                                       .began = ++clock_});
@@ -92,6 +92,7 @@ void History::end_commit(Record& record, Record::Outcome outcome, Position posit
   record.outcome = outcome;
   record.position = position;
   record.commit_ended = ++clock_;
+  if (outcome == Record::undetermined && record.epoch == epoch()) in_doubt_.emplace_back(&record, clock_);
   highest_known_ = std::max(highest_known_, position);
 }
 
@@ -99,13 +100,34 @@ void History::acknowledge(Position position) {
   durable_by_epoch_.back() = std::max(durable(), position);
 }
 
+void History::acknowledge_ticket(const Record& record) {
+  Position& durable = durable_by_epoch_[record.epoch];
+  durable = std::max(durable, record.position);
+}
+
 void History::process_died(int process) {
   for (Record& record : records_) {
-    if (record.process == process && record.commit_ended == never) record.commit_ended = ++clock_;
+    if (record.process != process) continue;
+    if (record.commit_ended == never) record.commit_ended = ++clock_;
+    const bool pending = record.outcome == Record::ordered && record.position != record.snapshot &&
+                         record.position > durable();
+    if (record.epoch == epoch() && (pending || record.outcome == Record::undetermined))
+      in_doubt_.emplace_back(&record, ++clock_);
   }
 }
 
+const Record* History::settle(const Record& reader, Tick opened, Tick called) {
+  const Position position = reader.snapshot.value();
+  for (const auto& [record, since] : in_doubt_) {
+    if (since > (record->process == reader.process ? called : opened)) continue;
+    if (record->outcome == Record::ordered && record->position > position) return record;
+    record->settled_at = std::min(record->settled_at, position);
+  }
+  return nullptr;
+}
+
 void History::begin_epoch() {
+  in_doubt_.clear();
   highest_known_ = durable();
   durable_by_epoch_.push_back(highest_known_);
 }

@@ -75,6 +75,7 @@ struct Record {
   Position position_floor = 0;  // the highest position that anyone knew of when its commit was called
   Tick commit_called = never;
   Tick commit_ended = never;
+  Position settled_at = UINT64_MAX;  // if undetermined: a read here had to see it, if it ever took effect
 };
 
 // Whether `writer` changes any key or table that `reader` looked at.
@@ -89,6 +90,7 @@ class History {
   int tables() const { return tables_; }
   Key keys() const { return keys_; }
   const std::deque<Record>& records() const { return records_; }
+  size_t epoch() const { return durable_by_epoch_.size() - 1; }
   const std::vector<Position>& durable_by_epoch() const { return durable_by_epoch_; }
   // The highest position that a client has been told is durable. No recovery may take it back.
   Position durable() const { return durable_by_epoch_.back(); }
@@ -97,7 +99,12 @@ class History {
   void call_commit(Record& record);
   void end_commit(Record& record, Record::Outcome outcome, Position position = 0);
   void acknowledge(Position position);
+  void acknowledge_ticket(const Record& record);  // of any epoch
   void process_died(int process);
+  Tick tick() { return ++clock_; }
+  // A read must settle each commit that was left in doubt before its handle was `opened`, or by its own process
+  // before it was `called`. Returns one that it is known to have missed, if any.
+  const Record* settle(const Record& reader, Tick opened, Tick called);
   void begin_epoch();
 
   // Whether another transaction may have changed, after the record's snapshot, anything that it touched.
@@ -108,6 +115,7 @@ class History {
   int tables_;
   Key keys_;
   std::deque<Record> records_;
+  std::vector<std::pair<Record*, Tick>> in_doubt_;  // in this epoch, and since when
   std::vector<Position> durable_by_epoch_{0};
   Position highest_known_ = 0;
   Tick clock_ = 0;

@@ -42,7 +42,7 @@ uint64_t backlog_bytes(const StoredFile& shared_file) {
 
 std::optional<int> exclusive_holder(const StoredFile& shared_file) {
   const SharedState& state = state_of(shared_file);
-  const auto slot_plus_one = static_cast<uint32_t>(peek(state.gate.holder));
+  const auto slot_plus_one = static_cast<uint16_t>(peek(state.gate.holder));
   if (slot_plus_one == 0) return std::nullopt;
   return static_cast<int>(peek(state.slots.at(slot_plus_one - 1).process_id));
 }

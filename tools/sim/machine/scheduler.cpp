@@ -6,7 +6,9 @@
 namespace wharf::sim {
 
 Process& Scheduler::add_process() {
-  return processes_.emplace_back(Process{.id = static_cast<int>(processes_.size())});
+  Process& process = processes_.emplace_back();
+  process.id = static_cast<int>(processes_.size()) - 1;
+  return process;
 }
 
 Thread& Scheduler::add_thread(Process& process, std::function<void()> body) {

@@ -26,6 +26,8 @@ struct Process {
   int threads_started = 0;
   Nanos clock_offset = 0;            // as in a time namespace
   std::set<const char*> lost_pages;  // of its read-only mappings
+  std::atomic<uint64_t> counter{};   // platform::process_counter
+  std::multiset<void*> lifelines;    // the words of those that it holds
 
   // Set by the workload, to tell whether a pause may hold others up.
   int exclusive_transactions = 0;

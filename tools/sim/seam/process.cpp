@@ -170,6 +170,10 @@ void*& thread_pointer() {
   return World::current().scheduler.thread().pointer;
 }
 
+std::atomic<uint64_t>& process_counter() {
+  return World::current().scheduler.process().counter;
+}
+
 struct Thread::State {
   const sim::Thread& thread;
 };

@@ -61,10 +61,12 @@ void Client::run() {
 }
 
 bool Client::perform(Action action) {
-  attempt_ = {.start = world_.now(), .may_wait_for_exclusive = !only_reads(action)};
+  attempt_ = {
+      .start = world_.now(), .called = world_.history.tick(), .may_wait_for_exclusive = !only_reads(action)};
   try {
     dispatch(action);
     if (ticket_ && world_.random.one_in(3)) await_ticket();
+    if (!world_.deferred_commits.empty() && world_.random.one_in(8)) ask_about_any_ticket();
     return true;
   } catch (const Error& error) {
     Record* record = attempt_.record;
@@ -152,6 +154,10 @@ Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_d
     world_.violate("transaction ", record.id, " began at ", position_text(position), ", after ",
                    position_text(floor), " had returned");
   }
+  if (const Record* missed = world_.history.settle(record, handle_.opened, attempt_.called)) {
+    world_.violate("transaction ", record.id, " began at ", position_text(position), ", before the dead p",
+                   missed->process, "'s commit at ", position_text(missed->position));
+  }
   if (is_durable) world_.history.acknowledge(position);
   return record;
 }
@@ -171,6 +177,7 @@ void Client::commit_record(Position position, bool is_durable) {
     world_.history.acknowledge(position);
   } else {
     ticket_ = {position};
+    world_.deferred_commits.push_back(&record);
     handle_.last_deferred = std::max(handle_.last_deferred, position);
   }
   world_.count("", "commits");
@@ -326,12 +333,40 @@ void Client::await_ticket() {
   const Ticket ticket = *ticket_;
   if (world_.random.one_in(2)) {
     database_.wait(ticket);
-  } else if (world_.random.one_in(4) ? !becomes_durable_unaided(ticket) : !database_.poll(ticket)) {
+  } else if (world_.random.one_in(4) ? !becomes_durable_unaided(ticket) : !poll(ticket)) {
     return;
   }
   world_.trace(position_text(ticket.position), " is durable");
   world_.history.acknowledge(ticket.position);
   ticket_.reset();
+}
+
+// The failed flush that it reports may have come long before the call.
+bool Client::poll(Ticket ticket) {
+  try {
+    return database_.poll(ticket);
+  } catch (const Error& error) {
+    if (error.code() != Errc::outcome_unknown || !world_.injector.io_error_since(1)) throw;
+    return false;
+  }
+}
+
+// Only a recovery can have lost a commit, or the knowledge of one.
+void Client::ask_about_any_ticket() {
+  const std::vector<const Record*>& all = world_.deferred_commits;
+  const Record& record = *all[all.size() - world_.random.scaled(1, all.size())];
+  try {
+    if (world_.random.one_in(2)) {
+      database_.wait({record.position});
+    } else if (!poll({record.position})) {
+      return;
+    }
+  } catch (const Error& error) {
+    if (error.code() != Errc::outcome_unknown || record.epoch == world_.history.epoch()) throw;
+    return;
+  }
+  world_.trace("T", record.id, "'s ticket is confirmed");
+  world_.history.acknowledge_ticket(record);
 }
 
 }  // namespace wharf::sim

@@ -12,6 +12,7 @@ namespace wharf::sim {
 struct Handle {
   Database database;
   bool read_only = false;
+  Tick opened = 0;  // when that was called
   // While a deferred commit is pending, begin may see commits that are not durable.
   uint32_t deferring = 0;  // calls in progress
   Position last_deferred = 0;
@@ -44,6 +45,8 @@ class Client {
   void use_held_snapshot();
   bool becomes_durable_unaided(Ticket ticket);
   void await_ticket();
+  bool poll(Ticket ticket);
+  void ask_about_any_ticket();
 
   // What a write transaction that begins now must see: this client's own deferred commit too.
   Position floor_for_writing() const;

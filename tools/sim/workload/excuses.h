@@ -10,6 +10,7 @@ namespace wharf::sim {
 // What a client was doing when a call failed.
 struct Attempt {
   Nanos start = 0;
+  Tick called = 0;
   Record* record = nullptr;
   bool opening = false;
   bool starting_bulk_load = false;

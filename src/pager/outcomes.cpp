@@ -1,0 +1,125 @@
+#include "pager/outcomes.h"
+
+#include <mutex>
+
+#include "base/hooks.h"
+
+namespace wharf {
+
+// The slots come first, since whoever takes one from the dead has raised `orphaned` by then.
+Outcomes::Outcomes(const Log& log, Marks* marks)
+    : log_(log),
+      region_(log.region()),
+      marks_(marks),
+      inherited_from_(region_->inherited.from.load()),
+      inherited_to_(region_->inherited.to.load()) {
+  const LogPosition durable = region_->flush.durable.load();
+  for (uint32_t index = 0, count = region_.slot_count(); index < count; ++index) {
+    const Slot& slot = region_->slots[index];
+    const LogPosition ordering{slot.ordering.get()};
+    if (ordering > durable && !region_.alive(slot.owner.load())) region_->flush.orphaned.raise(ordering);
+  }
+  adopt_orphans(platform::process_counter().load());
+}
+
+// A dead committer may not have got as far as ordering its commit.
+void Outcomes::adopt_orphans(uint64_t doubts) {
+  const LogPosition orphaned = region_->flush.orphaned.load();
+  const LogPosition head = region_->log.head.key();
+  region_.check_quickly();
+  must_see_.raise(std::min(orphaned, head));
+  doubts_seen_.store(doubts);
+}
+
+// The flush spares other processes a commit that turns up much later.
+void Outcomes::note_doubt(LogPosition position) {
+  reached("outcome.unknown");
+  region_->flush.orphaned.raise(position);
+  platform::process_counter().fetch_add(1);
+  flush_in_background(position);
+}
+
+void Outcomes::await(Committer& committer, LogPosition position, const Deadline& deadline) {
+  try {
+    committer.await_durable(position, deadline);
+  } catch (const Error& error) {
+    if (error.code() == Errc::outcome_unknown) note_doubt(position);
+    throw;
+  }
+}
+
+bool Outcomes::is_durable(LogPosition ticket) {
+  if (ticket != no_position && ticket < inherited_from_) {
+    fail(Errc::outcome_unknown, region_.path(), "the ticket ", ticket,
+         " is from before a crash or a restore, ",
+         "and whether its commit was kept is no longer known; read the data to find out");
+  }
+  if (ticket > inherited_to_ && ticket < start_of(region_.header().first_generation)) {
+    reached("outcome.ticket_lost");
+    fail(Errc::outcome_unknown, region_.path(), "the commit with ticket ", ticket,
+         " was not recovered: every ",
+         "process that had the database open ended before it was flushed; read the data to see what to do "
+         "again");
+  }
+  if (ticket <= region_->flush.durable.load() && !region_.spoiled()) {
+    if (marks_ != nullptr) marks_->after_flush();
+    return true;
+  }
+  const LogPosition head = region_->log.head.key();
+  region_.check_quickly();
+  if (ticket > head) {
+    fail(Errc::invalid_argument, region_.path(), "no commit has position ", ticket,
+         "; use a ticket that this database gave out");
+  }
+  return false;
+}
+
+bool Outcomes::poll(LogPosition ticket) {
+  const bool has_failed = ticket <= failed_.load();
+  if (is_durable(ticket)) return true;
+  if (has_failed) {
+    note_doubt(ticket);
+    const std::lock_guard lock(failure_mutex_);
+    fail_outcome_unknown(region_.path(), concat("its flush failed (", failure_, ")"));
+  }
+  flush_in_background(ticket);  // it may be a dead process's
+  return false;
+}
+
+bool Outcomes::defer(LogPosition position) {
+  const LogPosition durable = region_->flush.durable.load();
+  if (generation_of(position) > generation_of(durable) + 1) {
+    reached("outcome.ticket_too_far_ahead");
+    return false;
+  }
+  if (position > durable) flush_in_background(position);
+  return true;
+}
+
+void Outcomes::flush_in_background(LogPosition position) {
+  if (wanted_.raise(position)) worker_.nudge();
+}
+
+void Outcomes::finish() {
+  worker_.stop();
+  flush_wanted();
+}
+
+std::optional<platform::Nanos> Outcomes::flush_wanted() {
+  const LogPosition wanted = wanted_.load();
+  if (wanted <= region_->flush.durable.load()) return std::nullopt;
+  try {
+    if (!flusher_) flusher_.emplace(log_, slot_.emplace(region_));
+    // A close that gave up here would lose commits. The wait ends all the same: a flusher that stalls is
+    // replaced within a second.
+    flusher_->await(wanted, Deadline(Deadline::forever));
+  } catch (const std::exception& error) {
+    const std::lock_guard lock(failure_mutex_);
+    failure_ = error.what();
+    failed_.raise(wanted);
+    throw;
+  }
+  return 0;
+}
+
+}  // namespace wharf

@@ -1,0 +1,69 @@
+// What became of commits that were ordered, and that nobody saw become durable.
+//
+// A ticket is a position, and names one commit because no later session uses it again. Each starts two generations
+// above the durable log of one that crashed, and no ticket is given out further ahead than one. A session knows which
+// stretch of earlier positions it inherited whole (InheritedState), and confirms no other.
+//
+// A commit is orphaned when its caller is told outcome_unknown, or dies. The next flush would make it appear,
+// perhaps after someone had looked for it and done its work again. So those who may be looking must see it: the
+// process that was told, and any handle that is opened later. Other handles never wait.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "commit/committer.h"
+#include "shared/worker.h"
+
+namespace wharf {
+
+// One for each handle. Thread-safe.
+class Outcomes {
+ public:
+  Outcomes(const Log& log, Marks* marks);
+
+  // Has `position` made durable with nobody waiting. False if it cannot serve as a ticket: wait for it instead.
+  [[nodiscard]] bool defer(LogPosition position);
+  // Flushes what was deferred, and stops the background thread for good.
+  void finish();
+
+  // Each throws Errc::outcome_unknown for a ticket that may have been lost. `poll` also does if its flush has
+  // failed, and otherwise sees to it that someone is flushing.
+  bool is_durable(LogPosition ticket);
+  bool poll(LogPosition ticket);
+
+  // Committer::await_durable, for a commit whose outcome the application is then told.
+  void await(Committer& committer, LogPosition position, const Deadline& deadline);
+
+  // A read that begins now must be at this position or later.
+  LogPosition must_see() {
+    if (const uint64_t doubts = platform::process_counter().load(); doubts != doubts_seen_.load())
+      adopt_orphans(doubts);
+    return must_see_.load();
+  }
+
+ private:
+  void adopt_orphans(uint64_t doubts);
+  void note_doubt(LogPosition position);
+  void flush_in_background(LogPosition position);
+  std::optional<platform::Nanos> flush_wanted();
+
+  const Log& log_;
+  const Region& region_;
+  Marks* marks_;
+  LogPosition inherited_from_;
+  LogPosition inherited_to_;
+
+  Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
+  Atomic<LogPosition> must_see_{};
+
+  Atomic<LogPosition> wanted_{};
+  Atomic<LogPosition> failed_{};  // what was wanted when a flush last failed
+  platform::Mutex failure_mutex_;
+  std::string failure_;
+  std::optional<OwnSlot> slot_;
+  std::optional<Flusher> flusher_;
+  Worker worker_{[this] { return flush_wanted(); }};
+};
+
+}  // namespace wharf

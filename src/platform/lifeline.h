@@ -1,0 +1,30 @@
+// Prompt notice of a process's death. Its file locks go only after the kernel has freed its memory, which takes
+// seconds for a large heap. A robust futex is marked before that, and works across PID namespaces.
+#pragma once
+
+#include <memory>
+
+#include "platform/atomic.h"
+
+namespace wharf::platform {
+
+// If the process dies between a `hold` and its `release`, `word` becomes cut. The process's other threads may
+// still run for an instant then. It does nothing while no thread can be started. Thread-safe.
+class Lifeline {
+ public:
+  explicit Lifeline(Atomic<uint32_t>& word);  // which is in shared memory, and is this object's alone
+  Lifeline(const Lifeline&) = delete;
+  Lifeline& operator=(const Lifeline&) = delete;
+  ~Lifeline();
+
+  void hold();
+  void release() noexcept;
+
+  static constexpr uint32_t cut = 1U << 30;  // a bit of the word
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace wharf::platform

@@ -1,0 +1,73 @@
+// The kernel marks a robust futex when its thread ends, but a transaction may outlive the thread that began it.
+// So the futex belongs to a thread that does nothing else. A robust pthread mutex would not do: it keeps pointers
+// beside its word, and the shared memory may turn into garbage.
+#include "platform/lifeline.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/fail.h"
+#include "platform/linux/uncancellable.h"
+#include "platform/process.h"
+
+namespace wharf::platform {
+
+static_assert(Lifeline::cut == FUTEX_OWNER_DIED);
+
+struct Lifeline::State {
+  // It leaves when it is not needed, so that it keeps alive no program that ends with its last thread.
+  void run() {
+    std::unique_lock lock(mutex);
+    entry.next = &list.list;
+    list = {.list = {&entry},
+            .futex_offset = reinterpret_cast<char*>(&word) - reinterpret_cast<char*>(&entry)};
+    word.store(gettid());
+    syscall(SYS_set_robust_list, &list, sizeof list);
+    phase = running;
+    changed.notify_all();
+    while (!changed.wait_for(lock, std::chrono::seconds(1), [&] { return stopping; }) && holds != 0) {
+    }
+    list.list.next = &list.list;
+    phase = absent;
+  }
+
+  Atomic<uint32_t>& word;
+  std::mutex mutex;
+  std::condition_variable changed;
+  enum { absent, starting, running } phase = absent;
+  uint32_t holds = 0;
+  bool stopping = false;
+  robust_list_head list{};  // the kernel reads these two as the thread ends
+  robust_list entry{};
+  std::optional<Thread> thread;
+};
+
+Lifeline::Lifeline(Atomic<uint32_t>& word) : state_(new State{word}) {}
+
+Lifeline::~Lifeline() {
+  const std::lock_guard lock(state_->mutex);
+  state_->stopping = true;
+  state_->changed.notify_all();
+}
+
+void Lifeline::hold() {
+  State& state = *state_;
+  std::unique_lock lock(state.mutex);
+  ++state.holds;
+  if (state.phase == State::running) return;
+  if (state.phase == State::absent && succeeds([&] { state.thread.emplace([&state] { state.run(); }); }))
+    state.phase = State::starting;
+  const Uncancellable uncancellable;
+  state.changed.wait(lock, [&] { return state.phase != State::starting; });
+}
+
+void Lifeline::release() noexcept {
+  const std::lock_guard lock(state_->mutex);
+  --state_->holds;
+}
+
+}  // namespace wharf::platform

@@ -1,0 +1,226 @@
+// Commits that were ordered, and that nobody saw become durable.
+#include <sys/syscall.h>
+
+#include <atomic>
+#include <thread>
+
+#include "api/fixture.h"
+#include "base/fail.h"
+
+namespace wharf::test {
+namespace {
+
+// What the processes of one test share.
+struct Board {
+  std::atomic<bool> failing;
+  std::atomic<Position> ticket;
+};
+
+// It keeps no handle open, so a test can end a session.
+class Outcome : public testing::Test {
+ protected:
+  Outcome() {
+    table_ = open().table("rows");
+    instrumented::on_step([this](std::string_view step) {
+      if (step == dying_at_) raise(SIGKILL);
+      if (step == stopping_at_) raise(SIGSTOP);
+      if (step == "flush.before_write" && board_->failing) fail(Errc::io, "the log", "the disk is failing");
+      while (step == "flush.before_write" && never_flushes_) pause();
+    });
+  }
+  ~Outcome() override { instrumented::on_step(nullptr); }
+
+  Database open() const { return Database::open(dir_.file(), options_); }
+  auto putting(std::string key, size_t bytes = 1) const {
+    return [=, this](Transaction& txn) { txn.put(table_, key, patterned(bytes, 1)); };
+  }
+  bool has(Snapshot snapshot, Bytes key) const { return snapshot.get(table_, key).has_value(); }
+
+  // A process that makes a deferred commit, which `prepare` may stop it from flushing, and then is killed.
+  Ticket ticket_of_the_dead(const std::function<void(Database&)>& prepare) {
+    EXPECT_TRUE(Child([&] {
+                  Database database = open();
+                  database.update(putting("before"));
+                  prepare(database);
+                  board_->ticket = database.update_deferred(putting("deferred")).position;
+                  raise(SIGKILL);
+                }).is_killed());
+    return {board_->ticket};
+  }
+  Ticket unflushed_ticket() {
+    return ticket_of_the_dead([&](Database& /*database*/) { never_flushes_ = true; });
+  }
+
+  void die_committing(const char* step) {
+    ASSERT_TRUE(Child([&] {
+                  Database database = open();
+                  dying_at_ = step;
+                  database.update(putting("orphan"));
+                }).is_killed());
+  }
+
+  void commit_in_doubt(Database& database) {
+    database.update(putting("before"));
+    board_->failing = true;
+    ASSERT_THAT([&] { database.update(putting("doubt")); }, FailsWith(Errc::outcome_unknown));
+  }
+
+  void expect_unconfirmed(Database& database, Ticket ticket) {
+    EXPECT_THAT([&] { database.wait(ticket); }, FailsWith(Errc::outcome_unknown, "ticket"));
+    EXPECT_THAT([&] { return database.poll(ticket); }, FailsWith(Errc::outcome_unknown, "ticket"));
+  }
+
+  TempDir dir_;
+  Options options_;
+  Table table_;
+  Shared<Board> board_;
+  std::string_view dying_at_;
+  std::string_view stopping_at_;
+  std::atomic<bool> never_flushes_ = false;
+};
+
+TEST_F(Outcome, ALostCommitIsNeverConfirmed) {
+  const Ticket ticket = unflushed_ticket();
+  for (int session = 0; session < 3; ++session) {
+    Database database = open();
+    expect_unconfirmed(database, ticket);
+    database.update(putting("after"));
+    expect_unconfirmed(database, ticket);
+    EXPECT_FALSE(has(database.snapshot(), "deferred"));
+  }
+}
+
+// The log file then has no trace of the ticket's generation.
+TEST_F(Outcome, ALostGenerationIsNotUsedAgain) {
+  const Ticket ticket = ticket_of_the_dead([&](Database& /*database*/) {
+    never_flushes_ = true;
+    instrumented::always_choose("log.early_generation");
+  });
+  Database database = open();
+  while (database.update(putting("after", 1000)) < ticket.position) {
+  }
+  expect_unconfirmed(database, ticket);
+}
+
+TEST_F(Outcome, ATicketOutlivesCleanClosesAndTheCrashThatKeptItsCommit) {
+  const Ticket ticket = open().update_deferred(putting("deferred"));
+  open().update(putting("after"));
+  EXPECT_TRUE(open().poll(ticket));
+  die_committing("commit.after_order");
+  EXPECT_EQ(open().wait(ticket), ticket.position);
+  EXPECT_TRUE(open().poll(Ticket{}));
+}
+
+TEST_F(Outcome, PollingADeadProcesssTicketGetsItFlushed) {
+  Database database = open();
+  const Ticket ticket = unflushed_ticket();
+  EXPECT_TRUE(eventually([&] { return database.poll(ticket); }));
+  EXPECT_TRUE(has(database.snapshot(), "deferred"));
+}
+
+TEST_F(Outcome, PollReportsAFailedFlushUntilOneSucceeds) {
+  Database database = open();
+  database.update(putting("before"));
+  board_->failing = true;
+  const Ticket ticket = database.update_deferred(putting("deferred"));
+  EXPECT_THAT([&] { return eventually([&] { return database.poll(ticket); }); },
+              FailsWith(Errc::outcome_unknown, "the disk is failing"));
+  EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io));
+  board_->failing = false;
+  database.wait(ticket);
+  EXPECT_TRUE(database.poll(ticket));
+}
+
+TEST_F(Outcome, AReadAfterAnUnknownOutcomeSettlesItOrFails) {
+  Database database = open();
+  Database sibling = open();
+  commit_in_doubt(database);
+  for (Database handle : {database, sibling, open()}) {
+    EXPECT_THAT([&] { return handle.snapshot(); }, FailsWith(Errc::io, "the disk is failing"));
+    EXPECT_THAT([&] { return handle.begin(); }, FailsWith(Errc::io, "the disk is failing"));
+  }
+  board_->failing = false;
+  EXPECT_TRUE(has(sibling.snapshot(), "doubt"));
+}
+
+TEST_F(Outcome, AnotherProcesssUnknownOutcomeHoldsUpNoEarlierHandle) {
+  Database database = open();
+  Child doubter([&] {
+    Database own = open();
+    commit_in_doubt(own);
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(doubter.stops());
+  EXPECT_FALSE(has(database.snapshot(), "doubt"));
+  EXPECT_THAT([&] { return open().snapshot(); }, FailsWith(Errc::io));
+  board_->failing = false;
+}
+
+// At the first step the commit is not even in the index.
+TEST_F(Outcome, AHandleOpenedAfterADeathSeesItsLastCommit) {
+  Database bystander = open();
+  const std::vector<std::function<bool(Database)>> looks = {
+      [&](Database database) { return has(database.snapshot(), "orphan"); },
+      [&](Database database) { return has(database.begin(), "orphan"); },
+      [&](Database database) {
+        bool found = false;
+        database.update([&](Transaction& txn) { found = txn.get(table_, "orphan").has_value(); });
+        return found;
+      }};
+  for (const char* step : {"commit.after_order", "flush.before_sync"}) {
+    for (const auto& look : looks) {
+      bystander.update([&](Transaction& txn) {
+        txn.erase(table_, "orphan");
+        txn.add(table_, "round", 1);
+      });
+      die_committing(step);
+      EXPECT_FALSE(has(bystander.snapshot(), "orphan"));
+      EXPECT_TRUE(look(open())) << step;
+    }
+  }
+}
+
+TEST_F(Outcome, ADeathIsRememberedWhenItsSlotIsTaken) {
+  Database bystander = open();
+  die_committing("commit.after_order");
+  std::vector<Snapshot> holders;
+  for (int slot = 0; slot < 16; ++slot) holders.push_back(bystander.snapshot());
+  EXPECT_TRUE(has(open().snapshot(), "orphan"));
+}
+
+TEST_F(Outcome, ANewHandleDoesNotWaitForALiveWritersCommit) {
+  Database bystander = open();
+  Child writer([&] {
+    Database database = open();
+    stopping_at_ = "commit.after_order";
+    database.update(putting("pending"));
+  });
+  ASSERT_TRUE(writer.stops());
+  EXPECT_FALSE(has(open().snapshot(), "pending"));
+}
+
+// A process that shares its descriptors keeps its file locks, as a dead one does while its memory is freed.
+TEST_F(Outcome, ADeadExclusiveHolderIsNoticedBeforeItsFileLocksGo) {
+  options_.timeout = patience;
+  Database database = open();
+  Shared<std::atomic<bool>> done;
+  Child holder([&] {
+    Database own = open();
+    std::optional<Transaction> transaction;
+    std::thread([&] { transaction = own.begin_exclusive(); }).join();
+    if (syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0) _exit(eventually([&] { return done->load(); }) ? 0 : 1);
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(holder.stops());
+  options_.timeout = std::chrono::milliseconds(50);
+  EXPECT_THAT([&] { return open().begin_exclusive(); }, FailsWith(Errc::busy));  // only its thread has ended
+
+  holder.signal(SIGKILL);
+  ASSERT_TRUE(holder.is_killed());
+  database.update(putting("after"));
+  EXPECT_EQ(database.attachments().size(), 2) << "the holder's locks had gone";
+  *done = true;
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,26 @@
+// The simulator's definition of platform/lifeline.h. Injector::kill cuts those that are held.
+#include "platform/lifeline.h"
+
+#include "world.h"
+
+namespace wharf::platform {
+
+struct Lifeline::State {
+  void* word;
+  std::multiset<void*>& held;
+};
+
+Lifeline::Lifeline(Atomic<uint32_t>& word)
+    : state_(new State{&word, sim::World::current().scheduler.process().lifelines}) {}
+
+Lifeline::~Lifeline() = default;
+
+void Lifeline::hold() {
+  state_->held.insert(state_->word);
+}
+
+void Lifeline::release() noexcept {
+  state_->held.extract(state_->word);
+}
+
+}  // namespace wharf::platform
