@@ -70,7 +70,7 @@ void Measure::include(std::span<const Entry> entries, uint32_t index) {
 Entries::Entries(uint32_t body_bytes, uint32_t level)
     : body_bytes_(body_bytes),
       level_(level),
-      arena_(inline_.data(), inline_.size(), std::pmr::new_delete_resource()),
+      arena_(first_block_.get(), first_block_bytes, std::pmr::new_delete_resource()),
       entries_(&arena_) {}
 
 void Entries::reset(uint32_t level) {
@@ -165,7 +165,7 @@ void Entries::write(uint32_t begin, uint32_t end, char* body, PageId home) const
   const auto present_offset = [&](const Entry& entry) {
     return in_place && entry.home == home ? entry.home_offset : uint16_t{0};
   };
-  std::array<Extent, cells_max> cells;
+  std::vector<Extent> cells(written.size());
   uint32_t cell_bytes = 0;
   for (uint32_t i = 0; i < written.size(); ++i) {
     cells[i] = {present_offset(written[i]),
@@ -173,8 +173,8 @@ void Entries::write(uint32_t begin, uint32_t end, char* body, PageId home) const
     cell_bytes += cells[i].bytes;
   }
   const uint32_t pointers_start = sizeof header + prefix_bytes;
-  const Placement placement = place_cells(std::span(cells).first(written.size()),
-                                          pointers_start + written.size() * sizeof(CellPointer), body_bytes_);
+  const Placement placement =
+      place_cells(cells, pointers_start + written.size() * sizeof(CellPointer), body_bytes_);
   for (uint32_t i = 0; i < written.size(); ++i) {
     const Entry& entry = written[i];
     const uint16_t suffix_bytes = entry.key_bytes() - prefix_bytes;

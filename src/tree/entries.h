@@ -4,7 +4,7 @@
 // as a branch, the first one's key is left out: it is the separator that goes in the parent.
 #pragma once
 
-#include <array>
+#include <memory>
 #include <memory_resource>
 #include <string>
 
@@ -81,14 +81,14 @@ class Entries {
   void write(uint32_t begin, uint32_t end, char* body, PageId home = 0) const;
 
  private:
-  // Room for any one node of a 4096-byte page, so that compacting it takes nothing from the heap.
-  static constexpr size_t inline_bytes = 24 << 10;
+  // Room for any one node of a 4096-byte page, so that compacting it takes one allocation.
+  static constexpr size_t first_block_bytes = 24 << 10;
 
   char* allocate(size_t bytes) { return static_cast<char*>(arena_.allocate(std::max<size_t>(bytes, 1), 1)); }
 
   uint32_t body_bytes_;
   uint32_t level_;
-  alignas(Entry) std::array<char, inline_bytes> inline_;
+  std::unique_ptr<char[]> first_block_ = std::make_unique_for_overwrite<char[]>(first_block_bytes);
   std::pmr::monotonic_buffer_resource arena_;
   std::pmr::vector<Entry> entries_;
 };

@@ -1,14 +1,16 @@
 #include "tree/placement.h"
 
+#include <vector>
+
 namespace wharf::tree {
 namespace {
 
 // The cells that stay, from the highest down, each with the dead bytes just above it.
 class Stayers {
  public:
-  Stayers(std::span<Extent> cells, uint32_t body_bytes) : cells_(cells), body_bytes_(body_bytes) {
-    INVARIANT(cells.size() <= cells_max);
-    std::array<uint32_t, cells_max> order;
+  Stayers(std::span<Extent> cells, uint32_t body_bytes)
+      : cells_(cells), body_bytes_(body_bytes), all_(cells.size()) {
+    std::vector<uint32_t> order(cells.size());
     uint32_t placed = 0;
     for (uint32_t index = 0; index < cells.size(); ++index) {
       if (cells[index].offset != 0) order[placed++] = uint32_t{cells[index].offset} << 16 | index;
@@ -73,7 +75,7 @@ class Stayers {
   uint32_t body_bytes_;
   uint32_t count_ = 0;
   uint16_t room_max_ = 0;
-  std::array<Stayer, cells_max> all_;
+  std::vector<Stayer> all_;
 };
 
 }  // namespace
@@ -95,13 +97,13 @@ Placement place_cells(std::span<Extent> cells, uint32_t pointers_end, uint32_t b
 }
 
 Extent largest_hole(const Node& node, uint32_t body_bytes) {
-  std::array<Extent, cells_max> cells;
+  std::vector<Extent> cells(node.count());
   for (uint32_t index = 0; index < node.count(); ++index) {
     const CellPointer pointer = node.pointer(index);
     cells[index] = {pointer.offset,
                     static_cast<uint16_t>(rest_bytes(pointer.suffix_bytes) + node.payload(index).size())};
   }
-  return Stayers(std::span(cells).first(node.count()), body_bytes).largest_hole();
+  return Stayers(cells, body_bytes).largest_hole();
 }
 
 }  // namespace wharf::tree

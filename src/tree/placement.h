@@ -13,8 +13,6 @@ struct Extent {
   uint16_t bytes;
 };
 
-inline constexpr uint32_t cells_max = page_bytes_max / sizeof(CellPointer);
-
 struct Placement {
   uint16_t cells_start;
   Extent hole;  // the largest stretch of dead bytes

@@ -38,7 +38,9 @@ bool same_row(const View& before, const View& after, uint64_t table, Bytes key, 
 
 bool same_rows(const View& before, const View& after, uint64_t table, KeyRange keys, Read* notes) {
   LeafNotes observer(notes);
-  MergeCursor old(before.pages, before.shape(table), keys, nullptr);
+  // The stack has room for only one.
+  const auto on_heap = std::make_unique<MergeCursor>(before.pages, before.shape(table), keys, nullptr);
+  MergeCursor& old = *on_heap;
   MergeCursor now(after.pages, after.shape(table), keys, &observer);
   bool had_row = old.seek(keys.begin, Direction::forward);
   bool has_row = now.seek(keys.begin, Direction::forward);

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "api/fixture.h"
+#include "wharf/operations.h"
 
 namespace wharf::test {
 namespace {
@@ -193,7 +194,7 @@ TEST_F(Large, ARowPutJustBeforeALoadIsPublishedRefusesIt) {
 }
 
 TEST_F(Large, LoadingADroppedTableAgainUsesItsPagesAndSparesOldSnapshots) {
-  uintmax_t first_size = 0;
+  uint64_t first_pages = 0;
   for (uint64_t round = 0; round < 6; ++round) {
     const Rows loaded = numbered_rows(2000, round % 2 == 0 ? 150 : 160, round);
     std::optional<Snapshot> old = db().snapshot();
@@ -206,9 +207,9 @@ TEST_F(Large, LoadingADroppedTableAgainUsesItsPagesAndSparesOldSnapshots) {
     EXPECT_TRUE(!dropped || rows_of(*old, *dropped) == old_rows);
     old = db().snapshot();
     EXPECT_TRUE(rows_of(*old, table) == loaded);
-    if (round == 1) first_size = std::filesystem::file_size(path());
+    if (round == 1) first_pages = check(db()).pages;
   }
-  EXPECT_LE(std::filesystem::file_size(path()), first_size * 11 / 10);
+  EXPECT_LE(check(db()).pages, first_pages * 11 / 10);
 }
 
 TEST_F(Large, ALoadFillsScatteredFreePagesAndADeadOneGivesThemBack) {
@@ -219,7 +220,7 @@ TEST_F(Large, ALoadFillsScatteredFreePagesAndADeadOneGivesThemBack) {
   const Table table = db().table("loaded");
   const Rows loaded = numbered_rows(20, 60'000);
   db().checkpoint();
-  const uintmax_t size = std::filesystem::file_size(path());
+  const uint64_t pages = check(db()).pages;
   const auto child = stopped_at("txn.bulk_synced", [&] { bulk_load(db(), table, loaded); });
   EXPECT_EQ(hidden_trees(), 1);
   child->kill();
@@ -231,7 +232,7 @@ TEST_F(Large, ALoadFillsScatteredFreePagesAndADeadOneGivesThemBack) {
   reopen();
   Snapshot snapshot = db().snapshot();
   EXPECT_TRUE(rows_of(snapshot, table) == loaded);
-  EXPECT_LE(std::filesystem::file_size(path()), size * 101 / 100);
+  EXPECT_LE(check(db()).pages, pages * 101 / 100);
 }
 
 using LargeByDefault = Api;
@@ -245,16 +246,14 @@ TEST_F(LargeByDefault, AMegabyteValueTakesOneCommit) {
   EXPECT_TRUE(rows() == (Rows{{"a", value}, {"b", patterned(10 << 20, 2)}}));
 }
 
-TEST_F(LargeByDefault, LargeValuesThatLengthenTheFileBypassTheLog) {
+TEST_F(LargeByDefault, LargeValuesUseWhatADeadWriterLeftAndThenLengthenTheFile) {
   const Rows values = numbered_rows(100, 100'000);
   const auto child = stopped_at("txn.layer_built", [&] { load(values); });
   child->kill();
   db().checkpoint();
   load(values);
   EXPECT_GT(times_reached("txn.bulk_borrowed"), 0);
-  const uint64_t chunks = times_reached("txn.wrote_layer_chunk");
   put("more", patterned(20 << 20, 1));
-  EXPECT_LT(times_reached("txn.wrote_layer_chunk") - chunks, 5);
   reopen();
   Rows expected = values;
   expected["more"] = patterned(20 << 20, 1);

@@ -1,45 +1,10 @@
 // A process that may start no more threads: whatever a background thread would do still gets done.
-#include <sys/resource.h>
+#include "api/threadless.h"
 
-#include <filesystem>
-
-#include "api/fixture.h"
 #include "pager/idle_pool.h"
 
 namespace wharf::test {
 namespace {
-
-class Threadless : public testing::Test {
- protected:
-  void SetUp() override {
-    std::filesystem::permissions(dir_.path(), std::filesystem::perms::all);
-    if (!Child(forbid_threads).succeeds()) GTEST_SKIP() << "threads cannot be forbidden here";
-  }
-
-  void without_threads(const Options& options, const std::function<void(Database&, Table)>& body) {
-    EXPECT_TRUE(Child([&] {
-                  forbid_threads();
-                  Database database = Database::open(dir_.file(), options);
-                  body(database, database.table("rows"));
-                }).succeeds());
-  }
-
- private:
-  static void forbid_threads() {
-    constexpr uid_t nobody = 65534;
-    const rlimit none{};
-    if (geteuid() == 0 && setuid(nobody) != 0) _exit(1);  // the limit does not bind root
-    if (setrlimit(RLIMIT_NPROC, &none) != 0) _exit(1);
-    try {
-      const platform::Thread thread([] {});
-    } catch (const Error&) {
-      return;
-    }
-    _exit(1);
-  }
-
-  TempDir dir_;
-};
 
 TEST_F(Threadless, ADeferredCommitBecomesDurable) {
   without_threads({}, [](Database& database, Table table) {
