@@ -161,7 +161,7 @@ class WHARF_API Transaction : public Snapshot {
   void rollback() noexcept;
 };
 
-// Fills an empty table from rows in ascending key order, at close to the disk's speed and with no size
+// Fills an empty table from rows in ascending key order, faster than transactions can and with no size
 // limit. Nobody sees any of it until commit. Destroying it first abandons the load.
 class WHARF_API BulkLoader {
  public:

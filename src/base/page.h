@@ -21,7 +21,7 @@ inline constexpr uint32_t segment_pages_min = 32;  // so every segment starts at
 
 // The start of every page. The pager fills it in; the rest of the page is the body.
 struct PageHeader {
-  uint32_t older;  // in the main file, where the version before this one is retained, or 0
+  uint32_t older;  // 0 in a sound page. Format 1 linked old versions here
   PageId id;
   uint64_t checksum;  // of the page from `stamp` on, seeded with `id`
   LogPosition stamp;  // of the last change. Equal id and stamp mean equal bytes

@@ -33,8 +33,7 @@ void update_hidden(PageEditor& pages, const HiddenTree& hidden);
 void remove_hidden(PageEditor& pages, uint64_t id);
 // Reserves pages at the end of the file and adds them to the entry. Errc::not_found if it is gone.
 Run reserve_for_hidden(PageEditor& pages, uint64_t id, uint32_t count);
-// Lends the entry up to `count` free pages, or none if there are none. They have a past, so they must be
-// written through the log. `number` is how many loans it has had.
+// Lends the entry up to `count` free pages, or none if there are none. `number` is how many loans it has had.
 std::vector<Run> lend_to_hidden(PageEditor& pages, uint64_t id, uint32_t number, uint32_t count);
 // Gives back the entry's `unused` pages, and the rest to the caller. If it has had many loans, their rows are
 // left behind as garbage.

@@ -49,7 +49,7 @@ void LayerSetWriter::plan_tree(Hidden& tree, Rows rows) {
     value_pages += tree::pages_for(paged_bytes, body_bytes);
     leaf_bytes += row_overhead_bytes + key.size() + value.size() - paged_bytes;
   });
-  plans_.push_back({&tree, std::move(rows), value_pages, value_pages + leaf_bytes / body_bytes + 1});
+  plans_.push_back({&tree, std::move(rows), value_pages + leaf_bytes / body_bytes + 1});
 }
 
 void LayerSetWriter::plan_layer(uint64_t id, const TableWrites& table) {

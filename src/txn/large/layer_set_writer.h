@@ -34,8 +34,7 @@ class LayerSetWriter {
   struct Plan {
     Hidden* tree;  // where to note the result
     Rows rows;
-    uint64_t value_pages = 0;
-    uint64_t pages = 0;  // about how many in all
+    uint64_t pages = 0;  // about how many
   };
 
   void plan_tree(Hidden& tree, Rows rows);
