@@ -90,6 +90,13 @@ TEST_F(Outcome, ALostCommitIsNeverConfirmed) {
   }
 }
 
+TEST_F(Outcome, ALostCommitStaysUnconfirmedIfTheNextSessionDiesBeforeItsMark) {
+  const Ticket ticket = unflushed_ticket();
+  die_committing("open.before_in_use_mark");
+  Database database = open();
+  expect_unconfirmed(database, ticket);
+}
+
 // The log file then has no trace of the ticket's generation.
 TEST_F(Outcome, ALostGenerationIsNotUsedAgain) {
   const Ticket ticket = ticket_of_the_dead([&](Database& /*database*/) {
