@@ -122,6 +122,11 @@ class EpochChecker {
     progress_ = 0;
     if (!group.commits.empty()) {
       const Record& record = *group.commits[first];
+      if (Model after = model;
+          record.settled_at < record.position && !after.commit(record) && after != model) {
+        complain(record, concat("was not seen at ", position_text(record.settled_at), ", after its death"));
+        return false;
+      }
       if (!agrees(record, model.commit(record), "committed, but its reads no longer held")) return false;
     }
     for (size_t index = 0; index < group.commits.size(); ++index) {

@@ -109,21 +109,17 @@ void History::process_died(int process) {
   for (Record& record : records_) {
     if (record.process != process) continue;
     if (record.commit_ended == never) record.commit_ended = ++clock_;
-    const bool pending = record.outcome == Record::ordered && record.position != record.snapshot &&
-                         record.position > durable();
+    const bool pending = record.outcome == Record::ordered && record.position > durable();
     if (record.epoch == epoch() && (pending || record.outcome == Record::undetermined))
       in_doubt_.emplace_back(&record, ++clock_);
   }
 }
 
-const Record* History::settle(const Record& reader, Tick opened, Tick called) {
-  const Position position = reader.snapshot.value();
+void History::settle(const Record& reader, Tick opened, Tick called) {
   for (const auto& [record, since] : in_doubt_) {
-    if (since > (record->process == reader.process ? called : opened)) continue;
-    if (record->outcome == Record::ordered && record->position > position) return record;
-    record->settled_at = std::min(record->settled_at, position);
+    if (since < (record->process == reader.process ? called : opened))
+      record->settled_at = std::min(record->settled_at, reader.snapshot.value());
   }
-  return nullptr;
 }
 
 void History::begin_epoch() {

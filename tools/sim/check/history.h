@@ -75,7 +75,7 @@ struct Record {
   Position position_floor = 0;  // the highest position that anyone knew of when its commit was called
   Tick commit_called = never;
   Tick commit_ended = never;
-  Position settled_at = UINT64_MAX;  // if undetermined: a read here had to see it, if it ever took effect
+  Position settled_at = UINT64_MAX;  // it was in doubt, and a read here had to see any effect that it had
 };
 
 // Whether `writer` changes any key or table that `reader` looked at.
@@ -103,8 +103,8 @@ class History {
   void process_died(int process);
   Tick tick() { return ++clock_; }
   // A read must settle each commit that was left in doubt before its handle was `opened`, or by its own process
-  // before it was `called`. Returns one that it is known to have missed, if any.
-  const Record* settle(const Record& reader, Tick opened, Tick called);
+  // before it was `called`.
+  void settle(const Record& reader, Tick opened, Tick called);
   void begin_epoch();
 
   // Whether another transaction may have changed, after the record's snapshot, anything that it touched.

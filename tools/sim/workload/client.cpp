@@ -154,10 +154,7 @@ Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_d
     world_.violate("transaction ", record.id, " began at ", position_text(position), ", after ",
                    position_text(floor), " had returned");
   }
-  if (const Record* missed = world_.history.settle(record, handle_.opened, attempt_.called)) {
-    world_.violate("transaction ", record.id, " began at ", position_text(position), ", before the dead p",
-                   missed->process, "'s commit at ", position_text(missed->position));
-  }
+  world_.history.settle(record, handle_.opened, attempt_.called);
   if (is_durable) world_.history.acknowledge(position);
   return record;
 }
