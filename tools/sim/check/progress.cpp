@@ -2,16 +2,40 @@
 
 #include <algorithm>
 
+#include "store/grid.h"
 #include "world.h"
 
 namespace wharf::sim {
 namespace {
 
 constexpr uint32_t rounds_max = 40;
-// For the short waits that the timeout does not cut: the lobby, the turn, and the gaps between slices.
+// For the short waits that the timeout does not cut: the lobby, the turn, and the gaps between pieces.
 constexpr Nanos waiting_slack = 250 * millisecond;
 
+constexpr uint64_t writes_to_judge = 200;
+
 }  // namespace
+
+// With no fault, only a takeover from a holder that was waiting for the disk wastes a piece. A few are allowed,
+// for one that was kept waiting by the log.
+void PieceWatch::at_step(std::string_view step) {
+  const Geometry& geometry = world_.plan.options.geometry;
+  const Grid grid(geometry.page_bytes, geometry.segment_bytes);
+  Piece& piece = under_way_[world_.scheduler.process().id];
+  if (step == "checkpoint.before_write") {
+    ++piece.writes;
+    ++writes_;
+  } else if (step == "sweep.rewrites") {
+    if (++piece.images * grid.offset_of_block(grid.group_pages) > 3 * uint64_t{geometry.segment_bytes})
+      world_.violate("a checkpointer has written ", piece.images, " images, and no root");
+  } else if (step == "piece.ordered" || step == "close.left") {
+    piece = {};
+  } else if (step == "checkpoint.takeover") {
+    for (auto& [process, lost] : under_way_) wasted_writes_ += std::exchange(lost, {}).writes;
+    if (world_.plan.faults_max == 0 && wasted_writes_ > std::max(writes_, writes_to_judge) / 8)
+      world_.violate("checkpointers redid each other's work: ", wasted_writes_, " of ", writes_, " writes");
+  }
+}
 
 Progress::Call* Progress::current() {
   const auto found = under_way_.find(&world_.scheduler.thread());
@@ -46,6 +70,7 @@ bool Progress::has_cause_to_give_way(const Call& call) const {
 }
 
 void Progress::at_step(std::string_view step) {
+  if (world_.plan.request_time != 0) pieces_.at_step(step);
   Call* call = current();
   if (call == nullptr || call->committing == nullptr) return;
   const size_t id = call->committing->id;

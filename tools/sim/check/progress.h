@@ -14,6 +14,25 @@ namespace wharf::sim {
 
 class World;
 
+// On a slow disk, whether checkpoints get on: no piece is long, and with no fault few are wasted.
+class PieceWatch {
+ public:
+  explicit PieceWatch(World& world) : world_(world) {}
+
+  void at_step(std::string_view step);
+
+ private:
+  struct Piece {
+    uint64_t writes = 0;
+    uint64_t images = 0;
+  };
+
+  World& world_;
+  std::map<int, Piece> under_way_;  // by process
+  uint64_t writes_ = 0;
+  uint64_t wasted_writes_ = 0;
+};
+
 // Each method is about the calling thread, and ignores one that is in no such call.
 class Progress {
  public:
@@ -41,6 +60,7 @@ class Progress {
   bool has_cause_to_give_way(const Call& call) const;
 
   World& world_;
+  PieceWatch pieces_{world_};
   std::deque<Call> calls_;
   std::map<const Thread*, Call*> under_way_;
 };

@@ -30,6 +30,43 @@ void sleeper_on_full_disk(Plan& plan) {
     plan.script[cue] = {.step = "checkpoint.before_write", .fault = Fault::pause};
 }
 
+// Commits retry on a disk that stays full, so the log must go round in the few segments that it has.
+void log_on_full_disk(Plan& plan) {
+  cast(plan, {1, 1, 400}, {{blind_write, 40}, {checkpoint, 1}});
+  plan.keys = 40;
+  plan.value_bytes_max = 400;
+  plan.operations_max = 12;
+  plan.sync_time = 10 * microsecond;
+  plan.options.geometry.checkpoint_bytes = plan.options.log_bytes_max;
+  plan.script = {{.step = "flush.before_publish", .one_in = 30}};
+  plan.script.insert(plan.script.end(), 1000, {.step = "commit.before_order", .fault = Fault::fill_disk});
+}
+
+// Rows all over a database of many groups change between two checkpoints.
+void wide_sweeps(Plan& plan) {
+  cast(plan, {2, 1, 120}, {{blind_write, 30}, {checkpoint, 1}});
+  plan.options.log_bytes_max *= 8;
+  plan.options.geometry.checkpoint_bytes = plan.options.log_bytes_max;
+  plan.options.geometry.index_buckets = 256;
+  plan.request_time = 10 * microsecond;
+  plan.keys = 600;
+  plan.value_bytes_max = 400;
+  plan.operations_max = 16;
+  plan.faults_max = 0;
+}
+
+// Many pages share each bucket, and have long chains with snapshots among them.
+void long_chains(Plan& plan) {
+  cast(plan, {3, 1, 250}, {{update, 30}, {hold_snapshot, 6}, {checkpoint, 1}});
+  plan.options.log_bytes_max *= 4;
+  plan.options.geometry.checkpoint_bytes = plan.options.log_bytes_max;
+  plan.options.geometry.index_buckets = 4;
+  plan.keys = 30;
+  plan.value_bytes_max = 150;
+  plan.unusual_one_in = 4;
+  plan.choices = {"editor.whole_page", "sweep.short_list", "sweep.small_piece"};
+}
+
 // A reader has chosen its position, and sleeps before registering it until a checkpoint is under way.
 void late_snapshot(Plan& plan) {
   cast(plan, {3, 1, 100}, {{update, 4}, {checkpoint, 2}, {hold_snapshot, 4}});
@@ -38,7 +75,7 @@ void late_snapshot(Plan& plan) {
                  {.step = "checkpoint.before_write", .fault = Fault::wake, .one_in = 2}};
 }
 
-// The log is full, a sleeper's pages must be carried, and one checkpointer after another dies having done so.
+// The log is full, a sleeper holds blocks, and one checkpointer after another dies just before its root.
 void full_log(Plan& plan) {
   cast(plan, {3, 1, 100}, {{update, 1}, {update_deferred, 1}});
   plan.keys = 60;
@@ -67,6 +104,9 @@ Scenarios checkpoints_scenarios() {
   return {
       {"checkpoints-on-full-disk", checkpoints_on_full_disk},
       {"sleeper-on-full-disk", sleeper_on_full_disk},
+      {"log-on-full-disk", log_on_full_disk},
+      {"wide-sweeps", wide_sweeps},
+      {"long-chains", long_chains},
       {"late-snapshot", late_snapshot},
       {"full-log", full_log},
       {"long-backlog", long_backlog},

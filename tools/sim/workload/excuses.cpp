@@ -51,17 +51,20 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
   }
 }
 
-// Format 2's commits allocate the room that their checkpoint will need. Only a power cut can take that away
-// again.
+// Commits allocate the room that their checkpoint will need, in every file. Only a power cut can take that away
+// again. The side files' reserves are allocated afresh in each session, and another process may hold a segment.
 bool checkpoint_should_have_had_room(const World& world, const Error& error) {
   const auto changed_something = [](const Record& record) {
     return record.outcome == Record::ordered && record.position != record.snapshot;
   };
   const std::string_view text = error.what();
+  const bool in_main_file = text.find("(" + database_path + ": ") != std::string_view::npos;
+  const bool one_calm_session = world.plan.processes == 1 && world.plan.rounds == 1 &&
+                                !world.plan.faults.any() && world.plan.actions[Action::reopen] == 0 &&
+                                world.injector.longest_calm_since(0) == world.now();
   return text.find("a checkpoint has no room") != std::string_view::npos &&
-         text.find("(" + database_path + ": ") != std::string_view::npos &&
-         text.find("sync") == std::string_view::npos && !world.injector.has_cut_power() &&
-         std::ranges::any_of(world.history.records(), changed_something);
+         (in_main_file || one_calm_session) && text.find("sync") == std::string_view::npos &&
+         !world.injector.has_cut_power() && std::ranges::any_of(world.history.records(), changed_something);
 }
 
 }  // namespace
