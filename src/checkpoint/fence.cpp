@@ -25,7 +25,7 @@ bool Fence::try_take(platform::Nanos patience) {
   if (!was_displaced_) turn_.share_sighting(region_->checkpoint.turn_sighted);
   if (turn_.wait_left(patience) > 0) return false;
   if (Lease::holder(region_->checkpoint.turn)) {
-    files_.main_reader().await_write_back(0, INT64_MAX);
+    succeeds([&] { files_.main_reader().sync(); });  // a failure is the writers' to hear of
     platform::sleep_for(time_to_wake);
   }
   const uint64_t setbacks = region_->checkpoint.sweep.setbacks.load();

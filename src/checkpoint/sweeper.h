@@ -65,6 +65,8 @@ class Sweeper {
   platform::Nanos began_ = 0;
   platform::Nanos time_published_ = 0;  // the work of our pieces since we took the turn
   uint64_t pieces_ = 0;
+  bool trimmed_ = false;  // the log, since our last piece
+  bool leaving_ = false;
   std::unique_ptr<Work> work_;
   GroupVersions versions_;  // empty between groups
 };
