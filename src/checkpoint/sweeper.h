@@ -32,6 +32,7 @@ class Sweeper {
   // For a handle that closes: publishes what it has done, or one short piece if a sweep needs a holder.
   void finish_piece(const Deadline& deadline);
   void abandon() noexcept;
+  bool has_turn() const { return changes_ != nullptr; }  // as far as it knows
 
   // Raises the horizon to the end of the log, without adding to it. See PieceTools::alone.
   void sweep_all_alone();
