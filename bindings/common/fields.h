@@ -69,6 +69,7 @@ void for_each_field(const Stats& stats, auto&& visit) {
   visit("main_file_bytes", stats.main_file_bytes);
   visit("log_file_bytes", stats.log_file_bytes);
   visit("retained_bytes", stats.retained_bytes);
+  visit("damaged_reads", stats.damaged_reads);
 }
 
 void for_each_field(const Attachment& attachment, auto&& visit) {

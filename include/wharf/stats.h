@@ -36,6 +36,9 @@ struct Stats {
   uint64_t longest_sync_ns = 0;  // of the log; includes any time that the syncing process was stopped
   uint64_t log_resets = 0;
   uint64_t checkpointed_pages = 0;
+  // Checkpoints' reads of the main file that failed or gave wrong bytes, if only once. What they could not read
+  // is left as it is. Above 0, check the database and its disk.
+  uint64_t damaged_reads = 0;
   uint64_t commit_takeovers = 0;
   uint64_t flush_takeovers = 0;
   uint64_t checkpoint_takeovers = 0;

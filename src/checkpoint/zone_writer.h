@@ -1,45 +1,49 @@
 // Changes some of one zone's groups within a piece, and then writes the zone's new map.
+//
+// It never drops what it cannot read. A damaged part stays in its line with all that is older, and what is
+// newer goes in one bundle above it. That lasts until a read succeeds, or its bad pages are written whole.
 #pragma once
 
+#include "checkpoint/group_reader.h"
 #include "checkpoint/merge_policy.h"
-#include "checkpoint/piece.h"
-#include "store/bundle.h"
 
 namespace wharf {
 
 class ZoneWriter {
  public:
-  // The versions that `snapshots` see are kept. Both it and the piece must outlive this.
+  // The versions that `snapshots` see are kept, and each past that none of them needs is dropped. Both it and
+  // the piece must outlive this.
   ZoneWriter(Piece& piece, uint32_t zone, const Snapshots& snapshots);
 
   uint32_t zone() const { return zone_; }
   const ZoneSizes& sizes() const { return sizes_; }  // at the start
   bool has_bundles_from(uint32_t group, uint32_t level) const;
+  bool has_past(uint32_t group) const { return !lines_.at(group - first_group_).past.empty(); }
+  uint64_t kept_bytes() const;  // only for snapshots, in the whole zone, as it now stands
 
   // Each takes a group at most once, with its versions that are newer than all stored ones, and uses those
   // up.
 
   // Joins them with its bundles of that level and above into one, or rewrites it if the policy says so.
   void merge(uint32_t group, uint32_t level, GroupVersions& versions);
-  // Writes a new image, with the oldest version of each page that is kept. Any later ones make a bundle.
-  void rewrite(uint32_t group, GroupVersions& versions);
+  // Writes a new image with each page's newest state, and a new past if snapshots see older ones. No other
+  // part remains. False if damage prevents that, and the versions were stored as a bundle.
+  bool rewrite(uint32_t group, GroupVersions& versions);
 
   void finish();
 
  private:
-  struct BundleSizes {
-    uint64_t all = 0;
-    uint64_t kept = 0;   // that a rewrite would not absorb
-    uint64_t pages = 0;  // a bit for each
-  };
-
   Line& line_of(uint32_t group) { return lines_.at(group - first_group_); }
-  void take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
-  BundleSizes measure(const Line& line, const GroupVersions& versions) const;
-  void write_image(uint32_t group, GroupVersions& versions);
+  MutableBytes blank_pages();
+  MutableBytes page_at(uint32_t index);
+  void join(GroupVersions& versions);
+  void shrink_whole_versions(uint32_t group, GroupVersions& versions);
+  uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
+  bool write_image(uint32_t group, const GroupVersions& versions);
+  Part write_past(uint32_t group, const GroupVersions& past);
   void add_bundle(uint32_t group, uint32_t level, GroupVersions& versions);
+  uint64_t checked_bytes(const GroupVersions& versions) const;
   void write_run();
-  ByteSpan read_part(const Part& part);
 
   Piece& piece_;
   const Grid& grid_;
@@ -50,7 +54,7 @@ class ZoneWriter {
   ExtentSet old_blocks_;
   ZoneSizes sizes_;
   Overlay overlay_;
-  Buffer read_;
+  GroupReader reader_;
   Buffer image_;
   Buffer run_;                   // bundles that are yet to be written
   std::vector<Part*> unplaced_;  // their parts, with places within run_

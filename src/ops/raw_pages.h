@@ -49,7 +49,7 @@ class RawPages final : public PageReader {
 
   const platform::File& main_;
   MainMapping mapping_;
-  MainReader reader_{main_, mapping_};
+  std::optional<MainReader> reader_;
   std::optional<StoredPages> stored_;
   std::optional<platform::File> log_;
   PageId page_limit_;

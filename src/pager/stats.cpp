@@ -56,6 +56,7 @@ Stats Pager::stats() const {
   stats.longest_sync_ns = counters.longest_sync_ns.load();
   stats.log_resets = counters.log_resets.get();
   stats.checkpointed_pages = counters.checkpointed_pages.get();
+  stats.damaged_reads = counters.damaged_reads.get();
   stats.commit_takeovers = counters.commit_takeovers.get();
   stats.flush_takeovers = counters.flush_takeovers.get();
   stats.checkpoint_takeovers = counters.checkpoint_takeovers.get();

@@ -85,6 +85,7 @@ class Audit {
       fail_damaged("damage took the map's line for the pages from ", source_.grid.first_page(group));
     if (source_.grid.zone_of(group) != std::exchange(zone_, source_.grid.zone_of(group))) own_bundles();
     own(line.image.place.blocks(source_.grid));
+    own(line.past.place.blocks(source_.grid));
     for (const Part& bundle : line.bundles) bundles_.add(bundle.place.blocks(source_.grid));
   }
 

@@ -21,7 +21,7 @@ Part seal_image(const Grid& grid, MutableBytes pages) {
   for (size_t at = 0; at < pages.size(); at += grid.page_bytes) {
     const PageHeader header = header_of(pages.subspan(at));
     INVARIANT(header.older == 0 && image.pages >> grid.index_of(header.id) == 0);
-    image.pages |= uint64_t{1} << grid.index_of(header.id);
+    image.pages |= page_bit(grid.index_of(header.id));
     image.newest = std::max(image.newest, header.stamp);
     content = scramble(checksum(bytes_of(header), content));
   }

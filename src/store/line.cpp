@@ -24,6 +24,7 @@ ExtentSet blocks_of(std::span<const Line> lines, const Grid& grid) {
   ExtentSet blocks;
   for (const Line& line : lines) {
     blocks.add(line.image.place.blocks(grid));
+    blocks.add(line.past.place.blocks(grid));
     for (const Part& bundle : line.bundles) blocks.add(bundle.place.blocks(grid));
   }
   return blocks;

@@ -1,5 +1,8 @@
-// A line says where one group's parts are. A page is the image's, with its versions from each bundle applied
-// in the order of their levels.
+// A line says where one group's parts are.
+//
+// A page's newest state is the image's, with its versions from each bundle applied in the order of their
+// levels. States older than the image's are in the *past*, which only old snapshots read. It has a bundle's
+// form, but a page's versions go newest first, and lead back from the image.
 #pragma once
 
 #include <array>
@@ -22,13 +25,14 @@ struct Line {
   uint32_t lost : 1 = 0;  // damage once took both copies of the line, so parts may be missing
   Part image;
   std::array<Part, level_count> bundles;  // oldest first. Any may be empty
-  uint64_t kept_bytes = 0;  // of versions that a rewrite could not have absorbed, because of snapshots
+  Part past;                              // its `newest` is the image's: later snapshots do not need it
 
   uint64_t pages() const;  // a bit for each that any part has
   uint64_t bundle_bytes() const;
-  LogPosition newest() const;  // the highest stamp in its parts
+  uint64_t kept_bytes() const { return past.place.bytes(); }  // only for snapshots
+  LogPosition newest() const;                                 // the highest stamp in its parts
 };
-static_assert(sizeof(Line) == 184);
+static_assert(sizeof(Line) == 208);
 
 // The blocks of the parts. Bundles share blocks, but only with others of their zone.
 ExtentSet blocks_of(std::span<const Line> lines, const Grid& grid);

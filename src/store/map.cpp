@@ -123,7 +123,7 @@ std::optional<uint32_t> Map::next_keeping(uint32_t group) {
     if (ref.total == 0 || end <= group) return SheetTree::Next::skip;
     if (position.level > 0) return SheetTree::Next::descend;
     for (uint64_t next = std::max<uint64_t>(group, end - per_leaf_); next < end && !found; ++next) {
-      if (line(next).kept_bytes != 0) found = next;
+      if (line(next).kept_bytes() != 0) found = next;
     }
     return found ? SheetTree::Next::stop : SheetTree::Next::skip;
   });
@@ -138,7 +138,7 @@ TreeTop Map::write(const SheetTree::Place& place) {
     for (size_t index = 0; index < lines.size(); ++index) {
       store(&bytes[index * sizeof(Line)], seal_of(lines[index], ref.digest, leaf * per_leaf_ + index));
       ref.most = std::max(ref.most, static_cast<uint64_t>(lines[index].newest()));
-      ref.total += lines[index].kept_bytes;
+      ref.total += lines[index].kept_bytes();
     }
     return ref;
   };

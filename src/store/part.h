@@ -47,7 +47,24 @@ class Place {
   uint64_t word_ = 0;
 };
 
-// An image or a bundle: something of some of one group's pages, in their order.
+// A set of one group's pages is a word, with a bit for each.
+constexpr uint64_t page_bit(uint32_t index) {
+  return uint64_t{1} << index;
+}
+
+// The indexes in such a set, in rising order, for a loop.
+struct indexes_of {  // NOLINT(readability-identifier-naming): it reads as a function
+  uint64_t pages;
+
+  explicit indexes_of(uint64_t set) : pages(set) {}
+  indexes_of begin() const { return *this; }
+  static indexes_of end() { return indexes_of(0); }
+  uint32_t operator*() const { return std::countr_zero(pages); }
+  void operator++() { pages &= pages - 1; }
+  bool operator==(const indexes_of&) const = default;
+};
+
+// An image, a bundle or a past: something of some of one group's pages, in their order.
 struct Part {
   uint64_t pages = 0;  // a bit for each
   Place place;
@@ -57,7 +74,7 @@ struct Part {
   bool empty() const { return pages == 0; }
   bool has(uint32_t index) const { return (pages >> index & 1) != 0; }
   uint32_t page_count() const { return std::popcount(pages); }
-  uint32_t pages_before(uint32_t index) const { return std::popcount(pages & ((uint64_t{1} << index) - 1)); }
+  uint32_t pages_before(uint32_t index) const { return std::popcount(pages & (page_bit(index) - 1)); }
 };
 static_assert(sizeof(Part) == 32);
 

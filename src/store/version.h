@@ -1,4 +1,5 @@
-// A version is one page's change from its version before.
+// A version is one state of a page, stored as the change from another. In a bundle that other is the state
+// before it, and in a group's past it is the state after.
 #pragma once
 
 #include <string>
@@ -12,8 +13,7 @@ namespace wharf {
 struct VersionHeader {
   enum Kind : uint8_t {
     delta,
-    whole,      // a delta from zeros
-    discarded,  // the page reads as damaged from here on, until a whole version
+    whole,  // a delta from zeros
   };
 
   Kind kind = delta;
@@ -29,10 +29,13 @@ struct Version {
 
   bool operator==(const Version&) const = default;
 };
-using Versions = std::vector<Version>;  // of one page, oldest first
+using Versions = std::vector<Version>;  // of one page, in the order in which they are applied
 
-// Nothing is verified: if the page was not the version before, the result fails its checksum.
+// Nothing is verified: if the page was not the state that the version rests on, the result fails its
+// checksum.
 void apply_version(const VersionHeader& version, ByteSpan delta, PageId id, MutableBytes page);
+// The version that turns the page `from` into `to`.
+Version version_between(ByteSpan from, ByteSpan to);
 
 // The open snapshots, in rising order.
 class Snapshots {
@@ -43,12 +46,22 @@ class Snapshots {
   LogPosition oldest() const { return positions_.empty() ? last_position : positions_.front(); }
   // Whether any sees the version with the first stamp, and not that with the second.
   bool any_between(LogPosition older, LogPosition newer) const;
+  bool all_see(LogPosition stamp) const { return stamp < oldest(); }
 
  private:
   std::vector<LogPosition> positions_;
 };
 
+// These take a page's versions oldest first.
+
 // Makes one version of each series that no snapshot falls within. So what none sees goes, whatever its age.
 void join_versions(Versions& versions, const Snapshots& snapshots, Overlay& scratch);
+// Whether any reader needs what was stored of the page before them.
+bool need_older(const Versions& versions, const Snapshots& snapshots);
+
+// Applies them to the page, and changes `past` to lead from the result back to each older state that a
+// snapshot sees, and to no other. A page with no earlier state is given as zeros.
+void advance_page(MutableBytes page, PageId id, const Versions& versions, Versions& past,
+                  const Snapshots& snapshots, Overlay& scratch);
 
 }  // namespace wharf

@@ -54,15 +54,15 @@ TEST(MainReader, ABurstOfReadsDoesNotMakeALaterSlowScanTakePageTables) {
   const auto file = platform::File::open(dir.file(), platform::Access::create).value();
   for (PageId id = 0; id < pages; ++id) file.write(id * page.size(), page);
   const MainMapping mapping;
-  MainReader reader(file, mapping);
-  for (uint32_t count = 0; count < 4096; ++count) reader.read_quickly(count % 64, page);
+  MainReader reader(file, mapping, page.size());
+  for (uint32_t count = 0; count < 4096; ++count) reader.read_block_quickly(count % 64, page);
 
   platform::sleep_for(200 * platform::millisecond);
   for (PageId id = 0; id < pages; ++id) {
     if (id % 128 == 0) platform::sleep_for(5 * platform::millisecond);
-    reader.read_quickly(id, page);
+    reader.read_block_quickly(id, page);
   }
-  EXPECT_LE(mapped_kib(dir.file()), 2 * 2048);  // the first zone, and what faults map around it
+  EXPECT_LE(mapped_kib(dir.file()), 2 * 2048);  // the first stretch, and what faults map around it
 }
 
 // With every unusual path taken, a lane maps the whole file, and keeps the pages of values that it reads

@@ -72,18 +72,36 @@ TEST(Versions, JoiningKeepsWhatEachSnapshotSeesAndNoMore) {
   }
 }
 
-TEST(Versions, ADiscardedPageStaysUnreadableUntilItIsWrittenWhole) {
+TEST(Versions, ThePastLeadsBackToWhatEachSnapshotSeesAndNoMore) {
   Random random(2);
   Overlay overlay(body_bytes);
-  const Life life(random, first_page, 1);
-  Versions versions{life.versions[0],
-                    {{VersionHeader::discarded, LogPosition{11}}, {}},
-                    {{VersionHeader::delta, LogPosition{12}, 5}, {}}};
-  join_versions(versions, {}, overlay);
-  EXPECT_FALSE(is_sound(replay(life.pages[0], versions, first_page, last_position), first_page));
-  versions.push_back(life.versions[0]);
-  join_versions(versions, {}, overlay);
-  EXPECT_EQ(replay(Page(grid.page_bytes), versions, first_page, last_position), life.pages[0]);
+  for (int round = 0; round < 2000; ++round) {
+    const Life life(random, first_page, random.between(2, 12));
+    std::vector<LogPosition> snapshots;
+    for (uint64_t count = random.below(5); count > 0; --count)
+      snapshots.push_back(life.versions[random.below(life.pages.size())].header.stamp +
+                          random.between(1, 10));
+
+    Page page(grid.page_bytes);
+    Versions past;
+    for (auto next = life.versions.begin(); next != life.versions.end();) {  // in several rewrites
+      if (!snapshots.empty() && random.one_in(4)) snapshots.pop_back();
+      Versions some(next, next + static_cast<int>(random.between(1, life.versions.end() - next)));
+      next += std::ssize(some);
+      join_versions(some, Snapshots(snapshots), overlay);
+      advance_page(page, first_page, some, past, Snapshots(snapshots), overlay);
+    }
+    ASSERT_EQ(page, life.pages.back());
+    std::set<size_t> seen;
+    for (const LogPosition at : snapshots) seen.insert((at - life.versions[0].header.stamp - 1) / 10);
+    seen.erase(life.pages.size() - 1);
+    ASSERT_EQ(past.size(), seen.size());
+    auto index = seen.rbegin();
+    for (const Version& version : past) {
+      apply_version(version.header, version.delta, first_page, page);
+      ASSERT_EQ(page, life.pages[*index++]);
+    }
+  }
 }
 
 GroupVersions random_group(Random& random) {
@@ -95,7 +113,7 @@ GroupVersions random_group(Random& random) {
   return group;
 }
 
-TEST(Bundle, AnyMixtureOfTwoGivesAPagesOwnVersionsOrDiscardsIt) {
+TEST(Bundle, AnyMixtureOfTwoGivesAPagesOwnVersionsOrNone) {
   Random random(3);
   for (int round = 0; round < 300; ++round) {
     const GroupVersions group = random_group(random);
@@ -115,7 +133,7 @@ TEST(Bundle, AnyMixtureOfTwoGivesAPagesOwnVersionsOrDiscardsIt) {
       ASSERT_EQ(bundle.has(index), !group[index].empty());
       if (!bundle.has(index)) continue;
       const Versions found = decode_versions(ours.span(), bundle, grid, first_page + index);
-      if (mixed && found.size() == 1 && found[0].header.kind == VersionHeader::discarded) continue;
+      if (mixed && found.empty()) continue;
       ASSERT_EQ(found, group[index]);
     }
   }
@@ -131,8 +149,17 @@ TEST(Bundle, AWrongOffsetCannotHideAVersion) {
   const auto second = static_cast<uint32_t>(range.begin + stored_bytes(group[0][0]));
   for (const VersionRange wrong : {VersionRange{second, range.end}, VersionRange{range.begin, second}}) {
     store(bytes.data(), wrong);
-    EXPECT_EQ(decode_versions(bytes.span(), bundle, grid, first_page).at(0).header.kind,
-              VersionHeader::discarded);
+    EXPECT_TRUE(decode_versions(bytes.span(), bundle, grid, first_page).empty());
+  }
+}
+
+TEST(Bundle, AVersionOfAnUnknownKindIsRefusedThoughItIsSealed) {
+  for (const int kind : {1, 2, 3}) {
+    GroupVersions group;
+    group[0] = {{{static_cast<VersionHeader::Kind>(kind), LogPosition{10}}, {}}};
+    Buffer bytes;
+    const Part bundle = encode_bundle(group, first_page, bytes);
+    EXPECT_EQ(decode_versions(bytes.span(), bundle, grid, first_page).empty(), kind != VersionHeader::whole);
   }
 }
 

@@ -90,43 +90,36 @@ TEST(Pace, TheBacklogSettlesBelowTheCapOnFastDisksAndSlow) {
 
 TEST(MergePolicy, UnusedLevelsAreFilledFirstAndACrowdedZoneIsMergedWhole) {
   std::array<uint32_t, level_count> credits{};
-  EXPECT_EQ(choose_level({.page_bytes = 1000}, credits, 0), 0);
-  EXPECT_EQ(choose_level({{10, 10, 0, 0}, 1000, 20}, credits, 0), 2);
-  EXPECT_EQ(choose_level({{200, 51, 0, 0}, 1000, 251}, credits, 0), 0);
-  EXPECT_EQ(choose_level({{200, 51, 0, 0}, 1000, 100}, credits, 0), 2);  // the rest is for snapshots
+  EXPECT_EQ(choose_level({.rewrite_cost = 1600}, credits, 0), 0);
+  EXPECT_EQ(choose_level({{90, 10, 0}, 1600}, credits, 0), 2);
+  EXPECT_EQ(choose_level({{90, 11, 0}, 1600}, credits, 0), 0);
 }
 
 // Merging everything each time would copy each byte 500 times on average.
 TEST(MergePolicy, AThousandSweepsCopyEachByteFewTimes) {
   constexpr uint64_t sweeps = 1000;
   constexpr uint64_t sweep_bytes = 10'000;
-  ZoneSizes zone{.page_bytes = uint64_t{1} << 40};
+  ZoneSizes zone{.rewrite_cost = uint64_t{1} << 40};
   std::array<uint32_t, level_count> credits{};
   uint64_t written = 0;
   for (uint64_t sweep = 0; sweep < sweeps; ++sweep) {
     const uint32_t level = choose_level(zone, credits, scramble(sweep));
     uint64_t run = sweep_bytes;
-    for (uint32_t newer = level; newer < level_count; ++newer)
+    for (uint32_t newer = level; newer < run_count; ++newer)
       run += std::exchange(zone.run_bytes.at(newer), 0);
     written += zone.run_bytes.at(level) = run;
   }
-  EXPECT_LT(written, 12 * sweeps * sweep_bytes);
+  EXPECT_LT(written, 13 * sweeps * sweep_bytes);
 }
 
-TEST(MergePolicy, AGroupIsRewrittenOnlyForDeltasThatAnImageWouldAbsorb) {
-  EXPECT_TRUE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 400}, 3, false));
-  EXPECT_FALSE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 399, .spent_bytes = 800}, 3, true));
-  EXPECT_TRUE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 101}, 0, true));
-  EXPECT_FALSE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 101}, 0, false));
-  EXPECT_TRUE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 1, .spent_bytes = 800}, 0, false));
-  EXPECT_FALSE(should_rewrite({.page_bytes = 800, .absorbable_bytes = 0, .spent_bytes = 8000}, 0, true));
-}
-
-TEST(MergePolicy, NothingIsHeldForSnapshotsThatHaveEnded) {
-  Line line{.kept_bytes = 100};
-  line.bundles[0] = {.pages = 1, .place = {0, 640}, .newest = LogPosition{50}};
-  EXPECT_EQ(bytes_held(line, LogPosition{50}), 100);
-  EXPECT_EQ(bytes_held(line, LogPosition{51}), 0);
+TEST(MergePolicy, AGroupIsRewrittenOnceItsBundlesCostEnough) {
+  EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 1600}, 2, false));
+  EXPECT_FALSE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 1599, .spent_bytes = 3200}, 2, true));
+  EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 101}, 0, true));
+  EXPECT_FALSE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 101}, 0, false));
+  EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 1, .spent_bytes = 3200}, 0, false));
+  EXPECT_FALSE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 0, .spent_bytes = 32000}, 0, true));
+  EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 300, .longest_bytes = 201}, 2, false));
 }
 
 }  // namespace

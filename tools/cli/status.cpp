@@ -38,6 +38,7 @@ constexpr auto figures = std::to_array<Figure>({
     {"longest_sync", "Longest sync of the log", &Stats::longest_sync_ns, false, Figure::nanoseconds},
     {"log_resets", "Resets of the log", &Stats::log_resets, true},
     {"checkpointed_pages", "Pages copied to the main file", &Stats::checkpointed_pages, true},
+    {"damaged_reads", "Failed or wrong reads by checkpoints", &Stats::damaged_reads, true},
     {"commit_takeovers", "Turns taken from a stalled committer", &Stats::commit_takeovers, true},
     {"flush_takeovers", "Turns taken from a stalled flusher", &Stats::flush_takeovers, true},
     {"checkpoint_takeovers", "Turns taken from a stalled checkpointer", &Stats::checkpoint_takeovers, true},
@@ -153,7 +154,8 @@ void print_rates(const Stats& before, const Stats& now, double seconds) {
         now.log_resets);
   print("checkpoint {:>10} behind   {:.0f} pages/s\n", size_of(now.backlog_bytes),
         more(&Stats::checkpointed_pages) / seconds);
-  print("main file  {:>10}   old versions {}\n", size_of(now.main_file_bytes), size_of(now.retained_bytes));
+  print("main file  {:>10}   old versions {}   damaged reads {}\n", size_of(now.main_file_bytes),
+        size_of(now.retained_bytes), now.damaged_reads);
   print("takeovers  {} commit, {} flush, {} checkpoint\n", now.commit_takeovers, now.flush_takeovers,
         now.checkpoint_takeovers);
 }

@@ -28,6 +28,9 @@ class Injector {
 
   // Whether the calling process's system call is to fail. A fault waits for the next call that can.
   bool take_call_failure(bool is_sync);
+  bool take_misread() {
+    return enabled_ && plan_.misread_one_in != 0 && random_.one_in(plan_.misread_one_in);
+  }
   bool disk_full() const;
   void note_io_error();
   bool has_had_io_error() const { return last_io_error_ != 0; }

@@ -72,6 +72,7 @@ void choose_faults(Plan& plan, Random& random) {
     plan.faults[Fault::fail_call] = random.pick({0, 8, 16});
     plan.faults[Fault::fail_write_back] = random.pick({0, 0, 8});
     plan.faults[Fault::fill_disk] = random.pick({0, 0, 4});
+    plan.misread_one_in = random.pick({0, 0, 3, 20});
   }
   if (!random.one_in(8)) plan.faults[random.pick({Fault::pause, Fault::pause, Fault::stall_thread})] += 8;
   plan.fault_steps = random.pick({0, 300, 1000, 5000});

@@ -127,7 +127,8 @@ struct Plan {
   uint32_t favourite_one_in = 0;          // the share of names at which every few visits bring a fault
   std::vector<std::string_view> targets;  // names that start with one of these are favourites too
   uint32_t faults_max = 0;
-  std::vector<Cue> script;  // followed in order, again and again
+  uint32_t misread_one_in = 0;  // of a checkpoint's reads of images, bundles and pasts
+  std::vector<Cue> script;      // followed in order, again and again
 
   // A sweep's one fault.
   struct Strike {

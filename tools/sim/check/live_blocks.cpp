@@ -33,6 +33,7 @@ LiveBlocks::Reach LiveBlocks::reach_of(const StoredFile& main_file, const RootRe
     for (uint64_t at = 0; height == 0 && has_lines && at + sizeof(Line) <= page_bytes; at += sizeof(Line)) {
       const auto line = peek<Line>(main_file, start + at);
       add(line.image.place.offset(), line.image.place.bytes());
+      add(line.past.place.offset(), line.past.place.bytes());
       for (const Part& bundle : line.bundles) add(bundle.place.offset(), bundle.place.bytes());
     }
   };

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string_view>
 #include <vector>
 
 #include "machine/fiber.h"
@@ -50,7 +51,8 @@ struct Thread {
   uint32_t channels = 0;
   uint64_t priority = 0;
   uint32_t steps_until_fault = 0;  // 0 unless a fault is aimed at it
-  void* pointer = nullptr;         // platform::thread_pointer
+  std::string_view last_named_step;
+  void* pointer = nullptr;  // platform::thread_pointer
 };
 
 struct Schedule {

@@ -1,4 +1,4 @@
-// Snapshots.
+// Snapshots, and the versions that are stored for them.
 #include "scenarios/cast.h"
 
 namespace wharf::sim {
@@ -6,20 +6,24 @@ namespace {
 
 using enum Action;
 
-// A checkpointer stops part-way through a page that a snapshot needs, while the slices go round.
-void half_written_page(Plan& plan) {
-  cast(plan, {3, 1, 120}, {{blind_write, 3}, {hold_snapshot, 8}, {checkpoint, 1}});
-  plan.options.geometry.page_bytes = 2048;
+// Small changes to groups of many pages, so that runs pile up, while snapshots of all ages come and go.
+void layered_versions(Plan& plan) {
+  cast(plan, {3, 1, 150}, {{update, 8}, {hold_snapshot, 3}, {checkpoint, 4}, {read, 1}});
   plan.options.geometry.segment_bytes = 64 << 10;
   plan.options.log_bytes_max = 512 << 10;
-  plan.keys = 24;
-  plan.value_bytes_max = 400;
-  plan.split_one_in = 1;
-  plan.unusual_one_in = 2;
-  plan.choices = {"sweep.small_piece"};
-  plan.script = {
-      {.step = "checkpoint.before_write", .fault = Fault::pause, .one_in = 3, .delay_min = 3, .delay_max = 5},
-      {.step = "checkpoint.before_write", .fault = Fault::kill, .one_in = 3, .delay_min = 3, .delay_max = 5}};
+  plan.keys = 120;
+  plan.value_bytes_max = 60;
+  plan.operations_max = 6;
+  plan.unusual_one_in = 1;
+  plan.choices = {"sweep.lets_runs_grow"};
+  plan.script = {{.step = "read.mid_copy", .fault = Fault::pause, .one_in = 20},
+                 {.step = "checkpoint.before_write", .fault = Fault::kill, .one_in = 40}};
+}
+
+// The same, and a checkpoint's reads are often wrong, or fail, also when it tries again.
+void misreading_disk(Plan& plan) {
+  layered_versions(plan);
+  plan.misread_one_in = 3;
 }
 
 // A checkpoint begins while a reader works out why it could not read a page.
@@ -34,7 +38,8 @@ void expiry_during_checkpoint(Plan& plan) {
 
 Scenarios snapshots_scenarios() {
   return {
-      {"half-written-page", half_written_page},
+      {"layered-versions", layered_versions},
+      {"misreading-disk", misreading_disk},
       {"expiry-during-checkpoint", expiry_during_checkpoint},
   };
 }

@@ -1,0 +1,35 @@
+// Reads one group's parts for a checkpoint, and only those that some reader still needs.
+//
+// A part that fails its seals is read again, and is then damaged only if a page that is needed still fails.
+// The caller then leaves it where it is, since a later read may succeed.
+#pragma once
+
+#include "checkpoint/piece.h"
+#include "store/bundle.h"
+
+namespace wharf {
+
+class GroupReader {
+ public:
+  GroupReader(Piece& piece, const Snapshots& snapshots) : piece_(piece), snapshots_(snapshots) {}
+
+  // A bit for each page of which `newer` leaves a reader in need of older versions.
+  uint64_t pages_needed(const GroupVersions& newer) const;
+
+  // These read the `pages` that the part has, and are false if it is damaged.
+
+  // Puts their versions in front of those in `versions`, or changes nothing.
+  [[nodiscard]] bool prepend_versions(const Part& bundle, uint32_t group, uint64_t pages,
+                                      GroupVersions& versions);
+  // `into` has room for each page of the group, by its index. The others become zeros.
+  [[nodiscard]] bool read_pages(const Part& image, uint32_t group, uint64_t pages, MutableBytes into);
+
+ private:
+  bool read(uint64_t offset, uint64_t size, const std::function<bool()>& is_sound);
+
+  Piece& piece_;
+  const Snapshots& snapshots_;
+  Buffer bytes_;
+};
+
+}  // namespace wharf
