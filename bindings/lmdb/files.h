@@ -30,7 +30,7 @@ class Files {
   // The data file's, unless the program does its own locking. A lock on the whole data file would collide
   // with Wharf's, so under MDB_NOLOCK it is a stand-in's, which is given the time of the last commit.
   int descriptor(std::optional<int64_t> commit_time_ns);
-  // Programs watch the file's time, and a commit changes only the log.
+  // Programs compare the file's time with another's. The engine only keeps it roughly fresh, for cleaners.
   void show_commit() const;
   // Programs learn of a rename over their database from their descriptor's count of links.
   void show_replacement();
