@@ -206,12 +206,19 @@ void FreeSpace::plan() {
     const std::vector<Extent> loose = loose_extents();
     if (loose.empty() || (loose.size() <= loose_extents_max(grid_) && !sometimes("free_space.fills_bitmap")))
       return;
+    std::set<uint64_t> leaves;
     for (const Extent extent : loose) {
-      for (uint64_t leaf = extent.first / blocks_per_leaf(grid_);
-           leaf * blocks_per_leaf(grid_) < extent.end(); ++leaf) {
-        open(leaf);
-        if (refilled_.insert(leaf).second) tree_.change({0, leaf});
-      }
+      for (uint64_t block = extent.first; block < extent.end();
+           block = blocks_of_leaf(*leaves.rbegin()).end())
+        leaves.insert(block / blocks_per_leaf(grid_));
+    }
+    // The opened leaves go back first. If that is enough, what was just released stays at hand.
+    const auto is_open = [&](uint64_t leaf) { return opened_.contains(leaf); };
+    if (std::ranges::any_of(leaves, is_open)) std::erase_if(leaves, std::not_fn(is_open));
+    for (const uint64_t leaf : leaves) {
+      open(leaf);
+      refilled_.insert(leaf);
+      tree_.change({0, leaf});
     }
   }
 }

@@ -5,7 +5,7 @@
 // free extent, and `total` the number of its free blocks, so a search reads no leaf in vain.
 //
 // A writer starts with the loose extents. When none will do, it *opens* a leaf: that leaves the bitmap, and
-// its extents become loose. If more are loose in the end than a root can list, they all go into the bitmap.
+// its extents become loose. If more are loose in the end than a root can list, leaves are filled again.
 // So a small file has no bitmap, and a small change to a large one seldom touches it.
 #pragma once
 

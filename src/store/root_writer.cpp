@@ -46,12 +46,12 @@ uint64_t RootWriter::bytes_written() const {
   return bytes_written_ + grid().offset_of_block(2 * map_.tree().changed_count());
 }
 
-bool RootWriter::move_sheets(uint32_t from_block) {
+size_t RootWriter::move_sheets_if(const std::function<bool(Copies)>& wanted, size_t most) {
   size_t moved = 0;
   const auto move_in = [&](SheetTree& tree, const auto& move_leaf) {
     tree.walk([&](SheetTree::Position position, const SheetRef& ref) {
-      if (moved == moved_sheets_max) return SheetTree::Next::stop;
-      if (ref.is_stored() && std::max(ref.copies.first, ref.copies.second) >= from_block) {
+      if (moved == most) return SheetTree::Next::stop;
+      if (ref.is_stored() && wanted(ref.copies)) {
         position.level == 0 ? move_leaf(position.number) : tree.change(position);
         ++moved;
       }
@@ -60,7 +60,20 @@ bool RootWriter::move_sheets(uint32_t from_block) {
   };
   move_in(map_.tree(), [&](uint64_t leaf) { map_.move_leaf(leaf); });
   move_in(free_.tree(), [&](uint64_t leaf) { free_.open(leaf); });
-  return moved != 0;
+  return moved;
+}
+
+bool RootWriter::move_sheets(uint32_t from_block) {
+  const auto lies_high = [&](Copies copies) { return std::max(copies.first, copies.second) >= from_block; };
+  return move_sheets_if(lies_high, moved_sheets_max) != 0;
+}
+
+void RootWriter::mend_sheets() {
+  const auto has_bad_copy = [&](Copies copies) {
+    show_progress();
+    return !copies_agree(file(), grid(), copies);
+  };
+  move_sheets_if(has_bad_copy, SIZE_MAX);
 }
 
 // Taking blocks changes what is free, and so may change which sheets the bitmap needs. That ends at the latest

@@ -39,6 +39,7 @@ class RootWriter {
 
   // Has some of the sheets that lie from that block on written again. False if there are none.
   bool move_sheets(uint32_t from_block);
+  void mend_sheets();  // reads them all, and has each that has a bad copy written again
   std::vector<Extent> free_extents() const { return free_.last_extents(); }  // of the last root, in order
 
   // Call it once, last.
@@ -53,6 +54,7 @@ class RootWriter {
 
  private:
   virtual void make_room(uint32_t /*end*/) {}  // before blocks that were taken are written
+  size_t move_sheets_if(const std::function<bool(Copies)>& wanted, size_t most);
   std::vector<Copies> take_blocks_for_sheets();
   void write_sheets(const std::vector<Copies>& places, ByteSpan sheets);
 

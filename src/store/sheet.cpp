@@ -1,5 +1,8 @@
 #include "store/sheet.h"
 
+#include <vector>
+
+#include "base/fail.h"
 #include "base/hooks.h"
 #include "store/reread.h"
 
@@ -17,6 +20,16 @@ SoundCopy read_sheet(const platform::File& file, const Grid& grid, Copies copies
     if (is_sound()) return SoundCopy::second;
   }
   return SoundCopy::none;
+}
+
+bool copies_agree(const platform::File& file, const Grid& grid, Copies copies) {
+  std::vector<char> first(grid.page_bytes);
+  std::vector<char> second(grid.page_bytes);
+  const auto read = [&] {
+    file.read(grid.offset_of_block(copies.first), first);
+    file.read(grid.offset_of_block(copies.second), second);
+  };
+  return !caught(read, Errc::io) && first == second;
 }
 
 }  // namespace wharf

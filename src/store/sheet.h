@@ -41,4 +41,7 @@ enum class SoundCopy { first, second, none };
 SoundCopy read_sheet(const platform::File& file, const Grid& grid, Copies copies, size_t offset,
                      MutableBytes into, const std::function<bool()>& is_sound);
 
+// Whether both can be read, and are the same.
+bool copies_agree(const platform::File& file, const Grid& grid, Copies copies);
+
 }  // namespace wharf

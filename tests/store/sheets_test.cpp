@@ -230,6 +230,15 @@ TEST_F(Sheets, AWriterMendsABadCopyThatItMeets) {
   expect_every_line();
 }
 
+TEST_F(Sheets, MendingReplacesEveryBadCopy) {
+  fill(100, 64);
+  drop_every_other(100);
+  for (const Copies copies : every_sheet()) flip(random_.one_in(2) ? copies.first : copies.second, 20);
+  publish([&](SheetWriter& writer) { writer.mend_sheets(); });
+  audit();
+  expect_every_line();
+}
+
 TEST_F(Sheets, EachLineIsTakenFromTheCopyThatHasIt) {
   fill(2, 4);
   flip(leaf_of(0).first, 20);
