@@ -41,7 +41,18 @@ bool Fence::try_take(platform::Nanos patience) {
   // A rival may have checked the fence and be about to order its root, over blocks that we will take for
   // free.
   fence_committers(region_);
-  return true;
+  // A piece could not go around a truncate, and would take that for a full disk.
+  file_is_being_cut_ = region_.count_live(&Slot::pages, [](uint64_t announced) {
+    return Extent::unpack(announced).end() == UINT32_MAX;
+  }) != 0;
+  if (!file_is_being_cut_) return true;
+  reached("checkpoint.waits_for_truncate");
+  turn_.release();
+  return false;
+}
+
+platform::Nanos Fence::wait_left(platform::Nanos patience) {
+  return std::max(turn_.wait_left(patience), file_is_being_cut_ ? time_to_wake : 0);
 }
 
 void Fence::note_displaced() noexcept {

@@ -15,8 +15,9 @@ class Fence {
   Fence(const Log& log, const FileSet& files, const OwnSlot& slot);
 
   // Takes the turn if it is free, or its holder has been silent for `patience`, and then raises the fence.
+  // False also while a compaction, which holds an exclusive transaction for that, is about to truncate the file.
   [[nodiscard]] bool try_take(platform::Nanos patience);
-  platform::Nanos wait_left(platform::Nanos patience) { return turn_.wait_left(patience); }
+  platform::Nanos wait_left(platform::Nanos patience);
   void release() noexcept;
 
   // Shows progress. False if the turn is not ours, or no longer.
@@ -33,6 +34,7 @@ class Fence {
   const Region& region_;
   const FileSet& files_;
   Lease turn_;
+  bool file_is_being_cut_ = false;  // at our last try
   uint64_t number_ = 0;
   uint64_t serial_ = 0;         // of the root that we build on
   uint32_t doublings_ = 0;      // of patience, that we ask for

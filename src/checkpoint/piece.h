@@ -15,8 +15,12 @@
 #include "checkpoint/fence.h"
 #include "files/marks.h"
 #include "store/root_writer.h"
+#include "store/version.h"
 
 namespace wharf {
+
+// 8 MiB: what a takeover may waste, and one sync must write.
+inline constexpr uint32_t segments_per_piece = 2;
 
 // What one handle makes its pieces with.
 struct PieceTools {
@@ -50,6 +54,14 @@ class Piece final : public RootWriter {
     region_->counters.damaged_reads.add();
   }
 
+  // These two give disk space back, from past the end. While a truncate is announced, nobody takes the fence.
+  void punch(Extent blocks);
+  void truncate(uint32_t blocks);
+
+  // Those that need versions from before the root's target. Raise the shared target to that first.
+  Snapshots open_snapshots();
+
+  void sync();
   void publish(const Deadline& deadline);
 
  private:
@@ -61,6 +73,7 @@ class Piece final : public RootWriter {
   Piece(PieceTools& tools, Last last);
   static Last load_root(PieceTools& tools, const Deadline& deadline);
   void raise_horizon();
+  void give_back(Extent blocks, const std::function<void()>& call);
   void make_room(uint32_t end) override;
   void log_root(const RootRef& ref, const Deadline& deadline);
 

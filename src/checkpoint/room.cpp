@@ -73,15 +73,13 @@ void allocate_needed(const Region& region, const platform::File& file) {
     room.growth_wanted.set(1);
 }
 
-void set_room(const Region& region, const Root& root, PageId page_limit, uint64_t groups_with_pages) {
-  RoomState& room = region->checkpoint.room;
-  const uint32_t groups = groups_to_cover(grid_of(region), page_limit, groups_with_pages);
-  room.pages_covered.store(page_limit);
-  room.groups_covered.store(groups);
-  room.pages_wanted.store(page_limit);
-  room.groups_wanted.store(groups);
-  room.full_images.store(root.full_images);
-  room.end.store(root.end);
+// False if it was no higher.
+template <class Word>
+bool lower(Atomic<Word>& word, Word value) {
+  for (Word seen; (seen = word.load()) > value;) {
+    if (word.compare_exchange(seen, value)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -90,8 +88,14 @@ void set_room(const Region& region, const Root& root, PageId page_limit, uint64_
 void recover_room(const Region& region, const platform::File& file, const Root& root) {
   RoomState& room = region->checkpoint.room;
   const uint64_t file_blocks = file.status().size / region.page_bytes();
-  set_room(region, root, std::max(room.pages_wanted.load(), root.page_limit),
-           uint64_t{root.used_groups} + room.groups_wanted.load());
+  const PageId page_limit = std::max(room.pages_wanted.load(), root.page_limit);
+  const uint32_t groups =
+      groups_to_cover(grid_of(region), page_limit, uint64_t{root.used_groups} + room.groups_wanted.load());
+  room.pages_covered.store(page_limit);
+  room.groups_covered.store(groups);
+  room.pages_wanted.store(page_limit);
+  room.groups_wanted.store(groups);
+  room.full_images.store(root.full_images);
   room.end.store(std::min<uint64_t>(root.end, file_blocks));
   room.blocks_allocated.store(room.end.load());
   room.blocks_at_start.set(file_blocks);
@@ -113,14 +117,38 @@ bool should_empty(const Log& log) {
   }
 }
 
-uint64_t lower_room(const Region& region, const Root& root) {
+// A commit may have gone by the words as they were. After the fence it is either in the page count, or starts
+// again.
+void lower_room(const Region& region, const Root& root, const std::function<PageId()>& page_count) {
+  const Grid grid = grid_of(region);
   RoomState& room = region->checkpoint.room;
-  set_room(region, root, root.page_limit, root.used_groups);
-  const uint64_t needed = blocks_needed(region);
+  const PageId limit = std::max(page_count(), root.page_limit);
+  lower(room.pages_covered, limit);
+  lower(room.groups_covered, groups_below(grid, limit));
+  const bool fewer_pages = lower(room.pages_wanted, limit);
+  const bool fewer_groups = lower(room.groups_wanted, groups_below(grid, limit));
+  room.full_images.store(root.full_images);
+  room.end.store(root.end);
+  reached("room.lowered");
+  fence_committers(region);
+  const PageId now = page_count();
+  if (fewer_pages) room.pages_wanted.raise(now);
+  if (fewer_groups) room.groups_wanted.raise(groups_below(grid, now));
   room.growth_wanted.set(0);
-  room.blocks_at_start.set(needed);
-  room.blocks_allocated.store(std::min(room.blocks_allocated.load(), needed));
-  return needed;
+  room.blocks_at_start.set(blocks_needed(region));
+}
+
+uint64_t blocks_to_keep(const Region& region, const Root& root) {
+  return std::max<uint64_t>(root.end, blocks_needed(region));
+}
+
+void release_room(const Region& region, const platform::File& file, uint64_t first,
+                  const std::function<void()>& release) {
+  Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
+  lower(allocated, first);
+  release();
+  lower(allocated, first);
+  succeeds([&] { allocate_to(region, file, blocks_needed(region)); });  // or the next to need it says so
 }
 
 // Below a wide gap in the page numbers, it is not known which groups have pages. Then each that a commit
@@ -130,7 +158,10 @@ void make_room_for_pages(const Region& region, const platform::File& file, std::
   RoomState& room = region->checkpoint.room;
   const PageId page_limit = std::ranges::max(created) + 1;
   const PageId covered = room.pages_covered.load();
-  if (page_limit <= covered && room.groups_covered.load() >= groups_below(grid, covered)) return;
+  // A late caller can raise what is covered past what a compaction has left wanted.
+  if (page_limit <= std::min(covered, room.pages_wanted.load()) &&
+      room.groups_covered.load() >= groups_below(grid, covered))
+    return;
 
   std::set<uint32_t> new_groups;
   for (const PageId page : created) new_groups.insert(grid.group_of(page));

@@ -14,6 +14,7 @@
 // for the other.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "log/log.h"
@@ -26,9 +27,14 @@ void recover_room(const Region& region, const platform::File& file, const Root& 
 // Whether it should then checkpoint alone: the side files lack their reserves, or the log is mostly the unused
 // ends of segments, as when one session after another commits a little and dies.
 bool should_empty(const Log& log);
-// For a compaction that holds the fence and an exclusive transaction, once `root` is durable and has every
-// commit. Returns the blocks that the file must keep. The caller may then cut or punch out the rest.
-uint64_t lower_room(const Region& region, const Root& root);
+// For a compaction that holds the fence, and has that root: asks only for what it and the pages below the page
+// count need. `page_count` gives that after every commit that has been ordered.
+void lower_room(const Region& region, const Root& root, const std::function<PageId()>& page_count);
+uint64_t blocks_to_keep(const Region& region, const Root& root);
+// Calls `release`, which gives back some of the disk space from that block on. Others may come to need it
+// meanwhile, and then it is allocated again.
+void release_room(const Region& region, const platform::File& file, uint64_t first,
+                  const std::function<void()>& release);
 
 // These throw Errc::no_space. `file` is open for writing.
 

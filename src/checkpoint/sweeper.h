@@ -51,7 +51,6 @@ class Sweeper {
   CheckpointStep take_step(const Deadline& deadline);
   bool begin_piece(const Deadline& deadline);
   void begin_sweep(Piece& piece);
-  Snapshots open_snapshots(const Root& root) const;
   void make_progress(Work& work, const Deadline& deadline);
   bool sweep_group(Work& work);
   std::optional<uint32_t> next_zone(Piece& piece);

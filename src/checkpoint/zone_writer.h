@@ -30,6 +30,9 @@ class ZoneWriter {
   // part remains. False if damage prevents that, and the versions were stored as a bundle.
   bool rewrite(uint32_t group, GroupVersions& versions);
 
+  // Forgets all its pages.
+  void drop(uint32_t group);
+
   void finish();
 
  private:

@@ -1,18 +1,16 @@
-// Compaction empties the end of the file, the tail, and gives it back. What erased rows have left in the rest
-// of the file is cleared (scrubber.h): in the nodes beforehand, and afterwards in the pages that are still
-// free.
+// Compaction first makes the database's pages fewer, by ordinary commits, and then its blocks
+// (checkpoint/packer.h). Along the way it clears what erased rows have left in either.
 //
-//  1. Set a ceiling, so that nobody allocates in the tail, and move what is in use there (mover.h).
-//  2. Reserve the tail for a hidden tree of ours. Nobody else uses it while we live, however long we pause,
-//     and if we die it is freed like any other.
-//  3. Wait until nothing from its past is left: no log entry or carried image that a checkpoint could
-//     write there, no paused checkpointer about to, and no snapshot that could read it. A recovery that
-//     adopts step 6 adopts this horizon too, since a reset is logged ahead of the next commit.
-//  4. Punch it out. A late punch hits only pages that are still ours.
-//  5. Shorten the file. A late truncate would hit any page that was allocated since, and nobody can go around
-//     the end of a file. So this alone takes an exclusive transaction.
-//  6. Take the tail off the page count. Its pages now count as never used, and a bulk load may write them
-//     without the log; so private caches are first told not to trust what they knew of them.
+//  1. Clear the nodes (scrubber.h).
+//  2. Set a ceiling, so that nobody allocates in the *tail* above it, and move what is in use there (mover.h).
+//  3. Reserve the tail for a hidden tree of ours. Nobody else uses it while we live, however long we pause,
+//     and if we die it is freed like any other. Clear the pages that are still free.
+//  4. Checkpoint, and wait for older snapshots. Now no reader needs the tail, or any version from before this.
+//  5. Drop the tail's groups from the map, and take it off the page count.
+//  6. Rewrite each group that has more than an image, and move blocks down.
+//  7. Wait for writers that are late with old bytes. Then punch out the end of the file, and fill the other
+//     free blocks with zeros.
+//  8. Shorten the file. Nobody can go around the end of a file, so this alone takes an exclusive transaction.
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
@@ -29,13 +27,12 @@ namespace {
 
 using tree::Run;
 
+constexpr int tails_max = 3;
 constexpr int plans_max = 3;
 constexpr int passes_max = 3;
 constexpr int shorter_tails_max = 4;
 constexpr uint32_t slack_share = 64;  // of the pages in use, left free for writers to grow into meanwhile
 constexpr uint32_t slack_pages_min = 16;
-constexpr uint64_t punch_bytes = 8 << 20;
-constexpr platform::Nanos punch_interval = 2 * platform::millisecond;  // writers of the file wait for a punch
 constexpr platform::Nanos quiet_poll = 10 * platform::millisecond;
 
 class Compaction {
@@ -45,12 +42,16 @@ class Compaction {
         pager_(engine.pager()),
         options_(options),
         lane_(pager_.lane()),
-        meter_(pager_.path(), options.pace, pager_.options().interrupted) {}
+        meter_(pager_.path(), options.pace, pager_.options().interrupted),
+        packer_(
+            pager_.packer({.deadline = [this] { return pager_.deadline(); },
+                           .on_piece = [this](uint64_t bytes) { meter_.add(bytes); },
+                           .page_count = [this] { return in_snapshot(tree::page_count, Start::settled); }})) {
+  }
   Compaction(const Compaction&) = delete;
   Compaction& operator=(const Compaction&) = delete;
 
   ~Compaction() {
-    lane_->committer().end_exclusive();
     if (hidden_.id != 0) engine_.cleanup().abandon(hidden_.id);
     succeeds([&] {
       if (has_ceiling_) commit(tree::lift_ceiling);
@@ -64,26 +65,24 @@ class Compaction {
     Scrubber scrubber(pager_, *lane_, meter_);
     meter_.begin("clearing erased rows", 0);
     scrubber.scrub_trees();
-    const std::optional<Run> tail = empty_tail();
-    if (tail) {
-      await_quiet(*tail);
-      punch(*tail);
-      if (options_.shorten_file) shorten(*tail);
-      give_up(*tail);
-    } else if (options_.shorten_file && lies_past_page_count()) {
-      shorten({in_snapshot(tree::page_count), 0});
-    }
-    meter_.begin("clearing free pages", 0);
-    engine_.cleanup().finish(*lane_);
-    scrubber.scrub_free_pages(tail.value_or(Run{}));  // writing to a hole would take its space back
-    engine_.await_read_durable(*lane_, pager_.ordered());
+    shed_pages(scrubber);
+
+    meter_.begin("packing", 0);
+    packer_.lower_room();
+    packer_.rewrite_groups();
+    packer_.move_down();
+    await("a paused checkpointer", [&] { return !packer_.has_late_writer(); });
+    meter_.begin("clearing free blocks", 0);
+    packer_.lower_room();
+    report_.released_bytes = packer_.clear_free_blocks();
+    if (options_.shorten_file) shorten();
     report_.file_bytes_after = pager_.files().main_reader().status().size;
     return report_;
   }
 
  private:
-  LogPosition commit(const std::function<void(PageEditor&)>& edit) {
-    return txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk& pages) { edit(pages.whole_commit()); });
+  void commit(const std::function<void(PageEditor&)>& edit) {
+    txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk& pages) { edit(pages.whole_commit()); });
   }
 
   bool commit_and_ask(const std::function<bool(PageEditor&)>& edit) {
@@ -93,16 +92,31 @@ class Compaction {
   }
 
   template <class Read>
-  auto in_snapshot(Read read) -> decltype(read(std::declval<Lane&>())) {
-    lane_->pin(Start::ordered);
+  auto in_snapshot(Read read, Start start = Start::ordered) -> decltype(read(std::declval<Lane&>())) {
+    lane_->pin(start);
     const ScopeExit unpin([&]() noexcept { lane_->unpin(); });
     return read(*lane_);
   }
 
   uint64_t offset_of_page(uint64_t id) const { return id * pager_.log().region().page_bytes(); }
 
-  bool lies_past_page_count() {
-    return report_.file_bytes_before > offset_of_page(in_snapshot(tree::page_count));
+  PageId whole_groups(PageId pages) const { return round_up(pages, packer_.grid().group_pages); }
+
+  // If writers add pages past a tail, it cannot come off the page count. It is then freed, and their pages move.
+  void shed_pages(Scrubber& scrubber) {
+    for (int tails = 0;; ++tails) {
+      const std::optional<Run> tail = tails < tails_max ? empty_tail() : std::nullopt;
+      meter_.begin("clearing free pages", 0);
+      engine_.cleanup().finish(*lane_);
+      scrubber.scrub_free_pages();
+      await_older_snapshots();
+      if (!tail) return;
+      const bool is_last = in_snapshot(tree::page_count) == tail->end();
+      if (is_last) packer_.drop_pages(tail->first, tail->end());
+      give_up(*tail, is_last);
+      if (is_last) return;
+      reached("compact.tail_outgrown");
+    }
   }
 
   void sort_free_pages() {
@@ -125,11 +139,11 @@ class Compaction {
   }
 
   // Where the file could end, and how many pages in use lie past that. Nullopt if it is as short already.
-  static std::optional<Run> plan(PageReader& pages) {
+  std::optional<Run> plan(PageReader& pages) const {
     const std::vector<Run> free = tree::free_runs(pages);
     const uint32_t end = tree::page_count(pages);
     const uint32_t used = end - tree::pages_in(free);
-    const PageId ceiling = used + used / slack_share + slack_pages_min;
+    const PageId ceiling = whole_groups(used + used / slack_share + slack_pages_min);
     if (ceiling >= end) return std::nullopt;
     uint32_t to_move = end - ceiling;
     for (const Run& run : free)
@@ -138,14 +152,16 @@ class Compaction {
   }
 
   // The start of the free pages at the end, which may be fewer than planned. 0 if there are none.
-  static PageId start_of_free_tail(PageReader& pages) {
+  PageId start_of_free_tail(PageReader& pages) const {
     const std::vector<Run> free = tree::free_runs(pages);
-    return !free.empty() && free.back().end() == tree::page_count(pages) ? free.back().first : 0;
+    const PageId end = tree::page_count(pages);
+    const PageId start = !free.empty() && free.back().end() == end ? whole_groups(free.back().first) : end;
+    return start < end ? start : 0;
   }
 
   std::optional<Run> empty_tail() {
     for (int plans = 0; plans < plans_max; ++plans) {
-      const std::optional<Run> planned = in_snapshot(plan);
+      const std::optional<Run> planned = in_snapshot([&](PageReader& pages) { return plan(pages); });
       if (!planned) break;
       reached("compact.planned");
       meter_.begin("moving", offset_of_page(planned->count));
@@ -161,7 +177,7 @@ class Compaction {
       reached("compact.plan_fell_short");
     }
     for (int tries = 0; has_ceiling_ && tries < shorter_tails_max; ++tries) {
-      const PageId start = in_snapshot(start_of_free_tail);
+      const PageId start = in_snapshot([&](PageReader& pages) { return start_of_free_tail(pages); });
       if (start == 0) break;
       set_ceiling(start);
       if (const std::optional<Run> tail = reserve_tail()) return tail;
@@ -169,71 +185,57 @@ class Compaction {
     return std::nullopt;
   }
 
+  // It is made up to whole groups, so that nobody else has a page in any of them.
   std::optional<Run> reserve_tail() {
-    const std::optional<tree::ParkedTail> tail = in_snapshot(tree::find_parked_tail);
-    if (!tail) return std::nullopt;
-    bool taken = false;
-    reserved_at_ = commit([&](PageEditor& pages) {
-      taken = tree::take_parked_tail(pages, *tail);
-      if (taken) tree::update_hidden(pages, {hidden_.id, hidden_.root, hidden_.owner, {tail->run}});
+    const std::optional<tree::ParkedTail> parked = in_snapshot(tree::find_parked_tail);
+    if (!parked || whole_groups(parked->run.first) != parked->run.first) return std::nullopt;
+    const Run tail{parked->run.first, whole_groups(parked->run.count)};
+    const bool taken = commit_and_ask([&](PageEditor& pages) {
+      if (tree::page_count(pages) != parked->run.end() || !tree::take_parked_tail(pages, *parked))
+        return false;
+      tree::reserve_run(pages, tail.count - parked->run.count);
+      tree::update_hidden(pages, {hidden_.id, hidden_.root, hidden_.owner, {tail}});
+      return true;
     });
     if (!taken) return std::nullopt;
     has_ceiling_ = false;
     meter_.report();
     reached("compact.reserved_tail");
-    return tail->run;
+    return tail;
   }
 
-  void await_quiet(Run tail) {
-    meter_.begin("waiting for older snapshots", 0);
+  void await(const char* what, const std::function<bool()>& is_over) {
     const Deadline deadline(options_.snapshot_wait.count(), &pager_.options().interrupted);
-    const auto nap = [&](const char* awaited) {
-      if (deadline.interrupted()) deadline.check(pager_.path(), awaited);
+    while (!is_over()) {
+      deadline.check_interrupted(pager_.path(), what);
       if (deadline.passed()) {
-        fail(Errc::busy, pager_.path(), "timed out waiting for ", awaited,
+        fail(Errc::busy, pager_.path(), "timed out waiting for ", what,
              ", so no space was given back; compact again later, or allow a longer wait");
       }
       platform::sleep_for(deadline.nap(quiet_poll));
-    };
-
-    pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before the tail was reserved
-    while (pager_.has_snapshot_before(reserved_at_)) nap("an older snapshot to end");
-  }
-
-  void punch(Run tail) {
-    const platform::File file = pager_.files().open_main_writer();
-    const uint64_t end = std::min(offset_of_page(tail.end()), file.status().size);
-    reached("compact.before_punch");
-    for (uint64_t offset = offset_of_page(tail.first); offset < end; offset += punch_bytes) {
-      const uint64_t bytes = std::min(punch_bytes, end - offset);
-      const platform::Nanos start = platform::now();
-      file.discard(offset, bytes);
-      report_.released_bytes += bytes;
-      meter_.check_interrupted();
-      platform::sleep_for(std::min(punch_interval, platform::now() - start));
     }
   }
 
-  void shorten(Run tail) {
-    const platform::File file = pager_.files().open_main_writer();
-    lane_->committer().begin_exclusive(pager_.deadline());
-    if (in_snapshot(tree::page_count) == tail.end() && file.status().size > offset_of_page(tail.first)) {
-      reached("compact.before_truncate");
-      file.truncate(offset_of_page(tail.first));
-    }
-    lane_->committer().end_exclusive();
+  void await_older_snapshots() {
+    meter_.begin("waiting for older snapshots", 0);
+    const LogPosition cleared_at = lane_->pin(Start::settled);
+    lane_->unpin();
+    pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before that
+    await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(cleared_at); });
   }
 
-  // A bulk load stamps its direct pages with the position at which it began. If one that is under way got the
-  // tail as never used, those pages would carry a stamp older than their own earlier versions. So while
-  // there is one, the tail goes to the free list, whose pages are written through the log.
-  void give_up(Run tail) {
+  void shorten() {
+    packer_.shorten([&](const std::function<void()>& truncate) {
+      lane_->committer().begin_exclusive(pager_.deadline());
+      const ScopeExit end([&]() noexcept { lane_->committer().end_exclusive(); });
+      truncate();
+    });
+  }
+
+  // Pages above the page count are never looked at again, so only those that were dropped may go there.
+  void give_up(Run tail, bool dropped) {
     commit([&](PageEditor& pages) {
-      if (has_bulk_load(pages)) {
-        tree::free_run(pages, tail);
-      } else {
-        tree::unreserve_run(pages, tail);
-      }
+      (dropped ? tree::unreserve_run : tree::free_run)(pages, tail);
       tree::remove_hidden(pages, hidden_.id);
       tree::discard_tree(pages, hidden_.root);
     });
@@ -246,9 +248,9 @@ class Compaction {
   const CompactOptions& options_;
   Pager::LanePtr lane_;
   Meter meter_;
+  Packer packer_;
   CompactReport report_;
   tree::HiddenTree hidden_;
-  LogPosition reserved_at_{};
   bool has_ceiling_ = false;
 };
 
@@ -259,7 +261,6 @@ CompactReport compact(Database& database, const CompactOptions& options) {
   txn::Engine& engine = Database::State::engine_behind(database);
   engine.pager().check_writable();
   check_outside_update(engine);
-  fail_format_2(engine.pager().path(), "compaction");
   return ops::Compaction(engine, options).run();
 }
 

@@ -117,14 +117,14 @@ void Scrubber::scrub_paths(const tree::ListedTree& listed, std::span<const std::
 }
 
 // A page that is taken meanwhile needs nothing, since whoever takes a page starts it from zeros.
-void Scrubber::scrub_free_pages(tree::Run spared) {
+void Scrubber::scrub_free_pages() {
   lane_.pin(Start::ordered);
   const std::vector<tree::Run> runs = tree::free_runs(lane_);
   lane_.unpin();
   std::vector<PageId> ids;
   for (const tree::Run& run : runs) {
     for (PageId id = run.first; id < run.end(); ++id) {
-      if (id < spared.first || id >= spared.end()) ids.push_back(id);
+      ids.push_back(id);
       if (ids.size() == chunker_.budget_pages()) zero_if_free(std::exchange(ids, {}));
     }
   }

@@ -21,8 +21,8 @@ class Scrubber {
 
   // Clears the nodes of the tables and the catalogue, and replaces the separators that erased keys have left.
   void scrub_trees();
-  // Fills the free pages with zeros, but for those in `spared`.
-  void scrub_free_pages(tree::Run spared);
+  // Fills the free pages with zeros.
+  void scrub_free_pages();
 
  private:
   enum class Leaves { all, pending };

@@ -1,3 +1,4 @@
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include "operations/fixture.h"
@@ -107,7 +108,7 @@ TEST_F(Compact, MovingWhatATransactionReadIsNoConflict) {
   EXPECT_NO_THROW(reader.commit());
 }
 
-TEST_F(Compact, PagesThatComeBackWithoutTheLogAreNotServedFromCachesOrByRecovery) {
+TEST_F(Compact, DroppedPagesThatComeBackAreNotServedFromCachesOrByRecovery) {
   Options roomy = options_;
   roomy.geometry.cache_pages = 10'000;
   crash_after(path(), roomy, [&](Database& database) {
@@ -124,19 +125,12 @@ TEST_F(Compact, PagesThatComeBackWithoutTheLogAreNotServedFromCachesOrByRecovery
   expect_intact();
 }
 
-TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingToTheTail) {
+TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingOldBytes) {
   put(key_of(599), expected_["main"][key_of(599)] = "in the tail");
-  Child checkpointer([&] {
-    instrumented::on_step([writes = 0](std::string_view step) mutable {
-      if (step == "checkpoint.before_write" && ++writes == 2)
-        raise(SIGSTOP);  // the first is the header's note
-    });
-    db().checkpoint();
-  });
-  ASSERT_TRUE(checkpointer.stops());
+  const auto checkpointer = stop_child_at("checkpoint.before_write", [&] { db().checkpoint(); });
   EXPECT_THAT([&] { run({.snapshot_wait = 50ms}); }, FailsWith(Errc::busy, "paused checkpointer"));
-  checkpointer.resume();
-  EXPECT_TRUE(checkpointer.succeeds());
+  checkpointer->resume();
+  EXPECT_TRUE(checkpointer->succeeds());
   EXPECT_LT(run().file_bytes_after, size_before_ / 2);
   bulk_load("loaded", 6000);
   expect_intact();
@@ -150,6 +144,96 @@ TEST_F(Compact, NoPageIsAllocatedWhileItIsPausedBeforeTheTruncate) {
   compactor->kill();
   bulk_load("loaded", 3000);
   expect_intact();
+}
+
+TEST_F(Compact, ACheckpointWaitsForItsTruncateAndEndsNoSnapshot) {
+  std::optional<Snapshot> old;
+  Child compactor([&] {
+    instrumented::on_step([once = true](std::string_view step) mutable {
+      if ((step == "compact.wrote_zeros" && std::exchange(once, false)) || step == "compact.before_truncate")
+        raise(SIGSTOP);
+    });
+    run();
+  });
+  ASSERT_TRUE(compactor.stops());
+  old = db().snapshot();
+  const Contents before = expected_;
+  put(key_of(599), expected_["main"][key_of(599)] = "changed");
+  compactor.resume();
+  ASSERT_TRUE(compactor.stops());
+  Options impatient = options_;
+  impatient.timeout = 300ms;
+  EXPECT_THAT([&] { Database::open(path(), impatient).checkpoint(); }, FailsWith(Errc::busy));
+  compactor.resume();
+  EXPECT_TRUE(compactor.succeeds());
+  db().checkpoint();
+  EXPECT_TRUE(contents_of(std::move(*old)) == before);
+  expect_intact();
+}
+
+TEST_F(Compact, StillShrinksTheFileIfWritersAddPagesPastItsTail) {
+  const auto compactor = stop_child_at("compact.reserved_tail", [&] { run(); });
+  bulk_load("loaded", 300);
+  compactor->resume();
+  EXPECT_TRUE(compactor->succeeds());
+  EXPECT_LT(fs::file_size(path()), size_before_ * 2 / 3);
+  expect_intact();
+}
+
+TEST_F(Compact, ClosesTheHolesThatChangesHaveLeftAndStaysSmall) {
+  for (uint64_t round = 0; round < 40; ++round) {
+    Rows some;
+    for (uint64_t index = round % 7; index < 600; index += 7)
+      some[key_of(index)] = expected_["main"][key_of(index)] = patterned(100, round);
+    load(some);
+    db().checkpoint();
+  }
+  const uint64_t bytes = run().file_bytes_after;
+  backup(db(), path() + "-backup");
+  restore({path() + "-backup"}, path() + "-afresh");
+  put_rows(Database::open(path() + "-afresh"), "another", {});  // which gives it its room for checkpoints
+  EXPECT_LT(bytes, fs::file_size(path() + "-afresh") * 11 / 10);
+  for (int round = 0; round < 3; ++round) {
+    put(key_of(1), expected_["main"][key_of(1)] = patterned(100, round));
+    reopen();
+  }
+  EXPECT_LT(fs::file_size(path()), bytes * 21 / 20);
+  expect_intact();
+}
+
+TEST_F(Compact, WorksOnADiskThatIsFull) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const TempDir small;
+  EXPECT_TRUE(Child([&] {
+                enter_private_mounts();
+                ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=6m"), 0);
+                bool was_tight = false;
+                instrumented::on_step([&](std::string_view step) { was_tight |= step == "compact.tight"; });
+                Database database = Database::open(small.file(), options_);
+                uint64_t rows = 0;
+                const auto put_next = [&] {
+                  put_rows(database, "t", {{key_of(rows), patterned(900, rows)}});
+                };
+                EXPECT_THAT(
+                    [&] {
+                      for (;; ++rows) put_next();
+                    },
+                    FailsWith(Errc::no_space));
+                write_file(small.file("other"), std::string(1 << 20, 'x'));
+                Rows kept;
+                for (uint64_t row = 0; row < rows; ++row) {
+                  if (row % 4 == 0)
+                    kept[key_of(row)] = patterned(900, row);
+                  else
+                    database.update(
+                        [&](Transaction& change) { change.erase(change.create_table("t"), key_of(row)); });
+                }
+                const CompactReport report = compact(database, {.pace = full_speed});
+                EXPECT_TRUE(was_tight);
+                EXPECT_LT(report.file_bytes_after, report.file_bytes_before / 2);
+                EXPECT_TRUE(contents_of(database.snapshot()).at("t") == kept);
+                expect_sound(database);
+              }).succeeds());
 }
 
 class CompactAtStep : public Compact, public testing::WithParamInterface<const char*> {
@@ -179,7 +263,8 @@ TEST_P(CompactAtStep, KilledItLosesNoPage) {
 
 INSTANTIATE_TEST_SUITE_P(Each, CompactAtStep,
                          testing::Values("compact.scrubbed_nodes", "compact.moved", "compact.long_value",
-                                         "compact.reserved_tail", "compact.before_punch",
+                                         "compact.reserved_tail", "compact.dropped_groups",
+                                         "compact.published", "compact.before_punch", "compact.wrote_zeros",
                                          "compact.gave_up_tail", "compact.scrubbed_free_pages"),
                          [](const auto& step) { return std::string(step.param).substr(sizeof "compact"); });
 

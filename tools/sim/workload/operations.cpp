@@ -104,7 +104,6 @@ void Operations::use_standby(bool write) {
 }
 
 void Operations::compact() {
-  if (database_path.size() != 0) return;  // TEMPORARY: until compaction is ported
   const CompactOptions options{.snapshot_wait = std::chrono::milliseconds(world_.random.pick({1, 100})),
                                .shorten_file = !world_.random.one_in(3),
                                .pace = {.bytes_per_second = 0}};

@@ -1,0 +1,295 @@
+#include "checkpoint/packer.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/hooks.h"
+#include "base/scope_exit.h"
+#include "checkpoint/load.h"
+#include "checkpoint/room.h"
+
+namespace wharf {
+namespace {
+
+constexpr int rounds_max = 4;         // of moving. Sweeps may undo some of each
+constexpr uint32_t slack_share = 32;  // of the blocks in use: so many may stay free below the end
+constexpr uint32_t slack_images = 2;
+constexpr uint32_t sheets_per_piece_min = 512;
+constexpr uint32_t segment_bytes_per_root = 1024;  // far more than its record takes
+
+uint32_t groups_of(Piece& piece) {
+  return piece.grid().group_of(piece.root().page_limit - 1) + 1;
+}
+
+uint64_t end_of(const Line& line, const Grid& grid) {
+  const std::vector<Extent> extents = blocks_of({&line, 1}, grid).extents();
+  return extents.empty() ? 0 : extents.back().end();
+}
+
+struct Plan {
+  uint32_t goal = 0;             // for the end
+  std::vector<uint32_t> groups;  // to move, lowest first
+};
+
+// What lies past the goal goes into the holes below. But holes that are too short for an image only close if
+// everything after them slides down, so that begins where they add up to the slack.
+std::optional<Plan> plan_moves(Piece& piece) {
+  const Grid& grid = piece.grid();
+  const std::vector<Extent> free = piece.free_extents();
+  const uint32_t used = piece.root().end - ExtentSet(free).block_count();
+  const uint32_t slack = used / slack_share + slack_images * grid.group_pages;
+  Plan plan{used + slack};
+  if (piece.root().end <= plan.goal) return std::nullopt;
+  uint32_t from = plan.goal;
+  for (uint32_t wasted = 0; const Extent hole : free) {
+    wasted += hole.count % grid.group_pages;
+    if (wasted > slack) from = std::min(from, hole.first);
+  }
+  std::vector<std::pair<uint64_t, uint32_t>> by_place;
+  for (uint32_t group = 0; group < groups_of(piece); ++group) {
+    if (const uint64_t end = end_of(piece.map().line(group), grid); end > from)
+      by_place.emplace_back(end, group);
+  }
+  piece.show_progress();
+  std::ranges::sort(by_place);
+  for (const auto& [end, group] : by_place) plan.groups.push_back(group);
+  return plan;
+}
+
+}  // namespace
+
+Packer::Packer(const Log& log, const FileSet& files, Marks& marks, LogKeeper& keeper, Caller caller)
+    : log_(log),
+      region_(log.region()),
+      keeper_(keeper),
+      caller_(std::move(caller)),
+      slot_(region_),
+      appender_(log, slot_),
+      tools_(log, files, marks, slot_, appender_) {}
+
+uint32_t Packer::file_blocks() const {
+  return std::min<uint64_t>(grid().blocks_for(tools_.writer.status().size), UINT32_MAX);
+}
+
+uint32_t Packer::piece_blocks() const {
+  return grid().blocks_for(uint64_t{segments_per_piece} * region_.header().segment_bytes);
+}
+
+// A sweep that is due goes first, since commits may be waiting for it. `work` may run more than once.
+void Packer::with_piece(const std::function<void(Piece&)>& work) {
+  Deadline deadline = caller_.deadline();
+  for (bool first = true;; first = false) {
+    const Pacing pacing = pace(current_load(log_));
+    const LogPosition horizon = log_.reset().horizon_position();
+    if (log_.reset().target() > horizon || (first && pacing.due && horizon < region_->flush.durable.load())) {
+      keeper_.raise_horizon(horizon + 1, deadline);
+      deadline.restart();
+    }
+    if (tools_.fence.try_take(pacing.patience)) {
+      const ScopeExit release([&]() noexcept { tools_.fence.release(); });
+      try {
+        Piece piece(tools_, deadline);
+        horizon_ = piece.root().horizon;
+        if (piece.root().target == horizon_) return work(piece);
+      } catch (const Overtaken&) {
+        reached("compact.overtaken");
+      }
+    }
+    deadline.check(region_.path(), "a checkpoint");
+    platform::sleep_for(deadline.nap(platform::millisecond));
+  }
+}
+
+// On a full disk it is made as a sweep's would be. False if it would move things up into the reserve.
+bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool tight)>& work) {
+  // Only a sweep frees the log that roots take, and there may be no commit to start one.
+  if (++roots_ % (region_.header().segment_bytes / segment_bytes_per_root) == 0)
+    keeper_.checkpoint(caller_.deadline());
+  uint64_t bytes = 0;
+  const auto attempt = [&](bool tight) {
+    with_piece([&](Piece& piece) {
+      Root& root = piece.root();
+      const uint32_t end = root.end;
+      if (tight) {
+        reached("compact.tight");
+        piece.turn_tight();
+        if (change != Change::drop) root.expired_below = root.target;
+      }
+      if (!tight || change == Change::move) piece.pack_low();
+      work(piece, tight);
+      if (tight && change == Change::move && root.end > end) return;
+      piece.publish(caller_.deadline());
+      bytes = piece.bytes_written();
+    });
+  };
+  if (caught([&] { attempt(false); }, Errc::no_space)) attempt(true);
+  reached("compact.published");
+  caller_.on_piece(bytes);
+  return bytes != 0;
+}
+
+// Returns how many of the groups it has dealt with.
+size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight) const {
+  const Snapshots snapshots = piece.open_snapshots();
+  const size_t count_max =
+      std::min<size_t>(groups.size(), tight ? groups_per_tight_piece(region_) : SIZE_MAX);
+  std::optional<ZoneWriter> zone;
+  size_t done = 0;
+  for (; done < count_max && grid().blocks_for(piece.bytes_written()) < piece_blocks(); ++done) {
+    const uint32_t group = groups[done];
+    if (!zone || zone->zone() != grid().zone_of(group)) {
+      if (zone && tight) break;
+      if (zone) zone->finish();
+      zone.emplace(piece, grid().zone_of(group), snapshots);
+    }
+    if (GroupVersions none; change == Change::drop) {
+      zone->drop(group);
+    } else if (!zone->rewrite(group, none)) {
+      fail(Errc::io, region_.path(), "cannot be compacted, since one of the ", grid().group_pages,
+           " pages from ", grid().first_page(group),
+           " is unreadable or damaged; check the database, and salvage it if this lasts");
+    }
+    piece.show_progress();
+  }
+  if (zone) zone->finish();
+  return done;
+}
+
+bool Packer::change_groups(Change change, std::span<const uint32_t> groups) {
+  for (size_t done = 0; !groups.empty(); groups = groups.subspan(done)) {
+    if (!publish_piece(change,
+                       [&](Piece& piece, bool tight) { done = change_some(change, groups, piece, tight); }))
+      return false;
+  }
+  return true;
+}
+
+// From the top, so that the limit can follow.
+void Packer::drop_pages(PageId first, PageId end) {
+  INVARIANT(grid().index_of(first) == 0 && grid().index_of(end) == 0);
+  std::vector<uint32_t> groups(grid().group_of(end - first));
+  std::iota(groups.rbegin(), groups.rend(), grid().group_of(first));
+  size_t done = 0;
+  for (std::span left(groups); !left.empty(); left = left.subspan(done)) {
+    publish_piece(Change::drop, [&](Piece& piece, bool tight) {
+      done = change_some(Change::drop, left, piece, tight);
+      PageId& limit = piece.root().page_limit;
+      if (limit <= end) limit = std::min(limit, grid().first_page(left[done - 1]));
+    });
+  }
+  reached("compact.dropped_groups");
+}
+
+// If a successor has changed the file meanwhile, the words are set again from its root.
+void Packer::lower_room() {
+  with_piece([&](Piece& piece) {
+    wharf::lower_room(region_, piece.root(), caller_.page_count);
+    tools_.fence.check();
+  });
+}
+
+// A zone's bundles share blocks. So if a sweep comes by in the middle, an old bundle that it merges can outlive
+// its group's rewrite, in a block with a new one. A second pass frees that block, and by then nothing old is
+// left to be merged.
+void Packer::rewrite_groups() {
+  uint32_t zones = 1;
+  for (uint32_t zone = 0; zone < zones; ++zone) {
+    for (int pass = 0; pass < 2; ++pass) {
+      std::vector<uint32_t> groups;
+      with_piece([&](Piece& piece) {
+        if (zone == 0) zones = grid().zone_of(groups_of(piece) - 1) + 1;
+        groups.clear();
+        for (uint32_t group = grid().first_group(zone); const Line& line : piece.map().lines_of_zone(zone)) {
+          if (line.bundle_bytes() != 0 || !line.past.empty()) groups.push_back(group);
+          ++group;
+        }
+      });
+      const LogPosition horizon = horizon_;
+      change_groups(Change::rewrite, groups);
+      if (horizon_ == horizon) break;
+      reached("compact.passes_a_zone_again");
+    }
+  }
+}
+
+void Packer::move_down() {
+  publish_piece(Change::move, [](Piece& piece, bool) { piece.mend_sheets(); });
+  for (int round = 0; round < rounds_max; ++round) {
+    std::optional<Plan> plan;
+    uint64_t sheets = 0;
+    with_piece([&](Piece& piece) {
+      plan = plan_moves(piece);
+      sheets = map_leaves(grid(), groups_of(piece));
+    });
+    if (!plan) return;
+    reached("compact.moves_blocks");
+    change_groups(Change::move, plan->groups);
+    // One piece more than it takes, since a piece cannot use the blocks that it frees.
+    bool moved = true;
+    for (uint64_t pieces = sheets / sheets_per_piece_min + 2; moved && pieces > 0; --pieces)
+      publish_piece(Change::move, [&](Piece& piece, bool) { moved = piece.move_sheets(plan->goal); });
+  }
+}
+
+bool Packer::has_late_writer() {
+  bool found = false;
+  with_piece([&](Piece&) { found = region_.count_live(&Slot::pages, [](uint64_t) { return true; }) != 0; });
+  return found;
+}
+
+// Both cursors only advance. That is enough, since whoever takes a free block meanwhile writes all of it.
+uint64_t Packer::clear_free_blocks() {
+  const uint32_t length = file_blocks();
+  uint32_t punched_from = length;
+  for (bool more = true; more; caller_.on_piece(0)) {
+    with_piece([&](Piece& piece) {
+      const uint64_t first = std::max<uint64_t>(blocks_to_keep(region_, piece.root()),
+                                                punched_from - std::min(punched_from, piece_blocks()));
+      more = first < punched_from;
+      if (!more) return;
+      piece.punch({static_cast<uint32_t>(first), static_cast<uint32_t>(punched_from - first)});
+      punched_from = first;
+    });
+  }
+
+  Buffer zeros;
+  std::ranges::fill(zeros.extend(grid().offset_of_block(grid().group_pages)), '\0');
+  for (uint32_t cursor = 1; cursor < punched_from;) {
+    uint32_t written = 0;
+    with_piece([&](Piece& piece) {
+      ExtentSet free(piece.free_extents());
+      free.add({piece.root().end, UINT32_MAX - piece.root().end});
+      free.remove({punched_from, UINT32_MAX - punched_from});
+      free.remove({0, cursor});
+      uint32_t next = punched_from;
+      written = 0;
+      for (Extent hole : free.extents()) {
+        for (uint32_t count = 0; hole.count != 0 && written < piece_blocks();
+             hole.first += count, hole.count -= count) {
+          count = std::min(hole.count, grid().group_pages);
+          piece.overwrite({hole.first, count}, zeros.span().first(grid().offset_of_block(count)));
+          written += count;
+        }
+        if (hole.count != 0) next = std::min(next, hole.first);
+      }
+      piece.sync();
+      cursor = next;
+    });
+    reached("compact.wrote_zeros");
+    caller_.on_piece(grid().offset_of_block(written));
+  }
+  return grid().offset_of_block(length - punched_from);
+}
+
+void Packer::shorten(const std::function<void(const std::function<void()>&)>& exclusively) {
+  with_piece([&](Piece& piece) {
+    const auto excess = [&] { return blocks_to_keep(region_, piece.root()) < file_blocks(); };
+    if (!excess()) return;
+    exclusively([&] {
+      if (excess()) piece.truncate(blocks_to_keep(region_, piece.root()));
+    });
+    piece.sync();
+  });
+}
+
+}  // namespace wharf

@@ -1,0 +1,64 @@
+// Compaction's work on the blocks of the main file. No page changes, so all of it is pieces (piece.h), made
+// between sweeps with the turn given up after each. Stopping anywhere leaves nothing to undo.
+//
+// Punching and truncating are announced like writes, so no piece takes the blocks that a late one would hit.
+#pragma once
+
+#include <functional>
+
+#include "checkpoint/log_keeper.h"
+
+namespace wharf {
+
+class Packer {
+ public:
+  struct Caller {
+    std::function<Deadline()> deadline;            // for one piece, from now
+    std::function<void(uint64_t bytes)> on_piece;  // called without the turn, so it may sleep or throw
+    std::function<PageId()> page_count;            // after every commit that has been ordered
+  };
+
+  Packer(const Log& log, const FileSet& files, Marks& marks, LogKeeper& keeper, Caller caller);
+
+  const Grid& grid() const { return tools_.grid; }
+
+  // Forgets whole groups. Nobody may read or create these pages meanwhile, and the log has no changes to them.
+  void drop_pages(PageId first, PageId end);
+  // Once the page count has fallen: stops keeping room for the pages above it.
+  void lower_room();
+
+  // Afterwards no block in use has a version that the horizon had passed and no snapshot saw beforehand.
+  void rewrite_groups();
+  // Moves parts and sheets towards the start, until few blocks below the end are free. It also mends each sheet
+  // that has a bad copy.
+  void move_down();
+  // Whether an earlier holder of the fence has yet to finish a write.
+  bool has_late_writer();
+  // Durably punches out what the file does not need, and fills its other free blocks with zeros. Returns the
+  // bytes that it gave back.
+  uint64_t clear_free_blocks();
+  // Cuts off what the file does not need, inside `exclusively`. No checkpoint can be made until that is done.
+  void shorten(const std::function<void(const std::function<void()>&)>& exclusively);
+
+ private:
+  enum class Change { drop, rewrite, move };
+
+  void with_piece(const std::function<void(Piece&)>& work);
+  bool publish_piece(Change change, const std::function<void(Piece&, bool tight)>& work);
+  bool change_groups(Change change, std::span<const uint32_t> groups);
+  size_t change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight) const;
+  uint32_t file_blocks() const;
+  uint32_t piece_blocks() const;
+
+  const Log& log_;
+  const Region& region_;
+  LogKeeper& keeper_;
+  Caller caller_;
+  OwnSlot slot_;
+  Appender appender_;
+  PieceTools tools_;
+  LogPosition horizon_{};  // of the last piece
+  uint64_t roots_ = 0;
+};
+
+}  // namespace wharf
