@@ -16,6 +16,13 @@ void contended_gate(Plan& plan) {
                  {.step = "commit.before_order", .fault = Fault::wake}};
 }
 
+// Their successors take their slots, and hold the gate for long enough to be tested for life.
+void dead_holders(Plan& plan) {
+  cast(plan, {3, 1, 40}, {{exclusive, 1}});
+  plan.sync_time = 15 * millisecond;
+  plan.script.assign(6, {.step = "commit.before_order", .fault = Fault::kill, .one_in = 2});
+}
+
 void slow_update(Plan& plan) {
   cast(plan, {3, 1, 400}, {{blind_write, 1}});
   plan.sync_time = 400 * microsecond;
@@ -33,6 +40,7 @@ void dead_publisher(Plan& plan) {
 Scenarios transactions_scenarios() {
   return {
       {"contended-gate", contended_gate},
+      {"dead-holders", dead_holders},
       {"slow-update", slow_update},
       {"dead-publisher", dead_publisher},
   };

@@ -1,0 +1,26 @@
+#include "bindings/c_fixture.h"
+#include "support/child.h"
+#include "support/failing_writes.h"
+
+namespace wharf::test {
+namespace {
+
+TEST_F(CApi, PollReportsAFailedFlushAndTheNextReadSettlesIt) {
+  put("k", "old");
+  wharf_txn* txn = begin();
+  ASSERT_EQ(wharf_put(txn, table, bytes("k"), bytes("new")), WHARF_OK);
+  std::optional<FailingWrites> failing(std::in_place);
+  wharf_position ticket = 0;
+  wharf_status polled = wharf_commit_deferred(txn, &ticket);
+  std::ignore = eventually([&] { return (polled = wharf_poll(db, ticket)) != WHARF_ABSENT; });
+  const wharf_status read = wharf_snapshot(db, &txn);
+  failing.reset();
+
+  EXPECT_EQ(polled, WHARF_OUTCOME_UNKNOWN);
+  EXPECT_EQ(read, WHARF_IO);
+  EXPECT_EQ(get("k"), "new");
+  EXPECT_EQ(wharf_poll(db, ticket), WHARF_OK);
+}
+
+}  // namespace
+}  // namespace wharf::test

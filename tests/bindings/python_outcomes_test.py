@@ -1,0 +1,64 @@
+"""Commits whose flush fails. A limit on file sizes stands in for a failing disk."""
+
+import contextlib
+import multiprocessing
+import os
+import resource
+import unittest
+
+import wharf
+from python_fixture import DatabaseTest
+
+
+@contextlib.contextmanager
+def failing_writes():
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, before[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
+
+
+class Outcomes(DatabaseTest):
+    def change(self, txn):
+        txn.put(self.table, b"k", b"new")
+
+    def test_a_read_settles_an_unknown_outcome_or_fails(self):
+        self.put(b"k")
+        with failing_writes():
+            self.assertRaises(wharf.OutcomeUnknownError, self.db.update, self.change)
+            self.assertRaises(wharf.StorageError, self.db.snapshot)
+        self.assertEqual(self.rows(), {b"k": b"new"})
+
+    def test_poll_reports_a_failed_flush(self):
+        self.put(b"k")
+        with failing_writes(), self.assertRaises(wharf.OutcomeUnknownError):
+            _, ticket = self.db.update_deferred(self.change)
+            while not self.db.poll(ticket):
+                pass
+
+    def test_a_lost_commit_is_not_confirmed(self):
+        context = multiprocessing.get_context("fork")
+        ticket = context.Value("Q")
+
+        def commit_and_die():
+            self.db = wharf.open(self.path)
+            self.put(b"k")
+            with failing_writes():
+                _, ticket.value = self.db.update_deferred(self.change)
+                os._exit(0)
+
+        self.db.close()
+        child = context.Process(target=commit_and_die)
+        child.start()
+        child.join()
+        with wharf.open(self.path) as self.db:
+            self.put(b"other")
+            self.assertRaises(wharf.OutcomeUnknownError, self.db.wait, ticket.value)
+            self.assertRaises(wharf.OutcomeUnknownError, self.db.poll, ticket.value)
+            self.assertEqual(self.rows()[b"k"], b"k")
+
+
+if __name__ == "__main__":
+    unittest.main()
