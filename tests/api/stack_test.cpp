@@ -34,13 +34,14 @@ void expect_to_fit(const char* name, const std::function<void()>& work) {
   EXPECT_LE(used, stack_bytes_max) << name;
 }
 
-class SmallStack : public Threadless, public testing::WithParamInterface<Geometry> {};
+class SmallStack : public Threadless, public testing::WithParamInterface<uint32_t> {};
 
 TEST_P(SmallStack, IsEnoughForEveryCall) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__) || !defined(__OPTIMIZE__)
   GTEST_SKIP() << "this build has larger frames";
 #endif
-  const Options options{.geometry = GetParam()};
+  const Options options{.geometry =
+                            GetParam() == 1024 ? Geometry::tiny() : Geometry{.page_bytes = GetParam()}};
   // Long keys that differ only at their ends make deep trees.
   const auto key = [&](uint64_t row) {
     return std::string(options.geometry.page_bytes / 4, 'k').substr(0, 1900) + key_of(row);
@@ -102,9 +103,7 @@ TEST_P(SmallStack, IsEnoughForEveryCall) {
   without_threads([&] { expect_to_fit("recover", [&] { Database::open(file, options); }); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Pages, SmallStack,
-                         testing::Values(Geometry::tiny(), Geometry{}, Geometry{.page_bytes = 16384}),
-                         [](const auto& tested) { return std::to_string(tested.param.page_bytes); });
+INSTANTIATE_TEST_SUITE_P(PageBytes, SmallStack, testing::Values(1024, 4096, 16384));
 
 }  // namespace
 }  // namespace wharf::test
