@@ -79,8 +79,9 @@ wharf_status wharf_open(const char* path, const wharf_options* options, wharf_db
   return guarded([&] { *db = new wharf_db{Database::open(path, options ? *options : wharf_options{})}; });
 }
 
-void wharf_close(wharf_db* db) {
-  delete db;
+wharf_status wharf_close(wharf_db* db) {
+  const std::unique_ptr<wharf_db> owned(db);
+  return db == nullptr ? WHARF_OK : guarded([&] { db->close(); });
 }
 
 wharf_status wharf_open_table(wharf_db* db, const char* name, wharf_table* table) {

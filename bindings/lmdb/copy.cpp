@@ -13,26 +13,18 @@ namespace {
 namespace fs = std::filesystem;
 
 void load_new_file(Snapshot snapshot, const fs::path& file) {
-  Database target = Database::open(file);
+  Database target = Database::open(file, {.timeout = std::chrono::nanoseconds::max()});
   for (const std::string& name : snapshot.table_names()) {
     BulkLoader loader = target.bulk_load(target.table(name));
     for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) loader.append(key, value);
     loader.commit();
   }
-  target.checkpoint();  // closing would too, but could not report a failure
+  target.close();
 }
 
-// A close reports no failure, but after one the main file does not open without its log.
 void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
   if ((flags & ~unsigned{MDB_CP_COMPACT}) != 0) refuse(EINVAL, "a flag is unknown");
   load_new_file(env.opened().snapshot(), file);
-  fs::remove(file.string() + "-wal");
-  try {
-    Database::open(file, {.read_only = true});
-  } catch (const Error& error) {
-    if (error.code() != Errc::incompatible) throw;
-    refuse(EIO, "the copy could not be closed cleanly; check the disk, and copy again");
-  }
 }
 
 // Never replaces a file, even one that appeared during the copy. Not every file system has both ways.

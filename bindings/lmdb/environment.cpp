@@ -2,6 +2,8 @@
 #include "lmdb/environment.h"
 
 #include <cinttypes>
+#include <cstdio>
+#include <memory>
 
 #include "lmdb/transaction.h"
 
@@ -147,8 +149,17 @@ int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode
   });
 }
 
+// It has no result, so a log that has to stay is reported on the standard error.
 void mdb_env_close(MDB_env* env) {
-  delete env;
+  const std::unique_ptr<MDB_env> owned(env);
+  guarded([&] {
+    if (env == nullptr || !env->named_database || env->files->is_deleted()) return;
+    try {
+      env->named_database->close();
+    } catch (const Error& error) {
+      std::fprintf(stderr, "wharf: %s\n", error.what());
+    }
+  });
 }
 
 int mdb_env_stat(MDB_env* env, MDB_stat* stat) {

@@ -46,12 +46,18 @@ Ref reduce(PyObject& object) {
   return own(PyTuple_Pack(2, Py_TYPE(&object), Object<DatabaseObject>::of(&object).reopen_arguments.get()));
 }
 
-// The last to close checkpoints, which can take a while.
+// The last to close checkpoints, which can take a while. A failure is a warning, since an exception from a
+// `with` block would suggest that its commits had failed.
 Ref close(DatabaseObject& self) {
   std::optional<Database> closing = std::exchange(self.database, std::nullopt);
   if (!closing) return none();
   self.closed = true;
-  without_gil([&] { return std::exchange(closing, std::nullopt).has_value(); });
+  try {
+    without_gil([&] { return closing->close(), true; });
+  } catch (const Error& error) {
+    const Ref text = own(PyUnicode_DecodeFSDefault(error.what()));
+    if (PyErr_WarnFormat(PyExc_RuntimeWarning, 1, "%U", text.get()) != 0) throw Raised{};
+  }
   return none();
 }
 
@@ -190,7 +196,9 @@ void add_database_type(PyObject* module) {
       method<await_commit>("wait_for_commit",
                            "Sleep until a commit after the position. See wait_for_change."),
       method<await_change>("wait_for_change", "Sleep until keys change. Returns (kind or None, position)."),
-      method<close>("close", "Close this handle, and end its waits. Open transactions go on working."),
+      method<close>("close",
+                    "Close this handle, and end its waits. Open transactions go on working. A RuntimeWarning "
+                    "says if the log had to stay."),
       method<itself>("__enter__"),
       method<exit>("__exit__"),
       method<reduce>("__reduce__"),

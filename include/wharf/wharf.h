@@ -197,6 +197,12 @@ class WHARF_API Database {
   // Opens `path`, recovering it if need be. Side files are `path` plus "-wal" and "-shm".
   static Database open(const std::filesystem::path& path, const Options& options = {});
 
+  // Ends this copy, as destroying it does, and reports what a destructor cannot. If that closes the database,
+  // and its last checkpoint fails or times out, this throws the cause. The handle is closed all the same, and
+  // no commit is lost, but the main file still needs its log. Errc::outcome_unknown if deferred commits could
+  // not be flushed.
+  void close();
+
   // The table of that name, created if there is none and the handle can write.
   Table table(std::string_view name);
 

@@ -72,8 +72,9 @@ void wharf_options_destroy(wharf_options* options); /* accepts NULL */
 
 /* `options` may be NULL, and may be destroyed afterwards. */
 wharf_status wharf_open(const char* path, const wharf_options* options, wharf_db** db);
-/* Accepts NULL. Transactions and loaders that are still open go on working. */
-void wharf_close(wharf_db* db);
+/* Frees `db` whatever it returns, and accepts NULL. Transactions and loaders that are still open go on
+ * working. It fails as Database::close does: above all if the main file still needs its log. */
+wharf_status wharf_close(wharf_db* db);
 wharf_status wharf_open_table(wharf_db* db, const char* name, wharf_table* table);
 
 /* Beginning and ending. Each handle is freed by exactly one call of a commit function or wharf_end,

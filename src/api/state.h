@@ -18,6 +18,7 @@ struct [[gnu::visibility("hidden")]] Database::State {
 
   // This process's engine. The first call after a fork opens it.
   txn::Engine& engine();
+  static void close(std::shared_ptr<State> state);  // see Database::close
   static txn::Engine& engine_behind(const Database& database);
 
  private:

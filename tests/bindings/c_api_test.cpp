@@ -195,6 +195,14 @@ TEST_F(CApi, OptionsAreCheckedAndObeyed) {
   wharf_close(second);
 }
 
+TEST_F(CApi, ACloseThatLeavesTheLogSaysSo) {
+  put("k", "v");
+  std::filesystem::remove(path);
+  EXPECT_EQ(wharf_close(std::exchange(db, nullptr)), WHARF_INCOMPATIBLE);
+  EXPECT_NE(std::string(wharf_error_message()).find("still needs its log"), std::string::npos);
+  EXPECT_EQ(wharf_close(nullptr), WHARF_OK);
+}
+
 TEST_F(CApi, StatsAndAttachmentsGoByName) {
   const wharf_position committed = put("k", "v");
   EXPECT_EQ(wharf_checkpoint(db), WHARF_OK);

@@ -427,6 +427,20 @@ TEST_F(DropIn, FilesThatAreInTheWayAreLeftAlone) {
   mdb_env_close(std::exchange(env, nullptr));
 }
 
+TEST_F(DropIn, ACloseThatLeavesTheLogSaysSo) {
+  store("k", "v");
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit no_room{1000, before.rlim_max};
+  testing::internal::CaptureStderr();
+  setrlimit(RLIMIT_FSIZE, &no_room);
+  mdb_env_close(std::exchange(env, nullptr));
+  setrlimit(RLIMIT_FSIZE, &before);
+  EXPECT_NE(testing::internal::GetCapturedStderr().find("still needs its log"), std::string::npos);
+  ASSERT_EQ(open(folder.path()), 0);
+  EXPECT_EQ(look_up("k"), "v");
+}
+
 TEST_F(DropIn, ACopyPutInPlaceOpensWithItsOwnRows) {
   const TempDir copy;
   store("k", "copied");

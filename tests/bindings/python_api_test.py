@@ -1,4 +1,5 @@
 import gc
+import os
 import sys
 import tracemalloc
 import unittest
@@ -17,6 +18,12 @@ class Reading(DatabaseTest):
             self.assertEqual(snap.get(self.table, memoryview(b"ok")[1:]), large)
             self.assertIsNone(snap.get(self.table, b"absent"))
             self.assertEqual(snap.get(key=bytearray(b"absent"), table=self.table, default=7), 7)
+
+    def test_a_close_that_leaves_the_log_warns(self):
+        self.put(b"k")
+        os.remove(self.path)
+        with self.assertWarnsRegex(RuntimeWarning, "still needs its log"), self.db:
+            pass
 
     def test_scan_obeys_all_its_bounds(self):
         self.put(b"a", b"b1", b"b2", b"b3", b"c")

@@ -441,20 +441,18 @@ TEST_F(Rights, SideFilesAndBackupsGetTheAccessListWhoeverMakesThem) {
   }
 }
 
-TEST_F(Rights, AnotherUsersPausedRemoverHoldsUpNobodyInAStickyDirectory) {
+TEST_F(Rights, AnotherUsersKilledRemoverHoldsUpNobodyInAStickyDirectory) {
   fs::permissions(dir_.path(), fs::perms::sticky_bit, fs::perm_options::add);
   fs::permissions(path_, fs::perms{0666});
-  const auto closer = stop_child_at("close.before_removal", [&] {
+  stop_child_at("close.before_removal", [&] {
     become_user(owner);
     umask(077);
     open(path_);
-  });
+  })->kill();
   EXPECT_TRUE(Child([&] {
                 become_user(guest);
                 commit_and_crash(path_, "guest's");
               }).succeeds());
-  closer->resume();
-  EXPECT_TRUE(closer->succeeds());
   EXPECT_THAT(tables_of(path_), ElementsAre("guest's", "t"));
 }
 

@@ -5,6 +5,7 @@
 #include <linux/posix_acl_xattr.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -109,6 +110,23 @@ TEST_F(Place, ACommitMakesEveryFileLookWritten) {
   for (const char* suffix : {"", "-wal", "-shm"}) EXPECT_GT(fs::last_write_time(path_ + suffix), long_ago);
 }
 
+TEST_F(Place, ACloseThatLeavesTheLogSaysSo) {
+  EXPECT_TRUE(Child([&] {
+                Database database = open(path_), copy = database, other = open(path_);
+                commit(database, "t");
+                const rlimit no_room{};
+                ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &no_room), 0);
+                copy.close();
+                other.close();
+                EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::no_space, "still needs its log"));
+                database.close();
+                EXPECT_THAT([&] { database.checkpoint(); }, FailsWith(Errc::invalid_argument));
+              }).succeeds());
+  open(path_).close();
+  EXPECT_FALSE(fs::exists(path_ + "-wal"));
+  EXPECT_THAT(tables_of(path_), ElementsAre("t"));
+}
+
 TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedReadsNothingStale) {
   if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
   const std::string top = directory("top"), path = top + "/merged/db";
@@ -124,7 +142,7 @@ TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedReadsNothingStale) {
                   commit(database, "before");
                   closefrom(STDERR_FILENO + 1);
                   raise(SIGSTOP);
-                  EXPECT_THAT([&] { database.snapshot().table_names(); }, FailsWith(Errc::io));
+                  EXPECT_THAT([&] { return database.snapshot().table_names(); }, FailsWith(Errc::io));
                 });
                 ASSERT_TRUE(reader.stops());
                 commit(open(path), "after");

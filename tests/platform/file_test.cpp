@@ -95,9 +95,9 @@ TEST_F(FileCalls, AProcessThatChangesItsRootAfterOpeningGoesOnCommitting) {
     Database database = open();
     ASSERT_EQ(chroot(dir_.path().c_str()), 0);
     outgrow_the_log(database);
-    EXPECT_EQ(calls.file_system_syncs, 1);
+    EXPECT_EQ(calls.file_system_syncs, 0);
   });
-  fs::remove(path_ + "-wal");
+  EXPECT_FALSE(fs::exists(path_ + "-wal"));
   EXPECT_TRUE(contents_of(path_) == expected_);
 }
 
@@ -105,11 +105,27 @@ TEST_F(FileCalls, TheLogsNameIsSyncedThoughAnotherDirectoryHasTakenThePlaceOfIts
   in_child([&] {
     fs::create_directory(dir_.file("before"));
     const Database database = Database::open(dir_.file("before/db"), tiny_options());
-    EXPECT_EQ(calls.file_system_syncs, 0);
     fs::rename(dir_.file("before"), dir_.file("after"));
     fs::create_directory(dir_.file("before"));
+    bool synced = false;
+    calls.on_directory_sync = [&](int directory) { synced |= faccessat(directory, "db-wal", F_OK, 0) == 0; };
     put_rows(database, "t", expected_["t"]);
-    EXPECT_EQ(calls.file_system_syncs, 1);
+    calls.on_directory_sync = nullptr;
+    EXPECT_TRUE(synced);
+  });
+}
+
+TEST_F(FileCalls, TheRemovalOfALogIsSyncedAndAReaderSyncsNothing) {
+  in_child([&] {
+    Database database = open();
+    put_rows(database, "t", expected_["t"]);
+    std::vector<size_t> names_at_syncs;
+    calls.on_directory_sync = [&](int) {
+      names_at_syncs.push_back(std::distance(fs::directory_iterator(dir_.path()), {}));
+    };
+    database.close();
+    EXPECT_TRUE(contents_of(path_) == expected_);
+    EXPECT_THAT(names_at_syncs, testing::ElementsAre(1));
   });
 }
 

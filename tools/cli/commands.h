@@ -39,7 +39,10 @@ class Program {
   int run(int argument_count, char** arguments);
 
  private:
+  int run_command(int argument_count, char** arguments);
+
   CLI::App app_;
+  mutable std::vector<Database> opened_;  // to be closed last, where a failure can be reported
   std::string path_;
   double timeout_seconds_ = 10;
   Exit result_ = success;

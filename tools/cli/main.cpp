@@ -100,14 +100,27 @@ void Program::check_output(const std::string& name) const {
 }
 
 Database Program::open(Use use) const {
-  return Database::open(path_, {.create = use == Use::create,
-                                .read_only = use == Use::read,
-                                .timeout = duration_of(timeout_seconds_),
-                                .interrupted = stop_requested,
-                                .read_alone_if_full = true});
+  return opened_.emplace_back(Database::open(path_, {.create = use == Use::create,
+                                                     .read_only = use == Use::read,
+                                                     .timeout = duration_of(timeout_seconds_),
+                                                     .interrupted = stop_requested,
+                                                     .read_alone_if_full = true}));
 }
 
+// A failed close leaves the status alone, or a script might repeat a command that has taken effect.
 int Program::run(int argument_count, char** arguments) {
+  const int status = run_command(argument_count, arguments);
+  for (Database& database : opened_) {
+    try {
+      database.close();
+    } catch (const std::exception& error) {
+      complain(error, success);
+    }
+  }
+  return status;
+}
+
+int Program::run_command(int argument_count, char** arguments) {
   try {
     app_.parse(argument_count, arguments);
     if (app_.get_subcommands().empty()) {

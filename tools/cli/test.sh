@@ -303,6 +303,15 @@ test_status() {
   local code=0
   wait $watcher || code=$?
   prints 130 echo $code
+
+  "$command_path" watch db 2>third &
+  watcher=$!
+  until_file_has third watching
+  wharf put db t k 'only in the log'
+  prlimit --pid $watcher --fsize=1000
+  kill $watcher
+  wait $watcher || true
+  exits 0 'still needs its log' cat third
 }
 
 test_maintenance() {
