@@ -60,11 +60,19 @@ PendingFile::~PendingFile() {
   if (!published_) platform::remove_file(file_.path());
 }
 
-void PendingFile::publish() {
+void PendingFile::take_name() {
   writer_.sync();
   reached("pending_file.before_rename");
   platform::rename_file(file_.path(), path_);
   published_ = true;
+}
+
+bool PendingFile::is_held(const File& file) {
+  return file.locked_by_another(pending_byte, 1);
+}
+
+void PendingFile::publish() {
+  take_name();
   file_.set_flag(false);
   file_.sync_directory(path_);
 }

@@ -20,6 +20,11 @@ class PendingFile {
   const platform::File& file() const { return file_; }
   void write(uint64_t offset, ByteSpan bytes) { writer_.write(offset, bytes); }
   void publish();
+  // The first half of that. The file keeps its flag, and its name is not yet durable.
+  void take_name();
+  bool has_name() const { return published_; }
+
+  static bool is_held(const platform::File& file);  // as some PendingFile's
 
  private:
   platform::Path path_;

@@ -7,6 +7,7 @@
 #include "base/hooks.h"
 #include "files/file_header.h"
 #include "files/pending_file.h"
+#include "format1/header.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/raw_pages.h"
@@ -20,39 +21,47 @@ namespace {
 using platform::Access;
 using platform::File;
 
-// Nullopt unless the file came from a restore and nothing has been committed to it.
-std::optional<Origin> origin_of(const File& file, const FileHeader& header) {
-  Origin origin{};
-  file.read(Origin::offset, mutable_bytes_of(origin));
-  const bool untouched =
-      header.in_use.number == 0 && is_sealed(bytes_of(origin), header.identity.database_id);
-  return untouched ? std::optional(origin) : std::nullopt;
-}
+// What the header of either format says about the file that a restore would replace.
+struct Target {
+  uint64_t database_id;
+  bool ever_used;
+  bool needs_log;
+  LogPosition horizon;
+  std::optional<Origin> origin{};  // if it came from a restore, and nothing has been committed to it
+};
 
 // Nullopt for anything but a database with a sound header.
-std::optional<FileHeader> sound_header(const File& file) {
-  try {
-    return read_file_header(file);
-  } catch (const Error& error) {
-    if (error.code() != Errc::corrupt && error.code() != Errc::incompatible) throw;
-    return std::nullopt;
-  }
+std::optional<Target> read_target(const File& file) {
+  std::optional<Target> target;
+  const auto read = [&] {
+    if (is_format_1(file)) {
+      const format1::Header old = format1::read_header(file);
+      target = {old.database_id, old.ever_used, old.needs_log, old.last_target};
+    } else if (const std::optional<FileHeader> header = read_file_header(file)) {
+      target = {header->identity.database_id, header->in_use.number != 0, header->needs_log(),
+                header->closed.horizon};
+    }
+  };
+  caught(read, Errc::corrupt, Errc::incompatible);
+  Origin origin{};
+  file.read(Origin::offset, mutable_bytes_of(origin));
+  if (target && !target->ever_used && is_sealed(bytes_of(origin), target->database_id))
+    target->origin = origin;
+  return target;
 }
 
 // Why the file must not be replaced by that backup unasked, or null.
 const char* objection_to_replacing(const File& file, const BackupHeader& backup) {
   if (file.status().size == 0) return nullptr;
-  const std::optional<FileHeader> header = sound_header(file);
-  if (!header) return "is damaged, or is not a Wharf database";
-  const std::optional<Origin> origin = origin_of(file, *header);
-  if (origin && origin->database_id == backup.database_id) {
-    return origin->position > backup.position ? "holds newer data than the backup" : nullptr;
-  }
-  if (header->identity.database_id != backup.database_id) return "is another database than the backup's";
-  if (header->needs_log()) return "was not closed cleanly, and may hold newer data than the backup";
-  if (header->closed.horizon == no_position && header->in_use.number != 0)
+  const std::optional<Target> target = read_target(file);
+  if (!target) return "is damaged, or is not a Wharf database";
+  if (target->origin && target->origin->database_id == backup.database_id)
+    return target->origin->position > backup.position ? "holds newer data than the backup" : nullptr;
+  if (target->database_id != backup.database_id) return "is another database than the backup's";
+  if (target->needs_log) return "was not closed cleanly, and may hold newer data than the backup";
+  if (target->horizon == no_position && target->ever_used)
     return "is damaged, and may hold newer data than the backup";
-  return header->closed.horizon > LogPosition{backup.position} ? "holds newer data than the backup" : nullptr;
+  return target->horizon > LogPosition{backup.position} ? "holds newer data than the backup" : nullptr;
 }
 
 class Restore {
@@ -111,9 +120,10 @@ class Restore {
   }
 
   std::optional<BackupChain::Standby> target_as_standby() {
-    const std::optional<FileHeader> header = sound_header(old_.value());
-    const std::optional<Origin> origin = header ? origin_of(*old_, *header) : std::nullopt;
-    return origin ? std::optional(BackupChain::Standby{*origin, &standby_.emplace(*old_)}) : std::nullopt;
+    const std::optional<Target> target = read_target(old_.value());
+    if (!target || !target->origin) return std::nullopt;
+    standby_ = RawPages::open(*old_);
+    return BackupChain::Standby{*target->origin, &standby_->reader()};
   }
 
   void apply(BackupReader& reader) {
@@ -137,11 +147,11 @@ class Restore {
     return std::move(*file);
   }
 
-  std::string path_;
+  platform::Path path_;
   bool replace_;
   Meter meter_;
   std::optional<File> old_;
-  std::optional<RawPages> standby_;
+  std::unique_ptr<RawPages> standby_;
   std::optional<PendingFile> new_;
   std::optional<WholeFile> whole_;
   BackupChain chain_;

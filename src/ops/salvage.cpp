@@ -58,19 +58,33 @@ struct Destination {
   Table table;
 };
 
+// What is copied from.
+struct Input {
+  PageReader& pages;
+  PageId page_limit;
+  const uint64_t& stale_reads;  // see RawPages
+  bool doubtful;
+};
+
 class Salvage {
  public:
-  Salvage(PageReader& pages, PageId page_limit, Database& target, Meter& meter)
-      : pages_(pages), page_limit_(page_limit), walk_(pages, page_limit, meter), output_(target) {}
+  Salvage(const Input& input, Database& target, Meter& meter)
+      : pages_(input.pages),
+        page_limit_(input.page_limit),
+        stale_reads_(input.stale_reads),
+        walk_(pages_, page_limit_, stale_reads_, meter),
+        output_(target) {}
 
   SalvageReport run(bool pages_are_doubtful) {
     tree::RootRecord root{};
-    catalogue_whole_ = undamaged([&] { root = tree::read_root_record(pages_); });
+    catalogue_whole_ = undamaged([&] { root = tree::read_root_record(pages_); }) && stale_reads_ == 0;
     copy_tables_listed_in(root.tables_root);
     if ((!undamaged([&] { apply_layer_sets(); }) || !layers_whole_) && catalogue_whole_) {
       report_.losses.push_back({{}, {}, "a large transaction is damaged, and may be there only in part"});
     }
-    const bool owners_known = account_for_other_pages(root) && catalogue_whole_ && !pages_are_doubtful;
+    const bool others_known = account_for_other_pages(root);
+    pages_are_doubtful = pages_are_doubtful || stale_reads_ != 0;
+    const bool owners_known = others_known && catalogue_whole_ && !pages_are_doubtful;
     if (!catalogue_whole_) {
       report_.losses.push_back({{}, {}, "the catalogue is damaged, so tables may be missing or unnamed"});
       find_lost_tables();
@@ -81,6 +95,8 @@ class Salvage {
     for (const TableGap& gap : gaps_) {
       if (!gap.table) continue;
       std::string cause = concat("page ", gap.page, " is damaged");
+      if (gap.stale)
+        cause = "the newest changes to these rows are lost, so they may be out of date or missing";
       if (gap.rows_found != 0) cause += concat("; ", gap.rows_found, " rows below it were found and copied");
       report_.losses.push_back({gap.table->name, gap.keys, std::move(cause)});
     }
@@ -104,11 +120,18 @@ class Salvage {
             output_.take(name.size()).create_table(name.substr(0, tree::key_bytes_max(pages_.body_bytes())))};
   }
 
+  // Stale pages could make up a value that was never written, so they count as damaged.
+  std::optional<Bytes> read_current_value(const tree::Value& value) {
+    const uint64_t stale_before = stale_reads_;
+    const std::optional<Bytes> bytes = walk_.read_value(value);
+    return stale_reads_ == stale_before ? bytes : std::nullopt;
+  }
+
   // Returns the number of rows.
   uint64_t copy_tree(PageId root, const Range& keys, const Destination& to, BulkLoader* loader = nullptr) {
     uint64_t rows = 0;
     const auto copy_row = [&](const PageRef& /*leaf*/, const std::string& key, const tree::Value& value) {
-      const std::optional<Bytes> bytes = walk_.read_value(value);
+      const std::optional<Bytes> bytes = read_current_value(value);
       if (!bytes)
         return report_.losses.push_back({to.name, {key, key + '\0'}, "a page of its value is damaged"});
       if (value.flag) {  // a layer's tombstone
@@ -268,6 +291,7 @@ class Salvage {
 
   PageReader& pages_;
   PageId page_limit_;
+  const uint64_t& stale_reads_;
   TolerantWalk walk_;
   Output output_;
   SalvageReport report_;
@@ -280,29 +304,29 @@ class Salvage {
   bool erased_copies_ = false;  // rows were copied that a large transaction may have erased or replaced
 };
 
-void check_absent(const std::string& path) {
-  for (const char* suffix : {"", "-log"}) {
+void check_absent(const platform::Path& path) {
+  for (const char* suffix : {"", "-wal"}) {
     if (!File::open(path + suffix, Access::read)) continue;
     fail(Errc::invalid_argument, path + suffix, "exists already; salvage to a new name");
   }
 }
 
-SalvageReport copy_out(PageReader& pages, PageId page_limit, bool doubtful, const File& source,
-                       const std::string& target, const OnProgress& on_progress) {
+SalvageReport copy_out(const Input& input, const File& source, const platform::Path& target,
+                       const OnProgress& on_progress) {
   check_absent(target);
   PendingFile pending(target, &source);
-  const std::string& path = pending.file().path();
+  const platform::Path& path = pending.file().path();
   SideFiles::remove(path);  // which a salvage that was killed may have left
   const ScopeExit remove_side_files([&]() noexcept { SideFiles::remove(path); });
 
   Options options{.timeout = std::chrono::nanoseconds::max()};  // its close must finish
-  options.geometry.page_bytes = pages.page_bytes();
+  options.geometry.page_bytes = input.pages.page_bytes();
   Meter meter(source.path(), {0, on_progress});
-  meter.begin("salvaging", uint64_t{page_limit} * options.geometry.page_bytes);
+  meter.begin("salvaging", uint64_t{input.page_limit} * options.geometry.page_bytes);
   SalvageReport report;
   {
-    Database database = Database::open(path, options);
-    report = Salvage(pages, page_limit, database, meter).run(doubtful);
+    Database database = Database::open(path.text(), options);
+    report = Salvage(input, database, meter).run(input.doubtful);
   }
   meter.report();
   if (const std::optional<FileHeader> header = read_file_header(pending.file());
@@ -328,7 +352,7 @@ std::unique_ptr<Pager> try_to_join(const std::string& path) {
 
 SalvageReport salvage(const std::filesystem::path& source, const std::filesystem::path& target,
                       const OnProgress& on_progress) {
-  const std::string target_path = platform::resolve_path(target);
+  const platform::Path target_path = platform::resolve_path(target);
   const std::optional<platform::File> file =
       platform::File::open(platform::resolve_path(source), platform::Access::read);
   if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");
@@ -339,13 +363,14 @@ SalvageReport salvage(const std::filesystem::path& source, const std::filesystem
     lane->pin(Start::durable);
     PageId page_limit = file->status().size / lane->page_bytes();
     ops::undamaged([&] { page_limit = tree::page_count(*lane); });
-    return ops::copy_out(*lane, page_limit, false, *file, target_path, on_progress);
+    return ops::copy_out({*lane, page_limit, 0, false}, *file, target_path, on_progress);
   }
 
-  ops::RawPages pages(*file);
-  SalvageReport report = ops::copy_out(pages, pages.page_limit(), in_use || !pages.doubts().empty(), *file,
-                                       target_path, on_progress);
-  for (const std::string& doubt : pages.doubts()) report.losses.push_back({{}, {}, doubt});
+  const std::unique_ptr<ops::RawPages> pages = ops::RawPages::open(*file);
+  SalvageReport report = ops::copy_out(
+      {pages->reader(), pages->page_limit(), pages->stale_reads(), in_use || !pages->doubts().empty()}, *file,
+      target_path, on_progress);
+  for (const std::string& doubt : pages->doubts()) report.losses.push_back({{}, {}, doubt});
   if (in_use)
     report.losses.push_back({{}, {}, "it was read while in use, so rows may be from different times"});
   return report;

@@ -10,6 +10,17 @@ namespace {
 
 constexpr uint32_t read_ahead_pages = 256;
 
+// Nodes come in the order of their keys, and a parent before its children. So one gap serves for neighbours.
+void note_stale(Gap place, std::vector<Gap>& gaps) {
+  if (gaps.empty() || !gaps.back().stale ||
+      (gaps.back().keys.end && *gaps.back().keys.end < place.keys.begin)) {
+    place.stale = true;
+    gaps.push_back(std::move(place));
+  } else if (gaps.back().keys.end == place.keys.begin) {
+    gaps.back().keys.end = std::move(place.keys.end);
+  }
+}
+
 }  // namespace
 
 std::optional<TolerantWalk::SoundNode> TolerantWalk::read_sound(PageId id, const Range& keys) {
@@ -28,11 +39,13 @@ std::optional<TolerantWalk::SoundNode> TolerantWalk::read_sound(PageId id, const
 }
 
 void TolerantWalk::walk_node(Gap place, const VisitRow& visit, std::vector<Gap>& gaps) {
+  const uint64_t stale_before = stale_reads_;
   const std::optional<SoundNode> sound = read_sound(place.page, place.keys);
   if (!sound || (place.level != tree::depth_max && sound->node.level() != place.level)) {
     return gaps.push_back(std::move(place));
   }
   taken_[place.page] = true;
+  if (stale_reads_ != stale_before) note_stale(place, gaps);
   const tree::Node& node = sound->node;
   const std::vector<std::string>& keys = sound->keys;
   if (node.is_leaf()) {

@@ -7,11 +7,12 @@
 
 namespace wharf::ops {
 
-// A node that could not be used.
+// A node that could not be used, or one that was used but may be out of date.
 struct Gap {
   PageId page;
   uint32_t level;  // tree::depth_max for a root, whose level is unknown
   Range keys;
+  bool stale = false;
 };
 
 // A sound node that no walk has reached.
@@ -22,7 +23,8 @@ struct Orphan {
   std::string last_key;
 
   bool fits(const Gap& gap) const {
-    return level < gap.level && first_key >= gap.keys.begin && (!gap.keys.end || last_key < *gap.keys.end);
+    return !gap.stale && level < gap.level && first_key >= gap.keys.begin &&
+           (!gap.keys.end || last_key < *gap.keys.end);
   }
 };
 
@@ -30,10 +32,11 @@ class TolerantWalk {
  public:
   using VisitRow = std::function<void(const PageRef& leaf, const std::string& key, const tree::Value& value)>;
 
-  TolerantWalk(PageReader& pages, PageId page_limit, Meter& meter)
-      : pages_(pages), meter_(meter), taken_(page_limit), unused_(page_limit) {}
+  // `stale_reads` rises whenever `pages` gives one that may be out of date.
+  TolerantWalk(PageReader& pages, PageId page_limit, const uint64_t& stale_reads, Meter& meter)
+      : pages_(pages), stale_reads_(stale_reads), meter_(meter), taken_(page_limit), unused_(page_limit) {}
 
-  // Visits the rows in ascending order, and returns what it had to leave out.
+  // Visits the rows in ascending order, and returns what it had to leave out or could not trust.
   std::vector<Gap> walk(PageId root, const Range& keys, const VisitRow& visit);
   // Nullopt if it is damaged. Good until the next call.
   std::optional<Bytes> read_value(const tree::Value& value);
@@ -52,6 +55,7 @@ class TolerantWalk {
   void walk_node(Gap place, const VisitRow& visit, std::vector<Gap>& gaps);
 
   PageReader& pages_;
+  const uint64_t& stale_reads_;
   Meter& meter_;
   std::vector<bool> taken_;
   std::vector<bool> unused_;

@@ -3,6 +3,7 @@
 #include "operations/fixture.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
+#include "store/root.h"
 #include "tree/catalog.h"
 #include "tree/cursor.h"
 
@@ -13,14 +14,20 @@ using testing::HasSubstr;
 
 constexpr uint64_t page_bytes = Geometry::tiny().page_bytes;
 constexpr uint32_t segment_bytes = Geometry::tiny().segment_bytes;
+const Grid grid(page_bytes, segment_bytes);
 
 class Damaged : public testing::Test {
  protected:
-  // Two deep tables with the same keys, and the stale leaves of a third that was dropped.
+  // Two deep tables with the same keys, and the free pages of a third that was dropped.
   void SetUp() override {
     expected_ = {
         {"first", numbered_rows(3000, 100)}, {"second", numbered_rows(3000, 100, 9000)}, {"empty", {}}};
     expected_["first"][key_of(7)] = patterned(9000, 1);
+    fill();
+    flatten();
+  }
+
+  void fill() {
     Database database = Database::open(path_, tiny_options());
     put_rows(database, "dropped", numbered_rows(500, 100, 20'000));
     for (const auto& [name, rows] : expected_) put_rows(database, name, rows);
@@ -43,7 +50,36 @@ class Damaged : public testing::Test {
     return pages;
   }
 
-  void spoil(PageId page) { overwrite(path_, page * page_bytes, std::string(100, 'X')); }
+  // These go by the root that the header names.
+  RootRef marked_root() const { return read_file_header(open_file(path_)).value().winner().root; }
+
+  LinePlace line_place(PageId page) const {
+    const platform::File file = open_file(path_);
+    return MapReader(file, grid)
+        .locate(read_root(file, grid, marked_root()).value().map, grid.group_of(page));
+  }
+
+  uint32_t block_of(PageId page) const {
+    const platform::File file = open_file(path_);
+    Line line;
+    EXPECT_TRUE(MapReader(file, grid).read(line_place(page), line) && line.image.has(grid.index_of(page)));
+    return line.image.place.blocks(grid).first + line.image.pages_before(grid.index_of(page));
+  }
+
+  void spoil_block(uint64_t block) { overwrite(path_, block * page_bytes, std::string(page_bytes, 'X')); }
+  void spoil(PageId page) { spoil_block(block_of(page)); }
+  void spoil(Copies copies) {
+    for (const uint32_t block : {copies.first, copies.second}) spoil_block(block);
+  }
+
+  // Leaves every page whole in an image, and no other copy of any.
+  void flatten() {
+    {
+      Database database = Database::open(path_, tiny_options());
+      backup(database, dir_.file("backup"), {.pace = full_speed});
+    }
+    restore({dir_.file("backup")}, path_, {.replace = true});
+  }
 
   // Whatever is copied into a table is right, and whatever is missing is owned up to.
   SalvageReport salvage_honestly() {
@@ -80,7 +116,7 @@ class Damaged : public testing::Test {
 
   LogSurvey survey_log() const {
     const FileHeader header = read_file_header(open_file(path_)).value();
-    return {open_file(path_ + "-log"), segment_bytes, header.identity.database_id, header.floor()};
+    return {open_file(path_ + "-wal"), segment_bytes, header.identity.database_id, header.floor()};
   }
 
   static platform::File open_file(const std::string& path) {
@@ -119,7 +155,7 @@ TEST_F(Check, SaysWhichPageOfWhichTableIsDamagedEvenIfItIsCached) {
   spoil(leaf);
   const CheckReport report = check(database);
   ASSERT_FALSE(report.damage.empty());
-  EXPECT_EQ(report.damage[0].file_offset, leaf * page_bytes);
+  EXPECT_EQ(report.damage[0].file_offset, block_of(leaf) * page_bytes);
   EXPECT_THAT(report.damage[0].owner, HasSubstr("second"));
   EXPECT_THAT([&] { backup(database, target_); }, FailsWith(Errc::corrupt));
 }
@@ -136,7 +172,7 @@ TEST_F(Check, AndSalvageWorkBesideLiveWriters) {
 TEST_F(Salvage, CopiesAllOfACrashedDatabaseAndLeavesOneFile) {
   commit_and_crash(50);
   EXPECT_TRUE(salvage(path_, target_).losses.empty());
-  EXPECT_FALSE(fs::exists(target_ + ".wharf-partial") || fs::exists(target_ + ".wharf-partial-log"));
+  EXPECT_FALSE(fs::exists(target_ + ".wharf-partial") || fs::exists(target_ + ".wharf-partial-wal"));
   EXPECT_TRUE(contents_of(target_) == expected_);
   EXPECT_THAT([&] { salvage(path_, target_); }, FailsWith(Errc::invalid_argument, "exists already"));
 }
@@ -165,7 +201,7 @@ TEST_F(Salvage, DoesNotGuessWhichOfTwoTablesARowBelongsTo) {
 }
 
 TEST_F(Salvage, NeedsNeitherTheHeaderNorTheRootPageNorTheFreeList) {
-  for (PageId page = 0; page < 4; ++page) spoil(page);
+  for (const uint32_t block : {block_of(2), block_of(3), 0U}) spoil_block(block);
   EXPECT_THROW(Database::open(path_), Error);
   salvage_honestly();
   for (const auto& [name, rows] : expected_) EXPECT_TRUE(rescued_.at(name) == rows) << name;
@@ -173,14 +209,14 @@ TEST_F(Salvage, NeedsNeitherTheHeaderNorTheRootPageNorTheFreeList) {
 
 TEST_F(Salvage, ReadsTheLogEvenWithoutTheHeader) {
   commit_and_crash(50);
-  spoil(0);
+  spoil_block(0);
   salvage_honestly();
   EXPECT_TRUE(rescued_ == expected_);
 }
 
 TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
   commit_and_crash(50);
-  fs::remove(path_ + "-log");
+  fs::remove(path_ + "-wal");
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is missing"));
   expected_.erase("late");
   EXPECT_TRUE(rescued_ == expected_);
@@ -188,7 +224,7 @@ TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
 
 TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
   commit_and_crash(50);
-  overwrite(path_ + "-log", read_file(path_ + "-log").find(expected_["late"][key_of(30)].substr(8, 16)),
+  overwrite(path_ + "-wal", read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)),
             "XXXX");
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::corrupt));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is damaged"));
@@ -213,7 +249,7 @@ TEST_F(Salvage, KeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) 
   } record{holder.record, holder.opening};
   record.opening.horizon = read_file_header(open_file(path_)).value().floor() - 8;
   seal(mutable_bytes_of(record), record.opening.salt);
-  overwrite(path_ + "-log", uint64_t{holder.segment} * segment_bytes,
+  overwrite(path_ + "-wal", uint64_t{holder.segment} * segment_bytes,
             std::string(bytes_of(record).data(), sizeof record));
 
   EXPECT_TRUE(salvage_honestly().losses.empty());
@@ -224,32 +260,67 @@ TEST_F(Salvage, KeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) 
 TEST_F(Salvage, SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged) {
   commit_and_crash(400);
   fs::remove(path_ + "-shm");
-  overwrite(path_ + "-log", uint64_t{survey_log().headers.rbegin()->second.segment} * segment_bytes, "XXXX");
+  overwrite(path_ + "-wal", uint64_t{survey_log().headers.rbegin()->second.segment} * segment_bytes, "XXXX");
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::corrupt));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is damaged"));
 }
 
 TEST_F(Salvage, SaysSoWhenTheLogWasCutShort) {
   commit_and_crash(50);
-  fs::resize_file(path_ + "-log",
-                  read_file(path_ + "-log").find(expected_["late"][key_of(30)].substr(8, 16)));
+  fs::resize_file(path_ + "-wal",
+                  read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
 }
 
 TEST_F(Salvage, SaysSoWhenOnlyTheNoteOfACheckpointShowsThatTheLogWasCutShort) {
   const std::string last = patterned(100, 77'777);
   expected_["late"] = {{"first", "kept"}, {"last", last}};
-  ASSERT_TRUE(Child([&] {
-                Database database = Database::open(path_);
-                for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
-                instrumented::on_step([writes = 0](std::string_view step) mutable {
-                  if (step == "checkpoint.before_write" && ++writes == 3) raise(SIGKILL);  // after one run
-                });
-                database.checkpoint();
-              }).is_killed());
+  crash_after(path_, {}, [&](Database& database) {
+    for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
+    database.checkpoint();
+  });
   fs::remove(path_ + "-shm");
-  fs::resize_file(path_ + "-log", read_file(path_ + "-log").find(last.substr(8, 16)));
+  fs::resize_file(path_ + "-wal", read_file(path_ + "-wal").find(last.substr(8, 16)));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(Salvage, NeedsOnlyOneCopyOfTheRootAndOfAMap) {
+  put_rows(Database::open(path_), "first", {{key_of(1500), expected_["first"][key_of(1500)] = "changed"}});
+  const Copies map = line_place(pages_to("first", key_of(1500)).back()).leaf.copies;
+  for (const uint32_t block : {map.first, marked_root().copies.first}) spoil_block(block);
+  EXPECT_TRUE(salvage_honestly().losses.empty());
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(Salvage, TakesLoosePagesForALostMapAndSaysWhichRowsMayBeOutOfDate) {
+  const Contents older = expected_;
+  put_rows(Database::open(path_), "second", {{key_of(1500), "changed"}});
+  spoil(line_place(pages_to("second", key_of(1500)).back()).leaf.copies);
+  const SalvageReport report = salvage_honestly();
+  EXPECT_TRUE(rescued_ == older);
+  EXPECT_TRUE(is_listed(report, "second", key_of(1500)));
+  EXPECT_THAT(report.losses.at(0).cause, HasSubstr("out of date"));
+  EXPECT_FALSE(is_listed(report, "second", key_of(0)) || is_listed(report, "first", key_of(1500)));
+}
+
+TEST_F(Salvage, TakesLoosePagesIfNoRootIsLeft) {
+  spoil(marked_root().copies);
+  EXPECT_THAT(salvage_honestly().losses,
+              testing::Contains(testing::Field(&Loss::cause, HasSubstr("root is damaged"))));
+  expected_["first"].erase(key_of(7));  // a large value is not made up of pages that may be out of date
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(Salvage, WithoutTheLogKeepsWhatCheckpointsStored) {
+  expected_["late"] = numbered_rows(400, 50);
+  crash_after(path_, {}, [&](Database& database) {
+    for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
+    database.checkpoint();
+  });
+  fs::remove(path_ + "-wal");
+  EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is missing"));
+  EXPECT_TRUE(rescued_ == expected_);
 }
 
 TEST_F(Salvage, CopiesWhatIsLeftOfATruncatedFile) {
@@ -287,7 +358,8 @@ TEST_F(Salvage, DoesNotPutRowsThatItFindsOverThoseOfALargeTransaction) {
 TEST_F(Salvage, SaysSoWhenOlderRowsShowThroughADamagedLargeTransaction) {
   const Rows changed = numbered_rows(500, 200, 77);
   leave_unmerged([&](Transaction& transaction, Table first) { put_all(transaction, first, changed); });
-  spoil(read_file(path_).find(changed.at(key_of(250))) / page_bytes);
+  Database::open(path_, {.read_only = true});  // whose close stores it
+  spoil_block(read_file(path_).find(changed.at(key_of(250))) / page_bytes);
   EXPECT_THAT(salvage(path_, target_).losses,
               testing::Contains(testing::Field(&Loss::cause, HasSubstr("may be there only in part"))));
 }

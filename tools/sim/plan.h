@@ -52,6 +52,7 @@ enum class Action {
   wait_for_change,
   count_one,
   tally,
+  visit_old_database,
   count
 };
 

@@ -172,6 +172,7 @@ class Director {
       Client client(world_, keys_, *handle);
       if (client.perform(Action::read_everything) && client.perform(Action::update) &&
           client.perform(Action::checkpoint) && client.perform(Action::read_everything)) {
+        world_.upgrades.check_last_state();
         return check_pages();
       }
     }

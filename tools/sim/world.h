@@ -13,6 +13,7 @@
 #include "machine/file_system.h"
 #include "machine/scheduler.h"
 #include "plan.h"
+#include "workload/upgrades.h"
 
 namespace wharf::sim {
 
@@ -76,6 +77,7 @@ class World {
   Progress progress{*this};
   LiveBlocks live_blocks;
   Backups backups;
+  Upgrades upgrades{*this};
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
   Injector injector;
   Process& director;  // starts the clients' processes; no fault touches it

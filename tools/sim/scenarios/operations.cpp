@@ -32,6 +32,11 @@ void restore_after_dead_closer(Plan& plan) {
                  {.step = "pending_file.before_rename", .fault = Fault::cut_power}};
 }
 
+void cut_after_upgrade(Plan& plan) {
+  cast(plan, {2, 1, 10}, {{visit_old_database, 1}});
+  plan.script = {{.step = "upgrade.renamed", .fault = Fault::cut_power, .delay_max = 30}};
+}
+
 void abandoned_commit(Plan& plan) {
   cast(plan, {2, 1, 40}, {{update, 1}, {wait_for_change, 3}});
   plan.script = {{.step = "flush.before_write", .fault = Fault::kill, .one_in = 2}};
@@ -78,6 +83,7 @@ Scenarios operations_scenarios() {
       {"failed-restore", failed_restore},
       {"crashed-standby", crashed_standby},
       {"restore-after-dead-closer", restore_after_dead_closer},
+      {"cut-after-upgrade", cut_after_upgrade},
       {"abandoned-commit", abandoned_commit},
       {"commit-across-compaction", commit_across_compaction},
       {"checkpoint-across-compaction", checkpoint_across_compaction},

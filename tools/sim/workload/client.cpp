@@ -38,7 +38,8 @@ class CallScope {
 bool only_reads(Action action) {
   return action == Action::read || action == Action::read_everything || action == Action::hold_snapshot ||
          action == Action::inspect || action == Action::back_up || action == Action::restore ||
-         action == Action::read_standby || action == Action::wait_for_change;
+         action == Action::read_standby || action == Action::visit_old_database ||
+         action == Action::wait_for_change;
 }
 
 }  // namespace
@@ -131,6 +132,8 @@ void Client::dispatch(Action action) {
     case Action::read_standby:
     case Action::write_standby:
       return operations.use_standby(action == Action::write_standby);
+    case Action::visit_old_database:
+      return world_.upgrades.visit(handle_.read_only);
     case Action::compact:
       return operations.compact();
     case Action::wait_for_change:

@@ -1,0 +1,107 @@
+#include "format1/older_release.h"
+
+#include "base/hooks.h"
+
+namespace wharf::format1 {
+namespace {
+
+using platform::Access;
+using platform::File;
+using platform::LockKind;
+
+// Members shared the first, readers that worked alone shared the second, and a first opener took both
+// exclusively. Each of them also locked a byte of its own.
+constexpr uint64_t presence_byte = uint64_t{1} << 61;
+constexpr uint64_t frozen_byte = presence_byte + 1;
+constexpr uint64_t first_own_byte = uint64_t{1} << 62;
+
+// The kernel may drop a killed process's locks a little after its death.
+constexpr int sightings_to_refuse = 100;
+constexpr platform::Nanos nap = 5 * platform::millisecond;
+
+// How "-shm" starts.
+struct SessionHeader {
+  static constexpr uint64_t signature = 0x6D68'7366'7261'6857;  // "Wharfshm"
+
+  uint64_t magic;
+  uint32_t layout_version;
+  uint32_t session;
+  std::array<uint64_t, 4> identities;
+  platform::FileTime born;  // these two from layout 2 on
+  uint64_t through_overlay;
+};
+
+bool has_older_handle(const File& main) {
+  return main.locked_by_another(first_own_byte, INT64_MAX - first_own_byte);
+}
+
+bool try_lock(const File& main, Purpose purpose) {
+  if (purpose == Purpose::upgrade)
+    return !has_older_handle(main) && main.try_lock(presence_byte, 1, LockKind::exclusive);
+  if (main.try_lock(frozen_byte, 1, LockKind::shared) && !main.locked_by_another(presence_byte, 1))
+    return true;
+  main.unlock(frozen_byte, 1);
+  return false;
+}
+
+[[noreturn]] void fail_open_in_older_release(const File& main) {
+  fail(Errc::incompatible, main.path(),
+       "has format 1 and is open in an older release of Wharf, which cannot ",
+       "share it with this one; close it there first");
+}
+
+// Locks on an overlay are not seen through the directory that really holds the file, nor the reverse.
+void refuse_if_seen_across_an_overlay(const File& main) {
+  const std::optional<File> shared = File::open(platform::sibling_path(main.path(), "-shm"), Access::read);
+  SessionHeader last{};
+  if (!shared || shared->read(0, mutable_bytes_of(last)) < sizeof last) return;
+  const bool overlay = shared->file_system() == platform::FileSystemKind::overlay;
+  if (last.magic == SessionHeader::signature && last.layout_version == 2 &&
+      last.born == shared->provenance().born && (last.through_overlay != 0) != overlay) {
+    fail(Errc::incompatible, main.path(),
+         "was opened on the other side of an overlay file system, where locks ",
+         "cannot be seen from here; use it from that side. If nothing has it open there, delete ",
+         shared->path());
+  }
+}
+
+}  // namespace
+
+bool lock_out_older_releases(const File& main, Purpose purpose, const Deadline& deadline) {
+  for (int sightings = 0; main.has_its_name() && !try_lock(main, purpose);) {
+    sightings = has_older_handle(main) ? sightings + 1 : 0;
+    if (sightings == sightings_to_refuse || (sightings > 0 && deadline.passed()))
+      fail_open_in_older_release(main);
+    deadline.check(main.path(), "another process, which is upgrading it from format 1 or recovering it");
+    reached("upgrade.waits");
+    platform::sleep_for(deadline.nap(nap));
+  }
+  if (!main.has_its_name()) {
+    main.unlock(presence_byte, 2);
+    return false;
+  }
+  refuse_if_seen_across_an_overlay(main);
+  return true;
+}
+
+void refuse_if_open_in_older_release(const File& main) {
+  if (has_older_handle(main)) fail_open_in_older_release(main);
+}
+
+// That format needed neither of these files after a crash. One that is locked serves another main file.
+void end_last_session(const File& main) {
+  for (const char* suffix : {"-retained", "-shm"}) {
+    const std::optional<File> file = File::open(platform::sibling_path(main.path(), suffix), Access::write);
+    if (!file || file->locked_by_another(0, INT64_MAX)) continue;
+    SessionHeader last{};
+    const bool empty = file->read(0, mutable_bytes_of(last)) == 0;
+    if (last.magic == SessionHeader::signature) {
+      file->write(offsetof(SessionHeader, session), bytes_of(uint32_t{0}));
+    } else if (!empty && !file->is_flagged()) {
+      continue;
+    }
+    platform::remove_file(file->path());
+  }
+}
+
+}  // namespace wharf::format1

@@ -1,0 +1,75 @@
+#include "ops/loose_blocks.h"
+
+#include "base/fail.h"
+#include "base/page_image.h"
+#include "wharf/limits.h"
+
+namespace wharf::ops {
+namespace {
+
+constexpr uint32_t read_ahead_blocks = 256;
+constexpr uint64_t samples = 1024;
+
+// An image's seal leaves the high half of a page's checksum as it was.
+bool is_sealed_page(ByteSpan block) {
+  const PageHeader header = header_of(block);
+  return header.id >= first_user_page && header.id < limits::pages_max &&
+         (header.checksum ^ page_checksum(block, header.id)) >> 32 == 0;
+}
+
+bool read_block(const platform::File& file, uint64_t block, MutableBytes into) {
+  size_t bytes = 0;
+  caught([&] { bytes = file.read(block * into.size(), into); }, Errc::io);
+  return bytes == into.size();
+}
+
+}  // namespace
+
+LooseBlocks::LooseBlocks(const platform::File& file, uint32_t page_bytes, std::optional<uint64_t> database_id)
+    : file_(file) {
+  std::vector<char> bytes(page_bytes);
+  const uint64_t end = std::min<uint64_t>(file.status().size / page_bytes, UINT32_MAX);
+  for (uint32_t block = 1; block < end; ++block) {
+    if (block % read_ahead_blocks == 1)
+      file.start_read(uint64_t{block} * page_bytes, uint64_t{2} * read_ahead_blocks * page_bytes);
+    if (read_block(file, block, bytes)) note(block, bytes, database_id);
+  }
+  std::ranges::stable_sort(roots_, std::greater(), &RootRef::serial);
+}
+
+void LooseBlocks::note(uint32_t block, ByteSpan bytes, std::optional<uint64_t> database_id) {
+  if (const auto root = load<RootHeader>(bytes.data());
+      root.magic == RootHeader::magic_number && root.database_id == database_id.value_or(root.database_id)) {
+    roots_.push_back({root.serial, {block, block}, checksum(bytes)});
+  } else if (is_sealed_page(bytes)) {
+    const PageHeader header = header_of(bytes);
+    const Copy copy{header.stamp, block};
+    Copy& newest = pages_.try_emplace(header.id, copy).first->second;
+    if (copy.stamp > newest.stamp) newest = copy;
+    page_limit_ = std::max(page_limit_, header.id + 1);
+  }
+}
+
+bool LooseBlocks::read_page(PageId id, MutableBytes page) const {
+  const auto found = pages_.find(id);
+  if (found == pages_.end() || !read_block(file_, found->second.block, page) || !is_sealed_page(page) ||
+      header_of(page).id != id)
+    return false;
+  stamp_page(page, id, header_of(page).stamp);
+  return true;
+}
+
+// A page passes its checksum only at its own size.
+std::optional<uint32_t> find_page_bytes(const platform::File& file) {
+  for (uint64_t sample = 0; sample < samples; ++sample) {
+    for (uint32_t size = page_bytes_min; size <= page_bytes_max; size *= 2) {
+      std::vector<char> page(size);
+      if (read_block(file, 1 + sample * (1 + file.status().size / size / samples), page) &&
+          is_sealed_page(page))
+        return size;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace wharf::ops
