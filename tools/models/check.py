@@ -5,15 +5,13 @@ import sys
 
 from explorer import Model, explore
 from links import Links
-from loans import Loans
 from marks import Marks
 from mixture import Mixture
 from pieces import Pieces
-from room import Room
 from versions import Versions
 
 MODELS: dict[str, type[Model]] = {
-    model.__name__.lower(): model for model in (Pieces, Versions, Links, Loans, Marks, Room, Mixture)
+    model.__name__.lower(): model for model in (Pieces, Versions, Links, Marks, Mixture)
 }
 
 
