@@ -18,7 +18,8 @@ struct Attachment {
   uint32_t snapshots = 0;          // open snapshots and transactions
   Position oldest_snapshot = 0;
   std::chrono::nanoseconds oldest_snapshot_age{0};
-  uint64_t retained_bytes = 0;  // space that its oldest snapshot keeps from being given back
+  uint64_t retained_bytes =
+      0;  // of old versions that its oldest snapshot keeps; estimated if another is older
 };
 
 // The state of the whole database, over all processes. Counts start when the first opener opens it.

@@ -5,21 +5,15 @@
 // outgrow the cap all the same, every snapshot expires, and dropping them then takes no writing.
 #pragma once
 
+#include "log/log.h"
 #include "store/root.h"
 #include "store/version.h"
 
 namespace wharf {
 
-// Sizes are bytes.
-struct Retention {
-  uint64_t cap = 0;
-  uint64_t kept = 0;     // for the snapshots that have not expired
-  uint64_t piece = 0;    // what one piece may add
-  uint64_t pages = 0;    // of the whole database, which is the most that one snapshot can need
-  uint64_t segment = 0;  // of the log
-};
-
-// True if it has raised `root.expired_below` past some of `snapshots`.
-bool expire_snapshots(Root& root, const Snapshots& snapshots, const Retention& sizes);
+// `kept_bytes` are those for `snapshots`, and a piece may add `piece_bytes`. True if it has raised
+// `root.expired_below` past some of them.
+bool expire_snapshots(const Log& log, Root& root, const Snapshots& snapshots, uint64_t kept_bytes,
+                      uint64_t piece_bytes);
 
 }  // namespace wharf

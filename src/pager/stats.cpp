@@ -27,6 +27,21 @@ void add_snapshot(const Slot& slot, Attachment& attachment) {
   attachment.oldest_snapshot_age = std::max(attachment.oldest_snapshot_age, age);
 }
 
+// The oldest snapshot keeps all the old versions. A later one is taken to keep those of its share of the time.
+void share_out_retained(const Log& log, std::vector<Attachment>& attachments) {
+  const LogPosition target = log.reset().target();
+  const auto age = [&](const Attachment& attachment) {
+    return attachment.snapshots == 0 ? 0 : log.distance(LogPosition{attachment.oldest_snapshot}, target);
+  };
+  uint64_t oldest = 1;
+  for (const Attachment& attachment : attachments) oldest = std::max(oldest, age(attachment));
+  const auto kept = static_cast<double>(log.region()->checkpoint.sweep.kept_bytes.get());
+  for (Attachment& attachment : attachments) {
+    attachment.retained_bytes =
+        static_cast<uint64_t>(kept * (static_cast<double>(age(attachment)) / static_cast<double>(oldest)));
+  }
+}
+
 }  // namespace
 
 Stats Pager::stats() const {
@@ -90,10 +105,9 @@ std::vector<Attachment> Pager::attachments() const {
   std::vector<Attachment> attachments;
   for (auto& [owner, attachment] : by_owner) {
     if (!region.alive(owner)) continue;
-    if (attachment.snapshots != 0 && LogPosition{attachment.oldest_snapshot} < log().reset().target())
-      attachment.retained_bytes = region->checkpoint.sweep.kept_bytes.get();
     attachments.push_back(std::move(attachment));
   }
+  share_out_retained(log(), attachments);
   return attachments;
 }
 

@@ -43,6 +43,7 @@ class Snapshots {
   Snapshots() = default;
   explicit Snapshots(std::vector<LogPosition> positions);
 
+  std::span<const LogPosition> positions() const { return positions_; }
   LogPosition oldest() const { return positions_.empty() ? last_position : positions_.front(); }
   // Whether any sees the version with the first stamp, and not that with the second.
   bool any_between(LogPosition older, LogPosition newer) const;

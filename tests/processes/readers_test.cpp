@@ -1,6 +1,4 @@
 // Snapshots that outlive many log resets.
-#include <sys/stat.h>
-
 #include <filesystem>
 
 #include "processes/bank.h"
@@ -22,18 +20,29 @@ void overwrite_all(Database& database, char fill) {
   database.checkpoint();
 }
 
-uint64_t disk_bytes(const std::string& path) {
-  struct stat status {};
-  EXPECT_EQ(stat(path.c_str(), &status), 0);
-  return status.st_blocks * S_BLKSIZE;
-}
-
 class LongReader : public Bank {
  protected:
   Database start() {
     hire(2);
     for (int turn = 0; turn < 40; ++turn) EXPECT_TRUE(commits_more(turn % 2));
     return open();
+  }
+
+  // The old versions go at the next checkpoint, though it changes none of their pages.
+  void expect_old_versions_to_make_room(Database& database) const {
+    database.table("another");
+    database.checkpoint();
+    EXPECT_EQ(database.stats().retained_bytes, 0);
+    const uint64_t before = std::filesystem::file_size(path_);
+    const Table table = database.table("another");
+    for (int batch = 0; batch < 50; ++batch) {
+      database.update([&](Transaction& transaction) {
+        for (int row = 0; row < 100; ++row)
+          transaction.put(table, std::to_string(100'000 + batch * 100 + row), std::string(200, 'c'));
+      });
+    }
+    database.checkpoint();
+    EXPECT_LT(std::filesystem::file_size(path_), before + bulky_bytes / 8);
   }
 };
 
@@ -88,13 +97,8 @@ TEST_F(LongReader, GivesItsSpaceBackWhenItIsKilled) {
   ASSERT_TRUE(reader.stops());
   overwrite_all(database, 'b');
   ASSERT_GE(database.stats().retained_bytes, bulky_bytes);
-  hire(1);  // no sooner, since each of its checkpoints adds an extent to give back
-  ASSERT_TRUE(log_resets(database, 100));
   reader.kill();
-  const uint64_t reserve_bytes = options_.geometry.segment_bytes;  // stays for the next reader
-  EXPECT_TRUE(eventually([&] { return database.stats().retained_bytes <= reserve_bytes; }));
-  EXPECT_TRUE(eventually([&] { return disk_bytes(path_ + "-retained") <= 2 * reserve_bytes; }));
-  dismiss_all();
+  expect_old_versions_to_make_room(database);
 }
 
 TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
@@ -107,12 +111,32 @@ TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
   });
   ASSERT_TRUE(everyone.stops());
   everyone.kill();
-  {
-    Database database = open();
-    EXPECT_GE(disk_bytes(path_ + "-retained"), bulky_bytes / 2);  // the opener did not wait to free it
-    EXPECT_EQ(database.snapshot().get(database.table("bulky"), "0"), std::string(200, 'b'));
+  Database database = open();
+  EXPECT_EQ(database.snapshot().get(database.table("bulky"), "0"), std::string(200, 'b'));
+  expect_old_versions_to_make_room(database);
+}
+
+// Ten leak for each checkpoint, and each needs a version of every page.
+TEST_F(LongReader, ManyStayWithinTheCapAndTheNewestSurvives) {
+  options_.retained_bytes_max = 1 << 20;
+  options_.log_bytes_max = options_.geometry.checkpoint_bytes = 64 << 20;
+  Database database = open();
+  const Table table = database.table("small");
+  std::vector<Snapshot> leaked;
+  for (int turn = 0; turn < 200; ++turn) {
+    database.update([&](Transaction& transaction) {
+      for (int row = 0; row < 200; ++row)
+        transaction.put(table, std::to_string(row), std::string(200, static_cast<char>(turn)));
+    });
+    leaked.push_back(database.snapshot());
+    if (turn % 10 != 9) continue;
+    database.checkpoint();
+    ASSERT_LE(database.stats().retained_bytes,
+              options_.retained_bytes_max + 4 * options_.geometry.segment_bytes);
   }
-  EXPECT_FALSE(std::filesystem::exists(path_ + "-retained"));
+  EXPECT_LE(std::filesystem::file_size(path_), 3 * options_.retained_bytes_max);
+  EXPECT_EQ(leaked[198].get(table, "0"), std::string(200, static_cast<char>(198)));
+  EXPECT_EQ(error_of([&] { (void)leaked[0].get(table, "0"); }), Errc::snapshot_expired);
 }
 
 TEST_F(LongReader, ExpiresAtTheCapInsteadOfHoldingUpWritersOrReadingWrong) {
