@@ -44,16 +44,18 @@ class Sweeper {
     Piece piece;
     Snapshots snapshots;
     std::optional<ZoneWriter> zone;
-    uint64_t pages = 0;  // that it has swept
+    bool visits_pasts = false;  // also in zones with no change, to drop or purge them
+    uint64_t pages = 0;         // that it has swept
     platform::Nanos time = 0;
   };
 
   CheckpointStep take_step(const Deadline& deadline);
   bool begin_piece(const Deadline& deadline);
-  void begin_sweep(Piece& piece);
+  void choose_snapshots(Work& work);
+  uint64_t piece_bytes() const;
   void make_progress(Work& work, const Deadline& deadline);
   bool sweep_group(Work& work);
-  std::optional<uint32_t> next_zone(Piece& piece);
+  std::optional<uint32_t> next_zone(Work& work);
   void make_do(LogPosition target, const Deadline& deadline);
   void make_tight_piece(LogPosition target, uint32_t groups, const Deadline& deadline);
   void publish(Work& work, const Deadline& deadline);

@@ -32,9 +32,8 @@ struct RootHeader {
   LogPosition horizon{};
   LogPosition target{};
   uint32_t cursor = 0;
-  uint16_t level = 0;  // that the sweep is writing in the cursor's zone
-  uint16_t purging =
-      0;  // whether this sweep, or the last, merges every zone that keeps versions for snapshots
+  uint16_t level = 0;           // that the sweep is writing in the cursor's zone
+  uint16_t purging = 0;         // how many sweeps, from this one on, rewrite every group that has a past
   LogPosition expired_below{};  // versions are no longer kept for older snapshots
   uint32_t end = 0;             // in blocks
   PageId page_limit = 0;        // above every page that is stored
