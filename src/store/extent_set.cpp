@@ -65,11 +65,6 @@ std::optional<Extent> ExtentSet::smallest_with(uint32_t count) const {
   return between(found->second, found->second + found->first);
 }
 
-std::optional<Extent> ExtentSet::largest_under(uint32_t count) const {
-  const auto above = by_size().lower_bound({count, 0});
-  return above == by_size().begin() ? std::nullopt : smallest_with(std::prev(above)->first);
-}
-
 std::optional<Extent> ExtentSet::lowest_with(uint32_t count) const {
   for (const auto& [first, end] : ends_) {
     if (end - first >= count) return between(first, end);

@@ -22,10 +22,9 @@ class ExtentSet {
 
   bool overlaps(Extent extent) const;
 
-  // Each gives a whole extent: of those with that many blocks or more, or with fewer.
+  // Each gives a whole extent. The first two choose among those with at least that many blocks.
   std::optional<Extent> smallest_with(uint32_t count) const;
   std::optional<Extent> lowest_with(uint32_t count) const;
-  std::optional<Extent> largest_under(uint32_t count) const;
   std::optional<Extent> last() const;
   // Appends what the set has of the blocks from `first` up to `end`.
   void append_between(uint64_t first, uint64_t end, std::vector<Extent>& into) const;

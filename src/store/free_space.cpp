@@ -6,6 +6,8 @@
 namespace wharf {
 namespace {
 
+// Fewer in a row would cost many writes, and more would leave short holes unused.
+constexpr uint32_t sheets_in_a_row_min = 8;
 constexpr uint32_t sheets_in_a_row_max = 16;
 
 // The first bit from `from` on that is `value`, or else the number of bits.
@@ -124,15 +126,10 @@ Extent FreeSpace::take(uint32_t count) {
   return blocks;
 }
 
-// Sheets fit any hole, so they are what uses up those that are too short for an image.
+// It may give fewer than are wanted.
 Extent FreeSpace::claim_for_sheets(size_t wanted) {
   const auto count = static_cast<uint32_t>(std::min<size_t>(wanted, sheets_in_a_row_max));
-  std::optional<Extent> hole;
-  if (packing_ == Packing::usual) {
-    hole = usable_.smallest_with(count);
-    if (!hole || hole->count >= grid_.group_pages) hole = usable_.largest_under(grid_.group_pages);
-  }
-  if (!hole) hole = find(1);
+  std::optional<Extent> hole = find(packing_ == Packing::usual ? std::min(count, sheets_in_a_row_min) : 1);
   while (packing_ == Packing::tight && hole && hole->count >= grid_.group_pages &&
          open_first_with(1, root_.end))
     hole = find(1);
