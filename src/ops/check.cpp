@@ -61,18 +61,6 @@ void check_header(const platform::File& file) {
   read_file_header(file);
 }
 
-// A root's blocks may be reused once there is a newer one, so only damage to the newest is real.
-void check_blocks(const Region& region, const platform::File& file) {
-  for (;;) {
-    const RootRef root = newest_root(region);
-    try {
-      return audit_blocks(file, grid_of(region), root);
-    } catch (const Error& error) {
-      if (error.code() != Errc::corrupt || newest_root(region).serial == root.serial) throw;
-    }
-  }
-}
-
 }  // namespace
 }  // namespace ops
 
@@ -83,11 +71,10 @@ CheckReport check(Database& database, const Pace& pace) {
                      .page_bytes = pager.log().region().page_bytes()};
   ops::note_damage(report, file_header_page, "the file's header",
                    [&] { ops::check_header(pager.files().main_reader()); });
-  {
-    const Region& region = pager.log().region();
-    ops::note_damage(report, file_header_page, "the file's root",
-                     [&] { ops::check_blocks(region, pager.files().main_reader()); });
-  }
+  const Region& region = pager.log().region();
+  ops::note_damage(report, file_header_page, "the file's root and map", [&] {
+    audit_blocks(pager.files().main_reader(), grid_of(region), [&] { return newest_root(region); });
+  });
 
   uint64_t pages_expected = 0;
   succeeds([&] { pages_expected = tree::pages_in(tree::runs_in_use(*lane)); });

@@ -8,107 +8,165 @@ namespace {
 
 class Audit {
  public:
-  Audit(const platform::File& file, const Grid& grid, Root root)
-      : source_{.file = file, .grid = grid, .mends = false}, root_(std::move(root)) {}
+  Audit(const platform::File& file, const Grid& grid, const std::function<RootRef()>& newest_root)
+      : source_{.file = file, .grid = grid, .mends = false}, newest_root_(newest_root) {}
 
-  void run(const RootRef& ref) {
-    owned_.add({0, 1});
-    own_sheet("the root", ref.copies, [&](Copies copies) {
-      return read_root(source_.file, source_.grid, {ref.serial, copies, ref.checksum}).has_value();
-    });
-    for (const Extent extent : root_.loose) own(extent);
-    own_tree("the map", root_.map, read_map_leaf, &Audit::own_parts);
-    own_bundles();
-    own_tree("the bitmap of free blocks", root_.bitmap, read_bitmap_leaf, &Audit::own_free);
-    if (owned_.block_count() != root_.end)
-      fail_damaged(root_.end - owned_.block_count(), " blocks have no owner");
-    if (bad_copies_ == 0) return;
-    fail(
-        Errc::corrupt, source_.file.path(), first_bad_copy_,
-        bad_copies_ == 1 ? "" : concat(", as are ", bad_copies_ - 1, " more such blocks"),
-        ". The other copy is sound, so nothing is lost; check the disk, and compact the database to mend it");
+  void run() {
+    for (;;) {
+      ref_ = newest_root_();
+      const std::optional<Error> damage = caught([&] { read_sheets(); }, Errc::corrupt);
+      if (!damage) break;
+      if (!is_outdated()) throw Error(*damage);
+    }
+    count_owners();
+    if (!bad_copies_.empty()) fail_bad_copies();
   }
 
  private:
+  // What a leaf says of blocks.
+  struct Leaf {
+    SheetRef ref;
+    std::vector<Extent> owned;
+    std::map<uint32_t, std::vector<Extent>> bundles;  // by zone, within which they may share blocks
+  };
+  using Leaves = std::map<uint64_t, Leaf>;
+  using ReadLeaf = SoundCopy (Audit::*)(uint64_t number, Leaf&) const;
+
+  bool is_outdated() const { return newest_root_().serial != ref_.serial; }
+
   [[noreturn]] void fail_damaged(const auto&... cause) const {
     fail(Errc::corrupt, source_.file.path(), cause..., "; salvage the database or restore a backup");
   }
 
-  void own(Extent extent) {
-    if (owned_.overlaps(extent) || extent.end() > root_.end)
-      fail_damaged("the ", extent.count, " blocks from ", extent.first,
-                   " have two owners, or lie past the end");
-    owned_.add(extent);
+  [[noreturn]] void fail_bad_copies() const {
+    fail(
+        Errc::corrupt, source_.file.path(), bad_copies_.front(),
+        bad_copies_.size() == 1 ? "" : concat(", as are ", bad_copies_.size() - 1, " more such blocks"),
+        ". The other copy is sound, so nothing is lost; check the disk, and compact the database to mend it");
   }
 
-  void own_sheet(const char* of, Copies copies, const std::function<bool(Copies)>& is_sound) {
-    if (share_a_sector(source_.grid, copies.first, copies.second))
-      fail_damaged("the two copies of ", of, " in block ", copies.first, " share a sector");
+  void read_sheets() {
+    sheets_.clear();
+    leaves_.clear();
+    bad_copies_.clear();
+    const std::optional<Root> root = read_root(source_.file, source_.grid, ref_);
+    if (!root || !root->fits_in(source_.file, source_.grid)) fail_root_damaged(source_.file.path());
+    root_ = *root;
+    sheets_.push_back(ref_.copies);
+    check_copies("the root", ref_.copies, [&](Copies copies) {
+      return read_root(source_.file, source_.grid, {ref_.serial, copies, ref_.checksum}).has_value();
+    });
+    read_tree("the map", root_.map, &Audit::read_lines, map_leaves_);
+    read_tree("the bitmap of free blocks", root_.bitmap, &Audit::read_bits, bitmap_leaves_);
+  }
+
+  bool check_copies(const char* of, Copies copies, const std::function<bool(Copies)>& is_sound) {
+    const size_t before = bad_copies_.size();
     for (const uint32_t block : {copies.first, copies.second}) {
-      own({block, 1});
       bool sound = false;
       caught([&] { sound = is_sound({block, block}); }, Errc::io);
-      if (!sound && bad_copies_++ == 0)
-        first_bad_copy_ = concat("block ", block, ", a copy of part of ", of, ", is damaged");
+      if (sound) continue;
+      bad_copies_.push_back(concat("block ", block, ", a copy of part of ", of, ", is damaged"));
+      if (is_outdated()) fail_bad_copies();
     }
+    if (bad_copies_.size() == before + 2 && !is_sound(copies))
+      fail_damaged("both copies of part of ", of, " are damaged");
+    return bad_copies_.size() == before;
   }
 
-  template <class Item>
-  using ReadLeaf = SoundCopy(const platform::File&, const Grid&, const SheetRef&, uint64_t,
-                             std::vector<Item>&);
-
-  template <class Item>
-  void own_tree(const char* name, const TreeTop& top, ReadLeaf<Item>* read_leaf,
-                void (Audit::*own_item)(uint64_t number, const Item&)) {
+  void read_tree(const char* name, const TreeTop& top, ReadLeaf read_leaf, Leaves& known) {
     SheetTree(source_, top).walk([&](SheetTree::Position position, const SheetRef& ref) {
-      std::vector<SheetRef> refs;
-      std::vector<Item> items;
-      const auto is_sound = [&](Copies copies) {
-        const SheetRef from{copies, ref.digest};
-        items.clear();
-        return (position.level == 0
-                    ? read_leaf(source_.file, source_.grid, from, position.number, items)
-                    : read_index_sheet(source_.file, source_.grid, from, refs)) != SoundCopy::none;
-      };
-      if (ref.is_stored()) own_sheet(name, ref.copies, is_sound);
-      if (!is_sound(ref.copies)) fail_damaged("both copies of part of ", name, " are damaged");
-      for (size_t index = 0; index < items.size(); ++index)
-        (this->*own_item)(position.number * items.size() + index, items[index]);
-      return SheetTree::Next::descend;
+      if (!ref.is_stored()) fail_damaged("damage took both copies of part of ", name);
+      sheets_.push_back(ref.copies);
+      if (position.level > 0) {
+        check_copies(name, ref.copies, [&](Copies copies) {
+          std::vector<SheetRef> refs;
+          return read_index_sheet(source_.file, source_.grid, {copies, ref.digest}, refs) != SoundCopy::none;
+        });
+        return SheetTree::Next::descend;
+      }
+      Leaf& leaf = known[position.number];
+      leaves_.push_back(&leaf);
+      if (leaf.ref.copies == ref.copies && leaf.ref.digest == ref.digest) return SheetTree::Next::skip;
+      leaf.ref = {};
+      const bool both_sound = check_copies(name, ref.copies, [&](Copies copies) {
+        Leaf read{{copies, ref.digest}, {}, {}};
+        if ((this->*read_leaf)(position.number, read) == SoundCopy::none) return false;
+        leaf = {{}, std::move(read.owned), std::move(read.bundles)};
+        return true;
+      });
+      if (both_sound) leaf.ref = ref;
+      return SheetTree::Next::skip;
     });
   }
 
-  void own_free(uint64_t /*number*/, const Extent& extent) { own(extent); }
-
-  void own_parts(uint64_t group, const Line& line) {
-    if (line.lost != 0)
-      fail_damaged("damage took the map's line for the pages from ", source_.grid.first_page(group));
-    if (source_.grid.zone_of(group) != std::exchange(zone_, source_.grid.zone_of(group))) own_bundles();
-    own(line.image.place.blocks(source_.grid));
-    own(line.past.place.blocks(source_.grid));
-    for (const Part& bundle : line.bundles) bundles_.add(bundle.place.blocks(source_.grid));
+  SoundCopy read_bits(uint64_t number, Leaf& leaf) const {
+    return read_bitmap_leaf(source_.file, source_.grid, leaf.ref, number, leaf.owned);
   }
 
-  // Those of one zone may share blocks.
-  void own_bundles() {
-    for (const Extent extent : std::exchange(bundles_, {}).extents()) own(extent);
+  SoundCopy read_lines(uint64_t number, Leaf& leaf) const {
+    const Grid& grid = source_.grid;
+    std::vector<Line> lines;
+    const SoundCopy sound = read_map_leaf(source_.file, grid, leaf.ref, number, lines);
+    for (size_t index = 0; index < lines.size() && sound != SoundCopy::none; ++index) {
+      const Line& line = lines[index];
+      const uint32_t group = number * lines.size() + index;
+      if (line.lost != 0)
+        fail_damaged("damage took the map's line for the pages from ", grid.first_page(group));
+      for (const Part* part : {&line.image, &line.past}) {
+        if (part->place.bytes() != 0) leaf.owned.push_back(part->place.blocks(grid));
+      }
+      for (const Part& bundle : line.bundles) {
+        if (bundle.place.bytes() != 0) leaf.bundles[grid.zone_of(group)].push_back(bundle.place.blocks(grid));
+      }
+    }
+    return sound;
+  }
+
+  void count_owners() const {
+    ExtentSet owned;
+    const auto own = [&](Extent extent) {
+      if (owned.overlaps(extent) || extent.end() > root_.end)
+        fail_damaged("the ", extent.count, " blocks from ", extent.first,
+                     " have two owners, or lie past the end");
+      owned.add(extent);
+    };
+    own({0, 1});
+    std::ranges::for_each(root_.loose, own);
+    for (const Copies copies : sheets_) {
+      if (share_a_sector(source_.grid, copies.first, copies.second))
+        fail_damaged("block ", copies.first, " shares a sector with its copy");
+      own({copies.first, 1});
+      own({copies.second, 1});
+    }
+    std::map<uint32_t, ExtentSet> bundles;
+    for (const Leaf* leaf : leaves_) {
+      std::ranges::for_each(leaf->owned, own);
+      for (const auto& [zone, extents] : leaf->bundles) {
+        for (const Extent extent : extents) bundles[zone].add(extent);
+      }
+    }
+    for (const auto& [zone, blocks] : bundles) std::ranges::for_each(blocks.extents(), own);
+    if (owned.block_count() != root_.end)
+      fail_damaged(root_.end - owned.block_count(), " blocks have no owner");
   }
 
   SheetSource source_;
+  const std::function<RootRef()>& newest_root_;
+  Leaves map_leaves_;  // of any root so far
+  Leaves bitmap_leaves_;
+
+  RootRef ref_;
   Root root_;
-  ExtentSet owned_;
-  uint32_t zone_ = 0;
-  ExtentSet bundles_;
-  uint64_t bad_copies_ = 0;
-  std::string first_bad_copy_;
+  std::vector<Copies> sheets_;
+  std::vector<const Leaf*> leaves_;
+  std::vector<std::string> bad_copies_;
 };
 
 }  // namespace
 
-void audit_blocks(const platform::File& file, const Grid& grid, const RootRef& ref) {
-  std::optional<Root> root = read_root(file, grid, ref);
-  if (!root || !root->fits_in(file, grid)) fail_root_damaged(file.path());
-  Audit(file, grid, std::move(*root)).run(ref);
+void audit_blocks(const platform::File& file, const Grid& grid, const std::function<RootRef()>& newest_root) {
+  Audit(file, grid, newest_root).run();
 }
 
 }  // namespace wharf

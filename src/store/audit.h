@@ -6,6 +6,9 @@ namespace wharf {
 
 // Throws Errc::corrupt unless both copies of each sheet are sound, and each block has exactly one owner.
 // Whoever reads a page checks the seals of its parts.
-void audit_blocks(const platform::File& file, const Grid& grid, const RootRef& ref);
+//
+// A root's blocks may be reused once there is a newer one, so only damage to the newest is real. It then goes
+// on with that root, and reads only the leaves that differ, so it ends even beside checkpoints.
+void audit_blocks(const platform::File& file, const Grid& grid, const std::function<RootRef()>& newest_root);
 
 }  // namespace wharf

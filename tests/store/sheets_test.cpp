@@ -119,7 +119,9 @@ class Sheets : public testing::Test {
     ref_.checksum = checksum(sheet);
   }
 
-  void audit() const { audit_blocks(file_, grid_, ref_); }
+  void audit() const {
+    audit_blocks(file_, grid_, [&] { return ref_; });
+  }
   Copies leaf_of(uint32_t group) { return reader_.locate(root().map, group).leaf.copies; }
 
   const Grid grid_{512, 256 << 10};  // groups of 64 pages, and trees that soon have several levels
@@ -237,6 +239,20 @@ TEST_F(Sheets, MendingReplacesEveryBadCopy) {
   publish([&](SheetWriter& writer) { writer.mend_sheets(); });
   audit();
   expect_every_line();
+}
+
+TEST_F(Sheets, AnAuditGoesOnWithANewerRootAndReadsNoLeafTwice) {
+  fill(100, 4);
+  const RootRef old = ref_;
+  const Copies replaced = leaf_of(99);
+  publish([&](SheetWriter& writer) { rewrite(writer, 99, 4); });
+  flip(replaced.first, 20);
+  int calls = 0;
+  EXPECT_NO_THROW(audit_blocks(file_, grid_, [&] {
+    if (++calls == 2) flip(leaf_of(0).second, 20);
+    return calls == 1 ? old : ref_;
+  }));
+  EXPECT_GT(calls, 2);
 }
 
 TEST_F(Sheets, EachLineIsTakenFromTheCopyThatHasIt) {

@@ -188,7 +188,7 @@ class Director {
       world_.violate("page ", damage.page, " of ", damage.owner, ": ", damage.cause);
     }
     const Region& region = pager.log().region();
-    audit_blocks(pager.files().main_reader(), grid_of(region), newest_root(region));
+    audit_blocks(pager.files().main_reader(), grid_of(region), [&] { return newest_root(region); });
     if (!tree::list_hidden(*lane).empty()) world_.violate("a checkpoint left hidden trees behind");
   }
 
