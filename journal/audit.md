@@ -103,9 +103,9 @@ A model that wrote none of them read the difference, and ran the planted bugs.
 | A long reader keeps its snapshot, holds up nothing, and expires at the cap | sim; `long-readers-keep-their-snapshot`; `LongReader.*` |
 | At the cap, commits wait for only a part of the backlog | sim, which bounds the log that one checkpoint copies; `nobody-waits-for-the-paused` on two cores |
 | Handles that give up early still replace a dead holder | sim (every run must end); `Takeovers.BriefHandles*` |
-| A main file and a log from different times are refused; a copy made main file first is a prefix or is refused | `PagerTest.*IsRefused`, `Files.*`, `LiveCopies.*` |
-| A copy with pages newer than its log is refused; only a copy is read through | `SlowCopy.*`, `Files.OnlyACopy*` |
-| The true main file and log are never refused, wherever a crash falls between page 0's note and page 1 | sim, in which `incompatible` has no excuse, and which sometimes opens them as a copy; `reopening-yields-the-committed-prefix` |
+| Any mixture of sectors from different moments gives a committed state or an error | `Mixtures.*`, `Splices.*`, `PagerTest.*IsRefused`, `Files.*` |
+| A log that is cut short, and unknown flags or records, are refused | `LogBytes.*` |
+| The true main file and log are never refused, wherever a crash falls | sim, in which `incompatible` has no excuse; `reopening-yields-the-committed-prefix` |
 | The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*`, `LongReader.*` and `Takeovers.AStoppedOpenerOfAGeneration*` for the file |
 | Many paused checkpointers stop no commit, and pass the cap by at most three times what they pin | `PausedCheckpointers.*` |
 | A full disk gives `no_space`, reads go on, and writes resume | sim; `NoRoom.*` |

@@ -26,7 +26,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 19 | A reader that opened on a full disk was refused, as if a writer were attached, while another process was only opening | simulator, in 374,000 seeds; again in 2 of 20,858 | It waits for the opener | `AReaderOnAFullDiskWaitsForAnOpener` |
 | 20 | A closer that was paused past its timeout, while flushing deferred commits, skipped the last checkpoint | simulator, 1 of 750,000 focused seeds | The close went on. Now it may stop at its timeout, and leaves the log | `PagerTest.ACloseThatIsOutOfTime...` |
 | 21 | **A snapshot of commits that a power cut then took.** A reader that worked alone after a crash adopted the log's tail without syncing it | noted in the review and left; simulator, 1 of about 6 million, and 1 of 26,259 with the stricter check of [audit.md](audit.md) | It syncs the tail, and rewrites it if it may | `PagerTest.AReaderWithoutWriteAccessSyncs...` |
-| 22 | **A database that would not open.** Racing closers started a generation at the closed mark's floor, whose header named an earlier horizon. Recovery ignored it and reported damage | simulator, 1 of about 6 million | It is kept if a later header names a horizon in it | `PagerTest.RecoveryKeepsTheGeneration...` |
+| 22 | **A database that would not open.** Racing closers started a generation at the closed mark's floor, whose header named an earlier horizon. Recovery ignored it and reported damage | simulator, 1 of about 6 million | It was kept if a later header named a horizon in it. Now the floor is lifted past it | `floor_ignores_late_generation` |
 | 23 | A restore called a sound backup corrupt when the write-back of its own output had failed | simulator, 1 of about 6 million, and 1 of 22,870 | It no longer reads its output back | `AFailedWriteBackIsNotBlamedOnTheBackup` |
 | 24 | **Nobody committed for 2.49 s.** Checkpoint takeovers inherited their victim's patience | torture, once in about 9 machine-minutes | A displaced checkpointer keeps its work, and needs no back-off | `Takeovers.ACheckpointerInheritsNoPatience...` |
 | 25 | **Nobody committed for 2.45 s.** Flush takeovers did the same | torture, after the fix for 24 | Only a displaced committer asks for more patience | `Takeovers.AFlusherInheritsNoPatience...` |

@@ -231,32 +231,6 @@ TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
   EXPECT_EQ(rescued_["late"].size(), 30U);
 }
 
-TEST_F(Salvage, KeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) {
-  expected_["late"] = numbered_rows(400, 50);
-  crash_after(path_, {}, [&](Database& database) {
-    for (const auto& row : expected_["late"]) {
-      put_rows(database, "late", {row});
-      if (row.first == key_of(3)) database.checkpoint();
-    }
-  });
-  // Racing closers leave a generation whose header names a horizon from before the floor.
-  const LogSurvey survey = survey_log();
-  const SegmentHeader holder = survey.headers.at(generation_of(survey.horizon));
-  ASSERT_LT(holder.opening.horizon, survey.horizon);
-  struct {
-    RecordHeader header;
-    Opening opening;
-  } record{holder.record, holder.opening};
-  record.opening.horizon = read_file_header(open_file(path_)).value().floor() - 8;
-  seal(mutable_bytes_of(record), record.opening.salt);
-  overwrite(path_ + "-wal", uint64_t{holder.segment} * segment_bytes,
-            std::string(bytes_of(record).data(), sizeof record));
-
-  EXPECT_TRUE(salvage_honestly().losses.empty());
-  EXPECT_TRUE(rescued_ == expected_);
-  EXPECT_TRUE(contents_of(path_) == expected_);
-}
-
 TEST_F(Salvage, SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged) {
   commit_and_crash(400);
   fs::remove(path_ + "-shm");

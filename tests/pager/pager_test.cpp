@@ -224,24 +224,6 @@ TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
   EXPECT_EXIT(read_as_another_user(), testing::ExitedWithCode(0), "");
 }
 
-TEST_F(PagerTest, RecoveryKeepsTheGenerationThatHoldsTheHorizonWhateverItsOwnHeaderNames) {
-  constexpr uint32_t segment_bytes = 64 << 10;
-  const platform::File log = platform::File::open(path_, platform::Access::create).value();
-  const auto write_opening = [&](uint32_t segment, Generation generation, LogPosition horizon) {
-    struct {
-      RecordHeader header;
-      Opening opening;
-    } record{{.position = start_of(generation), .bytes = opening_record_bytes, .kind = RecordKind::opening},
-             {.database_id = 1, .horizon = horizon, .index_buckets = 16}};
-    seal(mutable_bytes_of(record), 0);
-    log.write(uint64_t{segment} * segment_bytes, bytes_of(record));
-  };
-  write_opening(0, 14, start_of(13) + 400);
-  EXPECT_TRUE(LogSurvey(log, segment_bytes, 1, start_of(14)).headers.empty());
-  write_opening(1, 15, start_of(14) + 400);
-  EXPECT_TRUE(LogSurvey(log, segment_bytes, 1, start_of(14)).headers.contains(14));
-}
-
 TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItReads) {
   ASSERT_TRUE(test::Child([&] {
                 Pager pager(path_, tiny_options());

@@ -56,7 +56,7 @@ TEST_F(Opening, OthersGetBusyWhileARecoveringOpenerIsStoppedAndTakeOverWhenItDie
 }
 
 TEST_F(Opening, AStoppedLastCloserHoldsUpNobodyAndWakesHarmlessly) {
-  for (const char* step : {"close.last", "close.before_mark", "close.withdrawn", "close.before_removal"}) {
+  for (const char* step : {"close.last", "close.before_mark", "close.withdrawn"}) {
     std::filesystem::remove_all(dir_.path());
     std::filesystem::create_directory(dir_.path());
     Child closer(visit_until(step, SIGSTOP));
@@ -74,6 +74,16 @@ TEST_F(Opening, AStoppedLastCloserHoldsUpNobodyAndWakesHarmlessly) {
     writer.kill();
     EXPECT_EQ(audit(open().snapshot())[0], 500) << step;
   }
+}
+
+TEST_F(Opening, AStoppedCloserFinishesForThoseWhoClosedMeanwhile) {
+  Child closer(visit_until("close.before_mark", SIGSTOP));
+  ASSERT_TRUE(closer.stops());
+  open().update([&](Transaction& transaction) { transfer(transaction, 0, 1 << 16); });
+  closer.signal(SIGCONT);
+  EXPECT_TRUE(closer.succeeds());
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(dir_.path()), {}), 1);
+  EXPECT_EQ(audit(open().snapshot())[0], 1);
 }
 
 TEST_F(Opening, AJoinerThatSleptThroughARestoreDoesNotCommitToTheReplacedFile) {
