@@ -46,6 +46,12 @@ recovery, so the repeated mark differs from the old one. The planted bug also ha
 
 These were weighed on paper. With turns the receipt is eight bytes, two writes and one comparison, so it stayed.
 
+## A file that was never finished
+
+It used to be known by having no mark and being no longer than a new database. A search found a new one that was a block longer than that
+bound, and so was called damaged. The bound could also have let a tiny database with wiped marks be made afresh. Now the first write of
+the header holds a sealed mark with the number 0, and the length plays no part.
+
 ## What went
 
 Page 1, the home, the change time and the scan of copies were format 1's evidence against torn copies. Seals replace them all.

@@ -11,8 +11,7 @@ using WriteAt = std::function<void(uint64_t offset, ByteSpan bytes)>;
 RootRef write_first_root(const platform::File& file, const WriteAt& write, const Grid& grid,
                          const RootHeader& header, std::span<const Line> lines);
 
-// Writes all of an empty database but its header. That takes at most so many blocks.
+// Writes all of an empty database but its header.
 RootRef write_first_root(const platform::File& file, const Grid& grid, uint64_t database_id);
-inline constexpr uint32_t new_file_blocks = 10;
 
 }  // namespace wharf

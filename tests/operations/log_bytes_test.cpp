@@ -217,6 +217,13 @@ TEST_F(LogBytes, AHeaderWithUnknownFlagsOrSpareBytesIsRefused) {
   EXPECT_EQ(contents_of(path_)["t"].size(), 1U);
 }
 
+TEST_F(LogBytes, EvenTheSmallestDatabaseIsNotMadeAfreshIfItsMarksAreWiped) {
+  open();
+  overwrite(path_, ClosedMark::offset,
+            std::string(InUseMark::offset + sizeof(InUseMark) - ClosedMark::offset, 0));
+  EXPECT_THAT([&] { open(); }, FailsWith(Errc::corrupt, "header is damaged"));
+}
+
 TEST_F(LogBytes, AnOpenThatOnlyReadsAClosedDatabaseWritesNothingToIt) {
   put_rows(open(), "t", {{"key", "value"}});
   const auto long_ago = fs::last_write_time(path_) - std::chrono::hours(1);

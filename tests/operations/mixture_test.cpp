@@ -1,5 +1,6 @@
 // Files whose sectors are from different moments, as a plain copy of a live database or an interrupted rsync
 // leaves them. They give a committed state or an error, whatever is committed to them later.
+#include <mutex>
 #include <random>
 
 #include "base/buffer.h"
@@ -28,7 +29,17 @@ class Mixtures : public testing::Test {
   struct Moment {
     std::string main;
     std::string log;
+    bool operator==(const Moment&) const = default;
   };
+
+  // Files that two reads find the same were so at one instant.
+  static Moment read_moment(const std::string& path) {
+    for (Moment last;;) {
+      Moment now{read_file(path), fs::exists(path + "-wal") ? read_file(path + "-wal") : ""};
+      if (now == last) return now;
+      last = std::move(now);
+    }
+  }
 
   // Values are of one size, so copies that have parted still use the same positions.
   static Rows changes_of(int number) {
@@ -44,10 +55,13 @@ class Mixtures : public testing::Test {
     const TempDir kept;
     ASSERT_TRUE(Child([&] {
                   int count = 0;
+                  std::mutex mutex;  // the background thread may be checkpointing
                   const auto keep = [&] {
+                    const std::lock_guard lock(mutex);
+                    const Moment now = read_moment(path);
                     const std::string name = kept.file(std::to_string(count++));
-                    for (const char* suffix : {"", "-wal"})
-                      write_file(name + suffix, fs::exists(path + suffix) ? read_file(path + suffix) : "");
+                    write_file(name, now.main);
+                    write_file(name + "-wal", now.log);
                   };
                   instrumented::on_step([&](std::string_view step) {
                     if (step == "checkpoint.before_write" || step == "checkpoint.before_reset") keep();
@@ -60,12 +74,11 @@ class Mixtures : public testing::Test {
                   }
                   if (!crash) database.reset();
                   keep();
+                  mutex.lock();
                   _exit(0);
                 }).succeeds());
-    for (int count = 0; fs::exists(kept.file(std::to_string(count))); ++count) {
-      const std::string name = kept.file(std::to_string(count));
-      moments_.push_back({read_file(name), read_file(name + "-wal")});
-    }
+    for (int count = 0; fs::exists(kept.file(std::to_string(count))); ++count)
+      moments_.push_back(read_moment(kept.file(std::to_string(count))));
     for (int number = first; number < first + commits; ++number) {
       for (const auto& [key, value] : changes_of(number)) rows[key] = value;
       committed_.push_back(rows);
