@@ -15,12 +15,15 @@ inline constexpr uint32_t run_count = level_count - 1;
 struct ZoneSizes {
   std::array<uint64_t, run_count> run_bytes{};
   uint64_t rewrite_cost = 0;  // of all its groups
+  uint32_t groups = 0;        // that have pages
 };
 
 // The size of an image of `pages`, and part of that of the past, which a rewrite copies too.
 uint64_t rewrite_cost(const Grid& grid, uint64_t pages, const Part& past);
 ZoneSizes measure_zone(std::span<const Line> lines, const Grid& grid);
-bool is_crowded(const ZoneSizes& zone);  // its runs have outgrown their share
+// Whether its runs outgrow their share, if each group adds so many bytes. Waiting for the next sweep to see
+// that would let them reach a whole sweep more.
+bool is_crowded(const ZoneSizes& zone, uint64_t added_per_group);
 
 // While a level is unused, that. Then all runs gain credit alike, and the first whose credit reaches its size
 // is merged with the newer ones: so a run is copied only once the newer ones have cost as much. `noise` keeps

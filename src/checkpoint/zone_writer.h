@@ -41,6 +41,7 @@ class ZoneWriter {
   MutableBytes page_at(uint32_t index);
   void join(GroupVersions& versions);
   void shrink_whole_versions(uint32_t group, GroupVersions& versions);
+  uint64_t mean_added(uint32_t group, const GroupVersions& versions);
   uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
   bool write_image(uint32_t group, const GroupVersions& versions);
   Part write_past(uint32_t group, const GroupVersions& past);
@@ -56,6 +57,8 @@ class ZoneWriter {
   std::vector<Line> lines_;  // one for every group
   ExtentSet old_blocks_;
   ZoneSizes sizes_;
+  uint32_t first_merged_ = UINT32_MAX;
+  uint64_t added_bytes_ = 0;
   Overlay overlay_;
   GroupReader reader_;
   Buffer image_;

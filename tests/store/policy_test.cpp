@@ -95,6 +95,12 @@ TEST(MergePolicy, UnusedLevelsAreFilledFirstAndACrowdedZoneIsMergedWhole) {
   EXPECT_EQ(choose_level({{90, 11, 0}, 1600}, credits, 0), 0);
 }
 
+TEST(MergePolicy, AZoneIsCrowdedAsSoonAsThisSweepWouldMakeItSo) {
+  const ZoneSizes zone{{50, 10, 0}, 1600, 10};
+  EXPECT_FALSE(is_crowded(zone, 4));
+  EXPECT_TRUE(is_crowded(zone, 5));
+}
+
 // Merging everything each time would copy each byte 500 times on average.
 TEST(MergePolicy, AThousandSweepsCopyEachByteFewTimes) {
   constexpr uint64_t sweeps = 1000;
@@ -114,8 +120,8 @@ TEST(MergePolicy, AThousandSweepsCopyEachByteFewTimes) {
 
 TEST(MergePolicy, AGroupIsRewrittenOnceItsBundlesCostEnough) {
   EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 1600}, 2, false));
-  EXPECT_FALSE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 1599, .spent_bytes = 3200}, 2, true));
-  EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 101}, 0, true));
+  EXPECT_FALSE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 1599, .spent_bytes = 3200}, 2, false));
+  EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 101}, 2, true));
   EXPECT_FALSE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 101}, 0, false));
   EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 1, .spent_bytes = 3200}, 0, false));
   EXPECT_FALSE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 0, .spent_bytes = 32000}, 0, true));
