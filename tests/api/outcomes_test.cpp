@@ -31,7 +31,7 @@ class Outcome : public testing::Test {
   ~Outcome() override { instrumented::on_step(nullptr); }
 
   Database open() const { return Database::open(dir_.file(), options_); }
-  auto putting(std::string key, size_t bytes = 1) const {
+  auto putting(const char* key, size_t bytes = 1) const {
     return [=, this](Transaction& txn) { txn.put(table_, key, patterned(bytes, 1)); };
   }
   bool has(Snapshot snapshot, Bytes key) const { return snapshot.get(table_, key).has_value(); }
@@ -191,7 +191,7 @@ TEST_F(Outcome, ADeathIsRememberedWhenItsSlotIsTaken) {
   Database bystander = open();
   die_committing("commit.after_order");
   std::vector<Snapshot> holders;
-  for (int slot = 0; slot < 16; ++slot) holders.push_back(bystander.snapshot());
+  while (holders.size() < 16) holders.push_back(bystander.snapshot());
   EXPECT_TRUE(has(open().snapshot(), "orphan"));
 }
 

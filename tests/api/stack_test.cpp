@@ -29,6 +29,7 @@ void expect_to_fit(const char* name, const std::function<void()>& work) {
   makecontext(
       &fiber, [] { EXPECT_NO_THROW((*running)()); }, 0);
   swapcontext(&caller, &fiber);
+  running = nullptr;
   const size_t used = stack.end() - std::ranges::find_if(stack, [](char byte) { return byte != paint; });
   std::cout << name << ": " << used << " bytes" << std::endl;
   EXPECT_LE(used, stack_bytes_max) << name;

@@ -12,6 +12,7 @@
 
 #include "platform/calls.h"
 #include "support/child.h"
+#include "support/failing_writes.h"
 #include "support/temp_dir.h"
 
 namespace wharf::test {
@@ -513,6 +514,19 @@ TEST_F(DropIn, ACopyThatCouldNotBeClosedFailsAndLeavesNothing) {
                 EXPECT_EQ(mdb_env_copy(env, target.path().c_str()), EIO);
               }).succeeds());
   EXPECT_TRUE(std::filesystem::is_empty(target.path()));
+}
+
+TEST_F(DropIn, AReadAfterACommitThatFailedToFlushSettlesItOrFails) {
+  store("k", "old");
+  MDB_txn* txn = begin();
+  put(txn, "k", "new");
+  std::optional<FailingWrites> failing(std::in_place);
+  const int committed = mdb_txn_commit(txn);
+  const int began = mdb_txn_begin(env, nullptr, MDB_RDONLY, &txn);
+  failing.reset();
+  EXPECT_EQ(committed, EIO);
+  EXPECT_EQ(began, EIO);
+  EXPECT_EQ(look_up("k"), "new");
 }
 
 TEST_F(DropIn, AFlippedByteIsReportedAndNotServed) {
