@@ -89,8 +89,7 @@ void Packer::with_piece(const std::function<void(Piece&)>& work) {
       const ScopeExit release([&]() noexcept { tools_.fence.release(); });
       try {
         Piece piece(tools_, deadline);
-        horizon_ = piece.root().horizon;
-        if (piece.root().target == horizon_) return work(piece);
+        if (piece.root().target == piece.root().horizon) return work(piece);
       } catch (const Overtaken&) {
         reached("compact.overtaken");
       }
@@ -188,27 +187,22 @@ void Packer::lower_room() {
   });
 }
 
-// A zone's bundles share blocks. So if a sweep comes by in the middle, an old bundle that it merges can outlive
-// its group's rewrite, in a block with a new one. A second pass frees that block, and by then nothing old is
-// left to be merged.
+// Bundles share blocks, and those are freed with the last of them. Sweeps may come by meanwhile, but what they
+// merge takes in each page's newest version, so they copy nothing old.
 void Packer::rewrite_groups() {
   uint32_t zones = 1;
   for (uint32_t zone = 0; zone < zones; ++zone) {
-    for (int pass = 0; pass < 2; ++pass) {
-      std::vector<uint32_t> groups;
-      with_piece([&](Piece& piece) {
-        if (zone == 0) zones = grid().zone_of(groups_of(piece) - 1) + 1;
-        groups.clear();
-        for (uint32_t group = grid().first_group(zone); const Line& line : piece.map().lines_of_zone(zone)) {
-          if (line.bundle_bytes() != 0 || !line.past.empty()) groups.push_back(group);
-          ++group;
-        }
-      });
-      const LogPosition horizon = horizon_;
-      change_groups(Change::rewrite, groups);
-      if (horizon_ == horizon) break;
-      reached("compact.passes_a_zone_again");
-    }
+    std::vector<uint32_t> groups;
+    with_piece([&](Piece& piece) {
+      if (zone == 0) zones = grid().zone_of(groups_of(piece) - 1) + 1;
+      groups.clear();
+      for (uint32_t group = grid().first_group(zone); const Line& line : piece.map().lines_of_zone(zone)) {
+        if (line.bundle_bytes() != 0 || !line.past.empty()) groups.push_back(group);
+        ++group;
+      }
+    });
+    reached("compact.listed_groups");
+    change_groups(Change::rewrite, groups);
   }
 }
 

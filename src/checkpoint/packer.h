@@ -57,7 +57,6 @@ class Packer {
   OwnSlot slot_;
   Appender appender_;
   PieceTools tools_;
-  LogPosition horizon_{};  // of the last piece
   uint64_t roots_ = 0;
 };
 

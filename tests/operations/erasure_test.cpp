@@ -263,6 +263,37 @@ TEST_F(Erasure, CompactionClearsATableThatIsReshapedBetweenItsCommits) {
   expect_no_remains(path_, contents);
 }
 
+TEST_F(Erasure, CompactionClearsBlocksThatSweepsMergeBetweenItsPieces) {
+  Contents contents;
+  {
+    Database database = open();
+    Churn churn(database, 2);
+    churn.run(100);
+    // Rows among the others, which are changed in place and so leave nothing behind.
+    uint64_t sweeps = 0;
+    const auto change_some = [&](uint64_t one_in) {
+      for (const auto& [name, rows] : churn.contents()) {
+        Rows some;
+        for (uint64_t index = sweeps; const auto& row : rows) {
+          if (index++ % one_in == 0) some[row.first + '+'] = key_of(sweeps);
+        }
+        put_rows(database, name, some);
+      }
+      database.checkpoint();
+      ++sweeps;
+    };
+    change_some(1);
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "compact.listed_groups") change_some(29);
+    });
+    compact(database, {.pace = full_speed});
+    instrumented::on_step({});
+    EXPECT_GT(sweeps, 3U);
+    contents = contents_of(database.snapshot());
+  }
+  expect_no_remains(path_, contents);
+}
+
 TEST_F(Erasure, AValueThatLooksLikeANodeIsLeftAsItIs) {
   {
     Database database = open();

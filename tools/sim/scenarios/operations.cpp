@@ -66,13 +66,30 @@ void checkpoint_across_compaction(Plan& plan) {
   shrinking(plan);
   plan.script = {{.step = "checkpoint.before_write", .fault = Fault::pause, .one_in = 3},
                  {.step = "compact.gave_up_tail"},
-                 {.step = "txn.bulk_synced", .fault = Fault::wake}};
+                 {.step = "compact.published", .fault = Fault::wake, .one_in = 2}};
+}
+
+// The others have to grow the file over all that the compaction was about to give back.
+void growth_while_paused_at(Plan& plan, std::string_view step) {
+  cast(plan, {2, 1, 60}, {{update, 2}, {bulk_load, 6}, {change_tables, 2}, {compact, 1}, {checkpoint, 4}});
+  plan.keys = 60;
+  plan.value_bytes_max = 1500;
+  plan.script = {{.step = step, .fault = Fault::pause, .one_in = 2},
+                 {.step = "piece.ordered", .fault = Fault::wake, .one_in = 24}};
+}
+
+void late_announcement(Plan& plan) {
+  growth_while_paused_at(plan, "compact.before_announce");
+}
+
+void late_punch(Plan& plan) {
+  growth_while_paused_at(plan, "compact.before_punch");
 }
 
 void growth_during_compaction(Plan& plan) {
   shrinking(plan);
   plan.script = {{.step = "compact.before_truncate", .fault = Fault::pause},
-                 {.step = "txn.bulk_synced", .fault = Fault::wake}};
+                 {.step = "checkpoint.waits_for_truncate", .fault = Fault::wake, .one_in = 8}};
 }
 
 }  // namespace
@@ -87,6 +104,8 @@ Scenarios operations_scenarios() {
       {"abandoned-commit", abandoned_commit},
       {"commit-across-compaction", commit_across_compaction},
       {"checkpoint-across-compaction", checkpoint_across_compaction},
+      {"late-announcement", late_announcement},
+      {"late-punch", late_punch},
       {"growth-during-compaction", growth_during_compaction},
   };
 }
