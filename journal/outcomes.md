@@ -54,8 +54,8 @@ holder now checks that the gate is still its own before it orders a commit.
 ## A commit took 71 KB of stack
 
 The largest frames held arrays for the largest page: 25 KB to reshape a node, and 8 to 20 KB in each of four functions that place
-its cells. They are on the heap now, which costs a few allocations when a node is compacted or split, and none otherwise. With no
-background threads, the deepest of the calls in `tests/api/stack_test.cpp` is a large transaction, at 17.4 KB with `-O1`.
+its cells. Plain heap arrays failed the test that a put with no split allocates nothing, since such a put may compact its node. So each
+lane that writes keeps 32 KiB for them. With no background threads, the deepest of the calls in `tests/api/stack_test.cpp` is a large transaction, at 17.4 KB with `-O1`.
 
 ## Noticing a change of the ABI
 

@@ -1,8 +1,10 @@
 // Pages as the layers above the pager see them: numbered blocks of bytes that never change while held.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string_view>
 #include <utility>
 
@@ -85,6 +87,13 @@ class PageReader {
   std::string_view path_;
 };
 
+// Working memory for laying out a node, which is too much for a caller's stack. It has room for any one node of a
+// 4096-byte page, so that compacting it takes nothing from the heap.
+struct Scratch {
+  alignas(8) std::array<char, 24 << 10> entries;
+  alignas(8) std::array<char, 8 << 10> cells;
+};
+
 // The same, with changes on top. Only the 8-byte words that change are logged, so move few bytes.
 // A body returned here stays at its address until the editor ends. Later reads see it as it changes;
 // a PageRef taken before the page's first edit keeps the old version.
@@ -95,9 +104,16 @@ class PageEditor : public PageReader {
   virtual char* create(PageId id) = 0;
   // How many more pages this commit can take. Going past it throws EditorFull.
   virtual uint32_t pages_left() const = 0;
+  virtual Scratch& scratch() {
+    if (!scratch_) scratch_ = std::make_unique_for_overwrite<Scratch>();
+    return *scratch_;
+  }
 
  protected:
   using PageReader::PageReader;
+
+ private:
+  std::unique_ptr<Scratch> scratch_;
 };
 
 struct EditorFull {};

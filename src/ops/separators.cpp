@@ -64,7 +64,8 @@ LogPosition replace_stale_separators(PageReader& pages, const tree::Node& branch
   pages.prefetch(ahead.first, ahead.count);
 
   Separators separators(pages, branch);
-  tree::Entries entries(pages.body_bytes(), branch.level());
+  const auto scratch = std::make_unique_for_overwrite<Scratch>();
+  tree::Entries entries(pages.body_bytes(), branch.level(), *scratch);
   entries.insert(0, {}, tree::Payload(branch.child(0)));
   bool changed = false;
   for (uint32_t index = 0; index < branch.count(); ++index) {

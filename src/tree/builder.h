@@ -26,9 +26,10 @@ class Builder {
  private:
   // The node that is being filled at one level.
   struct OpenNode {
-    OpenNode(uint32_t body_bytes, uint32_t level) : entries(body_bytes, level) {}
+    OpenNode(uint32_t body_bytes, uint32_t level) : entries(body_bytes, level, scratch) {}
     uint32_t add(std::string_view key, const Payload& payload);  // returns the bytes that it now needs
 
+    Scratch scratch;
     Entries entries;
     Measure measure;
     std::string lower_bound;

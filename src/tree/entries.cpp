@@ -67,10 +67,11 @@ void Measure::include(std::span<const Entry> entries, uint32_t index) {
   for (uint32_t i = begin_; i < end_; ++i) entry_bytes_ += stored_bytes(entries[i], prefix_bytes);
 }
 
-Entries::Entries(uint32_t body_bytes, uint32_t level)
+Entries::Entries(uint32_t body_bytes, uint32_t level, Scratch& scratch)
     : body_bytes_(body_bytes),
       level_(level),
-      arena_(first_block_.get(), first_block_bytes, std::pmr::new_delete_resource()),
+      scratch_(scratch),
+      arena_(scratch.entries.data(), scratch.entries.size(), std::pmr::new_delete_resource()),
       entries_(&arena_) {}
 
 void Entries::reset(uint32_t level) {
@@ -165,7 +166,7 @@ void Entries::write(uint32_t begin, uint32_t end, char* body, PageId home) const
   const auto present_offset = [&](const Entry& entry) {
     return in_place && entry.home == home ? entry.home_offset : uint16_t{0};
   };
-  std::vector<Extent> cells(written.size());
+  Cells cells(written.size(), scratch_);
   uint32_t cell_bytes = 0;
   for (uint32_t i = 0; i < written.size(); ++i) {
     cells[i] = {present_offset(written[i]),

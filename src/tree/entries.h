@@ -4,7 +4,6 @@
 // as a branch, the first one's key is left out: it is the separator that goes in the parent.
 #pragma once
 
-#include <memory>
 #include <memory_resource>
 #include <string>
 
@@ -55,7 +54,7 @@ class Measure {
 
 class Entries {
  public:
-  Entries(uint32_t body_bytes, uint32_t level);
+  Entries(uint32_t body_bytes, uint32_t level, Scratch& scratch);  // no other Entries may share that
   void reset(uint32_t level);
 
   // `lower_bound` is the key for a branch's first child.
@@ -81,14 +80,11 @@ class Entries {
   void write(uint32_t begin, uint32_t end, char* body, PageId home = 0) const;
 
  private:
-  // Room for any one node of a 4096-byte page, so that compacting it takes one allocation.
-  static constexpr size_t first_block_bytes = 24 << 10;
-
   char* allocate(size_t bytes) { return static_cast<char*>(arena_.allocate(std::max<size_t>(bytes, 1), 1)); }
 
   uint32_t body_bytes_;
   uint32_t level_;
-  std::unique_ptr<char[]> first_block_ = std::make_unique_for_overwrite<char[]>(first_block_bytes);
+  Scratch& scratch_;
   std::pmr::monotonic_buffer_resource arena_;
   std::pmr::vector<Entry> entries_;
 };

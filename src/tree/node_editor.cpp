@@ -13,7 +13,7 @@ int16_t streak_after(const NodeHeader& header, uint32_t index) {
 }
 
 NodeEditor::NodeEditor(PageEditor& pages, Node& node, char* body)
-    : Node(pages, node.id(), body), holder_(&node), bytes_(body) {
+    : Node(pages, node.id(), body), editor_(&pages), holder_(&node), bytes_(body) {
   // The holder's indices are used below, so the two views must agree.
   if (count_ != node.count() || level_ != node.level()) damaged("it is in use twice");
   *holder_ = *this;
@@ -37,7 +37,7 @@ bool NodeEditor::try_insert(uint32_t index, std::string_view key, const Payload&
   if (pointers_end > changed.cells_start) return false;
   if (cell_bytes > std::max<uint32_t>(changed.hole_bytes, changed.cells_start - pointers_end)) {
     if (cell_bytes > changed.dead_bytes) return false;
-    const Extent hole = largest_hole(*this, body_bytes_);
+    const Extent hole = largest_hole(*this, body_bytes_, editor_->scratch());
     if (cell_bytes > hole.bytes) return false;
     changed.hole_offset = hole.offset;
     changed.hole_bytes = hole.bytes;

@@ -33,6 +33,7 @@ class NodeEditor : public Node {
   void publish(const NodeHeader& changed);
   void release_cell(NodeHeader& changed, uint32_t index) const;
 
+  PageEditor* editor_;
   Node* holder_;
   char* bytes_;
 };

@@ -1,18 +1,16 @@
 #include "tree/placement.h"
 
-#include <vector>
-
 namespace wharf::tree {
 namespace {
 
 // The cells that stay, from the highest down, each with the dead bytes just above it.
 class Stayers {
  public:
-  Stayers(std::span<Extent> cells, uint32_t body_bytes)
-      : cells_(cells), body_bytes_(body_bytes), all_(cells.size()) {
-    std::vector<uint32_t> order(cells.size());
+  Stayers(Cells& cells, uint32_t body_bytes)
+      : cells_(cells.all()), body_bytes_(body_bytes), all_(cells_.size(), cells.memory()) {
+    std::pmr::vector<uint32_t> order(cells_.size(), cells.memory());
     uint32_t placed = 0;
-    for (uint32_t index = 0; index < cells.size(); ++index) {
+    for (uint32_t index = 0; index < cells_.size(); ++index) {
       if (cells[index].offset != 0) order[placed++] = uint32_t{cells[index].offset} << 16 | index;
     }
     std::sort(order.begin(), order.begin() + placed, std::greater());
@@ -75,29 +73,29 @@ class Stayers {
   uint32_t body_bytes_;
   uint32_t count_ = 0;
   uint16_t room_max_ = 0;
-  std::vector<Stayer> all_;
+  std::pmr::vector<Stayer> all_;
 };
 
 }  // namespace
 
-Placement place_cells(std::span<Extent> cells, uint32_t pointers_end, uint32_t body_bytes) {
+Placement place_cells(Cells& cells, uint32_t pointers_end, uint32_t body_bytes) {
   Stayers stayers(cells, body_bytes);
   uint32_t bytes_below = 0;
-  for (Extent& cell : cells) {
+  for (Extent& cell : cells.all()) {
     if (cell.offset == 0 && !stayers.try_fit(cell)) bytes_below += cell.bytes;
   }
   while (pointers_end + bytes_below > stayers.floor()) bytes_below += stayers.raise_floor();
 
   const uint32_t floor = stayers.floor();
   Placement placement{static_cast<uint16_t>(floor), stayers.largest_hole()};
-  for (Extent& cell : cells) {
+  for (Extent& cell : cells.all()) {
     if (cell.offset < floor) cell.offset = placement.cells_start -= cell.bytes;
   }
   return placement;
 }
 
-Extent largest_hole(const Node& node, uint32_t body_bytes) {
-  std::vector<Extent> cells(node.count());
+Extent largest_hole(const Node& node, uint32_t body_bytes, Scratch& scratch) {
+  Cells cells(node.count(), scratch);
   for (uint32_t index = 0; index < node.count(); ++index) {
     const CellPointer pointer = node.pointer(index);
     cells[index] = {pointer.offset,

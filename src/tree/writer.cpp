@@ -15,7 +15,7 @@ constexpr uint32_t space_pages_max = 3;
 
 PageId create_tree(PageEditor& pages) {
   const PageId root = allocate_page(pages);
-  Entries(pages.body_bytes(), 0).write(0, 0, pages.create(root));
+  Entries(pages.body_bytes(), 0, pages.scratch()).write(0, 0, pages.create(root));
   return root;
 }
 

@@ -22,6 +22,7 @@ class Chunk final : public PageEditor {
   char* edit(PageId id) override { return pages_.edit(id); }
   char* create(PageId id) override { return pages_.create(id); }
   uint32_t pages_left() const override { return std::max(pages_.pages_left(), floor_) - floor_; }
+  Scratch& scratch() override { return pages_.scratch(); }
 
   PageEditor& whole_commit() { return pages_; }
 
