@@ -49,7 +49,7 @@ class Mixtures : public testing::Test {
     return rows;
   }
 
-  // Commits, checkpoints once, and closes or crashes. It keeps the files as they were at each step.
+  // Commits, and either checkpoints and crashes, or compacts and closes. It keeps the files as they were at each step.
   void run_session(const std::string& path, Rows& rows, int first, bool crash) {
     constexpr int commits = 4;
     const TempDir kept;
@@ -70,7 +70,8 @@ class Mixtures : public testing::Test {
                   for (int number = first; number < first + commits; ++number) {
                     put_rows(*database, "t", changes_of(number));
                     keep();
-                    if (number == first + 1) database->checkpoint();
+                    if (number == first + 1)
+                      crash ? database->checkpoint() : void(compact(*database, {.pace = full_speed}));
                   }
                   if (!crash) database.reset();
                   keep();
