@@ -61,6 +61,21 @@ void check_header(const platform::File& file) {
   read_file_header(file);
 }
 
+// Of the page's image. 0 if it has none, or the map cannot say.
+uint64_t file_offset_of(Pager& pager, PageId page) {
+  const Region& region = pager.log().region();
+  const Grid grid = grid_of(region);
+  if (pager.files().view() != nullptr) return grid.offset_of_block(page);
+  const platform::File& file = pager.files().main_reader();
+  const std::optional<Root> root = read_root(file, grid, newest_root(region));
+  MapReader map(file, grid);
+  Line line;
+  const uint32_t index = grid.index_of(page);
+  if (!root || !map.read(map.locate(root->map, grid.group_of(page)), line) || !line.image.has(index))
+    return 0;
+  return line.image.place.offset() + grid.offset_of_block(line.image.pages_before(index));
+}
+
 }  // namespace
 }  // namespace ops
 
@@ -85,8 +100,8 @@ CheckReport check(Database& database, const Pace& pace) {
   meter.report();
 
   for (tree::Damage& damage : found.damage) {
-    report.damage.push_back(
-        {damage.page, damage.page * report.page_bytes, std::move(damage.owner), std::move(damage.cause)});
+    report.damage.push_back({damage.page, ops::file_offset_of(pager, damage.page), std::move(damage.owner),
+                             std::move(damage.cause)});
   }
   for (const tree::TreeSummary& tree : found.trees) {
     if (tree.table_id == 0) continue;
