@@ -18,6 +18,16 @@ void checkpoints_on_full_disk(Plan& plan) {
   plan.script.insert(plan.script.end(), 400, {.step = "flush.before_publish", .fault = Fault::fill_disk});
 }
 
+// The same with one large group, whose image needs a longer hole than any that bundles leave.
+void bundles_on_full_disk(Plan& plan) {
+  checkpoints_on_full_disk(plan);
+  cast(plan, {1, 1, 300}, {{update, 4}, {checkpoint, 3}, {hold_snapshot, 1}});
+  plan.options.geometry.segment_bytes = 256 << 10;
+  plan.options.log_bytes_max = 2 << 20;
+  plan.keys = 150;
+  plan.value_bytes_max = 300;
+}
+
 // The same, and checkpointers sleep with the blocks that they have announced.
 void sleeper_on_full_disk(Plan& plan) {
   checkpoints_on_full_disk(plan);
@@ -32,7 +42,7 @@ void sleeper_on_full_disk(Plan& plan) {
 
 // Commits retry on a disk that stays full, so the log must go round in the few segments that it has.
 void log_on_full_disk(Plan& plan) {
-  cast(plan, {1, 1, 400}, {{blind_write, 40}, {checkpoint, 1}});
+  cast(plan, {1, 1, 400}, {{blind_write, 100}, {checkpoint, 1}});
   plan.keys = 40;
   plan.value_bytes_max = 400;
   plan.operations_max = 12;
@@ -40,6 +50,30 @@ void log_on_full_disk(Plan& plan) {
   plan.options.geometry.checkpoint_bytes = plan.options.log_bytes_max;
   plan.script = {{.step = "flush.before_publish", .one_in = 30}};
   plan.script.insert(plan.script.end(), 1000, {.step = "commit.before_order", .fault = Fault::fill_disk});
+}
+
+// One process sleeps as it grows the main file, while others grow it further and checkpoint.
+void late_growth(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{update, 4}, {checkpoint, 2}});
+  plan.keys = 200;
+  plan.value_bytes_max = 1000;
+  plan.operations_max = 12;
+  plan.script = {{.step = "room.before_allocate", .fault = Fault::pause, .one_in = 2},
+                 {.step = "checkpoint.after_reset", .fault = Fault::wake, .one_in = 4}};
+}
+
+// The log is full of small commits, and each checkpointer dies after one short piece. Its root may open a
+// generation from the reserve.
+void roots_in_full_log(Plan& plan) {
+  cast(plan, {2, 1, 1200}, {{blind_write, 1}});
+  plan.options.log_bytes_max = 6 * uint64_t{plan.options.geometry.segment_bytes};
+  plan.keys = 600;
+  plan.value_bytes_max = 40;
+  plan.operations_max = 1;
+  plan.unusual_one_in = 1;
+  plan.choices = {"sweep.small_piece", "sweep.early_rewrite"};
+  plan.script.assign(12, {.step = "piece.ordered", .fault = Fault::kill});
+  plan.script.insert(plan.script.begin(), 12, {.step = "checkpoint.before_write", .fault = Fault::kill});
 }
 
 // Rows all over a database of many groups change between two checkpoints.
@@ -105,6 +139,9 @@ Scenarios checkpoints_scenarios() {
       {"checkpoints-on-full-disk", checkpoints_on_full_disk},
       {"sleeper-on-full-disk", sleeper_on_full_disk},
       {"log-on-full-disk", log_on_full_disk},
+      {"late-growth", late_growth},
+      {"roots-in-full-log", roots_in_full_log},
+      {"bundles-on-full-disk", bundles_on_full_disk},
       {"wide-sweeps", wide_sweeps},
       {"long-chains", long_chains},
       {"late-snapshot", late_snapshot},
