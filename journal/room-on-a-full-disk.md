@@ -36,4 +36,7 @@ A hundred sessions that each commit a row and die now leave 47 MiB, of which 26 
 - **A sweep that trimmed the log tried again for as long as the trim gained something.** The filler took the segment back each time, so it never
   ended. A sweep now trims once for each piece, and nothing is allocated ahead while the window is narrowed.
 
+**One planted bug became a test.** Letting ordinary pieces use the main file's reserve no longer wedges a simulated database: it survived 150 to 1,000
+seeds of each of five scenarios. We think that the blocks freed by tight pieces are enough at those sizes. A test now checks the reserve itself.
+
 The log's reserve has no room for a process that is stopped while it holds a segment. One for each would be 4 MiB in every database.

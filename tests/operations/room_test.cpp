@@ -58,6 +58,21 @@ TEST_F(Checkpoints, ASessionDoesNotAllocateTheWholeFileAgain) {
             row_count * 100);
 }
 
+TEST_F(Checkpoints, ThatKeepOldVersionsLeaveTheReserveAlone) {
+  load();
+  const Pager witness(path_, options_);
+  Database database = open();
+  std::vector<Snapshot> snapshots;
+  for (uint64_t turn = 0; turn < 1000; ++turn) {
+    if (turn % 250 == 0) snapshots.push_back(database.snapshot());
+    overwrite(database, turn);
+  }
+  database.checkpoint();
+  constexpr uint64_t image_blocks = 8;
+  const uint64_t end = witness.log().region()->checkpoint.room.end.load();
+  EXPECT_GE(fs::file_size(path_) / options_.geometry.page_bytes, end + 5 * image_blocks);
+}
+
 // The database has a disk of its own, in a child.
 class SmallDisk : public Checkpoints {
  protected:

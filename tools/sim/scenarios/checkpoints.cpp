@@ -18,14 +18,15 @@ void checkpoints_on_full_disk(Plan& plan) {
   plan.script.insert(plan.script.end(), 400, {.step = "flush.before_publish", .fault = Fault::fill_disk});
 }
 
-// The same with one large group, whose image needs a longer hole than any that bundles leave.
-void bundles_on_full_disk(Plan& plan) {
+// The same with many snapshots, whose versions would fill every hole.
+void snapshots_on_full_disk(Plan& plan) {
   checkpoints_on_full_disk(plan);
-  cast(plan, {1, 1, 300}, {{update, 4}, {checkpoint, 3}, {hold_snapshot, 1}});
-  plan.options.geometry.segment_bytes = 256 << 10;
-  plan.options.log_bytes_max = 2 << 20;
-  plan.keys = 150;
-  plan.value_bytes_max = 300;
+  cast(plan, {6, 1, 400}, {{blind_write, 10}, {checkpoint, 2}, {hold_snapshot, 4}});
+  plan.options.geometry.page_bytes = 4096;
+  plan.options.geometry.segment_bytes = 32 * 4096;
+  plan.options.log_bytes_max = 1 << 20;
+  plan.value_bytes_max = 1800;
+  plan.script.front().one_in = 4;
 }
 
 // The same, and checkpointers sleep with the blocks that they have announced.
@@ -141,7 +142,7 @@ Scenarios checkpoints_scenarios() {
       {"log-on-full-disk", log_on_full_disk},
       {"late-growth", late_growth},
       {"roots-in-full-log", roots_in_full_log},
-      {"bundles-on-full-disk", bundles_on_full_disk},
+      {"snapshots-on-full-disk", snapshots_on_full_disk},
       {"wide-sweeps", wide_sweeps},
       {"long-chains", long_chains},
       {"late-snapshot", late_snapshot},
