@@ -117,9 +117,8 @@ int Files::descriptor(std::optional<int64_t> commit_time_ns) {
   return stand_in_.number();
 }
 
-// The commit has succeeded, so nothing here is an error.
+// The commit has succeeded, so nothing here is an error. The engine sees to the data file's own times.
 void Files::show_commit() const {
-  futimens(data_.number(), nullptr);
   if ((flags_ & MDB_NOLOCK) == 0) return;
   if (const Descriptor stand_in = open_stand_in(false)) futimens(stand_in.number(), nullptr);
 }

@@ -90,9 +90,13 @@ CLI::App& Program::add(const std::string& name, const std::string& summary, cons
 
 void Program::check_output(const std::string& name) const {
   std::error_code absent_yet;
-  const std::string main_file = std::filesystem::canonical(path_, absent_yet);
+  // This follows a link to the file, but goes astray in a path through /proc/PID/root.
+  const std::string target = std::filesystem::canonical(path_, absent_yet);
   for (const char* suffix : {"", "-wal", "-shm"}) {
-    if (main_file.empty() || !std::filesystem::equivalent(name, main_file + suffix, absent_yet)) continue;
+    const auto is_part_of = [&](const std::string& main_file) {
+      return !main_file.empty() && std::filesystem::equivalent(name, main_file + suffix, absent_yet);
+    };
+    if (!is_part_of(target) && !is_part_of(path_)) continue;
     throw Error(
         Errc::invalid_argument,
         fmt::format("{}: is part of the database, and was left untouched; send the output elsewhere", name));

@@ -174,7 +174,7 @@ void late_joiner(Plan& plan) {
 // A remover sleeps while the next session begins, and everyone dies soon after it has woken.
 void late_remover(Plan& plan) {
   cast(plan, {2, 4, 10}, {{update, 2}, {reopen, 1}});
-  plan.script = {{.step = "close.locked_side_files", .fault = Fault::pause, .delay_max = 24},
+  plan.script = {{.step = "close.before_removal", .fault = Fault::pause, .delay_max = 3},
                  {.step = "flush.before_publish", .fault = Fault::wake},
                  {.step = "flush.before_publish", .fault = Fault::kill_all, .one_in = 2}};
 }
