@@ -34,7 +34,7 @@ ownership. Fourteen reproductions, all of ordinary use, showed the price:
 | Side files named by session, so that a late unlink hits only old ones | People copy "the file and its log" |
 | The remover announces itself, and an opener goes around it with a spare name | A crash then leaves a log under an unexpected name |
 | Truncate and leave empty files | A late truncate is no better than a late unlink, and it is not one file |
-| **Move each file into a directory that an opener can remove** | Chosen |
+| **Move each file into a directory that an opener can remove** | Chosen, and later replaced by the first option ([side-files.md](side-files.md)) |
 
 The belief was wrong. `rename` into a directory that has been removed fails, and the kernel tests that under the directory's
 lock. So an unlink *can* be fenced, unlike a write: an opener removes the remover's directory, and has called it off for good.

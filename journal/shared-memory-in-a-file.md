@@ -53,7 +53,7 @@ The simulator cannot do this: its processes share the file's own bytes, so one c
 | case | why no engine with shared memory in a file does better |
 |---|---|
 | A write-back fails, the page is evicted and it is read again, all within one tick (1 to 10 ms). A read may then be stale | Linux tells of the failure only through a system call, and of the eviction not at all |
-| On an overlay the window is a second, and covers commits too | The cheap call does not reach the file beneath; we saw it return success. A sync of a clean page does, but took 89 µs on a fast disk, so it is made once a second |
+| On an overlay the window is a second, and covers commits too | The cheap call does not reach the file beneath; we saw it return success. A sync of a clean page does, but took 89 µs on a fast disk, so it was made once a second. That lost a commit, and it is now made at every check ([side-files.md](side-files.md#overlays)) |
 | Only some pages go back, not the head's; another program's `fsync` hears of it first; and a newcomer reads before any member does anything | The kernel has then told everyone whom it will tell |
 | Other bytes are written into the middle of `-shm`, or an older copy of the same session's is written over it with no cut | That is the same as a stray store by a member. Members that are trusted to write the state can write anything |
 | A thread blocks `SIGBUS` and faults within a tick of its last call | Only a system call shows the mask |
