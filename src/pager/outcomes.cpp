@@ -86,13 +86,16 @@ bool Outcomes::poll(LogPosition ticket) {
   return false;
 }
 
+// A transaction that wrote nothing can get here before the session has left any trace on the disk.
 bool Outcomes::defer(LogPosition position) {
   const LogPosition durable = region_->flush.durable.load();
-  if (generation_of(position) > generation_of(durable) + 1) {
+  if (position <= durable) return true;
+  if (generation_of(position) > generation_of(durable) + 1 ||
+      durable < start_of(region_.header().first_generation)) {
     reached("outcome.ticket_too_far_ahead");
     return false;
   }
-  if (position > durable) flush_in_background(position);
+  flush_in_background(position);
   return true;
 }
 

@@ -109,6 +109,18 @@ TEST_F(Outcome, ALostGenerationIsNotUsedAgain) {
   expect_unconfirmed(database, ticket);
 }
 
+// It saw only the first record of the session, whose writer died before flushing it.
+TEST_F(Outcome, TheTicketOfAnEmptyCommitIsNotTakenForMadeUp) {
+  ASSERT_TRUE(Child([&] {
+                Database database = open();
+                die_committing("flush.before_write");
+                board_->ticket = database.update_deferred([](Transaction& /*txn*/) {}).position;
+                _exit(database.stats().durable >= board_->ticket ? 0 : 1);
+              }).succeeds());
+  Database database = open();
+  EXPECT_NO_THROW(caught([&] { database.wait({board_->ticket}); }, Errc::outcome_unknown));
+}
+
 TEST_F(Outcome, ATicketOutlivesCleanClosesAndTheCrashThatKeptItsCommit) {
   const Ticket ticket = open().update_deferred(putting("deferred"));
   open().update(putting("after"));
