@@ -26,6 +26,7 @@ SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const Shee
     for (size_t index = 0; index < into.size(); ++index) {
       const auto line = load<Line>(&bytes[index * sizeof(Line)]);
       if (line.seal != seal_of(line, ref.digest, leaf * into.size() + index)) continue;
+      if (static_cast<uint32_t>(std::bit_width(line.pages() | line.past.pages)) > grid.group_pages) continue;
       into[index] = line;
       into[index].seal = 0;
       found[index] = true;

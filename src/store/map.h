@@ -20,7 +20,8 @@ inline uint64_t map_leaves(const Grid& grid, uint64_t groups) {
   return (groups + lines_per_leaf(grid) - 1) / lines_per_leaf(grid);
 }
 
-// Takes each line from whichever copy has it sound. One that neither has comes back marked as lost.
+// Takes each line from whichever copy has it sound. One that neither has comes back marked as lost, as does
+// one that claims more pages than a group has.
 SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const SheetRef& ref, uint64_t leaf,
                         std::vector<Line>& into);
 

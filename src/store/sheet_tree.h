@@ -45,7 +45,7 @@ class SheetTree {
   struct Position {
     uint32_t level = 0;  // 0 for a leaf
     uint64_t number = 0;
-    auto operator<=>(const Position&) const = default;
+    auto operator<=>(const Position&) const = default;  // NOLINT(modernize-use-nullptr): it misreads this
   };
 
   SheetTree(const SheetSource& source, const TreeTop& top) : source_(source), top_(top) {}

@@ -1,4 +1,4 @@
-// Whole databases of format 2, on real files.
+// Whole databases, on real files.
 #include <sys/resource.h>
 
 #include <filesystem>
@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Options format_2_options() {
+Options tiny_options() {
   return {.geometry = Geometry::tiny()};
 }
 
@@ -44,9 +44,9 @@ Rows all_rows(Database& database) {
   return table ? rows_of(snapshot, *table) : Rows{};
 }
 
-class Format2 : public Api {
+class Store : public Api {
  protected:
-  Format2() : Api(format_2_options()) {}
+  Store() : Api(tiny_options()) {}
 
   void churn(Rows& model, int sweeps) {
     for (int sweep = 0; sweep < sweeps; ++sweep) {
@@ -58,7 +58,7 @@ class Format2 : public Api {
   Random random_{1};
 };
 
-TEST_F(Format2, RowsSurviveMergesRewritesAndReopening) {
+TEST_F(Store, RowsSurviveMergesRewritesAndReopening) {
   Rows model = numbered_rows(4000, 40);
   load(model);
   for (int round = 0; round < 4; ++round) {
@@ -70,7 +70,7 @@ TEST_F(Format2, RowsSurviveMergesRewritesAndReopening) {
   }
 }
 
-TEST_F(Format2, FreedBlocksAreUsedAgain) {
+TEST_F(Store, FreedBlocksAreUsedAgain) {
   Rows model = numbered_rows(4000, 40);
   load(model);
   churn(model, 600);
@@ -78,7 +78,7 @@ TEST_F(Format2, FreedBlocksAreUsedAgain) {
   EXPECT_LT(fs::file_size(path()), 2 * report.pages * report.page_bytes);
 }
 
-TEST_F(Format2, SnapshotsKeepTheirVersionsAndHoldUpNoReset) {
+TEST_F(Store, SnapshotsKeepTheirVersionsAndHoldUpNoReset) {
   Rows model = numbered_rows(4000, 40);
   load(model);
   std::vector<std::pair<Snapshot, Rows>> held;
@@ -91,7 +91,7 @@ TEST_F(Format2, SnapshotsKeepTheirVersionsAndHoldUpNoReset) {
   for (auto& [snapshot, expected] : held) EXPECT_EQ(rows_of(snapshot, table_), expected);
 }
 
-TEST_F(Format2, OverTheCapTheOldestSnapshotExpires) {
+TEST_F(Store, OverTheCapTheOldestSnapshotExpires) {
   options_.retained_bytes_max = 8 << 10;
   reopen();
   Rows model = numbered_rows(4000, 40);
@@ -102,7 +102,7 @@ TEST_F(Format2, OverTheCapTheOldestSnapshotExpires) {
   EXPECT_EQ(rows(), model);
 }
 
-TEST_F(Format2, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
+TEST_F(Store, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
   Rows model = numbered_rows(4000, 40);
   load(model);
   for (const char* step :
@@ -126,7 +126,7 @@ TEST_F(Format2, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
 }
 
 // The limit on a file's size stands in for a full disk. The log and "-shm" have all that they need by then.
-TEST_F(Format2, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
+TEST_F(Store, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
   options_.log_bytes_max = 512 << 10;
   reopen();
   load(numbered_rows(40'000, 100));
@@ -152,7 +152,7 @@ TEST_F(Format2, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
   EXPECT_THAT(check(db()).damage, testing::IsEmpty());
 }
 
-TEST_F(Format2, ABackupRestores) {
+TEST_F(Store, ABackupRestores) {
   Rows model = numbered_rows(1000, 40);
   load(model);
   churn(model, 10);
@@ -163,19 +163,11 @@ TEST_F(Format2, ABackupRestores) {
   EXPECT_EQ(all_rows(restored), model);
 }
 
-TEST_F(Format2, CompactionAndSalvageRefuseIt) {
-  const TempDir other;
-  { Database::open(other.file(), options_); }
-  EXPECT_THAT([&] { compact(db()); }, FailsWith(Errc::incompatible, "format 2"));
-  EXPECT_THAT([&] { salvage(other.file(), other.file() + ".saved"); },
-              FailsWith(Errc::incompatible, "format 2"));
-}
-
 // What a checkpoint has dropped stays in the file, sound in itself, until its blocks are used again.
 class Seals : public testing::Test {
  protected:
   static void put_and_close(const std::string& path, const std::string& value) {
-    Database::open(path, format_2_options()).update([&](Transaction& change) {
+    Database::open(path, tiny_options()).update([&](Transaction& change) {
       change.put(change.create_table("main"), "key", value);
     });
   }
@@ -193,7 +185,7 @@ class Seals : public testing::Test {
   void expect_damaged(const std::string& bytes) {
     replace_contents(path_, bytes);
     const auto read = [&] {
-      Database database = Database::open(path_, format_2_options());
+      Database database = Database::open(path_, tiny_options());
       all_rows(database);
     };
     EXPECT_THAT(read, FailsWith(Errc::corrupt));
@@ -211,6 +203,40 @@ TEST_F(Seals, AnOlderMapInTheNewOnesPlaceServesNoOldRow) {
   const Copies leaf = first_leaf(path_);
   expect_damaged(
       contents(path_).replace(leaf.first * size, size, old_leaf).replace(leaf.second * size, size, old_leaf));
+}
+
+TEST_F(Seals, ZeroingEitherCopyLosesNothingAndCheckReportsIt) {
+  put_and_close(path_, "value");
+  const std::string bytes = contents(path_);
+  const size_t size = Geometry::tiny().page_bytes;
+  const Copies root = root_of(path_).copies;
+  const Copies leaf = first_leaf(path_);
+  for (const uint32_t block : {root.first, root.second, leaf.first, leaf.second}) {
+    replace_contents(path_, std::string(bytes).replace(block * size, size, size, '\0'));
+    Database database = Database::open(path_, tiny_options());
+    EXPECT_EQ(all_rows(database), (Rows{{"key", "value"}}));
+    const CheckReport report = check(database);
+    ASSERT_EQ(report.damage.size(), 1);
+    EXPECT_THAT(report.damage[0].cause, testing::HasSubstr("nothing is lost"));
+  }
+}
+
+TEST_F(Seals, AFileWithAnUnknownFeatureIsRefusedAndLeftAsItIs) {
+  put_and_close(path_, "value");
+  {
+    const Grid grid(Geometry::tiny().page_bytes, Geometry::tiny().segment_bytes);
+    const platform::File file = platform::File::open(path_, platform::Access::write).value();
+    FileHeader header = read_file_header(file).value();
+    Root root = read_root(file, grid, header.closed.root).value();
+    root.features = 1;
+    const std::vector<char> sheet = encode_root(root, grid);
+    file.write(grid.offset_of_block(header.closed.root.copies.first), sheet);
+    header.closed.root.checksum = checksum(sheet);
+    write_closed_mark(file, header.identity.database_id, header.closed);
+  }
+  const std::string before = contents(path_);
+  EXPECT_THAT([&] { Database::open(path_, tiny_options()); }, FailsWith(Errc::incompatible, "newer"));
+  EXPECT_EQ(contents(path_), before);
 }
 
 TEST_F(Seals, ACopysRootWithTheSameSerialAndPlaceIsNotTakenForOurs) {
@@ -233,7 +259,7 @@ class Mixtures : public testing::Test {
   };
 
   Copy go_on(int sweeps, bool closed) {
-    std::optional<Database> database = Database::open(source_.file(), format_2_options());
+    std::optional<Database> database = Database::open(source_.file(), tiny_options());
     for (int sweep = 0; sweep < sweeps; ++sweep) {
       database->checkpoint();
       change_rows(*database, rows_, random_, 200, states_.size() == 1 ? 200 : 4);
@@ -277,7 +303,7 @@ class Mixtures : public testing::Test {
       }
       EXPECT_FALSE(candidates.empty());
     };
-    if (!attempt([&] { database = Database::open(dir.file(), format_2_options()); })) return;
+    if (!attempt([&] { database = Database::open(dir.file(), tiny_options()); })) return;
     read_what_can_be_read();
     for (int round = 0; round < 6; ++round) {
       attempt([&] {
@@ -288,7 +314,7 @@ class Mixtures : public testing::Test {
       });
     }
     database.reset();
-    if (attempt([&] { database = Database::open(dir.file(), format_2_options()); })) read_what_can_be_read();
+    if (attempt([&] { database = Database::open(dir.file(), tiny_options()); })) read_what_can_be_read();
   }
 
   // Every cut between a front and a back, each sector alone, and random shares of sectors and of bytes.

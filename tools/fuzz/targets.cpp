@@ -194,13 +194,13 @@ Samples::Samples(const std::string& folder) {
   }
   closed = read_file(path);
   {
-    Database database = Database::open(path + "-2", small_options());
+    Database database = Database::open(path + "-aged", small_options());
     for (const int count : {2000, 300, 100, 50}) {
       write_rows(database, "first", count, 3 + count % 7);
       database.checkpoint();
     }
   }
-  format_2 = read_file(path + "-2");
+  aged = read_file(path + "-aged");
   Database database = Database::open(path, small_options());
   write_rows(database, "first", 300, 5);
   crashed = read_file(path);
@@ -228,7 +228,7 @@ class PlainWriter final : public RootWriter {
 
 // Spoils a line, the free blocks or the root, and mends all that leads to it.
 bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& folder) {
-  write_file(folder + "/db", samples.format_2);
+  write_file(folder + "/db", samples.aged);
   const platform::File file = platform::File::open(folder + "/db", platform::Access::write).value();
   const Grid grid(page_bytes, segment_bytes);
   const FileHeader header = read_file_header(file).value();

@@ -14,8 +14,8 @@ struct Samples {
   std::string closed;   // a main file
   std::string crashed;  // another, and its log
   std::string log;
-  std::string format_2;  // a closed main file
-  std::string backups;   // a full one and an increment
+  std::string aged;     // a closed main file with bundles and free blocks
+  std::string backups;  // a full one and an increment
   std::string lmdb_text;
   std::string json_lines;
 };
