@@ -104,6 +104,22 @@ TEST(Versions, ThePastLeadsBackToWhatEachSnapshotSeesAndNoMore) {
   }
 }
 
+TEST(Versions, WhatLiesBeforeAWholeOneIsNeededOnlyByAnOlderSnapshot) {
+  const Version delta{{VersionHeader::delta, LogPosition{10}}, {}};
+  const Version whole{{VersionHeader::whole, LogPosition{20}}, {}};
+  EXPECT_TRUE(need_older({delta}, {}));
+  EXPECT_FALSE(need_older({delta, whole}, Snapshots({LogPosition{21}})));
+  EXPECT_TRUE(need_older({delta, whole}, Snapshots({LogPosition{20}})));
+
+  GroupVersions group;
+  group[0] = {delta, whole};
+  Buffer bytes;
+  encode_bundle(group, first_page, bytes);
+  const ByteSpan versions = bytes.span().subspan(load<VersionRange>(bytes.data()).begin);
+  EXPECT_TRUE(has_whole_before(versions, LogPosition{21}));
+  EXPECT_FALSE(has_whole_before(versions, LogPosition{20}));
+}
+
 GroupVersions random_group(Random& random) {
   GroupVersions group;
   for (uint32_t index = 0; index < grid.group_pages; ++index) {

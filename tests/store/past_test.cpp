@@ -1,4 +1,7 @@
-// What old snapshots cost.
+// What stored versions cost, with old snapshots and without.
+#include <fstream>
+#include <iterator>
+
 #include "api/fixture.h"
 #include "support/random.h"
 
@@ -40,6 +43,31 @@ TEST_F(Past, OneSnapshotKeepsOneOldCopyOfEachRowUntilItEnds) {
   churn(1);
   EXPECT_EQ(db().stats().retained_bytes, 0);
   EXPECT_EQ(rows(), model_);
+}
+
+TEST_F(Past, TheVersionsOfManySnapshotsLeaveTheWayOfNewReaders) {
+  std::vector<Snapshot> held;
+  for (int round = 0; round < 100; ++round) {
+    held.push_back(db().snapshot());
+    churn(1);
+  }
+  // All but a small share of the 20,000 old rows have left the bundles, which new readers read.
+  EXPECT_GT(db().stats().retained_bytes, 19'000 * 40);
+}
+
+TEST_F(Past, APageThatTheLogHasWholeIsStoredAsASmallChange) {
+  const std::string neighbour(40, 'N');
+  db().update([&](Transaction& transaction) { transaction.put(table_, key_of(2001), neighbour); });
+  db().checkpoint();
+  for (uint64_t count = 0; count < 100; ++count)
+    db().update(
+        [&](Transaction& transaction) { transaction.put(table_, key_of(2000), patterned(40, count)); });
+  db().checkpoint();
+
+  std::ifstream file(path(), std::ios::binary);
+  const std::string bytes{std::istreambuf_iterator<char>(file), {}};
+  ASSERT_NE(bytes.find(neighbour), std::string::npos);
+  EXPECT_EQ(bytes.find(neighbour), bytes.rfind(neighbour));
 }
 
 TEST_F(Past, EachOfManySnapshotsKeepsItsRowsAsOthersEnd) {
