@@ -16,7 +16,7 @@ expiry needs no write but the line's. It costs 32 bytes in each line.
 | | before | after |
 |---|--:|--:|
 | a new reader's get beside 500 snapshots, against one beside none | about tenfold | 2.6 and 1.8 µs |
-| 100 MB overwritten eight times: the file with one snapshot, and with none | 460 MB with | ONESNAP |
+| 100 MB overwritten eight times: the file with one snapshot, and with none | 460 MB with | 220 and 117 MB |
 
 **An hour's snapshot.** An hour of the gateway at 25,000 commits/s on 40 GB is 2.25 million commits for each GB. It was not run. These are scale models of 30 s on tmpfs, with one
 report that never ends, and with about 170 MB of log still to sweep:
