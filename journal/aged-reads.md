@@ -17,6 +17,17 @@ The others are counts at `pread` and `pwrite`, on a million rows of 100 bytes af
 
 I expected the sixteenth alone to bring device reads down. But the policy looked at a zone only before adding to it, so runs reached their share and a whole sweep more.
 
+## The file's size
+
+| after | format 1 | format 2 | ratio |
+|---|--:|--:|--:|
+| the gateway, 10 million commits for each GB | 523 MB | 584 | 1.12 |
+| the uniform updates above | 114 | 139 | 1.22 |
+| a million random inserts | 151 | 167 | 1.11 |
+| 3,000 values of 100 bytes to 1 MB, replaced eight times | 355 | 379 | 1.07 |
+
+The stress run had found 1.3 to 1.5, in larger and longer runs of such kinds, which were not repeated.
+
 ## Trials that lost*
 
 | | gained |
