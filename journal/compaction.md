@@ -20,6 +20,33 @@ A dead compactor needs no cleaning up: the first allocation that finds no other 
 claimed only if the parked chain holds exactly the pages from the ceiling to the end, which a snapshot counts and one
 page's stamp proves. So two compactors at once can waste work, and nothing more.
 
+## Blocks, in format 2
+
+Page numbers no longer decide where anything lies, so the design was to give each free page a *discarded* entry and delete the mover.
+That was never built. By arithmetic it enlarges the file: a group that lacks one page is given a whole image's room. So the mover and the
+ceiling stay, the tail is made up to whole groups and dropped from the map, and then pieces pack the blocks (`checkpoint/packer.h`).
+
+Moving what lies past the goal into the holes below leaves every hole that is shorter than an image. So once those add up to 1/32 of the
+file, everything after them slides down. Each figure is one unpaced run, in MiB, with the file's length after and the bytes written to all files:
+
+| | before | filling holes alone | sliding too (chosen) |
+|---|--:|--:|--:|
+| 600,000 rows of 200 bytes, 200,000 random overwrites; 127 when restored afresh | 148 and 147 | 134, writing 133 | 131, writing 207 |
+| 300,000 rows, 640,000 skewed overwrites beside snapshots; 61 of pages | 102 | 79, writing 81 | 66, writing 138 |
+
+After the first row we meant to remove the sliding. The second kept it. The rival was the same code with that one condition false. With half of
+the first database's rows then erased, 132 became 68, and compacting again wrote 10. On an ext4 volume of 300 MB that had given `no_space`, with
+half the rows erased, 213 became 111.
+
+**The room.** Its shared words only grew. The first way to lower them needed an exclusive transaction and a root with every commit, so writers
+would have waited for a whole checkpoint, with `--keep-length` too. Now the words are lowered, committers are fenced, and the page count is read
+again. What remains: a compaction that is killed between dropping groups and lowering the words, or just after a punch, leaves the session
+counting on room that it lacks. That matters only if the disk then fills, and lasts until the next compaction or session. The scenarios `full-after-drop` and
+`full-after-punch` aim at it, and have not yet left a checkpoint without room.
+
+**A wrong guess.** We passed a zone twice if a sweep had come by, lest a merged old bundle share a block with a new one. A merge always takes in
+each page's newest version, so it copies nothing old. The second pass went, and a test sweeps between the pieces.
+
 ## The truncate
 
 The design's rule for a late write is to announce its target, so that others go around it. That fails here. A late
@@ -30,9 +57,12 @@ So the space is given back by punching, whose target is bounded and reserved. Th
 and takes an exclusive transaction, which is the one stated case where others wait for a paused process.
 `--keep-length` skips it. We chose to shorten by default because `ls -l` is what people look at.
 
-## Pages with a past
+In format 2 both are announced like any write. A piece that met the truncate's announcement would have found no block to take, turned tight
+and ended snapshots on a disk with room. So nobody takes the fence while that stands.
 
-A bulk load writes past the page count without the log, trusting that those pages were never used. After a cut they
+## Pages with a past, in format 1
+
+A bulk load wrote past the page count without the log, trusting that those pages were never used. After a cut they
 were. Each guard below was switched off in the simulator (`scripts/mutants --focus compaction`):
 
 | guard | first failing seed | caught as |

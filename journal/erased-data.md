@@ -50,14 +50,40 @@ The random test found a leak that reading had not. A large transaction's committ
 returns, but waits only for its own commit to be durable. So the next durable snapshot still held the erased rows, hidden
 under the layer. A backup now waits for that work, and does it if the committer has died and the handle may write.
 
-A read-only backup could instead blank the hidden rows in its copy. That was not built: a mistake there would blank live
-rows in a backup, and any writer closes the gap.
+`wharf backup` opens read-only, so a table whose dropper was killed still reached it. A read-only handle now opens a writer on the side
+for that work. Blanking the rows in the copy, or cleaning up in private memory, would also serve a user who may not write. Neither was built: a mistake
+in the first blanks live rows, and the second takes as much memory as the transaction, and makes the next increment a full one.
+
+### Separators
+
+Erased keys lived on in the branches. Renewing a separator when its key is erased would put two more leaves and a branch into those commits, and do
+nothing for existing files. So a backup replaces stale separators in its copy. The shortest start of the key above that exceeds the old separator is
+never longer than that. It can lack the branch's prefix only in the last place, and there one is made from the key below. So the branch always fits.
+
+The copy of a branch then depends on the leaves below it. An increment stores it if any of those has changed, and the backup reads each leaf a second
+time, out of turn. That cost was not measured on a database larger than memory.
+
+### What a backup replaces
+
+An increment knows only the position at which it starts. Recording the chain's start in each backup would need a new option in every API, and would
+not serve `--since-position`. Refusing every earlier backup would stop weekday names in their second week. So the backup reads the headers in the
+target's directory, and goes ahead if the others reach its base.
+
+We took the rule that a backup during a bulk load makes the next increment full for a leftover of format 1, and removed it. A test failed at once: pages that
+a load has logged are in no backup until it commits, and by then they are old.
+
+### A file in LMDB's format
+
+Baloo deletes its index after any failed open, so no error code is safe. Converting the file would not help programs that need sorted duplicates, and a
+hard link would not survive the removal of its directory. The drop-in ends the program instead.
 
 ## Compaction
+
+[compaction.md](compaction.md#blocks-in-format-2) has how dead blocks and old versions are cleared.
 
 - Nodes are cleared by key, in short snapshots. Writers can move a page's keys behind the sweep, so it also keeps a bit for each
   node, and ends only when no node is left that it has not seen.
 - A separator is part of an erased key unless it is the start of the first key above it. Replacing it needs both neighbouring
-  leaves, so a backup, whose pages must each depend on one page alone, cannot do it.
+  leaves to be touched, since their key ranges change.
 - Free pages are zeroed through the log, as an entry with no delta. Punching them would be cheaper, but a late punch cannot be
   fenced, so each run would have to be reserved and waited for as the tail is.

@@ -256,19 +256,7 @@ undo an allocation, and if the disk fills before that is made again, a checkpoin
 
 ## Compaction and erasure
 
-*Not built.* `compact` refuses format 2.
-
-Page numbers no longer decide the file's size, so no page changes its number, and the tree's mover, ceiling and reserved tail go.
-
-1. Clear the nodes as now. Give each free page a *discarded* entry, in place of an entry of zeros.
-2. Checkpoint past those commits, and wait for older snapshots, as now.
-3. In pieces, rewrite each group that has more than one part or lies beyond the size that the file needs, into the lowest free blocks. Lower `end`.
-4. Write zeros over each free extent, announced as any write is. Wait for extents that others announced, and loans that they held, before step 2.
-5. Punch out what lies past `end`, an announced extent at a time **[M]**.
-6. Unless `--keep-length` is given, take an exclusive transaction and the fence. Announce *everything* from `end` on **[M]**, recheck, and truncate.
-
-The announcement makes step 6 safe: a checkpointer uses free blocks below it, or waits. The exclusive transaction only makes that wait the one
-that promises.md already states. A late write or `fallocate` past `end` lengthens the file, and does no other harm.
+Built otherwise than it was designed: see [compaction.md](compaction.md#blocks-in-format-2). `src/ops/compact.cpp` lists the steps.
 
 ## Backups, check and salvage
 

@@ -131,13 +131,13 @@ WHARF_API SalvageReport salvage(const std::filesystem::path& source, const std::
 // ---- Compaction
 
 struct CompactOptions {
-  // Snapshots from before the pages were moved still read the old ones. If one outlasts this, the call
+  // Snapshots from before the pages were moved and cleared still read the old ones. If one outlasts this, the call
   // fails with Errc::busy; the moves are kept, so the next try is quick.
   std::chrono::nanoseconds snapshot_wait = std::chrono::minutes(2);
   // Shortening the file takes an exclusive transaction for an instant. Without that the disk space is
   // still given back, as a hole, and no writer ever waits for this process.
   bool shorten_file = true;
-  Pace pace = {.bytes_per_second = 32 << 20};  // of pages moved
+  Pace pace = {.bytes_per_second = 32 << 20};  // of what it writes
 };
 
 struct CompactReport {
@@ -147,7 +147,7 @@ struct CompactReport {
   uint64_t file_bytes_after = 0;
 };
 
-// Moves pages towards the start of the file, by small commits, and gives the rest back to the file system.
+// Moves pages towards the start of the file, gives the rest back to the file system, and clears what was erased.
 WHARF_API CompactReport compact(Database& database, const CompactOptions& options = {});
 
 // ---- Waiting for a change

@@ -20,7 +20,7 @@ class Separators {
   LogPosition newest() const { return newest_; }
 
   std::string for_key(uint32_t index) {
-    const std::string old = branch_.key(index);
+    std::string old = branch_.key(index);
     std::optional<std::string> above = edge_key(index + 1, Direction::forward);
     if (!above || above->starts_with(old)) return old;
     const size_t shared = std::ranges::mismatch(*above, old).in1 - above->begin();

@@ -86,6 +86,28 @@ void late_punch(Plan& plan) {
   growth_while_paused_at(plan, "compact.before_punch");
 }
 
+// What a compaction has given up, or was about to, must not be counted on when the disk fills.
+void disk_fills_after(Plan& plan, std::string_view step) {
+  cast(plan, {3, 1, 50}, {{update, 6}, {bulk_load, 5}, {change_tables, 2}, {compact, 1}, {checkpoint, 3}});
+  plan.keys = 60;
+  plan.value_bytes_max = 1500;
+  plan.script = {{.step = step, .fault = Fault::kill, .delay_max = 12},
+                 {.step = "commit.after_order", .fault = Fault::fill_disk, .one_in = 12}};
+}
+
+void full_after_drop(Plan& plan) {
+  disk_fills_after(plan, "compact.dropped_groups");
+}
+
+void full_after_punch(Plan& plan) {
+  disk_fills_after(plan, "compact.before_punch");
+}
+
+void compaction_on_full_disk(Plan& plan) {
+  shrinking(plan);
+  plan.script = {{.step = "compact.reserved_tail", .fault = Fault::fill_disk, .delay_max = 20'000}};
+}
+
 void growth_during_compaction(Plan& plan) {
   shrinking(plan);
   plan.script = {{.step = "compact.before_truncate", .fault = Fault::pause},
@@ -105,6 +127,9 @@ Scenarios operations_scenarios() {
       {"commit-across-compaction", commit_across_compaction},
       {"checkpoint-across-compaction", checkpoint_across_compaction},
       {"late-announcement", late_announcement},
+      {"full-after-drop", full_after_drop},
+      {"full-after-punch", full_after_punch},
+      {"compaction-on-full-disk", compaction_on_full_disk},
       {"late-punch", late_punch},
       {"growth-during-compaction", growth_during_compaction},
   };
