@@ -2,10 +2,12 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <filesystem>
 #include <thread>
 
 #include "api/fixture.h"
 #include "base/fail.h"
+#include "shared/generation.h"
 
 namespace wharf::test {
 namespace {
@@ -42,7 +44,7 @@ class Outcome : public testing::Test {
                   Database database = open();
                   database.update(putting("before"));
                   prepare(database);
-                  board_->ticket = database.update_deferred(putting("deferred")).position;
+                  board_->ticket = database.update_deferred(putting("deferred", 2000)).position;
                   raise(SIGKILL);
                 }).is_killed());
     return {board_->ticket};
@@ -99,12 +101,17 @@ TEST_F(Outcome, ALostCommitStaysUnconfirmedIfTheNextSessionDiesBeforeItsMark) {
 
 // The log file then has no trace of the ticket's generation.
 TEST_F(Outcome, ALostGenerationIsNotUsedAgain) {
-  const Ticket ticket = ticket_of_the_dead([&](Database& /*database*/) {
+  std::filesystem::remove(dir_.file());
+  options_.geometry = {.segment_bytes = 128 << 10};
+  table_ = open().table("rows");
+  const Ticket ticket = ticket_of_the_dead([&](Database& database) {
+    while (offset_of(LogPosition{database.update([&](Transaction& txn) { txn.add(table_, "n", 1); })}) <
+           127 << 10) {
+    }
     never_flushes_ = true;
-    instrumented::always_choose("log.early_generation");
   });
   Database database = open();
-  while (database.update(putting("after", 1000)) < ticket.position) {
+  while (database.update([&](Transaction& txn) { txn.add(table_, "n", 1); }) < ticket.position) {
   }
   expect_unconfirmed(database, ticket);
 }
