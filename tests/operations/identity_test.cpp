@@ -314,6 +314,15 @@ TEST_F(Identity, ARemoverThatWakesLateTakesNothingFromTheNextSession) {
   EXPECT_THAT(names(), ElementsAre("db"));
 }
 
+// On a full disk a session gives the log's free segments back, which may take their headers.
+TEST_F(Identity, ASpentLogGoesThoughItNoLongerShowsWhoseItIs) {
+  stop_child_at("close.withdrawn", [&] { commit(open(path_), "t"); })->kill();
+  Database database = open(path_);
+  overwrite(path_ + "-wal", 0, std::string(512, 0));
+  database.close();
+  EXPECT_THAT(names(), ElementsAre("db"));
+}
+
 TEST_F(Identity, OpenersWaitForARemoverOnlyWhileItLives) {
   for (const char* step : {"close.locked_side_files", "close.before_removal"}) {
     const auto closer = stop_child_at(step, [&] { commit(open(path_), step); });
