@@ -34,6 +34,8 @@ that is waiting for memory, as chains are followed. The first sweeper had taken 
 - **Waiting for the holder's write-back was not enough.** The simulator's new check of wasted writes failed on a slow disk in 2 of its first 5 seeds.
   Queuing a sync behind the holder's left 1 in 65. That one was a committer who had made room in the log, and gone off with the turn and half
   a piece. It now hands them to its background thread.
+- **A thread slept through the room that it wanted.** In one slow-disk seed a committer waited 620 ms for its handle's mutex while other threads
+  reset the log four times, and timed out. It now looks at the horizon while it waits.
 
 ## The cap on old versions
 

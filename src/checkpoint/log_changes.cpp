@@ -49,7 +49,8 @@ void LogChanges::list_from_log() {
     if (++entries_read_ % buckets_per_progress == 0) show_progress_();
     return std::pair(left.page, right.position) < std::pair(right.page, left.position);
   });
-  pages_.erase(std::ranges::unique(pages_, {}, &Link::page).begin(), pages_.end());
+  const auto same_page = [](const Link& left, const Link& right) { return left.page == right.page; };
+  pages_.erase(std::unique(pages_.begin(), pages_.end(), same_page), pages_.end());
   lists_the_rest_ = true;
   pages_in_all_ = pages_.size();
 }

@@ -43,6 +43,8 @@ class LogKeeper {
   void trim(Tools& tools, bool idle);
   bool trim_all(const Deadline& deadline);
   bool force_reuse(const Deadline& deadline);
+  std::unique_lock<platform::Mutex> lock_unless(const std::function<bool()>& is_done,
+                                                const Deadline& deadline);
 
   const Log& log_;
   const FileSet& files_;
