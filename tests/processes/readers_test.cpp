@@ -1,6 +1,7 @@
 // Snapshots that outlive many log resets.
 #include <filesystem>
 
+#include "pager/pager.h"
 #include "processes/bank.h"
 
 namespace wharf::test {
@@ -33,7 +34,12 @@ class LongReader : public Bank {
     database.table("another");
     database.checkpoint();
     EXPECT_EQ(database.stats().retained_bytes, 0);
-    const uint64_t before = std::filesystem::file_size(path_);
+    // The file's length also has the room for whatever was in the log, which depends on the timing.
+    const Pager witness(path_, options_);
+    const auto bytes_in_use = [&] {
+      return uint64_t{witness.log().region()->checkpoint.room.end.load()} * options_.geometry.page_bytes;
+    };
+    const uint64_t before = bytes_in_use();
     const Table table = database.table("another");
     for (int batch = 0; batch < 50; ++batch) {
       database.update([&](Transaction& transaction) {
@@ -42,7 +48,7 @@ class LongReader : public Bank {
       });
     }
     database.checkpoint();
-    EXPECT_LT(std::filesystem::file_size(path_), before + bulky_bytes / 8);
+    EXPECT_LT(bytes_in_use(), before + bulky_bytes / 8);
   }
 };
 
