@@ -48,9 +48,8 @@ class Piece final : public RootWriter {
 
   void overwrite(Extent blocks, ByteSpan bytes) override;  // which are free in the last root
   void show_progress() override { tools_.fence.renew(); }
-  // For a read that failed or gave wrong bytes. What a successor has reused since is no damage.
-  void note_damage() const {
-    tools_.fence.check();
+  void note_damage() override {
+    tools_.fence.check();  // what a successor has reused since is no damage
     region_->counters.damaged_reads.add();
   }
 

@@ -44,6 +44,7 @@ std::vector<Line>& Map::leaf_at(uint64_t leaf) {
   std::vector<Line> lines;
   const SoundCopy sound = read_map_leaf(source_.file, source_.grid, tree_.ref_at({0, leaf}), leaf, lines);
   source_.show_progress();
+  if (sound != SoundCopy::first) source_.note_damage();
   unchanged_[leaf] = std::move(lines);
   if (sound == SoundCopy::second && source_.mends) {
     reached("map.mends_a_copy");

@@ -19,7 +19,7 @@ uint64_t sheet_blocks_max(const Grid& grid, uint64_t groups, uint64_t file_block
 }
 
 RootWriter::RootWriter(const platform::File& file, const Grid& grid, Root last, Copies copies)
-    : source_{file, grid, [this] { show_progress(); }},
+    : source_{file, grid, [this] { show_progress(); }, [this] { note_damage(); }},
       root_(std::move(last)),
       map_(source_, root_.map),
       free_(source_, root_) {

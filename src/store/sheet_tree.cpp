@@ -36,6 +36,7 @@ std::vector<SheetRef>& SheetTree::index_at(Position position) {
   std::vector<SheetRef> refs;
   const SoundCopy sound = read_index_sheet(source_.file, source_.grid, entry_for(position), refs);
   source_.show_progress();
+  if (sound != SoundCopy::first) source_.note_damage();
   if (sound == SoundCopy::second && source_.mends) change(position);
   return indexes_[position] = std::move(refs);
 }

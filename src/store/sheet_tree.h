@@ -36,7 +36,8 @@ struct SheetSource {
   const platform::File& file;
   Grid grid;
   std::function<void()> show_progress = [] {};
-  bool mends = true;  // whether a sheet whose first copy proves bad is written again
+  std::function<void()> note_damage = [] {};  // a sheet's first copy has proved bad
+  bool mends = true;                          // whether a sheet whose first copy proves bad is written again
 };
 
 // One root's tree, and the changes that the next root makes to it. The leaves' bytes are the caller's matter.

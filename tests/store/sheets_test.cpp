@@ -23,8 +23,10 @@ class SheetWriter final : public RootWriter {
     written.push_back(blocks);
     if (finishing) file().write(grid().offset_of_block(blocks.first), bytes);
   }
+  void note_damage() override { ++damaged_reads; }
 
   bool finishing = false;
+  int damaged_reads = 0;
   std::vector<Extent> written;
 };
 
@@ -227,7 +229,10 @@ TEST_F(Sheets, AWriterMendsABadCopyThatItMeets) {
   fill(100, 4);
   flip(leaf_of(50).first, 20);
   flip(root().map.sheet.copies.first, 20);
-  publish([&](SheetWriter& writer) { writer.map().line(50); });
+  publish([&](SheetWriter& writer) {
+    writer.map().line(50);
+    EXPECT_EQ(writer.damaged_reads, 2);
+  });
   audit();
   expect_every_line();
 }
