@@ -54,7 +54,9 @@ at 40 GB. At 1 TB it takes about 2 µs, since a reader remembers at most 1 MiB o
 - **Sheets in the smallest holes.** 30 scattered rows took 83 writes at 40 GB, against 14 with at least eight in a row. It wrote fewer bytes, since old sheets' blocks were reused at once
   and the loose extents seldom overflowed: 624 KB against 2,903 in the table's worst cell. Requests are what a cloud disk limits, so the rows won. The last two changes were measured together.
 - **All sheets in rows.** Nothing then filled the holes that single old sheets left, and in a test the file grew though it had holes. So a piece's last 16 blocks
-  go into the smallest holes, and the 30 rows take 26 writes.
+  went into the smallest holes, and the 30 rows took 26 writes. The tables are of that version. But in the simulator's small files on a slow disk, 3 of 440 runs then timed out or
+  wasted work, against 1 of 1,141 with rows alone. Doing it only in files with many holes gave 4 of 930. Now it is done only to spare a hole of 64 blocks or more, which gave 3 of 1,188.
+  So the placing of sheets is at most part of that fault's cause.
 - **Cutting runs of bundles to the size of the holes at hand.** I expected holes to be most of the waste. With runs limited to a sixteenth of a zone, they are not:
 
 | 400 MB of values, as a multiple of them | images | runs | holes too short for an image | other holes | reserve | file |
