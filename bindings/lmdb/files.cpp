@@ -61,16 +61,21 @@ Files::Files(const char* path, unsigned flags, mode_t mode)
       flags_(flags),
       data_path_(data_file_of(path, flags)),
       folder_(data_path_.parent_path()),
-      data_(Descriptor::open(data_path_, (flags & MDB_RDONLY) != 0 ? O_RDONLY : O_RDWR | O_CREAT, mode)) {}
+      data_(open_data(mode)) {}
+
+Descriptor Files::open_data(mode_t mode) const {
+  return Descriptor::open(data_path_, (flags_ & MDB_RDONLY) != 0 ? O_RDONLY : O_RDWR | O_CREAT, mode);
+}
 
 // Programs delete a file that gives MDB_INVALID, so that is only for one that is nobody's database.
-Database Files::open_database() const {
+Database Files::open_database() {
   const bool one_file = (flags_ & MDB_NOSUBDIR) != 0;
   const bool wharfs = is_wharfs(start_of(data_, data_path_));
   try {
     Database database = Database::open(
         data_path_, {.read_only = (flags_ & MDB_RDONLY) != 0, .timeout = std::chrono::nanoseconds::max()});
-    if ((flags_ & MDB_NOLOCK) == 0) {  // nothing uses it, but programs expect it
+    if (status().st_nlink == 0) data_ = open_data(permissions());  // an upgrade has replaced it
+    if ((flags_ & MDB_NOLOCK) == 0) {                              // nothing uses it, but programs expect it
       Descriptor::try_open(one_file ? fs::path(data_path_.string() + "-lock") : folder_ / "lock.mdb",
                            O_RDWR | O_CREAT | O_EXCL, permissions());
     }
@@ -117,8 +122,9 @@ int Files::descriptor(std::optional<int64_t> commit_time_ns) {
   return stand_in_.number();
 }
 
-// The commit has succeeded, so nothing here is an error. The engine sees to the data file's own times.
+// The commit has succeeded, so nothing here is an error.
 void Files::show_commit() const {
+  futimens(data_.number(), nullptr);
   if ((flags_ & MDB_NOLOCK) == 0) return;
   if (const Descriptor stand_in = open_stand_in(false)) futimens(stand_in.number(), nullptr);
 }

@@ -22,7 +22,7 @@ class Files {
   // Takes mdb_env_open's arguments, and creates the data file as it would.
   Files(const char* path, unsigned flags, mode_t mode);
 
-  Database open_database() const;
+  Database open_database();
   const std::filesystem::path& folder() const { return folder_; }
   mode_t permissions() const;
   bool is_deleted() const;  // and not replaced
@@ -37,6 +37,7 @@ class Files {
 
  private:
   struct stat status() const;
+  Descriptor open_data(mode_t mode) const;
   Descriptor open_stand_in(bool create) const;
 
   std::string given_path_;

@@ -86,7 +86,10 @@ void remove_log(const File& file, const platform::Path& path) {
     const Identity identity = read_file_header(file).value().identity;
     const Header header{identity.page_bytes, identity.segment_bytes, identity.database_id};
     const Log log(std::move(*found), header.page_bytes, header);
-    const bool ours = log.has_own_segments() || log.file().is_flagged() || log.file().status().size == 0;
+    // A flag alone proves little: `chmod -R +t` puts it on the main file, and on a user's file of that name.
+    std::array<char, disk_sector_bytes> start{};
+    const bool empty = log.file().read(0, start) == 0;
+    const bool ours = log.has_own_segments() || empty || (log.file().is_flagged() && all_zeros(start));
     if (ours && !log.has_foreign_segments() && !log.file().locked_by_another(0, INT64_MAX)) {
       reached("upgrade.removes_log");
       platform::remove_file(log.file().path());

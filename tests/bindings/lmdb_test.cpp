@@ -396,14 +396,23 @@ TEST_F(DropIn, TheDescriptorShowsEachCommitsTimeAndCanBeLockedUnderNoLock) {
   constexpr std::array<timespec, 2> long_ago{{{1000, 0}, {1000, 0}}};
   for (const unsigned flags : {0, MDB_NOLOCK}) {
     ASSERT_EQ(open(folder.path(), flags), 0);
-    ASSERT_EQ(futimens(descriptor(), long_ago.data()), 0);
-    int commits = 0;
-    EXPECT_TRUE(eventually([&] { return store("k", std::to_string(++commits)), status().st_mtime > 1000; }));
+    for (const char* value : {"first", "soon after"}) {
+      ASSERT_EQ(futimens(descriptor(), long_ago.data()), 0);
+      store("k", value);
+      EXPECT_GT(status().st_mtime, 1000);
+    }
   }
   struct flock whole {};
   whole.l_type = F_WRLCK;
   EXPECT_EQ(fcntl(descriptor(), F_SETLK, &whole), 0);
   store("k", "under the lock");
+}
+
+// Programs take a descriptor with no link for a sign that their database has been replaced.
+TEST_F(DropIn, AfterAnUpgradeTheDescriptorIsTheNewFiles) {
+  std::filesystem::copy_file(FIXTURES_FOLDER "/format-1/closed.db", folder.file("old"));
+  ASSERT_EQ(open(folder.file("old"), MDB_NOSUBDIR), 0);
+  EXPECT_EQ(status().st_nlink, 1U);
 }
 
 TEST_F(DropIn, FilesThatAreInTheWayAreLeftAlone) {

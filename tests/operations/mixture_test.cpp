@@ -179,6 +179,30 @@ TEST_F(Mixtures, AnyBlendOfSectorsGivesACommittedStateOrAnError) {
   EXPECT_GT(whole, 20);
 }
 
+TEST_F(Mixtures, SalvageGivesACommittedStateOrSaysThatItMayNot) {
+  int warned = 0, whole = 0;
+  for (int round = 0; round < 150 && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    const size_t first = random_() % moments_.size();
+    const Moment& early = moments_[first];
+    const Moment& late = moments_[std::min(first + random_() % 30, moments_.size() - 1)];
+    const size_t cut = random_() % std::min(early.main.size(), late.main.size()) / 512 * 512;
+    const TempDir dir;
+    write_file(dir.file(), early.main.substr(0, round % 3 == 0 ? 512 : cut) +
+                               late.main.substr(round % 3 == 0 ? 512 : cut));
+    if (const std::string& log = round % 2 == 0 ? early.log : late.log; !log.empty())
+      write_file(dir.file() + "-wal", log);
+    if (!salvage(dir.file(), dir.file("rescued")).losses.empty()) {
+      ++warned;
+      continue;
+    }
+    ++whole;
+    EXPECT_EQ(std::ranges::count(committed_, contents_of(dir.file("rescued"))["t"]), 1);
+  }
+  EXPECT_GT(warned, 10);
+  EXPECT_GT(whole, 10);
+}
+
 // No disk splits a sector so, but the header does not rely on that.
 TEST_F(Mixtures, SoDoesAClosedMarkFromAnotherMoment) {
   const std::string first = moments_.front().main.substr(ClosedMark::offset, sizeof(ClosedMark));

@@ -207,6 +207,20 @@ TEST_F(Salvage, NeedsNeitherTheHeaderNorTheRootPageNorTheFreeList) {
   for (const auto& [name, rows] : expected_) EXPECT_TRUE(rescued_.at(name) == rows) << name;
 }
 
+TEST_F(Salvage, RefusesALaterReleasesFileButNotOneWhoseVersionIsDamaged) {
+  const Identity sound = read_file_header(open_file(path_)).value().identity;
+  for (const auto field : {&Identity::version, &Identity::features}) {
+    Identity later = sound;
+    ++(later.*field);
+    later.checksum = checksum(bytes_of(later).first(offsetof(Identity, checksum)));
+    overwrite(path_, 0, std::string(bytes_of(later).data(), sizeof later));
+    EXPECT_THAT([&] { salvage(path_, target_); }, FailsWith(Errc::incompatible, "upgrade Wharf"));
+  }
+  overwrite(path_, offsetof(Identity, version), "X");
+  salvage_honestly();
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
 TEST_F(Salvage, ReadsTheLogEvenWithoutTheHeader) {
   commit_and_crash(50);
   spoil_block(0);

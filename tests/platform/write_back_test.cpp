@@ -33,7 +33,7 @@ class WriteBack : public testing::Test {
     return loader;
   }
 
-  void expect_every_row_is_sent_by_a_backup_and_a_restore() {
+  void expect_every_row_is_sent_by_a_checkpoint_a_backup_and_a_restore() {
     calls.on_write_back = [&](int descriptor, off_t size, unsigned flags) {
       if (flags == SYNC_FILE_RANGE_WRITE) {
         sent_bytes_ += size;
@@ -46,7 +46,7 @@ class WriteBack : public testing::Test {
     const fs::path backup_path = dir_.file("backup");
     start_load(database).commit();
     database.checkpoint();
-    sent_bytes_ = 0;
+    EXPECT_GE(sent_bytes_.exchange(0), row_count * value_bytes);
     backup(database, backup_path, {.pace = full_speed});
     EXPECT_GE(sent_bytes_.exchange(0), row_count * value_bytes);
     restore({backup_path}, dir_.file("restored"));
@@ -63,7 +63,7 @@ class WriteBack : public testing::Test {
 
 TEST_F(WriteBack, AThreadSendsTheRowsAndWaitsOnAnotherDescription) {
   in_child([&] {
-    expect_every_row_is_sent_by_a_backup_and_a_restore();
+    expect_every_row_is_sent_by_a_checkpoint_a_backup_and_a_restore();
     EXPECT_TRUE(sent_by_thread_);
   });
 }
@@ -77,7 +77,7 @@ TEST_F(WriteBack, AtTheLimitOnThreadsTheCallerSendsTheRows) {
     const rlimit none{};
     ASSERT_EQ(setrlimit(RLIMIT_NPROC, &none), 0);
     ASSERT_THAT([] { const platform::Thread thread([] {}); }, FailsWith(Errc::io, "cannot start a thread"));
-    expect_every_row_is_sent_by_a_backup_and_a_restore();
+    expect_every_row_is_sent_by_a_checkpoint_a_backup_and_a_restore();
   });
   EXPECT_TRUE(contents_of(path_) == expected_);
 }

@@ -176,6 +176,18 @@ class Seals : public testing::Test {
     return read_file_header(platform::File::open(path, platform::Access::read).value()).value().closed.root;
   }
 
+  void change_root(const std::function<void(Root&)>& change) const {
+    const Grid grid(Geometry::tiny().page_bytes, Geometry::tiny().segment_bytes);
+    const platform::File file = platform::File::open(path_, platform::Access::write).value();
+    FileHeader header = read_file_header(file).value();
+    Root root = read_root(file, grid, header.closed.root).value();
+    change(root);
+    const std::vector<char> sheet = encode_root(root, grid);
+    file.write(grid.offset_of_block(header.closed.root.copies.first), sheet);
+    header.closed.root.checksum = checksum(sheet);
+    write_closed_mark(file, header.identity.database_id, header.closed);
+  }
+
   static Copies first_leaf(const std::string& path) {
     const Grid grid(Geometry::tiny().page_bytes, Geometry::tiny().segment_bytes);
     const platform::File file = platform::File::open(path, platform::Access::read).value();
@@ -205,6 +217,31 @@ TEST_F(Seals, AnOlderMapInTheNewOnesPlaceServesNoOldRow) {
       contents(path_).replace(leaf.first * size, size, old_leaf).replace(leaf.second * size, size, old_leaf));
 }
 
+// The file is sparse: the root's end is raised, and the blocks in between have no owner.
+TEST_F(Seals, HoldInBlocksFarIntoTheFile) {
+  constexpr uint32_t far_block = (1 << 23) - 100;
+  put_and_close(path_, "value");
+  change_root([&](Root& root) {
+    root.loose.clear();
+    root.end = far_block;
+  });
+  fs::resize_file(path_, uint64_t{far_block} * Geometry::tiny().page_bytes);
+  Rows rows{{"key", "value"}};
+  Random random(3);
+  for (int session = 0; session < 3; ++session) {
+    Database database = Database::open(path_, tiny_options());
+    const Rows before = rows;
+    Snapshot old = database.snapshot();
+    for (int sweep = 0; sweep < 20; ++sweep) {
+      change_rows(database, rows, random, 4000, 500);
+      database.checkpoint();
+    }
+    EXPECT_EQ(rows_of(old, old.find_table("main").value()), before);
+    EXPECT_EQ(all_rows(database), rows);
+  }
+  EXPECT_GT(first_leaf(path_).first, far_block);
+}
+
 TEST_F(Seals, ZeroingEitherCopyLosesNothingAndCheckReportsIt) {
   put_and_close(path_, "value");
   const std::string bytes = contents(path_);
@@ -223,17 +260,7 @@ TEST_F(Seals, ZeroingEitherCopyLosesNothingAndCheckReportsIt) {
 
 TEST_F(Seals, AFileWithAnUnknownFeatureIsRefusedAndLeftAsItIs) {
   put_and_close(path_, "value");
-  {
-    const Grid grid(Geometry::tiny().page_bytes, Geometry::tiny().segment_bytes);
-    const platform::File file = platform::File::open(path_, platform::Access::write).value();
-    FileHeader header = read_file_header(file).value();
-    Root root = read_root(file, grid, header.closed.root).value();
-    root.features = 1;
-    const std::vector<char> sheet = encode_root(root, grid);
-    file.write(grid.offset_of_block(header.closed.root.copies.first), sheet);
-    header.closed.root.checksum = checksum(sheet);
-    write_closed_mark(file, header.identity.database_id, header.closed);
-  }
+  change_root([](Root& root) { root.features = 1; });
   const std::string before = contents(path_);
   EXPECT_THAT([&] { Database::open(path_, tiny_options()); }, FailsWith(Errc::incompatible, "newer"));
   EXPECT_EQ(contents(path_), before);

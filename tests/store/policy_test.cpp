@@ -101,7 +101,8 @@ TEST(MergePolicy, AZoneIsCrowdedAsSoonAsThisSweepWouldMakeItSo) {
   EXPECT_TRUE(is_crowded(zone, 5));
 }
 
-// Merging everything each time would copy each byte 500 times on average.
+// Merging everything each time would copy each byte 500 times on average. With three runs, the best that any
+// policy can do is 12.17, even if it knows the number of sweeps.
 TEST(MergePolicy, AThousandSweepsCopyEachByteFewTimes) {
   constexpr uint64_t sweeps = 1000;
   constexpr uint64_t sweep_bytes = 10'000;
@@ -115,7 +116,7 @@ TEST(MergePolicy, AThousandSweepsCopyEachByteFewTimes) {
       run += std::exchange(zone.run_bytes.at(newer), 0);
     written += zone.run_bytes.at(level) = run;
   }
-  EXPECT_LT(written, 13 * sweeps * sweep_bytes);
+  EXPECT_LT(written, 12.5 * sweeps * sweep_bytes);
 }
 
 TEST(MergePolicy, AGroupIsRewrittenOnceItsBundlesCostEnough) {

@@ -79,6 +79,7 @@ class World {
   Backups backups;
   Upgrades upgrades{*this};
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
+  std::map<Position, Nanos> ticket_times;       // when the call that first gave each began
   Injector injector;
   Process& director;  // starts the clients' processes; no fault touches it
 

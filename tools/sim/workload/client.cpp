@@ -178,6 +178,7 @@ void Client::commit_record(Position position, bool is_durable) {
   } else {
     ticket_ = {position};
     world_.deferred_commits.push_back(&record);
+    world_.ticket_times.emplace(position, attempt_.start);
     handle_.last_deferred = std::max(handle_.last_deferred, position);
   }
   world_.count("", "commits");
@@ -341,12 +342,14 @@ void Client::await_ticket() {
   ticket_.reset();
 }
 
-// The failed flush that it reports may have come long before the call.
+// The failed flush that it reports may have come long before the call, but not before the commit.
 bool Client::poll(Ticket ticket) {
   try {
     return database_.poll(ticket);
   } catch (const Error& error) {
-    if (error.code() != Errc::outcome_unknown || !world_.injector.io_error_since(1)) throw;
+    if (error.code() != Errc::outcome_unknown ||
+        !world_.injector.io_error_since(world_.ticket_times.at(ticket.position)))
+      throw;
     return false;
   }
 }
