@@ -17,6 +17,10 @@ uint64_t window_of(const Region& region) {
 }  // namespace
 
 Load current_load(const Log& log) {
+  return load_up_to(log, log.region()->flush.durable.load());
+}
+
+Load load_up_to(const Log& log, LogPosition end) {
   const Region& region = log.region();
   const SessionHeader& header = region.header();
   const SweepState& sweep = region->checkpoint.sweep;
@@ -26,9 +30,10 @@ Load current_load(const Log& log) {
   // A closed file's log begins a generation after its floor, and what that skips is no backlog.
   const Generation first = std::min(header.first_generation, generation_of(header.floor) + 1);
   const LogPosition begin = sweeping ? horizon : std::max(horizon, start_of(first));
-  return {.cap = uint64_t{log.segments().count_for_commits()} * header.segment_bytes,
+  // The horizon's own segment may be all but spent.
+  return {.cap = uint64_t{log.segments().count_for_commits() - 1} * header.segment_bytes,
           .window = window_of(region),
-          .backlog = log.distance(begin, region->flush.durable.load()),
+          .backlog = log.distance(begin, end),
           .in_sweep = log.distance(horizon, target),
           .swept = sweeping ? static_cast<double>(sweep.swept.get()) / swept_scale : 0,
           .awaited = sweep.awaited.load() > horizon};

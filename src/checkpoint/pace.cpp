@@ -11,12 +11,13 @@ using platform::Nanos;
 constexpr double growth_per_sweep = 0.75;                // of a window
 constexpr double sweep_age_max = 20 * platform::second;  // so that it ends though commits have stopped
 
-// In shares of the cap. The log may get ahead by `allowance`, and by `earned` more over the sweep, before
-// commits are delayed, and by `ramp` more before they are delayed in full. That is half of the cap, which is
-// then the next sweep's. So the two fit together.
-constexpr double allowance = 0.125;
-constexpr double earned = 0.25;
-constexpr double ramp = 0.125;
+// In shares of the room. The log may get ahead by `allowance`, and by `earned` more over the sweep, before
+// commits are delayed, and by `ramp` more before they are delayed in full. The room is half of the cap, which
+// is then the next sweep's, so the two fit together. A sweep that has more all the same leaves less: if the log
+// filled before anyone was delayed, each sweep's gain would go to whoever was quickest, and others starve.
+constexpr double allowance = 0.25;
+constexpr double earned = 0.5;
+constexpr double ramp = 0.25;
 
 constexpr double base_delay = 4 * millisecond;  // of a small commit, well up the ramp
 constexpr double delay_max = 100 * millisecond;
@@ -32,11 +33,12 @@ double ratio(uint64_t part, uint64_t whole) {
 
 Pacing pace(const Load& load) {
   const bool sweeping = load.in_sweep > 0;
-  const uint64_t ahead = load.backlog - std::min(load.backlog, sweeping ? load.in_sweep : load.window);
+  const uint64_t span = sweeping ? load.in_sweep : load.window;
+  const uint64_t ahead = load.backlog - std::min(load.backlog, span);
+  const uint64_t room = std::min(load.cap / 2, load.cap - std::min(load.cap - 1, span));
   const double share_due = std::max(ratio(ahead, load.window) / growth_per_sweep,
                                     static_cast<double>(load.sweep_age) / sweep_age_max);
-  const double excess =
-      std::clamp((ratio(ahead, load.cap) - allowance - earned * load.swept) / ramp, 0.0, 1.0);
+  const double excess = std::clamp((ratio(ahead, room) - allowance - earned * load.swept) / ramp, 0.0, 1.0);
   const bool urgent = load.awaited || load.backlog >= load.cap;
   const bool due = urgent || sweeping || load.backlog >= load.window;
   const double weight = 1 + static_cast<double>(load.record_bytes) / weight_unit_bytes;

@@ -12,12 +12,12 @@ constexpr platform::Nanos stand_in_max = 50 * platform::millisecond;  // it hold
 
 }  // namespace
 
-void Worker::nudge() noexcept {
+void Worker::raise_to(State wanted) noexcept {
   for (;;) {
     const uint32_t state = state_.load();
-    if (state == nudged || state == stopping) return;
-    if (!state_.compare_exchange(state, nudged)) continue;
-    if (state == idle) platform::futex_wake(state_);
+    if (state >= wanted) return;
+    if (!state_.compare_exchange(state, wanted)) continue;
+    if (state == idle || wanted == woken) platform::futex_wake(state_);
     if (state != unstarted) return;
     try {
       thread_.emplace([this] { run(); });
@@ -62,7 +62,7 @@ void Worker::run() {
       if (state_.compare_exchange(busy, idle)) platform::futex_wait(state_, idle, platform::second);
     } else if (*nap > 0) {
       state_.compare_exchange(nudged, busy);
-      if (state = state_.load(); state != stopping) platform::futex_wait(state_, state, *nap);
+      if (state = state_.load(); state < woken) platform::futex_wait(state_, state, *nap);
     }
   }
 }

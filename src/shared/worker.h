@@ -18,11 +18,14 @@ class Worker {
   Worker& operator=(const Worker&) = delete;
   ~Worker() { stop(); }
 
-  void nudge() noexcept;  // the caller must hold no lock that `step` takes
-  void stop() noexcept;   // for good
+  // The caller of these two must hold no lock that `step` takes. Only the second cuts a sleep short.
+  void nudge() noexcept { raise_to(nudged); }
+  void wake() noexcept { raise_to(woken); }
+  void stop() noexcept;  // for good
 
  private:
-  enum State : uint32_t { unstarted, idle, busy, nudged, stopping };
+  enum State : uint32_t { unstarted, idle, busy, nudged, woken, stopping };
+  void raise_to(State wanted) noexcept;
   void run();
   void stand_in() noexcept;
   std::optional<platform::Nanos> step() noexcept;

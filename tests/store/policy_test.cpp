@@ -59,6 +59,13 @@ TEST(Pace, FallingBehindNeverShortensADelayOrLengthensPatience) {
   }
 }
 
+TEST(Pace, CommitsAreDelayedInFullBeforeTheLogIsFullHoweverLongTheSweep) {
+  for (uint64_t in_sweep = window; in_sweep < cap; in_sweep += mib) {
+    const Load load{.cap = cap, .window = window, .backlog = cap, .in_sweep = in_sweep, .swept = 1};
+    EXPECT_EQ(pace(load).delay, 100 * platform::millisecond) << in_sweep;
+  }
+}
+
 // 48 writers, whose commits take 1 ms and the delay. Returns the highest backlog of an hour.
 uint64_t peak_backlog(double log_bytes_swept_per_second) {
   constexpr double tick_seconds = 0.001;
