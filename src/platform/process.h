@@ -23,7 +23,7 @@ void sleep_for(Nanos duration);  // a signal may cut it short
 void spin_once();                // one turn of a busy wait
 void yield();
 
-void prefer_huge_pages(void* memory, size_t size);  // a hint, for this process's own memory
+void prefer_huge_pages(void* memory, size_t size);  // a hint
 
 // Sleeps while `word` holds `expected`, for at most `timeout`. It may return early for no reason.
 // A wake reaches only waiters whose `channels` share a bit with its own. It returns how many it woke.
