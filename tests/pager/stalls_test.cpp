@@ -1,0 +1,48 @@
+// What keeps background work, the kernel's included, out of the committers' way.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "pager/pager.h"
+#include "support/temp_dir.h"
+
+namespace wharf {
+namespace {
+
+TEST(Stalls, TheFillerSlowsDownAsSegmentsGetReady) {
+  const test::TempDir dir;
+  Pager pager(dir.file(), {});
+  const OwnSlot slot(pager.log().region());
+  SegmentFiller filler(pager.log().segments(), *slot);
+  std::vector<platform::Nanos> pauses;
+  while (filler.step()) pauses.push_back(filler.pause());
+  ASSERT_TRUE(std::ranges::is_sorted(pauses));
+  EXPECT_LE(pauses.front(), platform::millisecond);
+  EXPECT_GE(pauses.back(), 10 * platform::millisecond);
+}
+
+bool prefers_huge_pages(const void* address) {
+  std::ifstream maps("/proc/self/smaps");
+  bool reached_it = false;
+  for (std::string line; std::getline(maps, line);) {
+    if (const size_t dash = line.find('-'); dash < line.find(' '))
+      reached_it = std::stoull(line.substr(dash + 1), nullptr, 16) > reinterpret_cast<uintptr_t>(address);
+    if (reached_it && line.starts_with("VmFlags:")) return line.find(" hg") != std::string::npos;
+  }
+  return false;
+}
+
+TEST(Stalls, OnlyALargeDatabaseHasItsIndexInHugePages) {
+  if (!std::filesystem::exists("/sys/kernel/mm/transparent_hugepage")) GTEST_SKIP() << "the kernel has none";
+  const test::TempDir dir;
+  Pager small(dir.file(), {});
+  EXPECT_FALSE(prefers_huge_pages(&small.log().region().bucket(10'000)));
+  EXPECT_TRUE(prefers_huge_pages(&small.log().region().bucket(500'000)));
+  std::filesystem::resize_file(dir.file(), 100 << 20);
+  Pager large(dir.file(), {});
+  EXPECT_TRUE(prefers_huge_pages(&large.log().region().bucket(10'000)));
+}
+
+}  // namespace
+}  // namespace wharf
