@@ -19,6 +19,7 @@ Bundle = tuple[Words, ...]  # oldest first
 class Line(NamedTuple):
     image: Words = (0, 0)
     bundles: tuple[Bundle, ...] = ()  # oldest first
+    past: tuple[Words, ...] = ()  # states from before the image, oldest first
 
 
 class Root(NamedTuple):
@@ -73,9 +74,10 @@ def outcome(root: Root, at: int, trusts_old_versions: bool) -> str:
     for page, line in enumerate(root.lines):
         deltas = sum(line.bundles, ())
         wanted = tuple(delta for delta in deltas if max(delta) <= at)
-        if max(line.image) > at or (wanted != deltas and not trusts_old_versions):
+        states = [words for words in line.past + (line.image,) if max(words) <= at]
+        if not states or ((wanted != deltas or states[-1] != line.image) and not trusts_old_versions):
             return "refused"
-        built = overlay(line.image, wanted + logged(page, root.floor(page), at))
+        built = overlay(states[-1], wanted + logged(page, root.floor(page), at))
         if built != overlay((0, 0), logged(page, 0, at)):
             return "wrong"
     return "right"
@@ -87,13 +89,14 @@ class Versions(Model):
         "raise the target before scanning snapshots": "snapshot lost",
         "a sweep keeps what snapshots see": "snapshot lost",
         "a merge keeps what snapshots see": "snapshot lost",
-        "a new image is the oldest version that is kept": "snapshot lost",
+        "a rewrite keeps what snapshots see in a past": "snapshot lost",
+        "a past stays while a snapshot is older than its image": "snapshot lost",
         "the root says which snapshots have expired": "snapshot lost",
         "a successor finishes the root's target": "commit lost",
         "the horizon waits for every group": "commit lost",
         "an unregistered reader takes only the newest version": "wrong page served",
     }
-    must_reach = ("merges", "rewrites", "expires", "rechecks", "is too late")
+    must_reach = ("merges", "rewrites", "drops a past", "expires", "rechecks", "is too late")
 
     def start(self) -> State:
         return State((Snapshot(),) * (2 if self.deep else 1))
@@ -152,22 +155,29 @@ class Versions(Model):
                 yield step, idle._replace(root=after, target=max(state.target, target))
 
     def next_lines(self, root: Root, target: int, seen: frozenset[int]):
-        image, bundles = root.lines[root.cursor]
+        image, bundles, past = root.lines[root.cursor]
         nobody: frozenset[int] = frozenset()
 
         def seen_if(guard: str) -> frozenset[int]:
             return seen if self.has(guard) else nobody
 
-        def line(image: Words, kept: tuple[Bundle, ...], added: Bundle) -> Line:
-            return Line(image, kept + (added,) if added else kept)
+        def line(kept: tuple[Bundle, ...], added: Bundle) -> Line:
+            return Line(image, kept + (added,) if added else kept, past)
 
         fresh = join(logged(root.cursor, root.horizon, target), seen_if("a sweep keeps what snapshots see"))
-        yield "sweeps", line(image, bundles, fresh)
+        yield "sweeps", line(bundles, fresh)
+        watchers = seen_if("a past stays while a snapshot is older than its image")
+        if past and all(at >= max(image) for at in watchers):
+            yield "drops a past", line(bundles, fresh)._replace(past=())
         for kept in range(len(bundles)):
             merged = join(sum(bundles[kept:], ()) + fresh, seen_if("a merge keeps what snapshots see"))
-            yield "merges", line(image, bundles[:kept], merged)
-        everything = (image,) + sum(bundles, ()) + fresh
-        versions = join(everything, seen_if("a new image is the oldest version that is kept"))
-        yield "rewrites", line(versions[0], (), versions[1:])
+            yield "merges", line(bundles[:kept], merged)
+        states = past + (image,)
+        for delta in sum(bundles, ()) + fresh:
+            states += (overlay(states[-1], [delta]),)
+        watchers = seen_if("a rewrite keeps what snapshots see in a past")
+        older = tuple(old for old, new in zip(states, states[1:])
+                      if any(max(old) <= at < max(new) for at in watchers))
+        yield "rewrites", Line(states[-1], (), older)
         if seen:
-            yield "expires", Line(join(everything, nobody)[0])
+            yield "expires", Line(states[-1])
