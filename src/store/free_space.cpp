@@ -126,12 +126,12 @@ Extent FreeSpace::take(uint32_t count) {
   return blocks;
 }
 
-// It may give fewer than are wanted. Rather than split a long hole, a piece's last few blocks go into the
-// smallest ones, which nothing else would fill.
+// It may give fewer than are wanted. Rather than split a long hole or lengthen the file, a piece's last few
+// blocks go into the smallest holes, which nothing else would fill.
 Extent FreeSpace::claim_for_sheets(size_t wanted) {
   const auto count = static_cast<uint32_t>(std::min<size_t>(wanted, sheets_in_a_row_max));
   std::optional<Extent> hole = find(packing_ == Packing::usual ? std::min(count, sheets_in_a_row_min) : 1);
-  if (wanted == count && hole && hole->count >= group_pages_max && hole->end() <= root_.end) hole = find(1);
+  if (wanted == count && hole && hole->count >= group_pages_max) hole = find(1);
   while (packing_ == Packing::tight && hole && hole->count >= grid_.group_pages &&
          open_first_with(1, root_.end))
     hole = find(1);
