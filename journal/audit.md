@@ -82,6 +82,33 @@ A model that wrote none of them read the difference, and ran the planted bugs.
 
 [system-calls.md](system-calls.md) lists the ways in which the simulated machine was kinder than Linux.
 
+### Changes made for the switch to format 2
+
+A model that wrote none of them read the difference from 5261867.
+
+| change | as strict? |
+|---|---|
+| The tests, scenarios and planted bugs of carrying, slices, `-retained`, direct pages, the trash and the reading through of copies went | Yes: those mechanisms are gone. Bugs with a counterpart have one, such as `piece_unannounced`, `piece_unsynced`, `sweep_is_one_piece` and `rewrite_forgets_old_past` |
+| `target_not_durable` and `reuse_before_horizon_logged` went with them | **No:** both guards remain. They are planted again, and are caught at seeds 12 and 4 |
+| `expiry_reported_as_damage` lost its regression test, and so its limit of 1,000 seeds | **No.** Restored |
+| `bundles_use_the_reserve`, `truncate_without_exclusion` and `compact_ignores_checkpointers` went | Yes, by tests. With the three guards removed by hand, `Checkpoints.ThatKeepOldVersions*`, `Compact.NoPageIsAllocated*` and `Compact.WaitsForACheckpointer*` each failed |
+| The bound of `AThousandSweepsCopyEachByteFewTimes` rose from 12 to 13 | 12 cannot hold with three runs. The least cost of *n* sweeps in *k* runs is C(*k*, *n*) = min over *m* of C(*k*, *m* − 1) + *m* + C(*k* − 1, *n* − *m*), where *m* is the last full merge. That gives 12.172 copies for three runs, and 8.008 for four. The policy makes 12.4, and the bound is now 12.5 |
+| `SlowCopy.*` and `LiveCopies.*` went | `Mixtures.*` has more moments and blends. They allow an error at a read as well as at the opening, and any committed state, as the promise now does. Salvage's warning was **left untested**: `Mixtures.SalvageGives*` now covers it |
+| The drop-in's descriptor had to show a commit's time only eventually | **No:** that hid a regression. The test and the behaviour are restored |
+| `WriteBack.*` no longer checked that a load's rows are sent as they are written | **No.** It checks that again, of the checkpoint that now writes them |
+| The simulator excused `outcome_unknown` from `poll` after any earlier I/O error | **No.** The error must now follow the start of the ticket's commit |
+| It excuses `busy` for an opener behind a paused remover; `Opening.*`, `Identity.*` and `Rights.*` expect that | The promise is weaker, by design. The excuse needs an exclusive lock on a side file at the moment of the pause |
+| `Limit.*` expects a small file for the highest page numbers | Yes for page numbers. **No test reached a far offset** any more; `Seals.HoldInBlocksFarIntoTheFile` works at 8 GiB, and passed once across block 2^31 |
+| `Large.*` counts pages, not the file's bytes; `LongReader.*` counts blocks in use | Yes. The file's length now holds the reserve, and `Store.FreedBlocksAreUsedAgain` bounds it |
+| The two tests of a generation whose header names a horizon below the floor went | Yes. Closers take turns, and a session's openings never name less than its floor |
+| `live_blocks` follows trees of sheets, and replaces the stamps on sectors | Stricter: it also covers pasts, second copies and the in-use mark's root |
+| The check on repeated page writes became one on wasted writes | The same eighth, but a run may waste 25 writes however few it makes |
+| `NoRoom.*` has a child for each size; `FileCalls.*` looks at which directory is synced; `Salvage.*` finds blocks through the map | Yes |
+| Three scenarios have new cues, and six planted bugs a new focus | Yes. The old cues named steps that are gone, and the six are caught |
+
+An opener refuses a root with an unknown flag only after it has written the marks again. That writes the same marks or a higher floor,
+which the header's own flags allow, so it was left.
+
 ## Each promise and its check
 
 *Sim* is [the simulator](../docs/simulator.md). Names with hyphens are verdicts of [the torture test](../docs/torture.md). The rest are tests.
@@ -90,7 +117,7 @@ A model that wrote none of them read the difference, and ran the planted bugs.
 |---|---|
 | Success survives kills and power loss | sim; `acknowledged-commits-survive`, also across file-system shutdowns; the gateway's check |
 | A prefix of one order, never stale or reordered | sim; `reads-see-a-prefix`, `reads-are-never-stale`, `one-commit-order` |
-| No older page over a newer | sim, at every sector written to the main file; `Role.*`. Torture sees only the effects |
+| No older page over a newer | sim, at every write to the main file; `Role.*`. Torture sees only the effects |
 | Reopening gives exactly the committed prefix | sim; `reopening-yields-the-committed-prefix`; `Opening.*` |
 | A sleeper never trusts an offset from an older log | sim, with `position_without_generation` and `cache_survives_reset` planted; `Role.*` |
 | A torn record hides no later commit | sim, with `replay_stops_early` planted |
@@ -107,7 +134,6 @@ A model that wrote none of them read the difference, and ran the planted bugs.
 | A log that is cut short, and unknown flags or records, are refused | `LogBytes.*` |
 | The true main file and log are never refused, wherever a crash falls | sim, in which `incompatible` has no excuse; `reopening-yields-the-committed-prefix` |
 | The log stays under its cap | sim and `log-stays-under-its-cap` for the backlog; `Role.*`, `LongReader.*` and `Takeovers.AStoppedOpenerOfAGeneration*` for the file |
-| Many paused checkpointers stop no commit, and pass the cap by at most three times what they pin | `PausedCheckpointers.*` |
 | A full disk gives `no_space`, reads go on, and writes resume | sim; `NoRoom.*` |
 | Deferred commits are seen by their handle, and durable after `wait`, or by themselves | sim; `reads-are-never-stale`, `acknowledged-commits-survive` |
 | Savepoints, counters, large transactions and bulk loads are atomic | sim; torture's replay; `Large.*`, `AgainstAMap.*` |
@@ -116,9 +142,9 @@ A model that wrote none of them read the difference, and ran the planted bugs.
 | Backup, restore, compaction and waiting beside writers and faults | sim; `Backup.*`, `Restore.*`, `Compact*`, `Watch.*`; all but waiting also by `reads-see-a-prefix` |
 | Damage is reported, not served; salvage | `Damages.*`, `Damaged.*`, `Salvage.*`; the fuzzers |
 | Forks, namespaces, signals, users, mounts and renames | `Processes.*`, `Signals.*`, `Users.*`, `Mounts.*`, `Files.*` |
-| A killed write tears no sector | sim, which cuts a write at any byte unless its source is aligned; `FileCalls.NoPageOfMemoryEnds*` |
+| A killed write tears no sector | sim, which cuts a write at any byte unless it lies in one sector; `FileCalls.NoPageOfMemoryEnds*` |
 | What the manual pages allow each system call to do; other handlers of `SIGBUS` still run | `FileCalls.*`, `SignalCalls.*`; sim |
-| A load, backup or restore uses one thread, or none at the limit on threads, and uses up no failure of its sync | `WriteBack.*`; sim, through `bulk.small_batch` |
+| A backup or restore uses one thread, or none at the limit on threads, and uses up no failure of its sync | `WriteBack.*`; sim, through `bulk.small_burst` |
 | Files of format 1 stay readable | `Format1.*` |
 | The stated limits | `Limits.*`, `Limit.*`, `Errors.*` |
 | The command's exit codes; a load is all or nothing | `command.*` |
@@ -136,8 +162,7 @@ A model that wrote none of them read the difference, and ran the planted bugs.
 - **Plain copies under random faults.** `Mixtures` blends the files of scripted sessions. Neither the simulator nor torture makes copies.
 - **A full copy-on-write file system under random faults.** It is among [the assumptions](../docs/promises.md#what-they-rest-on).
 - **Failed write-backs on a real disk under random faults.** Only the scripted tests of `tests/platform/` have them.
-- **Hundreds of paused checkpointers, as processes.** Slots stand in for them, at the smallest geometry and with no crash. That
-  their list always fits a segment of 2 MiB is arithmetic.
+- **More paused checkpointers than a simulated run has processes.**
 - **The log file's size under random faults.** Those runs judge the backlog; only the scripted tests look at the file.
 - **That a load or a restore reaches the disk in small pieces.** Its bytes are checked, but not the size of its writes.
 - **A handle's two threads and 24 GiB of address space**.

@@ -85,6 +85,10 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 78 | **A main file that was moved to another disk lost its log**, and blank side files were refused or kept for good | a second review, with real power cuts | [open-and-close.md](open-and-close.md#what-the-review-of-this-design-found) | `Identity.AnOldWriter...`, `Identity.ScratchFiles...` |
 | 79 | A damaged count of pages made compaction allocate and walk a huge map of nodes | the page fuzzer, which timed out | The map ends at the last node found | `fuzz.page` |
 | 80 | The fix for 78 no longer emptied a reused `-shm`, so Btrfs could not be asked to overwrite it in place. Our first repair let a kill make a copied, empty `-log` look foreign | two reviews; the Btrfs case was read, not reproduced | All side files are flagged, and then `-shm` is emptied. One gap is left: if only the first release's `-old` vouches for blank side files, a kill just after its removal makes openers ask for them to be moved | `Identity.AnOpenerThatDies...` |
+| 81 | **After `chmod -R +t`, any open deleted a user's file called `db-log`.** The sticky bit is our flag, so it looked like an unfinished upgrade and its old log | review, and then the command | A flagged log must also be blank | `Upgrade.LeavesAUsersLogAlone...` |
+| 82 | Salvage took a file of a later format, or with unknown flags, for one with a damaged header, and guessed at its rows | the same | An intact identity is believed | `Salvage.RefusesALaterReleasesFile...` |
+| 83 | After an upgrade the drop-in kept the replaced file's descriptor. Programs saw a deleted database whose time never changed, and its space stayed in use | review | It opens the file again | `DropIn.AfterAnUpgrade...` |
+| 84 | A commit through the drop-in within 0.1 s of another left the file's time alone, so a program that polls it could miss the change for good | review of a loosened test | The drop-in sets it at each commit again | `DropIn.TheDescriptorShowsEachCommitsTime...` |
 
 Two in five of the first 58 (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50

@@ -14,7 +14,7 @@ A damaged part stays with all that is older, and all that is newer goes in one b
 Only pages that some reader still needs are checked, so damage ends when its pages are written whole.
 
 **The spare level.** If the damaged bundle has the top level, the newer ones have no place. Merging two good bundles below it would make one, but not when the two bad ones alternate with good ones.
-So the policy uses three of a line's four levels. In the unit test's thousand sweeps that copies each byte 12.4 times, where four levels stayed under 12. Any damage at one time can now be
+So the policy uses three of a line's four levels. In the unit test's thousand sweeps that copies each byte 12.4 times, where four levels stayed under 12. No policy for three can do better than 12.17. Any damage at one time can now be
 carried. If the spare level's bundle goes bad as well, the piece fails: dropping it then would turn an outage into a loss.
 
 **Past the cache** is `POSIX_FADV_DONTNEED` and a second read, 4 KiB at a time. `O_DIRECT` is a flag of the open file, which the handle's other threads are using. A page that someone has mapped

@@ -1,7 +1,18 @@
 # Format 2
 
-**The core is built, and is not released:** steps 2, 5 and 6 of [the order of building](#the-order-of-building), and step 4 but for restoring.
-A section or a sentence marked *not built* is still a design. [checkpoints-out-of-place.md](checkpoints-out-of-place.md) says why it was chosen, and
+**This is history: the design as it stood before the switch.** The reasons still hold, but the bytes below are not the released ones.
+[format.md](../docs/format.md), [main-file.md](../docs/main-file.md) and [checkpoints.md](../docs/checkpoints.md) describe what was built.
+
+| part of this page | what became of it |
+|---|---|
+| Header; The log; Recovery and closing | changed: [header-marks.md](header-marks.md), [log-bytes.md](log-bytes.md) |
+| Root; Maps | replaced by trees of sheets: [sheets.md](sheets.md) |
+| Bundles; Merges and rewrites; A read | old versions moved to pasts, and damage is left in place: [old-versions.md](old-versions.md), [damage-in-checkpoints.md](damage-in-checkpoints.md) |
+| A sweep; A full disk | changed: [sweeps-that-get-somewhere.md](sweeps-that-get-somewhere.md), [room-on-a-full-disk.md](room-on-a-full-disk.md) |
+| Pages that bypass the log; loans; all that is marked *not built* | not built |
+| Compaction and erasure; Migration | built otherwise: [compaction.md](compaction.md), [upgrade.md](upgrade.md) |
+
+[checkpoints-out-of-place.md](checkpoints-out-of-place.md) says why it was chosen, and
 [building-format-2.md](building-format-2.md) what building changed, with the first timings. A rule marked **[M]** is one without which a model in
 [tools/models](../tools/models) fails.
 

@@ -1,6 +1,6 @@
 // Memory whose addresses stay good until the transaction ends, however much of it there is.
 //
-// LMDB hands out pointers into its map. Wharf overwrites pages in place, so the drop-in hands out copies,
+// LMDB hands out pointers into its map. Wharf builds pages as it reads them, so the drop-in hands out copies,
 // and a long scan makes more copies than memory holds. The first few blocks come from the heap. Each later
 // one is written, once it is full, to a file with no name, and that file is mapped over it.
 // The addresses and the bytes stay the same, at every instant, and the kernel may now evict them.

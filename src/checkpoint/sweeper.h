@@ -1,4 +1,4 @@
-// Format 2's checkpoint. A *sweep* takes each changed group in order, and stores what the log holds of it up
+// The checkpoint. A *sweep* takes each changed group in order, and stores what the log holds of it up
 // to one target. It is made of pieces, and each root says how far it has got, so anyone can go on with it.
 // The piece that does the last group raises the horizon to the target.
 //

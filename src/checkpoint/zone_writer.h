@@ -1,4 +1,4 @@
-// Changes some of one zone's groups within a piece, and then writes the zone's new map.
+// Changes some of one zone's groups within a piece, and then sets their lines in the map.
 //
 // It never drops what it cannot read. A damaged part stays in its line with all that is older, and what is
 // newer goes in one bundle above it. That lasts until a read succeeds, or its bad pages are written whole.
@@ -19,7 +19,6 @@ class ZoneWriter {
   const ZoneSizes& sizes() const { return sizes_; }  // at the start
   bool has_bundles_from(uint32_t group, uint32_t level) const;
   bool has_past(uint32_t group) const { return !lines_.at(group - first_group_).past.empty(); }
-  uint64_t kept_bytes() const;  // only for snapshots, in the whole zone, as it now stands
 
   // Each takes a group at most once, with its versions that are newer than all stored ones, and uses those
   // up.

@@ -47,10 +47,6 @@ size_t encode_delta(const char* before, ByteSpan after, char* out) {
   }
 }
 
-size_t encode_whole(ByteSpan after, char* out) {
-  return put_run(after, 0, after.size(), out) - out;
-}
-
 bool apply_delta(ByteSpan delta, MutableBytes onto) {
   return for_each_run(delta, onto.size(), [&](size_t offset, ByteSpan words) {
     std::memcpy(onto.data() + offset, words.data(), words.size());

@@ -21,8 +21,6 @@ constexpr size_t delta_bytes_max(size_t size) {
 // Writes the delta from `before` to `after` at `out` and returns its size. `before` is as long as
 // `after`, a multiple of 8 bytes, or is null for all zeros.
 size_t encode_delta(const char* before, ByteSpan after, char* out);
-// The same, as one run that holds all of `after`.
-size_t encode_whole(ByteSpan after, char* out);
 
 // Writes the run for the bytes from `begin` to `end` of `after`, and returns where it ends.
 char* put_run(ByteSpan after, size_t begin, size_t end, char* out);

@@ -30,7 +30,6 @@ class ExtentSet {
   void append_between(uint64_t first, uint64_t end, std::vector<Extent>& into) const;
 
   std::vector<Extent> extents() const;  // in order, and no two adjacent
-  size_t extent_count() const { return ends_.size(); }
   uint64_t block_count() const;
 
  private:

@@ -1,5 +1,5 @@
-// How format 2 divides page numbers: into groups, and groups into zones. A group's pages are stored together,
-// and a zone has one map of where its groups are.
+// How page numbers are divided: into groups, and groups into zones. A group's pages are stored together,
+// and a zone's bundles are written together.
 #pragma once
 
 #include <algorithm>

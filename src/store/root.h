@@ -17,7 +17,7 @@ inline Grid grid_of(const Region& region) {
 }
 
 // A later change to the format takes a bit of RootHeader::features. A root with that bit must be durable
-// before any byte that needs it is written, here or in the log, so an older release never meets such a byte.
+// before any block that needs it is written, so an older release never meets such a block.
 inline constexpr uint64_t known_features = 0;
 
 struct RootHeader {

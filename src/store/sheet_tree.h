@@ -60,7 +60,6 @@ class SheetTree {
   // The sheet will be written again, or left out if it is a leaf and is `empty`.
   void change(Position position, bool empty = false);
   void cover(uint64_t leaf);  // makes the tree high enough to have it
-  bool is_changed(Position position) const { return changed_.contains(position); }
   size_t changed_count() const { return changed_.size(); }
   // The copies of the sheets that were changed since the last call, which the next root does not reach.
   std::vector<Copies> take_dropped() { return std::exchange(dropped_, {}); }

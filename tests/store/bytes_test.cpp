@@ -1,4 +1,4 @@
-// Format 2's structures, with no file and no log.
+// The main file's structures, with no file and no log.
 #include <gtest/gtest.h>
 
 #include <set>

@@ -1,4 +1,4 @@
-// Format 2's promise about its main file: nothing is ever written to a block that a live root reaches.
+// The promise about the main file: nothing is ever written to a block that a live root reaches.
 //
 // A root is live while anyone could still come to need it: the newest; the one before, until the newest is
 // durable in the log; and the closed mark's, while the header says that the file needs no log, or no later
