@@ -22,9 +22,12 @@ template <class... Parts>
   throw Error(code, concat(file, ": ", message...));
 }
 
+// These two are never inlined. GCC 12 would compile `x = f()` in `work` as a call that builds its result in `x`,
+// drop the value that `x` had, and so leave garbage there when `f` throws.
+
 // Runs `work`, and says whether it ended without an Error or a failed allocation.
 template <class Work>
-bool succeeds(Work work) {
+[[gnu::noinline]] bool succeeds(Work work) {
   try {
     work();
     return true;
@@ -34,7 +37,7 @@ bool succeeds(Work work) {
 }
 
 // Runs `work`, and returns the Error that ended it if that has one of the `codes`. Any other is passed on.
-std::optional<Error> caught(const auto& work, auto... codes) {
+[[gnu::noinline]] std::optional<Error> caught(const auto& work, auto... codes) {
   try {
     work();
     return std::nullopt;
