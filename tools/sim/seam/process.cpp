@@ -73,7 +73,8 @@ void reached(const char* step) {
   if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
   if (step == flush_step) check_log_cap(world);
   world.progress.at_step(step);
-  world.scheduler.thread().last_named_step = step;
+  if (const std::string_view name = step; name != "store.reads_again")
+    world.scheduler.thread().reads_for_checkpoint = name == "sweep.reads_part";
   world.injector.at_named_step(step);
   world.step(Step::store);
 }
