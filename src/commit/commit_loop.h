@@ -2,7 +2,7 @@
 // shared/retry.h lists why it goes round. This is every place where a commit can wait:
 //
 //   for                        in                        at most
-//   an older claim             Change::prepare           until the claim ends
+//   an older claim             PendingCommit::prepare    until the claim ends
 //   the first in-use mark      Committer::admit          three syncs
 //   the throttle               Committer::admit          100 ms
 //   an exclusive transaction   Committer::admit          until that ends
@@ -20,9 +20,9 @@
 namespace wharf {
 
 // What is to be committed: a transaction, a chunk of a large one, or some edits of pages.
-class Change {
+class PendingCommit {
  public:
-  virtual ~Change() = default;
+  virtual ~PendingCommit() = default;
 
   // Does what need not be done in the serial section. `last` is Retry::none at first, and later what sent it
   // back. It is called until it returns Retry::none or Retry::conflict.
@@ -33,9 +33,9 @@ class Change {
   virtual Committer& committer() = 0;  // `prepare` may change it
 };
 
-// Gives the change its place in the order, and returns where it ends: for one with no edits, the position
+// Gives the commit its place in the order, and returns where it ends: for one with no edits, the position
 // that it saw. Returns nullopt on a conflict. Then, and if it throws, nothing was ordered.
-std::optional<LogPosition> order(Change& change, const Deadline& deadline);
+std::optional<LogPosition> order(PendingCommit& commit, const Deadline& deadline);
 
 // The same for a `build` that needs no preparing. It returns false for a conflict. If its edits overflow the
 // commit, `shrink` is to make the next try smaller, or throw.
