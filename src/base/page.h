@@ -104,6 +104,11 @@ class PageEditor : public PageReader {
   virtual char* create(PageId id) = 0;
   // How many more pages this commit can take. Going past it throws EditorFull.
   virtual uint32_t pages_left() const = 0;
+  // A commit may be built several times. The edits between these two calls must depend only on `name`, on the
+  // first user page and on the pages that they touch. False if an earlier build's edits still hold, and are in
+  // place again: then skip them, and end_part too.
+  virtual bool begin_part(uint64_t /*name*/) { return true; }
+  virtual void end_part() {}
   virtual Scratch& scratch() {
     if (!scratch_) scratch_ = std::make_unique_for_overwrite<Scratch>();
     return *scratch_;
