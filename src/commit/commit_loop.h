@@ -30,6 +30,8 @@ class PendingCommit {
   // Edits the newest pages. It may run many times, and be abandoned part-way by an exception, so it must have
   // no other effect. Other committers may be waiting, so keep it short.
   virtual Retry build(PageEditor& pages) = 0;
+  // Whether a build with warm caches takes only microseconds, unless it touches many pages.
+  virtual bool is_quick() { return false; }
   virtual Committer& committer() = 0;  // `prepare` may change it
 };
 
