@@ -22,7 +22,7 @@ uint64_t freed(uint64_t word) {
 }  // namespace
 
 uint64_t Lease::successor(uint64_t word, uint32_t doublings) const {
-  return freed(word) | std::min(doublings, doublings_max) << doublings_shift | (slot_ + 1);
+  return freed(word) | std::min(doublings, most_doublings_) << doublings_shift | (slot_ + 1);
 }
 
 platform::Nanos Lease::wait_left(platform::Nanos patience) {

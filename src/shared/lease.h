@@ -20,7 +20,8 @@ class Lease {
 
   static constexpr uint32_t doublings_max = 7;
 
-  Lease(LeaseWord& word, uint32_t slot) : word_(word), slot_(slot) {}
+  Lease(LeaseWord& word, uint32_t slot, uint32_t most_doublings = doublings_max)
+      : word_(word), slot_(slot), most_doublings_(most_doublings) {}
 
   // Takes the lease if it is free, or if this object has seen it unchanged for `patience`.
   // `doublings` is what to ask of later waiters.
@@ -45,7 +46,8 @@ class Lease {
 
   LeaseWord& word_;
   uint32_t slot_;
-  uint64_t mine_ = 0;  // the word as we last wrote it, while we hold the lease
+  uint32_t most_doublings_;  // at most 15
+  uint64_t mine_ = 0;        // the word as we last wrote it, while we hold the lease
   uint32_t doublings_ = 0;
   Sighting sighting_;
   uint64_t seen_ = 0;  // the word at the last look
