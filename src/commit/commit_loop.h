@@ -8,7 +8,6 @@
 //   an exclusive transaction   Committer::admit          until that ends
 //   room to stage its record   Committer::admit          a flush
 //   room in the log            Committer::admit          a checkpoint
-//   a place in the lobby       Committer::begin_try      8 ms
 //   the turn                   Committer::take_turn      until its holder finishes or stalls
 //   its flush, once ordered    Committer::await_durable  two flushes
 //

@@ -82,8 +82,8 @@ TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
   constexpr int commits_each = 200;
   const Pager pager(path(), options_);
   SharedState& shared = pager.log().region().state();
-  for (Atomic<uint32_t>* word : {&shared.flush.round, &shared.flush.signal, &shared.commit.lobby_signal,
-                                 &shared.gate.signal, &shared.handles.next_slot_to_probe}) {
+  for (Atomic<uint32_t>* word :
+       {&shared.flush.round, &shared.flush.signal, &shared.gate.signal, &shared.handles.next_slot_to_probe}) {
     word->store(UINT32_MAX - 7);
   }
   const auto increment = [&](Transaction& transaction) {

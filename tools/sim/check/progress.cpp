@@ -9,7 +9,7 @@ namespace wharf::sim {
 namespace {
 
 constexpr uint32_t rounds_max = 40;
-// For the short waits that the timeout does not cut: the lobby, the turn, and the gaps between pieces.
+// For the short waits that the timeout does not cut: the turn, and the gaps between pieces.
 constexpr Nanos waiting_slack = 250 * millisecond;
 
 constexpr uint64_t writes_to_judge = 200;
