@@ -31,7 +31,8 @@ class PendingCommit {
   virtual Retry build(PageEditor& pages) = 0;
   // Whether a build with warm caches takes only microseconds, unless it touches many pages.
   virtual bool is_quick() { return false; }
-  virtual Committer& committer() = 0;  // `prepare` may change it
+  virtual bool will_wait() const { return false; }  // see Committer::admit
+  virtual Committer& committer() = 0;               // `prepare` may change it
 };
 
 // Gives the commit its place in the order, and returns where it ends: for one with no edits, the position

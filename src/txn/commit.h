@@ -15,11 +15,12 @@ struct Ordered {
   bool leaves_work = false;  // a layer set to drain, or trees to free
 };
 
-// Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
-// The workspace keeps its reads and writes.
-std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank, Deadline& deadline);
-
 enum class Wait { until_durable, deferred };
+
+// Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
+// The workspace keeps its reads and writes. Pass the same `wait` to `complete`.
+std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank rank, Wait wait,
+                             Deadline& deadline);
 
 // Ends the workspace's transaction, does its share of cleanup, and waits as asked.
 LogPosition complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,

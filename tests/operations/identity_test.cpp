@@ -227,6 +227,29 @@ TEST_F(Identity, NorIsOneWhoseFileWasDeletedWhileItWaited) {
   EXPECT_TRUE(committer->succeeds());
 }
 
+// Behind a commit that is not durable, a busy handle orders its own before it looks.
+TEST_F(Identity, NorIsOneThatQueuedForItsFlush) {
+  Database database = open(path_);
+  const Table table = database.table("t");
+  const auto put = [&] { database.update([&](Transaction& writer) { writer.put(table, "key", "value"); }); };
+  Child ahead([&] {
+    Database own = open(path_);
+    raise(SIGSTOP);
+    instrumented::on_step([](std::string_view step) {
+      if (step == "commit.after_order") raise(SIGSTOP);
+    });
+    commit(own, "t");
+  });
+  ASSERT_TRUE(ahead.stops());
+  commit(database, "recent");
+  ahead.signal(SIGCONT);
+  ASSERT_TRUE(ahead.stops());
+  fs::remove(path_ + "-wal");
+  EXPECT_THAT(put, testing::AnyOf(FailsWith(Errc::outcome_unknown, "deleted"),
+                                  FailsWith(Errc::incompatible, "deleted")));
+  EXPECT_THAT(put, FailsWith(Errc::incompatible, "deleted"));
+}
+
 TEST_F(Identity, AfterARenameOverItNewOpensGetTheNewOneAndOldHandlesOnlyRead) {
   for (const bool same_origin : {false, true}) {
     commit(open(path_), "base");

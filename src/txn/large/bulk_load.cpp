@@ -49,7 +49,7 @@ LogPosition BulkLoad::commit() {
   workspace_->begin(Mode::writing, Start::ordered);
   read_as_empty(*workspace_, table_, Errc::conflict);
   workspace_->put_loaded(table_, rows);
-  ordered = order(engine_, *workspace_, {.began_at = workspace_->position()}, deadline);
+  ordered = order(engine_, *workspace_, {.began_at = workspace_->position()}, Wait::until_durable, deadline);
   if (ordered) return complete(engine_, *workspace_, *ordered, Wait::until_durable, deadline);
 
   // All that it read is that the table exists and is empty. If the first has changed, `open` says so.
