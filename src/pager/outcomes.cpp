@@ -1,18 +1,16 @@
 #include "pager/outcomes.h"
 
-#include <mutex>
-
 #include "base/hooks.h"
 
 namespace wharf {
 
 // The slots come first, since whoever takes one from the dead has raised `orphaned` by then.
 Outcomes::Outcomes(const Log& log, Marks* marks)
-    : log_(log),
-      region_(log.region()),
+    : region_(log.region()),
       marks_(marks),
       inherited_from_(region_->inherited.from.load()),
-      inherited_to_(region_->inherited.to.load()) {
+      inherited_to_(region_->inherited.to.load()),
+      background_(log) {
   const LogPosition durable = region_->flush.durable.load();
   for (uint32_t index = 0, count = region_.slot_count(); index < count; ++index) {
     const Slot& slot = region_->slots[index];
@@ -36,7 +34,7 @@ void Outcomes::note_doubt(LogPosition position) {
   reached("outcome.unknown");
   region_->flush.orphaned.raise(position);
   platform::process_counter().fetch_add(1);
-  flush_in_background(position);
+  background_.flush(position);
 }
 
 void Outcomes::await(Committer& committer, LogPosition position, const Deadline& deadline) {
@@ -46,6 +44,7 @@ void Outcomes::await(Committer& committer, LogPosition position, const Deadline&
     if (error.code() == Errc::outcome_unknown) note_doubt(position);
     throw;
   }
+  background_.offer_to_reside();
 }
 
 bool Outcomes::is_durable(LogPosition ticket) {
@@ -75,14 +74,13 @@ bool Outcomes::is_durable(LogPosition ticket) {
 }
 
 bool Outcomes::poll(LogPosition ticket) {
-  const bool has_failed = ticket <= failed_.load();
+  const std::optional<std::string> failure = background_.failure(ticket);
   if (is_durable(ticket)) return true;
-  if (has_failed) {
+  if (failure) {
     note_doubt(ticket);
-    const std::lock_guard lock(failure_mutex_);
-    fail_outcome_unknown(region_.path(), concat("its flush failed (", failure_, ")"));
+    fail_outcome_unknown(region_.path(), concat("its flush failed (", *failure, ")"));
   }
-  flush_in_background(ticket);  // it may be a dead process's
+  background_.flush(ticket);  // it may be a dead process's
   return false;
 }
 
@@ -95,34 +93,8 @@ bool Outcomes::defer(LogPosition position) {
     reached("outcome.ticket_too_far_ahead");
     return false;
   }
-  flush_in_background(position);
+  background_.flush(position);
   return true;
-}
-
-void Outcomes::flush_in_background(LogPosition position) {
-  if (wanted_.raise(position)) worker_.nudge();
-}
-
-void Outcomes::finish() {
-  worker_.stop();
-  flush_wanted();
-}
-
-std::optional<platform::Nanos> Outcomes::flush_wanted() {
-  const LogPosition wanted = wanted_.load();
-  if (wanted <= region_->flush.durable.load()) return std::nullopt;
-  try {
-    if (!flusher_) flusher_.emplace(log_, slot_.emplace(region_));
-    // A close that gave up here would lose commits. The wait ends all the same: a flusher that stalls is
-    // replaced within a second.
-    flusher_->await(wanted, Deadline(Deadline::forever));
-  } catch (const std::exception& error) {
-    const std::lock_guard lock(failure_mutex_);
-    failure_ = error.what();
-    failed_.raise(wanted);
-    throw;
-  }
-  return 0;
 }
 
 }  // namespace wharf

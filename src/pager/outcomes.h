@@ -9,11 +9,9 @@
 // process that was told, and any handle that is opened later. Other handles never wait.
 #pragma once
 
-#include <optional>
-#include <string>
 
 #include "commit/committer.h"
-#include "shared/worker.h"
+#include "log/background_flusher.h"
 
 namespace wharf {
 
@@ -25,7 +23,7 @@ class Outcomes {
   // Has `position` made durable with nobody waiting. False if it cannot serve as a ticket: wait for it instead.
   [[nodiscard]] bool defer(LogPosition position);
   // Flushes what was deferred, and stops the background thread for good.
-  void finish();
+  void finish() { background_.finish(); }
 
   // Each throws Errc::outcome_unknown for a ticket that may have been lost. `poll` also does if its flush has
   // failed, and otherwise sees to it that someone is flushing.
@@ -45,10 +43,7 @@ class Outcomes {
  private:
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
-  void flush_in_background(LogPosition position);
-  std::optional<platform::Nanos> flush_wanted();
 
-  const Log& log_;
   const Region& region_;
   Marks* marks_;
   LogPosition inherited_from_;
@@ -57,13 +52,7 @@ class Outcomes {
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
   Atomic<LogPosition> must_see_{};
 
-  Atomic<LogPosition> wanted_{};
-  Atomic<LogPosition> failed_{};  // what was wanted when a flush last failed
-  platform::Mutex failure_mutex_;
-  std::string failure_;
-  std::optional<OwnSlot> slot_;
-  std::optional<Flusher> flusher_;
-  Worker worker_{[this] { return flush_wanted(); }};
+  BackgroundFlusher background_;
 };
 
 }  // namespace wharf

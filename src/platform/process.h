@@ -22,6 +22,8 @@ Nanos now();
 void sleep_for(Nanos duration);  // a signal may cut it short
 void spin_once();                // one turn of a busy wait
 void yield();
+// Whether this process may run on four cores or more, under no CPU limit below that. It may be seconds old.
+bool has_spare_cores() noexcept;
 
 void prefer_huge_pages(void* memory, size_t size);  // a hint
 

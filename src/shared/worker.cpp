@@ -12,21 +12,25 @@ constexpr platform::Nanos stand_in_max = 50 * platform::millisecond;  // it hold
 
 }  // namespace
 
-void Worker::raise_to(State wanted) noexcept {
+void Worker::raise_or_stand_in(State wanted) noexcept {
+  if (!raise_to(wanted)) stand_in();
+}
+
+bool Worker::raise_to(State wanted) noexcept {
   for (;;) {
     const uint32_t state = state_.load();
-    if (state >= wanted) return;
+    if (state >= wanted) return true;
     if (!state_.compare_exchange(state, wanted)) continue;
     if (state == idle || wanted == woken) platform::futex_wake(state_);
-    if (state != unstarted) return;
+    if (state != unstarted) return true;
     try {
       thread_.emplace([this] { run(); });
-      return;
+      return true;
     } catch (const std::exception&) {
       // Before the work, which therefore covers every nudge that found this one under way and left.
       state_.store(unstarted);
     }
-    return stand_in();
+    return false;
   }
 }
 

@@ -19,13 +19,16 @@ class Worker {
   ~Worker() { stop(); }
 
   // The caller of these two must hold no lock that `step` takes. Only the second cuts a sleep short.
-  void nudge() noexcept { raise_to(nudged); }
-  void wake() noexcept { raise_to(woken); }
+  void nudge() noexcept { raise_or_stand_in(nudged); }
+  void wake() noexcept { raise_or_stand_in(woken); }
+  // False, with no work done, if the thread cannot start.
+  [[nodiscard]] bool try_nudge() noexcept { return raise_to(nudged); }
   void stop() noexcept;  // for good
 
  private:
   enum State : uint32_t { unstarted, idle, busy, nudged, woken, stopping };
-  void raise_to(State wanted) noexcept;
+  bool raise_to(State wanted) noexcept;
+  void raise_or_stand_in(State wanted) noexcept;
   void run();
   void stand_in() noexcept;
   std::optional<platform::Nanos> step() noexcept;

@@ -1,0 +1,38 @@
+// When a flush starts, and whether the load is heavy. These are pure functions of what log/traffic.h measures,
+// and nothing's safety rests on them. journal/flush-cycle.md has the figures behind them.
+#pragma once
+
+#include "platform/process.h"
+
+namespace wharf {
+
+// A waiter is *eager* if it came back soon after its last flush, as one does that has work queued.
+struct Gathering {
+  platform::Nanos flush = 0;    // how long one takes
+  int64_t ready = 0;            // waiters whom a flush would serve now
+  int64_t away = 0;             // of those whom the last one released, how many are not back
+  int64_t coming = 0;           // of the eager ones among them, likewise
+  platform::Nanos back_in = 0;  // until those should all be back
+  platform::Nanos silence = 0;  // since the last came
+};
+
+// A delay costs each who is ready its length, and spares each who comes meanwhile the rest of a flush.
+constexpr bool should_gather(const Gathering& now) {
+  return now.coming > 0 && now.back_in > 0 && now.coming * (now.flush - now.back_in) > now.ready * now.back_in;
+}
+
+// Once they are due, one who is slow or stopped is given up when the silence has cost as much as it would gain.
+constexpr bool should_go_on_gathering(const Gathering& now) {
+  if (now.coming > 0 && now.back_in > 0) return true;
+  return now.away > 0 && now.silence * now.ready < now.flush;
+}
+
+// Heavy load is what a thread that stays awake is worth: flushes follow each other without a break, and each
+// commit's share of that thread is small. `gap` is the mean time between waiters.
+constexpr bool is_heavy(platform::Nanos gap, platform::Nanos flush, bool was_heavy) {
+  constexpr platform::Nanos gap_max = 80 * platform::microsecond;
+  const platform::Nanos eased = was_heavy ? gap * 3 / 4 : gap;
+  return eased <= gap_max && 2 * eased <= flush;
+}
+
+}  // namespace wharf
