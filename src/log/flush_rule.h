@@ -18,7 +18,8 @@ struct Gathering {
 
 // A delay costs each who is ready its length, and spares each who comes meanwhile the rest of a flush.
 constexpr bool should_gather(const Gathering& now) {
-  return now.coming > 0 && now.back_in > 0 && now.coming * (now.flush - now.back_in) > now.ready * now.back_in;
+  return now.coming > 0 && now.back_in > 0 &&
+         now.coming * (now.flush - now.back_in) > now.ready * now.back_in;
 }
 
 // Once they are due, one who is slow or stopped is given up when the silence has cost as much as it would gain.

@@ -9,7 +9,6 @@
 // process that was told, and any handle that is opened later. Other handles never wait.
 #pragma once
 
-
 #include "commit/committer.h"
 #include "log/background_flusher.h"
 

@@ -83,9 +83,11 @@ TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
   const Pager pager(path(), options_);
   SharedState& shared = pager.log().region().state();
   for (Atomic<uint32_t>* word :
-       {&shared.flush.round, &shared.flush.signal, &shared.gate.signal, &shared.handles.next_slot_to_probe}) {
+       {&shared.flush.waiters.signal, &shared.gate.signal, &shared.handles.next_slot_to_probe}) {
     word->store(UINT32_MAX - 7);
   }
+  AtomicPair<LogPosition>& flushing = shared.flush.waiters.flushing;
+  ASSERT_TRUE(flushing.compare_exchange(flushing.load(), {flushing.key(), UINT32_MAX - 7}));
   const auto increment = [&](Transaction& transaction) {
     transaction.put(table_, "count", counter(counter_in(transaction, table_, "count") + 1));
   };
@@ -100,7 +102,7 @@ TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
   };
   for (std::vector<std::jthread> crew; crew.size() < threads;) crew.emplace_back(work);
   EXPECT_EQ(rows(), (Rows{{"count", counter(threads * commits_each)}}));
-  EXPECT_LT(shared.flush.round.load(), UINT32_MAX / 2);
+  EXPECT_LT(flushing.load().value, UINT32_MAX / 2);
 }
 
 constexpr uint32_t pages_spare = 2000;

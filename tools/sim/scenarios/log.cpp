@@ -25,6 +25,18 @@ void sleeping_flusher(Plan& plan) {
                  {.step = "commit.before_order", .fault = Fault::wake, .one_in = 12}};
 }
 
+// Resident flushers come and go. One after another is paused, is killed or has its sync fail.
+void troubled_residents(Plan& plan) {
+  cast(plan, {4, 1, 150}, {{update, 6}, {update_deferred, 1}, {reopen, 1}}, Ending::cut_power);
+  plan.unusual_one_in = 2;
+  plan.choices = {"flush.heavy_load", "flush.crowd"};
+  plan.script = {{.step = "flush.by_resident", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
+                 {.step = "flush.by_resident", .fault = Fault::fail_sync, .one_in = 3},
+                 {.step = "flush.ushering", .fault = Fault::pause},
+                 {.step = "flush.by_resident", .fault = Fault::kill, .one_in = 3, .delay_max = 40},
+                 {.step = "flush.by_resident", .fault = Fault::cut_power, .one_in = 6}};
+}
+
 void cut_after_reset(Plan& plan) {
   cast(plan, {3, 1, 100}, {{update_deferred, 4}, {checkpoint, 1}});
   open_generations_often(plan);
@@ -59,6 +71,7 @@ Scenarios log_scenarios() {
   return {
       {"evicted-tail", evicted_tail},
       {"sleeping-flusher", sleeping_flusher},
+      {"troubled-residents", troubled_residents},
       {"cut-after-reset", cut_after_reset},
       {"segment-with-holes", segment_with_holes},
   };

@@ -134,6 +134,11 @@ void yield() {
   sleep_for(5 * microsecond);
 }
 
+bool has_spare_cores() noexcept {
+  World& world = World::current();
+  return (world.plan.seed + world.scheduler.process().id) % 4 != 0;
+}
+
 void prefer_huge_pages(void* /*memory*/, size_t /*size*/) {}
 
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {

@@ -1,0 +1,49 @@
+#include "log/flush_rule.h"
+
+#include <gtest/gtest.h>
+
+namespace wharf {
+namespace {
+
+using platform::microsecond;
+using platform::millisecond;
+
+TEST(FlushRule, ALoneWriterNeverWaitsForCompany) {
+  EXPECT_FALSE(should_gather({.flush = millisecond, .ready = 1, .coming = 0, .back_in = 20 * microsecond}));
+}
+
+TEST(FlushRule, TwoHalvesThatTakeTurnsOnASlowDiskAreMerged) {
+  const Gathering halves{.flush = millisecond, .ready = 24, .coming = 23, .back_in = 400 * microsecond};
+  EXPECT_TRUE(should_gather(halves));
+  Gathering on_a_quick_disk = halves;
+  on_a_quick_disk.flush = 150 * microsecond;
+  EXPECT_FALSE(should_gather(on_a_quick_disk));
+}
+
+TEST(FlushRule, ManyDoNotWaitForFew) {
+  EXPECT_FALSE(should_gather({.flush = millisecond, .ready = 40, .coming = 2, .back_in = 100 * microsecond}));
+}
+
+TEST(FlushRule, AStoppedWriterCostsTheOthersOneFlushBetweenThem) {
+  Gathering overdue{.flush = millisecond, .ready = 40, .away = 1, .coming = 1, .silence = 24 * microsecond};
+  EXPECT_TRUE(should_go_on_gathering(overdue));
+  overdue.silence = 25 * microsecond;
+  EXPECT_FALSE(should_go_on_gathering(overdue));
+}
+
+TEST(FlushRule, GatheringEndsOnceAllAreBack) {
+  EXPECT_FALSE(should_go_on_gathering({.flush = millisecond, .ready = 10, .back_in = 50 * microsecond}));
+}
+
+TEST(FlushRule, LoadIsHeavyOnlyIfWaitersAreManyAndShareFlushes) {
+  for (const bool was_heavy : {false, true}) {
+    EXPECT_TRUE(is_heavy(40 * microsecond, 150 * microsecond, was_heavy));
+    EXPECT_FALSE(is_heavy(200 * microsecond, 5 * millisecond, was_heavy)) << "few, on a slow disk";
+    EXPECT_FALSE(is_heavy(30 * microsecond, 30 * microsecond, was_heavy)) << "one, on a quick disk";
+  }
+  EXPECT_FALSE(is_heavy(90 * microsecond, millisecond, false));
+  EXPECT_TRUE(is_heavy(90 * microsecond, millisecond, true));
+}
+
+}  // namespace
+}  // namespace wharf

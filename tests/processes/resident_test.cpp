@@ -1,0 +1,38 @@
+// Under heavy load one handle's background thread makes every flush. Nobody may depend on it.
+#include "pager/pager.h"
+#include "platform/instrumented/hooks.h"
+#include "processes/bank.h"
+
+namespace wharf::test {
+namespace {
+
+class Resident : public Bank, public testing::WithParamInterface<int> {
+ protected:
+  static void commit(Database& database) {
+    database.update([](Transaction& transaction) { transfer(transaction, 0, uint64_t{1} << 16); });
+  }
+};
+
+TEST_P(Resident, ThatIsStoppedOrKilledInAFlushHoldsUpNobody) {
+  if (!platform::has_spare_cores()) GTEST_SKIP() << "no thread stays awake on so few cores";
+  const int signal = GetParam();
+  const Pager witness(path_, options_);
+  FlushState& flush = witness.log().region()->flush;
+  Child resident([&] {
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "flush.by_resident") raise(signal);
+    });
+    for (Database database = open();; commit(database)) flush.traffic.heavy.set(1);
+  });
+  ASSERT_TRUE(signal == SIGKILL ? resident.is_killed() : resident.stops());
+
+  Database database = open();
+  const uint64_t before = audit(database.snapshot())[0];
+  commit(database);
+  EXPECT_GT(audit(database.snapshot())[0], before);
+}
+
+INSTANTIATE_TEST_SUITE_P(Signals, Resident, testing::Values(SIGSTOP, SIGKILL));
+
+}  // namespace
+}  // namespace wharf::test
