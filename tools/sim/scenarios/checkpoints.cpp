@@ -90,6 +90,13 @@ void wide_sweeps(Plan& plan) {
   plan.faults_max = 0;
 }
 
+// A checkpointer sleeps just before a write, and wakes once another has published in its place.
+void late_write(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{update, 4}, {checkpoint, 2}});
+  plan.script = {{.step = "checkpoint.before_write", .fault = Fault::pause},
+                 {.step = "checkpoint.after_reset", .fault = Fault::wake}};
+}
+
 // Many pages share each bucket, and have long chains with snapshots among them.
 void long_chains(Plan& plan) {
   cast(plan, {3, 1, 250}, {{update, 30}, {hold_snapshot, 6}, {checkpoint, 1}});
@@ -144,6 +151,7 @@ Scenarios checkpoints_scenarios() {
       {"roots-in-full-log", roots_in_full_log},
       {"snapshots-on-full-disk", snapshots_on_full_disk},
       {"wide-sweeps", wide_sweeps},
+      {"late-write", late_write},
       {"long-chains", long_chains},
       {"late-snapshot", late_snapshot},
       {"full-log", full_log},
