@@ -16,11 +16,8 @@ uint64_t window_of(const Region& region) {
 
 }  // namespace
 
+// Commits that nobody has flushed take room too, and could fill a small log during one slow flush.
 Load current_load(const Log& log) {
-  return load_up_to(log, log.region()->flush.durable.load());
-}
-
-Load load_up_to(const Log& log, LogPosition end) {
   const Region& region = log.region();
   const SessionHeader& header = region.header();
   const SweepState& sweep = region->checkpoint.sweep;
@@ -33,7 +30,7 @@ Load load_up_to(const Log& log, LogPosition end) {
   // The horizon's own segment may be all but spent.
   return {.cap = uint64_t{log.segments().count_for_commits() - 1} * header.segment_bytes,
           .window = window_of(region),
-          .backlog = log.distance(begin, end),
+          .backlog = log.distance(begin, region->log.indexed.load()),
           .in_sweep = log.distance(horizon, target),
           .swept = sweeping ? static_cast<double>(sweep.swept.get()) / swept_scale : 0,
           .awaited = sweep.awaited.load() > horizon};

@@ -7,7 +7,6 @@ namespace wharf {
 
 // As the shared state has it now. The words are read one by one, which is good enough for a hint.
 Load current_load(const Log& log);
-Load load_up_to(const Log& log, LogPosition end);  // rather than the durable position
 // On a small disk, the log is kept short enough to leave room for the main file.
 void narrow_window(const Log& log);
 bool is_window_narrowed(const Region& region);

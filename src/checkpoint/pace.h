@@ -13,7 +13,7 @@ namespace wharf {
 struct Load {
   uint64_t cap = 0;       // what commits can count on
   uint64_t window = 0;    // the backlog that starts a sweep; at most half of the cap
-  uint64_t backlog = 0;   // from the horizon to the durable position
+  uint64_t backlog = 0;   // from the horizon to the last record
   uint64_t in_sweep = 0;  // from the horizon to the target; 0 between sweeps
   double swept = 0;       // the share of the sweep's pages that is done
   platform::Nanos sweep_age = 0;

@@ -14,9 +14,8 @@ constexpr Nanos nap_max = 4 * platform::millisecond;
 
 }  // namespace
 
-// Commits that wait for no flush take room too, and could fill a small log during one slow flush.
 Nanos Throttle::delay() const {
-  Load load = load_up_to(log_, log_.region()->log.indexed.load());
+  Load load = current_load(log_);
   load.record_bytes = record_bytes_;
   return pace(load).delay;
 }
