@@ -30,7 +30,7 @@ lost, and so could only fail, asked for priority on its whole table. It now trie
 ## Figures
 
 One process, milliseconds, medians of three alternate runs on an otherwise quiet 32-core guest. Times include the drain. Rows have
-100 bytes unless stated.
+100 bytes unless stated. "After" has all of the changes above together.
 
 | | tmpfs, before | after | ext4, before | after |
 |---|---|---|---|---|

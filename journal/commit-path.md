@@ -61,6 +61,8 @@ not help.
 
 ## Many processes
 
+The lobby has since been removed: see [turn.md](turn.md).
+
 With 200 processes the rate fell below that with 48, at 413 µs of CPU a commit (one run, busy machine). Only 36 shared a flush; the
 rest were spinning for the turn, pre-empting its holder, while their rehearsals went stale. The lobby lets twelve compete and puts
 the others to sleep in order. The version without it is the parent of commit 2fb869e.
@@ -74,7 +76,8 @@ Its first form helped little, and hurt at 1,000 processes (S=2, three 4 s runs e
 
 We had missed that queueing widens the window in which a hot key's read goes stale. A retry now skips the lobby, and nobody
 sleeps there twice. One 6 s run on another machine then gave 45,731/s with 200 processes, where p99 fell from about 55 ms to
-7.3, and 33,088/s with 1,000. That is still below the rate with no lobby, so for 1,000 processes it has not been shown to pay.
+7.3, and 33,088/s with 1,000. Those two changes were not measured apart. That is still below the rate with no lobby, so for 1,000 processes it has not been shown to pay.
 
 A sleeper's timeout was 25 ms, so a paused waker could cost that much; it is now 8 ms. On a faster machine, S=2, one 6 s run each
 on 20 cores, that gave 123,640/s with 200 processes and 77,027/s with 1,000, against 104,496/s with 48.
+There was no run there with the longer timeout, so what it gains by itself is not known.

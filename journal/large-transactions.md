@@ -56,7 +56,7 @@ file would buy nothing. Nor can values that replace others, since freed pages mu
 ([free-space.md](free-space.md)).
 
 On tmpfs, in three alternate runs of `wharf-bench load --gb 0.5 --random --value-bytes 100000`, that took 680 to 714 MB/s to
-1,080 to 1,118, beside LMDB's 1,125 to 1,181. The newer build also had other changes to the pager.
+1,080 to 1,118, beside LMDB's 1,125 to 1,181. The newer build also had other changes to the pager, so that is their gain together.
 Loads of 200-byte rows did not move: their time goes to loading and copying the table's leaves in the drain.
 
 A million keys of 100 bytes, read and rewritten in order beside 25,000 commits a second on tmpfs, went from 2.35 to 2.41 s to

@@ -91,7 +91,7 @@ Only a smaller unit of verification would move fewer bytes.
 
 **The private cache** first gave every page a lasting place. Cold leaves then cycled through 4 MB of frames, each copy landed in
 cold memory, and the cache grew inside the serial section. Pages now pass through 32 frames, and stay only if they are read
-again soon after.
+again soon after. The rows for "now" above have this, the zones and the rest of the cache together, and none was measured alone.
 
 ## Large values
 

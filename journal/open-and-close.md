@@ -75,7 +75,7 @@ We guessed 0.25 µs a call, and it is 0.75. One writer on tmpfs, where a sync is
 | checks before and after each commit, and before each write and sync: nine calls | 12.5 to 12.7 |
 | **after only if the commit took a millisecond: three calls** | 9.3 to 9.6 |
 
-Those include the other fixes made at the time, about 1.5 µs. On a disk a commit costs 175 µs of CPU, so this was accepted.
+Those include the other fixes made at the time, about 1.5 µs; [turn.md](turn.md) measures the checks alone. On a disk a commit costs 175 µs of CPU, so this was accepted.
 
 **A handle whose descriptors are closed** would lose its locks, and others would reuse its slots while it went on reading. So each handle maps one page of its
 lock's description, which keeps the locks until the process ends. The price showed in the torture, on a machine with seven processes for each core:

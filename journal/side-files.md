@@ -54,7 +54,7 @@ the list, unless the namespace maps every id. So teammates cannot open the datab
 ## Times
 
 Commits write to the log, and to `-shm` through a mapping, so two of the three files looked unused. The LMDB drop-in set the time at each
-commit. The engine now does it on the 100 ms timer, and only if the time is older than that. Setting it takes the inode's lock, which a
+commit. The engine now does it in one commit of each 100 ms, in whichever process, and only if the time is older than that. Setting it takes the inode's lock, which a
 checkpoint's write may hold, but then the time is fresh already.
 
 ## Overlays

@@ -12,7 +12,7 @@ Bytes are those of the 8-byte words that differ, which is what the log records.
 ## Inserts
 
 100,000 rows of 16 + 120 bytes, 28 or so to a leaf. "Late by n" adds to each key a random delay of up to n rows.
-Each cell is the leaves' fill, and the bytes changed by a put. Each column adds a rule to the one before.
+Each cell is the leaves' fill, and the bytes changed by a put. Each column adds a rule to the one before, so no rule is measured alone. Packing has since come to leave room for late keys ([turn.md](turn.md)).
 
 | keys | split in half | + cut a series where it stands | + share with a sibling | + pack at the right edge |
 |---|---|---|---|---|
