@@ -17,7 +17,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 10 | A creator died before syncing its last write; the next opener used the database; a power cut took it away | simulator, 1 of 19,382 | As for 15 | `ADeadCreatorsDatabaseSurvivesAPowerCut` |
 | 11 | A position that a snapshot had seen was used again: a new log's first record was durable before its name | simulator, 1 of 7,082 seeds focused on opening | The directory is synced first | `TheLogsNameSurvivesAPowerCut` |
 | 12 | A dead checkpointer could keep its turn for 12.8 s, after each takeover had doubled the patience | reading, prompted by a simulator timeout | Patience is capped at 1 s | `pager.Lease.ADeadHolderIsReplaced...` |
-| 13 | A full disk gave `outcome_unknown` where it should give `no_space`: after a power cut, a segment with holes was taken as allocated | simulator, 1 of 11,938 | A claimed segment is allocated afresh unless it is filled | `AFullDiskRefusesACommitBeforeOrderingIt` |
+| 13 | A full disk gave `outcome_unknown` where it should give `no_space`: after a power cut, a segment with holes was taken as allocated | simulator, 1 of 11,938 | A claimed segment is allocated afresh unless it is filled | `Segments.OneThatHasLostItsSpace...` |
 | 14 | **A database that would not open.** A closer's sync failed; the next session started from the closed mark, which was then evicted; making "the" mark durable read it again and wrote the old one | simulator, 7 of 12,570 seeds focused on a failing disk | As for 15 | `AFailedCloseLeavesTheFileOpenable` |
 | 15 | A session rested on a closed mark that its closer had not synced, and closed cleanly. With the side files then deleted, a power cut left a file that wanted its log | simulator, 2 of 110,280 | A receipt in the header says that the mark is durable; without it the first opener syncs the mark. This replaced separate patches for 10 and 14 | the same two |
 | 16 | The fix for 15 left the floor that 5 lifts in memory only: "older than its log" | simulator, 1 of 4,147 seeds focused on opening, before it was published | A lifted floor is written | `ALiftedFloorIsWritten` |
@@ -89,6 +89,10 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 82 | Salvage took a file of a later format, or with unknown flags, for one with a damaged header, and guessed at its rows | the same | An intact identity is believed | `Salvage.RefusesALaterReleasesFile...` |
 | 83 | After an upgrade the drop-in kept the replaced file's descriptor. Programs saw a deleted database whose time never changed, and its space stayed in use | review | It opens the file again | `DropIn.AfterAnUpgrade...` |
 | 84 | A commit through the drop-in within 0.1 s of another left the file's time alone, so a program that polls it could miss the change for good | review of a loosened test | The drop-in sets it at each commit again | `DropIn.TheDescriptorShowsEachCommitsTime...` |
+| 85 | **A commit starved at a full log** on a slow disk. Nobody had been delayed, so each sweep's gain was gone in milliseconds | simulator, 1 in 400 of `slow-disk` | [slow-disk.md](slow-disk.md#starving-at-a-full-log) | `Pace.CommitsAreDelayedInFull...` |
+| 86 | Our fix for that delayed a large transaction in full, with no sweep to end the delay | simulator, 5 in 558,000 | One backlog for delays and sweeps, and a sweep flushes first | `Sweep.BeginsForCommitsThatNobodyFlushes` |
+| 87 | A committer handed half a piece to a background thread that slept on, so it was displaced and the piece wasted | simulator | The hand-over wakes it | `Worker.WakesFromAnySleep` |
+| 88 | A compacted file grew by two rows of sheets with its next commits, though it had holes | a test, 11 runs of 12 | [sheets.md](sheets.md) | `Compact.ClosesTheHoles...` |
 
 Two in five of the first 58 (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50

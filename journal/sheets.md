@@ -56,7 +56,7 @@ at 40 GB. At 1 TB it takes about 2 µs, since a reader remembers at most 1 MiB o
 - **All sheets in rows.** Nothing then filled the holes that single old sheets left, and in a test the file grew though it had holes. So a piece's last 16 blocks
   went into the smallest holes, and the 30 rows took 26 writes. The tables are of that version. But in the simulator's small files on a slow disk, 3 of 440 runs then timed out or
   wasted work, against 1 of 1,141 with rows alone. Doing it only in files with many holes gave 4 of 930. Now it is done only to spare a hole of 64 blocks or more, which gave 3 of 1,188.
-  So the placing of sheets is at most part of that fault's cause.
+  That fault had [another cause](slow-disk.md#starving-at-a-full-log). So it is now also done rather than lengthen the file: a compacted one grew by 27 blocks in three commits.
 - **Cutting runs of bundles to the size of the holes at hand.** I expected holes to be most of the waste. With runs limited to a sixteenth of a zone, they are not:
 
 | 400 MB of values, as a multiple of them | images | runs | holes too short for an image | other holes | reserve | file |

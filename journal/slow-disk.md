@@ -49,6 +49,27 @@ The simulator's `slow-disk` focus counts the page writes that repeat one of the 
   every waiter for every batch, so it comes second.
 - **A second thread that renews the turn** during calls on the disk was not built. It would fail at the limit on threads.
 
+## Starving at a full log
+
+One run in 400 of the `slow-disk` focus timed out, though sweeps ended every 150 ms. We first blamed the requests that sheets and pasts add, and then
+thought that a commit waited twice. A trace showed a lottery: each sweep's gain was used up within 3 ms, and a committer that was at the disk just then,
+often to make a piece for everyone, missed it again and again. The throttle should have kept the log from filling, and had two gaps. It assumed that
+a sweep holds at most half the cap, which stops being true once the log has been full. And it did not count commits that were ordered but not durable.
+
+The hardest plans: six processes of up to three threads, 2 ms a request, no faults. Waits of one commit or chunk for its place, in 30 runs:
+
+| | over 300 ms | over 400 ms | longest, ms |
+|---|--:|--:|--:|
+| before | 338 | 59 | over 700 |
+| the ramp fits what the sweep leaves of the cap | 378 | 70 | over 900 |
+| commits count as soon as they are ordered | 17 | 3 | under 500 |
+| **both** | 0 | 0 | under 300 |
+
+With both, 170 more runs had 20 waits over 300 ms and none over 400, and 73,000 runs of the focus had no timeout. We did not build a queue of waiters, or room
+kept for those who have waited: a queue needs a rule for a paused head, and kept room shortens a small log. So admission at a full log is still not fair. It is only seldom reached.
+
+Our first form counted unflushed commits in the throttle alone. A large transaction, which flushes nothing, was then delayed with no sweep due.
+
 ## Flushes
 
 Flushers are displaced in the same way, 186 times a second on the capped disk. But each successor finishes and publishes, and also

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <semaphore>
 #include <thread>
 
 #include "checkpoint/log_changes.h"
@@ -11,6 +12,14 @@
 
 namespace wharf {
 namespace {
+
+bool horizon_comes_to(const Pager& pager, LogPosition position) {
+  for (const Deadline limit(60 * platform::second); !limit.passed();
+       platform::sleep_for(platform::millisecond)) {
+    if (pager.log().reset().horizon_position() >= position) return true;
+  }
+  return false;
+}
 
 TEST(Sweep, ReadsOnlyTheLastEntriesOfAHotPage) {
   constexpr int commits = 10'000;
@@ -37,6 +46,50 @@ TEST(Sweep, ReadsOnlyTheLastEntriesOfAHotPage) {
   EXPECT_EQ(changes.find_versions(0, {}, versions), 1);
   EXPECT_EQ(versions[first_user_page].size(), 1);
   EXPECT_LE(signs_of_progress, 3);
+}
+
+// As a large transaction's chunks are. They count towards its delays, which only a sweep can end.
+TEST(Sweep, BeginsForCommitsThatNobodyFlushes) {
+  const test::TempDir dir;
+  Options options{.geometry = Geometry::tiny()};
+  options.geometry.checkpoint_bytes = options.geometry.page_bytes;
+  Pager pager(dir.file(), options);
+  const Pager::LanePtr lane = pager.lane();
+  const auto fill = [&](PageEditor& editor) {
+    std::fill_n(editor.create(first_user_page), pager.body_bytes(), 'x');
+    return true;
+  };
+  const LogPosition end = order_edits(lane->committer(), fill, pager.deadline()).value();
+  EXPECT_TRUE(horizon_comes_to(pager, end));
+}
+
+// Or others would wait for a silent holder, and then waste its piece.
+TEST(Sweep, GoesOnInTheBackgroundWhenItsCallerLeavesHalfWay) {
+  const test::TempDir dir;
+  Pager pager(dir.file(), {});
+  const Pager::LanePtr lane = pager.lane();
+  const auto touch_many_groups = [&](PageEditor& editor) {
+    for (PageId group = 0; group < 100; ++group)
+      *editor.create(first_user_page + group * group_pages_max) = 1;
+    return true;
+  };
+  const LogPosition end = order_edits(lane->committer(), touch_many_groups, pager.deadline()).value();
+  lane->committer().await_durable(end, pager.deadline());
+  const std::function<bool()> always = [] { return true; };
+  EXPECT_THROW(pager.checkpoint(Deadline(Deadline::forever, &always)), Error);
+  EXPECT_TRUE(horizon_comes_to(pager, end));
+}
+
+TEST(Worker, WakesFromAnySleep) {
+  std::counting_semaphore<> steps(0);
+  Worker worker([&] {
+    steps.release();
+    return Deadline::forever;
+  });
+  for (int round = 0; round < 100; ++round) {
+    worker.wake();
+    ASSERT_TRUE(steps.try_acquire_for(std::chrono::minutes(1)));
+  }
 }
 
 TEST(Sweep, ACloserWhoseTimeIsUpMayLoseItsLastPiece) {

@@ -46,25 +46,6 @@ void cut_after_reset(Plan& plan) {
                  {.step = "flush.before_sync", .fault = Fault::cut_power}};
 }
 
-// A power cut ends the log inside a segment, which is then freed and reused. The disk fills up before zeros
-// can be written over its holes. Only a growing log can be cut short, so each round starts with a new one,
-// and holds its first flush up while it grows.
-void segment_with_holes(Plan& plan) {
-  cast(plan, {3, 6, 60}, {{update_deferred, 1}});
-  open_generations_often(plan);
-  plan.sync_time = 30 * microsecond;
-  plan.value_bytes_max = 1500;
-  plan.operations_max = 6;
-  plan.script = {{.step = "commit.after_order"},
-                 {.step = "flush.before_announce", .fault = Fault::pause},
-                 {.step = "flush.before_sync", .fault = Fault::cut_power},
-                 {.step = "checkpoint.after_reset"},
-                 {.step = "checkpoint.after_reset"},
-                 {.step = "segments.before_fill", .fault = Fault::fill_disk},
-                 {.step = "segments.before_fill", .fault = Fault::fill_disk},
-                 {.step = "close.last"}};
-}
-
 }  // namespace
 
 Scenarios log_scenarios() {
@@ -73,7 +54,6 @@ Scenarios log_scenarios() {
       {"sleeping-flusher", sleeping_flusher},
       {"troubled-residents", troubled_residents},
       {"cut-after-reset", cut_after_reset},
-      {"segment-with-holes", segment_with_holes},
   };
 }
 
