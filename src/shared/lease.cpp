@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/file.h"
+
 namespace wharf {
 namespace {
 
@@ -36,9 +38,11 @@ platform::Nanos Lease::wait_left(platform::Nanos patience) {
 void Lease::share_sighting(platform::AtomicPair<>& first_sighting) {
   wait_left(0);
   if ((seen_ & holder_mask) == 0) return;
-  first_sighting.raise({seen_, static_cast<uint64_t>(sighting_.since())});
+  // Each time namespace has its own monotonic clock, but all share the date.
+  const platform::Nanos to_date = platform::file_time_now() - platform::now();
+  first_sighting.raise({seen_, static_cast<uint64_t>(sighting_.since() + to_date)});
   const platform::Pair first = first_sighting.load();
-  if (first.key == seen_) sighting_.backdate(static_cast<platform::Nanos>(first.value));
+  if (first.key == seen_) sighting_.backdate(static_cast<platform::Nanos>(first.value) - to_date);
 }
 
 Lease::Attempt Lease::try_take(platform::Nanos patience, uint32_t doublings) {
