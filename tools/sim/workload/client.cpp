@@ -178,7 +178,8 @@ void Client::commit_record(Position position, bool is_durable) {
   } else {
     ticket_ = {position};
     world_.deferred_commits.push_back(&record);
-    world_.ticket_times.emplace(position, attempt_.start);
+    // With nothing written, the ticket is that of an earlier commit.
+    world_.ticket_times.emplace(position, position == record.snapshot ? 1 : attempt_.start);
     handle_.last_deferred = std::max(handle_.last_deferred, position);
   }
   world_.count("", "commits");
