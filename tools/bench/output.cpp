@@ -37,6 +37,10 @@ void print_load_and_cost(const Json& figures) {
   print_line(figures, "Waits",
              "p50 {p50_ms} ms, p99 {p99_ms} ms, p99.9 {p999_ms} ms, longest {max_ms} ms "
              "(the disk's longest sync: {longest_unpaused_sync_ms} ms)");
+  print_line(figures, "Floor",
+             "p50 {floor_p50_ms} ms, p99 {floor_p99_ms} ms; at most {ideal_per_s} commits/s");
+  for (const auto& [cause, waits] : figures["long_waits"].items())
+    print_line(waits, "Over 20 ms", "{count} for " + cause + ", longest {max_ms} ms");
   print_line(figures, "Arrivals",
              "{offered} offered, {committed} committed, {dropped} dropped, {left_out} left out, "
              "{unserved} unserved at the end");

@@ -25,17 +25,17 @@ uint64_t Activity::first_gap_ns(uint64_t begin_ns, uint64_t end_ns) const {
   return (tick + 1) * tick_ns - begin_ns;
 }
 
-std::span<std::atomic<uint64_t>> SyncRecord::ticks(uint64_t begin_ns, uint64_t end_ns) const {
+std::span<std::atomic<uint64_t>> DelayRecord::ticks(uint64_t begin_ns, uint64_t end_ns) const {
   const size_t end = std::min(longest_ns_.size(), end_ns / tick_ns + 1);
   return longest_ns_.first(end).subspan(std::min(end, begin_ns / tick_ns));
 }
 
-bool SyncRecord::is_news(uint64_t begin_ns, uint64_t end_ns) const {
+bool DelayRecord::is_news(uint64_t begin_ns, uint64_t end_ns) const {
   return std::ranges::any_of(ticks(begin_ns, end_ns),
                              [&](const auto& longest) { return longest < end_ns - begin_ns; });
 }
 
-void SyncRecord::record(uint64_t begin_ns, uint64_t end_ns) {
+void DelayRecord::record(uint64_t begin_ns, uint64_t end_ns) {
   for (auto& longest : ticks(begin_ns, end_ns)) {
     uint64_t seen_ns = longest;
     while (seen_ns < end_ns - begin_ns && !longest.compare_exchange_weak(seen_ns, end_ns - begin_ns))
@@ -43,7 +43,7 @@ void SyncRecord::record(uint64_t begin_ns, uint64_t end_ns) {
   }
 }
 
-uint64_t SyncRecord::longest_ns(uint64_t begin_ns, uint64_t end_ns) const {
+uint64_t DelayRecord::longest_ns(uint64_t begin_ns, uint64_t end_ns) const {
   uint64_t found_ns = 0;
   for (const auto& longest : ticks(begin_ns, end_ns)) found_ns = std::max(found_ns, longest.load());
   return found_ns;
@@ -58,6 +58,7 @@ Board::Board(const Settings& run_settings, std::vector<Role> member_roles, uint6
       sightings(std::ranges::count(roles, Role::report)),
       activity(settings.situations.empty() ? 0 : writer_count, from_seconds(settings.seconds)),
       syncs(from_seconds(settings.seconds)),
+      driver_delays(from_seconds(settings.seconds)),
       periods(settings.situations.size(), writer_count) {
   shared_duration_ns->set(from_seconds(settings.seconds));
 }

@@ -83,6 +83,10 @@ struct Sightings {
   SharedList<Sample, 1 << 26> samples;
 };
 
+// Of a long wait. docs/benchmarks.md explains them.
+enum class Cause { queue, opening, sync, machine, no_processor, reading, blocked };
+inline constexpr size_t cause_count = static_cast<size_t>(Cause::blocked) + 1;
+
 struct alignas(4096) Slot {
   // The intended start of the oldest arrival that is neither committed nor dropped.
   Cell<> due_ns;
@@ -92,6 +96,11 @@ struct alignas(4096) Slot {
   Cell<> retries;
   Cell<> refusals;
   Histogram waits;
+  struct LongWaits {
+    Cell<> count;
+    Cell<> longest_ns;
+  };
+  std::array<LongWaits, cause_count> long_waits;
 
   Cell<> reports_finished;
   Cell<> best_report_rows;
@@ -126,18 +135,18 @@ class Activity {
   SharedArray<uint64_t> words_;
 };
 
-// The longest sync of the log in each tenth of a second, by any worker. Times count from the run's start.
-class SyncRecord {
+// The longest delay of some kind in each hundredth of a second. Times count from the run's start.
+class DelayRecord {
  public:
-  explicit SyncRecord(uint64_t duration_ns) : longest_ns_(duration_ns / tick_ns + 1) {}
+  explicit DelayRecord(uint64_t duration_ns) : longest_ns_(duration_ns / tick_ns + 1) {}
 
-  // Whether recording this sync would change anything.
+  // Whether recording this delay would change anything.
   bool is_news(uint64_t begin_ns, uint64_t end_ns) const;
   void record(uint64_t begin_ns, uint64_t end_ns);
   uint64_t longest_ns(uint64_t begin_ns, uint64_t end_ns) const;
 
  private:
-  static constexpr uint64_t tick_ns = 100 * millisecond_ns;
+  static constexpr uint64_t tick_ns = 10 * millisecond_ns;
   std::span<std::atomic<uint64_t>> ticks(uint64_t begin_ns, uint64_t end_ns) const;
 
   SharedArray<std::atomic<uint64_t>> longest_ns_;
@@ -203,7 +212,8 @@ struct Board {
   SharedArray<Sightings> sightings;  // one for each report
   Shared<Cell<>> shared_duration_ns;
   Activity activity;
-  SyncRecord syncs;
+  DelayRecord syncs;          // of the log, by any worker
+  DelayRecord driver_delays;  // how late it woke
   Periods periods;
   Shared<FirstMessage> first_refusal;
   // Written by the monitor. A reader may see fields from two consecutive copies.

@@ -1,5 +1,6 @@
 #include "gateway/dataset.h"
 #include "harness/clock.h"
+#include "harness/floor.h"
 #include "harness/store_crew.h"
 #include "harness/system.h"
 #include "measures/measures.h"
@@ -43,6 +44,8 @@ Json measure_single_writer(const CommonSettings& settings) {
                  [&] { counter.commit_increment(*connection); });
     Json figures = {{"commits_per_s", per_second(waits.count(), now_ns() - begin_ns)}};
     figures.update(waits.figures());
+    figures["ideal_per_s"] =
+        std::round(measure_floor(settings.directory, 1, 0, settings.seconds / 10).ideal_per_s);
     return figures;
   });
 }

@@ -2,7 +2,7 @@
 
 from argparse import Namespace
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Optional
 
 WHARF_ONLY = ("wharf",)
@@ -16,7 +16,6 @@ class Workload:
     name: str
     arguments: list[str]  # of wharf-bench, or a program of ../python and its own
     engines: Optional[tuple[str, ...]] = None  # those that can run it; None for all
-    bare_log: Optional[list[str]] = None  # the arguments that put the same load on wharf-ceiling
     spoils_data: bool = False  # so it gets its own, which is loaded for each run
 
 
@@ -29,7 +28,7 @@ def gateway(options: Namespace, rate: int, extra: str = "", processes: int = 0,
     processes = processes or options.processes
     line = f"gateway --processes {processes} --rate {rate} {extra}".strip()
     times = f"--seconds {options.seconds} --report-seconds {options.report_seconds}"
-    return Workload(line, f"{line} {times}".split(), engines, [f"procs={processes}", f"rate={rate}"])
+    return Workload(line, f"{line} {times}".split(), engines)
 
 
 def play(options: Namespace, name: str, situations: list[str], extra: str = "",
@@ -100,9 +99,8 @@ def reads(options: Namespace) -> list[Workload]:
 
 
 def alone(options: Namespace) -> list[Workload]:
-    writer, *others = (bench(f"{name} --seconds {options.brief_seconds}")
-                       for name in ("single-writer", "open-commit-close", "idle"))
-    return [replace(writer, bare_log=["procs=1"]), *others]
+    return [bench(f"{name} --seconds {options.brief_seconds}")
+            for name in ("single-writer", "open-commit-close", "idle")]
 
 
 def python(options: Namespace) -> list[Workload]:

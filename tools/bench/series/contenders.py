@@ -15,9 +15,6 @@ from catalogue import Workload
 
 Figures = dict[str, Any]
 
-BARE_LOG = "bare-log"
-BARE_LOG_BYTES = 256 << 20
-BARE_LOG_SECONDS = 60
 PYTHON_PROGRAMS = Path(__file__).resolve().parent.parent / "python"
 RUN_SECONDS_MAX = 7200  # beyond its stated length; a peer can hang
 # Each name's engine, and its best or most usual settings.
@@ -39,7 +36,7 @@ class Contender:
         """`text` is a key of ENGINES, or NAME=BUILD for another build of Wharf."""
         name, _, other_build = text.partition("=")
         if bool(other_build) == (name in ENGINES) or not re.fullmatch(r"\w[\w.-]*", name):
-            sys.exit(f"{text} is neither NAME=BUILD with a new name, nor {BARE_LOG}, {', '.join(ENGINES)}")
+            sys.exit(f"{text} is neither NAME=BUILD with a new name, nor {', '.join(ENGINES)}")
         engine, *tuning = ENGINES.get(name, ["wharf"])
         return Contender(name, Path(other_build or build).resolve(), engine, tuning)
 
@@ -90,21 +87,3 @@ class Contender:
         if not done.stdout:
             return {"failure": f"exit status {done.returncode} and no figures; see {stem}.log"}
         return json.loads(done.stdout.splitlines()[-1])
-
-
-def run_bare_log(options: Namespace, load: list[str]) -> Figures:
-    folder = options.dir / BARE_LOG
-    log = folder / "log"
-    if not log.exists() or log.stat().st_size != BARE_LOG_BYTES:
-        folder.mkdir(exist_ok=True)
-        subprocess.run(["dd", "if=/dev/zero", f"of={log}", "bs=4k", f"count={BARE_LOG_BYTES // 4096}",
-                        "conv=fsync", "status=none"], check=True)
-    seconds = min(options.seconds, BARE_LOG_SECONDS)
-    output = subprocess.check_output([options.build / "bin/wharf-ceiling", folder, *load, f"secs={seconds}"],
-                                     text=True)
-    found = re.search(r"=> (\d+) commits/s p50=(\d+) p99=(\d+) p99.9=(\d+) max=(\d+) .* (\d+) us cpu", output)
-    if not found:
-        return {"failure": f"it printed {output}"}
-    commits, *waits_us, cpu_us = map(int, found.groups())
-    waits = {name: wait / 1000 for name, wait in zip(("p50_ms", "p99_ms", "p999_ms", "max_ms"), waits_us)}
-    return {"commits_per_s": commits, **waits, "cpu_us_per_commit": cpu_us}

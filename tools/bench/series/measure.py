@@ -12,7 +12,7 @@ from pathlib import Path
 
 import tables
 from catalogue import SERIES, Workload
-from contenders import BARE_LOG, ENGINES, Contender, Figures, run_bare_log
+from contenders import ENGINES, Contender, Figures
 
 
 def count(text: str) -> int:
@@ -28,7 +28,7 @@ def parse_options() -> argparse.Namespace:
     add("dir", type=Path, help="for the data, which is kept for later runs, and the results")
     add("series", nargs="+", choices=SERIES, metavar="SERIES", help=", ".join(SERIES))
     add("--with", dest="others", nargs="+", default=[], metavar="CONTENDER",
-        help=f"{', '.join([BARE_LOG, *list(ENGINES)[1:]])}, or NAME=BUILD for another build of Wharf")
+        help=f"{', '.join(list(ENGINES)[1:])}, or NAME=BUILD for another build of Wharf")
     add("--build", type=Path, default=Path(__file__).resolve().parents[3] / "build", help="Wharf's build")
     add("--gb", type=float, default=10, help="scale of the data")
     add("--processes", type=count, default=48, help="worker processes")
@@ -54,23 +54,17 @@ def run_in_turn(options: argparse.Namespace, workload: Workload, contenders: lis
     runs: tables.Runs = {contender.name: [] for contender in able}
 
     def keep(name: str, figures: Figures) -> None:
-        runs.setdefault(name, []).append(figures)
+        runs[name].append(figures)
         with (stem.parent / "results.jsonl").open("a") as file:
             print(json.dumps({"workload": workload.name, "contender": name, **figures}), file=file)
         print(f"{workload.name}: {name}", *tables.remarks(figures), sep="; ", file=sys.stderr, flush=True)
 
-    def run_yardstick() -> None:
-        if BARE_LOG in options.others and workload.bare_log:
-            keep(BARE_LOG, run_bare_log(options, workload.bare_log))
-
     for repeat in range(options.repeats):
         seed = random.getrandbits(32)
-        run_yardstick()
         for turn in range(len(able)):
             contender = able[(repeat + turn) % len(able)]
             figures = contender.run(options, workload, seed, Path(f"{stem}-{contender.name}-{repeat + 1}"))
             keep(contender.name, {"seed": seed, **figures})
-    run_yardstick()
     return runs
 
 
@@ -86,7 +80,7 @@ def plot(stem: Path, title: str, runs: tables.Runs) -> None:
 def main() -> None:
     options = parse_options()
     names = dict.fromkeys(["wharf", *options.others])
-    contenders = [Contender.parse(name, options.build) for name in names if name != BARE_LOG]
+    contenders = [Contender.parse(name, options.build) for name in names]
     versions = ", ".join(f"{contender.name} {contender.version()}" for contender in contenders)
     options.dir.mkdir(parents=True, exist_ok=True)
     out = next(path for index in range(1, 10**6) if not (path := options.dir / f"results-{index}").exists())

@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "gateway/record.h"
+#include "harness/syncs.h"
 #include "measures/measures.h"
 #include "shapes/shapes.h"
 #include "tests/fixture.h"
@@ -21,6 +22,17 @@ TEST_F(Runs, TheSameDataTakesRunAfterRunWithFaults) {
   const Json second = run_correctly();
   EXPECT_GE(second["events_checked"], first["events_checked"]);
   EXPECT_EQ(gateway::check_record(settings_)["events_checked"], second["events_checked"]);
+}
+
+TEST_F(Runs, ASlowDiskRaisesTheFloorAndGetsTheBlame) {
+  settings_.rate = 20;
+  settings_.seconds = 1;
+  slow_syncs_to(50 * millisecond_ns);
+  const Json figures = gateway::run_gateway(settings_);
+  slow_syncs_to(0);
+  EXPECT_LE(figures["ideal_per_s"], 5 * 20);
+  EXPECT_TRUE(figures["floor_p50_ms"].is_null() || figures["floor_p50_ms"] >= 50) << figures;
+  EXPECT_TRUE(figures["long_waits"].contains("sync")) << figures;
 }
 
 TEST_F(Runs, EveryEngineInTheBuildGivesRightAnswers) {

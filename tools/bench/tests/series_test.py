@@ -21,12 +21,12 @@ def measure(*words):
 
 
 class Series(unittest.TestCase):
-    def test_contenders_take_turns_between_runs_of_the_bare_log(self):
-        done, runs = measure("steady", "--repeats=2", "--with", "bare-log", "drop-in", f"twin={BUILD}")
+    def test_contenders_take_turns(self):
+        done, runs = measure("steady", "--repeats=2", "--with", "drop-in", f"twin={BUILD}")
         self.assertEqual(done.returncode, 0, done.stdout)
         self.assertEqual(" ".join(run["contender"] for run in runs),
-                         "bare-log wharf drop-in twin bare-log drop-in twin wharf bare-log")
-        self.assertRegex(done.stdout, r"\| p99_ms \| [^|;]+ to [^|;]+( \| [^|]+; Wharf [^ ]+x){3} \|")
+                         "wharf drop-in twin drop-in twin wharf")
+        self.assertRegex(done.stdout, r"\| p99_ms \| [^|;]+ to [^|;]+( \| [^|]+; Wharf [^ ]+x){2} \|")
 
     def test_python_gives_right_answers(self):
         done, runs = measure("python", "--repeats=1", "--with", "lmdb")
