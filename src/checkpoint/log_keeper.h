@@ -39,6 +39,7 @@ class LogKeeper {
   struct Tools;
   Tools& tools();  // under mutex_
   std::optional<platform::Nanos> background_step();
+  CheckpointStep sweep_step(Sweeper& sweeper, const Deadline& deadline);
   void fill_step(Tools& tools, const Deadline& deadline);
   void trim(Tools& tools, bool idle);
   bool trim_all(const Deadline& deadline);
@@ -56,6 +57,9 @@ class LogKeeper {
   platform::Atomic<uint32_t> filling_{};
   platform::Atomic<uint32_t> saw_sweep_due_{};
   bool was_refused_ = false;
+  platform::Counter own_commits_{};  // since it took the turn
+  uint64_t records_before_ = 0;      // that
+  platform::Nanos stands_back_until_ = 0;
   platform::Nanos next_fill_ = 0;
   platform::Nanos next_trim_ = 0;
   Worker worker_;

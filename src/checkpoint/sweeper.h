@@ -33,6 +33,8 @@ class Sweeper {
   void finish_piece(const Deadline& deadline);
   void abandon() noexcept;
   bool has_turn() const { return changes_ != nullptr; }  // as far as it knows
+  bool is_between_pieces() const { return has_turn() && !work_; }
+  platform::Nanos time_published() const { return time_published_; }
 
   // Raises the horizon to the end of the log, without adding to it. See PieceTools::alone.
   void sweep_all_alone();
