@@ -83,7 +83,8 @@ void LogChanges::list_from_index() {
   lists_the_rest_ = false;
   pages_before_ = pages_in_all_ = 0;
   platform::expect_faults();
-  for (uint32_t index = 0; index < buckets; ++index) {
+  // Reading the rest would make the kernel find memory for it.
+  for (uint32_t index = 0, used = std::min(buckets, region->buckets_used.load()); index < used; ++index) {
     if (index % buckets_per_progress == 0) show_progress_();
     if (region.bucket(index).key() < begin_) continue;
     const Bucket bucket = load_bucket(region, index);

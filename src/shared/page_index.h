@@ -31,6 +31,7 @@ inline Bucket load_bucket(const Region& region, uint32_t page) {
 inline void install_bucket(const Region& region, const Bucket& bucket) {
   const Link& link = bucket.newest;
   const uint64_t value = uint64_t{link.page} << 33 | uint64_t{bucket.has_neighbours} << 32 | link.staged;
+  region->buckets_used.raise((link.page & (region.header().index_buckets - 1)) + 1);
   region.bucket(link.page).raise({link.position, value});
 }
 
