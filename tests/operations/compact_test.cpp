@@ -1,6 +1,8 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -208,7 +210,15 @@ TEST_F(Compact, WorksOnADiskThatIsFull) {
                 enter_private_mounts();
                 ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=6m"), 0);
                 bool was_tight = false;
-                instrumented::on_step([&](std::string_view step) { was_tight |= step == "compact.tight"; });
+                // Another program takes whatever the log gives back, whenever it does.
+                const auto fill_disk = [&] {
+                  std::ofstream(small.file("other"), std::ios::app) << std::string(2 << 20, 'x');
+                };
+                instrumented::on_step([&](std::string_view step) {
+                  if (!step.starts_with("compact.") || was_tight) return;
+                  was_tight = step == "compact.tight";
+                  fill_disk();
+                });
                 Database database = Database::open(small.file(), options_);
                 uint64_t rows = 0;
                 const auto put_next = [&] {
@@ -219,7 +229,7 @@ TEST_F(Compact, WorksOnADiskThatIsFull) {
                       for (;; ++rows) put_next();
                     },
                     FailsWith(Errc::no_space));
-                write_file(small.file("other"), std::string(1 << 20, 'x'));
+                fill_disk();
                 Rows kept;
                 for (uint64_t row = 0; row < rows; ++row) {
                   if (row % 4 == 0)
