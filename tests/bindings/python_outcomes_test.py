@@ -1,6 +1,7 @@
 """Commits whose flush fails. A limit on file sizes stands in for a failing disk."""
 
 import contextlib
+import ctypes
 import multiprocessing
 import os
 import resource
@@ -40,7 +41,7 @@ class Outcomes(DatabaseTest):
 
     def test_a_lost_commit_is_not_confirmed(self):
         context = multiprocessing.get_context("fork")
-        ticket = context.Value("Q")
+        ticket = context.RawValue(ctypes.c_uint64)
 
         def commit_and_die():
             self.db = wharf.open(self.path)

@@ -9,7 +9,8 @@
 set -u
 [[ $# == 5 ]] || { sed -n '2,8s/^# \?//p' "$0" >&2; exit 2; }
 wharf=$1 template=$2 dir=$3 record=$4 end=$((SECONDS + $5))
-[[ -f $template && -f $template.dump ]] && mkdir -p "$dir" "$record" || { echo "cannot use those paths" >&2; exit 2; }
+[[ -f $template && -f $template.dump ]] || { echo "$template or its dump is missing" >&2; exit 2; }
+mkdir -p "$dir" "$record" || exit 2
 lanes=4 openers=3
 
 broken() { echo "$db: $*" | tee -a "$record/broken" >&2; exit 1; }
@@ -24,9 +25,9 @@ judge() {
   has_old_rows "as it was left"
   "$wharf" put "$db" '~openers' judge here || broken "cannot be written"
   has_old_rows "after a commit"
-  for opener in $(cat "$notes/acknowledged"); do
+  while read -r opener; do
     [[ $("$wharf" get "$db" '~openers' "$opener") == here ]] || broken "lost the commit of opener $opener"
-  done
+  done <"$notes/acknowledged"
   "$wharf" check "$db" >/dev/null 2>&1 || broken "is damaged"
   [[ ! -e $db-log && ! -e $db.wharf-partial ]] || broken "has a file of its upgrade beside it"
   echo "$1" >>"$record/judged"

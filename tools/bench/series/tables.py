@@ -11,7 +11,8 @@ Runs = dict[str, list[Figures]]  # by contender, Wharf first
 
 # The figures that a table has, by their paths. results.jsonl has all the others.
 SHOWN = re.compile(r"""
-    \w+_per_s | \w+_ratio | \w+_ns | (commits\.|gets\.|floor_)?p99_ms | (p50|p999|max|reopen)_ms | \w+_per_commit
+    \w+_per_s | \w+_ratio | \w+_ns | (commits\.|gets\.|floor_)?p99_ms | (p50|p999|max|reopen)_ms
+  | \w+_per_commit
   | longest_unpaused_sync_ms | offered | dropped | left_out | fewest_commits | (main|side_peak)_mb
   | most_cpu_percent
   | .*:\ ( gets_per_s | (p50|p99|max|\w+_after)_ms | (held|fresh)\.scan_ns_per_row | (before|after)\.p99_ms
