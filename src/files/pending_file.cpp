@@ -37,7 +37,7 @@ void remove_leftover(const Path& path) {
   if (!leftover->is_flagged())
     fail(Errc::invalid_argument, path,
          "is not a file that Wharf made, and was left untouched; move it, or choose another name");
-  if (!platform::remove_file(path))
+  if (!platform::remove_if_permitted(path))
     fail(Errc::io, path,
          "is in the way, and cannot be removed; have its owner remove it, or choose another name");
 }

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/fail.h"
+
 namespace wharf::platform {
 
 class Description;
@@ -54,7 +56,13 @@ std::vector<Path> neighbours_of(const Path& path);
 
 // Gives a file another name in its directory, in one step, in place of any file that has that name.
 void rename_file(const Path& from, const Path& to);
-// False if the file keeps its name.
-bool remove_file(const Path& path) noexcept;
+// False if that is not permitted. Any other failure is an Error.
+[[nodiscard]] bool remove_if_permitted(const Path& path);
+// False if the file keeps its name, for any reason.
+inline bool remove_file(const Path& path) noexcept {
+  bool removed = false;
+  succeeds([&] { removed = remove_if_permitted(path); });
+  return removed;
+}
 
 }  // namespace wharf::platform

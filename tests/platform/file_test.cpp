@@ -115,6 +115,12 @@ TEST_F(FileCalls, TheLogsNameIsSyncedThoughAnotherDirectoryHasTakenThePlaceOfIts
   });
 }
 
+TEST_F(FileCalls, AFailedRemovalIsNotBlamedOnRights) {
+  fs::create_directory(path_);
+  EXPECT_THAT([&] { (void)platform::remove_if_permitted(path_); }, FailsWith(Errc::io, "cannot remove"));
+  EXPECT_FALSE(platform::remove_file(path_));
+}
+
 TEST_F(FileCalls, TheRemovalOfALogIsSyncedAndAReaderSyncsNothing) {
   in_child([&] {
     Database database = open();

@@ -115,13 +115,11 @@ void rename_file(const Path& from, const Path& to) {
     fail_with(errno, from, concat("rename it to ", to.name()).c_str());
 }
 
-bool remove_file(const Path& path) noexcept {
-  bool removed = false;
-  succeeds([&] {
-    const At at(path);
-    removed = unlinkat(at.directory, at.name, 0) == 0 || errno == ENOENT;
-  });
-  return removed;
+bool remove_if_permitted(const Path& path) {
+  const At at(path);
+  if (unlinkat(at.directory, at.name, 0) == 0 || errno == ENOENT) return true;
+  if (errno == EACCES || errno == EPERM || errno == EROFS) return false;
+  fail_with(errno, path, "remove it");
 }
 
 }  // namespace wharf::platform
