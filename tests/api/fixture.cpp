@@ -98,8 +98,8 @@ size_t Api::hidden_trees() {
 
 // Only this layer's steps count. The pager's own threads reach others, and may hold the mutex at a fork.
 void Api::on_step(std::string_view step) {
-  if (!step.starts_with("txn.") && step != "read.mid_copy" && step != "commit.rehearsed" &&
-      step != "commit.part_kept")
+  if (!step.starts_with("txn.") && step != "read.mid_copy" && step != "log.mapped" &&
+      step != "commit.rehearsed" && step != "commit.part_kept")
     return;
   std::unique_lock lock(mutex_);
   ++reached_[std::string(step)];

@@ -40,6 +40,18 @@ TEST_F(Limits, FourThousandHandlesAreOpenAtOnceAndEachCommits) {
   });
 }
 
+// Every mapping of the log slows every flush.
+TEST_F(Limits, AHandleMapsTheLogOnlyOnceItReadsItDensely) {
+  load(numbered_rows(1000, 200));
+  Database reader = Database::open(path(), {.read_only = true, .geometry = {.cache_pages = 8}});
+  Snapshot snapshot = reader.snapshot();
+  const uint64_t before = times_reached("log.mapped");
+  EXPECT_TRUE(snapshot.get(table_, key_of(0)));
+  EXPECT_EQ(times_reached("log.mapped"), before);
+  for (uint64_t read = 0; read < 10'000; ++read) ASSERT_TRUE(snapshot.get(table_, key_of(read * 97 % 1000)));
+  EXPECT_EQ(times_reached("log.mapped"), before + 1);
+}
+
 TEST_F(Limits, PastTheLastSlotOnlyThatCallFails) {
   options_.geometry.cache_pages = 8;
   reopen();

@@ -25,6 +25,7 @@ TEST_F(Signals, ABackgroundThreadSurvivesReadingATruncatedFile) {
 
 // The truncation stands in for a read that the disk fails once.
 TEST_F(Signals, AHandleReadsTheLogAgainAfterABusError) {
+  instrumented::always_choose("log.map");
   put("key", "value");
   Database reader = Database::open(path(), {.read_only = true});
   const std::string log_path = path() + "-wal";

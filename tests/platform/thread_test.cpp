@@ -41,6 +41,7 @@ class Application : public testing::Test {
 
 TEST_F(Application, AThreadThatBlocksAllSignalsGetsAnErrorFromALogThatWasCutShort) {
   in_child([&] {
+    instrumented::always_choose("log.map");
     Database reader = Database::open(path_, tiny_options());
     const Database writer = Database::open(path_, tiny_options());
     put_rows(writer, "t", {{"key", "value"}});

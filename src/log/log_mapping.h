@@ -1,0 +1,38 @@
+// One handle's mapping of the log, made only once it pays.
+//
+// A mapping saves a system call for each entry that is read. But it costs a fault for each 64 KiB, and the
+// kernel looks at every mapping of a page each time that a flush writes it. Among a thousand processes, each
+// reads few of the entries, and those two would be most of a commit's time.
+#pragma once
+
+#include "shared/region.h"
+
+namespace wharf {
+
+class Log;
+
+// Thread-safe.
+class LogMapping {
+ public:
+  explicit LogMapping(const Log& log) : log_(log) {}
+
+  // Call for each entry that is read. Null until the handle has read the log densely.
+  const char* for_read() const {
+    const char* data = data_.load();
+    return data != nullptr ? data : count_read();
+  }
+
+ private:
+  const char* count_read() const;
+  void map() const;
+
+  const Log& log_;
+  mutable Atomic<const char*> data_{};
+  mutable platform::Mutex mutex_;
+  mutable platform::Mapping mapping_;
+  // Of the current sample. Threads may lose each other's counts.
+  mutable Counter reads_{};
+  mutable Counter sampled_from_{};
+};
+
+}  // namespace wharf
