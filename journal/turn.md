@@ -79,8 +79,20 @@ of the pages that they touched, so the index alone says whether they hold. Table
 |---|--:|--:|
 | 200 saturated, 0.12 ms syncs | 1,317; 133 | 1,237; 120 |
 | 200 saturated on 8 cores, with the longer patience | 1,989; 79 | 1,997; 79 |
+| 200 saturated on 2 cores, ext4 | 16,800; 151 | 16,400; 146 |
+| 48 saturated on 8 cores, with a busy loop on each | 3,050; 117 | 2,970; 113 |
+| 200 likewise | 8,240; 158 | 7,950; 155 |
 | 1,000 saturated, ext4 | 13,700; 213 | 14,000; 223 |
 | the same: to being ordered, and conflicts | 547; 9.1% | 163; 5.9% |
+
+Removing it did cost the bystanders of a large transaction, which we saw only on checking. Waiters yielded only to a holder that showed no progress, so all 47 now spun
+through each chunk. Their p99 beside 10,000 moves rose from 6.6 to 7.3 ms to 8.8 to 15.9, in three runs each. Variants within one run, p99 in ms:
+
+| once nothing has been ordered for 0.1 ms | 24 cores | 8 cores |
+|---|--:|--:|
+| spin on | over 32 | 11.9 |
+| sleep for 50 µs at a time | 5.2 | 11.5 |
+| **yield** | 3.8 | 5.1 |
 
 **Late keys.** Packing a leaf full made each further late key reshape it again. Now a leaf that a late key has overflowed keeps some room. Leaves' fill, and pages edited by a put, for 20,000 rows that are late by up to:
 
@@ -95,6 +107,26 @@ of the pages that they touched, so the index alone says whether they hold. Table
 A 12th is the most that leaves a disordered table as full as an orderly one. In the gateway it took 30.2 new pages in 1,000 commits against 30.9.
 
 **Growing the main file** stays in the turn. Whoever waits for the turn is about to split the same leaf, and would wait for the same call. Opening a generation stays too: it comes once in 4 MiB.
+
+## A thousand processes
+
+At 25,000/s a transaction took 165 µs, and 48 of those were faults on the log's mapping: each process faulted in the whole log to read a few entries of each 64 KiB.
+Worse, write-back visits every mapping of a page that anyone has mapped, so each flush walked a thousand. Now a handle reads entries by `pread`, and maps the log once it
+has read 2,048 while the log grew by less than 8 MiB. On ext4, in separate runs of 5 to 7 s on a noisy disk; the first second, in which all start, is left out of p99:
+
+| | p50, ms | p99 of single seconds, ms | CPU, µs |
+|---|--:|--:|--:|
+| every handle maps | 1.77; 2.88 | 5.9 to 7.8; 8.2 to 111 | 351; 401 |
+| none maps, and a read takes its whole block | 1.06; 0.86 | 4.4 to 164; 2.9 to 12.5 | 416; 317 |
+| **mapped if dense** | 0.59 | 1.8 to 3.9 | 289 |
+
+A handle never unmaps, and one that sweeps will map. So over hours, or after a spell of reads with no commits, more of a crowd will have the mapping.
+
+## Other loads
+
+- **One very hot key,** which all 47 writers move: p99 1.6 ms at 25,000/s with 0.12 ms syncs, and 73,000/s saturated, at 3.6 retries a commit. On ext4 it went from 50,600/s to 54,600.
+- **A lone writer** made 99,700 and 103,400 commits/s on tmpfs, against 100,400 and 98,000 before, and four readers 812,000 gets/s against 772,000 and 796,000.
+- **A transaction of 10,000 moves** took 430 to 490 ms, against 460 to 550.
 
 ## Tried earlier, on a prototype
 
