@@ -54,7 +54,8 @@ void LongWaits::note(uint64_t due_ns, uint64_t returned_ns) {
     cause_ = cause_of_call(begin_ns, returned_ns);
   }
   if (returned_ns - due_ns > long_wait_ns) {
-    Slot::LongWaits& tally = slot_.long_waits.at(static_cast<size_t>(cause_));
+    const Cause cause = longest_call_ns_ >= (returned_ns - due_ns) / share_to_blame ? cause_ : Cause::queue;
+    Slot::LongWaits& tally = slot_.long_waits.at(static_cast<size_t>(cause));
     tally.count.add(1);
     tally.longest_ns.raise_to(returned_ns - due_ns);
   }
