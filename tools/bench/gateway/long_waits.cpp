@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <fstream>
+#include <utility>
 
 namespace bench::gateway {
 namespace {
