@@ -38,6 +38,9 @@ ones of 128 KiB 1,700 and 2,428. So direct writes add nothing, and were dropped.
 The trial paced by the log's position. The engine pauses by how many segments are ready, which needs no polling, and made 52 to 55 steps a second against the trial's 48. A session
 now also leaves its first, unfilled segment as soon as one is ready, and not three. That was not timed by itself.
 
+**A mistake.** Whoever saw that the main file should grow also started a filler. That was harmless while fillers ended soon. Slow ones piled up, each with a segment of its own: one run made 156
+steps a second for 2 s, and then none for 4. With only the log's own request starting one, it was 43 to 46 throughout.
+
 No trace showed a segment being trimmed. Growing the main file took 16 to 48 µs at the median, up to 11 times a second, and the commits near it were no slower. Both were left alone.
 
 ## The write-back of `-shm`
@@ -78,6 +81,7 @@ Steps overlapped 8.1% of the slowest commits, which is about their share. So the
 | as it was | 11.7 s | 0.16 s under one shared limit |
 | hand the turn on after 300 ms by the clock | 1.5 s; 7.5 s | the first used 2.3 of the 2.4 cores; the second ran beside builds, and a shared limit gave 1.4 s |
 | and list only the used part of the index | 0.38 s | 1.9 cores, so part of this gain is a quicker hour |
+| the same, on eight cores that some thirty other jobs shared | 11.3 s | a shared limit gave 5.5 s |
 
 The clock runs out sooner for a holder that is held back, so nothing needs to detect a limit. A successor lists the pages again, in 5 to 12 ms. A handle that orders over a quarter of the
 records keeps its sweep, so a lone writer pays nothing. A session's first listing took 46 to 63 ms of CPU, since it touched all of the index's 16 MiB. That alone put a service 0.8 s behind.
