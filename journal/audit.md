@@ -169,7 +169,7 @@ which the header's own flags allow, so it was left.
 - **That a commit is slowed by at most 100 ms near the cap**, and that the room then lasts.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
 - **A power cut on 40 GB.** The largest file that was cut had 6 GB, and 123 MB with 8e35323.
-- **Any cut of format 2 but a simulated one.** Nor has a real disk failed a write-back beside the thread that sends a load.
+- **A failed write-back on a real disk beside the thread that sends a load.**
 - **What a cut leaves in the directory.** The torture test neither lists it nor searches it for erased values.
 - **The current engine at scale**; see [the wide runs](#the-wide-runs).
 - **Any processor but x86-64**, and so weak memory ordering.
@@ -221,6 +221,53 @@ The cap was on the machine's device, where a sync takes 8 to 10 requests. No cal
 | 300 | 272,233 | 561 | 198 ms | 259 MB |
 
 The last run ended before its log neared the cap or was reset, so it says nothing of a full log on that disk.
+
+## The first audit of format 2
+
+A model that wrote none of the engine ran these while others still worked on speed, so **none is of the final code**. It then fixed bugs
+89 to 92 itself. No run lost a commit, served a wrong row or kept an erased value. "Near" means just before a rebase.
+
+**Real cuts**, on ext4 and 1 or 2 cores, every 3 to 11 s for 200 s, with both geometries.
+
+| | fbf72a9 | near 92ba27e |
+|---|---|---|
+| torture: cuts (under load); commits; kills | 123 (108); 1,037,947; 5,555 | 90 (80); 968,379; 7,806 |
+| its 16 promises | all kept | all kept |
+| its longest stall, call and reopening | 0.76, 2.8, 1.6 s | 0.48, 5.6, 3.5 s |
+| short-lived processes: cuts; opens; acknowledged commits; kills | 137; 157,345; 85,681; 18,054 | 92; 150,132; 79,391; 20,895 |
+| reads that settled a death; an `outcome_unknown`. Tickets confirmed | 21,974; 2,116. 24,843 | 21,257; 2,149. 23,365 |
+| searches for erased values after a cut (straight after `compact` and close) | 98 (30) | 63 (22) |
+| upgrades: cuts; copies under way (still in format 1) | 66; 239 (44) | 46; 162 (32) |
+| planted `skip_log_sync` | caught at the first cut | caught at the second; only one of the two was under load |
+| found | bug 89 | nothing |
+
+The reopening of 3.5 s, of a file of at most 203 MB, was not explained. The upgraded files had 2.4 MB.
+
+The short-lived processes have a recorder of their own, which is not in the repository. One to 16 at a time open the database, mostly make
+one call, and close it. Every commit extends one chain, and each answer is compared with its replay. A fifth have timeouts of 20 µs to 5 ms.
+Any process asks about any ticket, and each dead one's commit is looked up by a new handle, whose answer must last. With the call to `compact`
+taken out, the search for erased values failed at once.
+
+**The simulator**, with new seeds each time.
+
+| engine | runs | violations |
+|---|---|---|
+| fbf72a9 | 225,234 general; 68,312 `marks`; the sweep | 28 timeouts, all on a slow disk (85); 1 of wasted writes; bug 90 |
+| d316b58 | 1,016,314 general; 260,677 `marks` | 1 of wasted writes; 1 piece too long; 1 `corrupt` |
+| near 38753fe | 557,753 general; 61,894 `slow-disk` | 5 timeouts (86); bug 91; 1 piece too long; 1 `outcome_unknown` |
+| near 92ba27e | 740,899 general; 86,450 `marks` | bug 92 |
+| near 8cfb318 | 584,356 general; the sweep | none |
+
+The long pieces, the `corrupt` and the `outcome_unknown` were faults of the simulator. The auditor made the last three changes below, so **someone else should check them**.
+
+| change | why |
+|---|---|
+| Only images that are written count towards a piece's length | It counted rewrites that a misread had refused. The bound is the same |
+| Nor do those of a piece that an error has dropped | It added up three pieces, two of which had failed on misreads. A piece that goes on is bounded as before |
+| A misread strikes only a checkpoint's parts, as documented | After a second try at a sheet it also struck a client's read, whose `corrupt` was then true. That error still has no excuse |
+| `poll` may report an I/O error from before a transaction that wrote nothing | Its ticket is an earlier commit's, whose flush did fail. For one that wrote, the error must still follow its start |
+
+Every step but the last found a new kind at about one in a million, so more of that rarity are likely.
 
 ## Torture runs
 

@@ -93,6 +93,10 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 86 | Our fix for that delayed a large transaction in full, with no sweep to end the delay | simulator, 5 in 558,000 | One backlog for delays and sweeps, and a sweep flushes first | `Sweep.BeginsForCommitsThatNobodyFlushes` |
 | 87 | A committer handed half a piece to a background thread that slept on, so it was displaced and the piece wasted | simulator | The hand-over wakes it | `Worker.WakesFromAnySleep` |
 | 88 | A compacted file grew by two rows of sheets with its next commits, though it had holes | a test, 11 runs of 12 | [sheets.md](sheets.md) | `Compact.ClosesTheHoles...` |
+| 89 | **`close` ended the program.** A closer whose time was up published its piece outside the step that catches `Overtaken`, and that private type came out of the call | short-lived processes with short timeouts, once in 157,000 opens | It publishes inside the step | `Sweep.ACloserWhoseTimeIsUp...` |
+| 90 | **Restore divided by zero** after a failed read of the header, and salvage could too. At `-O2`, GCC 12 built the result of `header = read()` in place, and dropped the empty value that a throw should have left | simulator, 1 of 225,000 | `succeeds` and `caught` are never inlined | none: it depends on what is on the stack, and a small copy of the code compiled correctly. The machine code was read before and after |
+| 91 | A waiter in a time namespace that was ahead took every checkpointer for stalled, and could displace a live one. The filler also waited for a flush while its thread held a piece | simulator, 1 of 558,000: wasted writes | Shared sightings go by the date; the filler does not wait then | that check, under `slow-disk` |
+| 92 | A disk error in removing an old side file was reported as `read_only`, with advice to ask its owner | simulator, 1 of 741,000 | Only a refusal is reported so | `FileCalls.AFailedRemoval...` |
 
 Two in five of the first 58 (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50
