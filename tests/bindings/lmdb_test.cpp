@@ -521,6 +521,7 @@ TEST_F(DropIn, ACopyThatCouldNotBeClosedFailsAndLeavesNothing) {
                   if (offset == closed_mark && ++marks == 2) calls.next_write_error = EIO;
                 };
                 EXPECT_EQ(mdb_env_copy(env, target.path().c_str()), EIO);
+                mdb_env_close(env);
               }).succeeds());
   EXPECT_TRUE(std::filesystem::is_empty(target.path()));
 }

@@ -2,6 +2,7 @@
 #include <random>
 #include <set>
 
+#include "base/scope_exit.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -369,8 +370,10 @@ TEST_F(Erasure, ReplacedSeparatorsDivideTheSameRowsInEveryIncrement) {
 
 TEST_F(Erasure, ASeparatorIsReplacedEvenIfNoKeyAboveItHasItsBranchsPrefix) {
   int replaced_from_below = 0;
-  instrumented::on_step(
-      [&](std::string_view step) { replaced_from_below += step == "backup.separator_from_below"; });
+  instrumented::on_step([&](std::string_view step) {
+    if (step == "backup.separator_from_below") ++replaced_from_below;
+  });
+  const ScopeExit unhook([]() noexcept { instrumented::on_step({}); });  // once no thread is left to call it
   Database database = open();
   Rows rows{{"z", "last"}};
   for (uint64_t number = 0; number < 40; ++number)
@@ -384,7 +387,6 @@ TEST_F(Erasure, ASeparatorIsReplacedEvenIfNoKeyAboveItHasItsBranchsPrefix) {
     expect_no_remains(copy_, {{"t", rows}});
     fs::remove(copy_);
   }
-  instrumented::on_step({});
   EXPECT_GT(replaced_from_below, 0);
 }
 

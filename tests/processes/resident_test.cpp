@@ -16,12 +16,13 @@ class Resident : public Bank, public testing::WithParamInterface<int> {
 TEST_P(Resident, ThatIsStoppedOrKilledInAFlushHoldsUpNobody) {
   if (!platform::has_spare_cores()) GTEST_SKIP() << "no thread stays awake on so few cores";
   const int signal = GetParam();
-  const Pager witness(path_, options_);
-  FlushState& flush = witness.log().region()->flush;
+  const Database bystander = open();  // so that the session outlives the resident
   Child resident([&] {
     instrumented::on_step([&](std::string_view step) {
       if (step == "flush.by_resident") raise(signal);
     });
+    const Pager pager(path_, options_);  // a child does not inherit the shared memory
+    FlushState& flush = pager.log().region()->flush;
     for (Database database = open();; commit(database)) flush.traffic.heavy.set(1);
   });
   ASSERT_TRUE(signal == SIGKILL ? resident.is_killed() : resident.stops());
