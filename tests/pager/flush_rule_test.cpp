@@ -45,5 +45,15 @@ TEST(FlushRule, LoadIsHeavyOnlyIfWaitersAreManyAndShareFlushes) {
   EXPECT_TRUE(is_heavy(90 * microsecond, millisecond, true));
 }
 
+TEST(FlushRule, OnlyStallsThatComeAfterEqualBurstsAreACap) {
+  const Burst burst{.length = 100 * millisecond, .stalled = 60 * millisecond, .flushes = 150};
+  EXPECT_TRUE(looks_capped(burst, {.length = 104 * millisecond, .flushes = 140}));
+  EXPECT_FALSE(looks_capped(burst, {.length = 100 * millisecond, .flushes = 60}));
+  EXPECT_FALSE(looks_capped(burst, {.length = 900 * millisecond, .flushes = 150}));
+  const Burst write_back{.length = 5 * platform::second, .stalled = 20 * millisecond, .flushes = 28'000};
+  EXPECT_FALSE(looks_capped(write_back, write_back));
+  EXPECT_LT(burst.length / spacing_under_cap(burst), burst.flushes);
+}
+
 }  // namespace
 }  // namespace wharf
