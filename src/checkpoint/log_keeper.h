@@ -55,6 +55,7 @@ class LogKeeper {
   platform::Mutex mutex_;
   std::unique_ptr<Tools> tools_;
   platform::Atomic<uint32_t> filling_{};
+  platform::Atomic<uint32_t> growing_{};
   platform::Atomic<uint32_t> saw_sweep_due_{};
   bool was_refused_ = false;
   platform::Counter own_commits_{};  // since it took the turn
