@@ -41,7 +41,17 @@ now also leaves its first, unfilled segment as soon as one is ready, and not thr
 **A mistake.** Whoever saw that the main file should grow also started a filler. That was harmless while fillers ended soon. Slow ones piled up, each with a segment of its own: one run made 156
 steps a second for 2 s, and then none for 4. With only the log's own request starting one, it was 43 to 46 throughout.
 
-No trace showed a segment being trimmed. Growing the main file took 16 to 48 µs at the median, up to 11 times a second, and the commits near it were no slower. Both were left alone.
+**It shows again with the resident flusher,** whose flushes are quicker. In the one calm run the median turn's p99 was 1,355 µs with no filling and 2,589 with it, though that turn also had to catch up.
+Single writes of 64 KiB gave 1,443 there. But in two noisy runs with no pause they gave 13,297 and 14,578, against 10,074 and 11,261 for today's. Direct writes of 256 KiB gave 2,100, 10,226 and 8,140, and are the next
+to try on a quiet machine. So a session's first 250 MB of log are still slower than the rest.
+
+No trace showed a segment being trimmed.
+
+## Growing the main file
+
+The call takes 16 to 48 µs at the median, and the commits near it were no slower. But with 1,000 processes one run stalled for 142 ms in its seventh second, and even timers were 15 to 70 ms late. We infer a herd: each
+committer who saw the wish to grow started a thread and took two slots, until one of those threads had cleared it. Now the first to see it clears it. In one run since, the p99 of the two seconds around the first growth was 2.4 ms, where it had been 64.
+That run still had waits of 157 ms in its first second, and of 43 ms once beside a slow piece. Neither was explained.
 
 ## The write-back of `-shm`
 
