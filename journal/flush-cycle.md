@@ -9,8 +9,8 @@ others just before the sync ends. One flush is in flight at a time. That took p5
 three times the floor, against a goal of two; [the last section](#what-is-left) has the budget.
 
 Figures are for the gateway at S=2 on 32-core AMD EPYC guests with ext4 on virtio, with every answer checked. Within each table the variants took
-turns every 200 ms in one run (251665e), so compare only within a table. Each table is one run, on a guest that waited for its host for under 1% of its
-time unless stated. p50 repeats to about 3%. One variant's p99 is from about 60,000 commits and repeats only to about 20%.
+turns every 200 ms in one run (251665e), so compare only within a table. Each table is one run. Unless stated, the guest waited for its host's processors for under 1% of its
+time at 25,000/s, and for up to 10% when saturated. p50 repeats to about 3%. One variant's p99 is from about 60,000 commits and repeats only to about 20%.
 
 ## The roofline
 
@@ -111,7 +111,7 @@ flush, so both numbers are measured. On the quick disk it hardly ever fires (1 �
 | **and 330 µs ahead**, which is 60 and 6 for each waiter | **1,519** | 45 |
 
 Waking further ahead gained nothing. What is left of the cycle is 330 µs for 45 transactions to run and pass the commit turn. Before that turn was shortened ([turn.md](turn.md))
-it was 550, and 25,000/s did not hold. Now it does. Allowing three times the mean for all to come back, rather than twice, made the rule refuse, and lost all of the gain.
+it was 550, and 25,000/s did not hold. Now it does. Allowing three times the mean for all to come back, rather than twice, lost all of the gain, probably because the rule then refused.
 Ten writers on a 0.35 ms disk now share each sync: 0.57 ms a commit against 0.42 alone.
 
 Paced overlap, from the earlier trials, was not built again. It needs nearly all of such a disk's 3,000 requests a second, and gathering needs 1,400.
