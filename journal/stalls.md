@@ -91,6 +91,7 @@ Steps overlapped 8.1% of the slowest commits, which is about their share. So the
 | as it was | 11.7 s | 0.16 s under one shared limit |
 | hand the turn on after 300 ms by the clock | 1.5 s; 7.5 s | the first used 2.3 of the 2.4 cores; the second ran beside builds, and a shared limit gave 1.4 s |
 | and list only the used part of the index | 0.38 s | 1.9 cores, so part of this gain is a quicker hour |
+| the same, later | 1.6 s | 2.3 of the 2.4 cores, so nobody had much to catch up with |
 | the same, on eight cores that some thirty other jobs shared | 11.3 s | a shared limit gave 5.5 s |
 
 The clock runs out sooner for a holder that is held back, so nothing needs to detect a limit. A successor lists the pages again, in 5 to 12 ms. A handle that orders over a quarter of the
