@@ -18,7 +18,6 @@ namespace {
 constexpr std::string_view recovery_step = "open.recovering";
 // Every record passes this on its way to the log file.
 constexpr std::string_view flush_step = "flush.before_write";
-constexpr std::string_view reset_step = "checkpoint.after_reset";
 
 // On Linux, either fault would be a SIGBUS. Read-only mappings are guarded against it, and give zeros.
 void check_mapped(World& world, const void* address, size_t size) {
