@@ -22,12 +22,17 @@ template <class... Parts>
   throw Error(code, concat(file, ": ", message...));
 }
 
-// These two are never inlined. GCC 12 would compile `x = f()` in `work` as a call that builds its result in `x`,
-// drop the value that `x` had, and so leave garbage there when `f` throws.
+// The optimizer must not look into these two from outside, even without inlining them. GCC 12 would take
+// `x = f()` in `work` for certain, drop the value that `x` had, and so leave garbage there when `f` throws.
+#if __has_cpp_attribute(gnu::noipa)
+#define WHARF_OPAQUE [[gnu::noipa]]
+#else
+#define WHARF_OPAQUE
+#endif
 
 // Runs `work`, and says whether it ended without an Error or a failed allocation.
 template <class Work>
-[[gnu::noinline]] bool succeeds(Work work) {
+WHARF_OPAQUE bool succeeds(Work work) {
   try {
     work();
     return true;
@@ -37,7 +42,7 @@ template <class Work>
 }
 
 // Runs `work`, and returns the Error that ended it if that has one of the `codes`. Any other is passed on.
-[[gnu::noinline]] std::optional<Error> caught(const auto& work, auto... codes) {
+WHARF_OPAQUE std::optional<Error> caught(const auto& work, auto... codes) {
   try {
     work();
     return std::nullopt;
