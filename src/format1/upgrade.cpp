@@ -94,9 +94,9 @@ void remove_log(const File& file, const platform::Path& path) {
       reached("upgrade.removes_log");
       platform::remove_file(log.file().path());
       if (log.file().has_its_name()) return;  // it is left to an opener who may
-      file.sync_directory(path);
     }
   }
+  file.sync_directory(path);  // also if another has just removed it, or a power cut could bring it back
   file.set_flag(false);
 }
 

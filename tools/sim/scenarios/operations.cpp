@@ -37,6 +37,15 @@ void cut_after_upgrade(Plan& plan) {
   plan.script = {{.step = "upgrade.renamed", .fault = Fault::cut_power, .delay_max = 30}};
 }
 
+// One opener has removed the old log, and not yet synced that, when another finds it gone.
+void two_finish_upgrade(Plan& plan) {
+  cast(plan, {3, 1, 20}, {{visit_old_database, 1}});
+  plan.script = {{.step = "upgrade.removes_log", .fault = Fault::kill},
+                 {.step = "upgrade.finished_by_another", .fault = Fault::pause},
+                 {.step = "upgrade.removes_log", .fault = Fault::pause, .delay_min = 2, .delay_max = 4},
+                 {.step = "open.holds_side_files", .fault = Fault::cut_power}};
+}
+
 void abandoned_commit(Plan& plan) {
   cast(plan, {2, 1, 40}, {{update, 1}, {wait_for_change, 3}});
   plan.script = {{.step = "flush.before_write", .fault = Fault::kill, .one_in = 2}};
@@ -123,6 +132,7 @@ Scenarios operations_scenarios() {
       {"crashed-standby", crashed_standby},
       {"restore-after-dead-closer", restore_after_dead_closer},
       {"cut-after-upgrade", cut_after_upgrade},
+      {"two-finish-upgrade", two_finish_upgrade},
       {"abandoned-commit", abandoned_commit},
       {"commit-across-compaction", commit_across_compaction},
       {"checkpoint-across-compaction", checkpoint_across_compaction},
