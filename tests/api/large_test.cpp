@@ -125,6 +125,20 @@ TEST_F(Large, MoreUndrainedLayerSetsThanFitAreServedInOrder) {
   }
 }
 
+TEST_F(Large, NewcomersLeaveTheLastPlaceToOneThatHasDrainedTwice) {
+  std::vector<std::unique_ptr<Child>> sleepers;
+  std::function<void()> crowd_in = [&] {
+    for (int round = 0; round < 5; ++round)
+      sleepers.push_back(stopped_at("txn.published", [&] { load(numbered_rows(1000, 30, round)); }));
+    if (sleepers.size() < 20) at_step("txn.before_publish", crowd_in);
+  };
+  at_step("txn.before_publish", crowd_in);
+  const Rows mine = numbered_rows(2000, 30, 7);
+  load(mine);
+  EXPECT_EQ(times_reached("txn.too_many_layer_sets"), 2);
+  EXPECT_EQ(rows(), mine);
+}
+
 TEST_F(Large, AnExclusiveTransactionMayBeLarge) {
   Transaction transaction = db().begin_exclusive();
   change(transaction);
