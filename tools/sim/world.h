@@ -80,6 +80,7 @@ class World {
   Upgrades upgrades{*this};
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
   std::map<Position, Nanos> ticket_times;       // when the call that first gave each began
+  bool has_ordered_a_commit = false;
   Injector injector;
   Process& director;  // starts the clients' processes; no fault touches it
 

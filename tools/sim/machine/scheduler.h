@@ -50,9 +50,10 @@ struct Thread {
   const void* awaited = nullptr;
   uint32_t channels = 0;
   uint64_t priority = 0;
-  uint32_t steps_until_fault = 0;     // 0 unless a fault is aimed at it
-  bool reads_for_checkpoint = false;  // an image, a bundle or a past, at the first try or the second
-  void* pointer = nullptr;            // platform::thread_pointer
+  uint32_t steps_until_fault = 0;      // 0 unless a fault is aimed at it
+  bool reads_for_checkpoint = false;   // an image, a bundle or a past, at the first try or the second
+  bool failed_after_a_commit = false;  // its last call that failed
+  void* pointer = nullptr;             // platform::thread_pointer
 };
 
 struct Schedule {

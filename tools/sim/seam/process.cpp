@@ -71,6 +71,7 @@ void reached(const char* step) {
   // A process that is attached already is opening the standby.
   if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
   if (step == flush_step) check_log_cap(world);
+  if (std::string_view(step) == "commit.after_order") world.has_ordered_a_commit = true;
   world.progress.at_step(step);
   if (const std::string_view name = step; name != "store.reads_again")
     world.scheduler.thread().reads_for_checkpoint = name == "sweep.reads_part";
