@@ -97,6 +97,9 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 90 | **Restore divided by zero** after a failed read of the header, and salvage could too. At `-O2`, GCC 12 built the result of `header = read()` in place, and dropped the empty value that a throw should have left | simulator, 1 of 225,000 | `succeeds` and `caught` are never inlined | none: it depends on what is on the stack, and a small copy of the code compiled correctly. The machine code was read before and after |
 | 91 | A waiter in a time namespace that was ahead took every checkpointer for stalled, and could displace a live one. The filler also waited for a flush while its thread held a piece | simulator, 1 of 558,000: wasted writes | Shared sightings go by the date; the filler does not wait then | that check, under `slow-disk` |
 | 92 | A disk error in removing an old side file was reported as `read_only`, with advice to ask its owner | simulator, 1 of 741,000 | Only a refusal is reported so | `FileCalls.AFailedRemoval...` |
+| 93 | **Bug 90 was not fixed.** Inlining was the wrong guess: GCC 12 also drops the empty value if it can only look into `caught` from outside | simulator, 1 of 3.3 million | `succeeds` and `caught` are `noipa` | `Caught.AnAssignmentThatThrew...`, whose code fails at `-O2` without that |
+| 94 | Format 1's log could stay for good after an upgrade. One opener found it just removed by another, and marked the upgrade finished. A power cut then undid the removal | simulator, 2 of 3.3 million | Whoever marks it finished syncs the directory first | `two-finish-upgrade`, `upgrade_trusts_anothers_removal` |
+| 95 | **A large transaction starved** on a slow disk. Seven times it drained all six layer sets, and newcomers took their places | simulator, 1 of 3.3 million | The last place is kept for those who have drained twice: [audit.md](audit.md#the-search-after-the-new-flusher) | `Large.NewcomersLeaveTheLastPlace...` |
 
 Two in five of the first 58 (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50
