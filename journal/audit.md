@@ -258,7 +258,7 @@ taken out, the search for erased values failed at once.
 | near 92ba27e | 740,899 general; 86,450 `marks` | bug 92 |
 | near 8cfb318 | 584,356 general; the sweep | none |
 
-The long pieces, the `corrupt` and the `outcome_unknown` were faults of the simulator. The auditor made the last three changes below, so **someone else should check them**.
+The long pieces, the `corrupt` and the `outcome_unknown` were faults of the simulator. The auditor made the last three changes below, and [another checked them](#the-search-after-the-new-flusher).
 
 | change | why |
 |---|---|
@@ -268,6 +268,44 @@ The long pieces, the `corrupt` and the `outcome_unknown` were faults of the simu
 | `poll` may report an I/O error from before a transaction that wrote nothing | Its ticket is an earlier commit's, whose flush did fail. For one that wrote, the error must still follow its start |
 
 Every step but the last found a new kind at about one in a million, so more of that rarity are likely.
+
+## The search after the new flusher
+
+Another model that wrote none of the engine ran these on 2c4ef46, and then fixed bugs 93 to 95.
+
+**Real cuts**, as above: 91 under torture (1,082,305 commits), 96 under short-lived processes (149,908 opens) and 46 under upgrades. Every
+check held, and `skip_log_sync` was caught at the first cut. With 1 or 2 cores no flusher becomes resident, so **only simulated cuts have hit one**.
+
+**The simulator**: 3,312,725 general runs had five violations, of which four were those bugs. 321,465 of `marks` and 269,644 of the sweep had none.
+The fifth was a fault of the simulator. A checkpoint found no room before anything was committed, which is allowed, but its process was
+paused until another had committed. The check now asks whether any commit had been ordered when the call failed. **Someone else should check that change.**
+With the fixes, 830,805 general runs, 30,090 of `slow-disk` and 80,794 of `upgrades` had no violation.
+
+**Places for layer sets.** Each row is the same 600 runs of 6 processes, with up to 3 clients each, that write blindly to a slow disk. It counts the
+transactions that drained at least so many times. Bug 95 timed out at the seventh.
+
+| places kept back | 1 | 2 | 3 | 4 | 5 | 6 | 7 | least left of the 2 s |
+|---|---|---|---|---|---|---|---|---|
+| none | 11,855 | 1,153 | 171 | 25 | 4 | 3 | 1 | 0.10 s |
+| **one, until 2 drains** | 17,804 | 3,236 | 70 | 6 | 0 | 0 | 0 | 1.04 s |
+| one, until 3 | 17,619 | 3,163 | 715 | 12 | 0 | 0 | 0 | 0.98 s |
+| two, until 2 and 4 | 24,332 | 7,528 | 410 | 22 | 0 | 0 | 0 | 0.84 s |
+
+This shortens the tail and does not bound it. A queue would, but needs shared state that a dead waiter must not block.
+
+**Changes to checks since 073ef93.**
+
+| change | verdict |
+|---|---|
+| A failed piece's images no longer count | As strict. `sweep.failed` comes only after the piece is dropped, and its writes still count as wasted |
+| A misread strikes only a checkpoint's parts | As strict. Both tries at a part are still struck, and no error gained an excuse |
+| `poll` may report an earlier I/O error if nothing was written | Right, and a little wide: any earlier I/O error serves, if no deferred commit had that ticket first. A writer's ticket is judged as before |
+| Two planted bugs and `segment-with-holes` gave way to direct tests | Each test failed when its guard was taken out. They try one case each, where the simulator no longer reached any |
+| Two tests of bus errors force the log's mapping; `LogBytes` holds the filler; `Compact` refills the disk; the lobby's signal is gone from the wrap-around test | As strict: they set up the same case, and assert the same |
+
+**Review of the engine's changes since 073ef93** found no bug. Every sleep for a flush has a timeout, and a resident is displaced like any holder.
+It publishes only what it wrote and synced itself, and its polling takes no error from the descriptor. A kept edit is dropped if any page
+that it touched has changed. A check of names that was put off is made before the acknowledgement, and again after the flush if it failed.
 
 ## Torture runs
 
