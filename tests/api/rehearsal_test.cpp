@@ -58,5 +58,25 @@ TEST_F(Rehearsal, TablesThatShareTheFreeSpaceAreBuiltAgainTogether) {
   }
 }
 
+// Now and then the rival's row leaves no room in the leaf, so only the second build of the first table needs a
+// page. Nobody has changed the second table's pages, but its edit of the free space is then out of date.
+TEST_F(Rehearsal, ATableIsBuiltAgainIfAnEarlierOneNowTakesFreeSpace) {
+  Rows expected;
+  for (uint64_t round = 0; round < 40; ++round) {
+    const std::string value = patterned(300 + 5 * round, round);
+    db().update([&](Transaction& writer) { writer.put(other_, "large", patterned(10'000, round)); });
+    overtake(
+        [&](Transaction& writer) {
+          writer.put(table_, key_of(2 * round + 1), value);
+          writer.erase(other_, "large");
+        },
+        [&](Transaction& rival) { rival.put(table_, key_of(2 * round), value); });
+    expected[key_of(2 * round)] = expected[key_of(2 * round + 1)] = value;
+    ASSERT_EQ(rows(), expected);
+    ASSERT_EQ(other_rows(), Rows{});
+    ASSERT_EQ(hidden_trees(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace wharf::test
