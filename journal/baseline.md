@@ -5,7 +5,7 @@ right. Its one such run lasted 70 s at 25,000/s offered, on a development machin
 It committed only 14,610/s, with p99 28.7 s, 21 log resets, 166 µs of CPU and 6,052 device bytes a commit, and
 reopened in 96 ms.
 
-[docs/performance.md](../docs/performance.md) compares it with the current engine.
+[performance-history.md](performance-history.md) compares it with 0.1.0.
 
 ## The last of format 1
 

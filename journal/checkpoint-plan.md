@@ -6,7 +6,7 @@
 2. On 40 GB at 25,000 commits/s, p99 was 193 ms and 357 ms in two runs, where the ceiling's was 1.1 ms.
 
 Unless stated, figures are single runs of that load on a 32-core virtual machine, with other work on 12 of its cores. The
-trials ran without the final check of every row, which the runs in docs/performance.md have.
+trials ran without the final check of every row, which the runs in performance-history.md have.
 
 ## What the disk does
 

@@ -1,0 +1,295 @@
+# Performance before format 2
+
+This was `docs/performance.md` until 0.2.0. Every figure in it is of format 1, and "now" means 0.1.0. It stays for its goals, its misses and the
+situations that have not been timed since. [Today's figures](../docs/performance.md) are elsewhere. Its two plots are in `docs/` at commit 5261867.
+
+**At 25,000 durable commits/s on 40 GB, while workers are killed and paused, p99 was 4.4, 4.8 and 4.9 ms** in three 70 s runs of commit 1c17173:
+`wharf-bench gateway --gb 40 --rate 25000 --faults`, on a 32-core AMD EPYC guest. Runs that short are not sustained, and the ceiling, a probe with no
+engine, was not run beside them.
+
+**On a disk capped at 3,000 requests a second, the saturated gateway made 3,404 commits/s**, and 789 in its worst second. That is one 75 s run of
+`wharf-bench gateway --gb 5` on 8 cores, with the checkpointer of commit b0f1398, counted while the backlog was over 430 MB
+([journal](slow-disk.md)).
+
+**Everything below, except the drop-in's gateway figure, is of release 0.1.0 or of commits just before it.**
+Since then each commit checks its files, which adds about 4 µs: little on a disk,
+but a lone writer on tmpfs is 1.7 times slower ([journal](open-and-close.md)).
+
+Options are the defaults, and no run of Wharf gave a wrong answer. **A figure is from one run unless several are shown.**
+[Running the benchmarks](../docs/benchmarks.md) defines the terms. The series and commands named here are those of
+commit 6de8f10, whose `docs/benchmarks.md` describes them.
+
+| machine | both are 32-core virtual machines with 125 GB of memory, on ext4 without a journal |
+|---|---|
+| A | AMD EPYC (Zen 5), Linux 7.3. It evicts file pages that have been idle for a minute, so long runs are partly cold |
+| B | AMD EPYC (Zen 3), Linux 6.18, with a slower disk |
+
+Their hosts have other tenants, and A's mean sync varies from 0.2 to 0.4 ms by the hour. So compare figures only within a table.
+Unless stated, the machine is A and the engine is that of commit d3994ee. **Now** marks commit a085a8d, the engine of 0.1.0. It differs in
+how it writes a load, waits for the commit turn, and slows commits near the log's cap.
+
+## The gateway on 40 GB
+
+`scripts/measure DIR 40 gateway --rate 25000 --seconds 600 --faults`, in turn with `scripts/measure DIR 16 ceiling rate=25000 secs=60`.
+The rate held and was sustained in each run. Times are in milliseconds.
+
+| | Wharf, with faults | the ceiling | now, on a slow disk | the ceiling then, 40 s | goal |
+|---|--:|--:|--:|--:|---|
+| p50 | 0.57; 0.55; 0.45 | 0.54; 0.49; 0.47 | 0.94 | 0.74 | |
+| p99 | 2.75; 2.49; 1.65 | 1.67; 1.52; 2.25 | 208 | 125 | 4 ms: met in three. 1.5x the ceiling's median: met in two |
+| p99.9 | 9.7; 8.4; 6.6 | 2.6; 80; 287 | 562 | 270 | 10 ms: met in three |
+| longest wait | 368; 20; 315 | 6.6; 119; 320 | 709 | 295 | 50 ms for another process: shown in one |
+| longest sync | 13; 8.8; 9.3 | | 13 | | |
+| CPU for each commit, µs | 159; 154; 137 | 130; 86; 85 | 197 | 104 | 120 µs: missed |
+| device bytes for each commit | 3,168; 3,304; 3,476 | | 3,008 | | 4 KB: met |
+| peak of the log; of all side files, MB | 281; 408 at most | | 369; 495 | | |
+| reopening after all are killed | 317; 172; 186 | | 268 | | |
+
+Each run offered 15 million arrivals and dropped about 3% while their workers were away. The first three left out under 1,500, and the
+fourth 11,700. In the fourth a median second's p99 was 7 ms, and for 20 s the rate fell behind. The disk is the likely cause, but
+that is not proved. Three 40 s runs with faults on 10 GB, in turn, gave a p99 of 2.7, 3.1 and 3.2 ms now, and 4.0, 4.1 and 3.4 for d3994ee.
+They would not show a loss that needs 40 GB or ten minutes.
+
+**A slower disk does much worse.** On machine B, three 50 s runs with faults on 20 GB had a p99 of 5.9, 104 and 16.5 ms (commit
+d8cd593 with today's way of loading). The ceiling's file is made by `dd`, whose writes the kernel merges into large requests. That
+[can slow it](load-requests.md), so the ceiling may be easier to match than the disk's true limit.
+
+The disk is slower for about 20 s of every 32, and that sets p99. Three of the runs also had one stall of over 300 ms, each near a 5 s stop.
+The workers were sampled during the last of these: up to 14 were waiting in the kernel for a page of a file, which a stopped process cannot hold.
+
+### Saturated, crowded and short of memory
+
+Series `saturated`, with the current engine:
+
+| | commits/s | p99, ms | CPU, µs | goal |
+|---|--:|--:|--:|---|
+| 48 processes | 52,339; 53,204; 48,989 | 1.9; 1.8; 2.1 | 132; 122; 132 | the ceiling: met, at 1.08 of its median. 100,000/s: missed |
+| the ceiling | 48,364; 45,712; 50,600 | 2.0; 2.1; 2.0 | 92; 81; 75 | |
+
+With a quicker disk d3994ee did 67,366, and the ceiling 71,590. The other runs are of `scripts/measure DIR 40 gateway`:
+
+| run | commits/s | p99, ms | CPU, µs | goal |
+|---|--:|--:|--:|---|
+| now, 35 s: `--rate 40000`; `--rate 50000` | held; held in a burst | 14; 17 | 139; 118 | so p99 passes 10 ms below 40,000/s |
+| now, 35 s: `--deferred 8` | 92,639 | 5.6, and 328 at most | 189 | 150,000/s: missed |
+| now, 35 s: 200 processes | 80,079 | 4.9 | 238 | 150,000/s: missed |
+| now, 35 s: 1,000 processes | 53,233 | 48 | 431 | no lower than with 48: level here, but missed with the quicker disk, at 49,522 |
+| now, 15 minutes: 1,000 at 25,000/s | 24,994 | 4.5 | 221 | twice the ceiling's 1.8 ms: missed. 20 MB each: met, at 16 |
+| 65 s: 25,000/s with `--memory-gb 8` | 25,001 | 6.0 | 174 | 10 ms: met, in a burst |
+| 45 s: `--sync-ms 2` | 16,034 | 5.6 | 126 | 75% of a commit for each process and flush: missed, at 70%, in a burst |
+
+- With deferred waits and with 200 processes the backlog stands at 85% to 90% of the cap, so the checkpoints' random writes are one limit.
+  The commit turn is the other: on 1 GB, [one process applying all commits](batched-commits.md) reached 150,000/s with deferred waits.
+- In the 15 minutes p99.9 was 1.8 s, and **the longest wait 5.9 s**, with no sync over 63 ms. That is not explained. Tests used four cores
+  for part of it. The largest worker had 10.8 MB of private memory and 5.2 MB of page tables.
+- With memory capped the files were evicted first. The device served 615,296 reads, p99.9 was 38 ms, and the backlog grew from 226 to 244 MB.
+
+## Beside the peers
+
+Series `peers` with `RUN_S=45 REPORT_S=30`, on machine B: 10 GB, 48 processes, saturated, each peer in turn with Wharf. The lead
+compares medians.
+
+| peer | its commits/s | its p99, ms | Wharf's commits/s | Wharf's p99, ms | lead | goal |
+|---|--:|--:|--:|--:|--:|--:|
+| SQLite 3.53.4, with mmap | 1,269; 1,378; 1,415 | 638 to 738 | 55,871; 59,091; 64,318 | 1.4 to 1.7 | 43x | 20x |
+| LMDB 0.9.24 | 1,380; 1,436; 1,339 | 128 to 201 | 49,237; 61,043; 62,710 | 1.5 to 6.5 | 44x | 20x |
+| Berkeley DB 5.3.28, late sync | 5,568; 6,133; 6,282 | 34 to 40 | 59,298; 61,102; 56,328 | 1.6 to 1.7 | 9.7x | 5x |
+| RocksDB 7.8.3, threads | 19,318; 18,801 | 30 to 32 | 64,892; 62,678; 63,463 | 1.4 to 1.5 | 3.3x | 2.5x |
+
+SQLite without mmap did 1,330 to 1,367. A third run of RocksDB ended in a segmentation fault, whose cause is not known. Wharf's
+slowest run counts as a burst, and the others as sustained.
+
+Series `peers-large`: one saturated run of each on 40 GB, on machine A. The lead is that of Wharf's median above, 52,339. **These runs were
+not in turn with Wharf's, and had builds and tests beside them**, which may flatter it.
+
+| peer | commits/s | p99, ms | longest wait, s | lead |
+|---|--:|--:|--:|--:|
+| SQLite, without mmap | 1,445 | 839 | 14 | 36x |
+| LMDB | 1,112 | 1.4 | 65: a writer never committed | 47x |
+| Berkeley DB, late sync | 5,479 | 182 | 0.5 | 9.6x |
+| RocksDB, threads | 13,009 | 42 | 0.4 | 4.0x |
+
+## Against the baseline, and on other file systems
+
+Machine B, 10 GB. The baseline is commit c097384, the first that ran the gateway. The two ran in turn, for 65 s each, with
+`scripts/measure DIR 10 gateway --seconds 65`, and again with `--rate 25000 --faults`.
+
+| | baseline | d3994ee |
+|---|--:|--:|
+| saturated: commits/s | 45,593; 48,170; 45,719 | 63,181; 62,563; 57,428 |
+| p99, ms | 2.4; 2.3; 2.5 | 1.6; 1.5; 1.6 |
+| CPU, µs, and device bytes, for each commit | 143 to 150; 3,400 to 3,600 | 106 to 116; 2,200 to 2,400 |
+| at 25,000/s with faults: p99, ms | 3.0; 3.1; 4.3 | 2.0; 2.8; 3.1 |
+| CPU, µs, and device bytes, for each commit | 119 to 130; 3,800 to 3,900 | 129 to 148 (worse); 2,900 |
+
+Series `file-systems` (45 s) goes through a loop device, which adds to every write and sync.
+
+| | saturated: commits/s, p99 | at 25,000/s: p99 |
+|---|--:|--:|
+| ext4 with a journal | 40,598 (a burst), 3.5 ms | 14.8 ms |
+| XFS | 44,434, 2.8 ms | 10.5 ms |
+
+## Paused, dead and slow processes
+
+40 GB at 25,000 commits/s, three runs each, while builds and tests used up to 14 of the cores. Times are in milliseconds.
+
+Series `steps` stops six workers for 60 s each, or kills them, exactly at a step. The figure is the longest time with no commit
+in the second after. The goal, 10 ms, is met.
+
+| step | stopped | killed |
+|---|--:|--:|
+| `commit.before_order` | 1.7; 2.6; 3.4 | 1.4; 1.6; 1.1 |
+| `commit.after_order` | 1.4; 1.9; 1.4 | 1.4; 1.2; 0.8 |
+| `flush.before_sync` | 3.5; 3.4; 3.7 | 3.5; 3.4; 3.5 |
+| `checkpoint.before_write` | 2.4; 1.1; 1.8 | 1.5; 2.0; 1.4 |
+| `checkpoint.before_reset` | 1.1; 4.3; 1.7 | 1.3; 0.9; 0.8 |
+| `read.mid_copy` | 1.9; 1.3; 1.6 | 1.9; 1.7; 1.0 |
+
+Except for the flusher, each is within 0.6 ms of the disk's longest sync in that second. While the six slept, the log reset 35 times
+or more and stayed within 289 MB. The longest gaps were then 11.7, 7.6 and 3.7, beside longest syncs of 11.5, 7.8 and 3.3.
+
+Series `groups` and `situations`. The goal for the bystanders' p99 is 10 ms. They kept their share of the rate in every run.
+
+| situation | result | bystanders' p99 | longest wait | longest sync |
+|---|---|--:|--:|--:|
+| half the workers stopped, 60 s | | 1.4; 2.2; 2.2 | 11; 17; 18 | 3.7; 3.7; 4.2 |
+| a quarter frozen, 60 s | | 2.0; 2.3; 1.8 | 18; 18; 123 | 7.0; 4.8; 9.8 |
+| a quarter throttled, 60 s | | 4.3; 4.1; 4.0 | 19; 20; 23 | 3.1; 115; 27 |
+| slow application code | p99 just before it was 1.5; 2.9; 3.0 | 1.8; 2.8; 1.8 | 8; 14; 15 | 1.4; 1.7; 2.5 |
+| 10,000 keys, each second | the slowest took 392; 413; 449 | 5.4; 3.0; **47** | 17; 10; 115 | 2.6; 4.3; 16 |
+| 100 MB, each second | the slowest took 1,808; 3,304; 1,765 | 6.2; **15**; 6.7 | 17; 45; 24 | 2.6; 6.2; 3.3 |
+| one hot key, saturated | 80,502; 87,326; 79,634 commits/s, 20 a flush, no `busy`, shares within 1% | 1.3; 1.2; 1.2 | 7; 4; 13 | 3.6; 3.9; 3.8 |
+
+Two runs miss. A stream of 100 MB transactions sends them through the log, which nears its cap and hurries the checkpoints. The
+47 ms, and the wait of 123 ms beside frozen workers, are not explained.
+
+Now, one more run of these three series had a longest gap of 3.6 ms at any step. The bystanders' p99 was 4.0, 5.8, 7.5, 4.3, 8.8 and **10.1** ms
+in the first six rows, and the hot key took 80,264 commits/s. The results for exclusive holders and for no work, below, held too.
+
+| situation | result |
+|---|---|
+| the holder of an exclusive transaction is killed | others go on after 1.5 to 2.0; if it had forked, 1.1 to 1.6; in another PID namespace, 2.6 to 3.1 |
+| it is stopped | others get `busy` within 1 ms of their 1 s timeout, with its name and process id |
+| everyone is killed, with a 40 s old snapshot open | the first commit comes 365; 204; 249 after reopening. A small database with 5.7 GB of retained versions, an hour's worth, takes 11 to 19 |
+| no work | no CPU time and no wake-up, in 48 processes |
+| syncs of 20 ms, saturated | 1,971 to 1,988 commits/s, with 8 flush takeovers in each 10 s |
+| 200 processes on two cores, 2 GB, saturated | 17,676 to 20,730 commits/s, with p99 29 to 34 |
+
+### A snapshot held for an hour
+
+Series `snapshot`, at commit d8cd593. That loaded the file in large requests, so all its waits are longer than today's.
+
+| | result | goal |
+|---|---|---|
+| the log | 344 MB at most | 512 MB |
+| writers' p99 | 4.8 ms, against 3.6 in the two minutes before and 4.5 in the two after | 1.2x: missed against the first, at 1.3x |
+| longest wait; longest sync | 440 ms; 273 ms | |
+| its reads, against a fresh snapshot's | gets 4.9 and 7.0 µs at p50; scans 316 and 201 ns a row | 3x |
+| all side files | 5.8 GB at most | half the database |
+| the space comes back | in 71 s, with a longest wait of 29 ms and a longest sync of 25 | no stall |
+
+## Reads and loads
+
+The goal is LMDB's rate. Wharf copies and checksums every page that it reads, and LMDB does neither. Series `lmdb-reads`, `reads` and
+`peers-large`, on ext4. The engines did not run in turn, and builds and tests used many of the cores, so only large differences count.
+
+| | Wharf, 2 GB | LMDB | Wharf, 40 GB | LMDB | Wharf, 40 GB, beside 25,000 commits/s |
+|---|--:|--:|--:|--:|--:|
+| thousands of gets/s, 1 reader, Zipf | 661 | 460 | 245 | 231 | 175 |
+| the same, uniform | 538 | 302 | 175 | 146 | 124 |
+| millions of gets/s, 32 readers, Zipf | 11.8 | 10.9 | 5.6 | 8.5 | 5.4 |
+| the same, uniform | 10.2 | 8.7 | 5.2 | 6.0 | 4.4 |
+| the worst p99 of those four, µs | 5.7 | 8.0 | 12 | 32 | 46 |
+| millions of rows/s, scanning forwards; backwards | 5.3; 7.5 | 5.4; 8.2 | 8.0; 8.0 | 4.6; 7.5 | |
+| a lone writer's commit, in bare writes and syncs | 1.04 | 2.2 | 1.03 | 2.8 | |
+| open, commit and close: p50; p99, ms | 2.7; 4.5 | 0.6; 1.0 | 3.2; 4.8 | 0.4; 1.0 | 1.5; 2.4 |
+
+- The goals of 100 µs for a get, 1.3 syncs for a commit, and 5 ms for a visit are met. A visit's p99.9 is 5.7 ms.
+- LMDB's rate is missed with 32 readers on 40 GB, probably since Wharf [calls `pread`](main-file-reads.md) there, and by up to
+  9% in scans of 2 GB. Beside the commits Wharf is also below an idle LMDB, which cannot commit at that rate.
+- **Readers that fill every core delay the writers.** Their p99 was 4.3 and 4.8 ms beside one reader, but 66 and 499 ms beside 32.
+  [Leave some cores free](busy-cores.md).
+
+Series `loads`, on 1 GB of ext4, in MB/s. A load's time includes making the rows and closing.
+
+| | Wharf | LMDB | goal |
+|---|--:|--:|---|
+| sorted load of 2 GB, in turn (commit 70e14ed) | 777; 870; 665 | 638; 671; 734 | met in two rounds of three |
+| load in random order | 18.1 | 11.5 | met. On tmpfs it is missed, at 33 against 64 |
+| sorted load of 1 MB values | 733 | 234 | met |
+| getting them; scanning them | 2,891; 3,475 | 11,191; 10,962 | missed |
+
+- The caller's own check of a 1 MB value takes a third of Wharf's time, and about all of LMDB's. The copies and the checksum take another
+  third, so Wharf cannot pass half of LMDB's rate here.
+- After three turnovers the file is 1.33 times its live bytes with 200-byte values, and 1.45 with 1,000. The goal of 1.5 is missed near
+  1,400 bytes (1.53), and from 2,100 to 2,700 (up to 1.96).
+- One transaction of a million keys in random order takes 15 s beside the gateway.
+
+## Other shapes
+
+Series `shapes` with `SMALL_GB=1` and `10`: 48 processes for 10 s, beside builds and tests. **These are bursts**, which the log partly absorbs.
+Each cell is commits/s, and their p99 in ms.
+
+| shape | Wharf, 1 GB | LMDB | Wharf, 10 GB | LMDB |
+|---|--:|--:|--:|--:|
+| `read-mostly`, with 19 gets to a commit | 59,285; 1.5 | 1,587; 96 | 57,954; 1.4 | 1,100; 128 |
+| `delete-heavy` | 49,754; 2.0 | 1,916; 0.9 | 25,231; 4.7 | 1,397; 596 |
+| `long-keys` | 75,710; 1.3 | 1,233; 663 | 69,683; 1.5 | 951; 839 |
+| `mixed-sizes` | 31,306; 2.8 | 985; 1,694 | 26,255; 3.6 | 952; 872 |
+| `many-tables` | 70,488; 1.6 | 1,264; 789 | 59,791; 1.7 | 971; 604 |
+| `bursts` | 6,459; 1.8 | 165; 170 | 2,856; 4.5 | 145; 185 |
+
+`delete-heavy` on 10 GB is the hardest: each commit changes ten pages that no other soon will. Once the log is full, the disk's random writes
+allow about 5,000 commits/s. In the run above everyone then waited for 2.2 s. Now commits are delayed instead: three 20 s runs of commit 3ef619e had a
+p99 of 17 to 30 ms, and a longest wait of 76 ms. The current engine delays a commit only once, and has not been timed on this shape.
+
+## Operations
+
+Series `backup`, and `operations` with `SMALL_GB=10`, beside the gateway at 25,000 commits/s while tests used four cores.
+Files go to the database's own disk. Commands run at their default pace. Loads, backups and restores now write from a second
+thread, and have not been timed beside the gateway since.
+
+| command | time | the gateway's p99, ms: in the 5 s before; during |
+|---|--:|--:|
+| `backup` of 39.7 GiB, piped to `verify` | 160 s | 1.6; 2.0 |
+| `backup` of 9.0 GiB to a file | 36 s | 2.1; 4.5 |
+| an increment of 1.3 GiB | 37 s | 1.6; 2.4 |
+| `verify` of both | 1.9 s | 1.4; 1.3 |
+| `restore` of both, which is not paced | 23 s | 1.2; 118 |
+| `check` | 38 s | (after the restore) 35; 1.9 |
+| `salvage` | 49 s | 1.6; 3.2 |
+| `dump` of 20 GB of text | 30 s | 1.1; 1.8 |
+| `load --bulk` of 5 million rows of 300 bytes | 21 s | 1.3; 1.7 |
+| `load` of 500,000, in one transaction | 2.7 s | 1.4; 20 |
+| `drop` of the 5 million | 89 ms | 2.1; 1.8 |
+| `compact`, which gave back 1.7 GiB | 67 s | 2.2; 2.1 |
+| `checkpoint` | 12 s | 1.7; 5.7 |
+| `get`, `stat`, `tables`, `put`; `scan` of 1,000 rows | 6 to 9 ms; 18 ms | 0.9 to 1.7; 0.8 to 3.3 |
+| `watch` of a whole table of some 6 million rows | 21 ms a change | 1.3; 1.5 |
+| waking a waiter on one key, 2,000 times | p50 54 µs, p99 213, longest 382 | 1.7; 1.3 |
+
+The goal for a backup is 1.5 times the usual p99. It is met through a pipe, and missed by the 9 GiB file. On a quiet machine, a
+2 GiB backup to a file gave 1.5 ms against 1.3, and with `--rate 50MB` 1.6 against 1.2.
+
+## Interfaces
+
+Series `interfaces`: microseconds for each call, the median of three rounds. The columns come from separate processes, and differ
+by up to 30% by chance. The last is timed within one process, where C++ against itself gives 0.96 to 1.05.
+
+| | C++ | drop-in | LMDB | Python | python3-lmdb | C over C++ |
+|---|--:|--:|--:|--:|--:|--:|
+| commit, 100 B | 212 | 223 | 269 | 216 | 283 | 1.01 |
+| put, 100 B | 11.7 | 11.6 | 22.5 | 11.4 | 24.2 | 1.00 |
+| get, 100 B | 0.64 | 0.99 | 1.04 | 0.86 | 0.96 | 1.00 |
+| snapshot and get, 100 B | 0.91 | 1.07 | 1.13 | 1.11 | 1.26 | 1.01 |
+| scan, 100 B | 0.068 | 0.092 | 0.069 | 0.128 | 0.227 | 0.97 |
+| commit, 100 KB | 744 | 738 | 488 | 599 | 504 | 1.06 |
+| put, 100 KB | 444 | 451 | 222 | 353 | 113 | 0.98 |
+| get, 100 KB | 9.2 | 10.1 | 5.5 | 13.1 | 7.5 | 1.00 |
+| snapshot and get, 100 KB | 8.1 | 7.9 | 3.9 | 8.3 | 7.3 | 1.00 |
+| scan, 100 KB | 8.8 | 13.9 | 2.8 | 10.3 | 7.0 | 1.00 |
+
+- C is within 5% of C++, except in one row that the disk dominates, whose rounds gave 0.97 to 1.09.
+- Python reads small values faster than python3-lmdb. It misses that goal for 100 KB, by 1.15 to 1.8 times.
+- 48 Python processes make 63,925 durable commits/s of the gateway's transactions, with p99 1.5 ms (1 GB, 15 s).
+- On the gateway the drop-in commits 3,200/s, and LMDB 2,800 (0.05 GB, two runs of 3 s, in turn). Its writers share no flushes.
