@@ -79,13 +79,15 @@ uint32_t Packer::piece_blocks() const {
 void Packer::with_piece(const std::function<void(Piece&)>& work) {
   Deadline deadline = caller_.deadline();
   for (bool first = true;; first = false) {
-    const Pacing pacing = pace(current_load(log_));
+    Load load = current_load(log_);
+    const bool due = pace(load).due;
     const LogPosition horizon = log_.reset().horizon_position();
-    if (log_.reset().target() > horizon || (first && pacing.due && horizon < region_->flush.durable.load())) {
+    if (log_.reset().target() > horizon || (first && due && horizon < region_->flush.durable.load())) {
       keeper_.raise_horizon(horizon + 1, deadline);
       deadline.restart();
     }
-    if (tools_.fence.try_take(pacing.patience)) {
+    load.awaited = true;  // by our caller, so a holder that has stopped gets little patience
+    if (tools_.fence.try_take(pace(load).patience)) {
       const ScopeExit release([&]() noexcept { tools_.fence.release(); });
       try {
         Piece piece(tools_, deadline);

@@ -71,6 +71,13 @@ void commit_across_compaction(Plan& plan) {
                  {.step = "commit.after_order", .fault = Fault::wake, .one_in = 24}};
 }
 
+// One compaction after another is paused with the checkpoint turn, in a step that may take long.
+void sleeping_compactions(Plan& plan) {
+  cast(plan, {5, 1, 60}, {{update, 1}, {compact, 4}});
+  plan.script = {{.step = "compact.published"}};
+  plan.script.resize(9, {.step = "checkpoint.before_reset", .fault = Fault::pause});
+}
+
 void checkpoint_across_compaction(Plan& plan) {
   shrinking(plan);
   plan.script = {{.step = "checkpoint.before_write", .fault = Fault::pause, .one_in = 3},
@@ -135,6 +142,7 @@ Scenarios operations_scenarios() {
       {"two-finish-upgrade", two_finish_upgrade},
       {"abandoned-commit", abandoned_commit},
       {"commit-across-compaction", commit_across_compaction},
+      {"sleeping-compactions", sleeping_compactions},
       {"checkpoint-across-compaction", checkpoint_across_compaction},
       {"late-announcement", late_announcement},
       {"full-after-drop", full_after_drop},
