@@ -8,6 +8,15 @@
 
 namespace wharf {
 
+// The measures lie in shared memory, which may have been overwritten and not yet found so. An absurd one counts
+// as 0, so that nobody sleeps for it, and a count times a duration cannot overflow.
+constexpr int64_t as_count(uint64_t measure) {
+  return measure < uint64_t{1} << 20 ? static_cast<int64_t>(measure) : 0;
+}
+constexpr platform::Nanos as_duration(uint64_t measure) {
+  return measure < uint64_t{1} << 40 ? static_cast<platform::Nanos>(measure) : 0;
+}
+
 // A waiter is *eager* if it came back soon after its last flush, as one does that has work queued.
 struct Gathering {
   platform::Nanos flush = 0;    // how long one takes

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "log/traffic.h"
+
 namespace wharf {
 namespace {
 
@@ -53,6 +55,18 @@ TEST(FlushRule, OnlyStallsThatComeAfterEqualBurstsAreACap) {
   const Burst write_back{.length = 5 * platform::second, .stalled = 20 * millisecond, .flushes = 28'000};
   EXPECT_FALSE(looks_capped(write_back, write_back));
   EXPECT_LT(burst.length / spacing_under_cap(burst), burst.flushes);
+}
+
+TEST(FlushRule, NobodyWaitsForMeasuresThatWereOverwritten) {
+  constexpr uint64_t garbage = 0x59e8'6b1c'2f47'a3d6;
+  TrafficState state{};
+  for (Counter* counter : {&state.typical_ns, &state.heavy, &state.spacing_ns, &state.ended_at,
+                           &state.waiters_when_back, &state.eager_when_back})
+    counter->set(garbage);
+  const Traffic traffic(state);
+  EXPECT_EQ(traffic.typical_flush(), 0);
+  EXPECT_EQ(traffic.time_to_next_flush(), 0);
+  EXPECT_FALSE(should_go_on_gathering(traffic.gathering()));
 }
 
 }  // namespace
