@@ -119,6 +119,8 @@ TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
   everyone.kill();
   Database database = open();
   EXPECT_EQ(database.snapshot().get(database.table("bulky"), "0"), std::string(200, 'b'));
+  // Else the next commit may start a sweep, which would keep a page for that commit's own snapshot.
+  database.checkpoint();
   expect_old_versions_to_make_room(database);
 }
 
