@@ -27,6 +27,9 @@ the disk. Having one process apply a batch of others' commits lifts it; see [bat
 
 ## The flush cycle
 
+This was the first design. [flush-cycle.md](flush-cycle.md) has the one that replaced it, with each change timed alone. Here, waking the next flusher first has no
+figure without it, and waking in a chain was run only together with two other changes.
+
 Timers in the code, at saturation, one run on the development machine: 10 µs to copy the records, 21 µs to write, 350 µs to
 sync, and **250 µs to wake 21 waiters**, as each wake is an interrupt to a halted virtual core.
 

@@ -8,7 +8,8 @@ namespace wharf {
 
 // Sizes inside the engine. The defaults suit every use; tests shrink them to make rare paths common.
 struct Geometry {
-  // Fixed when the database is created. Both are powers of two.
+  // Fixed when the database is created. Both are powers of two. Pages of 2,048 bytes gave 32 readers about a
+  // fifth more gets, but they shorten the longest key, so choose them only for small rows (journal/page-size.md).
   uint32_t page_bytes = 4096;        // 512 to 16,384
   uint32_t segment_bytes = 4 << 20;  // 32 pages to 4 MiB
   // Fixed by the first opener, until the last one has closed.
@@ -41,10 +42,13 @@ struct Options {
 
   Geometry geometry;
 
-  // Safe only if every process that ever has the database open at once is on one host and uses one mount.
+  // Lets a database lie on a network or FUSE file system. It is off because hosts do not share memory, and would
+  // overwrite each other's commits. Turn it on only if every process that ever has the database open at once is
+  // on one host and uses one mount (journal/library-not-cluster.md).
   bool allow_network_file_system = false;
   // Lets a read-only first opener go on when the disk has no room for the side files, rather than fail with
-  // Errc::no_space. It then keeps writers out until it closes, so it suits short-lived programs.
+  // Errc::no_space. It is off because the reader then keeps writers out until it closes, even while paused. So
+  // turn it on only in short-lived programs (journal/bugs.md, 33).
   bool read_alone_if_full = false;
 
   // For programs that switch fibers inside the body of an update: a number for the one that is running, or 0

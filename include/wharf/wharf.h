@@ -179,7 +179,9 @@ class WHARF_API BulkLoader {
   std::unique_ptr<State> state_;
 };
 
-// Which commits an exclusive transaction may see before they are durable.
+// Which commits an exclusive transaction may see before they are durable. With `ordered`, a crowd of them made
+// five times as many commits. It is not the default because a crash can undo what they read, so choose it only if
+// nothing acts on a read before the commit returns (journal/lmdb-write-transactions.md).
 enum class Sees {
   durable,  // none: it waits for them as it begins
   ordered,  // all, so that such transactions can share a flush. Trust its reads once its commit returns

@@ -107,6 +107,7 @@ class Damaged : public testing::Test, public OneTable {
 };
 
 TEST_F(Damaged, RandomChangesToPagesNeverCrashOrHang) {
+  // Set this for a longer search.
   const char* trials_wanted = std::getenv("WHARF_TREE_MUTATIONS");
   const int trials = trials_wanted == nullptr ? 2000 : std::stoi(trials_wanted);
   int noticed = 0;
