@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
@@ -107,9 +108,15 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
   if (++roots_ % (region_.header().segment_bytes / segment_bytes_per_root) == 0)
     keeper_.checkpoint(caller_.deadline());
   uint64_t bytes = 0;
-  const auto attempt = [&](bool tight) {
+  bool lacked_room = false;
+  bool may_try_again = true;
+  LogPosition tried_at{};
+  const auto attempt = [&] {
     with_piece([&](Piece& piece) {
       Root& root = piece.root();
+      // Only at the target that lacked room, so no snapshot expires that began after the disk had room again.
+      const bool tight = std::exchange(tried_at, root.target) == root.target && lacked_room;
+      may_try_again = !tight;
       const uint32_t end = root.end;
       if (tight) {
         reached("compact.tight");
@@ -123,7 +130,10 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
       bytes = piece.bytes_written();
     });
   };
-  if (caught([&] { attempt(false); }, Errc::no_space)) attempt(true);
+  while (const std::optional<Error> error = caught(attempt, Errc::no_space)) {
+    if (!std::exchange(may_try_again, false)) throw Error(*error);
+    lacked_room = true;
+  }
   reached("compact.published");
   caller_.on_piece(bytes);
   return bytes != 0;

@@ -28,7 +28,7 @@ void PieceWatch::at_step(std::string_view step) {
   } else if (step == "sweep.rewrites") {
     if (++piece.images * grid.offset_of_block(grid.group_pages) > 3 * uint64_t{geometry.segment_bytes})
       world_.violate("a checkpointer has written ", piece.images, " images, and no root");
-  } else if (step == "checkpoint.before_reset" || step == "sweep.failed") {
+  } else if (step == "checkpoint.before_reset" || step == "sweep.failed" || step == "piece.fenced_off") {
     piece.images = 0;
   } else if (step == "piece.ordered" || step == "close.left") {
     piece = {};
