@@ -101,6 +101,7 @@ a prefix are under `sim.regression.`, and keep the old behaviour as a planted bu
 | 94 | Format 1's log could stay for good after an upgrade. One opener found it just removed by another, and marked the upgrade finished. A power cut then undid the removal | simulator, 2 of 3.3 million | Whoever marks it finished syncs the directory first | `two-finish-upgrade`, `upgrade_trusts_anothers_removal` |
 | 95 | **A large transaction starved** on a slow disk. Seven times it drained all six layer sets, and newcomers took their places | simulator, 1 of 3.3 million | The last place is kept for those who have drained twice: [audit.md](audit.md#the-search-after-the-new-flusher) | `Large.NewcomersLeaveTheLastPlace...` |
 | 96 | A compaction that waited for the checkpoint turn gave each stopped holder 800 ms, as if nobody were waiting. Three in a row outlasted its timeout | simulator, 3 of 7.3 million | It is as impatient as any other waiter | `sleeping-compactions`, `compaction_is_too_patient` |
+| 97 | A compaction lacked room, slept, and then made a tight piece. That expired a snapshot which had begun long after the disk had room again | simulator, 1 of 9.8 million | A piece is tight only at the target that lacked room, as a sweep's already was | `Compact.ExpiresNoSnapshotThatBegan...` |
 
 Two in five of the first 58 (3 to 6, 10, 11, 14 to 17, 19 to 22, 34, 35, 39, 40, 49, 50 and 52) are in creating, opening and closing, which the design's models did not cover.
 2 and 14 are one mistake: after a failed sync, reading the same bytes twice can give two answers. 10, 14, 15, 21, 49 and 50

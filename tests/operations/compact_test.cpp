@@ -2,6 +2,8 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <thread>
+#include <utility>
 
 #include "operations/fixture.h"
 
@@ -201,6 +203,35 @@ TEST_F(Compact, ClosesTheHolesThatChangesHaveLeftAndStaysSmall) {
   }
   EXPECT_LT(fs::file_size(path()), bytes * 21 / 20);
   expect_intact();
+}
+
+// It sleeps between a piece that lacked room and its next try, and the disk has room again meanwhile.
+TEST_F(Compact, ExpiresNoSnapshotThatBeganAfterItLackedRoom) {
+  Database other = Database::open(path(), options_);
+  const Table table = other.table("late");
+  const auto put = [&](Bytes value) {
+    other.update([&](Transaction& transaction) { transaction.put(table, "key", value); });
+  };
+  std::optional<Snapshot> late;
+  bool moving = false;
+  bool failed = false;
+  std::optional<std::string> seen;
+  const std::thread::id compacting = std::this_thread::get_id();
+  instrumented::on_step([&](std::string_view step) {
+    if (std::this_thread::get_id() != compacting) return;
+    moving |= step == "compact.moves_blocks";
+    if (moving && step == "checkpoint.before_reset" && !std::exchange(failed, true)) {
+      put("seen");
+      late = Database::open(path(), options_).snapshot();
+      put("later");
+      other.checkpoint();
+      throw Error(Errc::no_space, "the disk was full");
+    }
+    if (late && step == "compact.published") seen = std::exchange(late, {}).value().get(table, "key");
+  });
+  EXPECT_NO_THROW(run());
+  instrumented::on_step(nullptr);
+  EXPECT_EQ(seen, "seen");
 }
 
 TEST_F(Compact, WorksOnADiskThatIsFull) {
