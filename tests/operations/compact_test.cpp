@@ -207,31 +207,32 @@ TEST_F(Compact, ClosesTheHolesThatChangesHaveLeftAndStaysSmall) {
 
 // It sleeps between a piece that lacked room and its next try, and the disk has room again meanwhile.
 TEST_F(Compact, ExpiresNoSnapshotThatBeganAfterItLackedRoom) {
-  Database other = Database::open(path(), options_);
-  const Table table = other.table("late");
-  const auto put = [&](Bytes value) {
-    other.update([&](Transaction& transaction) { transaction.put(table, "key", value); });
+  const Table table = db().table("late");
+  const auto compact_and_read = [&] {
+    std::optional<Snapshot> late;
+    bool moving = false;
+    bool failed = false;
+    std::optional<std::string> seen;
+    instrumented::on_step([&, compacting = std::this_thread::get_id()](std::string_view step) {
+      if (std::this_thread::get_id() != compacting) return;
+      moving |= step == "compact.moves_blocks";
+      if (moving && step == "checkpoint.before_reset" && !std::exchange(failed, true)) {
+        Database other = Database::open(path(), options_);
+        other.update([&](Transaction& transaction) { transaction.put(table, "key", "seen"); });
+        late = Database::open(path(), options_).snapshot();
+        other.update([&](Transaction& transaction) { transaction.put(table, "key", "later"); });
+        other.checkpoint();
+        throw Error(Errc::no_space, "the disk was full");
+      }
+      if (!late || step != "compact.published") return;
+      Snapshot snapshot = std::exchange(late, {}).value();
+      seen = snapshot.get(table, "key");
+    });
+    Database database = Database::open(path(), options_);
+    compact(database, {.pace = full_speed});
+    EXPECT_EQ(seen, "seen");
   };
-  std::optional<Snapshot> late;
-  bool moving = false;
-  bool failed = false;
-  std::optional<std::string> seen;
-  const std::thread::id compacting = std::this_thread::get_id();
-  instrumented::on_step([&](std::string_view step) {
-    if (std::this_thread::get_id() != compacting) return;
-    moving |= step == "compact.moves_blocks";
-    if (moving && step == "checkpoint.before_reset" && !std::exchange(failed, true)) {
-      put("seen");
-      late = Database::open(path(), options_).snapshot();
-      put("later");
-      other.checkpoint();
-      throw Error(Errc::no_space, "the disk was full");
-    }
-    if (late && step == "compact.published") seen = std::exchange(late, {}).value().get(table, "key");
-  });
-  EXPECT_NO_THROW(run());
-  instrumented::on_step(nullptr);
-  EXPECT_EQ(seen, "seen");
+  EXPECT_TRUE(Child(compact_and_read).succeeds());
 }
 
 TEST_F(Compact, WorksOnADiskThatIsFull) {
