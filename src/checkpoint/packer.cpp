@@ -108,14 +108,15 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
   if (++roots_ % (region_.header().segment_bytes / segment_bytes_per_root) == 0)
     keeper_.checkpoint(caller_.deadline());
   uint64_t bytes = 0;
-  bool lacked_room = false;
   bool may_try_again = true;
-  LogPosition tried_at{};
+  std::optional<LogPosition> tried_at;
+  std::optional<LogPosition> lacked_room_at;
   const auto attempt = [&] {
     with_piece([&](Piece& piece) {
       Root& root = piece.root();
       // Only at the target that lacked room, so no snapshot expires that began after the disk had room again.
-      const bool tight = std::exchange(tried_at, root.target) == root.target && lacked_room;
+      const bool tight = lacked_room_at == root.target;
+      tried_at = root.target;
       may_try_again = !tight;
       const uint32_t end = root.end;
       if (tight) {
@@ -132,7 +133,7 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
   };
   while (const std::optional<Error> error = caught(attempt, Errc::no_space)) {
     if (!std::exchange(may_try_again, false)) throw Error(*error);
-    lacked_room = true;
+    lacked_room_at = tried_at;
   }
   reached("compact.published");
   caller_.on_piece(bytes);
