@@ -168,7 +168,7 @@ which the header's own flags allow, so it was left.
 - **A handle's two threads and 24 GiB of address space**.
 - **That a commit is slowed by at most 100 ms near the cap**, and that the room then lasts.
 - **A real power cut**, with a disk's own cache. The cuts were file-system shutdowns, and the simulator's model.
-- **A power cut on 40 GB.** The largest file that was cut had 6 GB, and 123 MB with 8e35323.
+- **A power cut on 40 GB.** The largest file that was cut had 6 GB, in format 1, and under 1 GB in format 2.
 - **A failed write-back on a real disk beside the thread that sends a load.**
 - **What a cut leaves in the directory.** The torture test neither lists it nor searches it for erased values.
 - **The current engine at scale**; see [the wide runs](#the-wide-runs).
@@ -274,11 +274,11 @@ Every step but the last found a new kind at about one in a million, so more of t
 Another model that wrote none of the engine ran these on 2c4ef46, and then fixed bugs 93 to 95.
 
 **Real cuts**, as above: 91 under torture (1,082,305 commits), 96 under short-lived processes (149,908 opens) and 46 under upgrades. Every
-check held, and `skip_log_sync` was caught at the first cut. With 1 or 2 cores no flusher becomes resident, so **only simulated cuts have hit one**.
+check held, and `skip_log_sync` was caught at the first cut. With 1 or 2 cores no flusher becomes resident, so only simulated cuts had hit one.
 
 **The simulator**: 3,312,725 general runs had five violations, of which four were those bugs. 321,465 of `marks` and 269,644 of the sweep had none.
 The fifth was a fault of the simulator. A checkpoint found no room before anything was committed, which is allowed, but its process was
-paused until another had committed. The check now asks whether any commit had been ordered when the call failed. **Someone else should check that change.**
+paused until another had committed. The check now asks whether any commit had been ordered when the call failed. [Another model checked that change](#the-final-check).
 With the fixes, 830,805 general runs, 30,090 of `slow-disk` and 80,794 of `upgrades` had no violation.
 
 **Places for layer sets.** Each row is the same 600 runs of 6 processes, with up to 3 clients each, that write blindly to a slow disk. It counts the
@@ -307,6 +307,48 @@ This shortens the tail and does not bound it. A queue would, but needs shared st
 It publishes only what it wrote and synced itself, and its polling takes no error from the descriptor. A kept edit is dropped if any page
 that it touched has changed. A check of names that was put off is made before the acknowledgement, and again after the flush if it failed.
 
+## The final check
+
+A model that wrote none of the engine listed the promises of the brief and of [promises.md](../docs/promises.md), and judged the records of
+dd73bec against them. [torture.md](../docs/torture.md#results) has the method and the totals. No run failed, and none was repeated.
+*Visitors* are the short-lived processes described [above](#the-first-audit-of-format-2).
+
+| promise | check | verdict |
+|---|---|---|
+| A commit that returned survives kills and power loss | `acknowledged-commits-survive`, 1,075,662 times; the gateway's check after 25 cuts; the visitors' chain | Kept |
+| So does a deferred one that `wait` or `poll` confirmed | The same; 12,690 tickets of visitors | Kept |
+| Every transaction sees a prefix of one order, and nothing stale | `reads-see-a-prefix`, 1,434,943; `reads-are-never-stale`, 2,637,526; `one-commit-order`, 1,083,507 | Kept |
+| Strict serializability with ranges; only overlap conflicts; an exclusive transaction runs alone | `serializable-with-ranges`, 1,091,310; `only-overlap-conflicts`, 104,570; `exclusive-runs-alone`, 5,948 | Kept |
+| Reopening gives exactly the committed prefix; no older page over a newer | `reopening-yields-the-committed-prefix`, across 104 cuts and at least 1,462 resets; 240 backups | Kept. Only the effects of a write are seen |
+| A refusal means never committed; `busy` only after the timeout | `refused-means-never-committed`, 98,858; `errors-have-a-cause`, 1,732,585 | Kept. No disk was full |
+| An unknown outcome can be found out for good | Visitors settled 1,205 such errors and 12,314 deaths | Kept |
+| A dead holder is replaced within 2 s; nobody waits for a paused one | `dead-holders-are-recovered`, 6,133; `nobody-waits-for-the-paused`, 319 | Kept: the longest stall was 0.44 s. The promises in milliseconds were **not checked** |
+| A long reader keeps its snapshot, and the log resets | `long-readers-keep-their-snapshot`, 82,910; `log-stays-under-its-cap`, 7,296 | Kept, for snapshots of up to 10 s |
+| No starvation | `nobody-starves`; the longest call took 3.8 s | Kept, but the limit of 10 s could hardly be reached between cuts |
+| Erased data leaves all files after `compact` and the last close | 342 searches, 57 of them after a cut | Kept. Backups were **not searched** |
+| One file is left after the last close | 463 listings | Kept |
+| An upgrade loses nothing | 182 copies that were cut, and 3,430 that were not | Kept |
+| Damage is reported, not served; a plain copy gives a committed state or an error | | **Not checked here.** Only [the tests](#each-promise-and-its-check) make damage and copies |
+
+**The resident flusher.** A watcher read `has_resident` from `-shm` about every millisecond, and it was set at the last reading before 9 of the
+gateway's 25 cuts. The plan was 48 saturated processes alone. In a trial on 6 cores they had a resident in 3 readings of 1,000, since a spinner
+that loses its core gives up. With 12 processes that was 955, and with 48 at 20,000 commits a second 974. So the runs took turns among three loads.
+
+**Without cuts**, 6cd259e kept all 16 promises for 60 s in each geometry, with 48 processes on 3 busy cores and ext4 (seeds 10182 and 10181):
+251,595 commits, 2,378 kills and 1,440 stops. The longest stall was 0.63 s.
+
+**The simulator** had no violation on dd73bec in 73,290 general runs from seed 9711000000000, and 99,276 from 9712000000000.
+
+**Changes to checks.** Each old and new check ran on the same seeds, with a bug planted.
+
+| change | as strict? |
+|---|---|
+| 5abb8cb: a checkpoint's lack of room is judged by when its call failed | Yes, in 8,000 seeds: both caught `commit_allocates_nothing` in the same 120, and `reserve_left_out` in the same 235. By reading, it can miss a `no_space` that no failed call caused, such as "cannot grow", and only while the disk is full |
+| bf4c46c: a direct test replaces `kept_part_saw_anothers_edit` | Yes. The test fails with that patch, and with the guard gone, where the other three of `Rehearsal.*` pass. The simulator had not caught it |
+| dd73bec: the images of a piece that was fenced off no longer count | Yes. That step always throws, and the piece is dropped. Its writes still count as wasted. Both checks caught `sweep_is_one_piece` in 300 of 300 seeds |
+
+Commit edc2bca came after the cuts, and was only read. It changes when a compaction's piece turns tight, which needs an earlier `no_space`. No fault was found in it.
+
 ## Torture runs
 
 Unless noted, each had 48 processes on 3 cores of a busy guest, on tmpfs, with 20 faults a second and a seed drawn at random. No run was
@@ -333,7 +375,33 @@ with no room freed until it ends, on 3 cores shared by 48 processes and other wo
 checkpointers were replaced; the time went into the checkpoint itself, which kills of everyone interrupted. In all, nobody
 committed for 4.9 s and for 2.3 s, of which the checker counts only the longest part within one call.
 
-This became bug 36. A long backlog is now checkpointed in parts, and no stall in [the wide runs](../docs/torture.md#results) reached the limit.
+This became bug 36. A long backlog is now checkpointed in parts, and no stall in [the wide runs](#the-wide-runs) reached the limit.
+
+## Format 1's last results
+
+These runs **do not cover format 2**. The wide run, of 34e56a3, was of a still earlier engine, with other checkpoints, taking
+of segments, opening and closing. Each run had 2 to 4 cores of a virtual machine, and processors differ between machines by up to a factor of two.
+
+| | commit 8e35323 | commit 8e35323, with cuts | commit 34e56a3 |
+|---|---|---|---|
+| runs | 2, of 240 s: both geometries, with 48 processes at 100 faults a second and rounds of 30 s | 3 machines with 32 processes for four to nine minutes: ext4, both geometries | 52 machines with 32 processes for six minutes: ext4 and XFS, both geometries |
+| cuts | none; on tmpfs | every 3 to 9 s for four minutes | every 3 to 7 s for four minutes |
+| the 16 promises | all kept | all kept | all kept |
+| power cuts (under load) | | 124 (113) | 2,286 (2,147) |
+| commits judged | 1,593,161 | 2,371,396 | 60 million |
+| kills, stops, kills of everyone | 33,678, 26,949, 356 | 9,843, 9,089, 137 | 210,167, 188,980, 3,016 |
+| longest time with no commit | 0.32 s | 0.22 s | 1.1 s on one machine, for a reason that is not known; at most 0.3 s on the others |
+| longest call, longest reopening | 1.6 s, 0.17 s | 5.3 s, 0.56 s | 4.0 s, 0.54 s |
+| largest backlog, of a cap of 537 MB | 501 MB | 499 MB | 503 MB |
+| planted `skip_log_sync`, caught at the first cut | | 1 of 1 | 4 of 4 |
+
+Another 163 cuts of commit 8e35323 hit short-lived processes that kept opening and closing the database, and lost no commit. They did
+leave erased values in a side file, which the torture test does not look for ([above](#the-audit-of-8e35323)).
+
+The gateway has been cut only on commit 34e56a3: 6 GB on ext4, 48 processes with faults on 8 cores, about 80,000 commits a second.
+It was right after a cut on each of 3 machines, and cold reopening took 278, 296 and 342 ms.
+The gateway's 6 GB is what a machine's 8 GiB disk holds, with its log and its growth. The guest's cache was dropped before
+each reopening, but its host may still have held the files.
 
 ## The wide runs
 
