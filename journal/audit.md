@@ -448,5 +448,18 @@ which races by design.
 Bugs 52 and 53 each came once in 55 core-hours, so 101 clean ones do not rule out another of that rarity. Bugs 54 to 57 were in
 34e56a3, and that search missed them all: it makes no plain copies, does not judge the log file's size, and has too few processes.
 
-**No engine since 34e56a3 has had a wide run**, and none of these runs covers format 2. The short runs above would probably miss
-bugs as rare as 21 to 23, 34, 35 and 50 to 53. Repeating the search is the first thing to do next.
+### Format 2
+
+| engine | search | found |
+|---|---|---|
+| bf4c46c | 7,254,277 general runs in 47 core-hours, from 9100000000000 and each of the next 59 billions | bug 96, in three seeds |
+| 4169f21 | 6,471,884 general runs from 9400000000000 and each of the next 49 billions; 321,099 from 9600000000000; 3,025,000 of `marks` from 9500000000000 likewise; the sweep | bug 97, in one seed, and one false alarm |
+| dd73bec | 172,566 general runs from 9711000000000 and 9712000000000; about two fifths of the seeds above that can compact | seed 9412000121856: the first fix of 97 took a try that was fenced off for one that had failed |
+| **edc2bca** | every seed of the last two rows that can compact, 450,406 runs; 1,003,865 fresh ones, all but 30,000 of `marks`, from 9800000000000, 9810000000000, 9810001000000, 9820000000000 and 9821000000000 | nothing |
+
+There was no machine time for ten million new seeds after bug 97. But a seed is one run, step for step, and the fix is inside a compaction. So only the 7% of plans
+that have that action can differ, and those were run again. The others' results carry over exactly, but they were not run on edc2bca.
+
+The false alarm was the check of a piece's length. It counted the 12 images of a piece that had been fenced off towards the next piece.
+
+Each search of a few million runs found something, at about one seed in a million: three bugs, then one, then one. None lost a commit or gave a wrong row. Another such bug is likely.
