@@ -59,7 +59,6 @@ class Allocation : public TinyApi {
 
   // Each run has a new handle, whose buffers have yet to grow.
   void sweep(uint64_t row_count, const Write& write) {
-    // The fixture allocates when it first sees a step, and one of those is just after a commit is ordered.
     write(db(), numbered_rows(row_count, 99));
     for (int64_t failing = 0;; ++failing) {
       const Rows before = rows();
@@ -162,20 +161,19 @@ TEST_F(Allocation, AbandoningABulkLoadSurvivesAFailure) {
 
 // The queue of a lane's staged records allocates only now and then.
 TEST_F(Allocation, AFailureInAWarmHandleIsToldTruly) {
-  int64_t committed = 0;
-  for (int64_t round = 0; round < 3000; ++round) {
-    allocations_until_failure = round % 7;
-    const Told told = attempt([&] {
-      std::ignore =
-          db().update_deferred([&](Transaction& transaction) { transaction.add(table_, "count", 1); });
-    });
-    allocations_until_failure = -1;
-    ASSERT_NE(told, Told::unknown);
-    if (told == Told::committed) ++committed;
+  for (int64_t committed = 1; committed <= 500; ++committed) {
+    Told told = Told::not_committed;
+    for (int64_t failing = 0; told == Told::not_committed; ++failing) {
+      allocations_until_failure = failing;
+      told = attempt([&] {
+        std::ignore =
+            db().update_deferred([&](Transaction& transaction) { transaction.add(table_, "count", 1); });
+      });
+      allocations_until_failure = -1;
+    }
+    ASSERT_EQ(told, Told::committed) << "commit " << committed;
   }
-  db().update(
-      [&](Transaction& transaction) { EXPECT_EQ(counter_in(transaction, table_, "count"), committed); });
-  EXPECT_GT(committed, 0);
+  db().update([&](Transaction& transaction) { EXPECT_EQ(counter_in(transaction, table_, "count"), 500); });
 }
 
 }  // namespace

@@ -102,7 +102,7 @@ void Api::on_step(std::string_view step) {
       step != "commit.rehearsed" && step != "commit.part_kept")
     return;
   std::unique_lock lock(mutex_);
-  ++reached_[std::string(step)];
+  ++reached_[step];
   const auto found = actions_.find(step);
   if (found == actions_.end()) return;
   const auto action = actions_.extract(found);
@@ -112,7 +112,8 @@ void Api::on_step(std::string_view step) {
 
 uint64_t Api::times_reached(const std::string& step) {
   const std::lock_guard lock(mutex_);
-  return reached_[step];
+  const auto found = reached_.find(step);
+  return found == reached_.end() ? 0 : found->second;
 }
 
 void Api::at_step(const std::string& step, std::function<void()> action) {

@@ -4,9 +4,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <csignal>
 #include <functional>
 #include <map>
+#include <memory_resource>
 #include <mutex>
 #include <string>
 
@@ -63,7 +65,10 @@ class Api : public testing::Test {
 
   TempDir dir_;
   std::mutex mutex_;
-  std::map<std::string, uint64_t, std::less<>> reached_;
+  // Counting a step must not call operator new, which some tests make fail. Steps are named by literals.
+  std::array<std::byte, 1 << 14> counts_bytes_{};
+  std::pmr::monotonic_buffer_resource counts_memory_{counts_bytes_.data(), counts_bytes_.size()};
+  std::pmr::map<std::string_view, uint64_t> reached_{&counts_memory_};
   std::map<std::string, std::function<void()>, std::less<>> actions_;
   std::optional<Database> database_;
 };
