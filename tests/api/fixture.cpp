@@ -49,6 +49,16 @@ Options tiny_options() {
   return {.geometry = Geometry::tiny()};
 }
 
+bool works(const std::function<void()>& action) {
+  try {
+    action();
+    return true;
+  } catch (const Error& error) {
+    EXPECT_THAT(error.code(), testing::AnyOf(Errc::corrupt, Errc::incompatible)) << error.what();
+    return false;
+  }
+}
+
 Api::Api(Options options) : options_(std::move(options)) {
   instrumented::on_step([this](std::string_view step) { on_step(step); });
   reopen();

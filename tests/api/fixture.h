@@ -36,6 +36,9 @@ inline auto FailsWith(Errc code, const std::string& text = "") {
                                                testing::Property(&Error::what, testing::HasSubstr(text))));
 }
 
+// Whether `action` returned. It may instead be refused or meet damage; any other error fails the test.
+bool works(const std::function<void()>& action);
+
 // A new database with one table. Afterwards, every page must be accounted for and no hidden tree left.
 class Api : public testing::Test {
  protected:

@@ -11,17 +11,6 @@
 namespace wharf::test {
 namespace {
 
-// False if it was refused or met damage.
-bool works(const std::function<void()>& action) {
-  try {
-    action();
-    return true;
-  } catch (const Error& error) {
-    EXPECT_THAT(error.code(), testing::AnyOf(Errc::corrupt, Errc::incompatible)) << error.what();
-    return false;
-  }
-}
-
 class Mixtures : public testing::Test {
  protected:
   static constexpr uint64_t row_count = 120;

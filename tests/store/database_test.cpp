@@ -303,20 +303,11 @@ class Mixtures : public testing::Test {
     replace_contents(dir.file(), main);
     if (!log.empty()) replace_contents(dir.file() + "-wal", log);
     std::optional<Database> database;
-    const auto attempt = [](const std::function<void()>& action) {
-      try {
-        action();
-        return true;
-      } catch (const Error& error) {
-        EXPECT_THAT(error.code(), testing::AnyOf(Errc::corrupt, Errc::incompatible)) << error.what();
-        return false;
-      }
-    };
     std::vector<Rows> candidates = states_;
     // Row by row, so that an error in one page cannot hide a stale row in another.
     const auto read_what_can_be_read = [&] {
       for (uint64_t number = 0; number < 200; ++number) {
-        const bool read = attempt([&] {
+        const bool read = works([&] {
           Snapshot snapshot = database->snapshot();
           const std::optional<Table> table = snapshot.find_table("main");
           const std::optional<std::string> value =
@@ -330,10 +321,10 @@ class Mixtures : public testing::Test {
       }
       EXPECT_FALSE(candidates.empty());
     };
-    if (!attempt([&] { database = Database::open(dir.file(), tiny_options()); })) return;
+    if (!works([&] { database = Database::open(dir.file(), tiny_options()); })) return;
     read_what_can_be_read();
     for (int round = 0; round < 6; ++round) {
-      attempt([&] {
+      works([&] {
         database->update([&](Transaction& change) {
           change.put(change.create_table("other"), "", patterned(900, round));
         });
@@ -341,7 +332,7 @@ class Mixtures : public testing::Test {
       });
     }
     database.reset();
-    if (attempt([&] { database = Database::open(dir.file(), tiny_options()); })) read_what_can_be_read();
+    if (works([&] { database = Database::open(dir.file(), tiny_options()); })) read_what_can_be_read();
   }
 
   // Every cut between a front and a back, each sector alone, and random shares of sectors and of bytes.
