@@ -21,12 +21,14 @@ sustained: the backlog was still rising towards its level, and no report finishe
 | p99, ms | 3.31; 4.13; 4.16 | 4.85; 4.39; 4.92 |
 | CPU a commit, µs | 152; 160; 161 | 158; 163; 161 |
 
+We did not find which of the commits between them, if any, raised p99.
+
 Under an imitated slow disk, builds from before 8f22775 need `--sync-ms 1`, since their benchmark went around it ([measuring.md](measuring.md)).
 
 ## Against 4403a91
 
 `tools/bench/series.sh DIR baseline`, on a 32-core AMD EPYC virtual machine, ext4 without a journal: 10 GB, 15 s
-runs, in turn with 10 s runs of the ceiling. The three rounds are in order.
+runs, in turn with 10 s runs of the ceiling. The three rounds are in order. The columns differ by every change between the two commits, and none was measured alone.
 
 | | baseline | 4403a91 | the ceiling |
 |---|--:|--:|--:|

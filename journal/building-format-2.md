@@ -55,7 +55,7 @@ Each guard of the protocol has a patch that says `Format: 2`. Two kinds have non
 
 ## First timings
 
-`wharf-bench gateway --gb 2`, with no faults, on a 32-core guest with ext4, in a fast hour. **These are single runs of 22 to 33 s, and none is sustained.** They followed one
+`wharf-bench gateway --gb 2`, with no faults, on a 32-core guest with ext4, in a fast hour. **These are single runs of 22 to 33 s, and none is sustained.** They compare whole formats, and no part alone. They followed one
 another on one file for each format, which ended with 3.5 million commits in format 1 and 4.2 million in format 2. That is a fifth of what counts as aged, so format 2 has
 not yet paid for its large merges, and its 2 GB has few maps to write. Requests and bytes are the workers' writes of blocks to the main file, counted at `pwrite`.
 

@@ -39,7 +39,7 @@ with 193 ms made only 310 device reads a second.
 | slices, one batch in flight, log at 60% | not kept | 365 | 4.7 | 35 | 3.7 |
 | slices, in 64 MB stripes, log at 72% | b68cc19 | 411 | 3.2 | 117 | 3.0 |
 
-Nearly all the gain came from small batches that give way. The rest is within the luck of meeting a 200 ms crawl, so slices were
+Each row is a whole build, so neighbours differ in more than the one thing named. Nearly all the gain came from small batches that give way. The rest is within the luck of meeting a 200 ms crawl, so slices were
 chosen for what can be counted:
 
 - **Bands by age** fix problem 1 but make sparse passes, one for each band.
@@ -74,7 +74,7 @@ was not in the checkpoint at all: see [load-requests.md](load-requests.md).
   to write. The index has twice the buckets.
 - **Bursts of log.** A long backlog is a debt of random writes, which must be paid before the log can turn over faster. A 100 MB
   transaction every second filled the log, and bystanders' p99 was 1.5 s with the log at 70% of the cap. Slowing outsized committers to 10 MB/s made that
-  0.5 s, but the transaction took 10 s while holding priority on hot keys. We settled on half the cap and 33 MB/s: one such
+  0.5 s, but the transaction took 10 s while holding priority on hot keys. We settled on half the cap and 33 MB/s, which were measured only together: one such
   transaction passes unnoticed (158 ms; bystanders 1.1 ms), and a stream of them still does not (up to 4.3 s; bystanders 0.6 s).
 
 ## An overload stopped everyone for 3 s

@@ -51,7 +51,7 @@ Two flushes in flight lost in the probe (38,243 against 46,686, one run), so it 
 **Our main wrong guess** was that gathering everyone into one flush would nearly double the rate. It does fill the flush, but
 bringing 35 processes back through the turn takes as long as the sync that it saves. On a slow disk the sum comes out the other
 way: with 2 ms syncs, 46 of 47 writers share each flush. So it is used only when the expected wait is under half a flush, and is
-tried less often each time that nobody comes.
+tried less often each time that nobody comes. We took no rate for it here; [flush-cycle.md](flush-cycle.md) times gathering alone.
 
 ## Checkpoint pacing
 

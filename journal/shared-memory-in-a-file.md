@@ -42,7 +42,7 @@ So the file stays, and the rest is detection.
 | the same, first after another's commit | 218 to 221 ns | 235 to 240 ns |
 | a commit, with no disk to wait for | 3.7 µs | 4.2 µs |
 
-Asking at every get would triple its cost.
+Those are all the checks together. Asking at every get would triple its cost.
 
 **What the tests found.** `tests/platform/shared_memory_test.cpp` does six kinds of harm at each named step. A close that ran on zeros
 wrote a closed mark with a wrong floor, after which the database was refused. A garbage count of slots walked off the end of the mapping.

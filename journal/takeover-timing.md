@@ -6,7 +6,7 @@
 | turn | patience | why |
 |---|---|---|
 | commit | 0.2 ms; now 0.05 for a quick one ([turn.md](turn.md)) | A commit holds it for under 10 µs and shows progress every 32 pages. A needless takeover costs one rebuild. We saw 100 to 300 in each 200,000 commits. |
-| flush | 4 typical flushes, at least 3 ms | A sync cannot show progress. The average is clamped so that one pause cannot inflate it. The floor was 1.5 ms, but a busy disk stalls for 2.4 ms at a time ([checkpoint-plan.md](checkpoint-plan.md)), and each needless takeover adds a write and a sync at the worst moment. At 40 GB there were 111 in each 10,000 flushes; with 3 ms, and gentler checkpoints, 7 to 32. A stopped flusher now costs 3.4 ms, against 2.1 on another machine before. |
+| flush | 4 typical flushes, at least 3 ms | A sync cannot show progress. The average is clamped so that one pause cannot inflate it. The floor was 1.5 ms, but a busy disk stalls for 2.4 ms at a time ([checkpoint-plan.md](checkpoint-plan.md)), and each needless takeover adds a write and a sync at the worst moment. At 40 GB there were 111 in each 10,000 flushes; with 3 ms, and gentler checkpoints, 7 to 32; those two were not measured apart. A stopped flusher now costs 3.4 ms, against 2.1 on another machine before. |
 | checkpoint | 100 ms; 20 ms when far behind; 4 ms once the log is full | Nobody waits for a checkpoint until the log is full. But a process throttled to 10% of a core shows progress every 90 ms, and would keep the turn while the log filled. We also tried 20 ms for a full log: at 100 to 140 faults a second, torture then stalled for 2 to 3 s, against 0.21 s. |
 
 A checkpointer that waits for the disk keeps its turn, however long that takes: see [slow-disk.md](slow-disk.md).

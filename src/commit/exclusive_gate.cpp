@@ -5,7 +5,7 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "log/log.h"
-#include "shared/sighting.h"
+#include "shared/waiting.h"
 
 namespace wharf {
 namespace {
@@ -89,19 +89,16 @@ void ExclusiveGate::fail_taken_for_dead() const {
 }
 
 void ExclusiveGate::wait_until_open(const Deadline& deadline) {
-  for (Nanos spin_until = 0;;) {
-    const uint64_t holder = region_->gate.holder.load();
-    if (holder == 0) return;
+  uint64_t holder = 0;
+  const auto look = [&]() -> Obstacle {
+    holder = region_->gate.holder.load();
+    if (holder == 0) return std::nullopt;
     const Nanos now = platform::now();
     if (waiting_since_ == 0) waiting_since_ = now;
-    if (spin_until == 0) spin_until = now + spin_max;
     if (!heir_ && now - waiting_since_ > heir_after) heir_ = region_->gate.heir.compare_exchange(0, name_);
-    if (now < spin_until) {
-      platform::spin_once();
-    } else {
-      sleep_while_held(holder, deadline);
-    }
-  }
+    return 0;  // a new holder is no progress for us
+  };
+  wait_behind(look, spin_max, [&] { sleep_while_held(holder, deadline); });
 }
 
 void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <mutex>
+#include <utility>
 
 #include "base/fail.h"
 #include "platform/process.h"
@@ -97,6 +98,17 @@ class Deadline {
   platform::Nanos discounted_ = 0;
   platform::Nanos setbacks_ = 0;
   mutable bool was_interrupted_ = false;
+};
+
+// Tells a busy loop when to check its deadline: once in each poll_interval, counting from the first call.
+class Poller {
+ public:
+  bool is_due(platform::Nanos now) {
+    return now >= due_at_ && std::exchange(due_at_, now + Deadline::poll_interval) != 0;
+  }
+
+ private:
+  platform::Nanos due_at_ = 0;
 };
 
 }  // namespace wharf

@@ -1,7 +1,6 @@
 #include "txn/catch_up.h"
 
 #include "base/hooks.h"
-#include "commit/committer.h"
 
 namespace wharf::txn {
 namespace {
@@ -43,29 +42,25 @@ bool CatchUp::fell_short(Nanos round) {
 
 void CatchUp::pace(Lane& lane) {
   const Nanos now = platform::now();
-  if (next_poll_at_ == 0) next_poll_at_ = now + Deadline::poll_interval;
-  if (now >= next_poll_at_) {
-    deadline_.check_interrupted(lane.path(), "a large transaction to be validated");
-    next_poll_at_ = now + Deadline::poll_interval;
-  }
+  if (poller_.is_due(now)) deadline_.check_interrupted(lane.path(), "a large transaction to be validated");
   if (!pressing()) return;
-  Committer* const committer = &lane.committer();
-  if (holder_ == committer && now < slice_ends_at_) return keep_turn();
+  Turn* const turn = &lane.committer().turn();
+  if (turn_ == turn && now < slice_ends_at_) return keep_turn();
 
-  const bool slice_ended = holder_ == committer;
+  const bool slice_ended = turn_ == turn;
   let_go();
   if (slice_ended) platform::sleep_for(gap);
-  holder_ = committer;
+  turn_ = turn;
   keep_turn();
   slice_ends_at_ = platform::now() + slice_for(pressure_);
 }
 
 void CatchUp::keep_turn() {
-  if (holder_ != nullptr) holder_->hold_turn(slice_for(pressure_), deadline_.for_step(time_left_));
+  if (turn_ != nullptr) turn_->hold(slice_for(pressure_), deadline_.for_step(time_left_));
 }
 
 void CatchUp::let_go() noexcept {
-  if (holder_ != nullptr) std::exchange(holder_, nullptr)->release_turn();
+  if (turn_ != nullptr) std::exchange(turn_, nullptr)->release();
 }
 
 }  // namespace wharf::txn

@@ -42,9 +42,9 @@ class CatchUp {
   uint64_t budget_leaves_;
   uint32_t pressure_ = 0;
   platform::Nanos shortest_round_ = Deadline::forever;
-  Committer* holder_ = nullptr;
+  Turn* turn_ = nullptr;  // while it presses
   platform::Nanos slice_ends_at_ = 0;
-  platform::Nanos next_poll_at_ = 0;
+  Poller poller_;
 };
 
 }  // namespace wharf::txn
