@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/scope_exit.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -235,47 +236,56 @@ TEST_F(Compact, ExpiresNoSnapshotThatBeganAfterItLackedRoom) {
   EXPECT_TRUE(Child(compact_and_read).succeeds());
 }
 
-TEST_F(Compact, WorksOnADiskThatIsFull) {
+class CompactOnAFullDisk : public Compact {
+ protected:
+  // True if a piece found no room, which depends on what the background sweeps happened to leave free.
+  bool fill_erase_and_compact(const TempDir& small) {
+    bool was_tight = false;
+    // Another program takes whatever the log gives back, whenever it does.
+    const auto fill_disk = [&] {
+      std::ofstream(small.file("other"), std::ios::app) << std::string(2 << 20, 'x');
+    };
+    instrumented::on_step([&](std::string_view step) {
+      if (!step.starts_with("compact.") || was_tight) return;
+      was_tight = step == "compact.tight";
+      fill_disk();
+    });
+    const ScopeExit unhook([]() noexcept { instrumented::on_step(nullptr); });
+    Database database = Database::open(small.file(), options_);
+    uint64_t rows = 0;
+    const auto put_until_full = [&] {
+      for (;; ++rows) put_rows(database, "t", {{key_of(rows), patterned(900, rows)}});
+    };
+    EXPECT_THAT(put_until_full, FailsWith(Errc::no_space));
+    fill_disk();
+    Rows kept;
+    for (uint64_t row = 0; row < rows; ++row) {
+      if (row % 4 == 0)
+        kept[key_of(row)] = patterned(900, row);
+      else
+        database.update([&](Transaction& change) { change.erase(change.create_table("t"), key_of(row)); });
+    }
+    const CompactReport report = compact(database, {.pace = full_speed});
+    EXPECT_LT(report.file_bytes_after, report.file_bytes_before / 2);
+    EXPECT_TRUE(contents_of(database.snapshot()).at("t") == kept);
+    expect_sound(database);
+    return was_tight;
+  }
+};
+
+// Every round must be right, and one must meet the hard case.
+TEST_F(CompactOnAFullDisk, WorksEvenWithNoRoomForAPiece) {
   if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
   const TempDir small;
-  EXPECT_TRUE(Child([&] {
-                enter_private_mounts();
-                ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=6m"), 0);
-                bool was_tight = false;
-                // Another program takes whatever the log gives back, whenever it does.
-                const auto fill_disk = [&] {
-                  std::ofstream(small.file("other"), std::ios::app) << std::string(2 << 20, 'x');
-                };
-                instrumented::on_step([&](std::string_view step) {
-                  if (!step.starts_with("compact.") || was_tight) return;
-                  was_tight = step == "compact.tight";
-                  fill_disk();
-                });
-                Database database = Database::open(small.file(), options_);
-                uint64_t rows = 0;
-                const auto put_next = [&] {
-                  put_rows(database, "t", {{key_of(rows), patterned(900, rows)}});
-                };
-                EXPECT_THAT(
-                    [&] {
-                      for (;; ++rows) put_next();
-                    },
-                    FailsWith(Errc::no_space));
-                fill_disk();
-                Rows kept;
-                for (uint64_t row = 0; row < rows; ++row) {
-                  if (row % 4 == 0)
-                    kept[key_of(row)] = patterned(900, row);
-                  else
-                    database.update(
-                        [&](Transaction& change) { change.erase(change.create_table("t"), key_of(row)); });
-                }
-                const CompactReport report = compact(database, {.pace = full_speed});
-                EXPECT_TRUE(was_tight);
-                EXPECT_LT(report.file_bytes_after, report.file_bytes_before / 2);
-                EXPECT_TRUE(contents_of(database.snapshot()).at("t") == kept);
-                expect_sound(database);
-              }).succeeds());
+  const auto rounds = [&] {
+    enter_private_mounts();
+    for (int round = 0; round < 20; ++round) {
+      ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=6m"), 0);  // over the last
+      if (fill_erase_and_compact(small)) return;
+    }
+    FAIL() << "no piece ever lacked room";
+  };
+  EXPECT_TRUE(Child(rounds).succeeds());
 }
 
 class CompactAtStep : public Compact, public testing::WithParamInterface<const char*> {
