@@ -1,4 +1,5 @@
-// Waiting for a change. Committers do nothing for it but wake sleepers after a flush.
+// Waiting for a change. Committers do nothing for it but wake sleepers: those of a page that they changed, and
+// those who wait for a flush.
 //
 // A waiter holds a snapshot at the last position that it has accounted for. The log names the pages that
 // each later commit changed, and a range's rows cannot change unless one of its leaves or the root page
@@ -9,6 +10,7 @@
 
 #include "api/state.h"
 #include "base/hooks.h"
+#include "shared/page_alarms.h"
 #include "txn/compare.h"
 #include "wharf/operations.h"
 
@@ -20,6 +22,7 @@ using platform::Nanos;
 using txn::KeyRange;
 
 constexpr Nanos abandoned_after = 50 * platform::millisecond;
+constexpr size_t few_pages = 256;  // for more, asking the index costs more than reading a flush's records
 
 struct Commit {
   LogPosition end;
@@ -173,7 +176,15 @@ class Watch {
     return {possible ? Change::Kind::possible : Change::Kind::none, number_of(seen_)};
   }
 
+  // Spares the waiter the flushes that cannot concern it.
+  void doze(const Deadline& deadline) {
+    if (has_few_telltales())
+      sleep_while_unchanged(pager_.log().region(), telltales_, seen_, deadline.nap(abandoned_after));
+  }
+
  private:
+  bool has_few_telltales() const { return !telltales_.empty() && telltales_.size() <= few_pages; }
+
   void take_stock() {
     if (!before_->shape().exists()) txn::fail_no_such_table(pager_.path(), table_);
     telltales_ = before_->telltales();
@@ -181,7 +192,10 @@ class Watch {
 
   std::optional<Change> follow_log() {
     const LogPosition durable = pager_.durable();
-    const std::optional<std::vector<Commit>> commits = commits_between(pager_, seen_, durable);
+    const std::optional<std::vector<Commit>> commits =
+        has_few_telltales() && are_unchanged(pager_.log().region(), telltales_, seen_)
+            ? std::vector<Commit>()
+            : commits_between(pager_, seen_, durable);
     if (!commits) return std::nullopt;
     if (telltales_.empty()) {
       if (!before_->move_to(seen_)) return std::nullopt;
@@ -213,7 +227,7 @@ class Watch {
 };
 
 Change wait(Pager& pager, LogPosition after, std::chrono::nanoseconds timeout,
-            const std::function<Change()>& catch_up) {
+            const std::function<Change()>& catch_up, Watch* watch = nullptr) {
   txn::check_position(pager, after);
   const Deadline deadline(timeout.count(), &pager.options().interrupted);
   if (after > pager.durable()) pager.lane()->committer().await_durable(after, pager.deadline());
@@ -221,7 +235,9 @@ Change wait(Pager& pager, LogPosition after, std::chrono::nanoseconds timeout,
     const Change change = catch_up();
     if (change) return change;
     if (deadline.interrupted()) deadline.check(pager.path(), "a change");
-    if (deadline.passed() || !await_progress(pager, LogPosition{change.position}, deadline)) return change;
+    if (deadline.passed()) return change;
+    if (watch != nullptr) watch->doze(deadline);
+    if (!await_progress(pager, LogPosition{change.position}, deadline)) return change;
   }
 }
 
@@ -245,7 +261,8 @@ Change wait_for_change(Database& database, Table table, const Range& keys, Posit
   if (txn::view_of(keys).empty())
     fail(Errc::invalid_argument, pager.path(), "the range to watch holds no key");
   ops::Watch watch(pager, table, txn::view_of(keys), LogPosition{after});
-  return ops::wait(pager, LogPosition{after}, timeout, [&] { return watch.catch_up(); });
+  return ops::wait(
+      pager, LogPosition{after}, timeout, [&] { return watch.catch_up(); }, &watch);
 }
 
 }  // namespace wharf
