@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/hooks.h"
+#include "base/preload.h"
 
 namespace wharf {
 namespace {
@@ -11,6 +12,9 @@ namespace {
 constexpr uint32_t entries_per_progress = 256;
 constexpr uint32_t buckets_per_progress = 4096;
 constexpr size_t listed_pages_max = 1 << 20;  // 16 MiB
+constexpr size_t preloaded_pages = 32;        // with the longest chains, they still fit in a core's own cache
+constexpr uint32_t preloaded_depth_max = 40;
+constexpr size_t preloaded_entry_bytes_max = 1024;
 
 bool is_commit(ByteSpan record) {
   return load<RecordHeader>(record.data()).kind == RecordKind::commit;
@@ -80,6 +84,7 @@ void LogChanges::list_from_index() {
   };
 
   pages_ = std::vector<Link>();
+  preloaded_to_ = 0;
   lists_the_rest_ = false;
   pages_before_ = pages_in_all_ = 0;
   platform::expect_faults();
@@ -121,6 +126,29 @@ double LogChanges::share_before(uint32_t group) {
   const auto next = first_page_from(group);
   const uint64_t before = pages_before_ + (next - pages_.begin());
   return pages_in_all_ == 0 ? 0 : static_cast<double>(before) / static_cast<double>(pages_in_all_);
+}
+
+// Each entry lies somewhere else, and only it says where the one before does. So following one chain is mostly
+// waiting for memory. This follows many side by side, and checks nothing.
+void LogChanges::preload_chains(size_t first) {
+  preloaded_to_ = std::min(first + preloaded_pages, pages_.size());
+  std::array<const char*, preloaded_pages> entries{};
+  size_t count = 0;
+  const auto ask_for = [&](LogPosition position) {
+    const char* entry = position >= begin_ ? log_.mapped(position) : nullptr;
+    if (entry == nullptr) return;
+    preload(entry, 2 * cache_line_bytes);
+    entries[count++] = entry;
+  };
+  for (size_t index = first; index < preloaded_to_; ++index) ask_for(pages_[index].position);
+  for (uint32_t depth = 0; depth < preloaded_depth_max && count != 0; ++depth) {
+    for (const char* entry : std::span(entries).first(std::exchange(count, 0))) {
+      EntryHeader header{};
+      platform::copy_shared(&header, entry, sizeof header);
+      preload(entry + cache_line_bytes, std::min<size_t>(header.bytes(), preloaded_entry_bytes_max));
+      if (!header.whole()) ask_for(header.previous.position);
+    }
+  }
 }
 
 // It goes from the newest entry back. A *series* is entries that no snapshot falls within, and makes one
@@ -165,7 +193,8 @@ uint32_t LogChanges::find_versions(uint32_t group, const Snapshots& snapshots, G
   uint32_t pages = 0;
   for (auto link = first_page_from(group); link != pages_.end() && grid_.group_of(link->page) == group;
        ++link) {
-    Versions& of_page = versions.at(grid_.index_of(link->page));
+    if (const size_t index = link - pages_.begin(); index >= preloaded_to_) preload_chains(index);
+    Versions& of_page = versions[grid_.index_of(link->page)];
     of_page = versions_of(*link, snapshots);
     pages += of_page.empty() ? 0 : 1;
   }

@@ -31,6 +31,7 @@ class LogChanges {
   std::vector<Link>::const_iterator first_page_from(uint32_t group);
   void list_from_log();
   void list_from_index();
+  void preload_chains(size_t first);
   Versions versions_of(Link link, const Snapshots& snapshots);
   Entry read_entry(const Link& link);
 
@@ -41,6 +42,7 @@ class LogChanges {
   std::function<void()> show_progress_;
   // The newest entry of each changed page from `listed_from_` on, by page. It may stop short.
   std::vector<Link> pages_;
+  size_t preloaded_to_ = 0;  // in that
   uint64_t listed_from_ = 0;
   bool lists_the_rest_ = false;
   uint64_t pages_before_ = 0;  // that have changed, below the list

@@ -13,8 +13,8 @@ bool Overlay::add(ByteSpan delta) {
   return for_each_run(delta, body_.size(), [&](size_t offset, ByteSpan words) {
     std::memcpy(body_.data() + offset, words.data(), words.size());
     const size_t end = (offset + words.size()) / delta_word_bytes;
-    for (size_t word = offset / delta_word_bytes; word < end; ++word)
-      mask_[word / 64] |= uint64_t{1} << word % 64;
+    for (size_t word = offset / delta_word_bytes; word < end; word = round_up(word + 1, 64))
+      mask_[word / 64] |= UINT64_MAX >> (64 - std::min<size_t>(end - word, 64)) << word % 64;
   });
 }
 
