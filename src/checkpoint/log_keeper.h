@@ -3,6 +3,7 @@
 // full. Thread-safe.
 #pragma once
 
+#include "checkpoint/stint.h"
 #include "checkpoint/sweeper.h"
 #include "shared/worker.h"
 
@@ -40,6 +41,7 @@ class LogKeeper {
   Tools& tools();  // under mutex_
   std::optional<platform::Nanos> background_step();
   CheckpointStep sweep_step(Sweeper& sweeper, const Deadline& deadline);
+  platform::Nanos time_to_stand_back(platform::Nanos now);
   void fill_step(Tools& tools, const Deadline& deadline);
   void trim(Tools& tools, bool idle);
   bool trim_all(const Deadline& deadline);
@@ -60,7 +62,9 @@ class LogKeeper {
   bool was_refused_ = false;
   platform::Counter own_commits_{};  // since it took the turn
   uint64_t records_before_ = 0;      // that
-  platform::Nanos stands_back_until_ = 0;
+  Stint stint_;
+  std::optional<platform::Nanos> turn_free_since_;  // while it stands back
+  platform::Nanos next_step_ = 0;                   // of the sweep
   platform::Nanos next_fill_ = 0;
   platform::Nanos next_trim_ = 0;
   Worker worker_;

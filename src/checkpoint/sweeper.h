@@ -34,7 +34,9 @@ class Sweeper {
   void abandon() noexcept;
   bool has_turn() const { return changes_ != nullptr; }  // as far as it knows
   bool is_between_pieces() const { return has_turn() && !work_; }
-  platform::Nanos time_published() const { return time_published_; }
+  void end_piece_soon() { ending_ = true; }  // at its next step
+  // By the clock, in all its steps so far, but for listing pages and publishing pieces.
+  platform::Nanos time_worked() const { return time_worked_; }
 
   // Raises the horizon to the end of the log, without adding to it. See PieceTools::alone.
   void sweep_all_alone();
@@ -68,9 +70,11 @@ class Sweeper {
   std::unique_ptr<LogChanges> changes_;  // of the sweep under way
   platform::Nanos began_ = 0;
   platform::Nanos time_published_ = 0;  // the work of our pieces since we took the turn
+  platform::Nanos time_worked_ = 0;
   uint64_t pieces_ = 0;
   bool trimmed_ = false;  // the log, since our last piece
   bool leaving_ = false;
+  bool ending_ = false;
   std::unique_ptr<Work> work_;
   GroupVersions versions_;  // empty between groups
 };
