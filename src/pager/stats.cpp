@@ -17,14 +17,11 @@ uint64_t backlog_bytes(const Log& log, LogPosition horizon, LogPosition end) {
   return bytes;
 }
 
-void add_snapshot(const Slot& slot, Attachment& attachment) {
-  const LogPosition snapshot = slot.snapshot.load();
-  if (snapshot == no_position) return;
-  if (attachment.snapshots++ == 0 || number_of(snapshot) < attachment.oldest_snapshot)
-    attachment.oldest_snapshot = number_of(snapshot);
-  const std::chrono::nanoseconds age(platform::now() -
-                                     static_cast<platform::Nanos>(slot.snapshot_since.get()));
-  attachment.oldest_snapshot_age = std::max(attachment.oldest_snapshot_age, age);
+void add_snapshot(const OpenSnapshot& snapshot, Attachment& attachment) {
+  if (attachment.snapshots++ == 0 || number_of(snapshot.position) < attachment.oldest_snapshot)
+    attachment.oldest_snapshot = number_of(snapshot.position);
+  attachment.oldest_snapshot_age =
+      std::max(attachment.oldest_snapshot_age, std::chrono::nanoseconds(snapshot.age));
 }
 
 // The oldest snapshot keeps all the old versions. A later one is taken to keep those of its share of the time.
@@ -96,10 +93,13 @@ std::vector<Attachment> Pager::attachments() const {
     Attachment& attachment = by_owner[slot.owner.load()];
     attachment.process_id = static_cast<int>(slot.process_id.get());
     attachment.program = program_of(slot);
-    add_snapshot(slot, attachment);
     for (const auto& [holder, role] : roles) {
       if (holder == index) attachment.roles.emplace_back(role);
     }
+  }
+  for (const OpenSnapshot& snapshot : find_snapshots(region, files().main_reader())) {
+    const auto owner = by_owner.find(region->slots[snapshot.slot % limits::slots_max].owner.load());
+    if (owner != by_owner.end()) add_snapshot(snapshot, owner->second);
   }
   region.check_quickly();
   std::vector<Attachment> attachments;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "checkpoint/stint.h"
 #include "commit/commit_loop.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
@@ -12,10 +13,10 @@
 namespace wharf {
 namespace {
 
-void commit_page(Pager& pager, PageId page) {
+void commit_page(Pager& pager, PageId page, char byte = 'x') {
   const Pager::LanePtr lane = pager.lane();
   const auto fill = [&](PageEditor& editor) {
-    std::fill_n(editor.create(page), pager.body_bytes(), 'x');
+    std::fill_n(editor.create(page), pager.body_bytes(), byte);
     return true;
   };
   lane->committer().await_durable(order_edits(lane->committer(), fill, pager.deadline()).value(),
@@ -56,6 +57,69 @@ TEST(Stalls, AHandleThatIsHeldBackHandsTheSweepOn) {
     EXPECT_TRUE(handed_over);
   }
   instrumented::on_step(nullptr);
+}
+
+// A CPU limit mostly strikes while the holder rests between steps, and makes the next one late.
+TEST(Stalls, AStintCountsTheTimeInWhichTheHolderCouldNotRun) {
+  using platform::millisecond;
+  Stint stint;
+  for (int step = 0; step < 1000; ++step) stint.add(millisecond, 0, step * millisecond);
+  EXPECT_FALSE(stint.is_over());
+  EXPECT_EQ(stint.reluctance(platform::second), 0);
+  for (int step = 0; step < 3; ++step) stint.add(90 * millisecond, millisecond, platform::second);
+  EXPECT_TRUE(stint.is_over());
+  EXPECT_EQ(stint.reluctance(platform::second), Stint::reluctance_max);
+  EXPECT_LT(stint.reluctance(3 * platform::second), Stint::reluctance_max);
+  EXPECT_EQ(stint.reluctance(10 * platform::second), 0);
+}
+
+class StoresWait : public testing::Test {
+ protected:
+  StoresWait() { instrumented::always_choose("snapshot.by_lock"); }
+  ~StoresWait() override { instrumented::always_choose(nullptr); }
+
+  const test::TempDir dir_;
+};
+
+TEST_F(StoresWait, AReaderStoresNothingAndKeepsItsSnapshot) {
+  Pager writer(dir_.file(), {}), reader(dir_.file(), {});
+  std::vector<Pager::LanePtr> lanes;
+  for (const char byte : {'a', 'b', 'c', 'd'}) lanes.push_back((byte == 'b' ? writer : reader).lane());
+  for (char byte = 'a'; const Pager::LanePtr& lane : lanes) {
+    commit_page(writer, first_user_page, byte++);
+    const Slot& slot = reader.log().region()->slots[lane->slot()];
+    const auto slot_bytes = [&] { return std::string(reinterpret_cast<const char*>(&slot), sizeof slot); };
+    const std::string before = slot_bytes();
+    lane->pin(Start::durable);
+    EXPECT_EQ(slot_bytes(), before);
+  }
+  commit_page(writer, first_user_page);
+  writer.checkpoint(writer.deadline());
+
+  std::string body(writer.body_bytes(), '\0');
+  for (char byte = 'a'; const Pager::LanePtr& lane : lanes) {
+    lane->read_into(first_user_page, body);
+    EXPECT_EQ(body.back(), byte++);
+  }
+  uint32_t reported = 0;
+  for (const Attachment& attachment : writer.attachments()) reported += attachment.snapshots;
+  EXPECT_EQ(reported, lanes.size());
+  lanes.clear();
+  EXPECT_FALSE(writer.has_snapshot_before(last_position));
+}
+
+TEST_F(StoresWait, ALockThatIsKeptBetweenSnapshotsGoesOnceTheLaneIsIdle) {
+  Pager pager(dir_.file(), {});
+  commit_page(pager, first_user_page);
+  const std::unique_ptr<Lane> lane = pager.cold_lane();
+  instrumented::always_choose("snapshot.keeps_lock");
+  for (int round = 0; round < 2; ++round) {
+    lane->pin(Start::durable);
+    EXPECT_TRUE(pager.has_snapshot_before(last_position));
+    lane->unpin();
+  }
+  const Deadline deadline = pager.deadline();
+  while (pager.has_snapshot_before(last_position)) ASSERT_FALSE(deadline.passed());
 }
 
 bool prefers_huge_pages(const void* address) {

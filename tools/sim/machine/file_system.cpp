@@ -62,12 +62,15 @@ void FileSystem::close_all(const Process& owner) {
   std::erase_if(descriptions_, [&](const auto& entry) { return entry.second.owner == &owner; });
 }
 
-bool FileSystem::blocked(int descriptor, uint64_t offset, uint64_t size, LockKind kind) {
+std::optional<platform::ByteRange> FileSystem::blocker(int descriptor, uint64_t offset, uint64_t size,
+                                                       LockKind kind) {
   const Inode* inode = description(descriptor).inode;
-  return std::ranges::any_of(locks_, [&](const Lock& lock) {
+  const auto found = std::ranges::find_if(locks_, [&](const Lock& lock) {
     return lock.inode == inode && lock.descriptor != descriptor && lock.begin < offset + size &&
            offset < lock.end && (kind == LockKind::exclusive || lock.kind == LockKind::exclusive);
   });
+  if (found == locks_.end()) return std::nullopt;
+  return platform::ByteRange{found->begin, found->end - found->begin};
 }
 
 std::vector<const Process*> FileSystem::sharers(int descriptor, uint64_t offset) {
@@ -89,7 +92,7 @@ bool FileSystem::locks_exclusively(const Process& owner, std::string_view suffix
 }
 
 bool FileSystem::try_lock(int descriptor, uint64_t offset, uint64_t size, LockKind kind) {
-  if (blocked(descriptor, offset, size, kind)) return false;
+  if (blocker(descriptor, offset, size, kind)) return false;
   unlock(descriptor, offset, size);
   locks_.push_back({descriptor, description(descriptor).inode, offset, offset + size, kind});
   return true;

@@ -50,7 +50,8 @@ class FileSystem {
 
   bool try_lock(int descriptor, uint64_t offset, uint64_t size, platform::LockKind kind);
   void unlock(int descriptor, uint64_t offset, uint64_t size);
-  bool blocked(int descriptor, uint64_t offset, uint64_t size, platform::LockKind kind);
+  std::optional<platform::ByteRange> blocker(int descriptor, uint64_t offset, uint64_t size,
+                                             platform::LockKind kind);
   // Those whose shared locks cover that byte of the descriptor's file.
   std::vector<const Process*> sharers(int descriptor, uint64_t offset);
   bool locks_exclusively(const Process& owner, std::string_view suffix);  // on a file so named

@@ -1,0 +1,60 @@
+// How a snapshot is made known to checkpoints, and how they find all that are open.
+//
+// Usually its position is stored in the slot. But btrfs makes a store to a mapped page wait while the kernel
+// writes that page back, for as long as the disk takes. There a reader stores nothing, and holds a byte lock on
+// the main file instead, whose place spells out its slot and position. That ends with its process, as a slot
+// does, and the kernel orders taking it and looking for it, as the processor orders a store and a load.
+//
+// A lock costs system calls. So a lane that reads without a break keeps it between snapshots, and needs another
+// only after a flush. A thread lets it go once the lane has been idle for a moment.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "shared/region.h"
+#include "shared/worker.h"
+
+namespace wharf {
+
+// For one thread at a time.
+class SnapshotNotice {
+ public:
+  // `locks` is the handle's main file, or null if stores never wait.
+  SnapshotNotice(const OwnSlot& slot, const platform::File* locks);
+  ~SnapshotNotice();
+
+  // In place of any earlier one. Only a `reader` is spared the store.
+  void post(LogPosition position, bool reader);
+  void withdraw() noexcept;
+
+ private:
+  bool try_lock(LogPosition position, platform::Nanos now);
+  bool try_unlock() noexcept;
+  std::optional<platform::Nanos> unlock_if_idle();
+
+  const OwnSlot& slot_;
+  const platform::File* locks_;
+  bool stored_ = false;
+  platform::Mutex mutex_;  // for the rest
+  // What the lock says. It is last_position while that is not known: the slot's last owner may have failed to
+  // unlock.
+  LogPosition locked_ = last_position;
+  bool in_use_ = false;
+  platform::Nanos posted_at_ = 0;
+  uint64_t quick_posts_ = 0;  // in a row
+  Worker unlocker_{[this] { return unlock_if_idle(); }};
+};
+
+struct OpenSnapshot {
+  LogPosition position;
+  uint32_t slot;
+  platform::Nanos age;  // for reports
+};
+
+// Those of live handles, from `begin` up to `end`. It finds each that was posted before the call and is not
+// withdrawn during it. `onlooker` is a description of the main file that holds no lock.
+std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::File& onlooker,
+                                         LogPosition begin = no_position, LogPosition end = last_position);
+
+}  // namespace wharf
