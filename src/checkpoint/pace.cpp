@@ -1,6 +1,7 @@
 #include "checkpoint/pace.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace wharf {
 namespace {
@@ -8,8 +9,11 @@ namespace {
 using platform::millisecond;
 using platform::Nanos;
 
-constexpr double growth_per_sweep = 0.75;                // of a window
+constexpr double growth_per_sweep = 0.625;               // of a window
 constexpr double sweep_age_max = 20 * platform::second;  // so that it ends though commits have stopped
+// On schedule, a sweep writes at most at the rate that would come to a window in all. That doubles each time that
+// it falls behind by this share of its pages.
+constexpr double lag_per_doubling = 0.2;
 
 // In shares of the room. The log may get ahead by `allowance`, and by `earned` more over the sweep, before
 // commits are delayed, and by `ramp` more before they are delayed in full. The room is half of the cap, which
@@ -29,6 +33,13 @@ double ratio(uint64_t part, uint64_t whole) {
   return static_cast<double>(part) / static_cast<double>(whole);
 }
 
+bool may_write(const Load& load, double share_due) {
+  const double lag = share_due - load.swept;
+  const double rested = share_due - load.last_write.share_due;
+  return lag >= 0 && rested * std::exp2(std::min(lag / lag_per_doubling, 64.0)) >=
+                         ratio(load.last_write.requests * request_bytes_max, load.window);
+}
+
 }  // namespace
 
 Pacing pace(const Load& load) {
@@ -45,7 +56,8 @@ Pacing pace(const Load& load) {
   // It grows without bound towards the ramp's end, so that a disk of any speed finds its balance before that.
   const double delay = excess < 1 ? base_delay * weight * excess * excess / (1 - excess) : delay_max;
   return {.due = due,
-          .write = due && (urgent || excess > 0 || load.swept <= share_due),
+          .write = due && (urgent || excess > 0 || may_write(load, share_due)),
+          .share_due = share_due,
           .delay = static_cast<Nanos>(std::min(delay, delay_max)),
           .patience =
               static_cast<Nanos>(easy_patience - (easy_patience - urgent_patience) * (urgent ? 1 : excess))};

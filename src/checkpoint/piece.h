@@ -21,6 +21,8 @@ namespace wharf {
 
 // 8 MiB: what a takeover may waste, and one sync must write.
 inline constexpr uint32_t segments_per_piece = 2;
+// The map's changed sheets are all written as a piece ends, so it ends before they would be a long burst.
+inline constexpr uint64_t sheet_bytes_per_piece = 1 << 20;
 
 // What one handle makes its pieces with.
 struct PieceTools {
@@ -35,6 +37,7 @@ struct PieceTools {
   Grid grid;
   platform::File writer;  // its sync hears of every failed write-back since its last
   Fence fence;
+  uint64_t requests = 0;  // that its pieces have sent to the disk
   // For a first opener whom nobody has joined yet, and whose file is marked in use. No late write can come
   // then, so its roots can be named in the file's header, and need no room in the log.
   bool alone = false;

@@ -14,6 +14,7 @@
 #pragma once
 
 #include "checkpoint/log_changes.h"
+#include "checkpoint/pace.h"
 #include "checkpoint/zone_writer.h"
 
 namespace wharf {
@@ -69,6 +70,7 @@ class Sweeper {
   PieceTools tools_;
   std::unique_ptr<LogChanges> changes_;  // of the sweep under way
   platform::Nanos began_ = 0;
+  LastWrite last_write_;
   platform::Nanos time_published_ = 0;  // the work of our pieces since we took the turn
   platform::Nanos time_worked_ = 0;
   uint64_t pieces_ = 0;

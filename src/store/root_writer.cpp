@@ -42,8 +42,8 @@ Place RootWriter::write(Buffer& bytes) {
   return {grid().offset_of_block(blocks.first), size};
 }
 
-uint64_t RootWriter::bytes_written() const {
-  return bytes_written_ + grid().offset_of_block(2 * map_.tree().changed_count());
+uint64_t RootWriter::sheet_bytes_due() const {
+  return grid().offset_of_block(2 * map_.tree().changed_count());
 }
 
 size_t RootWriter::move_sheets_if(const std::function<bool(Copies)>& wanted, size_t most) {

@@ -29,11 +29,40 @@ TEST(Pace, ASweepIsDueOnlyAtAWindowOrWhenAwaited) {
 
 TEST(Pace, ASweepThatKeepsPaceDelaysNobodyAndOneThatIsAheadRests) {
   for (uint64_t percent = 0; percent <= 100; ++percent) {
-    const uint64_t ahead = window * 3 / 4 * percent / 100;
+    const uint64_t ahead = window * 5 / 8 * percent / 100;
     const double swept = static_cast<double>(percent) / 100;
     EXPECT_EQ(pace(sweeping(ahead, swept)).delay, 0);
     EXPECT_TRUE(pace(sweeping(ahead, swept - 0.01)).write);
     EXPECT_FALSE(pace(sweeping(ahead, swept + 0.01)).write);
+  }
+}
+
+// The log grows steadily, and the disk is as quick as the sweep asks for. All of the sweep's `bytes` belong to the
+// twentieth of its pages from `dear_from` on. Returns the most that it writes while the log grows by 1 MiB.
+uint64_t longest_burst(uint64_t bytes, double dear_from) {
+  Load load = sweeping(0, 0);
+  uint64_t longest = 0;
+  for (uint64_t burst = 0; load.swept < 1; load.backlog += 4096) {
+    if (load.backlog % mib == 0) burst = 0;
+    const Pacing pacing = pace(load);
+    EXPECT_EQ(pacing.delay, 0);
+    if (!pacing.write) continue;
+    if (load.swept < dear_from || load.swept >= dear_from + 0.05) {
+      load.swept += 0.001;
+      continue;
+    }
+    load.last_write = {pacing.share_due, 4};
+    load.swept += 0.05 * 4 * request_bytes_max / static_cast<double>(bytes);
+    longest = std::max(longest, burst += 4 * request_bytes_max);
+  }
+  EXPECT_LT(load.backlog, window * 9 / 4);
+  return longest;
+}
+
+TEST(Pace, ASweepsDearPagesAreWrittenEvenlyAndDelayNobody) {
+  for (const double dear_from : {0.0, 0.5, 0.95}) {
+    EXPECT_LE(longest_burst(40 * mib, dear_from), 5 * mib) << dear_from;
+    EXPECT_LE(longest_burst(400 * mib, dear_from), 40 * mib) << dear_from;
   }
 }
 
