@@ -2,8 +2,6 @@
 // and nothing's safety rests on them. journal/flush-cycle.md has the figures behind them.
 #pragma once
 
-#include <algorithm>
-
 #include "platform/process.h"
 
 namespace wharf {
@@ -47,28 +45,9 @@ constexpr bool is_heavy(platform::Nanos gap, platform::Nanos flush, bool was_hea
   return eased <= gap_max && 2 * eased <= flush;
 }
 
-// Some disks allow so many requests in each period, serve those at once, and then stall until the next. Flushes
-// that are spaced evenly stay under that cap.
-struct Burst {
-  platform::Nanos length = 0;   // from the end of one stall to the end of the next
-  platform::Nanos stalled = 0;  // of that
-  int64_t flushes = 0;
-};
-
-constexpr bool is_stall(platform::Nanos took, platform::Nanos flush) {
-  return took >= 10 * platform::millisecond && took >= 8 * flush;
-}
-
-// A disk that merely has a bad moment does not allow the same number of flushes each time.
-constexpr bool looks_capped(const Burst& last, const Burst& before) {
-  const auto alike = [](int64_t one, int64_t other) { return 4 * one <= 5 * other && 4 * other <= 5 * one; };
-  return last.flushes >= 16 && 4 * last.stalled >= last.length && alike(last.flushes, before.flushes) &&
-         alike(last.length, before.length);
-}
-
-// It leaves a share of the requests to checkpoints.
-constexpr platform::Nanos spacing_under_cap(const Burst& burst) {
-  return std::min(burst.length / burst.flushes * 5 / 4, 2 * platform::millisecond);
+// If nearly all whom a flush served had more work queued, then so will they now, and a pause only lengthens that.
+constexpr bool is_backlogged(uint64_t waiters, uint64_t eager) {
+  return 8 * eager >= 7 * waiters;
 }
 
 }  // namespace wharf

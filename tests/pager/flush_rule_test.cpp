@@ -47,20 +47,16 @@ TEST(FlushRule, LoadIsHeavyOnlyIfWaitersAreManyAndShareFlushes) {
   EXPECT_TRUE(is_heavy(90 * microsecond, millisecond, true));
 }
 
-TEST(FlushRule, OnlyStallsThatComeAfterEqualBurstsAreACap) {
-  const Burst burst{.length = 100 * millisecond, .stalled = 60 * millisecond, .flushes = 150};
-  EXPECT_TRUE(looks_capped(burst, {.length = 104 * millisecond, .flushes = 140}));
-  EXPECT_FALSE(looks_capped(burst, {.length = 100 * millisecond, .flushes = 60}));
-  EXPECT_FALSE(looks_capped(burst, {.length = 900 * millisecond, .flushes = 150}));
-  const Burst write_back{.length = 5 * platform::second, .stalled = 20 * millisecond, .flushes = 28'000};
-  EXPECT_FALSE(looks_capped(write_back, write_back));
-  EXPECT_LT(burst.length / spacing_under_cap(burst), burst.flushes);
+TEST(FlushRule, WritersWithWorkQueuedAreNotKeptWaitingForACap) {
+  EXPECT_TRUE(is_backlogged(1, 1));
+  EXPECT_TRUE(is_backlogged(47, 44));
+  EXPECT_FALSE(is_backlogged(24, 14));
 }
 
 TEST(FlushRule, NobodyWaitsForMeasuresThatWereOverwritten) {
   constexpr uint64_t garbage = 0x59e8'6b1c'2f47'a3d6;
   TrafficState state{};
-  for (Counter* counter : {&state.typical_ns, &state.heavy, &state.spacing_ns, &state.ended_at,
+  for (Counter* counter : {&state.typical_ns, &state.heavy, &state.cap.spacing_ns, &state.ended_at,
                            &state.waiters_when_back, &state.eager_when_back})
     counter->set(garbage);
   const Traffic traffic(state);

@@ -1,0 +1,26 @@
+// Some disks allow so many requests in each period, serve those at once, and then stall until the next. Flushes
+// that are spaced evenly stay under that cap. This learns the spacing from the stalls, and nothing's safety
+// rests on it. journal/slow-disk.md has the figures.
+#pragma once
+
+#include "log/flush_rule.h"
+#include "shared/layout.h"
+
+namespace wharf {
+
+class DiskCap {
+ public:
+  explicit DiskCap(DiskCapState& state) : state_(state) {}
+
+  // From the start of one flush to that of the next; 0 unless the disk is capped.
+  platform::Nanos spacing() const { return as_duration(state_.spacing_ns.get()); }
+  // Call as each flush ends. `silence` is for how long it was at the disk while no other ended.
+  void note_flush(uint64_t now, platform::Nanos silence, platform::Nanos typical_flush);
+
+ private:
+  void note_stall(uint64_t now, platform::Nanos stalled);
+
+  DiskCapState& state_;
+};
+
+}  // namespace wharf
