@@ -1,0 +1,134 @@
+#include "platform/linux/limits.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
+#include <sstream>
+
+#include "platform/file.h"
+#include "platform/linux/uncancellable.h"
+
+namespace wharf::platform {
+namespace {
+
+constexpr int cores_min = 4;
+constexpr int64_t request_bytes_min = 4096;
+
+std::string text_of(const std::string& path) {
+  std::string text(4096, '\0');
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const ssize_t size = descriptor < 0 ? 0 : read(descriptor, text.data(), text.size());
+  if (descriptor >= 0) close(descriptor);
+  text.resize(size < 0 ? 0 : size);
+  return text;
+}
+
+// Version 2 says "QUOTA PERIOD" in one file, and version 1 has a file for each. No limit is "max" or -1.
+bool is_limited(const std::string& folder, bool version_2) {
+  std::istringstream numbers(version_2 ? text_of(folder + "/cpu.max")
+                                       : text_of(folder + "/cpu.cfs_quota_us") +
+                                             text_of(folder + "/cpu.cfs_period_us"));
+  int64_t quota = 0;
+  int64_t period = 0;
+  return numbers >> quota >> period && quota > 0 && quota < cores_min * period;
+}
+
+// Visits the folder of this process's control group and of each above it, since their limits count too. A container
+// may see its own at the top. Each line is "NUMBER:CONTROLLERS:GROUP".
+template <class Visit>
+void for_each_group(const std::string& controller, Visit visit) {
+  std::istringstream lines(text_of("/proc/self/cgroup"));
+  for (std::string number, controllers, group; std::getline(lines, number, ':') &&
+                                               std::getline(lines, controllers, ':') &&
+                                               std::getline(lines, group);) {
+    const bool version_2 = controllers.empty();
+    if (!version_2 && ("," + controllers + ",").find("," + controller + ",") == std::string::npos) continue;
+    const std::string top = version_2 ? "/sys/fs/cgroup" : "/sys/fs/cgroup/" + controller;
+    for (size_t end = group == "/" ? 0 : group.size();; end = group.rfind('/', end - 1)) {
+      visit(top + group.substr(0, end), version_2);
+      if (end == 0 || end == std::string::npos) break;
+    }
+  }
+}
+
+bool has_cpu_limit() {
+  bool limited = false;
+  for_each_group("cpu", [&](const std::string& folder, bool version_2) {
+    limited = limited || is_limited(folder, version_2);
+  });
+  return limited;
+}
+
+// As "MAJOR:MINOR". Limits are set on a whole disk, not on a partition. The call asks for no times; see status_of.
+std::string disk_of(int descriptor) {
+  struct statx status {};
+  statx(descriptor, "", AT_EMPTY_PATH, 0, &status);
+  const std::string device =
+      std::to_string(status.stx_dev_major) + ":" + std::to_string(status.stx_dev_minor);
+  const std::string folder = "/sys/dev/block/" + device;
+  const std::string disk = text_of(folder + "/partition").empty() ? device : text_of(folder + "/../dev");
+  return disk.substr(0, disk.find('\n'));
+}
+
+bool has_few_cores() {
+  cpu_set_t cores;  // the call fails on a machine with more than this holds
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) < cores_min;
+}
+
+}  // namespace
+
+Nanos write_interval_in(const std::string& limits, const std::string& disk, const std::string& key,
+                        int64_t cost) {
+  std::istringstream lines(limits);
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with(disk + " ")) continue;
+    const size_t at = line.find(" " + key);
+    int64_t per_second = 0;
+    if (at != std::string::npos) std::istringstream(line.substr(at + 1 + key.size())) >> per_second;
+    return per_second > 0 ? cost * second / per_second : 0;
+  }
+  return 0;
+}
+
+Nanos File::write_interval() const noexcept try {
+  const Uncancellable uncancellable;
+  Nanos longest = 0;
+  std::string disk;
+  const auto note = [&](const std::string& limits, const std::string& key, int64_t cost) {
+    if (limits.empty()) return;
+    if (disk.empty()) disk = disk_of(descriptor_);
+    longest = std::max(longest, write_interval_in(limits, disk, key, cost));
+  };
+  for_each_group("blkio", [&](const std::string& folder, bool version_2) {
+    const std::string requests =
+        text_of(folder + (version_2 ? "/io.max" : "/blkio.throttle.write_iops_device"));
+    note(requests, version_2 ? "wiops=" : "", 1);
+    note(version_2 ? requests : text_of(folder + "/blkio.throttle.write_bps_device"),
+         version_2 ? "wbps=" : "", request_bytes_min);
+  });
+  return longest;
+} catch (const std::bad_alloc&) {
+  return 0;
+}
+
+bool has_spare_cores() noexcept {
+  static std::atomic<Nanos> ask_at = 0;
+  static std::atomic<bool> spare = false;
+  const Nanos time = now();
+  if (Nanos due = ask_at.load(); time >= due && ask_at.compare_exchange_strong(due, time + 2 * second)) {
+    const Uncancellable uncancellable;
+    try {
+      spare = !has_few_cores() && !has_cpu_limit();
+    } catch (const std::bad_alloc&) {
+      spare = false;
+    }
+  }
+  return spare;
+}
+
+}  // namespace wharf::platform

@@ -1,0 +1,15 @@
+// What this process's control groups allow it: see has_spare_cores and File::write_interval.
+#pragma once
+
+#include <string>
+
+#include "platform/process.h"
+
+namespace wharf::platform {
+
+// How long `cost` takes at the rate that follows `key` on the disk's line; 0 if there is none. A line is "8:0 100" in
+// version 1 of control groups, where the key is empty, and "8:0 wbps=max wiops=100" in version 2.
+Nanos write_interval_in(const std::string& limits, const std::string& disk, const std::string& key,
+                        int64_t cost);
+
+}  // namespace wharf::platform
