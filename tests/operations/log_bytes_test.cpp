@@ -117,10 +117,11 @@ TEST_F(LogBytes, PaddingClosesASectorWhateverGapIsLeftAndEveryReaderAcceptsIt) {
     }
     appender.await_durable(appender.settled_head().end(), pager.deadline());
     EXPECT_FALSE(wait_for_commit(database, before, {}));
-    put_rows(database, "t", {{"after", "value"}});
-    const Change change = wait_for_change(database, database.table("t"), {}, before);
+    const Table table = database.table("t");
+    const Position after = database.update([&](Transaction& change) { change.put(table, "after", "value"); });
+    const Change change = wait_for_change(database, table, {}, before);
     EXPECT_EQ(change.kind, Change::Kind::certain);
-    EXPECT_EQ(change.position, database.snapshot().position());
+    EXPECT_EQ(change.position, after);
     _exit(HasFailure() ? 1 : 0);
   });
   const Contents expected = {{"t", {{"before", "value"}, {"after", "value"}}}};

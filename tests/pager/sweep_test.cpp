@@ -92,7 +92,8 @@ TEST(Worker, WakesFromAnySleep) {
   }
 }
 
-TEST(Sweep, ACloserWhoseTimeIsUpMayLoseItsLastPiece) {
+// A close that has no time to finish must say so. Returns how many pieces it had begun, and lost to a rival.
+int close_with_no_time() {
   const test::TempDir dir;
   std::optional<Pager> pager;
   const Region* region = nullptr;
@@ -119,9 +120,16 @@ TEST(Sweep, ACloserWhoseTimeIsUpMayLoseItsLastPiece) {
   pager->report_close_to(failure);
   pager.reset();
   instrumented::on_step(nullptr);
-  EXPECT_GE(lost_pieces, 1);
-  ASSERT_TRUE(failure.cause);
-  EXPECT_THROW(std::rethrow_exception(failure.cause), Error);
+  const auto rethrow = [&] {
+    if (failure.cause) std::rethrow_exception(failure.cause);
+  };
+  EXPECT_THROW(rethrow(), Error);
+  return lost_pieces;
+}
+
+// It begins none if the background thread was between two.
+TEST(Sweep, ACloserWhoseTimeIsUpMayLoseItsLastPiece) {
+  for (int closes = 1; close_with_no_time() == 0; ++closes) ASSERT_LT(closes, 100);
 }
 
 }  // namespace

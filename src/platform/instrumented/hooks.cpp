@@ -5,16 +5,22 @@
 namespace wharf {
 namespace {
 
-std::function<void(std::string_view)> step_handler;
-// Tests change these while background threads run. Relaxed loads give those threads no order that would hide
-// a race from ThreadSanitizer.
+// None is ever destroyed, since a background thread may still be in it.
+struct StepHandler {
+  std::function<void(std::string_view)> call;
+  const StepHandler* earlier;
+};
+
+// Tests change these while background threads run. Those only load them, which gives them no order among
+// themselves that would hide a race from ThreadSanitizer.
+std::atomic<const StepHandler*> step_handler;
 std::atomic<const char*> constant_choice;
 std::atomic<uint32_t> unusual_one_in;
 
 }  // namespace
 
 void instrumented::on_step(std::function<void(std::string_view)> handler) {
-  step_handler = std::move(handler);
+  step_handler = new StepHandler{std::move(handler), step_handler};
 }
 
 void instrumented::always_choose(const char* choice) {
@@ -26,7 +32,8 @@ void instrumented::take_unusual_paths(uint32_t one_in) {
 }
 
 void reached(const char* step) {
-  if (step_handler) step_handler(step);
+  const StepHandler* handler = step_handler.load(std::memory_order_acquire);
+  if (handler != nullptr && handler->call) handler->call(step);
 }
 
 bool sometimes(const char* choice) {

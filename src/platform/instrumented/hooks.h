@@ -10,7 +10,7 @@
 namespace wharf::instrumented {
 
 // Calls `handler` at every named step, on the thread that reaches it. To stop or kill the process
-// exactly there, raise a signal from it. Set it while no handle is open in this process.
+// exactly there, raise a signal from it. A background thread may still be in the last handler when this returns.
 void on_step(std::function<void(std::string_view step)> handler);
 
 // Makes each `sometimes` choice true once in `one_in` times; 0 is never.
