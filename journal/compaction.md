@@ -38,6 +38,10 @@ After the first row we meant to remove the sliding. The second kept it. The riva
 the first database's rows then erased, 132 became 68, and compacting again wrote 10. On an ext4 volume of 300 MB that had given `no_space`, with
 half the rows erased, 213 became 111.
 
+**Sliding can leave the file longer.** A piece cannot use the blocks that it frees, so what it slides may go up past the end, and come down in the next round.
+A test that failed in 9 of 116 slow runs showed that the fourth and last round was sometimes one that went up: an end of 492 blocks, where 400 is usual. One more round
+if the last had made things worse still gave 531 once in 400 runs, since that round slid too. Now up to three rounds follow that only fill holes. In 1,000 runs the worst end was 417.
+
 **The room.** Its shared words only grew. The first way to lower them needed an exclusive transaction and a root with every commit, so writers
 would have waited for a whole checkpoint, with `--keep-length` too. Now the words are lowered, committers are fenced, and the page count is read
 again. What remains: a compaction that is killed between dropping groups and lowering the words, or just after a punch, leaves the session

@@ -12,7 +12,8 @@
 namespace wharf {
 namespace {
 
-constexpr int rounds_max = 4;         // of moving. Sweeps may undo some of each
+constexpr int rounds_max = 7;      // of moving. Sweeps may undo some of each
+constexpr int sliding_rounds = 4;  // the first. What slides may go up past the end, and come down in the next
 constexpr uint32_t slack_share = 32;  // of the blocks in use: so many may stay free below the end
 constexpr uint32_t slack_images = 2;
 constexpr uint32_t sheets_per_piece_min = 512;
@@ -34,7 +35,7 @@ struct Plan {
 
 // What lies past the goal goes into the holes below. But holes that are too short for an image only close if
 // everything after them slides down, so that begins where they add up to the slack.
-std::optional<Plan> plan_moves(Piece& piece) {
+std::optional<Plan> plan_moves(Piece& piece, bool may_slide) {
   const Grid& grid = piece.grid();
   const std::vector<Extent> free = piece.free_extents();
   const uint32_t used = piece.root().end - ExtentSet(free).block_count();
@@ -42,10 +43,12 @@ std::optional<Plan> plan_moves(Piece& piece) {
   Plan plan{used + slack};
   if (piece.root().end <= plan.goal) return std::nullopt;
   uint32_t from = plan.goal;
-  for (uint32_t wasted = 0; const Extent hole : free) {
+  uint32_t wasted = 0;
+  for (const Extent hole : free) {
     wasted += hole.count % grid.group_pages;
-    if (wasted > slack) from = std::min(from, hole.first);
+    if (may_slide && wasted > slack) from = std::min(from, hole.first);
   }
+  if (!may_slide && used + wasted == piece.root().end) return std::nullopt;  // no hole would take an image
   std::vector<std::pair<uint64_t, uint32_t>> by_place;
   for (uint32_t group = 0; group < groups_of(piece); ++group) {
     if (const uint64_t end = end_of(piece.map().line(group), grid); end > from)
@@ -225,7 +228,7 @@ void Packer::move_down() {
     std::optional<Plan> plan;
     uint64_t sheets = 0;
     with_piece([&](Piece& piece) {
-      plan = plan_moves(piece);
+      plan = plan_moves(piece, round < sliding_rounds);
       sheets = map_leaves(grid(), groups_of(piece));
     });
     if (!plan) return;
