@@ -12,12 +12,18 @@ namespace {
 constexpr uint32_t entries_per_progress = 256;
 constexpr uint32_t buckets_per_progress = 4096;
 constexpr size_t listed_pages_max = 1 << 20;  // 16 MiB
+constexpr uint32_t sampled_buckets_max = 4096;
 constexpr size_t preloaded_pages = 32;        // with the longest chains, they still fit in a core's own cache
 constexpr uint32_t preloaded_depth_max = 40;
 constexpr size_t preloaded_entry_bytes_max = 1024;
 
 bool is_commit(ByteSpan record) {
   return load<RecordHeader>(record.data()).kind == RecordKind::commit;
+}
+
+// Reading the rest would make the kernel find memory for it.
+uint32_t buckets_used(const Region& region) {
+  return std::min(region.header().index_buckets, region->buckets_used.load());
 }
 
 }  // namespace
@@ -29,9 +35,11 @@ LogChanges::LogChanges(const Log& log, const Grid& grid, LogPosition begin, LogP
       begin_(begin),
       end_(end),
       show_progress_(std::move(show_progress)),
+      range_pages_(sometimes("sweep.short_range") ? grid.group_pages : grid.first_page(grid.zone_groups)),
       overlay_(grid.page_bytes - sizeof(PageHeader)) {
   const uint64_t index_bytes = uint64_t{log.region().header().index_buckets} * sizeof(platform::Pair<>);
-  if ((log.distance(begin, end) < index_bytes / 2) != sometimes("sweep.lists_the_other_way")) list_from_log();
+  const bool is_short = log.distance(begin, end) < index_bytes / 2;
+  is_short != sometimes("sweep.lists_the_other_way") ? list_from_log() : sample_index();
 }
 
 Entry LogChanges::read_entry(const Link& link) {
@@ -55,13 +63,57 @@ void LogChanges::list_from_log() {
   });
   const auto same_page = [](const Link& left, const Link& right) { return left.page == right.page; };
   pages_.erase(std::unique(pages_.begin(), pages_.end(), same_page), pages_.end());
-  lists_the_rest_ = true;
-  pages_in_all_ = pages_.size();
+  listed_to_ = UINT64_MAX;
+  const size_t stride = pages_.size() / sampled_buckets_max + 1;
+  for (size_t index = 0; index < pages_.size(); index += stride) sample_.push_back(pages_[index].page);
+}
+
+void LogChanges::sample_index() {
+  const Region& region = log_.region();
+  platform::expect_faults();
+  const uint32_t used = buckets_used(region);
+  for (uint32_t index = 0; index < used; index += used / sampled_buckets_max + 1) {
+    if (const Link link = load_bucket(region, index).newest; link.position >= begin_)
+      sample_.push_back(link.page);
+  }
+  std::ranges::sort(sample_);
+}
+
+template <class Visit>
+void LogChanges::for_each_page_in(uint32_t index, const Visit& visit) {
+  if (index % buckets_per_progress == 0) show_progress_();
+  if (log_.region().bucket(index).key() < begin_) return;
+  const Bucket bucket = load_bucket(log_.region(), index);
+  visit(bucket.newest);
+  if (!bucket.has_neighbours) return;
+  const Entry entry = read_entry(bucket.newest);
+  for (size_t neighbour = 0; neighbour < entry.header.neighbours; ++neighbour) {
+    if (const Link link = entry.neighbour(buffer_, neighbour); link.position >= begin_) visit(link);
+  }
+}
+
+// A holder may soon hand the sweep on, so it begins with a short range of pages, and doubles that each time.
+void LogChanges::list_more_from_index() {
+  const uint32_t buckets = log_.region().header().index_buckets;
+  pages_ = std::vector<Link>();
+  preloaded_to_ = 0;
+  platform::expect_faults();
+  if (range_pages_ >= buckets) return list_laps();
+  const uint32_t used = buckets_used(log_.region());
+  const uint64_t end = listed_to_ + range_pages_;
+  for (uint64_t page = listed_to_; page < end; ++page) {
+    if ((page & (buckets - 1)) >= used) continue;
+    for_each_page_in(page & (buckets - 1), [&](const Link& link) {
+      if (link.page == page) pages_.push_back(link);
+    });
+  }
+  listed_to_ = end;
+  range_pages_ *= 2;
 }
 
 // Page numbers go round the buckets in *laps*, so each lap's pages come in order. If there are too many, the
 // last laps are left for another listing.
-void LogChanges::list_from_index() {
+void LogChanges::list_laps() {
   const Region& region = log_.region();
   const uint32_t buckets = region.header().index_buckets;
   const uint32_t lap_pages = std::max(buckets, grid_.group_pages);
@@ -70,10 +122,7 @@ void LogChanges::list_from_index() {
   uint64_t limit = UINT64_MAX;
   size_t count = 0;
   const auto add = [&](const Link& link) {
-    if (link.position < begin_) return;
-    ++pages_in_all_;
-    if (link.page < listed_from_) ++pages_before_;
-    if (link.page < listed_from_ || link.page >= limit) return;
+    if (link.page < listed_to_ || link.page >= limit) return;
     laps[link.page / buckets].push_back(link);
     if (++count <= count_max) return;
     const uint64_t last_lap = uint64_t{laps.rbegin()->first} * buckets / lap_pages * lap_pages;
@@ -83,36 +132,25 @@ void LogChanges::list_from_index() {
       count -= laps.rbegin()->second.size();
   };
 
-  pages_ = std::vector<Link>();
-  preloaded_to_ = 0;
-  lists_the_rest_ = false;
-  pages_before_ = pages_in_all_ = 0;
-  platform::expect_faults();
-  // Reading the rest would make the kernel find memory for it.
-  for (uint32_t index = 0, used = std::min(buckets, region->buckets_used.load()); index < used; ++index) {
-    if (index % buckets_per_progress == 0) show_progress_();
-    if (region.bucket(index).key() < begin_) continue;
-    const Bucket bucket = load_bucket(region, index);
-    add(bucket.newest);
-    if (!bucket.has_neighbours) continue;
-    const Entry entry = read_entry(bucket.newest);
-    for (size_t neighbour = 0; neighbour < entry.header.neighbours; ++neighbour)
-      add(entry.neighbour(buffer_, neighbour));
-  }
+  for (uint32_t index = 0, used = buckets_used(region); index < used; ++index) for_each_page_in(index, add);
   pages_.reserve(count);
   for (; !laps.empty(); laps.erase(laps.begin())) {
     pages_.insert(pages_.end(), laps.begin()->second.begin(), laps.begin()->second.end());
     show_progress_();
   }
-  lists_the_rest_ = limit == UINT64_MAX;
+  listed_to_ = limit;
 }
 
-// A list is cut only between groups, and is never empty then.
+// A list is cut only between groups.
 std::vector<Link>::const_iterator LogChanges::first_page_from(uint32_t group) {
   const uint64_t page = uint64_t{group} * grid_.group_pages;
-  if (page < listed_from_ || (!lists_the_rest_ && (pages_.empty() || pages_.back().page < page))) {
+  if (page < listed_from_ || page > listed_to_) {
+    pages_.clear();
+    listed_to_ = page;
+  }
+  while (listed_to_ != UINT64_MAX && (pages_.empty() || pages_.back().page < page)) {
     listed_from_ = page;
-    list_from_index();
+    list_more_from_index();
   }
   return std::ranges::lower_bound(pages_, page, {}, &Link::page);
 }
@@ -122,10 +160,9 @@ std::optional<uint32_t> LogChanges::next_group(uint32_t from) {
   return next == pages_.end() ? std::nullopt : std::optional(grid_.group_of(next->page));
 }
 
-double LogChanges::share_before(uint32_t group) {
-  const auto next = first_page_from(group);
-  const uint64_t before = pages_before_ + (next - pages_.begin());
-  return pages_in_all_ == 0 ? 0 : static_cast<double>(before) / static_cast<double>(pages_in_all_);
+double LogChanges::share_before(uint32_t group) const {
+  const auto before = std::ranges::lower_bound(sample_, uint64_t{group} * grid_.group_pages) - sample_.begin();
+  return sample_.empty() ? 0 : static_cast<double>(before) / static_cast<double>(sample_.size());
 }
 
 // Each entry lies somewhere else, and only it says where the one before does. So following one chain is mostly

@@ -21,7 +21,7 @@ class LogChanges {
 
   // The next that has changes. It may also stop at one that has changed only since the stretch.
   std::optional<uint32_t> next_group(uint32_t from);
-  double share_before(uint32_t group);  // of the pages
+  double share_before(uint32_t group) const;  // of the pages, roughly
 
   // Sets the versions of the group's pages: the last of each, and those that `snapshots` see. Returns how many
   // pages have any.
@@ -30,7 +30,11 @@ class LogChanges {
  private:
   std::vector<Link>::const_iterator first_page_from(uint32_t group);
   void list_from_log();
-  void list_from_index();
+  void sample_index();
+  void list_more_from_index();
+  void list_laps();
+  template <class Visit>
+  void for_each_page_in(uint32_t index, const Visit& visit);  // each in that bucket that has changed
   void preload_chains(size_t first);
   Versions versions_of(Link link, const Snapshots& snapshots);
   Entry read_entry(const Link& link);
@@ -40,13 +44,13 @@ class LogChanges {
   LogPosition begin_;
   LogPosition end_;
   std::function<void()> show_progress_;
-  // The newest entry of each changed page from `listed_from_` on, by page. It may stop short.
+  uint64_t range_pages_;  // to list next
+  // The newest entry of each changed page from `listed_from_` up to `listed_to_`, by page.
   std::vector<Link> pages_;
   size_t preloaded_to_ = 0;  // in that
   uint64_t listed_from_ = 0;
-  bool lists_the_rest_ = false;
-  uint64_t pages_before_ = 0;  // that have changed, below the list
-  uint64_t pages_in_all_ = 0;
+  uint64_t listed_to_ = 0;
+  std::vector<PageId> sample_;  // of all the changed pages, in order
   uint32_t entries_read_ = 0;
   Buffer buffer_;
   Versions series_;
