@@ -8,6 +8,7 @@ namespace {
 
 // For a holder whose wait for the disk has ended.
 constexpr platform::Nanos time_to_wake = platform::millisecond;
+constexpr platform::Nanos time_between_queuers = 2 * platform::millisecond;
 constexpr uint64_t doublings_limit = Lease::doublings_max + 1;
 constexpr uint32_t long_step_doublings = 3;
 
@@ -25,6 +26,12 @@ bool Fence::try_take(platform::Nanos patience) {
   if (!was_displaced_) turn_.share_sighting(region_->checkpoint.turn_sighted);
   if (turn_.wait_left(patience) > 0) return false;
   if (Lease::holder(region_->checkpoint.turn)) {
+    // Every committer's patience ends at the same moment, and each would send the disk a sync.
+    Atomic<uint64_t>& queued_in = region_->checkpoint.sweep.queued_in;
+    const uint64_t last = queued_in.load();
+    const uint64_t period = platform::file_time_now() / time_between_queuers;
+    must_wait_ = last == period || !queued_in.compare_exchange(last, period);
+    if (must_wait_) return false;
     succeeds([&] { files_.main_reader().sync(); });  // a failure is the writers' to hear of
     platform::sleep_for(time_to_wake);
   }
@@ -42,17 +49,17 @@ bool Fence::try_take(platform::Nanos patience) {
   // free.
   fence_committers(region_);
   // A piece could not go around a truncate, and would take that for a full disk.
-  file_is_being_cut_ = region_.count_live(&Slot::pages, [](uint64_t announced) {
+  must_wait_ = region_.count_live(&Slot::pages, [](uint64_t announced) {
     return Extent::unpack(announced).end() == UINT32_MAX;
   }) != 0;
-  if (!file_is_being_cut_) return true;
+  if (!must_wait_) return true;
   reached("checkpoint.waits_for_truncate");
   turn_.release();
   return false;
 }
 
 platform::Nanos Fence::wait_left(platform::Nanos patience) {
-  return std::max(turn_.wait_left(patience), file_is_being_cut_ ? time_to_wake : 0);
+  return std::max(turn_.wait_left(patience), must_wait_ ? time_to_wake : 0);
 }
 
 void Fence::note_displaced() noexcept {

@@ -34,7 +34,7 @@ class Fence {
   const Region& region_;
   const FileSet& files_;
   Lease turn_;
-  bool file_is_being_cut_ = false;  // at our last try
+  bool must_wait_ = false;  // at our last try, for a truncate or for another who is taking over
   uint64_t number_ = 0;
   uint64_t serial_ = 0;         // of the root that we build on
   uint32_t doublings_ = 0;      // of patience, that we ask for
