@@ -3,6 +3,8 @@
 // A mapping saves a system call for each entry that is read. But it costs a fault for each 64 KiB, and the
 // kernel looks at every mapping of a page each time that a flush writes it. Among a thousand processes, each
 // reads few of the entries, and those two would be most of a commit's time.
+//
+// On XFS it is made at once. There a read call takes the file's lock, and a crowd of them holds up the flushes.
 #pragma once
 
 #include "shared/region.h"

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "platform/atomic.h"
@@ -25,7 +26,13 @@ void yield();
 // Whether this process may run on four cores or more, under no CPU limit below that. It may be seconds old.
 bool has_spare_cores() noexcept;
 
-void prefer_huge_pages(void* memory, size_t size);  // a hint
+// The processor time that the tightest limit on this process allows in each of its periods, if that is under one
+// core. It may be seconds old.
+std::optional<Nanos> cpu_quota() noexcept;
+
+// Hints.
+void prefer_huge_pages(void* memory, size_t size);
+void load_pages(void* memory, size_t size);  // now, and not when they are first read
 
 // Sleeps while `word` holds `expected`, for at most `timeout`. It may return early for no reason.
 // A wake reaches only waiters whose `channels` share a bit with its own. It returns how many it woke.

@@ -69,6 +69,11 @@ void prefer_huge_pages(void* memory, size_t size) {
   madvise(memory, size, MADV_HUGEPAGE);
 }
 
+void load_pages(void* memory, size_t size) {
+  constexpr int populate_read = 22;  // which older headers lack
+  madvise(memory, size, populate_read);
+}
+
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {
   const timespec until = to_timespec(now() + timeout);
   syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, expected, &until, nullptr, channels);

@@ -139,6 +139,13 @@ bool has_spare_cores() noexcept {
   return (world.plan.seed + world.scheduler.process().id) % 4 != 0;
 }
 
+std::optional<Nanos> cpu_quota() noexcept {
+  World& world = World::current();
+  return (world.plan.seed + world.scheduler.process().id) % 8 == 0 ? std::optional(millisecond)
+                                                                   : std::nullopt;
+}
+
+void load_pages(void* /*memory*/, size_t /*size*/) {}
 void prefer_huge_pages(void* /*memory*/, size_t /*size*/) {}
 
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {
