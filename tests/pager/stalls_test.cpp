@@ -68,9 +68,18 @@ TEST(Stalls, AStintCountsTheTimeInWhichTheHolderCouldNotRun) {
   EXPECT_EQ(stint.reluctance(platform::second), 0);
   for (int step = 0; step < 3; ++step) stint.add(90 * millisecond, millisecond, platform::second);
   EXPECT_TRUE(stint.is_over());
-  EXPECT_EQ(stint.reluctance(platform::second), Stint::reluctance_max);
-  EXPECT_LT(stint.reluctance(3 * platform::second), Stint::reluctance_max);
+  EXPECT_GT(stint.reluctance(platform::second), stint.reluctance(3 * platform::second));
+  EXPECT_GT(stint.reluctance(3 * platform::second), 0);
   EXPECT_EQ(stint.reluctance(10 * platform::second), 0);
+}
+
+TEST(Stalls, UnderAKnownLimitAStintEndsBeforeThatStrikes) {
+  Stint stint;
+  stint.begin(10 * platform::millisecond);
+  stint.add(0, platform::millisecond, 0);
+  EXPECT_FALSE(stint.is_over());
+  stint.add(0, 4 * platform::millisecond, 0);
+  EXPECT_TRUE(stint.is_over());
 }
 
 class StoresWait : public testing::Test {

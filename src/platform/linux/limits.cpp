@@ -28,14 +28,21 @@ std::string text_of(const std::string& path) {
   return text;
 }
 
+struct CpuLimit {
+  int64_t quota_us = 0;
+  int64_t period_us = 1;
+
+  double cores() const { return static_cast<double>(quota_us) / static_cast<double>(period_us); }
+};
+
 // Version 2 says "QUOTA PERIOD" in one file, and version 1 has a file for each. No limit is "max" or -1.
-bool is_limited(const std::string& folder, bool version_2) {
+std::optional<CpuLimit> limit_in(const std::string& folder, bool version_2) {
   std::istringstream numbers(version_2 ? text_of(folder + "/cpu.max")
                                        : text_of(folder + "/cpu.cfs_quota_us") +
                                              text_of(folder + "/cpu.cfs_period_us"));
-  int64_t quota = 0;
-  int64_t period = 0;
-  return numbers >> quota >> period && quota > 0 && quota < cores_min * period;
+  CpuLimit limit;
+  if (numbers >> limit.quota_us >> limit.period_us && limit.quota_us > 0 && limit.period_us > 0) return limit;
+  return std::nullopt;
 }
 
 // Visits the folder of this process's control group and of each above it, since their limits count too. A container
@@ -56,12 +63,13 @@ void for_each_group(const std::string& controller, Visit visit) {
   }
 }
 
-bool has_cpu_limit() {
-  bool limited = false;
+std::optional<CpuLimit> tightest_cpu_limit() {
+  std::optional<CpuLimit> tightest;
   for_each_group("cpu", [&](const std::string& folder, bool version_2) {
-    limited = limited || is_limited(folder, version_2);
+    const std::optional<CpuLimit> limit = limit_in(folder, version_2);
+    if (limit && (!tightest || limit->cores() < tightest->cores())) tightest = limit;
   });
-  return limited;
+  return tightest;
 }
 
 // As "MAJOR:MINOR". Limits are set on a whole disk, not on a partition. The call asks for no times; see status_of.
@@ -78,6 +86,28 @@ std::string disk_of(int descriptor) {
 bool has_few_cores() {
   cpu_set_t cores;  // the call fails on a machine with more than this holds
   return sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) < cores_min;
+}
+
+struct Processors {
+  std::atomic<bool> spare = false;
+  std::atomic<Nanos> quota = 0;
+};
+
+const Processors& processors() noexcept {
+  static std::atomic<Nanos> ask_at = 0;
+  static Processors known;
+  const Nanos time = now();
+  if (Nanos due = ask_at.load(); time >= due && ask_at.compare_exchange_strong(due, time + 2 * second)) {
+    const Uncancellable uncancellable;
+    try {
+      const std::optional<CpuLimit> limit = tightest_cpu_limit();
+      known.spare = !has_few_cores() && (!limit || limit->cores() >= cores_min);
+      known.quota = limit && limit->cores() < 1 ? limit->quota_us * microsecond : 0;
+    } catch (const std::bad_alloc&) {
+      known.spare = false;
+    }
+  }
+  return known;
 }
 
 }  // namespace
@@ -116,19 +146,25 @@ Nanos File::write_interval() const noexcept try {
   return 0;
 }
 
+// The fifth number counts writes, and the sixteenth flushes.
+uint64_t File::disk_requests() const noexcept try {
+  const Uncancellable uncancellable;
+  std::istringstream numbers(text_of("/sys/dev/block/" + disk_of(descriptor_) + "/stat"));
+  uint64_t requests = 0;
+  for (uint64_t field = 1, number = 0; numbers >> number; ++field)
+    requests += field == 5 || field == 16 ? number : 0;
+  return requests;
+} catch (const std::bad_alloc&) {
+  return 0;
+}
+
 bool has_spare_cores() noexcept {
-  static std::atomic<Nanos> ask_at = 0;
-  static std::atomic<bool> spare = false;
-  const Nanos time = now();
-  if (Nanos due = ask_at.load(); time >= due && ask_at.compare_exchange_strong(due, time + 2 * second)) {
-    const Uncancellable uncancellable;
-    try {
-      spare = !has_few_cores() && !has_cpu_limit();
-    } catch (const std::bad_alloc&) {
-      spare = false;
-    }
-  }
-  return spare;
+  return processors().spare;
+}
+
+std::optional<Nanos> cpu_quota() noexcept {
+  const Nanos quota = processors().quota;
+  return quota != 0 ? std::optional(quota) : std::nullopt;
 }
 
 }  // namespace wharf::platform
