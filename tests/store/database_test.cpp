@@ -110,10 +110,14 @@ TEST_F(Store, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
     db().checkpoint();
     change_rows(db(), model, random_, 4000, 12);
     Child child([&] {
-      instrumented::on_step([&, stopped = false](std::string_view reached) mutable {
-        if (reached == step && !std::exchange(stopped, true)) raise(SIGSTOP);
+      std::atomic<bool> stopped = false;
+      instrumented::on_step([&](std::string_view reached) {
+        if (reached == step && !stopped.exchange(true)) raise(SIGSTOP);
       });
-      Database::open(path(), options_).checkpoint();
+      Database database = Database::open(path(), options_);
+      // The parent's background thread may have left nothing to do.
+      for (database.checkpoint(); !stopped; database.checkpoint())
+        database.update([](Transaction& change) { change.add(change.create_table("other"), "count", 1); });
     });
     ASSERT_TRUE(child.stops()) << step;
     churn(model, 20);
@@ -228,7 +232,9 @@ TEST_F(Seals, HoldInBlocksFarIntoTheFile) {
   fs::resize_file(path_, uint64_t{far_block} * Geometry::tiny().page_bytes);
   Rows rows{{"key", "value"}};
   Random random(3);
-  for (int session = 0; session < 3; ++session) {
+  // The map may also land in the few blocks that are free at the start of the file.
+  for (int session = 0; session < 3 || first_leaf(path_).first <= far_block; ++session) {
+    ASSERT_LT(session, 20);
     Database database = Database::open(path_, tiny_options());
     const Rows before = rows;
     Snapshot old = database.snapshot();
@@ -239,7 +245,6 @@ TEST_F(Seals, HoldInBlocksFarIntoTheFile) {
     EXPECT_EQ(rows_of(old, old.find_table("main").value()), before);
     EXPECT_EQ(all_rows(database), rows);
   }
-  EXPECT_GT(first_leaf(path_).first, far_block);
 }
 
 TEST_F(Seals, ZeroingEitherCopyLosesNothingAndCheckReportsIt) {
