@@ -8,6 +8,7 @@
 #include "commit/commit_loop.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
+#include "support/child.h"
 #include "support/temp_dir.h"
 
 namespace wharf {
@@ -31,7 +32,8 @@ TEST(Stalls, TheFillerSlowsDownAsSegmentsGetReady) {
   std::vector<platform::Nanos> pauses;
   while (filler.step()) pauses.push_back(filler.pause());
   ASSERT_TRUE(std::ranges::is_sorted(pauses));
-  EXPECT_LE(pauses.front(), platform::millisecond);
+  EXPECT_GE(pauses.front(), 2 * platform::millisecond) << "over half of a cloud volume's bandwidth";
+  EXPECT_LE(2 * pauses.front(), pauses.back());
   EXPECT_GE(pauses.back(), 10 * platform::millisecond);
 }
 
@@ -129,6 +131,29 @@ TEST_F(StoresWait, ALockThatIsKeptBetweenSnapshotsGoesOnceTheLaneIsIdle) {
   }
   const Deadline deadline = pager.deadline();
   while (pager.has_snapshot_before(last_position)) ASSERT_FALSE(deadline.passed());
+}
+
+TEST(Stalls, HandlesThatStartTogetherMarkTheFileOnce) {
+  const test::TempDir dir;
+  const auto commit_stopping_at = [&](std::string_view stop) {
+    instrumented::on_step([&](std::string_view step) {
+      if (step == stop)
+        raise(SIGSTOP);
+      else if (step == "open.before_in_use_mark")
+        _exit(1);
+    });
+    Pager pager(dir.file(), {});
+    commit_page(pager, first_user_page);
+    _exit(0);
+  };
+  test::Child first([&] { commit_stopping_at("open.before_in_use_mark"); });
+  ASSERT_TRUE(first.stops());
+  test::Child second([&] { commit_stopping_at("open.waits_for_mark"); });
+  ASSERT_TRUE(second.stops());
+  first.resume();
+  ASSERT_TRUE(first.succeeds());
+  second.resume();
+  EXPECT_TRUE(second.succeeds());
 }
 
 bool prefers_huge_pages(const void* address) {
