@@ -23,8 +23,14 @@ Nanos now();
 void sleep_for(Nanos duration);  // a signal may cut it short
 void spin_once();                // one turn of a busy wait
 void yield();
-// Whether this process may run on four cores or more, under no CPU limit below that. It may be seconds old.
-bool has_spare_cores() noexcept;
+// How many cores this process may keep busy, by its affinity and its CPU limit. It may be seconds old.
+int usable_cores() noexcept;
+
+// Hints for the calling thread, which do nothing unless it is a Thread. It is bound only to a core that it may use.
+inline constexpr int no_core = -1;
+bool bind_to_core(int core) noexcept;
+void unbind() noexcept;
+void lower_priority() noexcept;  // a little, and for good
 
 // The processor time that the tightest limit on this process allows in each of its periods, if that is under one
 // core. It may be seconds old.

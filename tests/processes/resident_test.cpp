@@ -14,7 +14,7 @@ class Resident : public Bank, public testing::WithParamInterface<int> {
 };
 
 TEST_P(Resident, ThatIsStoppedOrKilledInAFlushHoldsUpNobody) {
-  if (!platform::has_spare_cores()) GTEST_SKIP() << "no thread stays awake on so few cores";
+  if (platform::usable_cores() < Spinner::cores_min) GTEST_SKIP() << "no thread stays awake on so few cores";
   const int signal = GetParam();
   const Database bystander = open();  // so that the session outlives the resident
   Child resident([&] {

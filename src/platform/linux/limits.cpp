@@ -1,22 +1,24 @@
 #include "platform/linux/limits.h"
 
+#include <dirent.h>
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
+#include <memory>
 #include <sstream>
 
+#include "base/fail.h"
 #include "platform/file.h"
+#include "platform/linux/affinity.h"
 #include "platform/linux/uncancellable.h"
 
 namespace wharf::platform {
 namespace {
 
-constexpr int cores_min = 4;
 constexpr int64_t request_bytes_min = 4096;
 
 std::string text_of(const std::string& path) {
@@ -83,13 +85,8 @@ std::string disk_of(int descriptor) {
   return disk.substr(0, disk.find('\n'));
 }
 
-bool has_few_cores() {
-  cpu_set_t cores;  // the call fails on a machine with more than this holds
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) < cores_min;
-}
-
 struct Processors {
-  std::atomic<bool> spare = false;
+  std::atomic<int> usable = 0;
   std::atomic<Nanos> quota = 0;
 };
 
@@ -101,10 +98,11 @@ const Processors& processors() noexcept {
     const Uncancellable uncancellable;
     try {
       const std::optional<CpuLimit> limit = tightest_cpu_limit();
-      known.spare = !has_few_cores() && (!limit || limit->cores() >= cores_min);
+      const double allowed = count_allowed_cores();
+      known.usable = static_cast<int>(limit ? std::min(allowed, limit->cores()) : allowed);
       known.quota = limit && limit->cores() < 1 ? limit->quota_us * microsecond : 0;
     } catch (const std::bad_alloc&) {
-      known.spare = false;
+      known.usable = 0;
     }
   }
   return known;
@@ -158,8 +156,32 @@ uint64_t File::disk_requests() const noexcept try {
   return 0;
 }
 
-bool has_spare_cores() noexcept {
-  return processors().spare;
+// A virtio disk is a device below a PCI function, whose interrupts are named like "virtio1-req.0".
+int interrupt_core_in(const std::string& sys, const std::string& proc, const std::string& disk) {
+  const std::string folder = sys + "/dev/block/" + disk + "/device/../msi_irqs";
+  const std::unique_ptr<DIR, int (*)(DIR*)> interrupts(opendir(folder.c_str()), closedir);
+  int queues = 0;
+  std::string cores;
+  while (const dirent* entry = interrupts ? readdir(interrupts.get()) : nullptr) {
+    const std::string number = entry->d_name;
+    if (text_of(concat(sys, "/kernel/irq/", number, "/actions")).find("-req.") == std::string::npos) continue;
+    if (++queues > 1) return no_core;
+    cores = text_of(concat(proc, "/irq/", number, "/effective_affinity_list"));
+  }
+  std::istringstream list(cores);
+  int core = 0;
+  return list >> core && list.get() == '\n' ? core : no_core;
+}
+
+int File::interrupt_core() const noexcept try {
+  const Uncancellable uncancellable;
+  return interrupt_core_in("/sys", "/proc", disk_of(descriptor_));
+} catch (const std::bad_alloc&) {
+  return no_core;
+}
+
+int usable_cores() noexcept {
+  return processors().usable;
 }
 
 std::optional<Nanos> cpu_quota() noexcept {

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/fail.h"
+#include "platform/linux/affinity.h"
 #include "platform/linux/signals_blocked.h"
 #include "platform/linux/uncancellable.h"
 
@@ -125,7 +126,10 @@ struct Thread::State {
 Thread::Thread(std::function<void()> body) : state_(std::make_unique<State>()) {
   const SignalsBlocked blocked;
   try {
-    state_->thread = std::thread(std::move(body));
+    state_->thread = std::thread([body = std::move(body)] {
+      allow_binding();
+      body();
+    });
   } catch (const std::system_error& error) {
     fail(Errc::io, "wharf", "cannot start a thread: ", error.what(), "; raise the limit on processes");
   }

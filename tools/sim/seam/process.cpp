@@ -134,9 +134,9 @@ void yield() {
   sleep_for(5 * microsecond);
 }
 
-bool has_spare_cores() noexcept {
+int usable_cores() noexcept {
   World& world = World::current();
-  return (world.plan.seed + world.scheduler.process().id) % 4 != 0;
+  return static_cast<int>((world.plan.seed + world.scheduler.process().id) % 4 * 4);
 }
 
 std::optional<Nanos> cpu_quota() noexcept {
@@ -146,6 +146,15 @@ std::optional<Nanos> cpu_quota() noexcept {
 }
 
 void load_pages(void* /*memory*/, size_t /*size*/) {}
+
+bool bind_to_core(int /*core*/) noexcept {
+  return !World::current().random.one_in(20);
+}
+
+void unbind() noexcept {}
+
+void lower_priority() noexcept {}
+
 void prefer_huge_pages(void* /*memory*/, size_t /*size*/) {}
 
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {

@@ -1,0 +1,77 @@
+#include "platform/linux/affinity.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <optional>
+#include <utility>
+
+#include "platform/process.h"
+
+namespace wharf::platform {
+namespace {
+
+constexpr int niceness_step = 5;  // a third of the weight
+
+thread_local bool may_bind = false;
+thread_local int bound_to = no_core;
+thread_local cpu_set_t unbound_cores;
+
+cpu_set_t only(int core) {
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  return cores;
+}
+
+// If an administrator has moved a bound thread, that stands.
+std::optional<cpu_set_t> allowed_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return std::nullopt;
+  if (bound_to == no_core) return cores;
+  const cpu_set_t bound = only(bound_to);
+  return CPU_EQUAL(&cores, &bound) ? unbound_cores : cores;
+}
+
+}  // namespace
+
+void allow_binding() {
+  may_bind = true;
+}
+
+int count_allowed_cores() {
+  const std::optional<cpu_set_t> cores = allowed_cores();
+  return cores ? CPU_COUNT(&*cores) : CPU_SETSIZE;  // the call fails on a machine with more
+}
+
+bool has_call_filter() {
+  return prctl(PR_GET_SECCOMP) != 0;
+}
+
+bool bind_to_core(int core) noexcept {
+  if (!may_bind || core < 0 || core >= CPU_SETSIZE) return false;
+  if (core == bound_to) return true;
+  const std::optional<cpu_set_t> allowed = allowed_cores();
+  if (!allowed || !CPU_ISSET(core, &*allowed) || has_call_filter()) return false;
+  const cpu_set_t wanted = only(core);
+  if (sched_setaffinity(0, sizeof wanted, &wanted) != 0) return false;
+  unbound_cores = *allowed;
+  bound_to = core;
+  return true;
+}
+
+void unbind() noexcept {
+  if (bound_to == no_core) return;
+  if (const std::optional<cpu_set_t> allowed = allowed_cores(); allowed && !has_call_filter())
+    sched_setaffinity(0, sizeof *allowed, &*allowed);
+  bound_to = no_core;
+}
+
+void lower_priority() noexcept {
+  thread_local bool is_lowered = false;
+  if (!may_bind || std::exchange(is_lowered, true) || has_call_filter()) return;
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness_step);
+}
+
+}  // namespace wharf::platform
