@@ -14,6 +14,7 @@ class DiskCap {
 
   // From the start of one flush to that of the next; 0 unless the disk is capped.
   platform::Nanos spacing() const { return as_duration(state_.spacing_ns.get()); }
+  bool has_stalled_since(uint64_t time) const { return state_.stall_ended_at.get() >= time; }
   // Call as each flush ends. `silence` is for how long it was at the disk while no other ended.
   void note_flush(uint64_t now, platform::Nanos silence, platform::Nanos typical_flush);
 

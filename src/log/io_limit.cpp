@@ -8,7 +8,7 @@ namespace {
 
 using platform::Nanos;
 
-constexpr uint64_t asking_interval = 2 * platform::second;
+constexpr uint64_t looking_interval = 2 * platform::second;
 constexpr uint64_t requests_per_flush = 2;
 constexpr uint64_t wait_max = platform::second;
 
@@ -19,9 +19,12 @@ constexpr uint64_t wait_max = platform::second;
 bool IoLimit::gives_way() const noexcept {
   const IoLimitState& state = region_->flush.io_limit;
   const auto now = static_cast<uint64_t>(platform::now());
-  if (const uint64_t asked_at = asked_at_.load();
-      (asked_at == 0 || now - asked_at >= asking_interval) && asked_at_.compare_exchange(asked_at, now)) {
-    interval_.set(sometimes("flush.io_limit") ? 2 * platform::millisecond : log_.write_interval());
+  if (const uint64_t looked_at = looked_at_.load(); (looked_at == 0 || now - looked_at >= looking_interval) &&
+                                                    looked_at_.compare_exchange(looked_at, now)) {
+    // Asking takes as long as a commit, and a new limit matters only once it has stalled the log.
+    if (looked_at == 0 || interval_.get() != 0 ||
+        DiskCap(region_->flush.traffic.cap).has_stalled_since(looked_at))
+      interval_.set(sometimes("flush.io_limit") ? 2 * platform::millisecond : log_.write_interval());
     if (interval_.get() == 0 || state.told_at.get() != 0) compare(interval_.get());
   }
   const uint64_t interval = interval_.get();

@@ -30,7 +30,7 @@ class IoLimit {
 
   const Region& region_;
   const platform::File& log_;
-  mutable Atomic<uint64_t> asked_at_{};
+  mutable Atomic<uint64_t> looked_at_{};
   mutable Counter interval_{};  // see File::write_interval
 };
 
