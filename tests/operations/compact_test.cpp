@@ -66,6 +66,27 @@ TEST_F(Compact, ShrinksTheFileAndKeepsEveryRow) {
   expect_intact();
 }
 
+// No sweep falls due, so a background thread seldom makes the file longer meanwhile.
+TEST_F(Compact, ReportsTheExactLengths) {
+  options_.log_bytes_max = 256 << 20;
+  options_.geometry.checkpoint_bytes = 64 << 20;
+  reopen();
+  const auto disturbed = std::make_shared<std::atomic<bool>>();
+  instrumented::on_step([disturbed, compacting = std::this_thread::get_id()](std::string_view step) {
+    if (step == "room.before_allocate" && std::this_thread::get_id() != compacting) *disturbed = true;
+  });
+  for (int round = 0; round < 20; ++round, reopen(), *disturbed = false) {
+    const uint64_t before = fs::file_size(path());
+    const CompactReport report = run();
+    const uint64_t after = fs::file_size(path());
+    if (*disturbed) continue;
+    EXPECT_EQ(report.file_bytes_before, before);
+    EXPECT_EQ(report.file_bytes_after, after);
+    return;
+  }
+  FAIL() << "every round was disturbed";
+}
+
 TEST_F(Compact, CanLeaveTheLengthAndStillGiveTheSpaceBack) {
   run({.shorten_file = false});
   struct stat status {};

@@ -250,7 +250,9 @@ TEST_F(Salvage, SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged) {
   fs::remove(path_ + "-shm");
   overwrite(path_ + "-wal", uint64_t{survey_log().headers.rbegin()->second.segment} * segment_bytes, "XXXX");
   // If the main file has come to name a position in that segment, the log looks too short for it.
-  EXPECT_FALSE(works([&] { Database::open(path_); }));
+  EXPECT_THAT(
+      [&] { Database::open(path_); },
+      testing::AnyOf(FailsWith(Errc::corrupt), FailsWith(Errc::incompatible, "is newer than its log")));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is damaged"));
 }
 

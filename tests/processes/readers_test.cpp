@@ -113,6 +113,7 @@ TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
     overwrite_all(database, 'a');
     const Snapshot snapshot = database.snapshot();
     overwrite_all(database, 'b');
+    ASSERT_GE(database.stats().retained_bytes, bulky_bytes);
     raise(SIGSTOP);
   });
   ASSERT_TRUE(everyone.stops());
@@ -121,6 +122,7 @@ TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
   EXPECT_EQ(database.snapshot().get(database.table("bulky"), "0"), std::string(200, 'b'));
   // Else the next commit may start a sweep, which would keep a page for that commit's own snapshot.
   database.checkpoint();
+  EXPECT_EQ(database.stats().retained_bytes, 0);
   expect_old_versions_to_make_room(database);
 }
 
