@@ -8,6 +8,11 @@ namespace {
 
 // Few enough to fit in a disk's own queue: pieces that wait in the kernel's are merged.
 constexpr size_t burst_pieces = 32;
+constexpr platform::Nanos look_time = 4 * platform::millisecond;
+constexpr platform::Nanos look_every = 200 * platform::millisecond;
+constexpr platform::Nanos shared_for = 3 * look_every;
+constexpr size_t pieces_between_pauses = 2;  // while it gives way
+constexpr platform::Nanos pause = 450 * platform::microsecond;
 
 }  // namespace
 
@@ -34,10 +39,29 @@ void PacedWriter::take_burst() {
   unsent_.clear();
 }
 
-void PacedWriter::send_burst() const {
+// None of our own requests is under way.
+bool PacedWriter::disk_is_shared() {
+  if (const platform::Nanos now = platform::now(); now >= next_look_) {
+    const uint64_t before = file_.disk_requests();
+    reached("bulk.looks_at_disk");
+    if (before != 0) platform::sleep_for(look_time);
+    if (file_.disk_requests() > before + 1) shared_until_ = now + shared_for;
+    next_look_ = now + look_every;
+  }
+  return platform::now() < shared_until_;
+}
+
+void PacedWriter::send_burst() {
   if (burst_.empty()) return;
   waiter_.await_write_back(0, burst_.back().offset + burst_.back().size);
-  for (const Piece& piece : burst_) file_.start_write_back(piece.offset, piece.size);
+  const bool slowly =
+      gives_way_ && (sometimes("bulk.disk_is_shared") || (burst_.size() == burst_pieces && disk_is_shared()));
+  for (size_t sent = 0; const Piece& piece : burst_) {
+    file_.start_write_back(piece.offset, piece.size);
+    if (!slowly || ++sent % pieces_between_pauses != 0) continue;
+    reached("bulk.gives_way");
+    platform::sleep_for(pause);
+  }
 }
 
 void PacedWriter::send_in_background() {

@@ -6,6 +6,9 @@
 //
 // Sending the pieces takes as long as making them, so a thread does it. That thread only gives the kernel
 // hints: it changes no byte, and nothing is durable before `sync`.
+//
+// Even so, a sync of another file waits for all that the disk has been sent. So a writer that has no pace of its
+// own can *give way*: it looks now and then whether others write to the disk, and goes slowly while they do.
 #pragma once
 
 #include <optional>
@@ -26,6 +29,7 @@ class PacedWriter {
 
   void write(uint64_t offset, ByteSpan bytes);
   void sync();
+  void give_way() { gives_way_ = true; }  // call it first
 
  private:
   struct Piece {
@@ -34,13 +38,18 @@ class PacedWriter {
   };
 
   void take_burst();
-  void send_burst() const;
+  bool disk_is_shared();
+  void send_burst();
   void send_in_background();
 
   const platform::File& file_;
   const platform::File& waiter_;
   std::vector<Piece> unsent_;
-  std::vector<Piece> burst_;  // the sender's, while there is one
+  bool gives_way_ = false;
+  // These are the sender's, while there is one.
+  std::vector<Piece> burst_;
+  platform::Nanos next_look_ = 0;
+  platform::Nanos shared_until_ = 0;
   std::optional<platform::Thread> sender_;
 };
 

@@ -19,6 +19,7 @@ class PendingFile {
 
   const platform::File& file() const { return file_; }
   void write(uint64_t offset, ByteSpan bytes) { writer_.write(offset, bytes); }
+  void give_way() { writer_.give_way(); }
   void publish();
   // The first half of that. The file keeps its flag, and its name is not yet durable.
   void take_name();

@@ -131,6 +131,7 @@ class Restore {
     last_ = reader.header();
     if (!new_) {
       new_.emplace(path_, old_ ? &*old_ : reader.file());
+      new_->give_way();
       whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),
                      Grid(last_.page_bytes, last_.segment_bytes));
     }
