@@ -1,5 +1,7 @@
 // What keeps background work, the kernel's included, out of the committers' way.
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
@@ -10,6 +12,7 @@
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
+#include "txn/large/chunks.h"
 
 namespace wharf {
 namespace {
@@ -160,6 +163,36 @@ TEST(Stalls, HandlesThatStartTogetherMarkTheFileOnce) {
   ASSERT_TRUE(first.succeeds());
   second.resume();
   EXPECT_TRUE(second.succeeds());
+}
+
+TEST(Stalls, BesideOtherCommitsAChunkOfWholePagesIsSmaller) {
+  const test::TempDir dir;
+  Pager pager(dir.file(), {});
+  txn::Chunker chunker(pager);
+  const auto commit_chunk = [&] {
+    chunker.commit(*pager.lane(), [&](txn::Chunk& pages) {
+      std::fill_n(pages.create(first_user_page), pager.body_bytes(), 'c');
+    });
+  };
+  commit_chunk();
+  EXPECT_EQ(chunker.whole_pages_max(), chunker.budget_pages());
+  commit_page(pager, first_user_page + 1);
+  commit_chunk();
+  EXPECT_LT(chunker.whole_pages_max(), chunker.budget_pages());
+}
+
+TEST(Stalls, TheSecondHandleLoadsALargeDatabasesIndex) {
+  const test::TempDir dir;
+  { const Pager creator(dir.file(), {}); }
+  std::filesystem::resize_file(dir.file(), uint64_t{4} << 30);
+  const Pager first(dir.file(), {}), second(dir.file(), {});
+  char* const bucket = reinterpret_cast<char*>(&second.log().region().bucket(700'000));
+  char* const page = bucket - reinterpret_cast<uintptr_t>(bucket) % sysconf(_SC_PAGESIZE);
+  unsigned char resident = 0;
+  ASSERT_EQ(mincore(page, 1, &resident), 0);
+  constexpr int populate_read = 22;
+  if (madvise(page, 1, populate_read) != 0) GTEST_SKIP() << "the kernel cannot";
+  EXPECT_EQ(resident & 1, 1);
 }
 
 bool prefers_huge_pages(const void* address) {

@@ -51,7 +51,7 @@ void Aside::write(PageId id, ByteSpan body) {
   char* const copy = pending_bodies_.extend(lane_.body_bytes()).data();
   std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_.body_bytes(), '\0');
   pending_ids_.push_back(id);
-  if (pending_ids_.size() == chunker_.budget_pages()) sync();
+  if (pending_ids_.size() >= chunker_.whole_pages_max()) sync();
 }
 
 void Aside::sync() {
@@ -61,6 +61,7 @@ void Aside::sync() {
     for (size_t i = 0; i < pending_ids_.size(); ++i)
       std::memcpy(pages.create(pending_ids_[i]), pending_bodies_.data() + i * size, size);
   });
+  chunker_.owe_most_room();
   reached("txn.wrote_layer_chunk");
   pending_ids_.clear();
   pending_bodies_.clear();

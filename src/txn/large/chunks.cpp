@@ -12,10 +12,16 @@ constexpr platform::Nanos room_max = platform::millisecond;
 }  // namespace
 
 // If others are committing, they get at least as long as the last chunk took. Alone, there is no pause.
-void Chunker::leave_room() const {
-  if (!last_position_ || pager_.ordered() == *last_position_) return;
-  const platform::Nanos owed = std::min(last_duration_, room_max) - (platform::now() - last_ended_at_);
+void Chunker::leave_room() {
+  const auto others_committed = [&] { return last_position_ && pager_.ordered() != *last_position_; };
+  if (!has_company_ && !others_committed()) return;
+  const platform::Nanos owed = room_owed_ - (platform::now() - last_ended_at_);
   if (owed > 0) platform::sleep_for(owed);
+  has_company_ = others_committed();
+}
+
+void Chunker::owe_most_room() {
+  room_owed_ = room_max;
 }
 
 void Chunker::check_interrupt() const {
@@ -43,7 +49,7 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
   };
   last_position_ = order_edits(lane.committer(), build, deadline(), shrink);
   last_ended_at_ = platform::now();
-  last_duration_ = last_ended_at_ - built_from;
+  room_owed_ = std::min(last_ended_at_ - built_from, room_max);
   INVARIANT(last_position_);
   reached("txn.chunk_ordered");
   return last_position_.value();

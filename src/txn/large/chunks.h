@@ -41,6 +41,12 @@ class Chunker {
       : pager_(pager), call_(pager.deadline()), patience_(pager.options().timeout.count()) {}
 
   uint32_t budget_pages() const { return std::min<uint32_t>(96, pager_.commit_pages_max() / 4); }
+  // For a chunk of whole pages. Others' commits wait for the flush that it is in, so beside them it is smaller.
+  uint32_t whole_pages_max() const {
+    return has_company_ ? std::max(budget_pages() / 3, 1U) : budget_pages();
+  }
+  // After such a chunk. It takes the disk for longer than it took the turn.
+  void owe_most_room();
 
   // Commits one chunk. `work` may run more than once, the last time for good, and with a smaller budget
   // each time that it overflows the commit. It must do one step even with no room.
@@ -51,14 +57,15 @@ class Chunker {
   void check_interrupt() const;                                    // as `commit` does first
 
  private:
-  void leave_room() const;
+  void leave_room();
 
   Pager& pager_;
   Deadline call_;  // only for its interruption
   platform::Nanos patience_;
   std::optional<LogPosition> last_position_;
   platform::Nanos last_ended_at_ = 0;
-  platform::Nanos last_duration_ = 0;
+  platform::Nanos room_owed_ = 0;
+  bool has_company_ = false;  // whether others committed between its last two chunks
 };
 
 }  // namespace wharf::txn
