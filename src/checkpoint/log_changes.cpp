@@ -13,7 +13,7 @@ constexpr uint32_t entries_per_progress = 256;
 constexpr uint32_t buckets_per_progress = 4096;
 constexpr size_t listed_pages_max = 1 << 20;  // 16 MiB
 constexpr uint32_t sampled_buckets_max = 4096;
-constexpr size_t preloaded_pages = 32;        // with the longest chains, they still fit in a core's own cache
+constexpr size_t preloaded_pages = 32;  // with the longest chains, they still fit in a core's own cache
 constexpr uint32_t preloaded_depth_max = 40;
 constexpr size_t preloaded_entry_bytes_max = 1024;
 
@@ -101,12 +101,14 @@ void LogChanges::list_more_from_index() {
   if (range_pages_ >= buckets) return list_laps();
   const uint32_t used = buckets_used(log_.region());
   const uint64_t end = listed_to_ + range_pages_;
+  std::vector<Link> pages;  // aside, or an error would leave a list that ends within a group
   for (uint64_t page = listed_to_; page < end; ++page) {
     if ((page & (buckets - 1)) >= used) continue;
     for_each_page_in(page & (buckets - 1), [&](const Link& link) {
-      if (link.page == page) pages_.push_back(link);
+      if (link.page == page) pages.push_back(link);
     });
   }
+  pages_ = std::move(pages);
   listed_to_ = end;
   range_pages_ *= 2;
 }
@@ -161,7 +163,8 @@ std::optional<uint32_t> LogChanges::next_group(uint32_t from) {
 }
 
 double LogChanges::share_before(uint32_t group) const {
-  const auto before = std::ranges::lower_bound(sample_, uint64_t{group} * grid_.group_pages) - sample_.begin();
+  const auto before =
+      std::ranges::lower_bound(sample_, uint64_t{group} * grid_.group_pages) - sample_.begin();
   return sample_.empty() ? 0 : static_cast<double>(before) / static_cast<double>(sample_.size());
 }
 

@@ -48,12 +48,27 @@ OpenSnapshot decode(ByteRange lock, Nanos now) {
 
 }  // namespace
 
-SnapshotNotice::SnapshotNotice(const OwnSlot& slot, const platform::File* locks)
-    : slot_(slot), locks_(locks) {}
+std::optional<Nanos> SnapshotLocks::unlock_idle() {
+  const std::lock_guard lock(mutex_);
+  bool all_idle = true;
+  for (SnapshotNotice* notice : notices_) all_idle &= notice->unlock_if_idle();
+  return all_idle ? std::nullopt : std::optional(kept_for);
+}
+
+SnapshotNotice::SnapshotNotice(const OwnSlot& slot, SnapshotLocks& locks)
+    : slot_(slot),
+      locks_(locks.main_ != nullptr && (locks.stores_wait_ || sometimes("snapshot.by_lock")) ? &locks
+                                                                                             : nullptr) {
+  if (locks_ == nullptr) return;
+  const std::lock_guard lock(locks_->mutex_);
+  locks_->notices_.push_back(this);
+}
 
 SnapshotNotice::~SnapshotNotice() {
-  unlocker_.stop();
-  if (locks_ != nullptr) try_unlock();
+  if (locks_ == nullptr) return;
+  const std::lock_guard lock(locks_->mutex_);
+  std::erase(locks_->notices_, this);
+  try_unlock();
 }
 
 void SnapshotNotice::post(LogPosition position, bool reader) {
@@ -73,7 +88,7 @@ void SnapshotNotice::withdraw() noexcept {
   const std::lock_guard lock(mutex_);
   if (!std::exchange(in_use_, false)) return;
   const bool keeps = quick_posts_ >= quick_posts_to_keep || sometimes("snapshot.keeps_lock");
-  if (!keeps || !unlocker_.try_nudge()) try_unlock();
+  if (!keeps || !locks_->unlocker_.try_nudge()) try_unlock();
 }
 
 // It is exclusive, so that none can hide behind another. Two of one handle's would merge if they touched.
@@ -85,7 +100,8 @@ bool SnapshotNotice::try_lock(LogPosition position, Nanos now) {
   } else if (try_unlock()) {
     const ByteRange range = encode(slot_.index(), position, now);
     succeeds([&] {
-      if (locks_->try_lock(range.offset, range.size, platform::LockKind::exclusive)) locked_ = position;
+      if (locks_->main_->try_lock(range.offset, range.size, platform::LockKind::exclusive))
+        locked_ = position;
     });
   } else {
     return false;
@@ -95,16 +111,16 @@ bool SnapshotNotice::try_lock(LogPosition position, Nanos now) {
 
 bool SnapshotNotice::try_unlock() noexcept {
   if (locked_ == no_position) return true;
-  const bool done = succeeds([&] { locks_->unlock(first_byte_of(slot_.index()), slot_bytes); });
+  const bool done = succeeds([&] { locks_->main_->unlock(first_byte_of(slot_.index()), slot_bytes); });
   locked_ = done ? no_position : last_position;
   return done;
 }
 
-std::optional<Nanos> SnapshotNotice::unlock_if_idle() {
+bool SnapshotNotice::unlock_if_idle() {
   const std::lock_guard lock(mutex_);
-  if (platform::now() < posted_at_ + kept_for) return kept_for;
+  if (platform::now() < posted_at_ + kept_for) return false;
   if (!in_use_) try_unlock();
-  return std::nullopt;
+  return true;
 }
 
 // The kernel names any one lock in a range, so the search goes on at both sides of it.

@@ -17,11 +17,32 @@
 
 namespace wharf {
 
+class SnapshotNotice;
+
+// One handle's. Thread-safe.
+class SnapshotLocks {
+ public:
+  // `main` is null if it cannot be locked.
+  SnapshotLocks(const platform::File* main, const platform::File& shared)
+      : main_(main), stores_wait_(shared.file_system() == platform::FileSystemKind::stores_wait) {}
+
+ private:
+  friend class SnapshotNotice;
+  std::optional<platform::Nanos> unlock_idle();
+
+  const platform::File* main_;
+  bool stores_wait_;
+  platform::Mutex mutex_;                 // for the next. It is taken before a notice's own
+  std::vector<SnapshotNotice*> notices_;  // that use locks
+  Worker unlocker_{[this] { return unlock_idle(); }};
+};
+
 // For one thread at a time.
 class SnapshotNotice {
  public:
-  // `locks` is the handle's main file, or null if stores never wait.
-  SnapshotNotice(const OwnSlot& slot, const platform::File* locks);
+  SnapshotNotice(const OwnSlot& slot, SnapshotLocks& locks);
+  SnapshotNotice(const SnapshotNotice&) = delete;
+  SnapshotNotice& operator=(const SnapshotNotice&) = delete;
   ~SnapshotNotice();
 
   // In place of any earlier one. Only a `reader` is spared the store.
@@ -29,12 +50,13 @@ class SnapshotNotice {
   void withdraw() noexcept;
 
  private:
+  friend class SnapshotLocks;
   bool try_lock(LogPosition position, platform::Nanos now);
   bool try_unlock() noexcept;
-  std::optional<platform::Nanos> unlock_if_idle();
+  bool unlock_if_idle();  // false if it has been used lately
 
   const OwnSlot& slot_;
-  const platform::File* locks_;
+  SnapshotLocks* locks_;  // null if it always stores
   bool stored_ = false;
   platform::Mutex mutex_;  // for the rest
   // What the lock says. It is last_position while that is not known: the slot's last owner may have failed to
@@ -43,7 +65,6 @@ class SnapshotNotice {
   bool in_use_ = false;
   platform::Nanos posted_at_ = 0;
   uint64_t quick_posts_ = 0;  // in a row
-  Worker unlocker_{[this] { return unlock_if_idle(); }};
 };
 
 struct OpenSnapshot {
