@@ -19,17 +19,26 @@ class GroupReader {
   // These read the `pages` that the part has, and are false if it is damaged.
 
   // Puts their versions in front of those in `versions`, or changes nothing.
+  // With `run_level`, the bundles after it in that run are likely to be wanted too.
   [[nodiscard]] bool prepend_versions(const Part& bundle, uint32_t group, uint64_t pages,
-                                      GroupVersions& versions);
+                                      GroupVersions& versions, std::optional<uint32_t> run_level = {});
   // `into` has room for each page of the group, by its index. The others become zeros.
   [[nodiscard]] bool read_pages(const Part& image, uint32_t group, uint64_t pages, MutableBytes into);
 
  private:
+  struct Window {
+    uint64_t offset = 0;
+    Buffer bytes;
+  };
+
+  std::optional<ByteSpan> read_ahead(Window& window, Place place);
   bool read(uint64_t offset, uint64_t size, const std::function<bool()>& is_sound);
 
   Piece& piece_;
   const Snapshots& snapshots_;
   Buffer bytes_;
+  std::array<Window, level_count> windows_;
+  GroupVersions older_;
 };
 
 }  // namespace wharf

@@ -30,7 +30,13 @@ void ExtentSet::add(Extent extent) {
   uint64_t first = extent.first;
   uint64_t end = extent.end();
   auto at = ends_.upper_bound(first);
-  if (at != ends_.begin() && std::prev(at)->second >= first) first = (--at)->first;
+  if (at != ends_.begin() && std::prev(at)->second >= first) {
+    if (!by_size_ && (at == ends_.end() || at->first > end)) {  // as for most parts of a zone
+      std::prev(at)->second = std::max<uint64_t>(std::prev(at)->second, end);
+      return;
+    }
+    first = (--at)->first;
+  }
   for (; at != ends_.end() && at->first <= end; at = erase(at)) end = std::max(end, at->second);
   insert(at, first, end);
 }
