@@ -8,6 +8,7 @@
 //   an exclusive transaction   Committer::admit          until that ends
 //   room to stage its record   Committer::admit          a flush
 //   room in the log            Committer::admit          a checkpoint
+//   other wide commits         QueuePlace::await_front   until they finish, or stall for 8 ms
 //   the turn                   Committer::take_turn      until its holder finishes or stalls
 //   its flush, once ordered    Committer::await_durable  two flushes
 //
@@ -31,6 +32,8 @@ class PendingCommit {
   virtual Retry build(PageEditor& pages) = 0;
   // Whether a build with warm caches takes only microseconds, unless it touches many pages.
   virtual bool is_quick() { return false; }
+  // Whether, if it is not, it sleeps in the queue. The steps of long work do not: others wait for the whole.
+  virtual bool queues() const { return false; }
   virtual bool will_wait() const { return false; }  // see Committer::admit
   virtual Committer& committer() = 0;               // `prepare` may change it
 };

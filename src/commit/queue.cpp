@@ -1,0 +1,47 @@
+#include "commit/queue.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "shared/sighting.h"
+
+namespace wharf {
+namespace {
+
+constexpr platform::Nanos patience = 4 * platform::millisecond;
+constexpr uint64_t channel_count = 32;
+
+uint32_t channel_of(uint64_t ticket) {
+  return 1U << ticket % channel_count;
+}
+
+}  // namespace
+
+QueuePlace::QueuePlace(const Region& region)
+    : region_(region), state_(region->commit.queue), ticket_(state_.tickets.fetch_add(1)) {
+  reached("commit.has_place");
+}
+
+void QueuePlace::await_front(const Deadline& deadline) const {
+  for (Sighting sighting;;) {
+    const uint32_t signal = state_.signal.load();
+    if (is_at_front()) return;
+    const platform::Nanos stood = sighting.unchanged_for(state_.left.load(), platform::now());
+    if (stood >= patience) return reached("commit.queue_stood_still");
+    deadline.check(region_.path(), "a turn to commit");
+    reached("commit.queued");
+    platform::futex_wait(state_.signal, signal, deadline.nap(patience - stood), channel_of(ticket_));
+  }
+}
+
+QueuePlace::~QueuePlace() {
+  const uint64_t first_asleep = state_.left.load() + awake_max;
+  if (!state_.left.raise(ticket_ + 1) || state_.tickets.load() <= first_asleep) return;
+  const uint64_t admitted = std::min(ticket_ + 1 + awake_max - first_asleep, channel_count);
+  uint32_t channels = 0;
+  for (uint64_t index = 0; index < admitted; ++index) channels |= channel_of(first_asleep + index);
+  state_.signal.fetch_add(1);
+  platform::futex_wake(state_.signal, platform::all_waiters, channels);
+}
+
+}  // namespace wharf
