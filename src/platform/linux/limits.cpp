@@ -20,6 +20,8 @@ namespace wharf::platform {
 namespace {
 
 constexpr int64_t request_bytes_min = 4096;
+constexpr uint64_t busy_calls = 500;
+constexpr Nanos seldom_slack = 30 * second;
 
 std::string text_of(const std::string& path) {
   std::string text(4096, '\0');
@@ -90,11 +92,18 @@ struct Processors {
   std::atomic<Nanos> quota = 0;
 };
 
-const Processors& processors() noexcept {
+// Asking takes as long as several commits. A process that makes few calls, as each of a thousand does, uses little
+// processor time, so it asks seldom.
+const Processors& processors(bool is_busy) noexcept {
   static std::atomic<Nanos> ask_at = 0;
+  static Counter calls;
   static Processors known;
+  calls.set(calls.get() + 1);
   const Nanos time = now();
-  if (Nanos due = ask_at.load(); time >= due && ask_at.compare_exchange_strong(due, time + 2 * second)) {
+  const Nanos slack = is_busy || calls.get() >= busy_calls ? 0 : seldom_slack;
+  if (Nanos due = ask_at.load();
+      (due == 0 || time >= due + slack) && ask_at.compare_exchange_strong(due, time + 2 * second)) {
+    calls.set(0);
     const Uncancellable uncancellable;
     try {
       const std::optional<CpuLimit> limit = tightest_cpu_limit();
@@ -181,11 +190,11 @@ int File::interrupt_core() const noexcept try {
 }
 
 int usable_cores() noexcept {
-  return processors().usable;
+  return processors(false).usable;
 }
 
 std::optional<Nanos> cpu_quota() noexcept {
-  const Nanos quota = processors().quota;
+  const Nanos quota = processors(true).quota;
   return quota != 0 ? std::optional(quota) : std::nullopt;
 }
 
