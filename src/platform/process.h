@@ -38,7 +38,7 @@ std::optional<Nanos> cpu_quota() noexcept;
 
 // Hints.
 void prefer_huge_pages(void* memory, size_t size);
-void load_pages(void* memory, size_t size);  // now, and not when they are first read
+void prepare_for_stores(void* page);  // takes the fault now, and changes no byte
 
 // Sleeps while `word` holds `expected`, for at most `timeout`. It may return early for no reason.
 // A wake reaches only waiters whose `channels` share a bit with its own. It returns how many it woke.

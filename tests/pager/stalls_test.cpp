@@ -181,13 +181,12 @@ TEST(Stalls, BesideOtherCommitsAChunkOfWholePagesIsSmaller) {
   EXPECT_LT(chunker.whole_pages_max(), chunker.budget_pages());
 }
 
-TEST(Stalls, TheSecondHandleLoadsALargeDatabasesIndex) {
+TEST(Stalls, AJoinerTouchesALargeDatabasesIndexAsItOpens) {
   const test::TempDir dir;
   { const Pager creator(dir.file(), {}); }
   std::filesystem::resize_file(dir.file(), uint64_t{4} << 30);
   const Pager first(dir.file(), {}), second(dir.file(), {});
-  char* const bucket = reinterpret_cast<char*>(&second.log().region().bucket(700'000));
-  char* const page = bucket - reinterpret_cast<uintptr_t>(bucket) % sysconf(_SC_PAGESIZE);
+  char* const page = reinterpret_cast<char*>(&second.log().region().state()) + (12 << 20);
   unsigned char resident = 0;
   ASSERT_EQ(mincore(page, 1, &resident), 0);
   constexpr int populate_read = 22;

@@ -70,9 +70,9 @@ void prefer_huge_pages(void* memory, size_t size) {
   madvise(memory, size, MADV_HUGEPAGE);
 }
 
-void load_pages(void* memory, size_t size) {
-  constexpr int populate_read = 22;  // which older headers lack
-  madvise(memory, size, populate_read);
+void prepare_for_stores(void* page) {
+  constexpr int populate_write = 23;  // which older headers lack
+  madvise(page, 1, populate_write);
 }
 
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {

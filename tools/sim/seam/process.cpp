@@ -145,7 +145,7 @@ std::optional<Nanos> cpu_quota() noexcept {
                                                                    : std::nullopt;
 }
 
-void load_pages(void* /*memory*/, size_t /*size*/) {}
+void prepare_for_stores(void* /*page*/) {}
 
 bool bind_to_core(int /*core*/) noexcept {
   return !World::current().random.one_in(20);
