@@ -37,6 +37,11 @@ constexpr bool should_go_on_gathering(const Gathering& now) {
   return now.away > 0 && now.silence * now.ready < now.flush;
 }
 
+// When there is much to write, and just time to do so before the last ones come.
+constexpr bool should_rehearse(const Gathering& now) {
+  return now.ready >= 16 && now.away > 0 && (now.coming <= 5 || now.back_in <= 30 * platform::microsecond);
+}
+
 // Heavy load is what a thread that stays awake is worth: flushes follow each other without a break, and each
 // commit's share of that thread is small. `gap` is the mean time between waiters.
 constexpr bool is_heavy(platform::Nanos gap, platform::Nanos flush, bool was_heavy) {
