@@ -23,7 +23,12 @@ struct Gathering {
   int64_t coming = 0;           // of the eager ones among them, likewise
   platform::Nanos back_in = 0;  // until those should all be back
   platform::Nanos silence = 0;  // since the last came
+  uint64_t idle = 0;            // nanoseconds since that flush ended
 };
+
+constexpr bool is_expecting(const Gathering& now) {
+  return now.away > 0 && now.idle < static_cast<uint64_t>(now.flush);
+}
 
 // A delay costs each who is ready its length, and spares each who comes meanwhile the rest of a flush.
 constexpr bool should_gather(const Gathering& now) {
