@@ -37,6 +37,18 @@ TEST(FlushRule, GatheringEndsOnceAllAreBack) {
   EXPECT_FALSE(should_go_on_gathering({.flush = millisecond, .ready = 10, .back_in = 50 * microsecond}));
 }
 
+TEST(FlushRule, NobodyIsExpectedOnceAWholeFlushHasPassed) {
+  EXPECT_TRUE(is_expecting({.flush = millisecond, .away = 1, .idle = millisecond - 1}));
+  EXPECT_FALSE(is_expecting({.flush = millisecond, .away = 1, .idle = millisecond}));
+  EXPECT_FALSE(is_expecting({.flush = millisecond, .away = 0}));
+}
+
+TEST(FlushRule, OnlyALongWriteIsRehearsedAndOnlyJustBeforeItIsDue) {
+  EXPECT_TRUE(should_rehearse({.ready = 42, .away = 5, .coming = 5, .back_in = 100 * microsecond}));
+  EXPECT_FALSE(should_rehearse({.ready = 20, .away = 27, .coming = 27, .back_in = 100 * microsecond}));
+  EXPECT_FALSE(should_rehearse({.ready = 5, .away = 5, .coming = 5, .back_in = 100 * microsecond}));
+}
+
 TEST(FlushRule, LoadIsHeavyOnlyIfWaitersAreManyAndShareFlushes) {
   for (const bool was_heavy : {false, true}) {
     EXPECT_TRUE(is_heavy(40 * microsecond, 150 * microsecond, was_heavy));

@@ -29,13 +29,24 @@ void sleeping_flusher(Plan& plan) {
 void troubled_residents(Plan& plan) {
   cast(plan, {4, 1, 150}, {{update, 6}, {update_deferred, 1}, {reopen, 1}}, Ending::cut_power);
   plan.unusual_one_in = 2;
-  plan.choices = {"flush.heavy_load", "flush.crowd"};
+  plan.choices = {"flush.heavy_load", "flush.crowd", "flush.rehearses"};
   plan.script = {{.step = "flush.by_resident", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
                  {.step = "flush.by_resident", .fault = Fault::fail_sync, .one_in = 3},
                  {.step = "flush.ushering", .fault = Fault::pause},
                  {.step = "flush.wakes_crowd_ahead", .fault = Fault::pause, .one_in = 3},
                  {.step = "flush.by_resident", .fault = Fault::kill, .one_in = 3, .delay_max = 40},
                  {.step = "flush.by_resident", .fault = Fault::cut_power, .one_in = 6}};
+}
+
+// Writers count on each other to start their flush, and the one that they count on is paused or killed.
+void troubled_company(Plan& plan) {
+  cast(plan, {4, 1, 150}, {{update, 6}, {reopen, 1}}, Ending::cut_power);
+  plan.unusual_one_in = 3;
+  plan.choices = {"flush.io_limit"};
+  plan.script = {{.step = "flush.keeps_time", .fault = Fault::pause},
+                 {.step = "flush.joins_company", .fault = Fault::pause, .one_in = 3},
+                 {.step = "flush.keeps_time", .fault = Fault::kill, .one_in = 3},
+                 {.step = "flush.gives_way", .fault = Fault::cut_power, .one_in = 12}};
 }
 
 void cut_after_reset(Plan& plan) {
@@ -54,6 +65,7 @@ Scenarios log_scenarios() {
       {"evicted-tail", evicted_tail},
       {"sleeping-flusher", sleeping_flusher},
       {"troubled-residents", troubled_residents},
+      {"troubled-company", troubled_company},
       {"cut-after-reset", cut_after_reset},
   };
 }
