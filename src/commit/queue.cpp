@@ -28,7 +28,8 @@ void QueuePlace::await_front(const Deadline& deadline) const {
     if (is_at_front()) return;
     const platform::Nanos stood = sighting.unchanged_for(state_.left.load(), platform::now());
     if (stood >= patience) return reached("commit.queue_stood_still");
-    deadline.check(region_.path(), "a turn to commit");
+    deadline.check_interrupted(region_.path(), "a turn to commit");
+    if (deadline.passed()) return;  // those in front may have stopped, and the turn may be free
     reached("commit.queued");
     platform::futex_wait(state_.signal, signal, deadline.nap(patience - stood), channel_of(ticket_));
   }

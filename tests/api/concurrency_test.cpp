@@ -1,9 +1,11 @@
 #include <atomic>
+#include <list>
 #include <random>
 #include <thread>
 
 #include "api/fixture.h"
 #include "base/bytes.h"
+#include "commit/queue.h"
 
 namespace wharf::test {
 namespace {
@@ -106,6 +108,23 @@ TEST_F(Concurrency, APausedHolderOfPriorityDelaysOnlyItsKeysAndThenLosesIt) {
   child->resume();
   EXPECT_TRUE(child->succeeds());
   EXPECT_EQ(value_of("hot"), before + 1000);
+}
+
+TEST_F(Concurrency, WideCommitsThatArePausedInTheQueueRefuseNobody) {
+  const Rows wide = numbered_rows(100, 10);
+  const auto write = [&](Transaction& writer) { put_all(writer, table_, wide); };
+  std::list<Child> paused;
+  while (paused.size() < QueuePlace::awake_max) {
+    Child& child = paused.emplace_back([&] {
+      instrumented::on_step([](std::string_view step) {
+        if (step == "commit.has_place") raise(SIGSTOP);
+      });
+      db().update(write);
+    });
+    ASSERT_TRUE(child.stops());
+  }
+  Database impatient = Database::open(path(), {.timeout = {}});
+  EXPECT_NO_THROW(std::ignore = impatient.update_deferred(write));
 }
 
 // Three times the stalled run would outlast the waiter's timeout.
