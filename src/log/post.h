@@ -22,12 +22,14 @@ class Post {
   void leave() noexcept;
 
  private:
+  bool is_worth_trying();
   std::optional<platform::Nanos> keep_awake();
 
   const platform::File& log_;
   platform::Nanos ask_at_ = 0;
   bool is_taken_ = false;
   platform::Atomic<int> core_{};
+  platform::Atomic<platform::Nanos> try_at_{};
   platform::Atomic<uint32_t> in_use_{};   // set by each flush, and cleared by the second thread
   platform::Atomic<uint32_t> is_free_{};  // the second thread has lately had the core without waiting for it
   SpinState spin_{};                      // of this core alone, so losing it stops no other spinner
