@@ -25,7 +25,8 @@ constexpr double spacing_lasts = 120 * platform::second;
 // met by short stalls, and learnt afresh from those.
 void DiskCap::note_flush(uint64_t now, Nanos silence, Nanos typical_flush) {
   state_.burst_flushes.add();
-  if (silence >= std::max(stall_min, stall_min_in_flushes * typical_flush)) note_stall(now, silence);
+  if (silence >= std::max(stall_min, stall_min_in_flushes * typical_flush))
+    note_stall(now, silence, typical_flush);
   const double worn = std::min(static_cast<double>(now - state_.learnt_at.get()) / spacing_lasts, 1.0);
   const auto learnt = static_cast<double>(as_duration(state_.learnt_ns.get()));
   state_.spacing_ns.set(static_cast<uint64_t>(learnt * (1 - worn * worn)));
@@ -33,7 +34,7 @@ void DiskCap::note_flush(uint64_t now, Nanos silence, Nanos typical_flush) {
 
 // A *burst* lasts from the end of one stall to the end of the next. A disk that merely has bad moments does not end
 // them by the clock, so its bursts differ in length.
-void DiskCap::note_stall(uint64_t now, Nanos stalled) {
+void DiskCap::note_stall(uint64_t now, Nanos stalled, Nanos typical_flush) {
   const Nanos length = as_duration(now - state_.stall_ended_at.get());
   const int64_t flushes = as_count(state_.burst_flushes.get());
   const bool is_alike = flushes >= burst_flushes_min && tolerance * stalled >= length &&
@@ -43,9 +44,12 @@ void DiskCap::note_stall(uint64_t now, Nanos stalled) {
   state_.burst_flushes.set(0);
   state_.stall_ended_at.set(now);
   if (state_.bursts_alike.get() < bursts_to_believe || !is_alike) return;
-  reached("flush.capped");
   // That leaves a quarter of the requests to checkpoints.
-  state_.learnt_ns.set(std::min(length / flushes * 4 / 3, spacing_max));
+  const Nanos spacing = std::min(length / flushes * 4 / 3, spacing_max);
+  // Slow flushes are spaced already. It is other writes that reached the cap, and those soon pass.
+  if (spacing < 2 * typical_flush) return;
+  reached("flush.capped");
+  state_.learnt_ns.set(spacing);
   state_.learnt_at.set(now);
 }
 

@@ -19,7 +19,7 @@ class DiskCap {
   void note_flush(uint64_t now, platform::Nanos silence, platform::Nanos typical_flush);
 
  private:
-  void note_stall(uint64_t now, platform::Nanos stalled);
+  void note_stall(uint64_t now, platform::Nanos stalled, platform::Nanos typical_flush);
 
   DiskCapState& state_;
 };

@@ -24,9 +24,9 @@ class Flushes : public testing::Test {
   Nanos run_for(Nanos duration, const std::function<Nanos()>& stall) {
     Nanos lost = 0;
     for (const Nanos end = now_ + duration; now_ < end;) {
-      const Nanos took = quick + stall();
+      const Nanos took = flush_ + stall();
       lost += took > 15 * millisecond ? took : 0;
-      cap_.note_flush(now_ + took, took, quick);
+      cap_.note_flush(now_ + took, took, flush_);
       now_ += std::max(took, cap_.spacing());
     }
     return lost;
@@ -41,6 +41,7 @@ class Flushes : public testing::Test {
 
   DiskCapState state_{};
   DiskCap cap_{state_};
+  Nanos flush_ = quick;
   Nanos now_ = 1000 * second;
 };
 
@@ -52,6 +53,12 @@ TEST_F(Flushes, ACapIsLearntInFourStallsAndNeverCostsALongOneAgain) {
     EXPECT_EQ(run_for(600 * second, capped_at(allowed)), 0) << allowed;
     EXPECT_LE(cap_.spacing(), period / allowed * 3 / 2);
   }
+}
+
+TEST_F(Flushes, ThatAreSlowAnywayAreNotSpaced) {
+  flush_ = 1500 * microsecond;
+  EXPECT_GT(run_for(second, capped_at(50)), 0);
+  EXPECT_EQ(cap_.spacing(), 0);
 }
 
 TEST_F(Flushes, StallsAtOddTimesOrFarApartAreNoCap) {
