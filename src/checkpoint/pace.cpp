@@ -37,7 +37,7 @@ bool may_write(const Load& load, double share_due) {
   const double lag = share_due - load.swept;
   const double rested = share_due - load.last_write.share_due;
   return lag >= 0 && rested * std::exp2(std::min(lag / lag_per_doubling, 64.0)) >=
-                         ratio(load.last_write.requests * request_bytes_max, load.window);
+                         ratio(load.last_write.cost, load.window);
 }
 
 }  // namespace

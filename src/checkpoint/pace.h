@@ -9,17 +9,21 @@
 // that schedule. That suits any disk, since the log grows only as fast as the disk allows.
 #pragma once
 
+#include <algorithm>
+
 #include "platform/process.h"
 
 namespace wharf {
 
-// A flush of the log may have to queue behind one request, so none is large.
-inline constexpr uint64_t request_bytes_max = 64 << 10;
+// In bytes. Disks limit requests as well as bytes, so a small one counts for more than its size.
+constexpr uint64_t request_cost(uint64_t bytes) {
+  return std::max<uint64_t>(bytes, 64 << 10);
+}
 
 // A sweep's last step that wrote.
 struct LastWrite {
   double share_due = 0;  // when it began
-  uint64_t requests = 0;
+  uint64_t cost = 0;
 };
 
 // Sizes are bytes of log.

@@ -40,6 +40,7 @@ TEST(Pace, ASweepThatKeepsPaceDelaysNobodyAndOneThatIsAheadRests) {
 // The log grows steadily, and the disk is as quick as the sweep asks for. All of the sweep's `bytes` belong to the
 // twentieth of its pages from `dear_from` on. Returns the most that it writes while the log grows by 1 MiB.
 uint64_t longest_burst(uint64_t bytes, double dear_from) {
+  constexpr uint64_t image_bytes = 256 << 10;
   Load load = sweeping(0, 0);
   uint64_t longest = 0;
   for (uint64_t burst = 0; load.swept < 1; load.backlog += 4096) {
@@ -51,9 +52,9 @@ uint64_t longest_burst(uint64_t bytes, double dear_from) {
       load.swept += 0.001;
       continue;
     }
-    load.last_write = {pacing.share_due, 4};
-    load.swept += 0.05 * 4 * request_bytes_max / static_cast<double>(bytes);
-    longest = std::max(longest, burst += 4 * request_bytes_max);
+    load.last_write = {pacing.share_due, image_bytes};
+    load.swept += 0.05 * image_bytes / static_cast<double>(bytes);
+    longest = std::max(longest, burst += image_bytes);
   }
   EXPECT_LT(load.backlog, window * 9 / 4);
   return longest;
