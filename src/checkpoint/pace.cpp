@@ -9,10 +9,13 @@ namespace {
 using platform::millisecond;
 using platform::Nanos;
 
-constexpr double growth_per_sweep = 0.625;               // of a window
+constexpr double growth_per_sweep = 0.75;                // of a window
 constexpr double sweep_age_max = 20 * platform::second;  // so that it ends though commits have stopped
-// On schedule, a sweep writes at most at the rate that would come to a window in all. That doubles each time that
-// it falls behind by this share of its pages.
+// A sweep may go so much faster than its schedule, which gains it time for its dearer pages.
+constexpr double speed_max = 1.5;
+// It writes at most at the rate that would come to so many windows in all. That doubles each time that it falls
+// behind by a share of its pages.
+constexpr uint64_t windows_per_sweep = 2;
 constexpr double lag_per_doubling = 0.2;
 
 // In shares of the room. The log may get ahead by `allowance`, and by `earned` more over the sweep, before
@@ -34,10 +37,10 @@ double ratio(uint64_t part, uint64_t whole) {
 }
 
 bool may_write(const Load& load, double share_due) {
-  const double lag = share_due - load.swept;
+  const double haste = std::exp2(std::clamp((share_due - load.swept) / lag_per_doubling, 0.0, 64.0));
   const double rested = share_due - load.last_write.share_due;
-  return lag >= 0 && rested * std::exp2(std::min(lag / lag_per_doubling, 64.0)) >=
-                         ratio(load.last_write.cost, load.window);
+  return load.swept <= speed_max * share_due &&
+         rested * haste >= ratio(load.last_write.cost, windows_per_sweep * load.window);
 }
 
 }  // namespace

@@ -29,11 +29,11 @@ TEST(Pace, ASweepIsDueOnlyAtAWindowOrWhenAwaited) {
 
 TEST(Pace, ASweepThatKeepsPaceDelaysNobodyAndOneThatIsAheadRests) {
   for (uint64_t percent = 0; percent <= 100; ++percent) {
-    const uint64_t ahead = window * 5 / 8 * percent / 100;
+    const uint64_t ahead = window * 3 / 4 * percent / 100;
     const double swept = static_cast<double>(percent) / 100;
     EXPECT_EQ(pace(sweeping(ahead, swept)).delay, 0);
     EXPECT_TRUE(pace(sweeping(ahead, swept - 0.01)).write);
-    EXPECT_FALSE(pace(sweeping(ahead, swept + 0.01)).write);
+    EXPECT_FALSE(pace(sweeping(ahead, 1.5 * swept + 0.01)).write);
   }
 }
 
