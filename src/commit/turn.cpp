@@ -13,6 +13,8 @@ constexpr platform::Nanos spin_max = 2 * Turn::patience;
 
 bool Turn::take(uint32_t doublings, const Deadline& deadline, LogPosition unless_past) {
   Poller poller;
+  uint64_t word = 0;
+  LogPosition indexed{};
   const auto look = [&]() -> Obstacle {
     const Lease::Attempt attempt = lease_.try_take(patience, doublings);
     if (attempt == Lease::Attempt::taken_over) {
@@ -20,7 +22,8 @@ bool Turn::take(uint32_t doublings, const Deadline& deadline, LogPosition unless
       region_->counters.commit_takeovers.add();
     }
     if (attempt != Lease::Attempt::refused) return std::nullopt;
-    const LogPosition indexed = region_->log.indexed.load();
+    // The holder is about to write that cache line, so we look only once the turn has moved.
+    if (std::exchange(word, lease_.last_seen()) != lease_.last_seen()) indexed = region_->log.indexed.load();
     if (indexed > unless_past) return std::nullopt;
     if (poller.is_due(platform::now())) deadline.check(region_.path(), "a turn to commit");
     return number_of(indexed);

@@ -33,6 +33,7 @@ class Lease {
   void share_sighting(platform::AtomicPair<>& first_sighting);
   // How long the holder had shown no progress at the last look.
   platform::Nanos stalled_for() const { return stalled_for_; }
+  uint64_t last_seen() const { return seen_; }  // the word then
 
   // Shows progress, and asks for `extra_doublings` more until the next call. False if the lease is lost.
   bool renew(uint32_t extra_doublings = 0);
