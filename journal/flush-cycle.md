@@ -56,7 +56,7 @@ In the engine a flush took 280 µs, not 130. The flusher was whichever waiter ca
 **Direct writes lost, even as a stand-in that flattered them.** It wrote whole sectors to a second file and synced that, and left the real log in the page
 cache for readers. So it paid nothing for padding or for another way to read the recent log. It did not poll. We had expected them to win, as they had in
 a probe with no engine. So the safe form was not built: no flush pads, and no write can outlive its process. Every reader accepts the padding record,
-in case another disk says otherwise. They would cure one thing that stays: a writer whose cgroup throttles its I/O holds up the log's last page for everyone.
+in case another disk says otherwise. They would also keep a [writer with a limit](limited-writers.md) from holding up the log's last page.
 
 **Our first wrong guess** was that a resident alone would do. It gained 3%. A trace showed why: after each sync it spent 130 µs waking nine waiters
 at 12 µs each, while the disk stood idle. Its own wake from the sync took another 35.
@@ -116,9 +116,8 @@ Ten writers on a 0.35 ms disk now share each sync: 0.57 ms a commit against 0.42
 
 Paced overlap, from the earlier trials, was not built again. It needs nearly all of such a disk's 3,000 requests a second, and gathering needs 1,400.
 
-**A cap on requests** is another kind of slow disk: quick until its allowance is spent, and then stalled until the next period. After four like bursts in a row, flushes are spaced
-evenly at four fifths of the rate that was allowed, for two minutes (9db4134). Under a cgroup cap of 3,000 requests, with 200 processes at 25,000/s and faults, p99 for each second after the first
-went from 50 to 60 ms to 3.3 to 9.0, in one run each on a busy guest. The test for a cap is strict, because spacing would hurt a disk that is only having a bad moment.
+[gathering.md](gathering.md) has the later work on this cycle. A cap on requests is another kind of slow disk, whose first detector (9db4134) took p99 for each second after the first from
+50 to 60 ms to 3.3 to 9.0 in one run; [capped-disks.md](capped-disks.md) has its successor.
 
 ## When nothing spins
 

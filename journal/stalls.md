@@ -97,7 +97,7 @@ Steps overlapped 8.1% of the slowest commits, which is about their share. So the
 The clock runs out sooner for a holder that is held back, so nothing needs to detect a limit. A successor lists the pages again, in 5 to 12 ms. A handle that orders over a quarter of the
 records keeps its sweep, so a lone writer pays nothing. A session's first listing took 46 to 63 ms of CPU, since it touched all of the index's 16 MiB. That alone put a service 0.8 s behind.
 
-**A writer with a limit on disk requests still stalls the others**, for 1,013 ms against 17. The log's page is under write-back while its request is held, and every sync of the file waits for that page, so a takeover cannot help.
+A writer with a limit on disk requests is [another matter](limited-writers.md).
 
 ## Bystanders
 

@@ -1,6 +1,6 @@
 // Some disks allow so many requests in each period, serve those at once, and then stall until the next. Flushes
 // that are spaced evenly stay under that cap. This learns the spacing from the stalls, and nothing's safety
-// rests on it. journal/slow-disk.md has the figures.
+// rests on it. journal/capped-disks.md has the figures.
 #pragma once
 
 #include "log/flush_rule.h"

@@ -3,6 +3,7 @@
 // been at work, it leaves the background work to that one, and flushes only after waiting for it to.
 //
 // The wait is what the limit charges for a flush anyway, so it does not lower the rate that the handle can keep up.
+// journal/limited-writers.md has the other ways.
 #pragma once
 
 #include "shared/deadline.h"
