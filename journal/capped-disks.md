@@ -65,4 +65,5 @@ first row's pace and on a host that became very busy, had no stall at the cap af
 | Believing the first burst | It saves two stalls a session. Two hiccups close together would slow a quick disk for two minutes |
 | Reading the cap from the control group | A volume's own cap cannot be read, so the other way is needed anyway |
 
-A cap under about 1,300 requests a second is still reached, since the spacing stays below the waiters' patience with a flusher.
+At first the spacing was at most 2 ms, to stay within the waiters' patience with a flusher. Now that patience grows with it. Under a cap of 1,000 requests, with 100 processes at 8,000/s,
+that took the p99 of each second after the first from 59 to 68 ms to 11 or 12. With 3,000 requests and 48 processes at 25,000/s those were 7 to 12, and the first second's was 68.

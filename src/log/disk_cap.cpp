@@ -16,7 +16,8 @@ constexpr Nanos stall_min_in_flushes = 4;
 constexpr int64_t burst_flushes_min = 16;
 constexpr int64_t tolerance = 16;  // a burst's length over its least stall, and over its most jitter
 constexpr uint64_t bursts_to_believe = 2;
-constexpr Nanos spacing_max = 2 * millisecond;  // less than the waiters' patience with a flusher
+constexpr Nanos spacing_max = 8 * millisecond;
+constexpr Nanos spaced_flush_max = millisecond;
 constexpr double spacing_lasts = 120 * platform::second;
 
 }  // namespace
@@ -47,7 +48,7 @@ void DiskCap::note_stall(uint64_t now, Nanos stalled, Nanos typical_flush) {
   // That leaves a quarter of the requests to checkpoints.
   const Nanos spacing = std::min(length / flushes * 4 / 3, spacing_max);
   // Slow flushes are spaced already. It is other writes that reached the cap, and those soon pass.
-  if (spacing < 2 * typical_flush) return;
+  if (typical_flush > std::min(spacing / 2, spaced_flush_max)) return;
   reached("flush.capped");
   state_.learnt_ns.set(spacing);
   state_.learnt_at.set(now);

@@ -46,7 +46,7 @@ class Flushes : public testing::Test {
 };
 
 TEST_F(Flushes, ACapIsLearntInFourStallsAndNeverCostsALongOneAgain) {
-  for (const int allowed : {70, 150, 300}) {
+  for (const int allowed : {25, 70, 150, 300}) {
     run_for(121 * second, [] { return 0; });
     ASSERT_EQ(cap_.spacing(), 0) << "a cap that was lifted is forgotten";
     EXPECT_GT(run_for(5 * period, capped_at(allowed)), 0);
