@@ -123,3 +123,38 @@ the plain tests took 6.6 minutes and the sanitized ones 4.9. What failed on the 
 | The allocation sweep said that a refused commit had taken effect, in 19 runs of 300. | In all 19 the failed allocation was the fixture's own, in its hook just after the commit. 150 runs passed once that was done beforehand. |
 | Berkeley DB failed to open, once. | It reported an invalid `mmap`, most likely of a region that a racing creator had yet to size. Openers now take turns. |
 | A stopped holder of priority went on, once. | The shell that started the tests had exited, and the kernel continues the stopped members of an orphaned process group. Doing that on purpose gave the same failure. |
+
+## The speed work
+
+A model that wrote none of it read each commit of the work on [flushes](flush-cycle.md), [slow disks](slow-disk.md),
+[the turn](turn.md) and [stalls](stalls.md) as it landed. It found no loss and no wrong answer.
+
+| what was wrong | how it was seen | fix |
+|---|---|---|
+| Three wide commits that were paused or dead at the front of the queue gave `busy` to a handle with a timeout under 4 ms, though the turn was free. | `Concurrency.WideCommitsThatArePausedInTheQueueRefuseNobody` failed | One whose time is up leaves the queue and tries for the turn. |
+| A sweep listed a range of pages in place. After an error the list could end inside a group, and a sweep keeps its list after `no_space`. | By reading; it would take a read of the log that fails with `ENOSPC` | The list is built aside. |
+| On btrfs each lane that kept a snapshot's lock started a thread, for good. | By reading | One thread for each handle. |
+| The rehearsal after the queue used up a long commit's spare build. | By reading | It has one more. |
+
+Left as they are:
+
+- A committer that dies between ordering and ringing an alarm, or a flusher between clearing a bell and waking, leaves
+  watchers asleep until their next look, 50 ms later.
+- A dozing watcher's position is up to 50 ms old. So a checkpoint passes it, and a change is `possible`, a little more often.
+- The simulator has no page cache for a direct write to go around, and no kernel affinity. Those two rest on reading, their
+  own tests and torture runs.
+
+Tests that were changed because they were themselves wrong:
+
+| test | verdict |
+|---|---|
+| `Allocation.AFailureInAWarmHandleIsToldTruly` | Stricter: every allocation of 500 commits fails in turn. |
+| `CompactOnAFullDisk.*`, `Sweep.ACloserWhoseTimeIsUp…`, `Store.APausedCheckpointer…`, `Seals.HoldInBlocksFarIntoTheFile` | As strict. Each repeats until it has met its hard case, checks every round, and fails if it never does. |
+| `LogBytes.PaddingCloses…` | As strict: it names the commit's own position. |
+| `Compact.ShrinksTheFileAndKeepsEveryRow` | Weaker: the reported length could be a tenth short. `Compact.ReportsTheExactLengths` now checks it exactly. |
+| `Salvage.SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged` | Weaker: any `incompatible` passed. It now names the one message. |
+| `LongReader.ItsSpaceIsGivenBackAfterEveryoneIsKilled` | Weaker: it allowed two checkpoints. The first must now free everything, and there must have been something to free. |
+| The 2,000 s for `Limits.FourThousandHandles…` | As strict. No promise is about that time, and each step keeps its 60 s and each call its timeout. |
+| `CopyOnWrite.WhenItIsFullAndSharesTheSharedMemory…`, and the tests of the pace, the filler's pauses and the disk's cap | They follow a changed mechanism, and assert as much of the new one. |
+
+No planted bug was deleted, and those whose patches were mended plant the same bug. No checker of the simulator changed.
