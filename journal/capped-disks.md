@@ -5,7 +5,7 @@ requests at once until the allowance is spent, and then holds all of them until 
 and 48 processes, and 49 ms with quick syncs and 200.
 
 **What was chosen.** A sweep's writes are spread over the log's growth, a session starts with less work, and on a quick disk flushes are spaced by a cap that is learnt from its
-stalls. None of it is told anything about the disk. [gathering.md](gathering.md) has the rest of the slow disk's wait.
+stalls. None of it needs to be told anything about the disk. [gathering.md](gathering.md) has the rest of the slow disk's wait.
 
 **How we looked.** A preloaded library recorded each sync, write-back and allocation, and the group's counters were sampled every 20 ms. The runs are the gateway on 24 cores of a guest
 whose host was often busy. That moves waits a great deal and counts of requests hardly at all, so most choices here were made by the counts. Each row is one run.
@@ -34,6 +34,10 @@ it slows when the disk does, and runs fast on a quick disk, which therefore lose
 
 The log's peak went from 256 MB to 268 and 273.
 
+With these and [the shorter cycle](gathering.md), 02ff091 had p99s of 13.6, 13.8 and 14.7 ms on a calm guest with 32 cores and 10 GB, against a floor of 5.7. No sync took over 6 ms.
+On 40 GB and the busy host, three runs of earlier commits had 92, 69 and 268 ms, with 12 to 30 in their calm seconds. Only the second reached the cap, for 0.3 s. In the bad seconds the cycle had grown to 1.65 ms or more,
+and at 1.9 the writers cannot keep up at all.
+
 ## A session's first tenth of a second
 
 One stall of 50 ms, with the queue behind it, is about 1% of a 30 s run.
@@ -59,11 +63,16 @@ Flushes that are slow anyway are never spaced: with 1 ms syncs, three stalls in 
 With 200 processes at 25,000/s and faults, on 40 GB, p99 was 9.8 ms, and 3 to 5 in most seconds. Nearly all waits over 20 ms were in the four stalls from which the cap was learnt. An earlier run, with the
 first row's pace and on a host that became very busy, had no stall at the cap after those either, but a p99 of 80 ms.
 
+On a calm guest with 32 cores and 10 GB, three runs of 25 s had p99s of 17.6, 4.4 and 35.7 ms, though every second after the first had 2.3 to 3.4. In so short a run, the four stalls are about 1% of the commits.
+So where the control group [shows the limit](limited-writers.md), the first stall is now enough. One such run on 40 GB then had one stall of 37 ms in its first second, and a p99 of 7.1. A volume's own cap cannot be read, and still takes four.
+
+A CPU limit that all writers share also stops them by the clock, and could be taken for a cap if it struck inside a sync four times in a row. That grows less likely as flushes are spaced. It was not tried.
+
 | not built | because |
 |---|---|
 | Adding each stall's length to a pause before every flush, with no test for a cap | By arithmetic, two hiccups of 5 ms a second would add 150 µs to every flush of a quick disk |
 | Believing the first burst | It saves two stalls a session. Two hiccups close together would slow a quick disk for two minutes |
-| Reading the cap from the control group | A volume's own cap cannot be read, so the other way is needed anyway |
+| Spacing by a known limit before any stall | A load that never reaches it would wait for nothing |
 
 At first the spacing was at most 2 ms, to stay within the waiters' patience with a flusher. Now that patience grows with it. Under a cap of 1,000 requests, with 100 processes at 8,000/s,
 that took the p99 of each second after the first from 59 to 68 ms to 11 or 12. With 3,000 requests and 48 processes at 25,000/s those were 7 to 12, and the first second's was 68.

@@ -44,6 +44,8 @@ and most runs of each variant gave 1.6 to 2.3.
 
 ## What is left
 
+On a calm guest with 32 cores and 10 GB, 02ff091 made 31,600 to 32,300 commits/s of an ideal 44,000: 72%, against an aim of 75%. That lacks about 50 µs a cycle.
+
 Means in µs, saturated on 40 GB, with a trace of every commit that itself cost about 4%:
 
 | | measured | in the ideal rate |

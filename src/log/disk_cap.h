@@ -15,11 +15,16 @@ class DiskCap {
   // From the start of one flush to that of the next; 0 unless the disk is capped.
   platform::Nanos spacing() const { return as_duration(state_.spacing_ns.get()); }
   bool has_stalled_since(uint64_t time) const { return state_.stall_ended_at.get() >= time; }
-  // Call as each flush ends. `silence` is for how long it was at the disk while no other ended.
-  void note_flush(uint64_t now, platform::Nanos silence, platform::Nanos typical_flush);
+  struct Flush {
+    uint64_t ended_at = 0;
+    platform::Nanos silence = 0;         // for how long it was at the disk while no other ended
+    platform::Nanos typical = 0;         // of earlier ones
+    platform::Nanos write_interval = 0;  // of a limit that all writers are known to have; see log/io_limit.h
+  };
+  void note(const Flush& flush);
 
  private:
-  void note_stall(uint64_t now, platform::Nanos stalled, platform::Nanos typical_flush);
+  platform::Nanos end_burst(const Flush& flush);
 
   DiskCapState& state_;
 };

@@ -26,7 +26,7 @@ class Flushes : public testing::Test {
     for (const Nanos end = now_ + duration; now_ < end;) {
       const Nanos took = flush_ + stall();
       lost += took > 15 * millisecond ? took : 0;
-      cap_.note_flush(now_ + took, took, flush_);
+      cap_.note({static_cast<uint64_t>(now_ + took), took, flush_, write_interval_});
       now_ += std::max(took, cap_.spacing());
     }
     return lost;
@@ -42,6 +42,7 @@ class Flushes : public testing::Test {
   DiskCapState state_{};
   DiskCap cap_{state_};
   Nanos flush_ = quick;
+  Nanos write_interval_ = 0;
   Nanos now_ = 1000 * second;
 };
 
@@ -53,6 +54,13 @@ TEST_F(Flushes, ACapIsLearntInFourStallsAndNeverCostsALongOneAgain) {
     EXPECT_EQ(run_for(600 * second, capped_at(allowed)), 0) << allowed;
     EXPECT_LE(cap_.spacing(), period / allowed * 3 / 2);
   }
+}
+
+TEST_F(Flushes, AKnownLimitIsBelievedAtTheFirstStallAndNotBefore) {
+  write_interval_ = period / 300;
+  run_for(second, [] { return 0; });
+  EXPECT_EQ(cap_.spacing(), 0);
+  EXPECT_LT(run_for(600 * second, capped_at(120)), period);
 }
 
 TEST_F(Flushes, ThatAreSlowAnywayAreNotSpaced) {
