@@ -194,6 +194,43 @@ TEST(Stalls, AJoinerTouchesALargeDatabasesIndexAsItOpens) {
   EXPECT_EQ(resident & 1, 1);
 }
 
+void take_the_cores(FlushState& flush) {
+  flush.spin.crowded_at.set(platform::now());
+  flush.spin.pause_ns.set(1000 * platform::second);
+}
+
+TEST(Stalls, AResidentIsCalledEvenWhileNobodyMaySpin) {
+  if (!Spinner::has_cores()) GTEST_SKIP() << "there is none with so few cores";
+  const test::TempDir dir;
+  const Pager pager(dir.file(), {});
+  FlushState& flush = pager.log().region()->flush;
+  take_the_cores(flush);
+  flush.traffic.heavy.set(1);
+  EXPECT_FALSE(Spinner(flush.spin).is_allowed());
+  EXPECT_TRUE(Flusher::take_call_for_resident(pager.log().region()));
+}
+
+TEST(Stalls, ABusyReaderOffersItsCoreOnlyWhileCommitsAreShortOfThem) {
+  std::atomic<bool> offered = false;
+  instrumented::on_step([&](std::string_view step) {
+    if (step == "read.offers_core") offered = true;
+  });
+  {
+    const test::TempDir dir;
+    Pager pager(dir.file(), {});
+    FlushState& flush = pager.log().region()->flush;
+    const Pager::LanePtr lane = pager.lane();
+    take_the_cores(flush);
+    for (int count = 0; count < 10'000; ++count) lane->pin(Start::durable);
+    EXPECT_FALSE(offered);
+    flush.has_resident.set(1);
+    for (const Deadline deadline = pager.deadline(); !offered && !deadline.passed();)
+      lane->pin(Start::durable);
+    EXPECT_TRUE(offered);
+  }
+  instrumented::on_step(nullptr);
+}
+
 bool prefers_huge_pages(const void* address) {
   std::ifstream maps("/proc/self/smaps");
   bool reached_it = false;
