@@ -24,6 +24,7 @@ class Worker {
   // False, with no work done, if the thread cannot start.
   [[nodiscard]] bool try_nudge() noexcept { return raise_to(nudged); }
   void stop() noexcept;  // for good
+  bool has_started() const { return state_.load() != unstarted; }
 
  private:
   enum State : uint32_t { unstarted, idle, busy, nudged, woken, stopping };
