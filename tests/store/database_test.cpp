@@ -135,6 +135,8 @@ TEST_F(Store, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
   reopen();
   load(numbered_rows(40'000, 100));
   db().checkpoint();
+  const Database keeps_the_side_files = Database::open(path(), options_);
+  reopen();  // ends our background thread, which has no limit and could grow the file past the child's
   Child child([&] {
     Database database = Database::open(path(), options_);
     signal(SIGXFSZ, SIG_IGN);
