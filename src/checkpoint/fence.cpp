@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "log/root_ref.h"
+#include "shared/period.h"
 
 namespace wharf {
 namespace {
@@ -27,10 +28,7 @@ bool Fence::try_take(platform::Nanos patience) {
   if (turn_.wait_left(patience) > 0) return false;
   if (Lease::holder(region_->checkpoint.turn)) {
     // Every committer's patience ends at the same moment, and each would send the disk a sync.
-    Atomic<uint64_t>& queued_in = region_->checkpoint.sweep.queued_in;
-    const uint64_t last = queued_in.load();
-    const uint64_t period = platform::file_time_now() / time_between_queuers;
-    must_wait_ = last == period || !queued_in.compare_exchange(last, period);
+    must_wait_ = !is_first_in_period(region_->checkpoint.sweep.queued_in, time_between_queuers);
     if (must_wait_) return false;
     succeeds([&] { files_.main_reader().sync(); });  // a failure is the writers' to hear of
     platform::sleep_for(time_to_wake);
