@@ -34,6 +34,7 @@ crashed target's commits. So restore first opens and closes the target, after wh
 | a table of watched keys in shared memory | no | no | a lookup in every commit, and a dead committer's notice is lost |
 | **read the log's page lists, and compare rows across each commit that touches a leaf** | no | no | none |
 
+Idle watchers later turned out to be dear, so committers now ring an alarm for a watched page ([turn.md](turn.md#watchers-bursts-and-slow-bodies)).
 The last works only until a checkpoint passes the waiter. Then it falls back on stamps, and says that the change is
 only possible. In 400 simulator seeds, whose logs reset every few commits, 2,420 wakes were certain and 714 possible.
 Beside a small gateway run (8 processes, 4,000 commits/s, files in memory, a busy machine), `wharf-wake-time` saw 2,000

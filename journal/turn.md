@@ -5,7 +5,8 @@ costs about four at p99. In a crowd the turn is the limit: it took 12 µs, where
 
 All figures are from the gateway on 24 cores of a shared AMD EPYC guest, with every answer checked, at S=8 on tmpfs or S=2 on ext4.
 The guest's speed drifts by a factor of two, so variants took turns every 200 ms within one run. Each figure is from one such run of 6 to 18 s, so
-none is sustained, and differences under 1 µs or 5% are noise.
+none is sustained, and differences under 1 µs or 5% are noise. From [The floor of a cold transaction](#the-floor-of-a-cold-transaction) on, the kernel was Linux 7.3, the
+data S=3 on ext4 unless stated, and builds ran on the other eight cores. [What is left](#what-is-left) has the budget.
 
 ## Before ordering, at 25,000/s
 
@@ -68,7 +69,7 @@ Together they took 48 processes on tmpfs from about 100,000/s to 240,000, and a 
 On ext4 with 48, or with 8 cores, the turn was never the limit, and nothing changed. With 1 ms syncs a commit is ordered 62 to 68 µs after it starts, wait for the turn included, as it was
 before. So the time that it takes there to bring 47 writers back is spent in waking them.
 
-**The table is the unit that is kept,** because a whole commit that shares no page with the one before is rare: 40 of 47 writers append to one of two leaves. A table's edits are a function
+**The table is the unit that is kept** (now [a run of its rows](#wide-transactions)), because a whole commit that shares no page with the one before is rare: 40 of 47 writers append to one of two leaves. A table's edits are a function
 of the pages that they touched, so the index alone says whether they hold. Tables that meet in the space page are always built again.
 
 **Only a quick commit** rehearses again, or gets the shorter patience: at most 64 rows, 64 leaves read, 32 KiB and 256 page accesses. Others behave as before.
@@ -127,6 +128,128 @@ A handle never unmaps, and one that sweeps will map. So over hours, or after a s
 - **One very hot key,** which all 47 writers move: p99 1.6 ms at 25,000/s with 0.12 ms syncs, and 73,000/s saturated, at 3.6 retries a commit. On ext4 it went from 50,600/s to 54,600.
 - **A lone writer** made 99,700 and 103,400 commits/s on tmpfs, against 100,400 and 98,000 before, and four readers 812,000 gets/s against 772,000 and 796,000.
 - **A transaction of 10,000 moves** took 430 to 490 ms, against 460 to 550.
+
+## The floor of a cold transaction
+
+A small program had 48 processes each sleep for 2 ms and then do one thing, on a busy guest. Medians in µs:
+
+| | |
+|---|--:|
+| 16 misses in a mapped file, each depending on the last; the same 16 at once | 13.9; 2.5 |
+| 16 dependent misses in 4 MB of private memory: small pages; huge ones | 9.2; 5.7 |
+| copying 4 KB from a mapping | 1.4 |
+| the first system call after waking; `statx` | 2.2; 4.8 |
+| one `pread` of 4 KB; four | 7.8; 14.7 |
+
+So a dependent miss costs 0.35 to 0.9 µs, and a `pread` after the first 2.3. At S=40 a transaction needs 1.3 stored pages, which is 3.7 calls, and 2.2 pages that others have changed. With one `statx`,
+about 25 dependent misses in the tree and 4 µs of computing, **the floor of this design is about 30 µs**, by arithmetic. Warming the whole heap before the clock started gained 5 µs, and warming the code nothing.
+
+## Hot pages
+
+Timers around each stage showed 24 log entries read for each commit at 25,000/s, and 45 in a crowd of 200. Those took 17 and 30 µs, and applying them 3 and 5 more.
+Microseconds to being ordered, with about 2 of the timers' own:
+
+| alone | 25,000/s, from 68 or 69 | 200 saturated, from 85 or 95 | |
+|---|--:|--:|---|
+| a shared list of each page's last 32 entries, to ask for them all at once | -0.7 | 0 | lost |
+| shared copies of changed pages: 512; 2,048; 8,192 places | -5.7; -7.5; -11 | -16; -19; -23 | |
+| a cached page remembers its last entry's base and depth | -1.4 | -5.7 | kept. Entries read inside the turn fell from 3.4 to 1.6 |
+| that, and 480 copies | -6.1 | -16 | |
+| **and a copy displaces another only if it changes more often** | **-8.0** | **-18.5** | kept (af9fc97): 8 and 17 entries, and 5 and 9 µs less CPU |
+
+**Our wrong guess** was the list, since the small program had promised five times. But a commit follows two or three short chains, and each still waited for its newest entry, the list and then the rest.
+A copy also spares the stale private page, which had to be fetched to be checksummed.
+
+An earlier trial rejected copies because it took 64 MB. These take 2 MB, which the upper area gave up. More would lengthen each write-back of `-shm`, so we stopped there.
+
+| also tried, on top | | |
+|---|--:|---|
+| waiters read the log's end only when the turn has moved; no fetch of a page that was just used | -0.7; -1.3 in the crowd | kept, though near the noise |
+| huge pages for a lane that has filled 1,024 frames | -3.5 | lost. A thousand processes got there together, and two seconds had a p99 of 11 ms, against 1.3 |
+| chains of 12 for pages that change seldom | -4.4, by arithmetic from half the pages | left out: a quarter more log |
+| take the log mapping's faults while waiting for the flush | -1.1 | lost: 3 µs more CPU |
+| ask for a page's bucket before its frame | -1.4; 0 | left out |
+| no `statx` before ordering; no checks of `-shm` and signals at each tick | -1.6; -1 | stand-ins, to see the cost. Each keeps a promise |
+| one look at the names after a long wait, not two | 0 | left out |
+| hold the turn through a retry's body | +5 in the crowd | lost. On one hot key it halved the tries, but took 146 µs of CPU against 111, and a tenth off the rate |
+| fill the log in writes of 16 to 256 KB, for larger folios | | left out: 50 to 65 µs less CPU in a crowd's sync, but its faults took longer |
+
+**Readers and a lone writer.** Side by side on two cores, runs differed by 30%. With both builds on one core at once, four pairs of 1.5 s at S=0.2 gave 0.98 to 1.02 of the gets of 30c41c3, and 1.04 to 1.05 of its
+lone commits. The first version looked in the index even when the log was empty, which `perf` put at 5% of a get.
+
+## A crowd of 200
+
+The turn was busy for 43% of the time, and seven cores were idle. So it was not the limit. An eighth of the CPU went on the kernel's lock for the one futex word on which all slept, since each wake scanned
+the next round's sleepers too. A word for each round gave 122,000/s against 111,000, and 137 µs of CPU against 158 ([flush-cycle.md](flush-cycle.md)).
+
+**A thousand processes** had two faults of their own:
+
+- Each read its control groups' files every 2 s. That fell on 2% of commits and took 0.4 ms, right at p99. Now a process that seldom commits asks every 32 s. It was not timed alone.
+- When the first sweep fell due, 260 committers started a thread before one had the turn. Each tested slots for dead owners, again whenever it lost a new slot, and each test walks all the file's locks under one
+  spinlock. That second had a p99 of 37, 93 and 331 ms in three runs. With one start in 2 ms and one round of tests, which were measured only together, it had 4.9 in one noisy run.
+
+In the other seconds of a calm run p99 was 0.9 to 1.0 ms, against 0.9 to 1.3 with 48 processes.
+
+## Wide transactions
+
+47 saturating processes each read and changed W of 2 million rows, drawn evenly, and the sum was checked. Runs of 2 or 3 s, two of each. There was a cliff:
+
+| W | rows/s before, in thousands | after (2dc3ee0) | p99 in ms, before; after |
+|---|--:|--:|---|
+| 10 | 497 | 610 | 2.6; 2.2 |
+| 50 | 704 | 781 | 6.9; 7.7 |
+| 100 | 394; 312 | 764; 609 | 58 to 67; 13 to 25 |
+| 300 | 58; 40 | 566; 432 | over 1,000; 56 to 69 |
+| 1,000 | 75; 55 | 60 | over 900 in all |
+
+The first two rows are one run each, and the flusher changed between them. Four changes were measured only together, and the timers show what each removed at W=100:
+
+- All waited for the turn by yielding, 7 ms each. Now they sleep in order, and three are awake. The old lobby did this for small commits too, which lost.
+- One changed leaf made a commit build all its rows again in the turn, which it held for 227 µs. Keeping runs of eight rows made that 50.
+- Over 16 leaves read, it advanced to a second lane, and loaded its pages twice. Now that takes 512.
+- Over 256 leaves it became a large transaction. Now 448 fit.
+
+**Over that the cliff stays.** Each large transaction that publishes changes the table's shape, so every other compares all its reads again. 47 of them make half the rows of one alone.
+Letting only one drain at a time gained nothing, and putting their chunks in the queue lost a third.
+
+## Watchers, bursts and slow bodies
+
+Each watcher woke at every flush and read its records. Beside 100 idle ones, 47 saturating writers fell from about 82,000 commits/s to 25,800. Now a watcher of up to 256 pages sets an alarm on each, and skips the log while the
+index shows no change (fac3d2f). They fell from 76,000 to 66,400, in one run of 3 s that includes the watchers' opening. An active watcher's median delay went from 1.3 ms to none. If a committer stops before it rings, the watcher is up to 50 ms late.
+
+- **Bursts** of 0.1 s in each second ran at 81,000 commits/s, against 91,000 with no pauses. Their p99 was 4.1 ms against 1.6, and 2.5 at 30c41c3, in one run each. We did not find why.
+- **Bodies that sleep for 1 ms** made 29,400 commits/s on 1,000 rows, and 826 on one row, where no more than 950 are possible.
+- **One hot key** made 75,000/s with 47 writers and 117,000 with 200, at 9 and 15 tries a commit.
+
+## What is left
+
+One run each at S=40 beside builds, so slower than on a calm guest: the first column's p99 was 2.8 ms, where a calm guest gave 1.1 at S=10. Means in µs, by the timers:
+
+| | 25,000/s with faults | 200 saturated | the floor |
+|---|--:|--:|--:|
+| stored pages: lines, images and bundles | 14.4 | 14.4 | 8.5 |
+| log entries, 7 and 18 of them, with faults on the mapping; applying them | 10.0; 2.3 | 14.9; 3.3 | 0, with room for every page that the log holds |
+| hot pages | 1.4 | 2.1 | 3 |
+| the private cache and the index, with the checks at each tick | 10.4 | 12.0 | 6 |
+| the body; building and staging | 6.1; 10.8 | 5.5; 13.9 | 8 for both |
+| `statx` | 3.5 | 3.2 | 3.5 |
+| waiting for the turn; in it | 0.8; 2.0 | 7.1; 3.8 | 1 |
+| the rest, and the timers | 1.5 | 1.5 | |
+| **until it is ordered** | **63** | **82** | **30** |
+
+**CPU at 25,000/s** is 160 to 165 µs on the calm guest, so the aim of 100 is missed. Of the 211 in this run, 63 are above. By `perf`, waiting awake for flushes takes about 40, sleeping and waking 31, the flush's own calls about 15, and the names 6.
+The rest is the report, the benchmark, sweeps and interrupts. What hot pages saved, the flush cycle spent on a lower p99.
+
+**200 saturated** made 114,000/s in this run, which is 11% of the ideal rate. The best was 157,000 at S=3, or 18%, with 162,000 to 179,000 once the log had been round once. There a call took 1,165 µs:
+
+| | µs | why |
+|---|--:|---|
+| until it is ordered | 80 | |
+| until a flush takes it | 241 | half a cycle |
+| the flush | 371 | 51 to gather and write, and 100 to start the write-back, in which the kernel visits each mapping of the log for each page |
+| from durable to its return | 472 | each flush releases 75 processes, which need 109 µs of CPU each, on 24 cores |
+
+So the limit is now the processors: 24 allow 220,000/s. The turn allows 290,000, and 30% of its time goes to the 5% of commits that reshape a leaf in it.
 
 ## Tried earlier, on a prototype
 
