@@ -5,10 +5,10 @@ time, given the machine's quickest durable write, one timer and one wake. Two th
 commits, so what counts is the *ordinary* commit. On a disk with 1 ms syncs, 48 processes could not reach 25,000/s at all.
 
 **What was chosen.** Under heavy load one background thread stays on as the flusher, polls for its buffered write, and has a waiter wake the
-others just before the sync ends. One flush is in flight at a time. That took p50 from 720 to about 480 µs at the same CPU. It is still about
-three times the floor, against a goal of two; [the last section](#what-is-left) has the budget.
+others just before the sync ends. One flush is in flight at a time. That took p50 from 720 to about 480 µs at the same CPU. [awake-cores.md](awake-cores.md)
+has the next steps. The goal of twice the floor is met only in some runs; [the last section](#what-is-left) has the budget.
 
-Figures are for the gateway at S=2 on 32-core AMD EPYC guests with ext4 on virtio, with every answer checked. Within each table the variants took
+Figures before that section are for the gateway at S=2 on 32-core AMD EPYC guests with ext4 on virtio, with every answer checked. Within each table the variants took
 turns every 200 ms in one run (251665e), so compare only within a table. Each table is one run. Unless stated, the guest waited for its host's processors for under 1% of its
 time at 25,000/s, and for up to 10% when saturated. p50 repeats to about 3%. One variant's p99 is from about 60,000 commits and repeats only to about 20%.
 
@@ -91,9 +91,9 @@ The *usher* gets most of the gain with no second thread. The resident wakes one 
 | resident and usher, no polling | 564 | 2,052 | 161 | 43 |
 | all three, waking about 30; 60; 90 µs ahead | 504; 484; **472** | 2,092; 1,988; 1,608 | 159; 161; 165 | 50; 39; 31 |
 
-**Saturated, the usher is wrong,** since the spinners take cores from committers. With 200 processes a commit took 2,208 µs with it and 2,027 without, and on 8 cores
+**Saturated, the usher was wrong,** since the spinners take cores from committers. With 200 processes a commit took 2,208 µs with it and 2,027 without, and on 8 cores
 832 and 730. So there is none unless all can be woken within the flush. The resident then wakes four, and goes on with the next flush while they wake each other (60c3883). With 48 processes
-a commit took 768 µs when it saw to them all itself, and 675, 665 and 642 when each woke two, three and four. With 200 the differences were within the noise.
+a commit took 768 µs when it saw to them all itself, and 675, 665 and 642 when each woke two, three and four. With 200 the differences were within the noise. A crowd is [now woken ahead](awake-cores.md#waking) if there are cores enough.
 
 On 8 cores at 25,000/s, p50 was 756 µs with no resident, 652 with one and 544 with an usher. Yielding in the poll made that 580, and nearly doubled p99.
 
@@ -127,19 +127,44 @@ These guards were reasoned, and their thresholds were not tuned.
 
 ## What is left
 
-One run, with the shorter turn, before background writes were tuned ([stalls.md](stalls.md)). Medians in µs:
+Whole runs at 25,000/s with faults, on Linux 7.3, in µs. Those on 24 cores were traced, shared the guest with builds, and had only part of the file in memory at S=40. *Steal* is the share of their time that the cores waited for the host.
+The floor is the mean of two measurements, before and after, and so misses most of a run's bad seconds.
 
-| | measured | in the floor | why |
+| run | steal | p50 | p99 | floor's p99 | times the floor | CPU |
+|---|--:|--:|--:|--:|--:|--:|
+| a guest of its own, S=10, 35 s, before [awake-cores.md](awake-cores.md); three runs | | 430 | 1,470 to 1,590 | 420 | 3.5 to 3.8 | 163 |
+| a guest of its own, S=10, 45 s; three runs. We did not confirm that the resident took its post there | | 370 | 1,050 to 1,110 | 360 to 410 | 2.7 to 3.1 | 160 to 165 |
+| 24 cores, S=2, 14 s | 0.1% | 328 | 967 | 507 | 1.9 | 166 |
+| 24 cores, S=40, 36 s, before direct fills | 0.1% | 320 | 1,196 | 497 | 2.4 | 170 |
+| 24 cores, S=40, 36 s | 0.3% | 414 | 1,475 | 697 | 2.1 | 194 |
+| the same, 34 s; 32 s | 0.5%; 0.9% | 430; 422 | 1,966; 2,048 | 506; 533 | 3.9; 3.8 | 202; 200 |
+
+The budget is of the run whose p99 was 1,475. Each figure is the mean over the commits near that percentile.
+
+| | at p50 | at p99 | why it is more than in the floor |
 |---|--:|--:|---|
-| the timer, or waiting behind its own last commit | 52 | 54 | |
-| the transaction, until it is ordered | 57 | 0 | a core that has just woken |
-| the rest of the flush before | about 85 | about 40 | half a cycle; the floor overlaps flushes at no cost |
-| copying and writing | 9 | 0 | |
-| the write on the disk; the sync | 74; 77 | 119 | about 35 of the second is the resident's own wake |
-| the wake | about 35 | 25 | by difference |
-| **p50; p99** | **428; 1,368** | **235; 413** | the parts' medians add up to 390 |
+| behind its own earlier commits | 11 | 665 | those are slower, by all the rows below |
+| the timer | 56 | 33 | it is not |
+| the transaction, until it is ordered | 66 | 83 | the floor has none |
+| the rest of the flush before | 88 | 292 | half a cycle, where the floor overlaps flushes at no cost. At p99 it is a slow cycle |
+| copying and writing | 10 | 40 | at p99, a fill holds the file's lock |
+| sending the write; polling for it | 30; 47 | 38; 72 | at p50 these and the sync are the floor's own durable write, of about 160 |
+| the sync | 78 | 177 | at p99, the inode, other I/O, or the host |
+| the wake | 28 | 76 | it is not, at p50 |
+| **in all** | **414** | **1,475** | the floor was 290 and 697 |
 
-Of the commits above that p99, 62% met a cycle of over 600 µs, of which there were 20 a second. We took those for other I/O beside the log and did not trace them. Another 34% were queued behind
-their own process. Even with nobody asleep p50 was only 8% lower than with waking ahead. So twice the floor needs a cheaper transaction and those slow cycles gone, not another way to wake.
+So the ordinary commit's 124 µs over the floor are its transaction and the lack of overlap. In a block trace of a cycle of 134 µs the disk had a request for 98, and nearly all the rest was the kernel's path to it.
 
-Saturated, 48 processes make about a fifth of the ideal rate. A round trip is two cycles, since those who are released miss the next flush, and a cycle is 270 µs with 20 to wake.
+The tail is what keeps the whole run from twice the floor. Once the log was filled, p99 was 1,138 in that run, and 841 in the calmer one at S=40. Of the commits above the 1,475:
+
+| met | share |
+|---|--:|
+| a slow sync, write or pause with no cause in the engine's trace: the inode, a read of the main file, or the host | 36% |
+| a step of filling the log, which ends after 20 s | 25% |
+| a checkpoint's write or sync | 13% |
+| a slow wake, timer or transaction | 13% |
+| the loss of the resident | 11% |
+| nothing but their own queue | 3% |
+
+Saturated, 48 processes made 116,500 commits/s on 24 cores at S=2, which was 37% of the ideal rate, and 95,000 to 98,000 on the guest of its own, or 28 to 32%. A round trip is still two cycles, since those who are
+released miss the next flush. A cycle was 174 µs, of which 15 were copying and 33 sending.

@@ -42,8 +42,8 @@ now also leaves its first, unfilled segment as soon as one is ready, and not thr
 steps a second for 2 s, and then none for 4. With only the log's own request starting one, it was 43 to 46 throughout.
 
 **It shows again with the resident flusher,** whose flushes are quicker. In the one calm run the median turn's p99 was 1,355 µs with no filling and 2,589 with it, though that turn also had to catch up.
-Single writes of 64 KiB gave 1,443 there. But in two noisy runs with no pause they gave 13,297 and 14,578, against 10,074 and 11,261 for today's. Direct writes of 256 KiB gave 2,100, 10,226 and 8,140, and are the next
-to try on a quiet machine. So a session's first 250 MB of log are still slower than the rest.
+Single writes of 64 KiB gave 1,443 there. But in two noisy runs with no pause they gave 13,297 and 14,578, against 10,074 and 11,261 for today's. Direct writes of 256 KiB gave 2,100, 10,226 and 8,140, and
+[won later](awake-cores.md#filling-the-log) on a quieter machine. But a session's first 250 MB of log are still slower than the rest.
 
 At S=40, with turns of 200 ms over 29 s, the median turn's p99 was 834 µs with no filling. It was 1,571 with steps of 256 KiB, which also had to catch up after the idle turn, 1,399 with 64 KiB,
 2,138 with 1 MiB, and 933 with 256 KiB that were left for the next sync to send.
