@@ -151,7 +151,7 @@ Microseconds to being ordered, with about 2 of the timers' own:
 
 | alone | 25,000/s, from 68 or 69 | 200 saturated, from 85 or 95 | |
 |---|--:|--:|---|
-| a shared list of each page's last 32 entries, to ask for them all at once | -0.7 | 0 | lost |
+| a shared list of each page's last 32 entries, to ask for them all at once | -0.7 | 0 | lost, at S=40 |
 | shared copies of changed pages: 512; 2,048; 8,192 places | -5.7; -7.5; -11 | -16; -19; -23 | |
 | a cached page remembers its last entry's base and depth | -1.4 | -5.7 | kept. Entries read inside the turn fell from 3.4 to 1.6 |
 | that, and 480 copies | -6.1 | -16 | |
@@ -169,7 +169,7 @@ An earlier trial rejected copies because it took 64 MB. These take 2 MB, which t
 | chains of 12 for pages that change seldom | -4.4, by arithmetic from half the pages | left out: a quarter more log |
 | take the log mapping's faults while waiting for the flush | -1.1 | lost: 3 µs more CPU |
 | ask for a page's bucket before its frame | -1.4; 0 | left out |
-| no `statx` before ordering; no checks of `-shm` and signals at each tick | -1.6; -1 | stand-ins, to see the cost. Each keeps a promise |
+| no `statx` before ordering; no checks of `-shm` and signals at each tick | -1.6; -1 | stand-ins on other data, to see the cost. Each keeps a promise |
 | one look at the names after a long wait, not two | 0 | left out |
 | hold the turn through a retry's body | +5 in the crowd | lost. On one hot key it halved the tries, but took 146 µs of CPU against 111, and a tenth off the rate |
 | fill the log in writes of 16 to 256 KB, for larger folios | | left out: 50 to 65 µs less CPU in a crowd's sync, but its faults took longer |
@@ -179,7 +179,7 @@ lone commits. The first version looked in the index even when the log was empty,
 
 ## A crowd of 200
 
-The turn was busy for 43% of the time, and seven cores were idle. So it was not the limit. An eighth of the CPU went on the kernel's lock for the one futex word on which all slept, since each wake scanned
+At S=40 the turn was busy for 43% of the time, and seven cores were idle. So it was not the limit. An eighth of the CPU went on the kernel's lock for the one futex word on which all slept, since each wake scanned
 the next round's sleepers too. A word for each round gave 122,000/s against 111,000, and 137 µs of CPU against 158 ([flush-cycle.md](flush-cycle.md)).
 
 **A thousand processes** had two faults of their own:
