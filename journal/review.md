@@ -135,12 +135,14 @@ A model that wrote none of it read each commit of the work on [flushes](flush-cy
 | A sweep listed a range of pages in place. After an error the list could end inside a group, and a sweep keeps its list after `no_space`. | By reading; it would take a read of the log that fails with `ENOSPC` | The list is built aside. |
 | On btrfs each lane that kept a snapshot's lock started a thread, for good. | By reading | One thread for each handle. |
 | The rehearsal after the queue used up a long commit's spare build. | By reading | It has one more. |
+| Two copies of "only the first in each 2 ms" went by the date. Were that held still, nobody would replace a second dead checkpointer. | By reading; no test | One function, on the monotonic clock. |
 
 Left as they are:
 
 - A committer that dies between ordering and ringing an alarm, or a flusher between clearing a bell and waking, leaves
   watchers asleep until their next look, 50 ms later.
 - A dozing watcher's position is up to 50 ms old. So a checkpoint passes it, and a change is `possible`, a little more often.
+- If all processes share one CPU limit, its stalls end by the clock too, and may be learnt as a disk's cap. That was not measured.
 - The simulator has no page cache for a direct write to go around, and no kernel affinity. Those two rest on reading, their
   own tests and torture runs.
 
@@ -150,6 +152,8 @@ Tests that were changed because they were themselves wrong:
 |---|---|
 | `Allocation.AFailureInAWarmHandleIsToldTruly` | Stricter: every allocation of 500 commits fails in turn. |
 | `CompactOnAFullDisk.*`, `Sweep.ACloserWhoseTimeIsUp…`, `Store.APausedCheckpointer…`, `Seals.HoldInBlocksFarIntoTheFile` | As strict. Each repeats until it has met its hard case, checks every round, and fails if it never does. |
+| `FailingDisk.AReaderThatCannotWrite…` | As strict: three reads in a row must be refused, where one was, and the last must name the lost commit. |
+| `Store.WithNoRoomToGrow…` | As strict: only the parent's background thread is ended first. |
 | `LogBytes.PaddingCloses…` | As strict: it names the commit's own position. |
 | `Compact.ShrinksTheFileAndKeepsEveryRow` | Weaker: the reported length could be a tenth short. `Compact.ReportsTheExactLengths` now checks it exactly. |
 | `Salvage.SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged` | Weaker: any `incompatible` passed. It now names the one message. |
