@@ -349,6 +349,44 @@ that loses its core gives up. With 12 processes that was 955, and with 48 at 20,
 
 Commit edc2bca came after the cuts, and was only read. It changes when a compaction's piece turns tight, which needs an earlier `no_space`. No fault was found in it.
 
+## The check after the speed work
+
+A model that wrote none of the engine checked b99c727. Six of the runs below, the visitors and the tiny torture run were of db1f9e1, which differs
+by one compile fix. No run failed, and none was repeated.
+
+The new paths run only in particular conditions, so a new recorder, which is not in the repository, made those. Each writer's commits are fixed
+beforehand, on skewed keys in shared pages, and each also sets that writer's row in a clock table. So the clock that a snapshot sees says what every
+other row must be. Faults land anywhere, or at one of 25 named steps. At the end everyone is killed, and the reopened database is judged.
+
+| condition | runs | commits | kills, stops | steps reached (and struck) in all runs |
+|---|--:|--:|--:|---|
+| The real disk, 16 to 48 writers, up to 104,000 commits a second | 18 | 7,650,863 | 970, 778 | resident's flushes 357,837 (65); post taken 626 (31); crowd woken ahead 245,476 (45); direct fills 4,888 (24) |
+| btrfs | 3 | 354,458 | 1,088, 890 | lock used again 3.0 million (46); found by a sweep 19,194 (35) |
+| 0.1 cores for each process | 2 | 1,000,920 | 427, 317 | sweep handed on 612 (40) |
+| Four writers limited to 10 to 640 writes a second, alone or beside free ones | 3 | 917,220 | 599, 492 | gave way 400,795 (42) |
+| Half or all of the commits wide | 2 | 73,858 | 351, 357 | queued 158,617 (33) |
+| ext4 and XFS on loop devices | 2 | 904,864 | 85, 69 | hot page copied 33 million (140); alarms set 276,753 (140) |
+
+| promise | evidence | verdict |
+|---|---|---|
+| Success is durable; reopening gives the committed prefix; no older page over a newer | Every row after each of 30 runs, and `check`; 33 more kills of everyone | Kept, under kills only |
+| One order, and nothing stale | 31.6 million snapshots and 50 million rows; 1.36 million positions against those of the commits | Kept |
+| Only overlap conflicts | No conflict in about half of those commits, which began with `begin` and shared only pages and counters | Kept |
+| A dead writer's outcome can be found out for good | Each successor went on from what it read; 2,212 commits were there unacknowledged | Kept |
+| Nobody waits for the paused or dead | The longest time with no commit was 101 ms, with stops of up to 2.5 s. In torture it was 414 ms | Kept. A single call's wait was judged only by torture |
+| A long reader keeps its snapshot | 52,257 later readings, of snapshots up to about 6 s old | Kept |
+| A watcher misses no change, and a certain one is the first | 53,985 answers. In the one run without faults none came over 4 ms late | Kept |
+| Erased data leaves all files | 30 searches after `compact` and the last close, with erased values on hot pages. The unlinked `-shm` held none either | Kept |
+| Refusals, ranges, exclusive transactions, backups, the log's cap, starvation | Torture kept all 16 in both geometries (seeds 7108 and 7118): 389,526 commits, 1,456 kills, 941 stops. The visitors: 3,200 opens and 729 kills | Kept |
+
+The recorder can fail: it caught the planted `hot_page_of_a_loser`, `hot_page_taken_for_newest`, `watch_skips_a_later_flush` and `sweep_finds_one_lock`.
+It **missed** `woken_means_durable`, which was tried only on tmpfs, where no run had a resident.
+
+**Not covered:** power cuts, full disks, failed syncs, damage, cgroup v2, sanitizers, and runs of over a minute. A disk's cap was hardly reached (36 times).
+
+**Reproductions.** Of 108 outside scripts, on format 2, loss, files, progress, Python, the tools, the drop-in and the kernel, 107 were right. The other is a
+known miss: after one long snapshot the closed file takes 221 MB, against 117 MB with none, where 175 is allowed.
+
 ## Torture runs
 
 Unless noted, each had 48 processes on 3 cores of a busy guest, on tmpfs, with 20 faults a second and a seed drawn at random. No run was
