@@ -310,7 +310,7 @@ that it touched has changed. A check of names that was put off is made before th
 ## The final check
 
 A model that wrote none of the engine listed the promises of the brief and of [promises.md](../docs/promises.md), and judged the records of
-dd73bec against them. [torture.md](../docs/torture.md#results) has the method and the totals. No run failed, and none was repeated.
+dd73bec against them. [torture.md](../docs/torture.md#results) has the method; there were 259 cuts. No run failed, and none was repeated.
 *Visitors* are the short-lived processes described [above](#the-first-audit-of-format-2).
 
 | promise | check | verdict |
@@ -501,3 +501,13 @@ that have that action can differ, and those were run again. The others' results 
 The false alarm was the check of a piece's length. It counted the 12 images of a piece that had been fenced off towards the next piece.
 
 Each search of a few million runs found something, at about one seed in a million: three bugs, then one, then one. None lost a commit or gave a wrong row. Another such bug is likely.
+
+### After the speed work
+
+| engine | search | found |
+|---|---|---|
+| 9775b6c | 1.3 million general runs from 20100000000000 and each of the next 13 billions, and 250,000 of three focuses | nothing |
+| 407c77a | 1.05 million general runs from 20508000000000 and each of the next 10 billions, and 56,000 of two focuses | nothing |
+| **b99c727** | 10,098,902 general runs, from 21013000000000 and each of the next 19 billions, and from 22000000000000 and each of the next 55; 812,243 of nine focuses and scenarios, from 23124000000000; the sweep | nothing |
+
+The last row's simulator was built with a profile of 2,000 seeds, and made 46 runs a core-second. The row before made 48 without one, on other machines, so that gained nothing that we could see.

@@ -1,0 +1,31 @@
+# Finding the tests that fail now and then
+
+**The problem.** CI failed on one test that had passed by hand. The next full run failed on another. One run says little about 2,400 tests, each of which may fail once in fifty.
+
+**What we tried.** Each suite was repeated in random order on machines of 4 cores, with twice as many tests at once as cores.
+
+| build | tests run | unsteady ones found |
+|---|--:|--:|
+| plain | 27,200; later 19,700 | 2; 0 |
+| ASan | 13,100 | 0 |
+| TSan | 6,100; later 18,800 and 12,700 | 3; 0 and 1 |
+| plain, with a random sleep of up to 0.3 ms, and seldom 8, at one named step in 32 | 42,100; later 35,800 | 3; 2 |
+
+The sleeps find about as much in a core-hour as TSan, and they make a failure easy to repeat: one that no plain run had shown came in 3% of runs. They were a patch to
+`reached`, in the main thread, the others or both, and are not in the repository.
+
+**What they were.**
+
+- Most assumed that no background sweep or filler had come by. They now accept its effect, or go on for more rounds until the case that they are for has come up, checking each round.
+- One guessed how many allocations a commit makes, and one replaced the step handler while a thread was in it.
+- One was the engine's: [a compaction could end on a round that made the file longer](compaction.md).
+
+**Our wrong guesses** were about a reader that must refuse a log which the disk failed to store. We blamed the filler, and held it off; the write that had also failed was
+a mark in the main file. Syncing that first left one failure in 300, and holding every background thread hung the test whenever one was in a flush. The reader had refused rightly each time,
+with another message. The test now asks for three refusals, and for the message of the last.
+
+**What is left.** A child that is forked under TSan hangs if another thread was inside the sanitizer's allocator. `tests/support/sanitizer_fork.cpp` waits 0.3 s for those threads to sleep.
+One child still hung in about 65 runs of the TSan suite on overloaded machines. We did not see its stack, but with the wait removed the same test hung twice in 1,100 runs, both times in that allocator.
+Parking the threads from an allocation hook should close the gap, and was not tried.
+
+Killing a test while its loop disk is failing leaves that disk failing, and Linux 7.3 then never finishes unmounting it, nor any `sync`. Setting the loop device's size limit back to 0 ends that.
