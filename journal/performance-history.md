@@ -1,6 +1,7 @@
-# Performance before format 2
+# Performance of earlier commits
 
-This was `docs/performance.md` until 0.2.0. Every figure in it is of format 1, and "now" means 0.1.0. It stays for its goals, its misses and the
+The last two sections are of [format 2 at the switch](#format-2-at-the-switch) and of [the work since](#the-roofline-work-against-earlier-commits).
+The rest was `docs/performance.md` until 0.2.0. Every figure in that is of format 1, and "now" means 0.1.0. It stays for its goals, its misses and the
 situations that have not been timed since. [Today's figures](../docs/performance.md) are elsewhere. Its two plots are in `docs/` at commit 5261867.
 
 **At 25,000 durable commits/s on 40 GB, while workers are killed and paused, p99 was 4.4, 4.8 and 4.9 ms** in three 70 s runs of commit 1c17173:
@@ -11,7 +12,7 @@ engine, was not run beside them.
 `wharf-bench gateway --gb 5` on 8 cores, with the checkpointer of commit b0f1398, counted while the backlog was over 430 MB
 ([journal](slow-disk.md)).
 
-**Everything below, except the drop-in's gateway figure, is of release 0.1.0 or of commits just before it.**
+**Everything below, up to those two sections and except the drop-in's gateway figure, is of release 0.1.0 or of commits just before it.**
 Since then each commit checks its files, which adds about 4 µs: little on a disk,
 but a lone writer on tmpfs is 1.7 times slower ([journal](open-and-close.md)).
 
@@ -293,3 +294,143 @@ by up to 30% by chance. The last is timed within one process, where C++ against 
 - Python reads small values faster than python3-lmdb. It misses that goal for 100 KB, by 1.15 to 1.8 times.
 - 48 Python processes make 63,925 durable commits/s of the gateway's transactions, with p99 1.5 ms (1 GB, 15 s).
 - On the gateway the drop-in commits 3,200/s, and LMDB 2,800 (0.05 GB, two runs of 3 s, in turn). Its writers share no flushes.
+
+## Format 2 at the switch
+
+These were in `docs/performance.md` before the roofline work, and "0.2.0" means commit 1070743 on 40 GB, and 60224d3 otherwise. Format 1 is 5261867.
+The machines were 32-core AMD EPYC guests with Linux 6.18. † marks a run with a steal of 2% to 33%, against under 1% otherwise. Times are in milliseconds.
+
+### The main job
+
+`wharf-bench gateway --gb 40 --rate 25000 --faults --seconds N`, with 48 processes. Each format began with a fresh load. The last column is the same
+file after 14 million commits.
+
+| | format 1, 180 s | 180 s | 70 s | 70 s, aged |
+|---|--:|--:|--:|--:|
+| p50 | 0.75 | 0.42 | 0.41 | 0.43 |
+| **p99** | 4.26 | **1.44** | **1.41** | **1.49** |
+| the floor's p99 | 0.49 | 0.45 | 0.42 | 0.40 |
+| p99.9 | 10.9 | 3.3 | 3.8 | 3.9 |
+| longest wait, and its cause | 34 | 23, `blocked` | 23, `queue` | 17 |
+| longest sync | 8.2 | 3.7 | 3.7 | 3.5 |
+| CPU a commit, µs | 157 | 162 | 158 | 165 |
+| device bytes a commit | 2,945 | 2,201 | 2,264 | 2,265 |
+| peak of the side files, MB | 381 | 292 | 287 | 287 |
+| log resets | 129 | 15 | 5 | 5 |
+| a report finished at its pace | yes | no | yes | no |
+| reopening after all are killed | 179 | 149 | 121 | 143 |
+| the load, s | 128 | 149 | | |
+
+The floor here is the mean of a separate probe's runs before and after. The one that `wharf-bench` prints was 0.39 to 0.41 ms. In every run of 0.2.0 the
+worst second was the first.
+
+The rate held each time, but **only format 1's run counts as sustained.** Runs of 70 s span too few log resets. The 180 s run spanned enough, and its backlog
+did not grow, but no report finished at 95% of its pace. The faults kill and pause the report too, which is the likely cause.
+
+**The last close took 0.9 and 1.5 s,** against an aim of one second. For that, all workers were killed 10 and 15 s into a run, and one process
+opened the file, committed once and closed it. The close has to checkpoint all that the log holds.
+
+### Saturated, crowded and on fewer cores
+
+The same file, next: `wharf-bench gateway --gb 40`, with the report's snapshot held for three quarters of the run. The saturated runs were sustained. The other two spanned too few log resets.
+
+| run | commits/s | p50 | p99 | p99.9 | longest | CPU, µs | the hardware's limit |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 48 saturated, 35 s | 83,006 | 0.53 | 1.28 | 2.0 | 13 | 113 | 333,000/s; reaches 25% |
+| 200 saturated, 30 s | 142,128 | 1.33 | 2.85 | 5.6 | 43 | 189 | 1,356,000/s; reaches 10% |
+| 1,000 at 25,000/s, 40 s | held | 0.53 | 1.65 | 10.5 | 68 | 254 | p99 0.34 |
+| 48 at 25,000/s with faults, under `taskset -c 0-7`, 35 s | held | 0.56 | 2.20 | 10.4 | 29 | 166 | p99 0.61 |
+
+### On a cloud volume
+
+The same file, on a simulated volume. A cgroup caps the workers at 3,000 write requests and 125 MB a second, and a preloaded library makes each sync last 1 ms.
+Reads and the kernel's own write-back are not capped. These runs spanned two or three log resets, so none counts as sustained.
+
+| run | commits/s | p50 | p99 | p99.9 | longest | longest sync | the hardware's limit |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 48 at 25,000/s with faults, 45 s | held | 3.8 | **56** | 118 | 141 | 70 | p99 5.8 |
+| 48 saturated, 35 s | 30,474 | 1.5 | 2.8 | 3.7 | 60 | 56 | 44,500/s; reaches 68% |
+| the cap alone, with quick syncs: 200 at 25,000/s with faults, 40 s | held | 1.4 | **49** | 90 | 169 | 78 | |
+
+The aims for those two p99s, 23 and 15 ms, are missed. Most waits over 20 ms were put down to one slow sync, as when the cap is reached. The median second's p99 was 17 and 3 ms.
+The device saw at most 2,400, 2,600 and 3,000 write requests a second on average.
+
+### Against format 1
+
+10 GB, the two builds in turn. The gateway's runs are bursts: 20 s with faults, and 12 s saturated. The floor's p99 was 0.44 ms before and after.
+
+| `wharf-bench` | figure | format 1 | 0.2.0 |
+|---|---|--:|--:|
+| `gateway --rate 25000 --faults` | p99 | 3.67; 3.54; 4.26 | 1.65; 1.69; **1,476**† |
+| | longest wait | 29; 32; 25 | 11; 15; 1,655† |
+| | the rate held | yes; no; yes | yes; yes; no† |
+| | CPU a commit, µs | 161; 154; 161 | 159; 160; 176† |
+| `gateway` | commits/s | 49,149; 47,845; 56,050 | 81,333; 78,853; 78,258† |
+| | CPU a commit, µs | 155; 158; 140 | 105; 112; 111† |
+| | device bytes a commit | 2,270; 2,260; 2,296 | 1,237; 1,282; 1,276† |
+| `single-writer`, 2 s | commits/s | 5,377; 5,258; 6,060 | 5,515; 5,607; 5,254† |
+| `open-commit-close`, 1.5 s | p50 | 3.1; 3.3; 2.9 | 3.9; 4.0; 4.2† |
+| the gateway's load | seconds | 14 | **52** |
+| `reads`, 3 s, before and after those runs | thousands of gets/s | 334; 351† | 299; 323 |
+| `reads --readers 24`, likewise | millions of gets/s | 6.5; 4.9† | 5.3; 5.9 |
+| `scans`, likewise | millions of rows/s, forwards | 6.1; 6.1† | 6.1; 5.2 |
+| all killed after 10 s at 25,000/s | reopening, then the last close | 119, then 1,869† | 96, then 678 |
+
+In the run of 1,476 ms the host was at its busiest, and commits fell behind the arrivals. Format 1 did not meet such a minute, so this does not show which format
+bears one better. The rate that format 1 did not hold had a normal p99, but only 23,436 commits/s, so probably over 5% of arrivals were dropped.
+
+### Other file systems
+
+`wharf-bench gateway --gb 2 --rate 25000 --faults --seconds 25`, each on a fresh load. An image on a loop device adds to every write and sync. The rate held each time, in a burst.
+
+| file system | p50 | p99 | longest wait | the floor's p99 |
+|---|--:|--:|--:|--:|
+| ext4 without a journal, on the disk itself | 0.50 | 2.0 | 16 | 0.47 |
+| ext4 with a journal, on a loop device | 1.15 | 7.5 | 38 | 0.75 |
+| XFS, on a loop device | 1.15; 2.59† | **32; 377**† | 127; 463† | 0.87; 2.5† |
+
+In the calm run on XFS the first second had a p99 of 114 ms, and no other passed 7. That stall is not explained.
+
+## The roofline work against earlier commits
+
+*After* is b99c727, and *the switch* is 30c41c3. The switch's `wharf-bench` had a 45 µs `readlink` inside about a tenth of its flushes, which f81fe3c removed.
+So the switch was built with the later `tools/bench`, and none of its difference is the benchmark's. Format 1 (5261867) and the baseline (c097384) ran their own.
+Each table is from one 32-core guest that ran nothing else. Steal was under 1%, or 1% to 5% where † stands. Every answer was checked, with fresh seeds.
+
+On one 40 GB file, which the two builds used in turn:
+
+| `wharf-bench gateway` | figure | the switch | after |
+|---|---|--:|--:|
+| `--rate 25000 --faults`, 65 s | p50 | 0.44; 0.41; 0.46 | 0.38; 0.42; 0.42 |
+| | **p99** | 1.46; 1.39; 1.70 | 1.13; 1.29; 1.28 |
+| | times the floor | 3.4; 3.2; 3.7 | 2.8; 3.1; 3.1 |
+| | p99 of the first second | 15; 11; 21 | 7.2; 5.0; 8.5 |
+| | longest wait | 24; 20; 31 | 18; 14; 20 |
+| | CPU a commit, µs | 166; 159; 179 | 163; 178; 179 |
+| | device bytes a commit | 2,125; 2,287; 2,292 | 2,399; 2,395; 2,415 |
+| 48 saturated, 30 s | commits/s | 77,156 | 95,910; 100,716 |
+| | CPU a commit, µs | 127 | 138; 132 |
+| 200 saturated, 25 s | commits/s | 126,459 | 140,981 |
+| | CPU a commit, µs | 205 | 165 |
+| | longest wait | 53 | 20 |
+| | peak of the side files, MB | 371 | 461 |
+| 8 cores, 25,000/s with faults, 30 s | p50; p99; p99.9 | 0.52; 2.05; 17 | 0.61; 2.08; 9.7 |
+| | CPU a commit, µs | 158 | 170 |
+
+On 2 GB, in turn, each on a fresh load:
+
+| `wharf-bench` | figure | baseline | format 1 | the switch | after |
+|---|---|--:|--:|--:|--:|
+| `gateway --rate 25000 --faults`, 8 s | p99 | 7.3; 3.8; 7.3 | 5.7; 4.6; 4.9 | | 1.5; 1.3; 1.3 |
+| | CPU a commit, µs | 144; 136; 150 | 174; 162; 169 | | 176; 173; 163 |
+| `gateway`, 6 s | thousands of commits/s | 42†; 47; 43† | 50; 51; 49 | 75; 76; 73 | 82†; 96†; 99 |
+| | CPU a commit, µs | 217; 209; 207 | 159; 155; 160 | 115; 115; 118 | 148; 130; 129 |
+| `single-writer`, 2 s | commits/s | | 5,760; 5,574; 5,779 | 5,454; 5,908; 5,403 | 5,216; 5,476; 5,678 |
+| `open-commit-close`, 1.5 s | p50 | | 3.1; 3.2; 3.3 | 4.7; 3.5; 3.5 | 4.6; 4.3; 3.8 |
+| `reads`, 2 s | thousands of gets/s | | 520; 556; 537 | 454; 580; 456 | 500; 439; 489 |
+| `reads --readers 24`, 2 s | millions of gets/s | | 9.1; 8.9; 9.6 | 8.1; 9.0; 7.6 | 8.5; 8.2; 8.1 |
+| `scans` | millions of rows/s, forwards | | 6.2; 6.0; 6.3 | 6.0; 6.0; 5.8 | 6.2; 6.0; 6.2 |
+| the gateway's load | seconds | 3.3; 2.8; 3.2 | 2.9; 2.9; 2.9 | 7.3; 7.5; 7.5 | 8.1; 7.8; 8.0 |
+
+**What the gains cost, against the switch.** With 48 saturated, a commit takes 4% to 12% more CPU, or 29% in the run with the most steal. At 25,000/s it writes about 5% more to the device.
+A load takes 7% longer. On 8 cores p50 was a sixth higher, in one run each. The ranges of the lone writer, the readers, the scans and open-commit-close overlap, though the last has a median 0.8 ms higher.
