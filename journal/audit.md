@@ -508,6 +508,6 @@ Each search of a few million runs found something, at about one seed in a millio
 |---|---|---|
 | 9775b6c | 1.3 million general runs from 20100000000000 and each of the next 13 billions, and 250,000 of three focuses | nothing |
 | 407c77a | 1.05 million general runs from 20508000000000 and each of the next 10 billions, and 56,000 of two focuses | nothing |
-| **b99c727** | 10,098,902 general runs, from 21013000000000 and each of the next 19 billions, and from 22000000000000 and each of the next 55; 812,243 of nine focuses and scenarios, from 23124000000000; the sweep | nothing |
+| **b99c727** | 10,098,902 general runs, from 21013000000000 and each of the next 19 billions, and from 22000000000000 and each of the next 55; 812,243 of nine focuses and scenarios, from 23124000000000; 3,560,128 of `marks`, from 24000000000000 and each of the next 49 billions; the sweep | nothing |
 
-The last row's simulator was built with a profile of 2,000 seeds, and made 46 runs a core-second. The row before made 48 without one, on other machines, so that gained nothing that we could see.
+But for `marks`, the last row's simulator was built with a profile of 2,000 seeds, and made 46 runs a core-second. The row before made 48 without one, on other machines, so that gained nothing that we could see.
