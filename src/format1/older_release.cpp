@@ -16,7 +16,7 @@ constexpr uint64_t frozen_byte = presence_byte + 1;
 constexpr uint64_t first_own_byte = uint64_t{1} << 62;
 
 // The kernel may drop a killed process's locks a little after its death.
-constexpr int sightings_to_refuse = 100;
+constexpr int sightings_to_refuse = 200;
 constexpr platform::Nanos nap = 5 * platform::millisecond;
 
 // How "-shm" starts.
@@ -33,6 +33,11 @@ struct SessionHeader {
 
 bool has_older_handle(const File& main) {
   return main.locked_by_another(first_own_byte, INT64_MAX - first_own_byte);
+}
+
+// Such a lock may hide an older handle's, and is no sign of one.
+bool locked_by_stranger(const File& main) {
+  return main.locked_by_another(presence_byte - 1, 1);
 }
 
 bool try_lock(const File& main, Purpose purpose) {
@@ -69,7 +74,9 @@ void refuse_if_seen_across_an_overlay(const File& main) {
 
 bool lock_out_older_releases(const File& main, Purpose purpose, const Deadline& deadline) {
   for (int sightings = 0; main.has_its_name() && !try_lock(main, purpose);) {
-    sightings = has_older_handle(main) ? sightings + 1 : 0;
+    const bool stranger = locked_by_stranger(main);
+    if (stranger) deadline.check(main.path(), "another program, which has locked the whole file");
+    sightings = !stranger && has_older_handle(main) ? sightings + 1 : 0;
     if (sightings == sightings_to_refuse || (sightings > 0 && deadline.passed()))
       fail_open_in_older_release(main);
     deadline.check(main.path(), "another process, which is upgrading it from format 1 or recovering it");

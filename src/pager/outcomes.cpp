@@ -4,23 +4,20 @@
 
 namespace wharf {
 
-// The slots come first, since whoever takes one from the dead has raised `orphaned` by then.
+// A dead process's locks may outlast its reaping, so nothing tells which commits still have someone waiting.
 Outcomes::Outcomes(const Log& log, Marks* marks)
     : region_(log.region()),
       marks_(marks),
       inherited_from_(region_->inherited.from.load()),
       inherited_to_(region_->inherited.to.load()),
       background_(log) {
-  const LogPosition durable = region_->flush.durable.load();
-  for (uint32_t index = 0, count = region_.slot_count(); index < count; ++index) {
-    const Slot& slot = region_->slots[index];
-    const LogPosition ordering{slot.ordering.get()};
-    if (ordering > durable && !region_.alive(slot.owner.load())) region_->flush.orphaned.raise(ordering);
-  }
-  adopt_orphans(platform::process_counter().load());
+  doubts_seen_.store(platform::process_counter().load());
+  ordered_at_open_ = region_->log.head.key();
+  region_.check_quickly();
+  must_see_.store(ordered_at_open_);
 }
 
-// A dead committer may not have got as far as ordering its commit.
+// A committer may not have got as far as ordering its commit.
 void Outcomes::adopt_orphans(uint64_t doubts) {
   const LogPosition orphaned = region_->flush.orphaned.load();
   const LogPosition head = region_->log.head.key();

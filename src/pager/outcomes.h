@@ -6,7 +6,8 @@
 //
 // A commit is orphaned when its caller is told outcome_unknown, or dies. The next flush would make it appear,
 // perhaps after someone had looked for it and done its work again. So those who may be looking must see it: the
-// process that was told, and any handle that is opened later. Other handles never wait.
+// process that was told, and any handle that is opened later. A new handle takes every commit for an orphan. Other
+// handles never wait.
 #pragma once
 
 #include "commit/committer.h"
@@ -38,6 +39,7 @@ class Outcomes {
       adopt_orphans(doubts);
     return must_see_.load();
   }
+  LogPosition ordered_at_open() const { return ordered_at_open_; }
 
  private:
   void adopt_orphans(uint64_t doubts);
@@ -47,6 +49,7 @@ class Outcomes {
   Marks* marks_;
   LogPosition inherited_from_;
   LogPosition inherited_to_;
+  LogPosition ordered_at_open_{};
 
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
   Atomic<LogPosition> must_see_{};

@@ -139,7 +139,9 @@ std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::F
     const std::optional<ByteRange> lock = onlooker.find_lock(range.offset, range.size);
     if (!lock) continue;
     reached("snapshot.lock_found");
-    if (const OpenSnapshot snapshot = decode(*lock, platform::now()); is_wanted(snapshot.position))
+    const bool is_ours =
+        lock->offset >= first_lock_byte;  // ours are exclusive, so another program's hides none
+    if (const OpenSnapshot snapshot = decode(*lock, platform::now()); is_ours && is_wanted(snapshot.position))
       found.push_back(snapshot);
     if (lock->offset > range.offset) left.push_back({range.offset, lock->offset - range.offset});
     if (lock->end() < range.end()) left.push_back({lock->end(), range.end() - lock->end()});

@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t idle_workspaces_max = 256;
 constexpr size_t beats_bytes = 64;
+// A new handle's first read often meets a live writer's flush, which a short timeout should not turn into a failure.
+// A flusher that stalls is replaced within this time.
+constexpr platform::Nanos first_read_patience_min = platform::second;
 
 }  // namespace
 
@@ -40,7 +43,10 @@ Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
   result->begin(mode, start);
   if (const LogPosition must_see = pager_.outcomes().must_see(); must_see > result->position()) {
     reached("txn.settles_orphans");
-    await_read_durable(result->lane(), must_see);
+    const Deadline deadline = pager_.deadline();
+    const platform::Nanos least =
+        must_see == pager_.outcomes().ordered_at_open() ? first_read_patience_min : 0;
+    await_read_durable(result->lane(), must_see, deadline.for_step(std::max(deadline.left(), least)));
     result->begin(mode, start);
   }
   return result;

@@ -214,15 +214,19 @@ TEST_F(Outcome, ADeathIsRememberedWhenItsSlotIsTaken) {
   EXPECT_TRUE(has(open().snapshot(), "orphan"));
 }
 
-TEST_F(Outcome, ANewHandleDoesNotWaitForALiveWritersCommit) {
+// A dead writer may look the same, since its locks can outlast waitpid.
+TEST_F(Outcome, ANewHandleSettlesTheCommitOfAWriterThatLooksAlive) {
   Database bystander = open();
-  Child writer([&] {
-    Database database = open();
-    stopping_at_ = "commit.after_order";
-    database.update(putting("pending"));
-  });
-  ASSERT_TRUE(writer.stops());
-  EXPECT_FALSE(has(open().snapshot(), "pending"));
+  for (const char* step : {"commit.after_order", "flush.before_sync"}) {
+    bystander.update(putting("before"));
+    Child writer([&] {
+      Database database = open();
+      stopping_at_ = step;
+      database.update(putting(step));
+    });
+    ASSERT_TRUE(writer.stops());
+    EXPECT_TRUE(has(open().snapshot(), step));
+  }
 }
 
 // A process that shares its descriptors keeps its file locks, as a dead one does while its memory is freed.

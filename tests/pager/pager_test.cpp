@@ -182,7 +182,7 @@ TEST_F(PagerTest, ACloseThatIsOutOfTimeOrInterruptedLeavesTheLogAndLosesNothing)
   Options out_of_time = patient;
   out_of_time.timeout = {};
   Options interrupted = patient;
-  interrupted.interrupted = [] { return true; };
+  interrupted.interrupted = [asked = 0]() mutable { return ++asked > 1; };  // once the close has begun
   for (const Options& options : {out_of_time, interrupted}) {
     std::optional<Pager> writer(std::in_place, path_, patient);
     commit_many(*writer, 400);  // more pages than a checkpoint writes in one step

@@ -1,0 +1,127 @@
+// The last close leaves only the main file, or says that it has not, whatever passes for another user.
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <atomic>
+
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+// Another program's shared lock on a whole file.
+class StrangersLock {
+ public:
+  explicit StrangersLock(const std::string& path) : descriptor_(open(path.c_str(), O_RDONLY)) {
+    struct flock lock {};
+    lock.l_type = F_RDLCK;
+    EXPECT_EQ(fcntl(descriptor_, F_OFD_SETLK, &lock), 0);
+  }
+  StrangersLock(const StrangersLock&) = delete;
+  StrangersLock& operator=(const StrangersLock&) = delete;
+  ~StrangersLock() { close(descriptor_); }
+
+ private:
+  int descriptor_;
+};
+
+class LastClose : public testing::Test {
+ protected:
+  ~LastClose() override { instrumented::on_step(nullptr); }
+
+  void expect_main_file_is_whole() const {
+    EXPECT_FALSE(fs::exists(path_ + "-wal"));
+    fs::copy_file(path_, dir_.file("copy"));
+    EXPECT_EQ(contents_of(dir_.file("copy")), (Contents{{"t", rows_}}));
+  }
+
+  // A copy of a descriptor keeps its locks, as a mapping does until a dead process's memory is freed.
+  void reap_a_worker_whose_locks_stay() {
+    ASSERT_TRUE(Child([&] {
+                  const Database database = Database::open(path_);
+                  put_rows(database, "t", rows_);
+                  if (syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0) {
+                    for (int descriptor = 3; descriptor < 256; ++descriptor) {
+                      std::error_code closed;
+                      if (!fs::equivalent("/proc/self/fd/" + std::to_string(descriptor), path_, closed))
+                        close(descriptor);
+                    }
+                    board_->lingers = true;
+                    _exit(eventually([&] { return board_->may_go.load(); }) ? 0 : 1);
+                  }
+                  raise(SIGKILL);
+                }).is_killed());
+    ASSERT_TRUE(eventually([&] { return board_->lingers.load(); }));
+  }
+
+  struct Board {
+    std::atomic<bool> lingers, may_go;
+  };
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  Rows rows_ = numbered_rows(20, 100);
+  Shared<Board> board_;
+};
+
+TEST_F(LastClose, WaitsForTheLocksOfAReapedWorker) {
+  Database database = Database::open(path_);
+  reap_a_worker_whose_locks_stay();
+  instrumented::on_step([&](std::string_view step) {
+    if (step != "close.waits_for_the_dead") return;
+    board_->may_go = true;
+    std::this_thread::sleep_for(patience / 1000);
+  });
+  database.close();
+  board_->may_go = true;
+  expect_main_file_is_whole();
+}
+
+TEST_F(LastClose, ReportsLocksThatOutstayItsWait) {
+  Database database = Database::open(path_);
+  reap_a_worker_whose_locks_stay();
+  EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::busy, "still needs its log"));
+  board_->may_go = true;
+}
+
+TEST_F(LastClose, ReportsAnotherProgramsLock) {
+  Database database = Database::open(path_);
+  put_rows(database, "t", rows_);
+  {
+    const StrangersLock on_main(path_), on_log(path_ + "-wal");
+    EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::busy, "another program"));
+  }
+  Database::open(path_).close();
+  expect_main_file_is_whole();
+}
+
+TEST_F(LastClose, IgnoresAnInterruptionFromBeforeItBegan) {
+  std::atomic<bool> stopping = false;
+  Options options = tiny_options();
+  options.log_bytes_max = options.geometry.checkpoint_bytes = 64 << 20;
+  options.timeout = patience;
+  options.interrupted = [&] { return stopping.load(); };
+  Database database = Database::open(path_, options);
+  rows_.clear();
+  for (uint64_t row = 0; row < 600; ++row) {  // more pages than a checkpoint writes in one step
+    put_rows(database, "t", {*rows_.emplace(key_of(row), patterned(400, row)).first});
+  }
+  stopping = true;
+  database.close();
+  expect_main_file_is_whole();
+}
+
+using AnotherProgramsLock = LastClose;
+
+TEST_F(AnotherProgramsLock, VouchesForNoSession) {
+  crash_after(path_, {}, [&](Database& database) { put_rows(database, "t", rows_); });
+  const StrangersLock lock(path_);
+  bool joined = false;
+  instrumented::on_step([&](std::string_view step) { joined |= step == "open.joining"; });
+  EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(200)}); },
+              FailsWith(Errc::busy, "another program"));
+  EXPECT_FALSE(joined);
+}
+
+}  // namespace
+}  // namespace wharf::test
