@@ -1,9 +1,8 @@
 // What the commands share.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
 #include "terminal.h"
+#include "words.h"
 
 namespace wharf::cli {
 

@@ -44,7 +44,7 @@ Exit exit_for(Errc code) {
 
 Exit complain(const std::exception& error, Exit exit) {
   std::fflush(stdout);
-  std::fprintf(stderr, "wharf: %s\n", error.what());
+  std::fprintf(stderr, "wharf: %s\n", without_controls(error.what()).c_str());
   return exit;
 }
 
@@ -58,8 +58,9 @@ std::string describe_mistake(const CLI::App* app, const CLI::Error& error) {
     return fmt::format("wharf: {}; `wharf --help` lists the commands\n", cause);
   }
   const std::string name = "wharf " + commands.front()->get_name();
-  return fmt::format("wharf: {}\n{}`{} --help` has the options, and examples.\n", error.what(),
-                     CLI::Formatter().make_usage(commands.front(), name), name);
+  return fmt::format("wharf: {}\n{}`{} --help` has the options, and examples.\n",
+                     without_controls(error.what()), CLI::Formatter().make_usage(commands.front(), name),
+                     name);
 }
 
 }  // namespace
@@ -126,7 +127,7 @@ int Program::run(int argument_count, char** arguments) {
 
 int Program::run_command(int argument_count, char** arguments) {
   try {
-    app_.parse(argument_count, arguments);
+    parse_literally(app_, {arguments + 1, arguments + argument_count});
     if (app_.get_subcommands().empty()) {
       std::fputs(app_.help().c_str(), stderr);
       return bad_input;

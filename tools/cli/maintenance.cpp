@@ -78,7 +78,12 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   const BackupInfo info =
       stream ? backup(database, write, options) : backup(database, fs::path(given.file), options);
   bar.wipe();
-  fmt::print(stream ? stderr : stdout, "{}\n", describe(info));
+  if (stream) {
+    sync_stream(stream.get(), given.file);
+    fmt::print(stderr, "{}\n", describe(info));
+  } else {
+    report_done(describe(info) + '\n');
+  }
   return success;
 }
 
@@ -97,7 +102,7 @@ Exit restore_from(const Program& program, const Arguments& given, ProgressBar& b
                               ? restore(read_in_turn(given.files), program.path(), options)
                               : restore(paths_of(given.files), program.path(), options);
   bar.wipe();
-  print("restored {} to position {}\n", program.path(), info.position);
+  report_done(fmt::format("restored {} to position {}\n", program.path(), info.position));
   return success;
 }
 
@@ -129,9 +134,12 @@ std::string describe(const Loss& loss) {
 Exit salvage_to(const Program& program, const Arguments& given, ProgressBar& bar) {
   const SalvageReport report = salvage(program.path(), given.file, bar.callback());
   bar.wipe();
-  for (const Loss& loss : report.losses) print("lost: {}\n", describe(loss));
-  print("copied {} tables and {} rows to {}\n", report.tables, report.rows, given.file);
-  if (report.stray_rows != 0) print("{} of the rows are in the tables lost+found.*\n", report.stray_rows);
+  std::string text;
+  for (const Loss& loss : report.losses) text += fmt::format("lost: {}\n", without_controls(describe(loss)));
+  text += fmt::format("copied {} tables and {} rows to {}\n", report.tables, report.rows, given.file);
+  if (report.stray_rows != 0)
+    text += fmt::format("{} of the rows are in the tables lost+found.*\n", report.stray_rows);
+  report_done(text);
   return report.losses.empty() ? success : damaged;
 }
 
@@ -182,25 +190,24 @@ void add_maintenance_commands(Program& program) {
       ->required()
       ->check(path_check());
   CLI::Option* since =
-      backer.add_option("--since", given->since_file, "Make an increment on top of this backup")
+      add_word(backer, "--since", given->since_file, "Make an increment on top of this backup")
           ->check(path_check());
   backer.add_option("--since-position", given->since, "The same, by the number that the backup printed")
       ->check(whole_number_check())
       ->excludes(since);
   add_rate_option(backer, given->read_rate);
 
-  add("verify", "Check that a full backup and its increments would restore",
-      "  wharf verify monday.bak tuesday.bak\n  zstdcat port.bak.zst | wharf verify -", verify)
-      .add_option("FILE", given->files, "Backups; - for standard input")
-      ->required()
-      ->check(path_check());
+  CLI::App& verifier =
+      add("verify", "Check that a full backup and its increments would restore",
+          "  wharf verify monday.bak tuesday.bak\n  zstdcat port.bak.zst | wharf verify -", verify);
+  add_words(verifier, "FILE", given->files, "Backups; - for standard input")->required()->check(path_check());
 
   CLI::App& restorer = add("restore", "Make DB the database that backups hold, atomically",
                            "  wharf restore new.db monday.bak tuesday.bak\n"
                            "  zstdcat port.bak.zst | wharf restore port.db - --replace",
                            restore_from);
-  restorer
-      .add_option("FILE", given->files, "A full backup, then its increments in order; - for standard input")
+  add_words(restorer, "FILE", given->files,
+            "A full backup, then its increments in order; - for standard input")
       ->required()
       ->check(path_check());
   restorer.add_flag("--replace", given->replace, "Even if DB holds newer or other data");

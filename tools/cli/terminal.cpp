@@ -49,6 +49,7 @@ size_t read_from(std::FILE* stream, const std::string& name, std::span<char> int
   check_not_stopped();
   const size_t count = std::fread(into.data(), 1, into.size(), stream);
   if (std::ferror(stream) != 0) fail_stream(name, "read");
+  check_not_stopped();  // Ctrl-C also ends whoever writes to us, which looks like the end of the input
   return count;
 }
 
@@ -58,6 +59,15 @@ void write_out(std::string_view bytes) {
 
 void flush_out() {
   if (std::fflush(stdout) != 0) fail_stream("standard output", "write");
+}
+
+void sync_stream(std::FILE* stream, const std::string& name) {
+  if (std::fflush(stream) != 0) fail_stream(name, "write");
+  if (fsync(fileno(stream)) != 0 && errno != EINVAL) fail_stream(name, "sync");
+}
+
+void report_done(const std::string& text) {
+  if (std::fputs(text.c_str(), stdout) == EOF || std::fflush(stdout) != 0) std::fputs(text.c_str(), stderr);
 }
 
 std::string size_text(double bytes) {

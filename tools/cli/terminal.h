@@ -22,6 +22,10 @@ void write_to(std::FILE* stream, const std::string& name, std::string_view bytes
 size_t read_from(std::FILE* stream, const std::string& name, std::span<char> into);
 void write_out(std::string_view bytes);
 void flush_out();
+// Makes what was written durable, if the stream leads to a file or a disk.
+void sync_stream(std::FILE* stream, const std::string& name);
+// Tells of work that has taken effect. Neither a signal nor a failed write may make that look undone.
+void report_done(const std::string& text);
 
 template <class... Values>
 void print(fmt::format_string<Values...> format, Values&&... values) {

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Uses the command as a person would. Usage: test.sh WHARF PART
+# Uses the command as a person would. Usage: test.sh WHARF PART FAULTS, where FAULTS is built from test_faults.cpp
 set -euo pipefail
 command_path=$(realpath "$1")
+faults=$(realpath "$3")
 scratch=$(mktemp -d)
 trap 'jobs -p | xargs --no-run-if-empty kill; rm -rf "$scratch"' EXIT
 cd "$scratch"
@@ -113,6 +114,72 @@ test_rows() {
     exits 0 "wharf $name " grep -A 9 ^Examples <(wharf "$name" --help)
   done
   exits 6 'not a Wharf database' wharf put photo t k v
+}
+
+test_words() {
+  for key in a b c; do wharf put db t $key v; done
+  exits 2 '--from is empty' wharf del db t --from= --to=b
+  exits 2 '--to is empty' wharf del db t --to= --from=b
+  exits 2 '--prefix is empty' wharf del db t --prefix= --timeout=1
+  exits 2 '--from has no value' wharf del db t --from --to=b
+  exits 2 '--from has no value' wharf del db t --from -x
+  prints 3 wharf scan db t --count
+  prints a wharf scan db t --from= --to=b --keys
+  prints a wharf scan db t --from=--to --to b --keys
+  prints a wharf scan db t --from -1 --to b --keys
+
+  for odd in '[a]' '[[aa]]' '[]' '{}' ++ %% a= ''; do
+    wharf put db odd "$odd" "$odd"
+    prints "$odd"$'\t'"$odd" wharf scan db odd --from="$odd" --limit 1
+    [[ $odd ]] || continue
+    wharf backup db "$odd"
+    exits 0 "$odd: ok" wharf verify "$odd"
+    wharf restore "$odd.db" "$odd"
+  done
+  wharf put db t -- --from= --to=
+  prints --to= wharf get db t -- --from=
+
+  local controls=$'\xc2\x9b2J\xc2\xa9'
+  wharf put shown "$controls" "$controls" $'\x7f'
+  prints '\c2\9b2J©' wharf tables shown
+  prints $'\\c2\\9b2J©\t\\7f' wharf scan shown "$controls"
+  prints '{"table":"\u009b2J©","key":"\u009b2J©","value":"\u007f"}' wharf dump shown -f jsonl
+  exits 1 '\1b[2J: there is no such database' wharf tables $'\e[2J'
+}
+
+with_faults() { ASAN_OPTIONS=${ASAN_OPTIONS:-}:verify_asan_link_order=0 LD_PRELOAD=$faults "$command_path" "$@"; }
+
+test_stops() {
+  wharf put db t k old
+  exits 130 interrupted with_faults put db t k --stdin <<<half
+  exits 130 interrupted with_faults load db <<<'{"table":"t","key":"k","value":"half"}'
+  prints old wharf get db t k
+  exits 5 'cannot sync' with_faults dump db
+  exits 5 'cannot sync' with_faults backup db -
+
+  mkfifo pipe
+  # Lines of 64 bytes, so that a full pipe would end with a whole one.
+  seq -f '{"table":"a","key":"%08g","value":"waiting for inspection"}' 5000 | wharf load long
+  for signal in TERM KILL; do
+    "$command_path" dump long -f jsonl >pipe &
+    exec 3<pipe
+    read -r -u 3
+    until_file_has /proc/$!/status sleeping
+    kill -$signal $!
+    wait $! || true
+    exits 2 'Nothing was loaded' wharf load copy <&3
+  done
+
+  wharf put long b k 'the second table'
+  printf X | dd of=long bs=1 seek="$(grep -abo 'the second table' long | tail -1 | cut -d: -f1)" conv=notrunc status=none
+  for format in lmdb jsonl; do
+    exits 3 long sh -c "'$command_path' dump long -f $format >part"
+    exits 2 'Nothing was loaded' wharf load copy <part
+  done
+  prints '' wharf tables copy
+
+  wharf backup db full
+  exits 0 'restored' sh -c "'$command_path' restore new full >/dev/full"
 }
 
 test_transfer() {

@@ -1,4 +1,5 @@
 // dump and load.
+#include <climits>
 #include <map>
 
 #include "commands.h"
@@ -44,16 +45,25 @@ Exit dump(const Program& program, const Arguments& given) {
   Database database = program.open(Use::read);
   Snapshot snapshot = database.snapshot();
   Tally tally("dumping");
+  size_t unsent = 0;
+  // A pipe takes so few bytes whole or not at all. So even after a kill the output ends where a piece does.
   const auto write = [&](std::string_view text) {
+    if (unsent + text.size() > PIPE_BUF) {
+      flush_out();
+      unsent = 0;
+    }
     write_out(text);
+    unsent += text.size();
     tally.add(text.size());
   };
-  const std::unique_ptr<RowSink> writer = given.format == "jsonl"
-                                              ? json_lines_writer(write)
-                                              : lmdb_text_writer(write, map_bytes_for(database.stats()));
+  const std::unique_ptr<DumpWriter> writer = given.format == "jsonl"
+                                                 ? json_lines_writer(write)
+                                                 : lmdb_text_writer(write, map_bytes_for(database.stats()));
   for (const std::string& name : given.table ? std::vector{*given.table} : names_to_dump(snapshot)) {
     dump_table(snapshot, existing_table(program, snapshot, name), name, *writer);
   }
+  writer->finish();
+  sync_stream(stdout, "standard output");
   return success;
 }
 
@@ -104,6 +114,7 @@ class TransactionLoader final : public Loader {
     tables().save_orders(transaction);
     tables().save_listing(transaction, path());
     std::vector<std::string> missing = tables().missing(transaction);
+    check_not_stopped();
     transaction.commit();
     return missing;
   }
@@ -213,14 +224,14 @@ void add_transfer_commands(Program& program) {
   dumper.add_option("-f,--format", given->format, "That of mdb_dump, or JSON Lines")
       ->check(CLI::IsMember({"lmdb", "jsonl"}))
       ->capture_default_str();
-  dumper.add_option("-t,--table", given->table, "Only this table");
+  add_word(dumper, "-t,--table", given->table, "Only this table");
 
   CLI::App& loader = program.add(
       "load", "Store the rows of a dump in either format, from standard input, all or none",
       "  mdb_dump -a old-lmdb | wharf load port.db\n  db_dump old.bdb | wharf load port.db --table ships\n"
       R"(  echo '{"table":"ships","key":"Aurora","value":"berth 4"}' | wharf load port.db)",
       [&program, given] { return load(program, *given); });
-  loader.add_option("-t,--table", given->table, "The table for rows that name none");
+  add_word(loader, "-t,--table", given->table, "The table for rows that name none");
   loader.add_flag(
       "--bulk", given->bulk,
       "For sorted rows and empty tables: faster and with no 2 GiB limit. Once all the input is read, "

@@ -50,7 +50,7 @@ void write_rows(Database& database, const char* name, int count, int step) {
   }
 }
 
-void dump(Database& database, cli::RowSink& sink) {
+void dump(Database& database, cli::DumpWriter& sink) {
   Snapshot snapshot = database.snapshot();
   for (const std::string& name : snapshot.table_names()) {
     sink.begin_table(name, 0);
@@ -58,6 +58,7 @@ void dump(Database& database, cli::RowSink& sink) {
       sink.row(key, value);
     sink.end_table();
   }
+  sink.finish();
 }
 
 // Does everything that can be done to a database. Whatever salvage makes of it must be sound.
@@ -161,12 +162,13 @@ class Collector final : public cli::RowSink {
     cli::read_dump(read, {}, *this);
   }
 
-  void write(cli::RowSink& sink) const {
+  void write(cli::DumpWriter& sink) const {
     for (const auto& [table, rows] : tables) {
       sink.begin_table(table.first, table.second);
       for (const auto& [key, value] : rows) sink.row(key, value);
       sink.end_table();
     }
+    sink.finish();
   }
 
   std::map<std::pair<std::string, unsigned>, std::map<std::string, std::string>> tables;

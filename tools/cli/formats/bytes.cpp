@@ -45,20 +45,33 @@ bool is_utf8(std::string_view bytes) {
   return text.dump(-1, ' ', false, Handler::ignore) == text.dump(-1, ' ', false, Handler::replace);
 }
 
-std::string escaped(std::string_view bytes) {
-  const bool is_text = is_utf8(bytes);
+std::string hex_escape(std::string_view bytes) {
   std::string text;
-  for (const char byte : bytes) {
-    const auto code = static_cast<unsigned char>(byte);
-    if (byte == '\\') {
-      text += "\\\\";
-    } else if (code < 0x20 || code == 0x7F || (code > 0x7F && !is_text)) {
-      text += '\\' + to_hex({&byte, 1});
+  for (const char byte : bytes) text += '\\' + to_hex({&byte, 1});
+  return text;
+}
+
+std::string without_controls(std::string_view text, std::string (*escape)(std::string_view)) {
+  const bool is_text = is_utf8(text);
+  std::string shown;
+  shown.reserve(text.size());
+  for (size_t at = 0; at < text.size(); ++at) {
+    const auto code = static_cast<unsigned char>(text[at]);
+    if (code < 0x20 || code == 0x7F || (code > 0x7F && !is_text)) {
+      shown += escape(text.substr(at, 1));
+    } else if (code == 0xC2 && static_cast<unsigned char>(text[at + 1]) < 0xA0) {  // U+0080 to U+009F
+      shown += escape(text.substr(at++, 2));
     } else {
-      text += byte;
+      shown += text[at];
     }
   }
-  return text;
+  return shown;
+}
+
+std::string escaped(std::string_view bytes) {
+  std::string doubled;
+  for (const char byte : bytes) doubled.append(byte == '\\' ? 2 : 1, byte);
+  return without_controls(doubled);
 }
 
 std::optional<std::string> unescaped(std::string_view text) {

@@ -12,6 +12,10 @@ std::optional<std::string> from_hex(std::string_view text);
 
 bool is_utf8(std::string_view bytes);
 
+std::string hex_escape(std::string_view bytes);  // \ and two hex digits for each
+// Replaces each control character, which a terminal would obey, and each byte above 127 unless all is UTF-8.
+std::string without_controls(std::string_view text, std::string (*escape)(std::string_view) = hex_escape);
+
 // For one line of a terminal. A backslash is doubled, and a byte that is not text becomes \ and two hex
 // digits.
 std::string escaped(std::string_view bytes);

@@ -24,9 +24,29 @@ class RowSink {
 
 using WriteText = std::function<void(std::string_view)>;
 
+// Until `finish`, each piece that it writes ends within a line, where no reader takes the input for whole.
+class DumpWriter : public RowSink {
+ public:
+  explicit DumpWriter(WriteText write) : write_(std::move(write)) {}
+
+  void finish() { write_(held_); }
+
+ protected:
+  // Writes what was held back and then `text`, and holds back `rest`.
+  void write(std::string_view text, std::string_view rest) {
+    write_(held_.append(text));
+    held_ = rest;
+  }
+  void hold(std::string_view text) { held_ += text; }
+
+ private:
+  WriteText write_;
+  std::string held_;
+};
+
 // `map_bytes` is how large a map mdb_load will need.
-std::unique_ptr<RowSink> lmdb_text_writer(WriteText write, uint64_t map_bytes);
-std::unique_ptr<RowSink> json_lines_writer(WriteText write);
+std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes);
+std::unique_ptr<DumpWriter> json_lines_writer(WriteText write);
 
 struct ReadOptions {
   std::optional<std::string> table;  // for rows that name none

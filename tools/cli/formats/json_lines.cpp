@@ -14,14 +14,19 @@ namespace {
 
 using nlohmann::json;
 
+std::string json_escape(std::string_view control) {
+  return "\\u00" + to_hex(control.substr(control.size() - 1));
+}
+
 std::string member(const char* name, Bytes bytes) {
-  if (is_utf8(bytes)) return fmt::format("\"{}\":{}", name, json(bytes).dump());
+  if (is_utf8(bytes))
+    return fmt::format("\"{}\":{}", name, without_controls(json(bytes).dump(), json_escape));
   return fmt::format(R"("{}_hex":"{}")", name, to_hex(bytes));
 }
 
-class Writer final : public RowSink {
+class Writer final : public DumpWriter {
  public:
-  explicit Writer(WriteText write) : write_(std::move(write)) {}
+  using DumpWriter::DumpWriter;
 
   void begin_table(const std::string& name, unsigned order) override {
     table_ = member("table", name);
@@ -30,16 +35,15 @@ class Writer final : public RowSink {
   }
 
   void row(Bytes key, Bytes value) override {
-    write_(fmt::format("{{{},{},{}}}\n", table_, member("key", key), member("value", value)));
+    write(fmt::format("{{{},{},{}", table_, member("key", key), member("value", value)), "}\n");
     empty_ = false;
   }
 
   void end_table() override {
-    if (empty_) write_(fmt::format("{{{}}}\n", table_));
+    if (empty_) write('{' + table_, "}\n");
   }
 
  private:
-  WriteText write_;
   std::string table_;
   bool empty_ = true;
 };
@@ -106,7 +110,7 @@ unsigned take_order(json& object) {
 
 }  // namespace
 
-std::unique_ptr<RowSink> json_lines_writer(WriteText write) {
+std::unique_ptr<DumpWriter> json_lines_writer(WriteText write) {
   return std::make_unique<Writer>(std::move(write));
 }
 

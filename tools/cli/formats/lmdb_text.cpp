@@ -19,37 +19,33 @@ namespace {
 constexpr std::array<std::pair<const char*, unsigned>, 2> order_fields = {
     {{"reversekey", lmdb::reverse_order}, {"integerkey", lmdb::integer_order}}};
 
-class Writer final : public RowSink {
+class Writer final : public DumpWriter {
  public:
-  Writer(WriteText write, uint64_t map_bytes) : write_(std::move(write)), map_bytes_(map_bytes) {}
+  Writer(WriteText output, uint64_t map_bytes) : DumpWriter(std::move(output)), map_bytes_(map_bytes) {}
 
   void begin_table(const std::string& name, unsigned order) override {
     if (name.find_first_of(std::string_view("\n\r\0", 3)) != std::string::npos) {
       reject(fmt::format("this format cannot hold the table name \"{}\"; use --format jsonl", escaped(name)));
     }
     if (std::exchange(first_, false) && order != 0) {
-      write_(fmt::format("VERSION=3\nmapsize={}\nHEADER=END\nDATA=END\n", map_bytes_));
+      hold(fmt::format("VERSION=3\nmapsize={}\nHEADER=END\nDATA=END\n", map_bytes_));
     }
-    write_(fmt::format("VERSION=3\nformat=bytevalue\n{}type=btree\nmapsize={}\n",
-                       name.empty() ? "" : "database=" + name + '\n', map_bytes_));
+    hold(fmt::format("VERSION=3\nformat=bytevalue\n{}type=btree\nmapsize={}\n",
+                     name.empty() ? "" : "database=" + name + '\n', map_bytes_));
     for (const auto& [field, flag] : order_fields) {
-      if ((order & flag) != 0) write_(fmt::format("{}=1\n", field));
+      if ((order & flag) != 0) hold(fmt::format("{}=1\n", field));
     }
-    write_("HEADER=END\n");
+    write("HEADER", "=END\n");
   }
 
   void row(Bytes key, Bytes value) override {
-    for (const Bytes bytes : {key, value}) {
-      write_(" ");
-      write_(to_hex(bytes));
-      write_("\n");
-    }
+    hold(' ' + to_hex(key) + "\n ");
+    write(to_hex(value), "\n");
   }
 
-  void end_table() override { write_("DATA=END\n"); }
+  void end_table() override { hold("DATA=END\n"); }
 
  private:
-  WriteText write_;
   uint64_t map_bytes_;
   bool first_ = true;
 };
@@ -163,7 +159,7 @@ void read_rows(Lines& lines, const Section& section, RowSink& sink) {
 
 }  // namespace
 
-std::unique_ptr<RowSink> lmdb_text_writer(WriteText write, uint64_t map_bytes) {
+std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes) {
   return std::make_unique<Writer>(std::move(write), map_bytes);
 }
 
