@@ -1,48 +1,122 @@
-// GCC 12's AddressSanitizer does not lock its allocator around fork, so a child hangs if another thread was
-// inside it. Its ThreadSanitizer does not support a fork beside running threads at all. Under either, a fork
-// therefore first waits a moment for the other threads to fall asleep.
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+// GCC 12's sanitizers do not lock their allocators around fork, so a child hangs if another thread was inside
+// one. Under them, a fork therefore first parks every other thread at a point outside the sanitizer's code.
+#if (defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)) && defined(__x86_64__)
 
+#include <link.h>
+#include <linux/futex.h>
 #include <pthread.h>
+#include <sanitizer/common_interface_defs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <climits>
+#include <csignal>
 #include <filesystem>
-#include <fstream>
+#include <set>
 #include <string>
+
+// What parks a thread must not enter the sanitizer itself.
+#define UNSANITIZED __attribute__((no_sanitize("address", "thread", "undefined")))
 
 namespace wharf::test {
 namespace {
 
-constexpr int looks_max = 100;
-constexpr useconds_t look_interval_us = 3000;  // longer than the naps of a thread that has work
+// The engine's threads block every signal that they can. This is glibc's own for setuid, which they cannot.
+// Its handler ignores one that was queued.
+constexpr int park_signal = 33;
+constexpr timespec parking_max{.tv_sec = 20};  // a parked thread may hold a lock that fork itself needs
+constexpr timespec between_looks{.tv_nsec = 1'000'000};
+constexpr int looks_max = 20'000;
 
-// Changes whenever another thread runs.
-std::string activity_of_other_threads() {
-  std::string activity;
-  std::error_code gone;
-  for (const auto& task : std::filesystem::directory_iterator("/proc/thread-self/..", gone)) {
-    if (std::filesystem::equivalent(task, "/proc/thread-self", gone)) continue;
-    std::ifstream status(task.path() / "status");
-    for (std::string line; std::getline(status, line);) {
-      if (line.starts_with("State:") || line.find("ctxt_switches") != std::string::npos) activity += line;
+struct KernelAction {
+  void (*handler)(int, siginfo_t*, void*);
+  uint64_t flags, restorer, mask;
+};
+
+pthread_mutex_t one_fork = PTHREAD_MUTEX_INITIALIZER;
+dl_find_object sanitizer;
+int asked;  // the thread that is to park next, which clears this
+int forks;
+
+// The sanitizer sleeps only between its tasks, or for a lock that the forking thread has.
+UNSANITIZED bool may_hold_a_lock(const greg_t* registers) {
+  constexpr uint16_t system_call = 0x050f;
+  const auto* code = reinterpret_cast<const uint16_t*>(registers[REG_RIP]);
+  if (code < sanitizer.dlfo_map_start || code >= sanitizer.dlfo_map_end) return false;
+  return !(code[0] == system_call && registers[REG_RAX] == SYS_futex) &&
+         !(code[-1] == system_call && registers[REG_RAX] == -EINTR);
+}
+
+UNSANITIZED void park_if_asked() {
+  const int before = __atomic_load_n(&forks, __ATOMIC_SEQ_CST);
+  int thread = __atomic_load_n(&asked, __ATOMIC_SEQ_CST);
+  if (thread == 0 || thread != gettid() ||
+      !__atomic_compare_exchange_n(&asked, &thread, 0, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST))
+    return;
+  const int saved = errno;
+  syscall(SYS_futex, &asked, FUTEX_WAKE_PRIVATE, 1);
+  while (syscall(SYS_futex, &forks, FUTEX_WAIT_PRIVATE, before, &parking_max) == 0 || errno == EINTR) {
+  }
+  errno = saved;
+}
+
+UNSANITIZED void on_signal(int /*signal*/, siginfo_t* /*info*/, void* context) {
+  if (!may_hold_a_lock(static_cast<ucontext_t*>(context)->uc_mcontext.gregs)) park_if_asked();
+}
+
+// Returns when it is parked, or has ended.
+UNSANITIZED void park_thread(int thread) {
+  siginfo_t info{};
+  info.si_code = SI_QUEUE;
+  __atomic_store_n(&asked, thread, __ATOMIC_SEQ_CST);
+  for (int look = 0; look < looks_max && __atomic_load_n(&asked, __ATOMIC_SEQ_CST) != 0; ++look) {
+    if (syscall(SYS_rt_tgsigqueueinfo, getpid(), thread, park_signal, &info) != 0 && errno == ESRCH) break;
+    syscall(SYS_futex, &asked, FUTEX_WAIT_PRIVATE, thread, &between_looks);
+  }
+  __atomic_store_n(&asked, 0, __ATOMIC_SEQ_CST);
+}
+
+void park_other_threads() {
+  pthread_mutex_lock(&one_fork);
+  KernelAction theirs{};
+  syscall(SYS_rt_sigaction, park_signal, nullptr, &theirs, sizeof theirs.mask);
+  if (theirs.handler == nullptr) return;  // no thread has ever started
+  _dl_find_object(reinterpret_cast<void*>(&__sanitizer_print_stack_trace), &sanitizer);
+  KernelAction ours = theirs;
+  ours.handler = on_signal;
+  syscall(SYS_rt_sigaction, park_signal, &ours, nullptr, sizeof ours.mask);
+  std::set<int> seen{gettid()};
+  for (size_t before = 0; before != seen.size();) {  // one may have started another
+    before = seen.size();
+    std::error_code gone;
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task", gone)) {
+      if (const int thread = std::stoi(task.path().filename()); seen.insert(thread).second)
+        park_thread(thread);
     }
   }
-  return activity;
+  syscall(SYS_rt_sigaction, park_signal, &theirs, nullptr, sizeof theirs.mask);
 }
 
-void await_sleeping_threads() {
-  std::string before = activity_of_other_threads();
-  for (int look = 0; look < looks_max && !before.empty(); ++look) {
-    usleep(look_interval_us);
-    const std::string now = activity_of_other_threads();
-    if (now == before && now.find("(running)") == std::string::npos) return;
-    before = now;
-  }
+UNSANITIZED void release_other_threads() {
+  __atomic_add_fetch(&forks, 1, __ATOMIC_SEQ_CST);
+  syscall(SYS_futex, &forks, FUTEX_WAKE_PRIVATE, INT_MAX);
+  pthread_mutex_unlock(&one_fork);
 }
 
-[[maybe_unused]] const int registered = pthread_atfork(await_sleeping_threads, nullptr, nullptr);
+// Before any library's constructor. Those who register later prepare earlier, so no thread is parked with a lock
+// that they need.
+UNSANITIZED void register_first() {
+  pthread_atfork(park_other_threads, release_other_threads, release_other_threads);
+}
+[[gnu::section(".preinit_array"), gnu::used]] void (*const registration)() = register_first;
 
 }  // namespace
 }  // namespace wharf::test
+
+// A thread that does little but allocate is seldom found outside the sanitizer, which calls this with no lock.
+extern "C" UNSANITIZED void __sanitizer_malloc_hook(const volatile void* /*block*/, size_t /*bytes*/) {
+  wharf::test::park_if_asked();
+}
 
 #endif

@@ -1,0 +1,31 @@
+// The tests fork beside running threads, under the sanitizers too. See support/sanitizer_fork.cpp.
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "support/child.h"
+
+namespace wharf::test {
+namespace {
+
+// Enough at once to go past a thread's own cache, to the allocator's shared lists.
+void allocate_much() {
+  std::vector<std::unique_ptr<char[]>> blocks;
+  for (size_t index = 0; index < 2000; ++index)
+    blocks.push_back(std::make_unique_for_overwrite<char[]>(size_t{1024} << index % 5));
+}
+
+TEST(Fork, AChildCanAllocateWhateverOtherThreadsWereDoing) {
+  std::vector<std::jthread> threads;
+  for (int thread = 0; thread < 3; ++thread) {
+    threads.emplace_back([](const std::stop_token& stop) {
+      while (!stop.stop_requested()) allocate_much();
+    });
+  }
+  for (int child = 0; child < 30; ++child) ASSERT_TRUE(Child(allocate_much).succeeds());
+}
+
+}  // namespace
+}  // namespace wharf::test
