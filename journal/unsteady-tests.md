@@ -24,8 +24,6 @@ The sleeps found five in 5.5 core-hours, and TSan four in 17. And they make a fa
 a mark in the main file. Syncing that first left one failure in 300, and holding every background thread hung the test whenever one was in a flush. The reader had refused rightly each time,
 with another message. The test now asks for three refusals, and for the message of the last.
 
-**What is left.** A child that is forked under TSan hangs if another thread was inside the sanitizer's allocator. `tests/support/sanitizer_fork.cpp` waits 0.3 s for those threads to sleep.
-One child still hung in about 65 runs of the TSan suite on overloaded machines. We did not see its stack, but with the wait removed the same test hung twice in 1,100 runs, both times in that allocator.
-Parking the threads from an allocation hook should close the gap, and was not tried.
+**A child that was forked under TSan** hung about once in 65 runs of the suite. That has [its own entry](bug-forked-child-hangs-under-tsan.md).
 
 Killing a test while its loop disk is failing leaves that disk failing, and Linux 7.3 then never finishes unmounting it, nor any `sync`. Setting the loop device's size limit back to 0 ends that.

@@ -14,6 +14,7 @@ class LogKeeper {
   LogKeeper(const Log& log, const FileSet& files, Marks& marks, platform::Nanos timeout);
   ~LogKeeper();
 
+  void before_commit();  // and after the file is marked in use, which gives the side files their room
   // Before each commit is ordered, so that a checkpoint will have room for its new pages. Errc::no_space.
   void allocate_for(std::span<const PageId> created) const;
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
@@ -23,6 +24,8 @@ class LogKeeper {
   void checkpoint(Deadline deadline);
   // Does one thing that frees log segments.
   void make_room(const Deadline& deadline);
+  // The same in the background, for a commit that has no time left.
+  void make_room_later() noexcept;
   // For a commit that got Errc::no_space: makes the log as short as it can be. False if it was already.
   bool free_disk_space(const Deadline& deadline);
 
@@ -46,6 +49,7 @@ class LogKeeper {
   void trim(Tools& tools, bool idle);
   bool trim_all(const Deadline& deadline);
   bool force_reuse(const Deadline& deadline);
+  void reuse_if_wanted(const Deadline& deadline);
   std::unique_lock<platform::Mutex> lock_unless(const std::function<bool()>& is_done,
                                                 const Deadline& deadline);
 
@@ -59,6 +63,8 @@ class LogKeeper {
   platform::Atomic<uint32_t> filling_{};
   platform::Atomic<uint32_t> growing_{};
   platform::Atomic<uint32_t> saw_sweep_due_{};
+  platform::Atomic<uint32_t> wants_reuse_{};
+  platform::Atomic<uint32_t> has_committed_{};
   bool was_refused_ = false;
   platform::Counter own_commits_{};  // since it took the turn
   uint64_t records_before_ = 0;      // that

@@ -64,6 +64,8 @@ class Piece final : public RootWriter {
   Snapshots open_snapshots();
 
   void sync();
+  // The first write to a block changes the file's extents, which must not stay unsynced (checkpoint/room.h).
+  void before_rest();
   void publish(const Deadline& deadline);
 
  private:
@@ -81,6 +83,8 @@ class Piece final : public RootWriter {
 
   PieceTools& tools_;
   const Region& region_;
+  uint32_t first_new_block_;
+  bool has_unsynced_growth_ = false;
 };
 
 }  // namespace wharf

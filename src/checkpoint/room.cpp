@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/hooks.h"
+#include "checkpoint/load.h"
 #include "store/root_writer.h"
 
 namespace wharf {
@@ -54,23 +55,39 @@ uint64_t growth_step(const Region& region, uint64_t blocks) {
 
 // By fallocate, which never shortens the file: a late call that set the length could cut off a successor's
 // blocks. The word is swapped, not raised, so that a call from before a compaction does not count.
-void allocate_to(const Region& region, const platform::File& file, uint64_t blocks) {
+void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
   Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
   for (uint64_t before; (before = allocated.load()) < blocks; allocated.compare_exchange(before, blocks)) {
     reached("room.before_allocate");
     region.check_exactly();
-    file.allocate(before * region.page_bytes(), (blocks - before) * region.page_bytes());
+    files.main().allocate(before * region.page_bytes(), (blocks - before) * region.page_bytes());
+    // Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here.
+    if (!succeeds([&] { files.main_reader().sync(); })) files.main_reader().sync();
   }
 }
 
-// A file that has had to grow once will probably grow again.
-void allocate_needed(const Region& region, const platform::File& file) {
+// A file that has had to grow once will probably grow again, and each step costs a sync.
+void allocate_needed(const Region& region, const FileSet& files) {
   RoomState& room = region->checkpoint.room;
   const uint64_t needed = blocks_needed(region);
-  allocate_to(region, file, needed);
-  if (needed > room.blocks_at_start.get() &&
-      needed + growth_step(region, needed) / 2 > room.blocks_allocated.load())
+  const bool has_grown = needed > room.blocks_at_start.get();
+  if (has_grown && needed > room.blocks_allocated.load() && !is_window_narrowed(region))
+    succeeds([&] { grow_ahead(region, files); });
+  allocate_to(region, files, needed);
+  if (has_grown && needed + growth_step(region, needed) / 2 > room.blocks_allocated.load())
     room.growth_wanted.set(1);
+}
+
+// In steps, since XFS refuses a range that is longer than its free space.
+void fill_holes(const Region& region, const platform::File& file) {
+  const Grid grid = grid_of(region);
+  const uint64_t end = grid.offset_of_block(region->checkpoint.room.end.load());
+  if (file.status().allocated >= end) return;
+  const uint64_t step = grid.offset_of_block(grid.first_page(grid.zone_groups));
+  for (uint64_t offset = 0; offset < end; offset += step) {
+    region.check_exactly();
+    file.allocate(offset, std::min(step, end - offset));
+  }
 }
 
 // False if it was no higher.
@@ -84,7 +101,7 @@ bool lower(Atomic<Word>& word, Word value) {
 
 }  // namespace
 
-// A power cut may have undone an allocation past the root's end, so that much is allocated again.
+// Nothing past the root's end is taken for allocated; see restore_reserve.
 void recover_room(const Region& region, const platform::File& file, const Root& root) {
   RoomState& room = region->checkpoint.room;
   const uint64_t file_blocks = file.status().size / region.page_bytes();
@@ -103,18 +120,18 @@ void recover_room(const Region& region, const platform::File& file, const Root& 
 
 bool should_empty(const Log& log) {
   const Region& region = log.region();
-  const uint64_t segment_bytes = region.header().segment_bytes;
-  const std::vector<Span> spans = log.spans(log.reset().horizon_position(), region->flush.durable.load());
-  uint64_t used = 0;
-  for (const Span& span : spans) used += offset_of(span.end);
-  if (spans.size() * segment_bytes - used > std::max(used, unused_segments_max * segment_bytes)) return true;
   try {
     region.allocate_staging(0);
-    return !log.segments().has_whole_reserve();
+    if (!log.segments().can_open_for_commits()) return true;
   } catch (const Error& error) {
     if (error.code() != Errc::no_space) throw;
     return true;
   }
+  const uint64_t segment_bytes = region.header().segment_bytes;
+  const std::vector<Span> spans = log.spans(log.reset().horizon_position(), region->flush.durable.load());
+  uint64_t used = 0;
+  for (const Span& span : spans) used += offset_of(span.end);
+  return spans.size() * segment_bytes - used > std::max(used, unused_segments_max * segment_bytes);
 }
 
 // A commit may have gone by the words as they were. After the fence it is either in the page count, or starts
@@ -142,18 +159,24 @@ uint64_t blocks_to_keep(const Region& region, const Root& root) {
   return std::max<uint64_t>(root.end, blocks_needed(region));
 }
 
-void release_room(const Region& region, const platform::File& file, uint64_t first,
+void release_room(const Region& region, const FileSet& files, uint64_t first,
                   const std::function<void()>& release) {
   Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
   lower(allocated, first);
   release();
   lower(allocated, first);
-  succeeds([&] { allocate_to(region, file, blocks_needed(region)); });  // or the next to need it says so
+  succeeds([&] { allocate_to(region, files, blocks_needed(region)); });  // or the next to need it says so
+}
+
+void restore_reserve(const Region& region, const FileSet& files) {
+  if (region->checkpoint.room.blocks_allocated.load() >= blocks_needed(region)) return;
+  succeeds([&] { fill_holes(region, files.main()); });
+  allocate_to(region, files, blocks_needed(region));
 }
 
 // Below a wide gap in the page numbers, it is not known which groups have pages. Then each that a commit
 // creates a page in is taken for new, but for the highest.
-void make_room_for_pages(const Region& region, const platform::File& file, std::span<const PageId> created) {
+void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created) {
   const Grid grid = grid_of(region);
   RoomState& room = region->checkpoint.room;
   const PageId page_limit = std::ranges::max(created) + 1;
@@ -172,24 +195,24 @@ void make_room_for_pages(const Region& region, const platform::File& file, std::
     before = room.groups_wanted.load();
     groups = groups_to_cover(grid, room.pages_wanted.load(), before + new_groups.size());
   } while (!room.groups_wanted.compare_exchange(before, groups));
-  allocate_needed(region, file);
+  allocate_needed(region, files);
   room.pages_covered.raise(page_limit);
   room.groups_covered.raise(groups);
 }
 
-void make_room_for_blocks(const Region& region, const platform::File& file, uint32_t end, bool tight) {
+void make_room_for_blocks(const Region& region, const FileSet& files, uint32_t end, bool tight) {
   region->checkpoint.room.end.raise(end);
-  tight ? allocate_to(region, file, end) : allocate_needed(region, file);
+  tight ? allocate_to(region, files, end) : allocate_needed(region, files);
 }
 
 bool should_grow_ahead(const Region& region) {
   return region->checkpoint.room.growth_wanted.get() != 0;
 }
 
-void grow_ahead(const Region& region, const platform::File& file) {
+void grow_ahead(const Region& region, const FileSet& files) {
   region->checkpoint.room.growth_wanted.set(0);
   const uint64_t needed = blocks_needed(region);
-  allocate_to(region, file, needed + growth_step(region, needed));
+  allocate_to(region, files, needed + growth_step(region, needed));
 }
 
 uint32_t groups_per_tight_piece(const Region& region) {

@@ -12,11 +12,15 @@
 // Only tight pieces use it, and they write no bundle (checkpoint/sweeper.h). A commit that adds pages and any
 // other piece each raise a shared word, and then allocate for all the words. So the later of the two allows
 // for the other.
+//
+// An allocation counts once it has been synced. Otherwise a power cut could undo it. And on ext4 with no journal,
+// a flush of the log can store the main file's inode without the block of extents that it has come to lead to.
 #pragma once
 
 #include <functional>
 #include <span>
 
+#include "files/file_set.h"
 #include "log/log.h"
 #include "store/root.h"
 
@@ -24,8 +28,9 @@ namespace wharf {
 
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
-// Whether it should then checkpoint alone: the side files lack their reserves, or the log is mostly the unused
-// ends of segments, as when one session after another commits a little and dies.
+// Allocates what a first commit needs in the side files, before a checkpoint can take that room. Returns whether
+// the opener should checkpoint alone: they lack it, or the log is mostly the unused ends of segments, as when one
+// session after another commits a little and dies.
 bool should_empty(const Log& log);
 // For a compaction that holds the fence, and has that root: asks only for what it and the pages below the page
 // count need. `page_count` gives that after every commit that has been ordered.
@@ -33,19 +38,21 @@ void lower_room(const Region& region, const Root& root, const std::function<Page
 uint64_t blocks_to_keep(const Region& region, const Root& root);
 // Calls `release`, which gives back some of the disk space from that block on. Others may come to need it
 // meanwhile, and then it is allocated again.
-void release_room(const Region& region, const platform::File& file, uint64_t first,
+void release_room(const Region& region, const FileSet& files, uint64_t first,
                   const std::function<void()>& release);
 
-// These throw Errc::no_space. `file` is open for writing.
+// These throw Errc::no_space. The main file is open for writing.
 
+// For a handle's first commit. A file that was restored or copied has no reserve, and may have holes.
+void restore_reserve(const Region& region, const FileSet& files);
 // Call before ordering a commit that creates these pages.
-void make_room_for_pages(const Region& region, const platform::File& file, std::span<const PageId> created);
+void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created);
 // Call before a piece takes blocks below `end`.
-void make_room_for_blocks(const Region& region, const platform::File& file, uint32_t end, bool tight);
+void make_room_for_blocks(const Region& region, const FileSet& files, uint32_t end, bool tight);
 
 // Growing ahead of need, in the background, spares commits the call.
 bool should_grow_ahead(const Region& region);
-void grow_ahead(const Region& region, const platform::File& file);
+void grow_ahead(const Region& region, const FileSet& files);
 
 // How many groups the reserve lets one tight piece rewrite.
 uint32_t groups_per_tight_piece(const Region& region);

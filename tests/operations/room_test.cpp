@@ -1,5 +1,6 @@
 // What checkpoints need of the disk, and of handles that do not stay.
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -51,6 +52,23 @@ TEST_F(Checkpoints, SessionsThatCommitOnceAndDieDoNotAddUp) {
   EXPECT_EQ(contents_of(path_, options_)["t"].size(), 40);
 }
 
+// Each session leaves a segment that is mostly unused, so an opener soon checkpoints alone. Its pieces could take
+// any room that is free.
+TEST_F(Checkpoints, OfARecoveryStartOnlyOnceTheSideFilesHaveTheirRoom) {
+  uint64_t at_checkpoint = 0, for_commits = 0;
+  instrumented::on_step([&](std::string_view step) {
+    if (step == "open.empties_the_log") at_checkpoint = fs::file_size(path_ + "-shm");
+  });
+  for (uint64_t sessions = 1; at_checkpoint == 0 && sessions < 10; ++sessions) {
+    for (uint64_t turn = 0; turn < sessions; ++turn)
+      crash_after(path_, options_, [&](Database& database) { overwrite(database, turn); });
+    for_commits = fs::file_size(path_ + "-shm");
+    open();
+  }
+  instrumented::on_step(nullptr);
+  EXPECT_EQ(at_checkpoint, for_commits);
+}
+
 TEST_F(Checkpoints, ASessionDoesNotAllocateTheWholeFileAgain) {
   load();
   const Pager pager(path_, options_);
@@ -72,6 +90,37 @@ TEST_F(Checkpoints, ThatKeepOldVersionsLeaveTheReserveAlone) {
   const uint64_t end = witness.log().region()->checkpoint.room.end.load();
   EXPECT_GE(fs::file_size(path_) / options_.geometry.page_bytes, end + 5 * image_blocks);
 }
+
+// The parameter is whether each try has a handle of its own.
+class WritersThatNeverWait : public Checkpoints, public testing::WithParamInterface<bool> {};
+
+TEST_P(WritersThatNeverWait, GetRoomOnceTheLogHasBeenFull) {
+  options_.log_bytes_max = 8 * options_.geometry.segment_bytes;
+  options_.timeout = {};
+  const Database lasting = open();
+  put_rows(lasting, "t", {});
+  uint64_t commits = 0;
+  const auto commit = [&] {
+    return !caught(
+        [&] {
+          put_rows(GetParam() ? open() : lasting, "t", {{key_of(commits % 10), patterned(10'000, commits)}});
+          ++commits;
+        },
+        Errc::busy, Errc::outcome_unknown);
+  };
+  for (int spell = 0; spell < 5; ++spell) {
+    instrumented::on_step([](std::string_view step) {
+      if (step == "checkpoint.before_write") fail(Errc::io, "test", "no checkpoint until the log is full");
+    });
+    while (commit()) {
+    }
+    instrumented::on_step(nullptr);
+    const uint64_t wanted = commits + 20;
+    ASSERT_TRUE(eventually([&] { return commit() && commits >= wanted; }));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Handles, WritersThatNeverWait, testing::Bool());
 
 // The database has a disk of its own, in a child.
 class SmallDisk : public Checkpoints {
@@ -97,6 +146,25 @@ class SmallDisk : public Checkpoints {
     while (other << std::string(4096, 'x') << std::flush) {
     }
   }
+
+  static void insert_until_full(const Database& database, uint64_t rows_each) {
+    const auto insert = [&] {
+      for (uint64_t next = 0;;) {
+        Rows rows;
+        for (uint64_t row = 0; row < rows_each; ++row, ++next) rows[key_of(next)] = patterned(900, next);
+        put_rows(database, concat("more ", rows_each), rows);
+      }
+    };
+    EXPECT_THAT(insert, FailsWith(Errc::no_space));
+  }
+
+  void expect_overwrites_on_a_disk_that_fills() const {
+    Database database = open();
+    overwrite(database, 0);
+    fill_disk();
+    for (uint64_t turn = 1; turn < 1000; ++turn) overwrite(database, turn);
+    database.checkpoint();
+  }
 };
 
 TEST_F(SmallDisk, TakesOverwritesForEver) {
@@ -113,6 +181,43 @@ TEST_F(SmallDisk, ThatFillsBeforeASessionsFirstCheckpointTakesOverwritesToo) {
     fill_disk();
     for (uint64_t turn = 1; turn < 300; ++turn) overwrite(database, turn);
     database.checkpoint();
+  });
+}
+
+TEST_F(SmallDisk, ThatFillsAfterARestoreTakesOverwrites) {
+  on_disk("size=12m", [&] {
+    {
+      Database database = open();
+      backup(database, dir_.file("backup"), {.pace = full_speed});
+    }
+    restore({dir_.file("backup")}, path_ = dir_.file("restored"));
+    expect_overwrites_on_a_disk_that_fills();
+  });
+}
+
+TEST_F(SmallDisk, ThatFillsAfterASparseCopyTakesOverwrites) {
+  on_disk("size=12m", [&] {
+    {
+      Database database = open();
+      for (uint64_t turn = 0; turn < 1000; ++turn) overwrite(database, turn);
+      compact(database, {.pace = full_speed});
+    }
+    const std::string original = std::exchange(path_, dir_.file("copy"));
+    ASSERT_EQ(std::system(concat("cp --sparse=always ", original, " ", path_).c_str()), 0);
+    expect_overwrites_on_a_disk_that_fills();
+    struct stat status {};
+    ASSERT_EQ(stat(path_.c_str(), &status), 0);
+    EXPECT_GE(status.st_blocks * 512, status.st_size);
+  });
+}
+
+TEST_F(SmallDisk, TakesOverwritesAfterSessionsThatWereRefusedAndDied) {
+  on_disk("size=6m", [&] {
+    insert_until_full(open(), 10);
+    for (int session = 0; session < 2; ++session)
+      crash_after(path_, options_, [&](Database& database) { insert_until_full(database, 40); });
+    const Database database = open();
+    for (uint64_t turn = 0; turn < 20; ++turn) overwrite(database, turn);
   });
 }
 

@@ -18,9 +18,9 @@ void allocate_much() {
 }
 
 TEST(Fork, AChildCanAllocateWhateverOtherThreadsWereDoing) {
-  std::vector<std::jthread> threads;
-  for (int thread = 0; thread < 3; ++thread) {
-    threads.emplace_back([](const std::stop_token& stop) {
+  std::vector<std::jthread> threads(3);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([](const std::stop_token& stop) {
       while (!stop.stop_requested()) allocate_much();
     });
   }

@@ -35,7 +35,6 @@ class Injector {
   void note_io_error();
   bool has_had_io_error() const { return last_io_error_ != 0; }
 
-  bool has_cut_power() const { return has_cut_power_; }
 
   // What has happened since a given time, or is still going on.
   bool disk_full_since(Nanos time) const { return disk_full_until_ >= time; }
@@ -90,7 +89,6 @@ class Injector {
   std::vector<Pause> pauses_;
   const Process* failing_process_ = nullptr;
   bool only_sync_fails_ = false;
-  bool has_cut_power_ = false;
   Nanos disk_full_until_ = 0;
   Nanos last_io_error_ = 0;
   Nanos last_kill_ = 0;

@@ -44,6 +44,7 @@ class StoredFile {
   void truncate(uint64_t size);
   void allocate(uint64_t offset, uint64_t size);
   void discard(uint64_t offset, uint64_t size);
+  uint64_t allocated_bytes() const { return boost::icl::length(allocated_); }
 
   // For Disk. Each call that writes makes one request, unless one for that offset is yet to be sent.
   void note_unsent_write(uint64_t offset) { unsent_writes_.insert(offset); }

@@ -51,8 +51,7 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
   }
 }
 
-// Commits allocate the room that their checkpoint will need, in every file. Only a power cut can take that away
-// again. The side files' reserves are allocated afresh in each session, and another process may hold a segment.
+// Commits allocate the room that their checkpoint will need, in every file. The side files' reserves are allocated afresh in each session, and another process may hold a segment.
 // The first commit may have come between the failure and its report.
 bool checkpoint_should_have_had_room(const World& world, const Error& error) {
   const auto changed_something = [](const Record& record) {
@@ -65,7 +64,7 @@ bool checkpoint_should_have_had_room(const World& world, const Error& error) {
                                 world.injector.longest_calm_since(0) == world.now();
   return text.find("a checkpoint has no room") != std::string_view::npos &&
          (in_main_file || one_calm_session) && text.find("sync") == std::string_view::npos &&
-         !world.injector.has_cut_power() && world.scheduler.thread().failed_after_a_commit &&
+         world.scheduler.thread().failed_after_a_commit &&
          std::ranges::any_of(world.history.records(), changed_something);
 }
 

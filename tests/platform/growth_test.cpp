@@ -1,0 +1,46 @@
+// On ext4 with no journal, a change to the main file's extents that stays unsynced can cost the whole file.
+#include <atomic>
+
+#include "operations/fixture.h"
+#include "platform/calls.h"
+
+namespace wharf::test {
+namespace {
+
+// Commits new rows until some thread has reached the step `end` ten times after reaching `change`. Each time it must
+// have synced the main file in between.
+void expect_sync_between(std::string_view change, std::string_view end) {
+  const TempDir dir;
+  const auto grow = [&] {
+    static thread_local bool changed = false, synced = false;
+    std::atomic<int> times = 0, unsynced = 0;
+    calls.on_sync = [&](int descriptor) {
+      synced |= fs::equivalent("/proc/self/fd/" + std::to_string(descriptor), dir.file());
+    };
+    instrumented::on_step([&](std::string_view step) {
+      if (step == change) changed = true, synced = false;
+      if (step != end || !std::exchange(changed, false)) return;
+      ++times;
+      unsynced += synced ? 0 : 1;
+    });
+    const Database database = Database::open(dir.file(), tiny_options());
+    uint64_t row = 0;
+    ASSERT_TRUE(eventually([&] {
+      put_rows(database, "t", {{key_of(++row), patterned(2000, 0)}});
+      return times >= 10;
+    }));
+    EXPECT_EQ(unsynced, 0);
+  };
+  EXPECT_TRUE(Child(grow).succeeds());
+}
+
+TEST(Growth, IsSyncedBeforeTheCommitThatNeedsItIsOrdered) {
+  expect_sync_between("room.before_allocate", "commit.before_order");
+}
+
+TEST(Growth, IsSyncedBeforeACheckpointRests) {
+  expect_sync_between("piece.writes_new_blocks", "sweep.rests");
+}
+
+}  // namespace
+}  // namespace wharf::test
