@@ -32,6 +32,36 @@ bool is_in_proc(const Description& directory) {
   return fstatfs(directory.descriptor(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC;
 }
 
+// Nullopt unless `name` is a symbolic link. Its maker may change the name at any moment, so its text and its
+// owner come from one descriptor. The rules are those of nosymfollow and of fs.protected_symlinks.
+std::optional<std::string> read_link(const Description& directory, const char* name,
+                                     const std::string& path) {
+  Description link;
+  if (!link.open([&] { return openat(directory.descriptor(), name, O_PATH | O_NOFOLLOW | O_CLOEXEC); })) {
+    if (errno == ENOENT) return std::nullopt;
+    fail_with(errno, path, "resolve");
+  }
+  struct statx own {
+  }, around{};
+  struct statfs mount {};
+  if (statx(link.descriptor(), "", AT_EMPTY_PATH, STATX_TYPE | STATX_UID, &own) != 0)
+    fail_with(errno, path, "resolve");
+  if (!S_ISLNK(own.stx_mode)) return std::nullopt;
+  std::string target(PATH_MAX, 0);
+  const ssize_t size = readlinkat(link.descriptor(), "", target.data(), target.size());
+  if (size < 0 || fstatfs(directory.descriptor(), &mount) != 0 ||
+      statx(directory.descriptor(), "", AT_EMPTY_PATH, STATX_MODE | STATX_UID, &around) != 0)
+    fail_with(errno, path, "resolve");
+  constexpr uint32_t no_links_followed = 0x2000, open_to_all = S_ISVTX | S_IWOTH;
+  if ((mount.f_flags & no_links_followed) != 0) fail_with(ELOOP, path, "resolve");
+  if ((around.stx_mode & open_to_all) == open_to_all && own.stx_uid != geteuid() &&
+      own.stx_uid != around.stx_uid) {
+    fail(Errc::io, path, "is another user's symbolic link in a directory that anyone may write, and was not ",
+         "followed; give the path that it leads to");
+  }
+  return target.substr(0, size);
+}
+
 // Without links and dots, if that still leads to the same directory.
 fs::path plainest_text(const fs::path& text, const Description& directory) {
   std::error_code error;
@@ -69,15 +99,14 @@ Path resolve_path(const std::string& path) {
     text = plainest_text(text, *directory);
     found.text_ = text;
     found.directory_ = directory;
-    std::string target(PATH_MAX, 0);
-    const ssize_t size = readlinkat(directory->descriptor(), name.c_str(), target.data(), target.size());
-    if (size < 0) break;
+    const std::optional<std::string> target = read_link(*directory, name.c_str(), text);
+    if (!target) break;
     const std::optional<FileStatus> followed =
         status_of(directory->descriptor(), name.c_str(), Links::follow);
     if (!followed && errno != ENOENT) fail_with(errno, path, "resolve");  // the kernel would not follow it
     if (links == links_max) fail_with(ELOOP, path, "resolve");
     if (!meant && is_in_proc(*directory)) meant = followed;
-    rest = std::string_view(target.data(), size);
+    rest = *target;
     text = text.parent_path() / rest;
   }
   const At at = At::unchecked(found);
