@@ -1,6 +1,8 @@
 #include "format1/older_release.h"
 
+#include "base/buffer.h"
 #include "base/hooks.h"
+#include "log/record.h"
 
 namespace wharf::format1 {
 namespace {
@@ -100,11 +102,13 @@ void end_last_session(const File& main) {
   for (const char* suffix : {"-retained", "-shm"}) {
     const std::optional<File> file = File::open(platform::sibling_path(main.path(), suffix), Access::write);
     if (!file || file->locked_by_another(0, INT64_MAX)) continue;
-    SessionHeader last{};
-    const bool empty = file->read(0, mutable_bytes_of(last)) == 0;
-    if (last.magic == SessionHeader::signature) {
+    std::array<char, disk_sector_bytes> start{};
+    const bool empty = file->read(0, start) == 0;
+    // The first release wrote the signature only once it had recovered.
+    const bool unsigned_yet = std::string_view(suffix) == "-shm" && all_zeros(start);
+    if (load<SessionHeader>(start.data()).magic == SessionHeader::signature) {
       file->write(offsetof(SessionHeader, session), bytes_of(uint32_t{0}));
-    } else if (!empty && !file->is_flagged()) {
+    } else if (!empty && !unsigned_yet && !file->is_flagged()) {
       continue;
     }
     platform::remove_file(file->path());

@@ -90,7 +90,8 @@ void remove_log(const File& file, const platform::Path& path) {
     std::array<char, disk_sector_bytes> start{};
     const bool empty = log.file().read(0, start) == 0;
     const bool ours = log.has_own_segments() || empty || (log.file().is_flagged() && all_zeros(start));
-    if (ours && !log.has_foreign_segments() && !log.file().locked_by_another(0, INT64_MAX)) {
+    if (ours && !log.has_foreign_segments()) {
+      if (log.file().locked_by_another(0, INT64_MAX)) return;  // by an older opener, which will be refused
       reached("upgrade.removes_log");
       platform::remove_file(log.file().path());
       if (log.file().has_its_name()) return;  // it is left to an opener who may

@@ -66,8 +66,8 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
   for (const bool exists : {false, true}) {
     if (exists) commit(open(path_), "t");
     for (const char* suffix : {"-wal", "-shm"}) {
-      for (const std::string& bytes : {std::string(), std::string(5000, 0), std::string("x"),
-                                       patterned(100'000, 1), read_file(file("other"))}) {
+      for (const std::string& bytes :
+           {std::string(5000, 0) + "x", std::string("x"), patterned(100'000, 1), read_file(file("other"))}) {
         write_file(path_ + suffix, bytes);
         fs::permissions(path_ + suffix, fs::perms{0640});
         EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::incompatible, path_ + suffix));

@@ -1,0 +1,72 @@
+// Files under the side files' names that are not what the last session left.
+#include "operations/fixture.h"
+#include "platform/file.h"
+
+namespace wharf::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Leftovers : public testing::Test {
+ protected:
+  void SetUp() override { put_rows(Database::open(path_, tiny_options()), "t", expected_["t"]); }
+
+  // The bytes of the files that were set aside, which are then deleted.
+  std::vector<std::string> take_files_set_aside() const {
+    std::vector<std::string> found;
+    for (const auto& entry : fs::directory_iterator(dir_.path())) {
+      if (entry.path().filename().string().find("-aside-") == std::string::npos) continue;
+      found.push_back(read_file(entry.path()));
+      fs::remove(entry.path());
+    }
+    return found;
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file("db");
+  Contents expected_ = {{"t", numbered_rows(10, 10)}};
+};
+
+TEST_F(Leftovers, ABlankFileThatLacksTheFlagIsSetAside) {
+  for (const char* suffix : {"-wal", "-shm"}) {
+    for (const std::string& bytes : {std::string(), std::string(5000, 0)}) {
+      write_file(path_ + suffix, bytes);
+      EXPECT_TRUE(contents_of(path_) == expected_);
+      EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
+    }
+  }
+}
+
+TEST_F(Leftovers, SoIsTheSharedMemoryOfAnOpenerOfTheFirstReleaseThatDidNotFinish) {
+  const std::string bytes = std::string(512, 0) + "sixteen bytes...";
+  write_file(path_ + "-shm", bytes);
+  EXPECT_TRUE(contents_of(path_) == expected_);
+  EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
+}
+
+TEST_F(Leftovers, AfterAPowerCutTheSharedMemoryMayHoldAnything) {
+  expected_["u"] = numbered_rows(5, 10);
+  crash_after(path_, tiny_options(), [&](Database& database) { put_rows(database, "u", expected_["u"]); });
+  const std::string bytes = patterned(10'000, 1);
+  write_file(path_ + "-shm", bytes);
+  EXPECT_TRUE(contents_of(path_) == expected_);
+  EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
+}
+
+TEST_F(Leftovers, TheSharedMemoryOfARunningFirstReleaseIsWaitedForAndLeftAsItIs) {
+  const std::string bytes = "Wharfshm" + patterned(10'000, 1);
+  write_file(path_ + "-shm", bytes);
+  {
+    const platform::File held = platform::File::open(path_ + "-shm", platform::Access::read).value();
+    ASSERT_TRUE(held.try_lock(0, 1, platform::LockKind::shared));
+    EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
+                FailsWith(Errc::busy, "side files"));
+    EXPECT_TRUE(read_file(path_ + "-shm") == bytes);
+  }
+  EXPECT_TRUE(contents_of(path_) == expected_);
+  EXPECT_THAT(take_files_set_aside(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace wharf::test
