@@ -57,13 +57,16 @@ std::string program_name();
 // Changes in the child of a fork, and only there.
 uint64_t fork_count();
 
+// Whether the process's first thread has ended, or may have. The process then ends with its last thread.
+bool main_thread_has_ended();
+
 // One pointer for each thread, null at first. It is api/running_body.cpp's.
 void*& thread_pointer();
 
 // One word for the whole process, 0 at first. It is pager/outcomes.cpp's.
 std::atomic<uint64_t>& process_counter();
 
-// Runs `body` with all signals but faults blocked. Destruction waits for it to return.
+// Runs `body` with all signals but faults blocked. Destruction by another thread waits for it to return.
 class Thread {
  public:
   explicit Thread(std::function<void()> body);

@@ -24,6 +24,7 @@ bool Worker::raise_to(State wanted) noexcept {
     if (state == idle || wanted == woken) platform::futex_wake(state_);
     if (state != unstarted) return true;
     try {
+      const std::lock_guard lock(thread_mutex_);
       thread_.emplace([this] { run(); });
       return true;
     } catch (const std::exception&) {
@@ -63,6 +64,8 @@ void Worker::run() {
     if (!state_.compare_exchange(state, busy)) continue;
     const std::optional<platform::Nanos> nap = step();
     if (!nap) {
+      if (state == idle && platform::main_thread_has_ended() && state_.compare_exchange(busy, unstarted))
+        return reached("worker.ends");
       if (state_.compare_exchange(busy, idle)) platform::futex_wait(state_, idle, platform::second);
     } else if (*nap > 0) {
       state_.compare_exchange(nudged, busy);

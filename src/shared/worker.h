@@ -9,6 +9,9 @@ namespace wharf {
 
 // A background thread that starts when it is first needed, and looks for work once a second or when nudged.
 // While the process may start no more threads, whoever nudges does the work instead.
+//
+// It must not keep alive a program whose main thread has ended. There it ends too, after a second with no work, and the
+// next nudge starts another.
 class Worker {
  public:
   // `step` returns how long to sleep before it is called again, or nullopt if there is nothing to do.
@@ -37,6 +40,7 @@ class Worker {
   std::function<std::optional<platform::Nanos>()> step_;
   platform::Mutex step_mutex_;  // between stand-ins, and a thread that starts meanwhile
   platform::Atomic<uint32_t> state_{};
+  platform::Mutex thread_mutex_;  // a thread may end, and be replaced, before its starter has returned
   std::optional<platform::Thread> thread_;
 };
 

@@ -39,6 +39,7 @@ Engine::WorkspacePtr Engine::workspace() {
 }
 
 Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
+  pager_.before_transaction(mode != Mode::reading);
   WorkspacePtr result = workspace();
   result->begin(mode, start);
   if (const LogPosition must_see = pager_.outcomes().must_see(); must_see > result->position()) {
@@ -64,6 +65,7 @@ Engine::WorkspacePtr Engine::begin_writing() {
 
 Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   pager_.check_writable();
+  pager_.before_transaction(true);
   WorkspacePtr result = workspace();
   const Deadline deadline = pager_.deadline();
   // It may write any key, and cannot give way later: nobody else can commit until it ends.

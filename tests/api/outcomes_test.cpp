@@ -24,6 +24,7 @@ class Outcome : public testing::Test {
   Outcome() {
     table_ = open().table("rows");
     instrumented::on_step([this](std::string_view step) {
+      if (step == "tend.flushes") fail(Errc::busy, "the test", "it decides who flushes");
       if (step == dying_at_) raise(SIGKILL);
       if (step == stopping_at_) raise(SIGSTOP);
       if (step == "flush.before_write" && board_->failing) fail(Errc::io, "the log", "the disk is failing");

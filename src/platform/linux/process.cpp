@@ -109,6 +109,14 @@ uint64_t fork_count() {
   return current.load(std::memory_order_relaxed);
 }
 
+// The C library gives each thread a robust list, and the kernel takes it away as the thread ends.
+bool main_thread_has_ended() {
+  void* list = nullptr;
+  size_t size = 0;
+  syscall(SYS_get_robust_list, getpid(), &list, &size);
+  return list == nullptr;
+}
+
 void*& thread_pointer() {
   thread_local void* pointer = nullptr;
   return pointer;
@@ -135,7 +143,12 @@ Thread::Thread(std::function<void()> body) : state_(std::make_unique<State>()) {
   }
 }
 
+// The process's last thread runs its exit handlers, which may close a database.
 Thread::~Thread() {
+  if (state_->thread.get_id() == std::this_thread::get_id()) {
+    state_->thread.detach();
+    return;
+  }
   const Uncancellable uncancellable;
   state_->thread.join();
 }

@@ -189,6 +189,11 @@ uint64_t fork_count() {
   return 0;
 }
 
+bool main_thread_has_ended() {
+  World& world = World::current();
+  return (world.plan.seed + world.scheduler.process().id) % 3 == 0;
+}
+
 void*& thread_pointer() {
   return World::current().scheduler.thread().pointer;
 }

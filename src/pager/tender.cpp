@@ -1,0 +1,87 @@
+#include "pager/tender.h"
+
+#include "base/hooks.h"
+#include "log/flusher.h"
+
+namespace wharf {
+namespace {
+
+using platform::Nanos;
+
+constexpr Nanos usual_period = platform::second;
+constexpr Nanos short_period = 2 * platform::millisecond;
+constexpr platform::FileTime idle_age_max = 10 * platform::second;
+
+}  // namespace
+
+Tender::Tender(const Log& log, const FileSet& files, Marks& marks)
+    : log_(log),
+      region_(log.region()),
+      files_(files),
+      marks_(marks),
+      period_(sometimes("tend.often") ? short_period : usual_period) {}
+
+// A thread that could not start, or has ended, is called again once in each period.
+void Tender::before_transaction(bool writes) {
+  const Nanos now = platform::now();
+  marks_.staleness().check_quickly(now);
+  if (now < static_cast<Nanos>(next_nudge_.get()) || worker_.has_started()) return;
+  if (!writes && (now - opened_at_ < period_ || region_->log.head.key() == region_.header().floor)) return;
+  next_nudge_.set(now + period_);
+  worker_.nudge();
+}
+
+// With nothing left over it leaves the timing to the Worker, which may then end its thread.
+std::optional<Nanos> Tender::step() {
+  const Nanos now = platform::now();
+  if (now < next_round_) return next_round_ - now;
+  next_round_ = now + period_ / 2;
+  reached("tend.round");
+  return tend() || period_ != usual_period ? std::optional(period_ / 2) : std::nullopt;
+}
+
+// Whether there is more to do soon. No task waits for another to succeed.
+bool Tender::tend() {
+  succeeds([&] { files_.side().require_private(); });
+  succeeds([&] { log_copy_.follow_rights(); });
+  if (!succeeds([&] { marks_.staleness().check_exactly(); })) return false;
+  bool more = false;
+  succeeds([&] { more = flush_what_is_left(); });
+  succeeds([&] {
+    const std::optional<FileHeader> header = read_file_header(files_.main());
+    if (!header || !header->needs_log()) return;
+    for (const platform::File* file : {&files_.main(), &files_.side().log(), &files_.side().shared()})
+      file->touch(idle_age_max);
+    more |= save_the_log(*header);
+  });
+  return more;
+}
+
+// A commit that one round finds ordered has a waiter as a rule, and so is left to the next.
+bool Tender::flush_what_is_left() {
+  const LogPosition left = std::exchange(head_seen_, region_->log.head.key());
+  if (left > region_->flush.durable.load()) {
+    reached("tend.flushes");
+    const OwnSlot slot(region_);
+    Flusher(log_, slot).await(left, Deadline(usual_period));
+  }
+  return head_seen_ > region_->flush.durable.load();
+}
+
+// Syncs wait until the log is quiet. Meanwhile later records vouch for earlier ones.
+bool Tender::save_the_log(const FileHeader& header) {
+  const LogPosition durable = region_->flush.durable.load();
+  const bool quiet = std::exchange(durable_seen_, durable) == durable;
+  const bool copies = log_copy_.is_wanted(durable);
+  owes_sync_ |= marks_.note_progress(header.log_reached, copies);
+  if (!quiet) return owes_sync_ || copies;
+  if (std::exchange(owes_sync_, false) || copies) {
+    // Through the handle's own description it could use up a failure that the writer of a mark has to hear of.
+    files_.open_main_writer().sync();
+    reached("tend.synced_note");
+  }
+  if (copies) log_copy_.make(durable);
+  return false;
+}
+
+}  // namespace wharf

@@ -1,0 +1,51 @@
+// Looks after the files while nobody commits. Once a second a handle's thread:
+//
+//   passes on the main file's rights              or a user who was shut out could go on reading the log
+//   checks that "-shm" has not gone back in time  files/staleness.h
+//   keeps the times of a file in use fresh        or a cleaner of old files would delete it
+//   flushes a commit that nobody is flushing      or a dead process's would take effect at any later time
+//   notes how far the log has got                 or a log that had lost its last commits would pass for whole
+//   copies a log that has been deleted            files/log_copy.h
+//
+// Any number of handles may do all this at once, and any step may be late.
+#pragma once
+
+#include "files/log_copy.h"
+#include "files/marks.h"
+#include "shared/worker.h"
+
+namespace wharf {
+
+// Thread-safe.
+class Tender {
+ public:
+  Tender(const Log& log, const FileSet& files, Marks& marks);
+
+  // Checks the shared state. The thread starts with a handle's first write, or with a read once the handle is a
+  // second old and there is a log to look after. So a short visit, or a reader of a closed file, has none.
+  void before_transaction(bool writes);
+  void stop() noexcept { worker_.stop(); }  // for good
+
+ private:
+  std::optional<platform::Nanos> step();
+  bool tend();
+  bool flush_what_is_left();
+  bool save_the_log(const FileHeader& header);
+
+  const Log& log_;
+  const Region& region_;
+  const FileSet& files_;
+  Marks& marks_;
+  platform::Nanos period_;
+  platform::Nanos opened_at_ = platform::now();
+  Counter next_nudge_{};
+  // The thread's own.
+  platform::Nanos next_round_ = opened_at_ + period_;
+  LogPosition head_seen_{};
+  LogPosition durable_seen_{};
+  bool owes_sync_ = false;
+  LogCopy log_copy_{files_};
+  Worker worker_{[this] { return step(); }};
+};
+
+}  // namespace wharf

@@ -1,0 +1,260 @@
+// What is done for the files while nobody commits.
+#include <sys/xattr.h>
+#include <ucontext.h>
+
+#include <atomic>
+
+#include "base/bytes.h"
+#include "files/file_header.h"
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+class Idle : public testing::Test {
+ protected:
+  Idle() { instrumented::always_choose("tend.often"); }
+  ~Idle() override {
+    instrumented::always_choose(nullptr);
+    instrumented::on_step(nullptr);
+  }
+
+  void put_each(Database& database, const Rows& rows) const {
+    for (const auto& row : rows) put_rows(database, "t", {row});
+  }
+  LogPosition note() const {
+    return read_file_header(platform::File::open(path_, platform::Access::read).value()).value().log_reached;
+  }
+  bool comes_to_note_everything(Database& database) const {
+    return eventually([&] { return number_of(note()) == database.stats().durable; });
+  }
+  // Waits for a named step that begins after this call.
+  static bool comes_to(std::string_view wanted, const std::function<void()>& trigger) {
+    const auto seen = std::make_shared<std::atomic<bool>>();
+    instrumented::on_step([=](std::string_view step) {
+      if (step == wanted) *seen = true;
+    });
+    trigger();
+    return eventually([&] { return seen->load(); });
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  std::string log_ = path_ + "-wal";
+  std::string shared_ = path_ + "-shm";
+  Rows rows_ = numbered_rows(20, 100);
+};
+
+TEST_F(Idle, DamageToTheLastCommitIsReportedWithoutTheSharedFile) {
+  crash_after(path_, {}, [&](Database& database) {
+    put_each(database, rows_);
+    EXPECT_TRUE(comes_to("tend.synced_note", [&] {
+      put_rows(database, "t", {{"last", "the last payment"}});
+    }));
+    EXPECT_TRUE(comes_to_note_everything(database));
+  });
+  fs::remove(shared_);
+  overwrite(log_, read_file(log_).rfind("last payment"), "L");
+  EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "its log"));
+}
+
+TEST_F(Idle, AWriterThatLeavesNotesItsCommitsForThoseWhoStay) {
+  instrumented::always_choose(nullptr);
+  Database bystander = Database::open(path_);
+  Database writer = Database::open(path_);
+  put_each(writer, rows_);
+  writer.close();
+  EXPECT_EQ(number_of(note()), bystander.stats().durable);
+}
+
+TEST_F(Idle, AReaderKeepsTheTimesOfAFileInUseFresh) {
+  crash_after(path_, {}, [&](Database& database) { put_each(database, rows_); });
+  Database reader = Database::open(path_, {.read_only = true});
+  const auto long_ago = fs::file_time_type::clock::now() - std::chrono::days(30);
+  for (const std::string& path : {path_, log_, shared_}) {
+    fs::last_write_time(path, long_ago);
+    EXPECT_TRUE(eventually([&] {
+      (void)reader.snapshot();
+      return fs::last_write_time(path) > long_ago + std::chrono::days(29);
+    })) << path;
+  }
+}
+
+TEST_F(Idle, AClosedFileIsNotTouched) {
+  put_rows(Database::open(path_), "t", rows_);
+  const auto long_ago = fs::file_time_type::clock::now() - std::chrono::days(30);
+  fs::last_write_time(path_, long_ago);
+  const auto before = fs::last_write_time(path_);
+  Database database = Database::open(path_);
+  for (int round = 0; round < 2; ++round)
+    ASSERT_TRUE(comes_to("tend.round", [&] { (void)database.begin(); }));
+  EXPECT_EQ(fs::last_write_time(path_), before);
+}
+
+TEST_F(Idle, TheSideFilesFollowAChangeOfMode) {
+  Database::open(path_).close();
+  fs::permissions(path_, fs::perms{0644});
+  Database database = Database::open(path_);
+  put_each(database, rows_);
+  fs::permissions(path_, fs::perms{0600});
+  for (const std::string& path : {log_, shared_})
+    EXPECT_TRUE(
+        eventually([&] { return (fs::status(path).permissions() & fs::perms{0077}) == fs::perms::none; }));
+}
+
+// Lets one more user read the file. The mode is the same whoever that is.
+bool let_read(const std::string& path, uint32_t user) {
+  struct Entry {
+    uint16_t tag, rights;
+    uint32_t id;
+  };
+  const struct {
+    uint32_t version;
+    std::array<Entry, 5> entries;
+  } list{2, {{{1, 6, ~0U}, {2, 4, user}, {4, 0, ~0U}, {16, 4, ~0U}, {32, 0, ~0U}}}};
+  return setxattr(path.c_str(), "system.posix_acl_access", &list, sizeof list, 0) == 0;
+}
+
+std::string access_list_of(const std::string& path) {
+  std::string list(256, 0);
+  list.resize(
+      std::max<ssize_t>(getxattr(path.c_str(), "system.posix_acl_access", list.data(), list.size()), 0));
+  return list;
+}
+
+TEST_F(Idle, TheNextCommitFollowsAChangeOfAccessList) {
+  instrumented::always_choose(nullptr);
+  Database::open(path_).close();
+  if (!let_read(path_, 61'000)) GTEST_SKIP() << "this file system has no access lists";
+  Database database = Database::open(path_);
+  const platform::File main = platform::File::open(path_, platform::Access::read).value();
+  for (uint32_t user = 61'001; user < 61'010; ++user) {
+    put_rows(database, "t", {{"before", key_of(user)}});
+    const platform::FileTime before = main.provenance().changed;  // by a clock that may tick slowly
+    ASSERT_TRUE(eventually([&] { return let_read(path_, user) && main.provenance().changed != before; }));
+    put_rows(database, "t", {{"after", key_of(user)}});
+    const uint32_t shut_out = user - 1;
+    EXPECT_THAT(access_list_of(log_),
+                testing::Not(testing::HasSubstr(std::string(bytes_of(shut_out).data(), 4))));
+  }
+}
+
+TEST_F(Idle, ADeadWorkersCommitIsSettledUnasked) {
+  Database supervisor = Database::open(path_);
+  const Table table = supervisor.table("t");
+  const std::unique_ptr<Child> worker = stop_child_at("commit.after_order", [&] {
+    put_rows(Database::open(path_), "t", {{"order", "billed"}});
+  });
+  worker->signal(SIGKILL);
+  ASSERT_TRUE(worker->is_killed());
+  EXPECT_TRUE(eventually([&] { return supervisor.snapshot().get(table, "order").has_value(); }));
+}
+
+TEST_F(Idle, ADeletedLogIsPutBackBeforeACrash) {
+  crash_after(path_, {}, [&](Database& database) {
+    put_each(database, rows_);
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
+    EXPECT_THAT([&] { put_rows(database, "t", {{"late", "refused"}}); }, FailsWith(Errc::incompatible));
+  });
+  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
+}
+
+TEST_F(Idle, AnUnfinishedCopyOfTheLogIsRefused) {
+  crash_after(path_, {}, [&](Database& database) {
+    put_each(database, rows_);
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
+  });
+  fs::remove(shared_);
+  const std::string log = read_file(log_);
+  const size_t cut = log.rfind(rows_.rbegin()->second.substr(0, 16));
+  overwrite(log_, cut, std::string(log.size() - cut, 0));
+  EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "its log"));
+}
+
+TEST_F(Idle, TheCopyOfADeletedLogGoesAtTheLastClose) {
+  Database database = Database::open(path_);
+  put_each(database, rows_);
+  ASSERT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
+  database.close();
+  EXPECT_FALSE(fs::exists(log_) || fs::exists(shared_));
+  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
+}
+
+// The parameter is the number of commits before the copy is made. With none, the log has no generation to look in.
+class OlderSharedFile : public Idle, public testing::WithParamInterface<int> {
+ protected:
+  OlderSharedFile() { instrumented::always_choose(nullptr); }
+
+  // For a handle that has seen none of what the copy lacks.
+  Database open_and_go_back() {
+    put_rows(Database::open(path_), "t", {*rows_.begin()});
+    Database database = Database::open(path_);
+    Database writer = Database::open(path_);
+    put_each(writer, Rows(std::next(rows_.begin()), std::next(rows_.begin(), 1 + GetParam())));
+    const std::string older = read_file(shared_);
+    put_each(writer, rows_);
+    writer.close();
+    overwrite(shared_, 0, older);
+    return database;
+  }
+  void TearDown() override { EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}})); }
+};
+
+TEST_P(OlderSharedFile, IsNotRead) {
+  Database database = open_and_go_back();
+  EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
+}
+
+TEST_P(OlderSharedFile, TakesNoCommit) {
+  Database database = open_and_go_back();
+  EXPECT_THAT([&] { put_rows(database, "t", {{"later", "row"}}); }, FailsWith(Errc::io));
+}
+
+TEST_P(OlderSharedFile, IsNotClosedOn) {
+  Database database = open_and_go_back();
+  EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::io, "still needs its log"));
+}
+
+INSTANTIATE_TEST_SUITE_P(CopiedAfter, OlderSharedFile, testing::Values(0, 3));
+
+TEST_F(Idle, AHandleThatHasSeenNewerSharedStateNoticesAtOnce) {
+  instrumented::always_choose(nullptr);
+  Database database = Database::open(path_);
+  put_rows(database, "t", {*rows_.begin()});
+  const std::string older = read_file(shared_);
+  put_each(database, rows_);
+  overwrite(shared_, 0, older);
+  EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
+}
+
+// The sanitizers have threads of their own, or take a main thread that ends for a fault.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+TEST_F(Idle, AProgramEndsWithItsLastThread) {
+  instrumented::always_choose(nullptr);
+  Child program([&] {
+    auto* database = new Database(Database::open(path_));
+    const Table table = database->table("t");
+    database->wait(database->update_deferred([&](Transaction& txn) { put_all(txn, table, rows_); }));
+    // The last thread runs this, and it is one of the database's own.
+    on_exit(
+        [](int /*status*/, void* open) {
+          delete static_cast<Database*>(open);
+          _exit(0);
+        },
+        database);
+    // On a stack of its own, so that it unwinds none of the test's.
+    std::vector<char> stack(1 << 20);
+    ucontext_t context{};
+    getcontext(&context);
+    context.uc_stack = {.ss_sp = stack.data(), .ss_flags = 0, .ss_size = stack.size()};
+    makecontext(
+        &context, [] { pthread_exit(nullptr); }, 0);
+    setcontext(&context);
+  });
+  EXPECT_TRUE(program.succeeds());
+  EXPECT_FALSE(fs::exists(log_));
+}
+#endif
+
+}  // namespace
+}  // namespace wharf::test
