@@ -26,7 +26,8 @@ struct Replay {
   std::deque<Record> tail;              // the records that no later one proves durable
 };
 
-// Fills the index, and installs the roots that the log names. Damage to the log is Errc::corrupt.
+// Fills the index, and installs the roots that the log names. Damage to the log is Errc::corrupt, and a bad
+// block that may hide commits is Errc::io.
 Replay replay_log(const Log& log, const LogSurvey& survey);
 // Sets the shared positions. It syncs the tail, and if the log is `writable` first writes that again.
 void adopt_log(const Log& log, const LogSurvey& survey, const Replay& replay, bool writable);
