@@ -39,7 +39,11 @@ LogChanges::LogChanges(const Log& log, const Grid& grid, LogPosition begin, LogP
       overlay_(grid.page_bytes - sizeof(PageHeader)) {
   const uint64_t index_bytes = uint64_t{log.region().header().index_buckets} * sizeof(platform::Pair<>);
   const bool is_short = log.distance(begin, end) < index_bytes / 2;
-  is_short != sometimes("sweep.lists_the_other_way") ? list_from_log() : sample_index();
+  if (is_short == sometimes("sweep.lists_the_other_way") ||
+      log.noting_damage(end, [&] { list_from_log(); })) {
+    pages_.clear();
+    sample_index();
+  }
 }
 
 Entry LogChanges::read_entry(const Link& link) {
@@ -243,10 +247,12 @@ uint32_t LogChanges::find_versions(uint32_t group, const Snapshots& snapshots, G
 
 bool has_commits(const Log& log, LogPosition begin, LogPosition end) {
   bool found = false;
-  for (const Span& span : log.spans(begin, end)) {
-    if (!found) log.scan({&span, 1}, [&](ByteSpan record) { found = found || is_commit(record); });
-  }
-  return found;
+  const std::optional<Error> damage = log.noting_damage(end, [&] {
+    for (const Span& span : log.spans(begin, end)) {
+      if (!found) log.scan({&span, 1}, [&](ByteSpan record) { found = found || is_commit(record); });
+    }
+  });
+  return found || damage;
 }
 
 }  // namespace wharf

@@ -1,8 +1,8 @@
 // What a durable stretch of the log has changed, group by group.
 //
 // Neither the time before the first group nor the memory grows with the stretch. The pages are listed from the
-// index, unless the stretch is the shorter to read. A page's entries are then found as a reader finds them,
-// so those that a later whole entry replaces are never read.
+// index, unless the stretch is sound and the shorter to read. A page's entries are then found as a reader finds
+// them, so those that a later whole entry replaces are never read.
 #pragma once
 
 #include "log/log.h"
@@ -57,7 +57,7 @@ class LogChanges {
   Overlay overlay_;
 };
 
-// Whether any commit lies in that stretch.
+// Whether any commit lies in that stretch, or damage that may hide one.
 bool has_commits(const Log& log, LogPosition begin, LogPosition end);
 
 }  // namespace wharf

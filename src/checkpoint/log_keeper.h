@@ -22,6 +22,8 @@ class LogKeeper {
 
   // Returns once everything ordered so far is in the main file.
   void checkpoint(Deadline deadline);
+  // Returns once a recovery would meet no damage that is known (log/damage.h). Errc::corrupt if that cannot be.
+  void get_past_damage(const Deadline& deadline);
   // Does one thing that frees log segments.
   void make_room(const Deadline& deadline);
   // The same in the background, for a commit that has no time left.

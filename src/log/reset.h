@@ -44,6 +44,13 @@ class Reset {
   // from the reserve. False if nothing was waiting for them.
   bool force_reuse(Appender& appender, const Deadline& deadline) const;
 
+  // See log/damage.h. The damage is at or before `position`, and counts while a recovery might come to it.
+  void note_damage(LogPosition position) const { state_.damaged.raise(generation_of(position)); }
+  bool has_damage() const {
+    const Generation damaged = state_.damaged.load();
+    return damaged != 0 && damaged >= reusable_below();
+  }
+
   // For recovery, which is alone. An interrupted checkpoint may have aimed as high as the log's `end`.
   void recover(LogPosition horizon, LogPosition end) const;
 

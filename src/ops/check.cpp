@@ -2,9 +2,11 @@
 
 #include "api/state.h"
 #include "base/page_image.h"
+#include "ops/live_pages.h"
 #include "ops/meter.h"
 #include "ops/page_runs.h"
 #include "store/audit.h"
+#include "txn/merge.h"
 
 namespace wharf {
 namespace ops {
@@ -47,7 +49,7 @@ class MeteredPages final : public PageReader {
 
 // Runs `action`, and lists the damage that it finds under `page`.
 void note_damage(CheckReport& report, PageId page, const char* owner, const std::function<void()>& action) {
-  if (const std::optional<Error> error = caught(action, Errc::corrupt, Errc::incompatible))
+  if (const std::optional<Error> error = caught(action, Errc::corrupt, Errc::incompatible, Errc::io))
     report.damage.push_back({page, page * report.page_bytes, owner, error->what()});
 }
 
@@ -76,6 +78,30 @@ uint64_t file_offset_of(Pager& pager, PageId page) {
   return line.image.place.offset() + grid.offset_of_block(line.image.pages_before(index));
 }
 
+// Until a large transaction has been merged, the tables' own trees do not say what they hold.
+void count_through_layers(CheckReport& report, PageReader& pages, std::span<const tree::TreeSummary> trees) {
+  txn::Catalog catalog;
+  catalog.refresh(pages);
+  if (!catalog.has_layer_sets()) return;
+  std::unordered_map<PageId, uint64_t> rows_under;
+  for (const tree::TreeSummary& tree : trees) rows_under[tree.root] = tree.rows;
+  const std::vector<std::string> names = catalog.names(pages);
+  report.tables = names.size();
+  report.rows = 0;
+  for (const std::string& name : names) {
+    const txn::Shape& shape = catalog.shape(pages, catalog.table_named(pages, name));
+    if (!shape.exists())
+      fail(Errc::corrupt, pages.path(), "the name \"", name, "\" leads to no table; salvage the database");
+    if (shape.layer_count == 0) {
+      report.rows += rows_under[shape.base];
+      continue;
+    }
+    txn::MergeCursor rows(pages, shape, {}, nullptr);
+    for (bool on_row = rows.seek(Bytes(), txn::Direction::forward); on_row; on_row = rows.step())
+      ++report.rows;
+  }
+}
+
 }  // namespace
 }  // namespace ops
 
@@ -90,18 +116,24 @@ CheckReport check(Database& database, const Pace& pace) {
   ops::note_damage(report, file_header_page, "the file's root and map", [&] {
     audit_blocks(pager.files().main_reader(), grid_of(region), [&] { return newest_root(region); });
   });
+  if (const std::optional<Error> error = pager.log().find_damage()) {
+    report.damage.push_back({file_header_page, 0, "the log",
+                             concat(error->what(), ". First try a checkpoint, which may save everything")});
+  }
 
   uint64_t pages_expected = 0;
   succeeds([&] { pages_expected = tree::pages_in(tree::runs_in_use(*lane)); });
   ops::Meter meter(pager.path(), pace, pager.options().interrupted);
   meter.begin("checking", pages_expected * report.page_bytes);
-  ops::MeteredPages pages(*lane, meter);
+  ops::LivePages live(*lane, region);
+  ops::MeteredPages pages(live, meter);
   tree::CheckReport found = tree::check(pages);
   meter.report();
 
   for (tree::Damage& damage : found.damage) {
-    report.damage.push_back({damage.page, ops::file_offset_of(pager, damage.page), std::move(damage.owner),
-                             std::move(damage.cause)});
+    uint64_t offset = 0;
+    caught([&] { offset = ops::file_offset_of(pager, damage.page); }, Errc::io);
+    report.damage.push_back({damage.page, offset, std::move(damage.owner), std::move(damage.cause)});
   }
   for (const tree::TreeSummary& tree : found.trees) {
     if (tree.table_id == 0) continue;
@@ -112,17 +144,8 @@ CheckReport check(Database& database, const Pace& pace) {
   report.free_pages = found.free_pages;
   if (!found.damage.empty()) return report;
 
-  ops::note_damage(report, tree::root_page, "a large transaction", [&] {
-    txn::Catalog catalog;
-    catalog.refresh(*lane);
-    if (!catalog.has_layer_sets()) return;
-    const std::vector<std::string> names = catalog.names(*lane);
-    report.tables = names.size();
-    for (const std::string& name : names) {
-      if (catalog.shape(*lane, catalog.table_named(*lane, name)).exists()) continue;
-      fail(Errc::corrupt, pager.path(), "the name \"", name, "\" leads to no table; salvage the database");
-    }
-  });
+  ops::note_damage(report, tree::root_page, "a large transaction",
+                   [&] { ops::count_through_layers(report, pages, found.trees); });
   return report;
 }
 

@@ -14,7 +14,7 @@ class Audit {
   void run() {
     for (;;) {
       ref_ = newest_root_();
-      const std::optional<Error> damage = caught([&] { read_sheets(); }, Errc::corrupt);
+      const std::optional<Error> damage = caught([&] { read_sheets(); }, Errc::corrupt, Errc::io);
       if (!damage) break;
       if (!is_outdated()) throw Error(*damage);
     }

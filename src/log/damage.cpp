@@ -1,0 +1,47 @@
+#include "log/damage.h"
+
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+// A segment is allocated whole before its generation opens. Only one that was recovered may end sooner.
+bool is_cut_short(const Log& log, LogPosition end) {
+  const Region& region = log.region();
+  const SessionHeader& session = region.header();
+  const uint64_t size = log.file().status().size;
+  bool is_cut = false;
+  for (uint64_t segment = size / session.segment_bytes,
+                count = std::min(region->segments.count.load(), segments_max);
+       segment < count; ++segment) {
+    const Generation generation = region->segments.blocks[segment].tag.load();
+    is_cut |= generation >= log.reset().reusable_below() && generation <= generation_of(end) &&
+              log.segments().find(generation) == segment &&
+              (generation >= session.first_generation || size <= log.segments().file_offset(segment));
+    // So that its next taker allocates it again.
+    region->segments.blocks[segment].space.compare_exchange(Block::filled, Block::none);
+  }
+  return is_cut;
+}
+
+}  // namespace
+
+// The length alone would not do: any later allocation restores it.
+void notice_lost_segments(const Log& log, LogPosition end) {
+  bool is_whole = false;
+  succeeds([&] { is_whole = !is_cut_short(log, end) && log.header_of(generation_of(end)); });
+  if (!is_whole) log.reset().note_damage(end);
+}
+
+// The horizon must get into a later generation, and a segment header must then name it.
+void step_past_damage(const Log& log, Appender& appender, const Deadline& deadline) {
+  const Reset reset = log.reset();
+  if (!reset.has_damage()) return;
+  reached("log.steps_past_damage");
+  reset.force_reuse(appender, deadline);
+  if (!reset.has_damage()) return;
+  appender.leave_generation(generation_of(reset.horizon_position()), Room::for_commits, deadline);
+  log.region()->checkpoint.sweep.awaited.raise(log.region()->log.head.key());
+}
+
+}  // namespace wharf

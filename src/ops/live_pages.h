@@ -1,0 +1,38 @@
+// A snapshot's pages for check and salvage, to which one that the disk cannot read is one more that is damaged.
+#pragma once
+
+#include "pager/pager.h"
+
+namespace wharf::ops {
+
+class LivePages final : public PageReader {
+ public:
+  LivePages(Lane& lane, const Region& region)
+      : PageReader(lane.body_bytes(), lane.path()), lane_(lane), region_(region) {}
+
+  PageRef read(PageId id) override {
+    PageRef page;
+    read_or_blame(id, [&] { page = lane_.read(id); });
+    return page;
+  }
+  void read_into(PageId id, MutableBytes body) override {
+    read_or_blame(id, [&] { lane_.read_into(id, body); });
+  }
+  void prefetch(PageId first, uint32_t count) override {
+    caught([&] { lane_.prefetch(first, count); }, Errc::io);
+  }
+
+ private:
+  void read_or_blame(PageId id, const auto& read) const {
+    const std::optional<Error> error = caught(read, Errc::io);
+    if (!error) return;
+    region_.check_exactly();  // a failed session is no page's fault
+    fail(Errc::corrupt, path(), "page ", id, " is unreadable (", error->what(),
+         "); check the disk, then salvage the database or restore a backup");
+  }
+
+  Lane& lane_;
+  const Region& region_;
+};
+
+}  // namespace wharf::ops

@@ -1,0 +1,222 @@
+// A log that has wrong bytes or bad sectors, or has been emptied.
+#include <unistd.h>
+
+#include "files/file_header.h"
+#include "log/scanner.h"
+#include "operations/bad_sector.h"
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+using testing::HasSubstr;
+
+class LogDamage : public testing::Test {
+ protected:
+  static constexpr uint32_t segment_bytes = 1 << 20;
+  static constexpr const char* marker = "<the bytes that go bad>";
+
+  // A few commits start neither a checkpoint nor the filling of segments.
+  LogDamage() { options_.geometry.segment_bytes = segment_bytes; }
+
+  Database open() const { return Database::open(path_, options_); }
+  uint64_t offset_of_text(const std::string& text) const { return read_file(log_path_).find(text); }
+  void spoil_marker() const { overwrite(log_path_, offset_of_text(marker), "#"); }
+
+  // Leaves the marker in an entry that nobody needs, since its page has been logged whole since.
+  static void bury_marker(Database& database) {
+    put_rows(database, "t", {{"key", marker}});
+    for (uint64_t number = 0; number < 40; ++number) put_rows(database, "t", {{"key", key_of(number)}});
+    put_rows(database, "t", {{"key", "last"}});
+  }
+
+  // Commits that are only in the log, and span a few of its blocks.
+  void commit_and_crash() {
+    crash_after(path_, options_, [&](Database& database) {
+      for (const auto& row : rows_) put_rows(database, "t", {row});
+    });
+  }
+
+  LogSurvey survey() const {
+    return {platform::File::open(log_path_, platform::Access::read).value(), segment_bytes, std::nullopt,
+            no_position};
+  }
+  uint64_t newest_segment_offset() const {
+    return uint64_t{survey().headers.rbegin()->second.segment} * segment_bytes;
+  }
+  uint64_t free_segment_offset() const { return uint64_t{survey().headerless.at(0)} * segment_bytes; }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  std::string log_path_ = path_ + "-wal";
+  std::string target_ = dir_.file("rescued.db");
+  Options options_;
+  Rows rows_ = numbered_rows(25, 400);
+};
+
+TEST_F(LogDamage, CheckReportsARecordThatOnlyARecoveryWouldRead) {
+  Database database = open();
+  bury_marker(database);
+  expect_sound(database);
+  spoil_marker();
+  const CheckReport report = check(database);
+  ASSERT_EQ(report.damage.size(), 1U);
+  EXPECT_EQ(report.damage[0].owner, "the log");
+}
+
+TEST_F(LogDamage, CheckReportsOneThatACheckpointHasPassedButNoSegmentHeaderYet) {
+  Database database = open();
+  bury_marker(database);
+  database.checkpoint();
+  spoil_marker();
+  EXPECT_EQ(check(database).damage.size(), 1U);
+}
+
+TEST_F(LogDamage, TheLastCloseSavesEverythingPastARecordThatNobodyNeeds) {
+  {
+    Database database = open();
+    bury_marker(database);
+    spoil_marker();
+  }
+  EXPECT_TRUE(contents_of(path_) == (Contents{{"t", {{"key", "last"}}}}));
+}
+
+TEST_F(LogDamage, ACheckpointLeavesALogThatARecoveryCanRead) {
+  crash_after(path_, options_, [&](Database& database) {
+    bury_marker(database);
+    spoil_marker();
+    database.checkpoint();
+  });
+  EXPECT_TRUE(contents_of(path_) == (Contents{{"t", {{"key", "last"}}}}));
+}
+
+TEST_F(LogDamage, SoDoesTheNextCommitOnceDamageHasBeenSeen) {
+  crash_after(path_, options_, [&](Database& database) {
+    bury_marker(database);
+    spoil_marker();
+    EXPECT_FALSE(check(database).damage.empty());
+    put_rows(database, "t", {{"later", "value"}});
+    expect_sound(database);
+  });
+  EXPECT_TRUE(contents_of(path_) == (Contents{{"t", {{"key", "last"}, {"later", "value"}}}}));
+}
+
+TEST_F(LogDamage, CommitsAreRefusedWhileNoCheckpointCanGetPastIt) {
+  Database database = open();
+  put_rows(database, "other", rows_);
+  put_rows(database, "t", {{"key", marker}});
+  spoil_marker();
+  EXPECT_THAT([&] { database.checkpoint(); }, FailsWith(Errc::corrupt));
+  const auto commit = [&] { put_rows(open(), "other", {{"later", "value"}}); };
+  EXPECT_THAT(commit, FailsWith(Errc::corrupt, "takes no more commits"));
+  salvage(path_, target_);
+  EXPECT_TRUE(contents_of(target_)["other"] == rows_);
+
+  overwrite(log_path_, offset_of_text(marker + 1) - 1, "<");
+  commit();
+  expect_sound(database);
+}
+
+class LostLog : public LogDamage, public testing::WithParamInterface<std::pair<uint64_t, uint64_t>> {
+ protected:
+  // To the first length, and then back up to the second.
+  void cut() const {
+    for (const uint64_t size : {GetParam().first, GetParam().second}) fs::resize_file(log_path_, size);
+  }
+};
+
+TEST_P(LostLog, CostsNoLaterCommitIfEverythingWasCheckpointed) {
+  crash_after(path_, options_, [&](Database& database) {
+    put_rows(database, "t", rows_);
+    database.checkpoint();
+    cut();
+    put_rows(database, "later", {{"key", "value"}});
+  });
+  EXPECT_TRUE(contents_of(path_) == (Contents{{"t", rows_}, {"later", {{"key", "value"}}}}));
+}
+
+TEST_P(LostLog, LetsNoLaterCommitBeConfirmedOtherwise) {
+  Database database = open();
+  const Table table = database.table("t");
+  put_rows(database, "lost", rows_);
+  put_rows(database, "t", {{"key", "value"}});
+  cut();
+  const auto commit = [&] {
+    database.update([&](Transaction& change) { change.put(table, "later", "value"); });
+  };
+  EXPECT_THAT(commit, FailsWith(Errc::outcome_unknown, "damaged"));
+  EXPECT_THAT(commit, FailsWith(Errc::corrupt, "takes no more commits"));
+}
+
+INSTANTIATE_TEST_SUITE_P(EmptiedCutOrZeroed, LostLog,
+                         testing::Values(std::pair(0, 0), std::pair(512, 512), std::pair(0, 8 << 20)));
+
+TEST_F(LogDamage, ABadSectorPastTheEndCostsARecoveryNothing) {
+  commit_and_crash();
+  const BadSector bad(log_path_, newest_segment_offset() + segment_bytes / 2);
+  EXPECT_TRUE(contents_of(path_)["t"] == rows_);
+}
+
+TEST_F(LogDamage, NorDoesOneAtTheStartOfAFreeSegment) {
+  commit_and_crash();
+  const BadSector bad(log_path_, free_segment_offset());
+  EXPECT_TRUE(contents_of(path_)["t"] == rows_);
+}
+
+TEST_F(LogDamage, NorDoesThatKeepNewcomersOut) {
+  std::optional database = open();
+  put_rows(*database, "t", rows_);
+  const BadSector bad(log_path_, free_segment_offset());
+  EXPECT_TRUE(contents_of(path_)["t"] == rows_);
+  database.reset();
+  EXPECT_TRUE(contents_of(path_)["t"] == rows_);
+}
+
+TEST_F(LogDamage, ABadSectorThatHidesTheLastCommitsIsNotTakenForATornTail) {
+  commit_and_crash();
+  fs::remove(path_ + "-shm");
+  {
+    const BadSector bad(log_path_, offset_of_text(rows_.rbegin()->second.substr(380)));
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits"));
+  }
+  EXPECT_TRUE(contents_of(path_)["t"] == rows_);
+}
+
+TEST_F(LogDamage, NorIsOneThatHidesTheNewestSegmentsHeader) {
+  crash_after(path_, options_, [](Database& database) { put_rows(database, "earlier", {{"key", "value"}}); });
+  const std::string main = read_file(path_);
+  commit_and_crash();
+  write_file(path_, main);  // which has no note of that segment
+  fs::remove(path_ + "-shm");
+  const BadSector bad(log_path_, newest_segment_offset());
+  EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits"));
+}
+
+TEST_F(LogDamage, SalvageKeepsTheCommitsBeforeABadSector) {
+  commit_and_crash();
+  const BadSector bad(log_path_, offset_of_text(rows_.rbegin()->second.substr(380)));
+  EXPECT_THAT(salvage(path_, target_).losses.at(0).cause, HasSubstr("log is damaged"));
+  EXPECT_GE(contents_of(target_)["t"].size(), rows_.size() - BadSector::bytes / 400 - 1);
+}
+
+TEST_F(LogDamage, CommitsGetPastABadSectorAheadOfTheLog) {
+  Database database = open();
+  put_rows(database, "t", {{"key", marker}});
+  const Table table = database.table("t");
+  const BadSector bad(log_path_, offset_of_text(marker) + BadSector::bytes);
+  int failures = 0;
+  for (const auto& [key, value] : rows_) {
+    try {
+      Transaction transaction = database.begin();
+      transaction.put(table, key, value);
+      transaction.commit();
+    } catch (const Error&) {
+      ++failures;
+    }
+  }
+  EXPECT_EQ(failures, 1);
+  EXPECT_EQ(contents_of(database.snapshot())["t"].size(), rows_.size() + 1);
+}
+
+}  // namespace
+}  // namespace wharf::test
