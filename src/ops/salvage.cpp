@@ -2,8 +2,8 @@
 //
 // A node does not name its table. One that nothing reaches goes back into a table only if its level and
 // its keys fit exactly one gap, and the catalogue and the free list were whole, so that every other
-// owner is ruled out; and only if no large transaction lay over that table, whose rows are newer. Otherwise
-// its rows go to a "lost+found" table: kept, but never passed off as a table's.
+// owner is ruled out; only if it cannot be part of a value; and only if no large transaction lay over that table,
+// whose rows are newer. Otherwise its rows go to a "lost+found" table: kept, but never passed off as a table's.
 #include <map>
 #include <set>
 
@@ -11,6 +11,7 @@
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "files/side_files.h"
+#include "ops/live_pages.h"
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
 #include "pager/pager.h"
@@ -243,7 +244,7 @@ class Salvage {
 
   // A part of the catalogue is known by its first row, which names a table and leads to another orphan.
   void find_lost_tables() {
-    const std::vector<Orphan> orphans = walk_.find_orphans();
+    const std::vector<Orphan> orphans = walk_.find_orphans().nodes;
     for (const Orphan& orphan : orphans) {
       bool lists_tables = false;
       undamaged([&] {
@@ -263,17 +264,24 @@ class Salvage {
 
   bool is_overlaid(const TableGap& gap) const { return gap.table && overlaid_.contains(gap.table->table.id); }
 
+  // The source may have such tables from an earlier salvage.
+  std::string next_stray_name() {
+    const std::string first = concat("lost+found.", strays_++ % stray_tables_max);
+    std::string name = first;
+    for (uint64_t again = 1; names_.contains(name); ++again) name = concat(first, '.', again);
+    return name;
+  }
+
   void place_orphans(bool owners_known) {
-    const size_t gap_count = owners_known ? gaps_.size() : 0;
-    uint64_t strays = 0;
-    for (const Orphan& orphan : walk_.find_orphans()) {
+    const Orphans orphans = walk_.find_orphans();
+    const size_t gap_count = owners_known && !orphans.may_be_values ? gaps_.size() : 0;
+    for (const Orphan& orphan : orphans.nodes) {
       std::vector<size_t> fitting;
       for (size_t index = 0; index < gap_count; ++index) {
         if (orphan.fits(gaps_[index])) fitting.push_back(index);
       }
       if (fitting.size() != 1 || is_overlaid(gaps_[fitting[0]])) {
-        report_.stray_rows +=
-            copy_tree(orphan.page, {}, create(concat("lost+found.", strays++ % stray_tables_max)));
+        report_.stray_rows += copy_tree(orphan.page, {}, create(next_stray_name()));
       } else if (const TableGap gap = gaps_[fitting[0]]; gap.table) {
         const uint64_t rows = copy_tree(orphan.page, gap.keys, *gap.table);
         gaps_[fitting[0]].rows_found += rows;
@@ -299,6 +307,7 @@ class Salvage {
   std::set<std::string> names_;
   std::vector<TableGap> gaps_;
   std::set<uint64_t> overlaid_;  // the target's ids of the tables that had a layer
+  uint64_t strays_ = 0;
   bool catalogue_whole_ = true;
   bool layers_whole_ = true;
   bool erased_copies_ = false;  // rows were copied that a large transaction may have erased or replaced
@@ -361,9 +370,10 @@ SalvageReport salvage(const std::filesystem::path& source, const std::filesystem
   if (const std::unique_ptr<Pager> pager = in_use ? ops::try_to_join(file->path()) : nullptr) {
     const Pager::LanePtr lane = pager->lane();
     lane->pin(Start::durable);
+    ops::LivePages pages(*lane, pager->log().region());
     PageId page_limit = file->status().size / lane->page_bytes();
-    ops::undamaged([&] { page_limit = tree::page_count(*lane); });
-    return ops::copy_out({*lane, page_limit, 0, false}, *file, target_path, on_progress);
+    ops::undamaged([&] { page_limit = tree::page_count(pages); });
+    return ops::copy_out({pages, page_limit, 0, false}, *file, target_path, on_progress);
   }
 
   const std::unique_ptr<ops::RawPages> pages = ops::RawPages::open(*file);

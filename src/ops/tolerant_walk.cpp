@@ -65,16 +65,22 @@ std::vector<Gap> TolerantWalk::walk(PageId root, const Range& keys, const VisitR
   return gaps;
 }
 
+// Errc::corrupt if the value's list of pages is damaged.
+void TolerantWalk::for_each_run(const tree::Value& value, const std::function<void(tree::Run)>& visit) {
+  if (value.size() > limits::value_bytes_max) tree::fail_damaged(pages_, value.page, "its value is too long");
+  const auto check = [&](tree::Run run) {
+    if (run.end() > taken_.size()) tree::fail_damaged(pages_, run.first, "it lies outside the file");
+    visit(run);
+  };
+  tree::walk_value(pages_, value, check, [&](PageId id) { check({id, 1}); });
+}
+
 std::optional<Bytes> TolerantWalk::read_value(const tree::Value& value) {
   if (!value.is_large()) return value.local;
-  const auto take = [&](tree::Run run) {
-    if (run.end() > taken_.size()) tree::fail_damaged(pages_, run.first, "it lies outside the file");
-    std::fill_n(taken_.begin() + run.first, run.count, true);
-  };
-  const bool is_sound = value.size() <= limits::value_bytes_max && undamaged([&] {
-                          tree::walk_value(pages_, value, take, [&](PageId id) { take({id, 1}); });
-                          tree::read_value(pages_, value, value_);
-                        });
+  const bool is_sound = undamaged([&] {
+    for_each_run(value, [&](tree::Run run) { std::fill_n(taken_.begin() + run.first, run.count, true); });
+    tree::read_value(pages_, value, value_);
+  });
   meter_.add(value.paged_bytes);
   return is_sound ? std::optional<Bytes>(value_) : std::nullopt;
 }
@@ -83,18 +89,53 @@ void TolerantWalk::mark_unused(tree::Run run) {
   for (uint64_t id = run.first; id < std::min<uint64_t>(run.end(), unused_.size()); ++id) unused_[id] = true;
 }
 
-std::vector<Orphan> TolerantWalk::find_orphans() {
-  std::vector<Orphan> orphans;
-  std::set<PageId> children;
-  for (PageId id = tree::first_allocated_page; id < taken_.size(); ++id) {
-    const std::optional<SoundNode> sound = unused_[id] ? std::nullopt : read_sound(id, {});
-    if (!sound || sound->keys.empty()) continue;
-    const tree::Node& node = sound->node;
-    orphans.push_back({id, node.level(), sound->keys.front(), sound->keys.back()});
-    for (uint32_t index = 0; !node.is_leaf() && index <= node.count(); ++index)
-      children.insert(node.child(index));
+TolerantWalk::Claimant TolerantWalk::claims_of(PageId id, const SoundNode& sound) {
+  const tree::Node& node = sound.node;
+  Claimant claimant{.page = id};
+  if (sound.keys.empty()) return claimant;
+  claimant.orphan = {id, node.level(), sound.keys.front(), sound.keys.back()};
+  for (uint32_t index = 0; !node.is_leaf() && index <= node.count(); ++index)
+    claimant.children.push_back(node.child(index));
+  for (uint32_t index = 0; node.is_leaf() && index < node.count(); ++index) {
+    if (const tree::Value value = node.value(index); value.is_large())
+      undamaged([&] { for_each_run(value, [&](tree::Run run) { claimant.values.push_back(run); }); });
   }
-  std::erase_if(orphans, [&](const Orphan& orphan) { return children.contains(orphan.page); });
+  return claimant;
+}
+
+std::vector<bool> TolerantWalk::value_pages_of(std::span<const Claimant> claimants,
+                                               const std::vector<bool>& except) const {
+  std::vector<bool> pages(taken_.size());
+  for (const Claimant& claimant : claimants) {
+    if (except[claimant.page]) continue;
+    for (const tree::Run run : claimant.values) std::fill_n(pages.begin() + run.first, run.count, true);
+  }
+  return pages;
+}
+
+// A page of a value has no header, and may look like any node. So only the claims of unclaimed leaves are believed.
+Orphans TolerantWalk::find_orphans() {
+  std::vector<Claimant> claimants;
+  std::vector<PageId> no_nodes;
+  for (PageId id = tree::first_allocated_page; id < taken_.size(); ++id) {
+    if (taken_[id] || unused_[id]) continue;
+    if (const std::optional<SoundNode> sound = read_sound(id, {})) {
+      claimants.push_back(claims_of(id, *sound));
+    } else if (undamaged([&] { pages_.read(id); })) {
+      no_nodes.push_back(id);
+    }
+  }
+  const std::vector<bool> in_values = value_pages_of(claimants, value_pages_of(claimants, taken_));
+  std::erase_if(claimants, [&](const Claimant& claimant) { return in_values[claimant.page]; });
+  std::set<PageId> children;
+  for (const Claimant& claimant : claimants)
+    children.insert(claimant.children.begin(), claimant.children.end());
+
+  Orphans orphans{.may_be_values = !std::ranges::all_of(no_nodes, [&](PageId id) { return in_values[id]; })};
+  for (Claimant& claimant : claimants) {
+    if (claimant.orphan && !children.contains(claimant.page))
+      orphans.nodes.push_back(std::move(*claimant.orphan));
+  }
   return orphans;
 }
 

@@ -28,6 +28,12 @@ struct Orphan {
   }
 };
 
+struct Orphans {
+  std::vector<Orphan> nodes;  // those that no other has as a child, or as part of a value
+  // Some pages are of values whose rows are lost. Those hold a user's bytes, so some may have passed for nodes.
+  bool may_be_values = false;
+};
+
 class TolerantWalk {
  public:
   using VisitRow = std::function<void(const PageRef& leaf, const std::string& key, const tree::Value& value)>;
@@ -43,14 +49,25 @@ class TolerantWalk {
 
   bool is_taken(PageId id) const { return id >= taken_.size() || taken_[id]; }
   void mark_unused(tree::Run run);
-  // Those that no other orphan has as a child.
-  std::vector<Orphan> find_orphans();
+  Orphans find_orphans();
 
  private:
   struct SoundNode : tree::HeldNode {
     std::vector<std::string> keys;
   };
 
+  // An orphan, and the pages that it leads to.
+  struct Claimant {
+    std::optional<Orphan> orphan;  // none if it has no keys
+    PageId page;
+    std::vector<PageId> children;
+    std::vector<tree::Run> values;
+  };
+
+  Claimant claims_of(PageId id, const SoundNode& sound);
+  std::vector<bool> value_pages_of(std::span<const Claimant> claimants,
+                                   const std::vector<bool>& except) const;
+  void for_each_run(const tree::Value& value, const std::function<void(tree::Run)>& visit);
   std::optional<SoundNode> read_sound(PageId id, const Range& keys);
   void walk_node(Gap place, const VisitRow& visit, std::vector<Gap>& gaps);
 

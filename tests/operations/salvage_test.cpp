@@ -1,5 +1,6 @@
 #include "files/file_header.h"
 #include "log/scanner.h"
+#include "operations/bad_sector.h"
 #include "operations/fixture.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
@@ -160,6 +161,27 @@ TEST_F(Check, SaysWhichPageOfWhichTableIsDamagedEvenIfItIsCached) {
   EXPECT_THAT([&] { backup(database, target_); }, FailsWith(Errc::corrupt));
 }
 
+TEST_F(Check, AndSalvageGoOnPastABadSectorOfADatabaseThatIsOpen) {
+  const uint64_t offset = block_of(pages_to("second", key_of(1500)).back()) * page_bytes;
+  spoil_block(offset / page_bytes);  // for reads through a mapping
+  Database database = Database::open(path_);
+  const BadSector bad(path_, offset);
+  EXPECT_THAT(check(database).damage, testing::Contains(testing::Field(&Damage::file_offset, offset)));
+  const SalvageReport report = salvage(path_, target_);
+  EXPECT_FALSE(report.losses.empty());
+  EXPECT_GT(report.rows, 5900U);
+}
+
+TEST_F(Check, CountsTheRowsOfALargeTransactionThatWasNotYetMerged) {
+  leave_unmerged([](Transaction& transaction, Table first) {
+    transaction.erase(first, Range{key_of(1000), key_of(2000)});
+    put_all(transaction, first, numbered_rows(500, 200, 77));
+    put_all(transaction, transaction.create_table("third"), numbered_rows(300, 100));
+  });
+  Database database = Database::open(path_, {.read_only = true});
+  EXPECT_EQ(check(database).rows, 5300U);
+}
+
 TEST_F(Check, AndSalvageWorkBesideLiveWriters) {
   Database database = Database::open(path_, tiny_options());
   const BusyWriter writer(path_, tiny_options(), 1);
@@ -198,6 +220,60 @@ TEST_F(Salvage, FindsTheRowsBelowADamagedBranch) {
 TEST_F(Salvage, DoesNotGuessWhichOfTwoTablesARowBelongsTo) {
   for (const PageId page : {pages_to("first", key_of(0))[0], pages_to("second", key_of(0))[0]}) spoil(page);
   EXPECT_EQ(salvage_honestly().stray_rows, 6000U);
+}
+
+TEST_F(Salvage, PutsNoStrayRowsInATableThatAnEarlierOneLeft) {
+  expected_["lost+found.0"] = numbered_rows(3000, 10, 555);
+  put_rows(Database::open(path_), "lost+found.0", expected_["lost+found.0"]);
+  flatten();
+  for (const PageId page : {pages_to("first", key_of(0))[0], pages_to("second", key_of(0))[0]}) spoil(page);
+  EXPECT_EQ(salvage_honestly().stray_rows, 6000U);
+}
+
+class SalvageOfAValueThatLooksLikeLeaves : public Damaged {
+ protected:
+  void SetUp() override {
+    Damaged::SetUp();
+    const std::string leaf = read_file(path_).substr(
+        block_of(pages_to("second", key_of(1500)).back()) * page_bytes + sizeof(PageHeader),
+        page_bytes - sizeof(PageHeader));
+    const Rows rows = {{key_of(2900), std::string(leaf.size(), 'x') + leaf + leaf}};
+    expected_["first"][key_of(2900)] = rows.begin()->second;
+    put_rows(Database::open(path_), "first", rows);
+    flatten();
+    pages_ = pages_to("first", key_of(2900));
+  }
+
+  std::vector<PageId> pages_;
+};
+
+TEST_F(SalvageOfAValueThatLooksLikeLeaves, TakesNoRowsFromIt) {
+  spoil(pages_[0]);
+  EXPECT_EQ(salvage_honestly().stray_rows, 0U);
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(SalvageOfAValueThatLooksLikeLeaves, PutsNoneInATableIfItsOwnLeafIsLostToo) {
+  for (const PageId page : {pages_[0], pages_[pages_.size() - 2]}) spoil(page);
+  EXPECT_GT(salvage_honestly().stray_rows, 2900U);
+}
+
+TEST_F(Salvage, CopiesPagesThatLieFarAboveAReservationThatWasNeverWritten) {
+  {
+    Database database = Database::open(path_, tiny_options());
+    const Table first = database.table("first");
+    expected_["early"] = numbered_rows(1000, 100);  // which use up the free pages
+    for (const auto& row : expected_["early"]) put_rows(database, "early", {row});
+    const std::string huge(100 << 20, 'x');
+    const std::unique_ptr<Child> importer = stop_child_at("txn.wrote_layer_chunk", [&] {
+      database.update([&](Transaction& transaction) { transaction.put(first, "huge", huge); });
+    });
+    expected_["late"] = numbered_rows(500, 100);
+    for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
+    ASSERT_GT(pages_to("late", key_of(499)).back(), 100'000U);
+  }
+  EXPECT_TRUE(salvage_honestly().losses.empty());
+  EXPECT_TRUE(rescued_ == expected_);
 }
 
 TEST_F(Salvage, NeedsNeitherTheHeaderNorTheRootPageNorTheFreeList) {
@@ -261,6 +337,21 @@ TEST_F(Salvage, SaysSoWhenTheLogWasCutShort) {
   fs::resize_file(path_ + "-wal",
                   read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
+}
+
+TEST_F(Salvage, SaysSoWhenTheLogWasCutShortAndTheHeaderIsDamagedToo) {
+  commit_and_crash(50);
+  fs::resize_file(path_ + "-wal",
+                  read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)));
+  spoil_block(0);
+  EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
+}
+
+TEST_F(Salvage, SaysSoWhenNothingIsLeftToShowThatTheLogIsWhole) {
+  commit_and_crash(50);
+  fs::remove(path_ + "-shm");
+  spoil_block(0);
+  EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("nothing shows"));
 }
 
 TEST_F(Salvage, SaysSoWhenOnlyTheNoteOfACheckpointShowsThatTheLogWasCutShort) {
