@@ -2,6 +2,7 @@
 
 #include "base/buffer.h"
 #include "base/hooks.h"
+#include "files/side_files.h"
 #include "log/record.h"
 
 namespace wharf::format1 {
@@ -65,10 +66,7 @@ void refuse_if_seen_across_an_overlay(const File& main) {
   const bool overlay = shared->file_system() == platform::FileSystemKind::overlay;
   if (last.magic == SessionHeader::signature && last.layout_version == 2 &&
       last.born == shared->provenance().born && (last.through_overlay != 0) != overlay) {
-    fail(Errc::incompatible, main.path(),
-         "was opened on the other side of an overlay file system, where locks ",
-         "cannot be seen from here; use it from that side. If nothing has it open there, delete ",
-         shared->path());
+    fail_across_an_overlay(main, *shared);
   }
 }
 

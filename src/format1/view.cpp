@@ -40,7 +40,8 @@ File View::make_stand_in() const {
 }
 
 void View::check_is_current() const {
-  if (main_.status_unless_replaced()) return;
+  // A file that is mounted alone keeps that name even when it is deleted.
+  if (const auto status = main_.status_unless_replaced(); status && status->links != 0) return;
   fail(Errc::incompatible, main_.path(),
        "was upgraded from format 1, or deleted or replaced, while this read-only ",
        "handle had it open; close it, and open the database again");

@@ -56,6 +56,7 @@ bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
   while (pager.durable() <= seen) {
     if (deadline.interrupted()) deadline.check(pager.path(), "a change");
     if (deadline.passed()) return false;
+    pager.files().check_is_current();
     const LogPosition ordered = region->log.head.key();
     const Nanos start = platform::now();
     pager.await_commit_after(seen, deadline.nap(abandoned_after));
@@ -232,6 +233,7 @@ Change wait(Pager& pager, LogPosition after, std::chrono::nanoseconds timeout,
   const Deadline deadline(timeout.count(), &pager.options().interrupted);
   if (after > pager.durable()) pager.lane()->committer().await_durable(after, pager.deadline());
   for (;;) {
+    pager.files().check_is_current();
     const Change change = catch_up();
     if (change) return change;
     if (deadline.interrupted()) deadline.check(pager.path(), "a change");

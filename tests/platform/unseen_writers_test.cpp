@@ -1,0 +1,68 @@
+// A reader with no write access relies on its lock, which some mounts keep from the writers.
+#include <sys/mount.h>
+
+#include "operations/fixture.h"
+#include "platform/calls.h"
+
+namespace wharf::test {
+namespace {
+
+class UnseenWriters : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  }
+
+  // "seen" is a read-only mount of the upper directory of "merged".
+  void on_an_overlay(const std::function<void()>& body) const {
+    EXPECT_TRUE(Child([&] {
+                  enter_private_mounts();
+                  ASSERT_EQ(mount("none", dir_.path().c_str(), "tmpfs", 0, nullptr), 0);
+                  fs::current_path(dir_.path());
+                  for (const char* name : {"lower", "upper", "work", "merged", "seen"})
+                    fs::create_directory(name);
+                  ASSERT_EQ(
+                      mount("none", "merged", "overlay", 0, "lowerdir=lower,upperdir=upper,workdir=work"), 0);
+                  ASSERT_EQ(mount("upper", "seen", nullptr, MS_BIND, nullptr), 0);
+                  ASSERT_EQ(mount(nullptr, "seen", nullptr, MS_BIND | MS_REMOUNT | MS_RDONLY, nullptr), 0);
+                  put_rows(open_writer(), "t", {});
+                  body();
+                }).succeeds());
+  }
+  static Database open_writer() { return Database::open("merged/db", tiny_options()); }
+  static Database open_reader() { return Database::open("seen/db", {.read_only = true}); }
+
+  TempDir dir_;
+};
+
+TEST_F(UnseenWriters, OneAcrossAnOverlayKeepsTheReaderOut) {
+  on_an_overlay([] {
+    const Database writer = open_writer();
+    EXPECT_THAT([] { open_reader(); }, FailsWith(Errc::incompatible, "overlay"));
+  });
+}
+
+TEST_F(UnseenWriters, OneThatComesLaterEndsNewSnapshotsAndWaits) {
+  on_an_overlay([] {
+    Database reader = open_reader();
+    const Position after = reader.snapshot().position();
+    put_rows(open_writer(), "u", {});
+    const auto was_changed = FailsWith(Errc::incompatible, "was changed by a writer");
+    EXPECT_THAT([&] { return reader.snapshot(); }, was_changed);
+    EXPECT_THAT([&] { return wait_for_commit(reader, after, {}); }, was_changed);
+  });
+}
+
+TEST_F(UnseenWriters, ANetworkFileSystemIsRefusedToAReaderTooUnlessAllowed) {
+  on_an_overlay([] {
+    constexpr uint32_t fuse = 0x65735546, nfs = 0x6969;
+    for (const uint32_t type : {fuse, nfs}) {
+      calls.file_system_type = type;
+      EXPECT_THAT([] { open_reader(); }, FailsWith(Errc::incompatible, "network"));
+      EXPECT_EQ(contents_of("seen/db", {.read_only = true, .allow_network_file_system = true}).size(), 1U);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test
