@@ -35,7 +35,6 @@ class Injector {
   void note_io_error();
   bool has_had_io_error() const { return last_io_error_ != 0; }
 
-
   // What has happened since a given time, or is still going on.
   bool disk_full_since(Nanos time) const { return disk_full_until_ >= time; }
   bool io_error_since(Nanos time) const { return last_io_error_ >= time; }
