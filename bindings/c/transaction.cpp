@@ -24,9 +24,13 @@ void adopt(wharf_txn& handle, Transaction transaction) {
   handle.reader = handle.writer = &handle.transaction.emplace(std::move(transaction));
 }
 
+bool is_borrowed(const wharf_txn& txn) {
+  return !txn.snapshot && !txn.transaction;
+}
+
 wharf_status commit_and_free(wharf_txn* txn, wharf_position* out, const auto& commit) {
   const wharf_status status = guarded([&] { deliver(commit(writer_of(txn)), out); });
-  wharf_end(txn);
+  if (!is_borrowed(*txn)) delete txn;  // a body's commit is refused, and leaves its writes to the update
   return status;
 }
 
@@ -79,10 +83,10 @@ wharf_status wharf_commit_deferred(wharf_txn* txn, wharf_position* ticket) {
 
 void wharf_end(wharf_txn* txn) {
   if (txn == nullptr) return;
-  if (txn->snapshot || txn->transaction) {
-    delete txn;
-  } else {
+  if (is_borrowed(*txn)) {
     txn->writer->rollback();
+  } else {
+    delete txn;
   }
 }
 

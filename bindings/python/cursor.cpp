@@ -42,10 +42,9 @@ Ref only_keys(PyObject& object) {
 
 bool advance(CursorObject& self) {
   Cursor& cursor = self.open();
-  const Next next = std::exchange(self.next, Next::step);
-  if (next == Next::step) return self.reverse ? cursor.previous() : cursor.next();
-  if (next == Next::start) return self.reverse ? cursor.last() : cursor.first();
-  return cursor.valid();
+  if (self.next == Next::start) return self.reverse ? cursor.last() : cursor.first();
+  if (self.next == Next::current && cursor.valid()) return true;
+  return self.reverse ? cursor.previous() : cursor.next();
 }
 
 // `for key, value in ...` lets go of each tuple at once, so the same one can serve again. But from 3.14 a
@@ -68,8 +67,12 @@ Ref pair(CursorObject& self, Ref first, Ref second) {
 PyObject* next_row(PyObject* object) {
   return guarded([&] {
     CursorObject& self = Holder::of(object);
-    if (!advance(self)) return Ref();
-    return self.keys_only ? key(self) : pair(self, key(self), value(self));
+    const bool on_row = advance(self);
+    self.next = Next::current;  // so a row whose value fails to read is not passed over
+    if (!on_row) return Ref();
+    Ref row = self.keys_only ? key(self) : pair(self, key(self), value(self));
+    self.next = Next::step;
+    return row;
   });
 }
 

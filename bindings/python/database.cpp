@@ -46,18 +46,8 @@ Ref reduce(PyObject& object) {
   return own(PyTuple_Pack(2, Py_TYPE(&object), Object<DatabaseObject>::of(&object).reopen_arguments.get()));
 }
 
-// The last to close checkpoints, which can take a while. A failure is a warning, since an exception from a
-// `with` block would suggest that its commits had failed.
 Ref close(DatabaseObject& self) {
-  std::optional<Database> closing = std::exchange(self.database, std::nullopt);
-  if (!closing) return none();
-  self.closed = true;
-  try {
-    without_gil([&] { return closing->close(), true; });
-  } catch (const Error& error) {
-    const Ref text = own(PyUnicode_DecodeFSDefault(error.what()));
-    if (PyErr_WarnFormat(PyExc_RuntimeWarning, 1, "%U", text.get()) != 0) throw Raised{};
-  }
+  self.close();
   return none();
 }
 
@@ -71,7 +61,7 @@ Ref table(DatabaseObject& self, const Arguments& arguments) {
 }
 
 Ref snapshot(DatabaseObject& self) {
-  return wrap_snapshot(self.database ? self.database->snapshot() : self.handle().snapshot());
+  return wrap_snapshot(self.handle().snapshot());
 }
 
 Ref begin(DatabaseObject& self) {
@@ -88,11 +78,24 @@ auto run_update(DatabaseObject& self, const Arguments& arguments,
                 Outcome (Database::*update)(const std::function<void(Transaction&)>&)) {
   PyObject* body = arguments.match({"body"})[0];
   Ref result;
+  bool body_raised = false;
   const auto attempt = [&](Transaction& transaction) {
-    with_gil([&] { result = run_body(body, transaction); });
+    with_gil([&] {
+      body_raised = true;
+      result = run_body(body, transaction);
+      body_raised = false;
+    });
   };
-  const auto outcome = waiting(self, [&](Database& database) { return (database.*update)(attempt); });
-  return std::pair(std::move(result), outcome);
+  try {
+    const auto outcome = waiting(self, [&](Database& database) { return (database.*update)(attempt); });
+    return std::pair(std::move(result), outcome);
+  } catch (const Error& error) {
+    // What the body saw could not be made durable, so its exception may rest on a commit that will be lost.
+    // KeyboardInterrupt and SystemExit say nothing of the data. The other error is a forked child's.
+    if (body_raised && error.code() != Errc::invalid_argument && PyErr_ExceptionMatches(PyExc_Exception) != 0)
+      PyErr_Clear();
+    throw;
+  }
 }
 
 Ref update(DatabaseObject& self, const Arguments& arguments) {
@@ -166,15 +169,6 @@ Ref attachments(DatabaseObject& self) {
 }
 
 }  // namespace
-
-DatabaseObject::~DatabaseObject() {
-  if (database) close_without_gil(database);
-}
-
-Database DatabaseObject::handle() const {
-  if (!database) throw Error(Errc::invalid_argument, "this database handle is closed; open another");
-  return *database;
-}
 
 void add_database_type(PyObject* module) {
   static PyMethodDef methods[] = {

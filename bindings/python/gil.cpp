@@ -103,9 +103,13 @@ uint64_t Released::current_greenlet() {
   return released == nullptr ? 0 : released->greenlet_;
 }
 
-void close_without_gil(std::optional<Database>& database) noexcept {
+uint64_t fork_count() {
+  return forks;
+}
+
+void deaf_without_gil(const std::function<void()>& call) noexcept {
   PyThreadState* saved = PyEval_SaveThread();
-  database.reset();
+  call();
   restore_thread(saved);
 }
 

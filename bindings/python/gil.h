@@ -81,8 +81,10 @@ void with_gil(const auto& call) {
   if (thrown) std::rethrow_exception(thrown);
 }
 
-// For destructors. Unlike without_gil, it runs no signal handlers, which would have nowhere to raise.
-void close_without_gil(std::optional<Database>& database) noexcept;
+// Unlike without_gil, it runs no signal handlers, which would have nowhere to raise. `call` must not throw.
+void deaf_without_gil(const std::function<void()>& call) noexcept;
+
+uint64_t fork_count();  // it rises in each child
 
 // Calls Python code from inside with_gil. TypeError if it only returns something that would do the work
 // later.

@@ -6,34 +6,9 @@
 
 #include <list>
 
-#include "python/gil.h"
+#include "python/handle.h"
 
 namespace wharf::python {
-
-struct DatabaseObject {
-  ~DatabaseObject();
-  // A copy, which stays open even if another thread closes this object.
-  Database handle() const;
-
-  std::optional<Database> database;
-  std::atomic<bool> closed = false;  // for its calls that are under way, which lack the GIL
-  Ref reopen_arguments;
-};
-
-// Returns `call(Database&)`, run without the GIL.
-auto waiting(const DatabaseObject& self, const auto& call) {
-  Database database = self.handle();
-  const auto with_own_copy = [&] {
-    Database copy = std::move(database);  // if it turns out to be the last, closing takes a while
-    return call(copy);
-  };
-  try {
-    return without_gil(with_own_copy, &self.closed);
-  } catch (const Error& error) {
-    if (!self.closed || error.code() != Errc::interrupted) throw;
-    throw Error(error.code(), std::string(error.what()) + "; the handle was closed");
-  }
-}
 
 struct CursorObject;
 

@@ -6,19 +6,16 @@
 namespace wharf {
 
 struct [[gnu::visibility("hidden")]] BulkLoader::State {
-  State(std::shared_ptr<Database::State> of_database, Table table)
-      : database(std::move(of_database)),
-        engine(database->engine()),
-        load(std::make_unique<txn::BulkLoad>(engine, table)) {}
+  State(EnginePtr of_engine, Table table)
+      : engine(std::move(of_engine)), load(std::make_unique<txn::BulkLoad>(*engine, table)) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
     platform::expect_faults();
-    if (engine.inherited()) std::ignore = load.release();
+    if (engine->inherited()) std::ignore = load.release();
   }
 
-  std::shared_ptr<Database::State> database;
-  txn::Engine& engine;
+  EnginePtr engine;
   std::unique_ptr<txn::BulkLoad> load;
 };
 
@@ -26,7 +23,7 @@ namespace {
 
 txn::BulkLoad& open(const std::unique_ptr<BulkLoader::State>& state) {
   if (!state) fail_ended("bulk load");
-  if (state->engine.inherited()) fail_inherited("bulk load", state->engine);
+  if (state->engine->inherited()) fail_inherited("bulk load", *state->engine);
   platform::expect_faults();
   return *state->load;
 }
@@ -35,7 +32,7 @@ txn::BulkLoad& open(const std::unique_ptr<BulkLoader::State>& state) {
 
 BulkLoader Database::bulk_load(Table table) {
   check_outside_update(State::engine_behind(*this));
-  return BulkLoader(std::make_unique<BulkLoader::State>(state_, table));
+  return BulkLoader(std::make_unique<BulkLoader::State>(state_->engine(), table));
 }
 
 BulkLoader::BulkLoader(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -56,7 +53,7 @@ void BulkLoader::append(Bytes key, Bytes value) {
 Position BulkLoader::commit() {
   txn::BulkLoad& load = open(state_);
   const std::unique_ptr<State> ending = std::move(state_);
-  check_outside_update(ending->engine);
+  check_outside_update(*ending->engine);
   return number_of(load.commit());
 }
 

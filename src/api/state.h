@@ -10,6 +10,10 @@
 
 namespace wharf {
 
+// The handle's copies share one reference, and each transaction and loader has its own. So those that a child
+// inherits do not keep the child's engine open.
+using EnginePtr = std::shared_ptr<txn::Engine>;
+
 struct [[gnu::visibility("hidden")]] Database::State {
   State(const std::string& path, const Options& options);
   State(const State&) = delete;
@@ -17,20 +21,21 @@ struct [[gnu::visibility("hidden")]] Database::State {
   ~State();
 
   // This process's engine. The first call after a fork opens it.
-  txn::Engine& engine();
+  const EnginePtr& engine();
   static void close(std::shared_ptr<State> state);  // see Database::close
   static txn::Engine& engine_behind(const Database& database);
 
  private:
-  platform::Atomic<txn::Engine*> engine_{};
+  struct Attached;
+
+  platform::Atomic<Attached*> attached_{};
   std::string path_;
   Options reopen_options_;
 };
 
 struct [[gnu::visibility("hidden")]] Snapshot::State {
-  State(std::shared_ptr<Database::State> of_database, txn::Engine & of_engine,
-        txn::Engine::WorkspacePtr owned)
-      : database(std::move(of_database)), engine(&of_engine), workspace(std::move(owned)) {}
+  State(EnginePtr of_engine, txn::Engine::WorkspacePtr owned)
+      : engine(std::move(of_engine)), workspace(std::move(owned)) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
@@ -42,8 +47,7 @@ struct [[gnu::visibility("hidden")]] Snapshot::State {
   // Rolls back and lets go of the workspace and the database.
   void end() noexcept;
 
-  std::shared_ptr<Database::State> database;
-  txn::Engine* engine;  // null once ended
+  EnginePtr engine;  // null once ended
   txn::Engine::WorkspacePtr workspace;
   Cursor::State* cursors = nullptr;  // a list
   bool open = true;

@@ -28,8 +28,8 @@ Position commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait
          "the body of update must not commit; return from it instead");
   }
   state->close();
-  const auto database = state->database;
-  txn::Engine& engine = *state->engine;
+  const EnginePtr held = state->engine;
+  txn::Engine& engine = *held;
   const txn::Engine::WorkspacePtr owned = std::move(state->workspace);
   state->end();
   if (workspace.writes().row_count() != 0) check_outside_update(engine);
@@ -57,8 +57,7 @@ void Snapshot::State::end() noexcept {
   close();
   if (engine != nullptr && engine->inherited()) std::ignore = workspace.release();
   workspace.reset();
-  engine = nullptr;
-  database.reset();
+  engine.reset();
 }
 
 Snapshot::Snapshot(std::shared_ptr<State> state) : state_(std::move(state)) {}

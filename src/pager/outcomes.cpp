@@ -10,6 +10,8 @@ Outcomes::Outcomes(const Log& log, Marks* marks)
       marks_(marks),
       inherited_from_(region_->inherited.from.load()),
       inherited_to_(region_->inherited.to.load()),
+      out_of_memory_(*caught([&] { fail_outcome_unknown(region_.path(), "memory ran out before its flush"); },
+                             Errc::outcome_unknown)),
       background_(log) {
   doubts_seen_.store(platform::process_counter().load());
   ordered_at_open_ = region_->log.head.key();
@@ -40,6 +42,9 @@ void Outcomes::await(Committer& committer, LogPosition position, const Deadline&
   } catch (const Error& error) {
     if (error.code() == Errc::outcome_unknown) note_doubt(position);
     throw;
+  } catch (const std::bad_alloc&) {
+    note_doubt(position);
+    throw Error(out_of_memory_);
   }
   background_.offer_to_reside();
 }

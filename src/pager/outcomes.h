@@ -54,6 +54,7 @@ class Outcomes {
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
   Atomic<LogPosition> must_see_{};
 
+  Error out_of_memory_;  // made while there is some. Copying it takes none
   BackgroundFlusher background_;
 };
 

@@ -36,7 +36,7 @@ Shape resolve(PageReader& pages, const PublishedSets& published, uint64_t table)
     if (entry.created != 0) {
       shape.base = entry.rows.root;
     } else {
-      shape.layers[shape.layer_count++] = {entry.rows.root, entry.erased.root};
+      shape.layers[shape.layer_count++] = {entry.rows.root, entry.erased.root, entry.rows.id};
     }
   }
   return shape;

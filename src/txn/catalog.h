@@ -10,6 +10,7 @@ namespace wharf::txn {
 struct Layer {
   PageId rows = 0;
   PageId erased = 0;  // 0 if it erases no range
+  uint64_t id = 0;    // of the hidden tree of its rows. A later layer may have the same pages
   bool operator==(const Layer&) const = default;
 };
 

@@ -31,6 +31,7 @@ class Engine {
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers. False
   // if the caller must wait for it after all.
   [[nodiscard]] bool defer(LogPosition position);
+  LogPosition last_deferred() const { return last_deferred_.load(); }
   // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
   void await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline);
   void await_read_durable(Lane& lane, LogPosition position) {

@@ -43,11 +43,18 @@ bool WorkspaceCursor::seek_past_gap(std::optional<Bytes> key, Direction directio
   return true;
 }
 
+// After a move that failed, "no more rows" would be a wrong answer.
+bool WorkspaceCursor::stay_off_rows() const {
+  if (place_ == Place::no_row) return false;
+  fail(Errc::invalid_argument, workspace_.pager().path(),
+       "the cursor lost its place when its last move failed; seek to a key to go on");
+}
+
 bool WorkspaceCursor::step_with_care(Direction direction) {
   const bool leaves_enough = notes_ && read().leaves.size() >= stretch_leaves + 2 * shape_.layer_count;
   const bool same_read = direction == merged_.direction() && !leaves_enough;
   if (same_read && writes_version_ == workspace_.writes().version()) {
-    valid_ = false;
+    place_ = Place::lost;
     return arrive(merged_.step());
   }
   start_ = merged_.key();
@@ -56,7 +63,7 @@ bool WorkspaceCursor::step_with_care(Direction direction) {
 }
 
 bool WorkspaceCursor::start_at(std::optional<Bytes> key, Direction direction, bool same_read) {
-  valid_ = false;
+  place_ = Place::lost;
   if (writable_) workspace_.open(table_);
   writes_version_ = workspace_.writes().version();
   if (notes_ && !same_read) {
@@ -69,7 +76,7 @@ bool WorkspaceCursor::start_at(std::optional<Bytes> key, Direction direction, bo
 
 // Stretches the read to the row reached, or to the edge of the range if there was none.
 bool WorkspaceCursor::arrive(bool on_row) {
-  if (!notes_) return valid_ = on_row;
+  if (!notes_) return land(on_row);
   Read& covered = read();
   if (merged_.direction() == Direction::backward) {
     covered.begin = on_row ? merged_.key() : range_.begin;
@@ -80,7 +87,7 @@ bool WorkspaceCursor::arrive(bool on_row) {
   } else {
     covered.kind = Read::Kind::unbounded;
   }
-  return valid_ = on_row;
+  return land(on_row);
 }
 
 Bytes WorkspaceCursor::value() {

@@ -13,18 +13,20 @@ class WorkspaceCursor final : private tree::LeafObserver {
   bool seek(Bytes key);
   bool seek_before(std::optional<Bytes> key);  // no key lies past the end
   bool step(Direction direction) {
-    if (!valid_) return false;
+    if (place_ != Place::on_row) return stay_off_rows();
     if (writable_ || direction != merged_.direction()) return step_with_care(direction);
-    valid_ = false;  // in case it throws
-    return valid_ = merged_.step();
+    place_ = Place::lost;  // in case it throws
+    return land(merged_.step());
   }
 
-  bool valid() const { return valid_; }
+  bool valid() const { return place_ == Place::on_row; }
   Bytes key() const { return merged_.key(); }
   Bytes value();
   void value_into(ValueSink& sink);
 
  private:
+  enum class Place : uint8_t { no_row, on_row, lost };
+
   // A stretch that the last seek found empty. Only a put or a rollback can change that, so the same seek can
   // start past it. Otherwise "erase the first row, until there is none" would take quadratic time.
   struct Gap {
@@ -39,6 +41,11 @@ class WorkspaceCursor final : private tree::LeafObserver {
   bool step_with_care(Direction direction);
   bool start_at(std::optional<Bytes> key, Direction direction, bool same_read);
   bool arrive(bool on_row);
+  bool land(bool on_row) {
+    place_ = on_row ? Place::on_row : Place::no_row;
+    return on_row;
+  }
+  bool stay_off_rows() const;
   Read& read() { return workspace_.reads().keys[read_index_]; }
 
   Workspace& workspace_;
@@ -47,7 +54,7 @@ class WorkspaceCursor final : private tree::LeafObserver {
   const Shape& shape_;
   bool writable_;
   bool notes_;
-  bool valid_ = false;
+  Place place_ = Place::no_row;
   uint64_t writes_version_ = 0;
   size_t read_index_ = 0;
   std::string start_;

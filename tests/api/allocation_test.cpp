@@ -7,9 +7,11 @@
 namespace {
 
 thread_local int64_t allocations_until_failure = -1;  // never, once it is negative
+thread_local bool failure_lasts = false;
 
 void* allocate(size_t bytes, size_t alignment) {
   void* memory = nullptr;
+  if (allocations_until_failure == 0 && failure_lasts) throw std::bad_alloc();
   if (allocations_until_failure-- == 0 ||
       posix_memalign(&memory, std::max(alignment, sizeof memory), std::max<size_t>(bytes, 1)) != 0) {
     throw std::bad_alloc();
@@ -118,6 +120,22 @@ TEST_F(Allocation, AFailureAnywhereInAnExclusiveTransactionEndsIt) {
     put_all(transaction, table_, rows);
     transaction.commit();
   });
+}
+
+// With no memory left, not even an error's message can be made.
+TEST_F(Allocation, ACommitThatRunsOutOfMemoryForGoodIsToldTruly) {
+  Told told = Told::not_committed;
+  for (int64_t failing = 0; told != Told::committed; ++failing) {
+    Transaction transaction = Database::open(path(), options_).begin();
+    transaction.put(table_, key_of(failing), "v");
+    failure_lasts = true;
+    allocations_until_failure = failing;
+    told = attempt([&] { transaction.commit(); });
+    allocations_until_failure = -1;
+    failure_lasts = false;
+    const bool is_there = db().begin_exclusive().get(table_, key_of(failing)).has_value();
+    ASSERT_EQ(is_there, told != Told::not_committed) << "allocation " << failing;
+  }
 }
 
 // The caller of a C or Python function may well go on after it has run out of memory.

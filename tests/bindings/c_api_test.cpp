@@ -80,6 +80,16 @@ TEST_F(CApi, OnlyAnotherFiberCommitsFromInsideAnUpdate) {
   wharf_close(handle);
 }
 
+TEST_F(CApi, ACommitThatABodyIsRefusedLeavesItsWritesToTheUpdate) {
+  auto body = [&](wharf_txn* txn) {
+    wharf_put(txn, table, bytes("k"), bytes("v"));
+    EXPECT_EQ(wharf_commit(txn, nullptr), WHARF_INVALID_ARGUMENT);
+    return WHARF_OK;
+  };
+  EXPECT_EQ(wharf_update(db, call<decltype(body), wharf_txn*>, &body, nullptr), WHARF_OK);
+  EXPECT_EQ(get("k"), "v");
+}
+
 TEST_F(CApi, ABodysOwnStatusRollsBackAndIsReturned) {
   auto body = [&](wharf_txn* txn) {
     wharf_put(txn, table, bytes("k"), bytes("v"));

@@ -39,6 +39,28 @@ class Outcomes(DatabaseTest):
             while not self.db.poll(ticket):
                 pass
 
+    def test_a_bodys_exception_does_not_outrun_what_it_read(self):
+        def refuse_twice(txn):
+            if txn.get(self.table, b"k") == b"new":
+                raise KeyError("done already")
+            self.change(txn)
+
+        self.put(b"k")
+        with failing_writes():
+            self.assertRaises(wharf.OutcomeUnknownError, self.db.update, refuse_twice)
+            self.assertRaises(wharf.StorageError, self.db.update, refuse_twice)
+        self.assertRaises(KeyError, self.db.update, refuse_twice)
+
+    def test_close_raises_if_deferred_commits_may_be_lost(self):
+        for keeps_snapshot in (False, True):
+            db = wharf.open(self.path)
+            db.update(self.change)
+            snapshot = db.snapshot() if keeps_snapshot else None
+            with failing_writes():
+                db.update_deferred(self.change)
+                self.assertRaises(wharf.OutcomeUnknownError, db.close)
+            del snapshot
+
     def test_a_lost_commit_is_not_confirmed(self):
         context = multiprocessing.get_context("fork")
         ticket = context.RawValue(ctypes.c_uint64)

@@ -1,0 +1,98 @@
+// Opening and closing a handle's engine, in each process that uses it.
+#include "api/state.h"
+
+#include "platform/shared_memory.h"
+
+namespace wharf {
+namespace {
+
+// What became of an engine, once its last reference has gone.
+struct Ending {
+  Pager::CloseFailure failure;
+  platform::Atomic<uint32_t> is_over{};
+};
+
+// A close that gave up here would lose commits; see BackgroundFlusher::finish.
+Pager::CloseFailure flush_deferred(txn::Engine& engine) {
+  Pager& pager = engine.pager();
+  try {
+    if (const LogPosition last = engine.last_deferred(); last > pager.durable())
+      pager.outcomes().await(pager.lane()->committer(), last, Deadline(Deadline::forever));
+    return {};
+  } catch (const std::exception&) {
+    return {std::current_exception(), false};
+  }
+}
+
+void report(const std::string& path, const Pager::CloseFailure& failure) {
+  if (!failure.cause) return;
+  try {
+    std::rethrow_exception(failure.cause);
+  } catch (const std::exception& error) {
+    if (!failure.flushed)
+      fail(Errc::outcome_unknown, path, "was closed, but its deferred commits may be lost (", error.what(),
+           ")");
+    const auto* ours = dynamic_cast<const Error*>(&error);
+    if (ours == nullptr) throw;
+    // The message of a wait that was given up advises trying again.
+    const bool ran_out_of_time =
+        ours->code() == Errc::interrupted ||
+        std::string_view(error.what()).find("timed out waiting") != std::string_view::npos;
+    fail(ours->code(), path, "was closed, but still needs its log; keep ", path,
+         "-wal with it until it has been opened and closed again (",
+         ran_out_of_time ? "the last checkpoint timed out or was interrupted" : error.what(), ")");
+  }
+}
+
+}  // namespace
+
+struct Database::State::Attached {
+  explicit Attached(std::unique_ptr<txn::Engine> opened)
+      : engine(opened.release(), [ending = ending](txn::Engine* last) {
+          if (last->inherited()) return;
+          platform::expect_faults();
+          last->pager().report_close_to(ending->failure);
+          delete last;
+          ending->is_over.store(1);
+        }) {}
+
+  std::shared_ptr<Ending> ending = std::make_shared<Ending>();
+  EnginePtr engine;
+};
+
+Database::State::State(const std::string& path, const Options& options) : reopen_options_(options) {
+  auto engine = std::make_unique<txn::Engine>(path, options);
+  path_ = engine->pager().path();
+  reopen_options_.create = false;
+  attached_.store(new Attached(std::move(engine)));
+}
+
+Database::State::~State() {
+  delete attached_.load();
+}
+
+// It takes no lock, since one might have been held by another thread at the fork. Another may still be looking
+// at what it replaces, so that stays.
+const EnginePtr& Database::State::engine() {
+  platform::expect_faults();
+  Attached* current = attached_.load();
+  if (!current->engine->inherited()) return current->engine;
+  auto fresh = std::make_unique<Attached>(std::make_unique<txn::Engine>(path_, reopen_options_));
+  return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())->engine;
+}
+
+// Of several threads that close their copies at once, the one that ends the engine is sure to report it.
+void Database::State::close(std::shared_ptr<State> state) {
+  if (!state) return;
+  Attached attached = *state->attached_.load();
+  if (attached.engine->inherited()) return;
+  platform::expect_faults();
+  const std::string path = state->path_;
+  state.reset();
+  const Pager::CloseFailure flush =
+      attached.engine.use_count() == 1 ? Pager::CloseFailure{} : flush_deferred(*attached.engine);
+  attached.engine.reset();
+  report(path, attached.ending->is_over.load() != 0 ? attached.ending->failure : flush);
+}
+
+}  // namespace wharf
