@@ -15,6 +15,9 @@
 namespace wharf::platform {
 namespace {
 
+// Each is a mapping of its own and splits another, and a process may have only so many.
+constexpr uint32_t replaced_pages_max = 128;
+
 // A list that only grows, so that the handler can walk it at any moment.
 struct Range {
   std::atomic<bool> taken = true;
@@ -22,7 +25,8 @@ struct Range {
   std::atomic<size_t> size = 0;
   std::atomic<bool> writable = false;
   std::atomic<bool> replaced = false;
-  std::atomic<uint64_t> mapped_in = 0;  // a child does not inherit the mappings
+  std::atomic<uint32_t> replaced_pages = 0;  // one by one
+  std::atomic<uint64_t> mapped_in = 0;       // a child does not inherit the mappings
   Range* next = nullptr;
 };
 
@@ -43,10 +47,13 @@ Range* range_around(const void* address) {
 
 // It asks the kernel directly. An allocator's or a sanitizer's own mmap() may be unsafe in a signal handler,
 // or take this for a store that races with other threads.
-bool map_zeros(char* begin, size_t size, int protection) {
+//
+// Writable zeros are shared, since private ones would count towards the limit on the process's data.
+bool map_zeros(char* begin, size_t size, bool writable) {
   const int saved_errno = errno;
-  const long zeros = syscall(SYS_mmap, begin, size, protection,
-                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0L);
+  const long zeros =
+      syscall(SYS_mmap, begin, size, writable ? PROT_READ | PROT_WRITE : PROT_READ,
+              (writable ? MAP_SHARED : MAP_PRIVATE) | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0L);
   errno = saved_errno;
   return zeros != -1;
 }
@@ -54,11 +61,11 @@ bool map_zeros(char* begin, size_t size, int protection) {
 bool replace_with_zeros(char* address) {
   Range* range = range_around(address);
   if (range == nullptr) return false;
-  if (!range->writable) {
-    return map_zeros(address - reinterpret_cast<uintptr_t>(address) % page_bytes, page_bytes, PROT_READ);
-  }
+  if (!range->writable && range->replaced_pages++ < replaced_pages_max &&
+      map_zeros(address - reinterpret_cast<uintptr_t>(address) % page_bytes, page_bytes, false))
+    return true;
   range->replaced = true;
-  return map_zeros(range->begin, range->size, PROT_READ | PROT_WRITE);
+  return map_zeros(range->begin, range->size, range->writable);
 }
 
 // Does what the kernel would have done with the earlier action. A fault cannot be ignored.
@@ -110,6 +117,7 @@ void guard_range(void* begin, size_t size, Access access) {
   range.size = size;
   range.writable = access != Access::read;
   range.replaced = false;
+  range.replaced_pages = 0;
   range.mapped_in = fork_count();
   range.begin = static_cast<char*>(begin);
 }
