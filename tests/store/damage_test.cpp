@@ -95,6 +95,14 @@ TEST_F(Damage, InAnImageIsCarriedAndCounted) {
   expect_carried('I');
 }
 
+TEST_F(Damage, InBytesThatHaveSinceBeenReplacedDoesNotStopCompaction) {
+  change({{key_of(victim), std::string(40, 'B')}});
+  write_byte(offset_of('I') + 16, '!');
+  EXPECT_EQ(unreadable_rows(), 0);
+  compact(db(), {.pace = {.bytes_per_second = 0}});
+  EXPECT_EQ(rows(), model_);
+}
+
 TEST_F(Damage, InABundleIsCarriedAndLetsNoOlderRowPass) {
   change({{key_of(victim), std::string(40, 'B')}});
   expect_carried('B');
