@@ -172,6 +172,17 @@ TEST_F(Check, AndSalvageGoOnPastABadSectorOfADatabaseThatIsOpen) {
   EXPECT_GT(report.rows, 5900U);
 }
 
+TEST_F(Damaged, AMapThatCannotBeReadDoesNotRefuseAnOpenThatWouldEmptyTheLog) {
+  const Copies copies = line_place(pages_to("second", key_of(2999)).back()).leaf.copies;
+  crash_after(path_, {}, [](Database& database) { put_rows(database, "second", {{key_of(2999), "new"}}); });
+  spoil(copies);
+  EXPECT_TRUE(Child([&] {
+                const BadSector bad(path_, copies.first * page_bytes);
+                instrumented::always_choose("open.without_reserve");
+                EXPECT_NO_THROW(Database::open(path_));
+              }).succeeds());
+}
+
 TEST_F(Check, CountsTheRowsOfALargeTransactionThatWasNotYetMerged) {
   leave_unmerged([](Transaction& transaction, Table first) {
     transaction.erase(first, Range{key_of(1000), key_of(2000)});
