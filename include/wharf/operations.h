@@ -81,7 +81,7 @@ struct RestoreOptions {
 // and has not been written since.
 //
 // Errc::busy while the target is open anywhere. Errc::invalid_argument for backups that are out of
-// order, and for a target with other or newer data unless it is to be replaced.
+// order, and for a target that has been written or has other or newer data, unless it is to be replaced.
 WHARF_API BackupInfo restore(const std::vector<std::filesystem::path>& files,
                              const std::filesystem::path& target, const RestoreOptions& options = {});
 // The same from backups that follow one another in one stream.

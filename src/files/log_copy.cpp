@@ -24,7 +24,7 @@ bool LogCopy::is_wanted(LogPosition durable) const {
 void LogCopy::make(LogPosition durable) {
   const platform::Path& name = files_.side().log().path();
   if (!copy_ || !copy_->has_its_name()) {
-    copy_ = platform::File::create_for(name, name, &files_.main());
+    copy_ = platform::File::create_for(name, name, std::array{&files_.main()});
     if (!copy_) return;
   }
   follow_rights();

@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "base/hooks.h"
+#include "platform/output.h"
 
 namespace wharf {
 namespace {
@@ -10,6 +11,7 @@ using platform::Access;
 using platform::File;
 using platform::Path;
 
+constexpr const char* suffix = ".wharf-partial";
 constexpr uint64_t pending_byte = uint64_t{1} << 60;  // apart from those that a database's handles lock
 
 [[noreturn]] void fail_taken(const std::string& path) {
@@ -42,10 +44,10 @@ void remove_leftover(const Path& path) {
          "is in the way, and cannot be removed; have its owner remove it, or choose another name");
 }
 
-File create_locked(const Path& target, const File* like) {
-  const Path path = platform::sibling_path(target, ".wharf-partial");
+File create_locked(const Path& target, std::span<const File* const> sources) {
+  const Path path = platform::sibling_path(target, suffix);
   remove_leftover(path);
-  std::optional<File> file = File::create_for(target, path, like);
+  std::optional<File> file = File::create_for(target, path, sources);
   if (!file) fail_taken(path);
   lock(*file);
   return std::move(*file);
@@ -53,16 +55,26 @@ File create_locked(const Path& target, const File* like) {
 
 }  // namespace
 
-PendingFile::PendingFile(Path path, const File* like)
-    : path_(std::move(path)), file_(create_locked(path_, like)), waiter_(open_again(file_)) {}
+PendingFile::PendingFile(Path path, std::span<const File* const> sources)
+    : path_(std::move(path)), file_(create_locked(path_, sources)), waiter_(open_again(file_)) {}
 
 PendingFile::~PendingFile() {
-  if (!published_) platform::remove_file(file_.path());
+  succeeds([&] {
+    if (!published_ && file_.has_its_name()) platform::remove_file(file_.path());
+  });
+}
+
+// If it was deleted, its name may be that of another's unfinished file.
+void PendingFile::check_is_ours() const {
+  if (file_.has_its_name()) return;
+  fail(Errc::busy, file_.path(), "was deleted or replaced while it was being written, so ", path_.name(),
+       " was left untouched; try again");
 }
 
 void PendingFile::take_name() {
   writer_.sync();
   reached("pending_file.before_rename");
+  check_is_ours();
   platform::rename_file(file_.path(), path_);
   published_ = true;
 }
@@ -71,10 +83,32 @@ bool PendingFile::is_held(const File& file) {
   return file.locked_by_another(pending_byte, 1);
 }
 
-void PendingFile::publish() {
-  take_name();
-  file_.set_flag(false);
-  file_.sync_directory(path_);
+bool PendingFile::is_temporary(const Path& path) {
+  return path.name().ends_with(suffix);
+}
+
+void PendingFile::publish(const Claim& claim) {
+  writer_.sync();
+  std::optional<File> replaced;  // its lock keeps openers out until the new name is durable
+  while (!published_) {
+    replaced.reset();
+    replaced = claim();
+    reached("pending_file.before_rename");
+    check_is_ours();
+    if (!replaced) {
+      published_ = platform::rename_to_free_name(file_.path(), path_);
+    } else if (replaced->has_its_name()) {
+      platform::rename_file(file_.path(), path_);
+      published_ = true;
+    }
+  }
+  try {
+    file_.sync_directory(path_);
+    file_.set_flag(false);
+  } catch (const Error& error) {
+    fail(Errc::outcome_unknown, path_, "is the new file now, but a power cut may undo that (", error.what(),
+         ")");
+  }
 }
 
 }  // namespace wharf

@@ -4,15 +4,22 @@
 // behind is removed by the next attempt.
 #pragma once
 
+#include <functional>
+
 #include "files/paced_writer.h"
 
 namespace wharf {
 
 class PendingFile {
  public:
-  // It gets the owner and mode of `like`, which may be null, but no right that the umask or the file that it
-  // replaces would deny.
-  PendingFile(platform::Path path, const platform::File* like);
+  // Judges whatever has the name, just before the rename, and may throw. It returns that file, locked against
+  // anyone who might begin to use it, or nullopt if the name is free. It is asked again if the name changes hands.
+  using Claim = std::function<std::optional<platform::File>()>;
+
+  // Its rights are those of File::create_for.
+  PendingFile(platform::Path path, std::span<const platform::File* const> sources);
+  PendingFile(platform::Path path, const platform::File* source)
+      : PendingFile(std::move(path), std::span(&source, 1)) {}
   PendingFile(const PendingFile&) = delete;
   PendingFile& operator=(const PendingFile&) = delete;
   ~PendingFile();
@@ -20,14 +27,18 @@ class PendingFile {
   const platform::File& file() const { return file_; }
   void write(uint64_t offset, ByteSpan bytes) { writer_.write(offset, bytes); }
   void give_way() { writer_.give_way(); }
-  void publish();
-  // The first half of that. The file keeps its flag, and its name is not yet durable.
+  // Errc::outcome_unknown if it got the name, but that may not be durable.
+  void publish(const Claim& claim);
+  // Replaces a file that the caller has locked. This one keeps its flag, and its name is not yet durable.
   void take_name();
   bool has_name() const { return published_; }
 
-  static bool is_held(const platform::File& file);  // as some PendingFile's
+  static bool is_held(const platform::File& file);       // as some PendingFile's
+  static bool is_temporary(const platform::Path& path);  // such a file's name, until it is whole
 
  private:
+  void check_is_ours() const;
+
   platform::Path path_;
   platform::File file_;
   platform::File waiter_;

@@ -22,6 +22,12 @@ bool are_backup_pages(PageId first, ByteSpan pages, uint32_t page_bytes) {
   return true;
 }
 
+std::optional<Origin> read_origin(const platform::File& file, uint64_t database_id) {
+  Origin origin{};
+  file.read(Origin::offset, mutable_bytes_of(origin));
+  return is_sealed(bytes_of(origin), database_id) ? std::optional(origin) : std::nullopt;
+}
+
 Origin origin_of(const BackupHeader& header) {
   return {0, header.database_id, header.position, header.next_since};
 }
@@ -103,11 +109,10 @@ bool BackupReader::next_frame() {
   return true;
 }
 
-BackupReader read_backup_file(const std::filesystem::path& path) {
+BackupReader read_backup(const platform::Path& path, const std::string& name) {
   constexpr uint64_t read_ahead_bytes = 1 << 20;
-  std::optional<platform::File> opened =
-      platform::File::open(platform::resolve_path(path), platform::Access::read);
-  if (!opened) fail(Errc::not_found, path.string(), "there is no such backup; check the path");
+  std::optional<platform::File> opened = platform::File::open(path, platform::Access::read);
+  if (!opened) fail(Errc::not_found, name, "there is no such backup; check the path");
   const auto file = std::make_shared<platform::File>(std::move(*opened));
   const auto read = [file, offset = uint64_t{0}, hinted = uint64_t{0}](MutableBytes into) mutable {
     for (; hinted < offset + 4 * read_ahead_bytes; hinted += read_ahead_bytes) {
@@ -117,7 +122,11 @@ BackupReader read_backup_file(const std::filesystem::path& path) {
     offset += count;
     return count;
   };
-  return {path, read, file.get()};
+  return {name, read, file.get()};
+}
+
+BackupReader read_backup_file(const std::filesystem::path& path) {
+  return read_backup(platform::resolve_path(path), path);
 }
 
 std::vector<BackupReader> read_backup_files(const std::vector<std::filesystem::path>& paths) {

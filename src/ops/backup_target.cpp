@@ -2,14 +2,22 @@
 
 #include <algorithm>
 
+#include "attach/membership.h"
 #include "base/fail.h"
-#include "ops/backup_format.h"
+#include "files/pending_file.h"
+#include "ops/backup_chain.h"
 
 namespace wharf::ops {
 namespace {
 
+using platform::Access;
 using platform::File;
 using platform::Path;
+
+struct Neighbour {
+  Path path;
+  BackupHeader header;
+};
 
 std::optional<BackupHeader> header_of_backup(const File& file) {
   BackupHeader header{};
@@ -17,48 +25,109 @@ std::optional<BackupHeader> header_of_backup(const File& file) {
   return header.magic == backup_magic ? std::optional(header) : std::nullopt;
 }
 
-bool was_finished(const File& backup) {
-  BackupFrame last{.kind = BackupFrame::stored};
-  backup.read(backup.status().size - sizeof last, mutable_bytes_of(last));
-  return last.kind == BackupFrame::end && last.count == 0;
-}
-
-// Whether the other backups in its directory lead from a full one up to `since`. Symbolic links do not open.
-bool others_reach(const Path& path, uint64_t database_id, Position since) {
-  std::vector<BackupHeader> others;
+// The other backups of that database in the directory, newest first. Symbolic links do not open.
+std::vector<Neighbour> backups_beside(const Path& path, uint64_t database_id) {
+  std::vector<Neighbour> others;
   for (const Path& other : platform::neighbours_of(path)) {
-    if (other == path) continue;
+    if (other == path || PendingFile::is_temporary(other)) continue;
     succeeds([&] {
-      const std::optional<File> file = File::open(other, platform::Access::read);
+      const std::optional<File> file = File::open(other, Access::read);
       const std::optional<BackupHeader> header = file ? header_of_backup(*file) : std::nullopt;
-      if (header && header->database_id == database_id && was_finished(*file)) others.push_back(*header);
+      if (header && header->database_id == database_id) others.push_back({other, *header});
     });
   }
-  std::ranges::sort(others, {}, &BackupHeader::since);
+  std::ranges::sort(others, std::greater(), [](const Neighbour& other) { return other.header.position; });
+  return others;
+}
+
+// Whether their headers say that they lead from a full backup up to `since`.
+bool seem_to_reach(std::vector<Neighbour> others, Position since) {
+  std::ranges::sort(others, {}, [](const Neighbour& other) { return other.header.since; });
   Position reach = 0;
-  for (const BackupHeader& other : others) {
-    if (other.since <= reach) reach = std::max(reach, other.next_since);
+  for (const Neighbour& other : others) {
+    if (other.header.since <= reach) reach = std::max(reach, other.header.next_since);
   }
   return reach >= since;
+}
+
+// False if the backup is damaged, unreadable, or does not fit the chain.
+bool try_append(BackupChain& chain, const Path& path, Meter& meter) {
+  const auto append = [&] {
+    BackupReader reader = read_backup(path, path);
+    reader.next_backup();
+    chain.check_next(reader);
+    meter.begin("verifying", reader.header().pages_in_use * reader.header().page_bytes);
+    chain.append(reader, meter, [](ByteSpan /*page*/) {});
+  };
+  return !caught(append, Errc::corrupt, Errc::invalid_argument, Errc::incompatible, Errc::not_found,
+                 Errc::io);
+}
+
+// Whether `made` restores on top of `chain` and some of `others`. One that has fitted a chain loses its path, since
+// it gives the same pages on any other.
+bool restores_on(const BackupChain& chain, std::vector<Neighbour>& others, const Path& made, Position since,
+                 Meter& meter) {
+  const Position reach = chain.last() ? chain.last()->next_since : 0;
+  if (reach >= since) {
+    BackupChain whole = chain;
+    if (try_append(whole, made, meter)) return true;
+  }
+  for (Neighbour& other : others) {
+    if (other.path == Path() || other.header.since > reach || (reach != 0 && other.header.since == 0) ||
+        (chain.last() && other.header.position < chain.last()->position))
+      continue;
+    BackupChain longer = chain;
+    if (!try_append(longer, other.path, meter)) continue;
+    other.path = {};
+    if (restores_on(longer, others, made, since, meter)) return true;
+  }
+  return false;
 }
 
 }  // namespace
 
 // An increment knows only where it starts, and not which backups lead there. So an earlier backup of the same
 // database is taken for one of them, unless others are seen to do without it.
-void check_replaceable(const Path& path, uint64_t database_id, Position since) {
-  const std::optional<File> file = File::open(path, platform::Access::read);
-  if (!file || (file->status().size == 0 && !file->locked_by_another(0, INT64_MAX))) return;
-  const std::optional<BackupHeader> old = header_of_backup(*file);
+bool BackupTarget::may_build_on(const File& file) const {
+  if (file.status().size == 0 && !file.locked_by_another(0, INT64_MAX)) return false;
+  const std::optional<BackupHeader> old = header_of_backup(file);
   if (!old) {
-    fail(Errc::invalid_argument, path,
+    fail(Errc::invalid_argument, path_,
          "exists and is not a backup, so it was left untouched; back up to another name");
   }
-  if (old->database_id == database_id && old->since < since && !others_reach(path, database_id, since)) {
-    fail(Errc::invalid_argument, path,
-         "is a backup that this increment builds on, for all that its directory ",
-         "shows, so it was left untouched; back up to another name, or take a full backup");
-  }
+  return old->database_id == database_id_ && old->since < since_;
+}
+
+void BackupTarget::fail_builds_on() const {
+  fail(Errc::invalid_argument, path_,
+       "is a backup that this increment builds on, for all that its directory ",
+       "shows, so it was left untouched; back up to another name, or take a full backup");
+}
+
+void BackupTarget::check_early() const {
+  const std::optional<File> file = File::open(path_, Access::read);
+  if (file && may_build_on(*file) && !seem_to_reach(backups_beside(path_, database_id_), since_))
+    fail_builds_on();
+}
+
+std::optional<File> BackupTarget::claim(const Path& made, Meter& meter) const {
+  std::optional<File> file = File::open(path_, Access::read);
+  // An empty file may become a database at any moment.
+  if (file && file->status().size == 0 && !Membership(*file).try_freeze())
+    fail(Errc::invalid_argument, path_, "is in use, so it was left untouched; back up to another name");
+  const bool may_be_needed = file && may_build_on(*file);
+  if (since_ == 0) return file;
+  std::vector<Neighbour> others;
+  caught([&] { others = backups_beside(path_, database_id_); },
+         Errc::io);  // the directory may be closed to reading
+  const bool has_base =
+      std::ranges::any_of(others, [&](const Neighbour& other) { return other.header.next_since == since_; });
+  if (!may_be_needed && !(has_base && seem_to_reach(others, since_))) return file;
+  if (restores_on(BackupChain(), others, made, since_, meter)) return file;
+  if (may_be_needed) fail_builds_on();
+  fail(Errc::invalid_argument, path_,
+       "would not restore on top of the backups beside it, so it was not made: they ",
+       "are damaged, or the database is a copy that went its own way; take a full backup");
 }
 
 }  // namespace wharf::ops

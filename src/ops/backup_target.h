@@ -1,13 +1,29 @@
-// Which files a backup may replace.
+// Which files a backup may replace: one that is empty and held by nobody, or a backup that the new one can be
+// restored without. Any other is Errc::invalid_argument. So is an increment that does not fit the chain beside it.
 #pragma once
 
-#include "platform/path.h"
-#include "wharf/operations.h"
+#include "ops/backup_format.h"
 
 namespace wharf::ops {
 
-// Errc::invalid_argument unless the file is absent, is empty and held by nobody, or is a backup that one of
-// this database since that position can be restored without.
-void check_replaceable(const platform::Path& path, uint64_t database_id, Position since);
+class BackupTarget {
+ public:
+  BackupTarget(platform::Path path, uint64_t database_id, Position since)
+      : path_(std::move(path)), database_id_(database_id), since_(since) {}
+
+  const platform::Path& path() const { return path_; }
+  // Refuses what the headers already show, before hours of work.
+  void check_early() const;
+  // A PendingFile::Claim for the finished backup at `made`.
+  std::optional<platform::File> claim(const platform::Path& made, Meter& meter) const;
+
+ private:
+  bool may_build_on(const platform::File& file) const;
+  [[noreturn]] void fail_builds_on() const;
+
+  platform::Path path_;
+  uint64_t database_id_;
+  Position since_;
+};
 
 }  // namespace wharf::ops

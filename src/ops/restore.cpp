@@ -3,14 +3,18 @@
 // The new file is a database of its own, with a new identity, because its history parts from its source's:
 // neither's log or increments may ever be applied to the other. So the rename is the only step that matters:
 // a crash leaves the old database with its log, or the new one, whose first opener sets that log aside.
+#include <algorithm>
+
 #include "attach/membership.h"
 #include "base/hooks.h"
 #include "files/file_header.h"
+#include "files/file_match.h"
 #include "files/pending_file.h"
 #include "format1/header.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/raw_pages.h"
+#include "platform/output.h"
 #include "shared/deadline.h"
 #include "store/whole_file.h"
 
@@ -25,9 +29,11 @@ using platform::File;
 struct Target {
   uint64_t database_id;
   bool ever_used;
-  bool needs_log;
   LogPosition horizon;
-  std::optional<Origin> origin{};  // if it came from a restore, and nothing has been committed to it
+  std::optional<Origin> origin{};  // if it came from a restore
+
+  bool is_standby() const { return origin && !ever_used; }
+  bool descends_from(uint64_t id) const { return database_id == id || (origin && origin->database_id == id); }
 };
 
 // Nullopt for anything but a database with a sound header.
@@ -36,38 +42,65 @@ std::optional<Target> read_target(const File& file) {
   const auto read = [&] {
     if (is_format_1(file)) {
       const format1::Header old = format1::read_header(file);
-      target = {old.database_id, old.ever_used, old.needs_log, old.last_target};
+      target = {old.database_id, old.ever_used, old.last_target};
     } else if (const std::optional<FileHeader> header = read_file_header(file)) {
-      target = {header->identity.database_id, header->in_use.number != 0, header->needs_log(),
-                header->closed.horizon};
+      target = {header->identity.database_id, header->in_use.number != 0, header->closed.horizon};
     }
   };
-  caught(read, Errc::corrupt, Errc::incompatible);
-  Origin origin{};
-  file.read(Origin::offset, mutable_bytes_of(origin));
-  if (target && !target->ever_used && is_sealed(bytes_of(origin), target->database_id))
-    target->origin = origin;
+  caught(read, Errc::corrupt, Errc::incompatible, Errc::io);
+  if (target) target->origin = read_origin(file, target->database_id);
   return target;
 }
 
-// Why the file must not be replaced by that backup unasked, or null.
+// Why the file must not be replaced by that backup unasked, or null. A copy that is put back uses its
+// positions again, so a lower one does not show that the backup has the target's commits.
 const char* objection_to_replacing(const File& file, const BackupHeader& backup) {
   if (file.status().size == 0) return nullptr;
   const std::optional<Target> target = read_target(file);
   if (!target) return "is damaged, or is not a Wharf database";
-  if (target->origin && target->origin->database_id == backup.database_id)
+  if (target->is_standby() && target->descends_from(backup.database_id))
     return target->origin->position > backup.position ? "holds newer data than the backup" : nullptr;
   if (target->database_id != backup.database_id) return "is another database than the backup's";
-  if (target->needs_log) return "was not closed cleanly, and may hold newer data than the backup";
-  if (target->horizon == no_position && target->ever_used)
-    return "is damaged, and may hold newer data than the backup";
-  return target->horizon > LogPosition{backup.position} ? "holds newer data than the backup" : nullptr;
+  if (target->horizon > LogPosition{backup.position}) return "holds newer data than the backup";
+  const bool is_blank = !target->ever_used && target->horizon == no_position;
+  return is_blank ? nullptr : "has been written, and may hold newer data than the backup";
+}
+
+// A database keeps its rights. But neither an empty file nor one that a stranger may have put there chooses who
+// reads the rows.
+bool keeps_its_rights(const File& file, const BackupHeader& backup) {
+  const std::optional<Target> target = read_target(file);
+  if (target && target->descends_from(backup.database_id)) return true;
+  return file.status().size != 0 && !platform::may_be_planted(file.path());
+}
+
+// Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
+// So their tickets are not taken for this database's.
+LogPosition first_horizon(Position backup) {
+  constexpr Generation distance = 1 << 24;
+  return LogPosition{backup + number_of(start_of(distance + platform::random_u64() % distance))};
+}
+
+// The log of a crashed database that was replaced would be set aside, and keep rows that are erased later. The name
+// may be the new database's by now, so it is judged under a lock that no holder of side files allows.
+void remove_log_of(const File& replaced, const File& successor) {
+  const platform::Path& path = replaced.path();
+  const std::optional<FileHeader> header = read_file_header(replaced);
+  if (!header || !header->needs_log() || replaced.status().links != 0) return;
+  const std::optional<File> log = File::open(path + "-wal", Access::write);
+  if (!log || !log->try_lock(0, INT64_MAX, platform::LockKind::exclusive) || !log->has_its_name()) return;
+  survey_own_log(*header, path, *log);  // which refuses any other
+  reached("restore.removes_log");
+  if (platform::remove_file(log->path())) successor.sync_directory(path);
 }
 
 class Restore {
  public:
-  Restore(const std::filesystem::path& target, const RestoreOptions& options)
-      : path_(platform::resolve_path(target)),
+  // `sources` are the backups, unless they come in a stream.
+  Restore(const std::filesystem::path& target, const RestoreOptions& options,
+          std::vector<const File*> sources = {})
+      : path_(platform::resolve_output(target)),
+        sources_(std::move(sources)),
         replace_(options.replace),
         meter_(path_, {0, options.on_progress}),
         old_(File::open(path_, Access::write)) {
@@ -77,7 +110,7 @@ class Restore {
     chain_ = BackupChain(target_as_standby());
   }
 
-  void apply_all(BackupReader reader) {
+  void apply_all(BackupReader& reader) {
     while (reader.next_backup()) apply(reader);
   }
 
@@ -88,17 +121,15 @@ class Restore {
     });
     reached("restore.has_pages");
     const uint64_t database_id = platform::random_u64();
-    const LogPosition horizon{last_.position};
+    const LogPosition horizon = first_horizon(last_.position);
     finish_database(file, {last_.page_bytes, last_.segment_bytes}, database_id,
                     start_of(generation_of(horizon) + 1), horizon,
                     whole_.value().finish(chain_.page_limit(), database_id, horizon));
     Origin origin = origin_of(last_);
     seal(mutable_bytes_of(origin), database_id);
     file.write(Origin::offset, bytes_of(origin));
-    file.sync();
-
-    const File target = take_target();
-    new_->publish();
+    new_->publish([&] { return claim_target(); });
+    if (old_) succeeds([&] { remove_log_of(*old_, file); });  // or else the first opener sets it aside
     return info_;
   }
 
@@ -121,16 +152,17 @@ class Restore {
 
   std::optional<BackupChain::Standby> target_as_standby() {
     const std::optional<Target> target = read_target(old_.value());
-    if (!target || !target->origin) return std::nullopt;
+    if (!target || !target->is_standby()) return std::nullopt;
     standby_ = RawPages::open(*old_);
-    return BackupChain::Standby{*target->origin, &standby_->reader()};
+    return BackupChain::Standby{target->origin.value(), &standby_->reader()};
   }
 
   void apply(BackupReader& reader) {
     chain_.check_next(reader);
     last_ = reader.header();
     if (!new_) {
-      new_.emplace(path_, old_ ? &*old_ : reader.file());
+      if (old_ && keeps_its_rights(*old_, last_)) sources_ = {&*old_};
+      new_.emplace(path_, sources_);
       new_->give_way();
       whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),
                      Grid(last_.page_bytes, last_.segment_bytes));
@@ -140,15 +172,18 @@ class Restore {
     info_ = reader.info();
   }
 
-  File take_target() const {
-    std::optional<File> file = File::open(path_, Access::create);
-    if (!file) fail(Errc::not_found, path_, "its directory is gone");
-    lock_out_others(*file);
-    check_replaceable(*file);
-    return std::move(*file);
+  std::optional<File> claim_target() const {
+    std::optional<File> file = File::open(path_, Access::write);
+    if (file) {
+      lock_out_others(*file);
+      check_replaceable(*file);
+    }
+    meter_.report();  // the caller's last chance to stop it
+    return file;
   }
 
   platform::Path path_;
+  std::vector<const File*> sources_;
   bool replace_;
   Meter meter_;
   std::optional<File> old_;
@@ -166,15 +201,18 @@ class Restore {
 BackupInfo restore(const std::vector<std::filesystem::path>& files, const std::filesystem::path& target,
                    const RestoreOptions& options) {
   std::vector<ops::BackupReader> readers = ops::read_backup_files(files);
-  ops::Restore work(target, options);
-  for (ops::BackupReader& reader : readers) work.apply_all(std::move(reader));
+  std::vector<const platform::File*> sources(readers.size());
+  std::ranges::transform(readers, sources.begin(), &ops::BackupReader::file);
+  ops::Restore work(target, options, std::move(sources));
+  for (ops::BackupReader& reader : readers) work.apply_all(reader);
   return work.finish();
 }
 
 BackupInfo restore(const ReadBytes& input, const std::filesystem::path& target,
                    const RestoreOptions& options) {
   ops::Restore work(target, options);
-  work.apply_all({"the backup", input});
+  ops::BackupReader reader("the backup", input);
+  work.apply_all(reader);
   return work.finish();
 }
 

@@ -15,6 +15,7 @@
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
 #include "pager/pager.h"
+#include "platform/output.h"
 #include "tree/catalog.h"
 #include "tree/space.h"
 #include "txn/large/layer_set.h"
@@ -342,8 +343,11 @@ SalvageReport copy_out(const Input& input, const File& source, const platform::P
       !header || header->needs_log()) {
     fail(Errc::io, path, "could not be closed cleanly; make sure that the disk has room, and salvage again");
   }
-  check_absent(target);
-  pending.publish();
+  pending.publish([&] {
+    check_absent(target);
+    meter.report();
+    return std::nullopt;
+  });
   return report;
 }
 
@@ -361,7 +365,7 @@ std::unique_ptr<Pager> try_to_join(const std::string& path) {
 
 SalvageReport salvage(const std::filesystem::path& source, const std::filesystem::path& target,
                       const OnProgress& on_progress) {
-  const platform::Path target_path = platform::resolve_path(target);
+  const platform::Path target_path = platform::resolve_output(target);
   const std::optional<platform::File> file =
       platform::File::open(platform::resolve_path(source), platform::Access::read);
   if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");

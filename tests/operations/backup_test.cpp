@@ -15,6 +15,13 @@ class Backup : public TinyApi {
     return backup(db(), file(name), {.since = since, .pace = full_speed});
   }
 
+  // Through a stream, so that it is not tried on the backups beside it.
+  void back_up_unchecked(Database& database, const std::string& name, Position since) {
+    std::string bytes;
+    backup(database, [&](Bytes more) { bytes += more; }, {.since = since});
+    write_file(file(name), bytes);
+  }
+
   BackupInfo restore_to(const std::string& target, const std::vector<std::string>& names,
                         bool replace = false) {
     std::vector<fs::path> files;
@@ -126,20 +133,18 @@ TEST_F(Backup, AStandbyTakesIncrementsOneByOneUntilItIsWritten) {
 
 TEST_F(Backup, AnIncrementFromACopyThatWentItsOwnWayIsRefused) {
   load(numbered_rows(500, 100));
-  reopen();
-  fs::copy_file(path(), file("twin"));
+  copy_database(path(), file("twin"));
   put(key_of(0), "ours");
   const BackupInfo base = back_up("full");
   put_rows(Database::open(file("twin")), "main", {{key_of(499), "theirs"}});
   Database twin = Database::open(file("twin"));
-  backup(twin, file("next"), {.since = base.next_since});
+  back_up_unchecked(twin, "next", base.next_since);
   EXPECT_THAT([&] { restore_to("copy", {"full", "next"}); }, FailsWith(Errc::corrupt, "went its own way"));
 }
 
 TEST_F(Backup, VerifyingAndRestoringAgreeOnEveryChainOfUpToThree) {
   load(numbered_rows(500, 100));
-  reopen();
-  fs::copy_file(path(), file("twin"));
+  copy_database(path(), file("twin"));
   put(key_of(0), "ours");
   const Position after_full = back_up("full").next_since;
   put("a", "x");
@@ -148,7 +153,7 @@ TEST_F(Backup, VerifyingAndRestoringAgreeOnEveryChainOfUpToThree) {
   back_up("second", after_first);
   Database twin = Database::open(file("twin"));
   put_rows(twin, "main", {{key_of(499), "theirs"}});
-  backup(twin, file("parted"), {.since = after_full});
+  back_up_unchecked(twin, "parted", after_full);
   Database other = Database::open(file("other"));
   backup(other, file("foreign"));
 

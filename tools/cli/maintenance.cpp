@@ -1,4 +1,5 @@
 // backup, verify, restore, check, salvage, compact and checkpoint.
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -34,8 +35,20 @@ bool is_stream(const std::string& name) {
          name.starts_with("/dev/std");
 }
 
+// Another user's link could lead root's output to a disk.
+void refuse_strangers_link(const std::string& name) {
+  struct stat link {};
+  if (lstat(name.c_str(), &link) != 0 || !S_ISLNK(link.st_mode) || link.st_uid == 0 ||
+      link.st_uid == geteuid() || name.starts_with("/dev/"))
+    return;
+  reject(
+      fmt::format("{}: is a symbolic link of user {}, and was left untouched; give the path that it leads to",
+                  name, link.st_uid));
+}
+
 // Output is appended, since /dev/stdout may stand for a file that already holds something.
 Stream open_stream(const std::string& name, std::FILE* standard) {
+  if (name != "-" && standard == stdout) refuse_strangers_link(name);
   std::FILE* file = name == "-" ? standard : std::fopen(name.c_str(), standard == stdin ? "rb" : "ab");
   if (file == nullptr) throw Error(Errc::io, fmt::format("{}: cannot open: {}", name, std::strerror(errno)));
   Stream stream(file, [standard](std::FILE* open) { return open == standard ? 0 : std::fclose(open); });
@@ -47,8 +60,14 @@ Stream open_stream(const std::string& name, std::FILE* standard) {
 ReadBytes read_in_turn(const std::vector<std::string>& names) {
   return [names, next = size_t{0}, stream = Stream()](std::span<char> into) mutable -> size_t {
     for (; next < names.size(); ++next, stream.reset()) {
-      if (!stream) stream = open_stream(names[next], stdin);
+      const bool at_start = !stream;
+      if (at_start) stream = open_stream(names[next], stdin);
       if (const size_t count = read_from(stream.get(), names[next], into)) return count;
+      if (at_start) {
+        throw Error(
+            Errc::corrupt,
+            fmt::format("{}: is incomplete: it is empty, so its source may have failed", names[next]));
+      }
     }
     return 0;
   };
@@ -210,7 +229,7 @@ void add_maintenance_commands(Program& program) {
             "A full backup, then its increments in order; - for standard input")
       ->required()
       ->check(path_check());
-  restorer.add_flag("--replace", given->replace, "Even if DB holds newer or other data");
+  restorer.add_flag("--replace", given->replace, "Even if DB has been written, or is another file");
 
   add_rate_option(
       add("check", "Verify every page and the whole structure", "  wharf check port.db --rate 0", check_all),

@@ -394,6 +394,7 @@ test_maintenance() {
   cmp <(wharf dump copy -f jsonl) <(wharf dump db -f jsonl)
   exits 2 'newer data' wharf restore db full
   exits 3 incomplete wharf verify <(head -c 100000 full)
+  exits 3 incomplete wharf restore other full - </dev/null
   exits 2 'left untouched' wharf backup db copy
 
   # The rate makes it long work. Only a terminal gets a bar.

@@ -11,7 +11,6 @@
 #include <array>
 #include <cstdlib>
 #include <map>
-#include <optional>
 #include <string_view>
 #include <tuple>
 #include <utility>
@@ -165,15 +164,17 @@ uint32_t current_umask() {
 }
 
 // The owner comes last, since root may lack the right to change the list of another's file.
-void take_rights(int model, int file, uint32_t umask, const std::optional<Rights>& replaced) {
+void take_rights(int model, int file, uint32_t umask, std::span<const int> limits) {
   const Rights wanted = certain_rights_of(model);
   const auto list_of = [&](const Rights& copy) {
     AccessList list = list_for(wanted, copy);
-    const AccessList before = replaced ? list_for(*replaced, copy) : list;
     for (auto& [who, rights] : list) {
-      if (who == the_owner) continue;
-      rights &= ~(who == others ? umask : umask >> 3);
-      if (replaced) rights &= who != others && before.contains(who) ? before.at(who) : least_rights(before);
+      if (who != the_owner) rights &= ~(who == others ? umask : umask >> 3);
+    }
+    for (const int limit : limits) {
+      const AccessList most = list_for(certain_rights_of(limit), copy);
+      for (auto& [who, rights] : list)
+        rights &= who != others && most.contains(who) ? most.at(who) : least_rights(most);
     }
     return list;
   };
@@ -194,12 +195,11 @@ void take_rights(int model, int file, uint32_t umask, const std::optional<Rights
 }  // namespace
 
 void copy_rights(int model, int file) {
-  take_rights(model, file, 0, std::nullopt);
+  take_rights(model, file, 0, {});
 }
 
-void copy_rights_to_output(int model, int file, int replaced) {
-  take_rights(model, file, current_umask(),
-              replaced < 0 ? std::nullopt : std::optional(certain_rights_of(replaced)));
+void copy_rights_to_output(int model, int file, std::span<const int> limits) {
+  take_rights(model, file, current_umask(), limits);
 }
 
 bool grants_no_more(int model, int file) {

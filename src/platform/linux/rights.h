@@ -1,13 +1,15 @@
 // Who may use a file. All arguments are descriptors.
 #pragma once
 
+#include <span>
+
 namespace wharf::platform {
 
 // Gives a file the owner, group and access list of `model`, as far as this user may. Nobody gains a right
 // that the model denies them, except that the file's owner can always read and write it.
 void copy_rights(int model, int file);
-// The same, less what the umask denies, and the file that this one is to replace, unless that is -1.
-void copy_rights_to_output(int model, int file, int replaced);
+// The same, less what the umask or any of `limits` denies.
+void copy_rights_to_output(int model, int file, std::span<const int> limits);
 
 // Whether nobody can read the file who cannot read the model, if its owner once could.
 bool grants_no_more(int model, int file);

@@ -1,0 +1,123 @@
+// A copy of a database that goes its own way has the same identity, and may use the same positions.
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+class History : public TinyApi {
+ protected:
+  std::string file(const std::string& name) const { return elsewhere_.file(name); }
+
+  // Each of these is a session of its own.
+  void write(const std::string& name, const std::string& table) {
+    put_rows(Database::open(file(name), options_), table, {{"a", name}});
+  }
+  BackupInfo back_up(const std::string& name, const std::string& to, Position since = 0) {
+    Database database = Database::open(file(name), options_);
+    return backup(database, file(to), {.since = since, .pace = full_speed});
+  }
+  Ticket take_ticket(const std::string& name) {
+    return Database::open(file(name), options_).update_deferred([](Transaction& change) {
+      change.put(change.create_table("invoices"), "1", "paid");
+    });
+  }
+
+  // Writes on until the position that the ticket had is passed, if that is near.
+  void expect_never_confirmed(const std::string& name, Ticket ticket) {
+    for (int session = 0; session < 8; ++session) {
+      write(name, "later");
+      Database database = Database::open(file(name), options_);
+      EXPECT_THROW(database.wait(ticket), Error) << session;
+    }
+  }
+
+ private:
+  TempDir elsewhere_;
+};
+
+TEST_F(History, ARestoreDoesNotReplaceCommitsThatHaveLowerPositions) {
+  write("db", "first");
+  fs::copy_file(file("db"), file("copy"));
+  write("copy", "invoices");
+  Database database = Database::open(file("db"), options_);
+  for (const char* table : {"a", "b", "c"}) put_rows(database, table, numbered_rows(100, 100));
+  backup(database, file("full"));
+  EXPECT_THAT([&] { restore({file("full")}, file("copy")); },
+              FailsWith(Errc::invalid_argument, "newer data"));
+}
+
+TEST_F(History, ARestoredDatabaseConfirmsNoTicketOfItsSourceOrOfAnEarlierRestore) {
+  write("db", "first");
+  back_up("db", "full");
+  write("db", "second");
+  for (int round = 0; round < 2; ++round) {
+    write("db", "third");
+    const Ticket ticket = take_ticket("db");
+    restore({file("full")}, file("db"), {.replace = true});
+    expect_never_confirmed("db", ticket);
+  }
+}
+
+TEST_F(History, AnIncrementThatWouldNotRestoreOnTheChainBesideItIsRefused) {
+  write("db", "first");
+  fs::copy_file(file("db"), file("twin"));
+  write("db", "second");
+  const Position since = back_up("db", "monday", back_up("db", "full").next_since).next_since;
+  overwrite(file("full"), 1000, "damage");
+  EXPECT_THAT([&] { back_up("db", "tuesday", since); },
+              FailsWith(Errc::invalid_argument, "take a full backup"));
+  back_up("db", "full");
+  for (const char* table : {"a", "b"}) write("twin", table);
+  EXPECT_THAT([&] { back_up("twin", "tuesday", since); },
+              FailsWith(Errc::invalid_argument, "take a full backup"));
+  EXPECT_FALSE(fs::exists(file("tuesday")));
+}
+
+TEST_F(History, AStandbyStaysOneWhenItIsBackedUp) {
+  BulkLoader loader = db().bulk_load(table_);
+  for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
+  const Position since = backup(db(), file("full")).next_since;
+  loader.commit();
+  restore({file("full")}, file("standby"));
+  back_up("standby", "off-site");
+  backup(db(), file("next"), {.since = since});
+  restore({file("next")}, file("standby"));
+  EXPECT_EQ(contents_of(file("standby")), contents_of(db().snapshot()));
+}
+
+TEST_F(History, ARestoreRemovesTheLogOfWhatItReplacesUnlessThatHasAnotherName) {
+  backup(db(), file("full"));
+  for (const bool kept : {false, true}) {
+    crash_after(file("db"), options_, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
+    if (kept) fs::create_hard_link(file("db"), file("kept"));
+    restore({file("full")}, file("db"), {.replace = true});
+    EXPECT_EQ(fs::exists(file("db-wal")), kept);
+  }
+}
+
+TEST_F(History, AnIncrementReplacesAFullBackupOnlyIfItRestoresOnAnother) {
+  write("db", "first");
+  fs::copy_file(file("db"), file("twin"));
+  write("db", "second");
+  const Position since = back_up("db", "full").next_since;
+  const auto expect_refused_beside = [&](const std::string& other) {
+    EXPECT_THAT([&] { back_up("db", "full", since); }, FailsWith(Errc::invalid_argument, "builds on"))
+        << other;
+    fs::remove(file(other));
+  };
+  fs::copy_file(file("full"), file("next.wharf-partial"));
+  expect_refused_beside("next.wharf-partial");
+  fs::copy_file(file("full"), file("damaged"));
+  overwrite(file("damaged"), 1000, "damage");
+  expect_refused_beside("damaged");
+  for (const char* table : {"a", "b"}) write("twin", table);
+  back_up("twin", "parted");
+  expect_refused_beside("parted");
+
+  fs::copy_file(file("full"), file("sound"));
+  back_up("db", "full", since);
+  EXPECT_NO_THROW(verify_backups({file("sound"), file("full")}));
+}
+
+}  // namespace
+}  // namespace wharf::test

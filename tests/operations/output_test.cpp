@@ -1,0 +1,172 @@
+// What a backup, a restore or a salvage does to whatever has its name, and whom it shows the rows.
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "operations/bad_sector.h"
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+constexpr int alice = 4001, bob = 4002;
+
+class Output : public TinyApi {
+ protected:
+  Output() : umask_(umask(022)) {}
+  ~Output() override { umask(umask_); }
+
+  std::string file(const std::string& name) const { return elsewhere_.file(name); }
+  BackupInfo back_up(const std::string& name, Position since = 0) {
+    return backup(db(), file(name), {.since = since, .pace = full_speed});
+  }
+  int mode_of(const std::string& name) const {
+    return static_cast<int>(fs::status(file(name)).permissions());
+  }
+  void give(const std::string& name, int user) const { ASSERT_EQ(lchown(file(name).c_str(), user, user), 0); }
+
+  // Stops `work` just before its rename, and runs `meanwhile`. The work must then be refused.
+  static void expect_refusal(const std::function<void()>& work, const std::function<void()>& meanwhile) {
+    const auto child = stop_child_at("pending_file.before_rename", [&] { EXPECT_THROW(work(), Error); });
+    meanwhile();
+    child->resume();
+    EXPECT_TRUE(child->succeeds());
+  }
+
+  const Contents theirs_ = {{"theirs", {{"a", "b"}}}};
+  void make_theirs(const std::string& name) { put_rows(Database::open(file(name)), "theirs", {{"a", "b"}}); }
+
+  // Each writes "target".
+  const std::map<std::string, std::function<void()>> writers_ = {
+      {"backup", [this] { back_up("target"); }},
+      {"restore", [this] { restore({file("full")}, file("target")); }},
+      {"salvage", [this] { salvage(path(), file("target")); }}};
+
+ private:
+  mode_t umask_;
+  TempDir elsewhere_;
+};
+
+TEST_F(Output, ADatabaseThatTakesTheNameAtTheLastMomentIsKept) {
+  back_up("full");
+  for (const auto& [name, write] : writers_) {
+    SCOPED_TRACE(name);
+    expect_refusal(write, [&] {
+      EXPECT_FALSE(fs::exists(file("target")));  // which is also what a kill leaves
+      make_theirs("target");
+    });
+    EXPECT_EQ(contents_of(file("target")), theirs_);
+    fs::remove(file("target"));
+  }
+}
+
+TEST_F(Output, ADatabaseThatIsMovedOverTheTargetIsKept) {
+  back_up("full");
+  for (const char* name : {"backup", "restore"}) {
+    SCOPED_TRACE(name);
+    writers_.at(name)();
+    make_theirs("other");
+    expect_refusal(writers_.at(name), [&] { fs::rename(file("other"), file("target")); });
+    EXPECT_EQ(contents_of(file("target")), theirs_);
+    fs::remove(file("target"));
+  }
+}
+
+TEST_F(Output, AnEmptyFileCannotBecomeADatabaseWhileABackupReplacesIt) {
+  write_file(file("target"), "");
+  const auto child = stop_child_at("pending_file.before_rename", writers_.at("backup"));
+  EXPECT_THAT([&] { Database::open(file("target"), {.timeout = {}}); }, FailsWith(Errc::busy));
+}
+
+TEST_F(Output, AnothersUnfinishedFileIsNeitherPublishedNorRemoved) {
+  back_up("target");
+  std::unique_ptr<Child> second;
+  expect_refusal(writers_.at("backup"), [&] {
+    fs::remove(file("target.wharf-partial"));
+    second = stop_child_at("backup.before_end", writers_.at("backup"));
+  });
+  EXPECT_NO_THROW(verify_backup(fs::path(file("target"))));
+  second->resume();
+  EXPECT_TRUE(second->succeeds());
+}
+
+TEST_F(Output, ARestoreCanBeStoppedOnceItsFileIsWhole) {
+  back_up("full");
+  make_theirs("target");
+  const auto stop_if_whole = [&](const Progress& /*progress*/) {
+    if (read_file(file("target.wharf-partial")).starts_with("\x89Wharf"))
+      throw Error(Errc::interrupted, "stop");
+  };
+  EXPECT_THAT(
+      [&] {
+        restore({file("full")}, file("target"), {true, stop_if_whole});
+      },
+      FailsWith(Errc::interrupted));
+  EXPECT_EQ(contents_of(file("target")), theirs_);
+}
+
+TEST_F(Output, AnUnreadableTargetIsReplacedOnlyOnRequest) {
+  back_up("full");
+  make_theirs("target");
+  const BadSector sector(file("target"), 0);
+  EXPECT_THAT(writers_.at("restore"), FailsWith(Errc::invalid_argument, "is damaged"));
+  EXPECT_NO_THROW(restore({file("full")}, file("target"), {.replace = true}));
+}
+
+TEST_F(Output, ARestoreToANewNameGrantsNoMoreThanAnyOfItsBackups) {
+  back_up("next", back_up("full").next_since);
+  for (const char* shut : {"full", "next"}) {
+    for (const char* name : {"full", "next"}) fs::permissions(file(name), fs::perms{0644});
+    fs::permissions(file(shut), fs::perms{0640});
+    write_file(file("target"), "");
+    restore({file("full"), file("next")}, file("target"));
+    EXPECT_EQ(mode_of("target"), 0640) << shut;
+    fs::remove(file("target"));
+  }
+  std::string bytes = read_file(file("full"));
+  const ReadBytes stream = [&](std::span<char> into) {
+    const size_t count = bytes.copy(into.data(), into.size());
+    bytes.erase(0, count);
+    return count;
+  };
+  restore(stream, file("target"));
+  EXPECT_EQ(mode_of("target"), 0600);
+}
+
+TEST_F(Output, ARestoreKeepsADatabasesRightsButNotThoseOfAStrangersFile) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  fs::permissions(path(), fs::perms{0600});
+  back_up("full");
+  const auto mode_after = [&](int directory_mode) {
+    fs::permissions(file("."), static_cast<fs::perms>(directory_mode));
+    fs::remove(file("target"));
+    write_file(file("target"), "damaged");
+    give("target", bob);
+    restore({file("full")}, file("target"), {.replace = true});
+    return mode_of("target");
+  };
+  EXPECT_EQ(mode_after(0755), 0644);
+  EXPECT_EQ(mode_after(01777), 0600);
+}
+
+TEST_F(Output, AUsersLinkLeadsOnlyToThatUsersDirectory) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  back_up("full");
+  fs::create_directory(file("system"));
+  fs::create_directory_symlink("system", file("way"));
+  fs::create_symlink("way/file", file("target"));
+  for (const char* link : {"target", "way"}) {
+    for (const auto& [name, write] : writers_) {
+      give(link, alice);
+      give("system", 0);
+      EXPECT_THAT(write, FailsWith(Errc::invalid_argument, "symbolic link")) << name;
+      EXPECT_TRUE(fs::is_empty(file("system")));
+      give("system", alice);
+      write();
+      EXPECT_TRUE(fs::remove(file("system/file")));
+    }
+    give(link, 0);
+  }
+}
+
+}  // namespace
+}  // namespace wharf::test

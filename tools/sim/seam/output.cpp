@@ -1,0 +1,14 @@
+// The simulator's definitions of platform/output.h, but for the rename in file.cpp. It has no links and one user.
+#include "platform/output.h"
+
+namespace wharf::platform {
+
+Path resolve_output(const std::string& path) {
+  return path;
+}
+
+bool may_be_planted(const Path& /*path*/) {
+  return false;
+}
+
+}  // namespace wharf::platform
