@@ -11,6 +11,12 @@ checkpoint that has written past the old end syncs before it rests. A commit tha
 **What is left** is the time of one sync, or of one piece that does not rest, in which another process may flush the log. No order of calls closes that, since the file system stores an inode before the block that it leads to.
 So SQLite was run under the same cuts: a new database each time, four writers of 1 or 20 KB rows, and a cut within 2 s.
 
-RESULTS
+| engine | cuts | that lost commits or the database |
+|---|--:|--:|
+| 0.2.0 | 57 | 14 |
+| this fix | 406 | 1 |
+| SQLite 3.40, WAL, `synchronous=FULL` | 304 | 4 |
+
+In that one, the log was gone after `e2fsck`, 61 commits in, and the open was refused. Three of SQLite's opened with commits missing.
 
 **Tests.** `Growth.IsSyncedBeforeTheCommitThatNeedsItIsOrdered` and `Growth.IsSyncedBeforeACheckpointRests`.
