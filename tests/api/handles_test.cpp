@@ -77,6 +77,16 @@ TEST_F(Handles, ACommitThatChangesNoByteHasAPositionOfItsOwn) {
   EXPECT_NE(wait_for_commit(database, first, 0s).kind, Change::Kind::none);
 }
 
+TEST_F(Handles, ACommitWhosePagesShareFewBucketsIsNotRefused) {
+  Database database = Database::open(
+      dir_.file(), {.geometry = {.page_bytes = 512, .segment_bytes = 512 << 10, .index_buckets = 2}});
+  const Table table = database.table("t");
+  const Rows rows = numbered_rows(900, 155);
+  database.update([&](Transaction& change) { put_all(change, table, rows); });
+  Snapshot snapshot = database.snapshot();
+  EXPECT_EQ(rows_of(snapshot, table), rows);
+}
+
 // Validation takes a read for unchanged if its table has the same shape, and its leaves are untouched.
 TEST_F(TinyApi, ALayerIsToldFromAnEarlierOneThatHadItsPages) {
   load(numbered_rows(1000, 100));

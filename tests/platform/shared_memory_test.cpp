@@ -8,6 +8,7 @@
 #include "operations/fixture.h"
 #include "platform/calls.h"
 #include "platform/mappings.h"
+#include "shared/layout.h"
 
 namespace wharf::test {
 namespace {
@@ -154,16 +155,33 @@ TEST(OlderSharedMemory, IsRefusedByANewcomerBesideAnIdleHandle) {
   }
 }
 
-TEST(SoundSharedMemory, ReadsAskTheKernelAboutItOnceATickAtMost) {
+// However short the time since the last answer. A read-only handle has no thread that could take the report.
+TEST(FailedWriteBack, EndsTheVeryNextSnapshotOrReadOfAPage) {
   const TempDir dir;
-  Database database = Database::open(dir.file());
-  put_rows(database, "t", {{"key", "value"}});
-  const Table table = database.table("t");
-  const auto start = std::chrono::steady_clock::now();
-  calls.write_back_questions = 0;
-  for (int read = 0; read < 100'000; ++read) ASSERT_EQ(database.snapshot().get(table, "key"), "value");
-  EXPECT_LE(calls.write_back_questions,
-            (std::chrono::steady_clock::now() - start) / std::chrono::milliseconds(1) + 3);
+  put_rows(Database::open(dir.file()), "t", numbered_rows(1000, 100));
+  for (int round = 0; round < 10; ++round) {
+    Database database = Database::open(dir.file(), {.read_only = true});
+    const Table table = database.table("t");
+    Snapshot snapshot = database.snapshot();
+    calls.next_write_back_error = EIO;
+    EXPECT_THAT([&] { round % 2 == 0 ? void(database.snapshot()) : void(snapshot.get(table, key_of(500))); },
+                FailsWith(Errc::io, "-shm"));
+  }
+}
+
+// The kernel does not tell a newcomer of a failure that someone has heard of, so this needs no failing disk.
+TEST(FailedWriteBack, OfTheIndexAloneIsFoundByANewcomer) {
+  const TempDir dir;
+  const std::string shared = dir.file() + "-shm";
+  {
+    const Database idle = Database::open(dir.file(), tiny_options());
+    put_rows(Database::open(dir.file()), "t", {{"key", "old"}});
+    const std::string index = read_file(shared).substr(sizeof(SharedState), 4096);
+    put_rows(Database::open(dir.file()), "t", {{"key", "new"}});
+    overwrite(shared, sizeof(SharedState), index);
+    EXPECT_THAT([&] { contents_of(dir.file()); }, FailsWith(Errc::io, "-shm"));
+  }
+  EXPECT_EQ(contents_of(dir.file())["t"]["key"], "new");
 }
 
 }  // namespace
