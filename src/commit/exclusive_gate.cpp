@@ -18,6 +18,8 @@ constexpr Nanos spin_max = 30 * microsecond;
 constexpr Nanos probe_interval = 10 * millisecond;
 constexpr Nanos heir_after = 2 * millisecond;
 constexpr Nanos heir_patience = 500 * microsecond;
+constexpr int heir_doublings_shift = 16;  // of GateState::heir
+constexpr uint64_t heir_doublings_max = 8;
 constexpr uint32_t sleepers_bit = 1;  // of GateState::signal
 
 static_assert(limits::slots_max < UINT16_MAX);
@@ -61,7 +63,7 @@ void ExclusiveGate::acquire(const Deadline& deadline) {
   });
   do {
     wait_until_open(deadline);
-    make_way_for_heir();
+    make_way_for_heir(deadline);
   } while (!region_->gate.holder.compare_exchange(0, name));
   held_as_ = name;
   stop_waiting();
@@ -95,7 +97,7 @@ void ExclusiveGate::wait_until_open(const Deadline& deadline) {
     if (holder == 0) return std::nullopt;
     const Nanos now = platform::now();
     if (waiting_since_ == 0) waiting_since_ = now;
-    if (!heir_ && now - waiting_since_ > heir_after) heir_ = region_->gate.heir.compare_exchange(0, name_);
+    if (now - waiting_since_ > heir_after) become_heir();
     return 0;  // a new holder is no progress for us
   };
   wait_behind(look, spin_max, [&] { sleep_while_held(holder, deadline); });
@@ -124,18 +126,32 @@ void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) 
   }
 }
 
-void ExclusiveGate::make_way_for_heir() {
+// One who was the heir and was not waited for asks for twice the patience, so a slow commit is not starved.
+void ExclusiveGate::become_heir() {
+  if (heir_as_ != 0 && region_->gate.heir.load() == heir_as_) return;
+  if (std::exchange(heir_as_, 0) != 0) heir_doublings_ = std::min(heir_doublings_ + 1, heir_doublings_max);
+  const uint64_t word = name_ | heir_doublings_ << heir_doublings_shift;
+  if (region_->gate.heir.compare_exchange(0, word)) heir_as_ = word;
+}
+
+void ExclusiveGate::make_way_for_heir(const Deadline& deadline) {
   const uint64_t heir = region_->gate.heir.load();
-  if (heir == 0 || heir == name_) return;
+  if (heir == 0 || heir == heir_as_) return;
+  const uint64_t doublings =
+      std::min<uint64_t>(static_cast<uint16_t>(heir >> heir_doublings_shift), heir_doublings_max);
+  const Nanos patience = std::clamp(deadline.left() / 2, heir_patience, heir_patience << doublings);
   Sighting sighting;
-  while (region_->gate.heir.load() == heir && sighting.unchanged_for(heir, platform::now()) < heir_patience)
-    platform::yield();
+  for (Nanos waited = 0; region_->gate.heir.load() == heir && waited < patience;) {
+    waited < heir_patience ? platform::yield() : platform::sleep_for(heir_patience);
+    waited = sighting.unchanged_for(heir, platform::now());
+  }
   region_->gate.heir.compare_exchange(heir, 0);
 }
 
 void ExclusiveGate::stop_waiting() noexcept {
   waiting_since_ = 0;
-  if (std::exchange(heir_, false)) region_->gate.heir.compare_exchange(name_, 0);
+  heir_doublings_ = 0;
+  if (heir_as_ != 0) region_->gate.heir.compare_exchange(std::exchange(heir_as_, 0), 0);
 }
 
 std::optional<uint32_t> ExclusiveGate::holder(const Region& region) {

@@ -4,7 +4,7 @@
 // holder. So a committer that missed the holder fails its compare-and-swap. Anyone may clear the word
 // once the holder is dead or dying. A dying one may run on for an instant, so it too checks the word after
 // reading the head. GateState::heir is a hint that keeps a long waiter from starving: new
-// takers hold back for it, but only for a moment.
+// takers hold back for it, but only for a moment, which grows to 128 ms if it keeps being too short.
 #pragma once
 
 #include "platform/lifeline.h"
@@ -48,7 +48,8 @@ class ExclusiveGate {
 
  private:
   void sleep_while_held(uint64_t holder, const Deadline& deadline);
-  void make_way_for_heir();
+  void become_heir();
+  void make_way_for_heir(const Deadline& deadline);
   bool is_dead(uint64_t holder) const;
   [[noreturn]] void fail_taken_for_dead() const;
 
@@ -56,7 +57,8 @@ class ExclusiveGate {
   HandleLifeline& lifeline_;
   uint64_t name_;         // the low half of our incarnation, and our slot plus one
   uint64_t held_as_ = 0;  // the name, with the lifeline's slot from bit 16
-  bool heir_ = false;
+  uint64_t heir_as_ = 0;  // the name, with the doublings of patience that it asks for from bit 16
+  uint64_t heir_doublings_ = 0;
   platform::Nanos waiting_since_ = 0;
 };
 

@@ -76,8 +76,7 @@ bool Tender::save_the_log(const FileHeader& header) {
   owes_sync_ |= marks_.note_progress(header.log_reached, copies);
   if (!quiet) return owes_sync_ || copies;
   if (std::exchange(owes_sync_, false) || copies) {
-    // Through the handle's own description it could use up a failure that the writer of a mark has to hear of.
-    files_.open_main_writer().sync();
+    marks_.sync_note();
     reached("tend.synced_note");
   }
   if (copies) log_copy_.make(durable);

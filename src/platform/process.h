@@ -60,6 +60,9 @@ uint64_t fork_count();
 // Whether the process's first thread has ended, or may have. The process then ends with its last thread.
 bool main_thread_has_ended();
 
+// Tells the calling thread from those of all processes, in any namespace, but for a rare chance.
+uint64_t thread_tag();
+
 // One pointer for each thread, null at first. It is api/running_body.cpp's.
 void*& thread_pointer();
 

@@ -47,6 +47,8 @@ class Deadline {
   }
 
   bool passed() const { return platform::now() >= end_; }
+  // Every wait looks more often than this, so one that is this late was paused.
+  bool passed_long_ago() const { return platform::now() - end_ > 500 * platform::millisecond; }
   // The application may say so only once, so the answer is kept.
   bool interrupted() const {
     if (call_ != nullptr) return call_->interrupted();

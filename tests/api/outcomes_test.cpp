@@ -230,6 +230,27 @@ TEST_F(Outcome, ANewHandleSettlesTheCommitOfAWriterThatLooksAlive) {
   }
 }
 
+// Its flush is behind that of a stopped process, so it has to wait, and is paused in that wait.
+TEST_F(Outcome, APauseThatOutlastsTheTimeoutLeavesNoCommitInDoubt) {
+  bool pauses = false;
+  options_.timeout = std::chrono::milliseconds(200);
+  options_.interrupted = [&] {
+    if (std::exchange(pauses, false)) std::this_thread::sleep_for(std::chrono::seconds(1));
+    return false;
+  };
+  Database bystander = Database::open(dir_.file());
+  bystander.update(putting("before"));
+  Database database = open();
+  Child flusher([&] {
+    Database own = Database::open(dir_.file());
+    stopping_at_ = "flush.before_sync";
+    own.update(putting("theirs"));
+  });
+  ASSERT_TRUE(flusher.stops());
+  pauses = true;
+  EXPECT_NO_THROW(database.update(putting("ours")));
+}
+
 // A process that shares its descriptors keeps its file locks, as a dead one does while its memory is freed.
 TEST_F(Outcome, ADeadExclusiveHolderIsNoticedBeforeItsFileLocksGo) {
   options_.timeout = patience;

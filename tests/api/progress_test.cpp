@@ -31,6 +31,12 @@ class Progress : public TinyApi {
     });
   }
 
+  void put_without_waiting(const std::string& key) {
+    std::ignore = Database::open(path(), {.timeout = 0s}).update_deferred([&](Transaction& writer) {
+      writer.put(table_, key, "");
+    });
+  }
+
   bool put_gives_way(const std::string& key) {
     const uint64_t before = times_reached("txn.gave_way");
     Database impatient = Database::open(path(), {.interrupted = [] { return true; }});
@@ -97,6 +103,40 @@ TEST_F(Progress, ManyLargeClaimsEachCoverOnlyTheirOwnScans) {
   for (uint64_t i = 0; i < 30'000; i += 1001) {
     EXPECT_EQ(put_gives_way(key_of(i)), i % 2 == 0 && i % 10 < 8) << i;
   }
+}
+
+TEST_F(Progress, APausedHoldersClaimRunsOutAmongHandlesThatNeverWait) {
+  const auto child = claimant("", [](Transaction&) {});
+  EXPECT_THAT([&] { put_without_waiting("lost"); },
+              FailsWith(Errc::busy, "process " + std::to_string(child->id())));
+  instrumented::always_choose(nullptr);
+  EXPECT_TRUE(eventually([&] { return !caught([&] { put_without_waiting("lost"); }, Errc::busy); }));
+}
+
+TEST_F(Progress, ADeadHoldersClaimStopsNoWriterThatNeverWaits) {
+  claimant("", [](Transaction&) {})->kill();
+  EXPECT_NO_THROW(put_without_waiting("lost"));
+}
+
+// Each build takes longer than the patience that an heir starts with.
+TEST_F(Progress, AStreamOfExclusiveTransactionsDoesNotStarveASlowCommit) {
+  Database patient = Database::open(path(), {.timeout = patience});
+  std::atomic<uint64_t> polls = 0;
+  std::vector<std::jthread> pollers;
+  pollers.reserve(2);
+  for (int poller = 0; poller < 2; ++poller) {
+    pollers.emplace_back([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); ++polls) {
+        const Transaction poll = patient.begin_exclusive();
+        std::this_thread::sleep_for(100us);
+      }
+    });
+  }
+  ASSERT_TRUE(eventually([&] { return polls > 10; }));
+  instrumented::on_step([](std::string_view step) {
+    if (step == "commit.before_order") std::this_thread::sleep_for(20ms);
+  });
+  EXPECT_NO_THROW(patient.update([&](Transaction& writer) { writer.put(table_, "slow", ""); }));
 }
 
 TEST_F(Progress, AnUpdateThatPriorityCannotHelpEndsAtItsTimeout) {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "operations/fixture.h"
+#include "platform/process.h"
 #include "support/cancel.h"
 
 namespace wharf::test {
@@ -139,6 +140,14 @@ TEST_F(Application, AThreadCancelledInItsOwnTransactionBodyCommitsNothing) {
     EXPECT_TRUE(contents_of(database.snapshot()) == rows_);
     EXPECT_EQ(database.attachments().at(0).snapshots, 0);
   });
+}
+
+// Its thread has the same addresses, and in a new namespace may have the same process id.
+TEST_F(Application, AForkedChildsThreadHasATagOfItsOwn) {
+  const uint64_t tag = platform::thread_tag();
+  EXPECT_EQ(platform::thread_tag(), tag);
+  in_child([&] { EXPECT_NE(platform::thread_tag(), tag); });
+  std::thread([&] { EXPECT_NE(platform::thread_tag(), tag); }).join();
 }
 
 }  // namespace

@@ -117,6 +117,15 @@ bool main_thread_has_ended() {
   return list == nullptr;
 }
 
+uint64_t thread_tag() {
+  thread_local uint64_t tag = 0, drawn_in = 0;
+  if (const uint64_t process = fork_count(); drawn_in != process) {
+    tag = random_u64();
+    drawn_in = process;
+  }
+  return tag;
+}
+
 void*& thread_pointer() {
   thread_local void* pointer = nullptr;
   return pointer;

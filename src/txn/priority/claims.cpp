@@ -20,11 +20,17 @@ bool is_ready(uint32_t state) {
   return state % 2 == 1;
 }
 
-// Tells threads apart, over all processes. A rare mix-up costs only some priority.
-uint64_t this_thread() {
-  return reinterpret_cast<uintptr_t>(&platform::thread_pointer()) ^
-         std::rotr<uint64_t>(platform::process_id(), 16);
+std::string process_of(const Region& region, Incarnation owner) {
+  for (const Slot& slot : std::span(region->slots).first(region.slot_count())) {
+    if (slot.owner.load() == owner)
+      return concat(", in process ", slot.process_id.get(), " (", program_of(slot), ")");
+  }
+  return "";
 }
+
+// A sighting is the date in milliseconds, which wraps after 17 minutes, and below that the low bits of the state.
+constexpr int sighted_state_bits = 12;
+constexpr uint32_t sighted_state_mask = (1U << sighted_state_bits) - 1;
 
 }  // namespace
 
@@ -37,6 +43,8 @@ struct Claims::Shared {
   struct alignas(64) Seat {
     // Odd while the claim counts. It only grows, and waiters sleep on it.
     platform::Atomic<uint32_t> state;
+    // When a waiter that would not outlast the claim first saw it. A stale or lost one ends a claim early or late.
+    platform::Atomic<uint32_t> sighted;
     // Set by waiters, and cleared by whoever ends the claim. A lost wake-up costs one liveness_interval.
     platform::Counter has_waiters;
     // These four and the keys are the holder's to write. Others may read a mix of two claims.
@@ -53,7 +61,7 @@ struct Claims::Shared {
   // A fiber that holds a claim cannot run while another on its thread waits. So the waiter takes the rank of
   // that claim, and neither waits for it nor for one that is waiting for it.
   Rank inherited_rank(uint64_t among, Rank rank) const {
-    for (const uint64_t thread = this_thread(); among != 0; among &= among - 1) {
+    for (const uint64_t thread = platform::thread_tag(); among != 0; among &= among - 1) {
       const auto index = static_cast<uint32_t>(std::countr_zero(among));
       if (seats[index].thread.get() == thread && is_ready(seats[index].state.load())) {
         rank = std::min(rank, Rank{LogPosition{seats[index].began_at.get()}, index});
@@ -72,6 +80,7 @@ Claims::Claims(Pager& pager, MutableBytes shared)
     : pager_(pager),
       shared_(*reinterpret_cast<Shared*>(shared.data())),
       first_buffers_(shared.subspan(sizeof(Shared))) {
+  static_assert(sizeof(Shared::Seat) == 64);
   INVARIANT(shared.size() >= 2 * sizeof(Shared));
 }
 
@@ -128,7 +137,7 @@ std::optional<Claims::Held> Claims::claim(const ReadSet& reads, LogPosition bega
   seat.began_at.set(number_of(began_at));
   seat.duration.set(duration);
   seat.owner.set(pager_.incarnation());
-  seat.thread.set(this_thread());
+  seat.thread.set(platform::thread_tag());
   const uint32_t state = (seat.state.load() + 1) | 1;
   seat.state.store(state);
   reached("txn.claimed");
@@ -201,17 +210,33 @@ std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank r
   return nearest;
 }
 
+// Each time namespace has its own monotonic clock, but all share the date.
+void Claims::share_sighting(Held claim, platform::Nanos now) {
+  platform::Atomic<uint32_t>& sighted = shared_.seats[claim.seat].sighted;
+  const uint32_t first = sighted.load();  // before the clock, so that it is no later
+  const uint32_t own = static_cast<uint32_t>(platform::file_time_now() / platform::millisecond)
+                           << sighted_state_bits |
+                       (claim.state & sighted_state_mask);
+  if (((first ^ own) & sighted_state_mask) != 0) return void(sighted.compare_exchange(first, own));
+  const int64_t milliseconds = (own - first) >> sighted_state_bits;
+  sightings_[claim.seat].backdate(now - (milliseconds - 1) * platform::millisecond);
+}
+
 void Claims::await_end(Held claim, const Deadline& deadline) {
   Shared::Seat& seat = shared_.seats[claim.seat];
   const platform::Nanos began = platform::now();
+  if (deadline.left() < time_left(claim, began)) share_sighting(claim, began);
   for (platform::Nanos now = began; holds(claim); now = platform::now()) {
     const platform::Nanos left = time_left(claim, now);
     if (left == 0) return;
-    if (now - began >= liveness_interval && !pager_.alive(seat.owner.get())) {
+    const bool gives_up = deadline.passed();
+    if ((gives_up || now - began >= liveness_interval) && !pager_.alive(seat.owner.get())) {
       reached("txn.claim_of_dead_holder");
       return release(claim);
     }
-    deadline.check(pager_.path(), "a transaction that has priority on the same keys");
+    const char* const what = "a transaction that has priority on the same keys";
+    deadline.check_interrupted(pager_.path(), what);
+    if (gives_up) deadline.check(pager_.path(), what, process_of(pager_.log().region(), seat.owner.get()));
     seat.has_waiters.set(1);
     platform::futex_wait(seat.state, claim.state, deadline.nap(std::min(left, liveness_interval)));
   }

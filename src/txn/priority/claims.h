@@ -6,7 +6,8 @@
 //
 // A claim states a duration and no time. Each handle times it from when it first sees it, by its own
 // clock, and then ends it for everybody. So nobody waits for one claim for longer than its duration,
-// whatever becomes of its holder. A transaction waits only for older ones, so waits form no cycle, and
+// whatever becomes of its holder. Those who give up sooner leave word of when they saw it, so it also ends among
+// short-lived handles. A transaction waits only for older ones, so waits form no cycle, and
 // only finitely many can get ahead of it.
 #pragma once
 
@@ -72,6 +73,7 @@ class Claims {
   std::optional<uint32_t> take_seat(bool large);
   platform::Nanos time_left(Held claim, platform::Nanos now);
   std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared);
+  void share_sighting(Held claim, platform::Nanos now);
   void await_end(Held claim, const Deadline& deadline);
 
   Pager& pager_;

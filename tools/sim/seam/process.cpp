@@ -194,6 +194,10 @@ bool main_thread_has_ended() {
   return (world.plan.seed + world.scheduler.process().id) % 3 == 0;
 }
 
+uint64_t thread_tag() {
+  return reinterpret_cast<uintptr_t>(&thread_pointer()) ^ static_cast<uint64_t>(process_id()) << 48;
+}
+
 void*& thread_pointer() {
   return World::current().scheduler.thread().pointer;
 }
