@@ -39,9 +39,11 @@ class Program {
 
  private:
   int run_command(int argument_count, char** arguments);
+  bool finish_closing() const;
 
   CLI::App app_;
   mutable std::vector<Database> opened_;  // to be closed last, where a failure can be reported
+  mutable bool opened_to_write_ = false;
   std::string path_;
   double timeout_seconds_ = 10;
   Exit result_ = success;

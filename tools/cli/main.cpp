@@ -105,6 +105,7 @@ void Program::check_output(const std::string& name) const {
 }
 
 Database Program::open(Use use) const {
+  opened_to_write_ |= use != Use::read;
   return opened_.emplace_back(Database::open(path_, {.create = use == Use::create,
                                                      .read_only = use == Use::read,
                                                      .timeout = duration_of(timeout_seconds_),
@@ -112,12 +113,36 @@ Database Program::open(Use use) const {
                                                      .read_alone_if_full = true}));
 }
 
+// A last close ends at the timeout, however well it is getting on. With nobody else attached there is nobody to wait
+// for, so this goes on until the main file is whole.
+bool Program::finish_closing() const {
+  try {
+    Database database = open(Use::change);
+    opened_.pop_back();
+    for (bool done = false; !done && database.attachments().size() == 1;) {
+      try {
+        database.checkpoint();
+        done = true;
+      } catch (const Error& error) {
+        if (error.code() != Errc::busy) throw;
+      }
+    }
+    database.close();
+    return true;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
 // A failed close leaves the status alone, or a script might repeat a command that has taken effect.
 int Program::run(int argument_count, char** arguments) {
   const int status = run_command(argument_count, arguments);
-  for (Database& database : opened_) {
+  for (Database& database : std::exchange(opened_, {})) {
     try {
       database.close();
+    } catch (const Error& error) {
+      const bool goes_on = status == success && opened_to_write_ && error.code() == Errc::busy;
+      if (!goes_on || !finish_closing()) complain(error, success);
     } catch (const std::exception& error) {
       complain(error, success);
     }
