@@ -10,4 +10,4 @@ A tester, which is a model, made the script from a limit that the documents admi
 
 **Left.** If the close fails for another cause, such as a full disk, the status is still 0, with a warning. Another status would have scripts repeat a command that has taken effect.
 
-**Test.** `command.maintenance` loads with a timeout of 0.
+**Test.** `command.maintenance` is the last to close a long log, with a timeout of 0.

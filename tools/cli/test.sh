@@ -382,6 +382,15 @@ test_status() {
 }
 
 test_maintenance() {
+  wharf put hurried t k v
+  "$command_path" watch hurried >/dev/null 2>said &
+  until_file_has said watching
+  numbered_rows a 20000 | wharf load hurried
+  kill -KILL $!
+  wait $! || true
+  wharf del hurried t absent --timeout 0
+  [[ ! -e hurried-wal ]] || fail 'a command that succeeded left its log'
+
   numbered_rows a 20000 | wharf load db
   exits 0 'full backup' wharf backup db full
   numbered_rows b 2000 | wharf load db
