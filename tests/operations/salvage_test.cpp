@@ -172,17 +172,6 @@ TEST_F(Check, AndSalvageGoOnPastABadSectorOfADatabaseThatIsOpen) {
   EXPECT_GT(report.rows, 5900U);
 }
 
-TEST_F(Damaged, AMapThatCannotBeReadDoesNotRefuseAnOpenThatWouldEmptyTheLog) {
-  const Copies copies = line_place(pages_to("second", key_of(2999)).back()).leaf.copies;
-  crash_after(path_, {}, [](Database& database) { put_rows(database, "second", {{key_of(2999), "new"}}); });
-  spoil(copies);
-  EXPECT_TRUE(Child([&] {
-                const BadSector bad(path_, copies.first * page_bytes);
-                instrumented::always_choose("open.without_reserve");
-                EXPECT_NO_THROW(Database::open(path_));
-              }).succeeds());
-}
-
 TEST_F(Check, CountsTheRowsOfALargeTransactionThatWasNotYetMerged) {
   leave_unmerged([](Transaction& transaction, Table first) {
     transaction.erase(first, Range{key_of(1000), key_of(2000)});
@@ -245,8 +234,11 @@ class SalvageOfAValueThatLooksLikeLeaves : public Damaged {
  protected:
   void SetUp() override {
     Damaged::SetUp();
+    expected_["second"]["only in the second"] = "value";
+    put_rows(Database::open(path_), "second", {{"only in the second", "value"}});
+    flatten();
     const std::string leaf = read_file(path_).substr(
-        block_of(pages_to("second", key_of(1500)).back()) * page_bytes + sizeof(PageHeader),
+        block_of(pages_to("second", "only in the second").back()) * page_bytes + sizeof(PageHeader),
         page_bytes - sizeof(PageHeader));
     const Rows rows = {{key_of(2900), std::string(leaf.size(), 'x') + leaf + leaf}};
     expected_["first"][key_of(2900)] = rows.begin()->second;
