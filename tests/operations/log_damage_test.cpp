@@ -148,6 +148,21 @@ TEST_P(LostLog, LetsNoLaterCommitBeConfirmedOtherwise) {
   EXPECT_THAT(commit, FailsWith(Errc::corrupt, "takes no more commits"));
 }
 
+TEST_P(LostLog, NorItsTicket) {
+  Database database = open();
+  const Table table = database.table("t");
+  put_rows(database, "lost", rows_);
+  put_rows(database, "t", {{"key", "value"}});
+  Transaction transaction = database.begin();
+  transaction.put(table, "later", "value");
+  cut();
+  const Ticket ticket = transaction.commit_deferred();
+  ASSERT_TRUE(eventually([&] { return database.stats().durable >= ticket.position; }));
+  EXPECT_THAT([&] { database.wait(ticket); }, FailsWith(Errc::outcome_unknown, "damaged"));
+  EXPECT_THAT([&] { EXPECT_FALSE(eventually([&] { return database.poll(ticket); })); },
+              FailsWith(Errc::outcome_unknown, "damaged"));
+}
+
 INSTANTIATE_TEST_SUITE_P(EmptiedCutOrZeroed, LostLog,
                          testing::Values(std::pair(0, 0), std::pair(512, 512), std::pair(0, 8 << 20)));
 

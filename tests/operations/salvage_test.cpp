@@ -240,11 +240,13 @@ class SalvageOfAValueThatLooksLikeLeaves : public Damaged {
     const std::string leaf = read_file(path_).substr(
         block_of(pages_to("second", "only in the second").back()) * page_bytes + sizeof(PageHeader),
         page_bytes - sizeof(PageHeader));
-    const Rows rows = {{key_of(2900), std::string(leaf.size(), 'x') + leaf + leaf}};
-    expected_["first"][key_of(2900)] = rows.begin()->second;
-    put_rows(Database::open(path_), "first", rows);
+    // Its leaf splits off later, so a search by page number meets the value first.
+    Rows& third = expected_["third"] = {{"value", std::string(leaf.size(), 'x') + leaf + leaf}};
+    put_rows(Database::open(path_), "third", third);
+    third.merge(numbered_rows(100, 100));
+    put_rows(Database::open(path_), "third", numbered_rows(100, 100));
     flatten();
-    pages_ = pages_to("first", key_of(2900));
+    pages_ = pages_to("third", "value");
   }
 
   std::vector<PageId> pages_;
@@ -258,7 +260,7 @@ TEST_F(SalvageOfAValueThatLooksLikeLeaves, TakesNoRowsFromIt) {
 
 TEST_F(SalvageOfAValueThatLooksLikeLeaves, PutsNoneInATableIfItsOwnLeafIsLostToo) {
   for (const PageId page : {pages_[0], pages_[pages_.size() - 2]}) spoil(page);
-  EXPECT_GT(salvage_honestly().stray_rows, 2900U);
+  EXPECT_GT(salvage_honestly().stray_rows, 90U);
 }
 
 TEST_F(Salvage, CopiesPagesThatLieFarAboveAReservationThatWasNeverWritten) {
