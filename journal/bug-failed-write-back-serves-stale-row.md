@@ -14,7 +14,17 @@ newcomer of a failure that another program has heard of, so the newcomer compare
 
 A sum over the index would be cheaper for a joiner, but a kill between the two updates would spoil it for good, and 0.2.0 would not keep it.
 
-**Cost.** COST
+**Cost.** Three runs each, in turn with 0.2.0, on 32 cores with a noisy host. The build also had the other fixes of its day.
+
+| | 0.2.0 | with the fix |
+|---|---|---|
+| a cached snapshot and get, from Python | 0.56, 0.60, 0.90 µs | 1.27, 1.33, 1.98 µs |
+| gets a second on 1 GB, each in a new snapshot | 534,000, 632,000, 684,000 | 410,000, 446,000, 454,000 |
+| joining an idle session with 21 MB of log | 0.25, 0.27, 0.31 ms | 4.1, 5.4, 5.9 ms |
+| the gateway's p99 at 25,000/s with faults | 1.0, 1.5, 16 ms | 1.6, 1.9, 2.2 ms |
+| the gateway, saturated | 36,000, 53,000, 108,000/s | 59,000, 61,000, 68,000/s |
+
+Threads that share a handle take turns at the system call. That, and reads on an overlay, were not timed.
 
 **What is left.** On an overlay, another thread's page fault is counted an instant after its page is readable. A newcomer cannot check the other pages of the state, such as a paused member's announcement;
 that member fails at its next check.

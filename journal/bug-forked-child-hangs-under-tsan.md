@@ -9,7 +9,8 @@ fork itself holds it there.
 **Fix.** `tests/support/sanitizer_fork.cpp` parks every other thread until the fork is over, at a point where it holds none of the sanitizer's locks: in a signal
 handler that has interrupted other code or a sleep, or in the sanitizer's allocation hook. The product is unchanged.
 
-The signal alone failed: a thread that does little but allocate is almost never found outside the sanitizer. The hook alone would miss a thread that wakes and
+Parking anywhere outside the sanitizer failed: it calls the C library with a lock held. So a thread is parked only in the program itself, or asleep.
+The signal alone failed too: a thread that does little but allocate is almost never found outside the sanitizer. The hook alone would miss a thread that wakes and
 enters the allocator, since it is called afterwards.
 
 **Test.** `Fork.AChildCanAllocateWhateverOtherThreadsWereDoing` hangs under ASan with the old wait, but passed under TSan. So TSan was tried with a throw-away

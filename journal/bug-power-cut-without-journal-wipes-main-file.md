@@ -5,7 +5,7 @@
 **Cause.** Commits lengthened the main file and nobody synced it. Past four extents, ext4 moves them to a new block, which stayed in memory for 30 s. Meanwhile each flush of
 the log stored the block that holds both files' inodes.
 
-**Fix.** An allocation is synced before it counts, and once the file has grown it takes a 64th more each time. The first write to an allocated block splits extents too, so a
+**Fix.** An allocation is synced before it counts, and once the file has grown it takes a 64th more each time, or a quarter of what it has grown by in the session. With the 64th alone, a load of 73 MB made 200 syncs. The first write to an allocated block splits extents too, so a
 checkpoint that has written past the old end syncs before it rests. A commit that must grow the file, deferred or not, now waits for that sync; the background thread usually grows it first.
 
 **What is left** is the time of one sync, or of one piece that does not rest, in which another process may flush the log. No order of calls closes that, since the file system stores an inode before the block that it leads to.

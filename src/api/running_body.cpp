@@ -8,7 +8,7 @@ namespace wharf {
 struct RunningBody::Note {
   const txn::Engine* engine;
   bool is_rerun;
-  uint64_t file_identity;
+  platform::FileIdentity file_identity;
   uint64_t fiber;
   uint64_t fork_count;  // a forked child is a process of its own, and may never return to the body
   Note* next;

@@ -12,6 +12,15 @@ struct Ending {
   platform::Atomic<uint32_t> is_over{};
 };
 
+std::unique_ptr<txn::Engine> open_in_child(const Location& home, const Options& options) {
+  try {
+    return std::make_unique<txn::Engine>(home, options);
+  } catch (const Error& error) {
+    throw Error(error.code(),
+                concat(error.what(), " (a forked child must open the database again for itself)"));
+  }
+}
+
 // A close that gave up here would lose commits; see BackgroundFlusher::finish.
 Pager::CloseFailure flush_deferred(txn::Engine& engine) {
   Pager& pager = engine.pager();
@@ -60,9 +69,11 @@ struct Database::State::Attached {
   EnginePtr engine;
 };
 
-Database::State::State(const std::string& path, const Options& options) : reopen_options_(options) {
+Database::State::State(const std::string& path, const Options& options)
+    : home_(path), reopen_options_(options) {
   auto engine = std::make_unique<txn::Engine>(path, options);
-  path_ = engine->pager().path();
+  home_ = Location(engine->pager().files().main());
+  home_.path = platform::keep_across_forks(home_.path);
   reopen_options_.create = false;
   attached_.store(new Attached(std::move(engine)));
 }
@@ -77,7 +88,7 @@ const EnginePtr& Database::State::engine() {
   platform::expect_faults();
   Attached* current = attached_.load();
   if (!current->engine->inherited()) return current->engine;
-  auto fresh = std::make_unique<Attached>(std::make_unique<txn::Engine>(path_, reopen_options_));
+  auto fresh = std::make_unique<Attached>(open_in_child(home_, reopen_options_));
   return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())->engine;
 }
 
@@ -87,7 +98,7 @@ void Database::State::close(std::shared_ptr<State> state) {
   Attached attached = *state->attached_.load();
   if (attached.engine->inherited()) return;
   platform::expect_faults();
-  const std::string path = state->path_;
+  const std::string path = state->home_.path;
   state.reset();
   const Pager::CloseFailure flush =
       attached.engine.use_count() == 1 ? Pager::CloseFailure{} : flush_deferred(*attached.engine);

@@ -29,7 +29,7 @@ struct [[gnu::visibility("hidden")]] Database::State {
   struct Attached;
 
   platform::Atomic<Attached*> attached_{};
-  std::string path_;
+  Location home_;  // for a forked child
   Options reopen_options_;
 };
 

@@ -10,9 +10,10 @@
 namespace wharf {
 namespace {
 
-constexpr uint32_t paused_writers = 3;  // each may hold an extent of the reserve
-constexpr uint32_t reserve_share = 64;  // of the groups, up to a zone
-constexpr uint32_t growth_share = 64;   // of the file, up to a zone
+constexpr uint32_t paused_writers = 3;       // each may hold an extent of the reserve
+constexpr uint32_t reserve_share = 64;       // of the groups, up to a zone
+constexpr uint32_t growth_share = 64;        // of the file, up to a zone
+constexpr uint32_t recent_growth_share = 4;  // or of what it has grown by in this session
 constexpr uint32_t small_gap_share = 8;
 constexpr uint64_t unused_segments_max = 2;
 
@@ -50,7 +51,9 @@ uint64_t blocks_needed(const Region& region) {
 
 uint64_t growth_step(const Region& region, uint64_t blocks) {
   const Grid grid = grid_of(region);
-  return std::min<uint64_t>(blocks / growth_share, grid.first_page(grid.zone_groups));
+  const uint64_t grown = blocks - std::min(blocks, region->checkpoint.room.blocks_at_start.get());
+  return std::min<uint64_t>(std::max(blocks / growth_share, grown / recent_growth_share),
+                            grid.first_page(grid.zone_groups));
 }
 
 // By fallocate, which never shortens the file: a late call that set the length could cut off a successor's

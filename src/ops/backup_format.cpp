@@ -126,7 +126,7 @@ BackupReader read_backup(const platform::Path& path, const std::string& name) {
 }
 
 BackupReader read_backup_file(const std::filesystem::path& path) {
-  return read_backup(platform::resolve_path(path), path);
+  return read_backup(platform::resolve_path(path.string()), path);
 }
 
 std::vector<BackupReader> read_backup_files(const std::vector<std::filesystem::path>& paths) {

@@ -367,7 +367,7 @@ SalvageReport salvage(const std::filesystem::path& source, const std::filesystem
                       const OnProgress& on_progress) {
   const platform::Path target_path = platform::resolve_output(target);
   const std::optional<platform::File> file =
-      platform::File::open(platform::resolve_path(source), platform::Access::read);
+      platform::File::open(platform::resolve_path(source.string()), platform::Access::read);
   if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");
 
   const bool in_use = !Membership(*file).try_freeze();

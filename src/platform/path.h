@@ -39,7 +39,8 @@ class Path {
 
  private:
   friend struct At;
-  friend Path resolve_path(const std::string& path);
+  friend Path resolve_path(const Path& path);
+  friend Path keep_across_forks(const Path& path);
 
   std::string text_;
   std::shared_ptr<Description> directory_;
@@ -47,7 +48,10 @@ class Path {
 
 // Where the kernel says that `path` leads, through any symbolic links. The file need not exist, nor its
 // directory. Errc::invalid_argument if it holds a zero byte, or leads to a file that has no name here.
-Path resolve_path(const std::string& path);
+// One that was resolved before is looked up from its directory, unless the program has closed that descriptor.
+Path resolve_path(const Path& path);
+// The same resolved path, whose directory stays open in a forked child. Others' do not.
+Path keep_across_forks(const Path& path);
 // `path` and `suffix`, with part of the name replaced by a hash if it would be too long.
 Path sibling_path(const Path& path, const std::string& suffix);
 

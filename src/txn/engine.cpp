@@ -14,8 +14,8 @@ constexpr platform::Nanos first_read_patience_min = platform::second;
 }  // namespace
 
 // The upper area holds the count of cleanup's chunks, in a cache line of its own, and then the claims.
-Engine::Engine(const std::string& path, const Options& options)
-    : pager_(path, options),
+Engine::Engine(const Location& location, const Options& options)
+    : pager_(location, options),
       file_identity_(pager_.files().main_reader().status().identity),
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
       cleanup_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),

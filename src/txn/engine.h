@@ -20,7 +20,7 @@ class Engine {
   };
   using WorkspacePtr = std::unique_ptr<Workspace, ReturnWorkspace>;
 
-  Engine(const std::string& path, const Options& options);
+  Engine(const Location& location, const Options& options);
   ~Engine();
 
   WorkspacePtr workspace();  // with no transaction begun
@@ -41,7 +41,9 @@ class Engine {
   Pager& pager() { return pager_; }
   Claims& claims() { return claims_; }
   Cleanup& cleanup() { return cleanup_; }
-  uint64_t file_identity() const { return file_identity_; }  // the same for every handle on the database
+  platform::FileIdentity file_identity() const {
+    return file_identity_;
+  }  // the same for every handle on the database
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
  private:
@@ -49,7 +51,7 @@ class Engine {
 
   uint64_t fork_count_ = platform::fork_count();
   Pager pager_;
-  uint64_t file_identity_;
+  platform::FileIdentity file_identity_;
   Claims claims_;
   Cleanup cleanup_;
   platform::Atomic<LogPosition> last_deferred_{};

@@ -55,18 +55,19 @@ TEST_F(Checkpoints, SessionsThatCommitOnceAndDieDoNotAddUp) {
 // Each session leaves a segment that is mostly unused, so an opener soon checkpoints alone. Its pieces could take
 // any room that is free.
 TEST_F(Checkpoints, OfARecoveryStartOnlyOnceTheSideFilesHaveTheirRoom) {
-  uint64_t at_checkpoint = 0, for_commits = 0;
+  Shared<std::atomic<uint64_t>> at_checkpoint;
   instrumented::on_step([&](std::string_view step) {
-    if (step == "open.empties_the_log") at_checkpoint = fs::file_size(path_ + "-shm");
+    if (step == "open.empties_the_log") *at_checkpoint = fs::file_size(path_ + "-shm");
   });
-  for (uint64_t sessions = 1; at_checkpoint == 0 && sessions < 10; ++sessions) {
-    for (uint64_t turn = 0; turn < sessions; ++turn)
-      crash_after(path_, options_, [&](Database& database) { overwrite(database, turn); });
-    for_commits = fs::file_size(path_ + "-shm");
-    open();
+  for (uint64_t session = 0; *at_checkpoint == 0 && session < 40; ++session) {
+    EXPECT_TRUE(Child([&] {
+                  const Database database = open();
+                  put_rows(database, "t", {{key_of(session), "v"}});
+                  raise(SIGKILL);
+                }).is_killed());
   }
   instrumented::on_step(nullptr);
-  EXPECT_EQ(at_checkpoint, for_commits);
+  EXPECT_EQ(*at_checkpoint, fs::file_size(path_ + "-shm"));
 }
 
 TEST_F(Checkpoints, ASessionDoesNotAllocateTheWholeFileAgain) {

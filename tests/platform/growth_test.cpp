@@ -7,15 +7,16 @@
 namespace wharf::test {
 namespace {
 
-// Commits new rows until some thread has reached the step `end` ten times after reaching `change`. Each time it must
+// Fills new databases until some thread has reached the step `end` ten times after reaching `change`. Each time it must
 // have synced the main file in between.
-void expect_sync_between(std::string_view change, std::string_view end) {
+void expect_sync_between(std::string_view change, std::string_view end, uint64_t rows_each) {
   const TempDir dir;
   const auto grow = [&] {
     static thread_local bool changed = false, synced = false;
     std::atomic<int> times = 0, unsynced = 0;
     calls.on_sync = [&](int descriptor) {
-      synced |= fs::equivalent("/proc/self/fd/" + std::to_string(descriptor), dir.file());
+      std::error_code absent;
+      synced |= fs::equivalent("/proc/self/fd/" + std::to_string(descriptor), dir.file(), absent);
     };
     instrumented::on_step([&](std::string_view step) {
       if (step == change) changed = true, synced = false;
@@ -23,10 +24,11 @@ void expect_sync_between(std::string_view change, std::string_view end) {
       ++times;
       unsynced += synced ? 0 : 1;
     });
-    const Database database = Database::open(dir.file(), tiny_options());
-    uint64_t row = 0;
     ASSERT_TRUE(eventually([&] {
-      put_rows(database, "t", {{key_of(++row), patterned(2000, 0)}});
+      fs::remove(dir.file());
+      const Database database = Database::open(dir.file(), tiny_options());
+      for (uint64_t row = 0; row < rows_each; ++row)
+        put_rows(database, "t", {{key_of(row), patterned(2000, 0)}});
       return times >= 10;
     }));
     EXPECT_EQ(unsynced, 0);
@@ -35,11 +37,11 @@ void expect_sync_between(std::string_view change, std::string_view end) {
 }
 
 TEST(Growth, IsSyncedBeforeTheCommitThatNeedsItIsOrdered) {
-  expect_sync_between("room.before_allocate", "commit.before_order");
+  expect_sync_between("room.before_allocate", "commit.before_order", 10);
 }
 
 TEST(Growth, IsSyncedBeforeACheckpointRests) {
-  expect_sync_between("piece.writes_new_blocks", "sweep.rests");
+  expect_sync_between("piece.writes_new_blocks", "sweep.rests", 300);
 }
 
 }  // namespace

@@ -35,17 +35,25 @@ struct KernelAction {
 };
 
 pthread_mutex_t one_fork = PTHREAD_MUTEX_INITIALIZER;
-dl_find_object sanitizer;
+dl_find_object sanitizer, program;
 int asked;  // the thread that is to park next, which clears this
+int looks;  // for it, so far
 int forks;
 
-// The sanitizer sleeps only between its tasks, or for a lock that the forking thread has.
+UNSANITIZED bool lies_in(const dl_find_object& object, const void* code) {
+  return code >= object.dlfo_map_start && code < object.dlfo_map_end;
+}
+
+// The sanitizer calls the C library with its locks held, but not to sleep. It may hold one lock as it waits for
+// another, unless that is the forking thread's, which shows in a wait that lasts.
 UNSANITIZED bool may_hold_a_lock(const greg_t* registers) {
   constexpr uint16_t system_call = 0x050f;
   const auto* code = reinterpret_cast<const uint16_t*>(registers[REG_RIP]);
-  if (code < sanitizer.dlfo_map_start || code >= sanitizer.dlfo_map_end) return false;
-  return !(code[0] == system_call && registers[REG_RAX] == SYS_futex) &&
-         !(code[-1] == system_call && registers[REG_RAX] == -EINTR);
+  if (lies_in(program, code)) return false;
+  if (registers[REG_RAX] == -EINTR && code[-1] == system_call) return false;
+  const bool will_restart = code[0] == system_call;
+  return !will_restart || (lies_in(sanitizer, code) && (registers[REG_RAX] != SYS_futex ||
+                                                        __atomic_load_n(&looks, __ATOMIC_SEQ_CST) < 100));
 }
 
 UNSANITIZED void park_if_asked() {
@@ -71,6 +79,7 @@ UNSANITIZED void park_thread(int thread) {
   info.si_code = SI_QUEUE;
   __atomic_store_n(&asked, thread, __ATOMIC_SEQ_CST);
   for (int look = 0; look < looks_max && __atomic_load_n(&asked, __ATOMIC_SEQ_CST) != 0; ++look) {
+    __atomic_store_n(&looks, look, __ATOMIC_SEQ_CST);
     if (syscall(SYS_rt_tgsigqueueinfo, getpid(), thread, park_signal, &info) != 0 && errno == ESRCH) break;
     syscall(SYS_futex, &asked, FUTEX_WAIT_PRIVATE, thread, &between_looks);
   }
@@ -83,6 +92,7 @@ void park_other_threads() {
   syscall(SYS_rt_sigaction, park_signal, nullptr, &theirs, sizeof theirs.mask);
   if (theirs.handler == nullptr) return;  // no thread has ever started
   _dl_find_object(reinterpret_cast<void*>(&__sanitizer_print_stack_trace), &sanitizer);
+  _dl_find_object(&program, &program);
   KernelAction ours = theirs;
   ours.handler = on_signal;
   syscall(SYS_rt_sigaction, park_signal, &ours, nullptr, sizeof ours.mask);

@@ -2,6 +2,7 @@
 // which finds more than running them all at once in equal measure.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -139,6 +140,10 @@ struct Plan {
   std::optional<Strike> strike;
 
   bool impatient() const { return options.timeout.count() < patient_timeout; }
+  bool may_have(Fault fault) const {
+    return faults[fault] != 0 || (strike && strike->fault == fault) ||
+           std::ranges::any_of(script, [&](const Cue& cue) { return cue.fault == fault; });
+  }
   bool retention_is_tight() const { return options.retained_bytes_max < Options().retained_bytes_max; }
 };
 

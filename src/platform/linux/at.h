@@ -30,4 +30,10 @@ struct At {
   At(int from, const char* to) : directory(from), name(to) {}
 };
 
+inline bool open_parent(Description& directory, const At& at, int flags) {
+  const std::string parent = at.parent();
+  return directory.open(
+      [&] { return openat(at.directory, parent.c_str(), flags | O_DIRECTORY | O_CLOEXEC); });
+}
+
 }  // namespace wharf::platform

@@ -1,4 +1,4 @@
-// Open file descriptions. None of ours outlives its owner in a child, where it would keep the locks alive.
+// Open file descriptions. None that can hold locks outlives its owner in a child, where it would keep them alive.
 #pragma once
 
 #include <atomic>
@@ -34,7 +34,10 @@ std::optional<FileStatus> status_of(int descriptor, const char* path = "", Links
 
 class Description {
  public:
+  enum class InChild { closed, open };  // after a fork
+
   Description() = default;
+  explicit Description(InChild in_child) : in_child_(in_child) {}
   Description(const Description&) = delete;
   Description& operator=(const Description&) = delete;
   ~Description();
@@ -42,7 +45,8 @@ class Description {
   // Takes the descriptor that `call` returns. False, with errno set, if there is none.
   bool open(const std::function<int()>& call);
   bool is_open() const { return descriptor_ >= 0; }
-  uint64_t identity() const { return identity_; }
+  bool is_lost() const { return !status_if_ours(); }  // the application has closed its descriptor
+  FileIdentity identity() const { return identity_; }
   int descriptor() const { return descriptor_; }
 
   // A daemon may close every descriptor, and its next files then get the same numbers. These throw Errc::io
@@ -64,7 +68,8 @@ class Description {
 
   int descriptor_ = -1;
   int flags_ = 0;
-  uint64_t identity_ = 0;
+  FileIdentity identity_;
+  const InChild in_child_ = InChild::closed;
   std::atomic<bool> number_reused_ = false;
   const uint64_t opened_in_ = fork_count();
   std::mutex sync_mutex_;

@@ -38,7 +38,7 @@ class Walk {
   }
 
   // Whether it ends at that name, in the directory with that identity.
-  bool leads_to(uint64_t directory, std::string_view name) {
+  bool leads_to(FileIdentity directory, std::string_view name) {
     const fs::path last = follow(path_, true);
     return directory_->identity() == directory && last == name;
   }
@@ -108,7 +108,7 @@ Path resolve_output(const std::string& path) {
   const At at(found);
   if (at.directory == AT_FDCWD)
     fail(Errc::not_found, found, "its directory does not exist; create it, or check the path");
-  const uint64_t directory = status_of(at.directory).value_or(FileStatus{}).identity;
+  const FileIdentity directory = status_of(at.directory).value_or(FileStatus{}).identity;
   if (!Walk(path, owner_and_mode(at.directory, "", path)).leads_to(directory, found.name()))
     fail(Errc::busy, path, "a symbolic link on the way to it was changed meanwhile; try again");
   return found;

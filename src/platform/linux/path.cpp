@@ -76,15 +76,16 @@ fs::path plainest_text(const fs::path& text, const Description& directory) {
 // The kernel finds each directory. Only a link in the last place is followed here, since the side files
 // belong beside its target. The links in /proc are not what their text says, so that text must lead to the
 // same file.
-Path resolve_path(const std::string& path) {
-  if (path.find('\0') != std::string::npos) {
-    fail(Errc::invalid_argument, path.c_str(),
+Path resolve_path(const Path& path) {
+  if (path.text_.find('\0') != std::string::npos) {
+    fail(Errc::invalid_argument, path.text_.c_str(),
          "the path goes on with a zero byte, which no file name can hold");
   }
   std::error_code error;
-  fs::path text = fs::absolute(path, error), rest = path;
+  fs::path text = fs::absolute(path.text_, error), rest = path.text_;
   if (error) fail_with(error.value(), path, "resolve");
   Path found;
+  if (path.directory_ && !path.directory_->is_lost()) found = path, rest = path.name();
   std::optional<FileStatus> meant;
   for (int links = 0;; ++links) {
     const int from = found.directory_ ? found.directory_->descriptor() : AT_FDCWD;
@@ -115,6 +116,15 @@ Path resolve_path(const std::string& path) {
          "directory, such as /proc/PID/root/PATH");
   }
   return found;
+}
+
+Path keep_across_forks(const Path& path) {
+  const At at(path);
+  Path kept = path;
+  kept.directory_ = std::make_shared<Description>(Description::InChild::open);
+  if (!kept.directory_->open([&] { return fcntl(at.directory, F_DUPFD_CLOEXEC, 0); }))
+    fail_with(errno, path, "hold its directory");
+  return kept;
 }
 
 Path sibling_path(const Path& path, const std::string& suffix) {

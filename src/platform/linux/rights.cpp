@@ -8,16 +8,16 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
-#include <cstdlib>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
-#include "platform/linux/description.h"
+#include "platform/linux/affinity.h"
+#include "platform/linux/proc.h"
 
 namespace wharf::platform {
 namespace {
@@ -94,10 +94,7 @@ void drop_unmapped(AccessList& list) {
 // The overflow id is a real one only in a namespace that maps every id.
 uint32_t certain(uint32_t id, const char* map_path) {
   if (id != overflow_id) return id;
-  std::array<char, 64> text{};
-  if (Description map; map.open([&] { return open(map_path, O_RDONLY | O_CLOEXEC); }))
-    uninterrupted([&] { return read(map.descriptor(), text.data(), text.size() - 1); });
-  return std::string_view(text.data()).ends_with(" 4294967295\n") ? id : no_id;
+  return start_of_proc_file(map_path).ends_with(" 4294967295\n") ? id : no_id;
 }
 
 Rights certain_rights_of(int file) {
@@ -120,22 +117,56 @@ AccessList list_for(const Rights& model, const Rights& file) {
   return list;
 }
 
-// Only a member may give a file a group, so the file's group shows that its owner is one.
-bool owner_may_read(const Rights& model, const Rights& file, bool group_is_evidence) {
-  if (file.uid == 0 || file.uid == model.uid || file.uid == geteuid()) return true;
-  auto entry = model.list.find({ACL_USER, file.uid});
-  if (entry == model.list.end() && group_is_evidence)
-    entry = model.list.find(file.gid == model.gid ? the_group : Who{ACL_GROUP, file.gid});
-  return ((entry == model.list.end() ? least_rights(model.list) : entry->second) & ACL_READ) != 0;
+// Each group's id and rights, the file's own among them.
+std::vector<std::pair<uint32_t, uint16_t>> groups_of(const Rights& file) {
+  std::vector<std::pair<uint32_t, uint16_t>> groups{{file.gid, file.list.at(the_group)}};
+  for (const auto& [who, rights] : file.list) {
+    if (who.first == ACL_GROUP) groups.emplace_back(who.second, rights);
+  }
+  return groups;
 }
 
-// A user who is let in by a group takes that one, as the evidence for owner_may_read.
+// Only a member may give a file a group, so the file's group shows that its owner is one.
+bool owner_may_write(const Rights& model, const Rights& file, bool group_is_evidence) {
+  if (file.uid == 0 || file.uid == model.uid || file.uid == geteuid()) return true;
+  if (const auto entry = model.list.find({ACL_USER, file.uid}); entry != model.list.end())
+    return entry->second == read_write;
+  const auto lets_in = [&](const auto& entry) { return entry.second == read_write; };
+  const auto groups = groups_of(model);
+  return (model.list.at(others) == read_write && std::ranges::all_of(groups, lets_in)) ||
+         (group_is_evidence && std::ranges::any_of(groups, [&](const auto& entry) {
+            return entry.first == file.gid && lets_in(entry);
+          }));
+}
+
+// Whether a file's owner may have got its group from the directory, and have no right to the model by another.
+bool gives_group_to_outsiders(int directory, const Rights& model, const Rights& file) {
+  Rights around = rights_of(directory);
+  if ((around.mode & S_ISGID) == 0 || around.gid != file.gid) return false;
+  const bool list_is_unknown = fgetxattr(directory, list_attribute, nullptr, 0) < 0 && errno == EBADF;
+  if (list_is_unknown || around.uid == file.uid || (around.list[{ACL_USER, file.uid}] & ACL_WRITE) != 0 ||
+      (around.list[others] & ACL_WRITE) != 0)
+    return true;
+  return std::ranges::any_of(groups_of(around), [&](const auto& entry) {
+    Rights member = file;
+    member.gid = entry.first;
+    return (entry.second & ACL_WRITE) != 0 && !owner_may_write(model, member, true);
+  });
+}
+
+// A filter may end a process for this call, so one that has a filter does not make it in vain.
+bool change_owner(int file, uint32_t uid, uint32_t gid) {
+  const bool in_vain = geteuid() != 0 && (uid != no_id || (gid != getegid() && group_member(gid) == 0));
+  return !(in_vain && has_call_filter()) && fchown(file, uid, gid) == 0;
+}
+
+// A user who is let in by a group takes that one, as the evidence for owner_may_write.
 void take_group(const Rights& model, int file) {
-  const auto take = [&](uint32_t gid) { return gid != no_id && fchown(file, no_id, gid) == 0; };
-  if (take(model.gid) && (model.list.at(the_group) & ACL_READ) != 0) return;
+  const auto take = [&](uint32_t gid) { return gid != no_id && change_owner(file, no_id, gid); };
+  if (take(model.gid) && model.list.at(the_group) == read_write) return;
   if (geteuid() == 0 || geteuid() == model.uid) return;
   for (const auto& [who, rights] : model.list) {
-    if (who.first == ACL_GROUP && (rights & ACL_READ) != 0 && take(who.second)) return;
+    if (who.first == ACL_GROUP && rights == read_write && take(who.second)) return;
   }
 }
 
@@ -155,12 +186,7 @@ void set_list(int file, const Rights& own, AccessList list) {
 
 // The umask call cannot read it without changing it for other threads. If it is unknown, it denies everything.
 uint32_t current_umask() {
-  std::array<char, 256> text{};
-  if (Description status; status.open([] { return open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC); }))
-    uninterrupted([&] { return read(status.descriptor(), text.data(), text.size() - 1); });
-  constexpr std::string_view label = "\nUmask:";
-  const size_t at = std::string_view(text.data()).find(label);
-  return at == std::string_view::npos ? 0777 : std::strtoul(&text[at + label.size()], nullptr, 8);
+  return number_in_proc("/proc/thread-self/status", "\nUmask:", 8).value_or(0777);
 }
 
 // The owner comes last, since root may lack the right to change the list of another's file.
@@ -182,12 +208,18 @@ void take_rights(int model, int file, uint32_t umask, std::span<const int> limit
   if (own.links > 1) return;  // under another name it may be somebody else's file
   // Someone who could tell the groups apart has been here.
   if (wanted.gid == no_id && own.gid == overflow_id && own.list == rights_of(model).list) return;
-  if (own.gid != wanted.gid || !owner_may_read(wanted, own, true)) {
+  // Another user's file loses its owner together with the group that vouches for that owner.
+  if (own.uid != geteuid() && own.uid != wanted.uid && own.gid != wanted.gid && wanted.uid != no_id) {
+    set_list(file, own, list_of(own));
+    change_owner(file, wanted.uid, wanted.gid);
+    own = rights_of(file);
+  }
+  if (own.gid != wanted.gid || !owner_may_write(wanted, own, true)) {
     take_group(wanted, file);
     own = rights_of(file);
   }
   set_list(file, own, list_of(own));
-  if (own.uid == wanted.uid || wanted.uid == no_id || fchown(file, wanted.uid, no_id) != 0) return;
+  if (own.uid == wanted.uid || wanted.uid == no_id || !change_owner(file, wanted.uid, no_id)) return;
   own = rights_of(file);
   set_list(file, own, list_of(own));
 }
@@ -210,17 +242,18 @@ bool grants_no_more(int model, int file) {
   for (const auto& [who, rights] : allowed) {
     granted.try_emplace(who, own.list.at(others) | (who.first == ACL_USER ? own.list.at(the_group) : 0));
   }
-  return owner_may_read(wanted, own, true) && std::ranges::all_of(granted, [&](const auto& entry) {
+  return owner_may_write(wanted, own, true) && std::ranges::all_of(granted, [&](const auto& entry) {
            const auto limit = allowed.find(entry.first);
-           return (entry.second & ~(limit == allowed.end() ? least_rights(allowed) : limit->second) &
-                   ACL_READ) == 0;
+           return (entry.second & ~(limit == allowed.end() ? least_rights(allowed) : limit->second)) == 0;
          });
 }
 
-bool owner_may_read(int model, int file, int directory) {
-  constexpr uint32_t gives_group_to_all = S_ISGID | S_IWOTH;
-  return owner_may_read(certain_rights_of(model), rights_of(file),
-                        (rights_of(directory).mode & gives_group_to_all) != gives_group_to_all);
+Owner judge_owner(int model, int file, int directory) {
+  const Rights wanted = certain_rights_of(model), own = rights_of(file);
+  if (own.uid == wanted.uid || own.uid == 0) return Owner::same;
+  if (owner_may_write(wanted, own, false)) return Owner::writer;
+  if (!owner_may_write(wanted, own, true)) return Owner::stranger;
+  return gives_group_to_outsiders(directory, wanted, own) ? Owner::maybe_writer : Owner::writer;
 }
 
 }  // namespace wharf::platform

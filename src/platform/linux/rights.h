@@ -3,6 +3,8 @@
 
 #include <span>
 
+#include "platform/file.h"
+
 namespace wharf::platform {
 
 // Gives a file the owner, group and access list of `model`, as far as this user may. Nobody gains a right
@@ -11,11 +13,10 @@ void copy_rights(int model, int file);
 // The same, less what the umask or any of `limits` denies.
 void copy_rights_to_output(int model, int file, std::span<const int> limits);
 
-// Whether nobody can read the file who cannot read the model, if its owner once could.
+// Whether nobody can read or write the file who cannot do so with the model, if its owner once could.
 bool grants_no_more(int model, int file);
 
-// Whether the owners and lists prove that the file's owner may read the model. Its group is evidence too,
-// unless anybody can get that from `directory`.
-bool owner_may_read(int model, int file, int directory);
+// By the owners and lists, and by the file's group unless an outsider can get that from `directory`.
+Owner judge_owner(int model, int file, int directory);
 
 }  // namespace wharf::platform

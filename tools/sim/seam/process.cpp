@@ -83,6 +83,9 @@ bool sometimes(const char* choice) {
   World& world = World::current();
   const std::vector<std::string_view>& allowed = world.plan.choices;
   if (!allowed.empty() && std::ranges::count(allowed, std::string_view(choice)) == 0) return false;
+  // That stands for a failed read, which together with a full disk rightly stops commits.
+  if (std::string_view(choice) == "log.seems_damaged" && world.plan.may_have(sim::Fault::fill_disk))
+    return false;
   if (!world.random.one_in(world.plan.unusual_one_in)) return false;
   world.count("step.", choice);
   world.trace("  ", choice, " (by choice)");

@@ -1,0 +1,27 @@
+// Which database a handle is to open.
+#pragma once
+
+#include "platform/file.h"
+
+namespace wharf {
+
+struct Location {
+  // Whatever has that name.
+  Location(const std::string& text) : path(text) {}
+  Location(const char* text) : path(text) {}
+  // That file and no other, found through its directory wherever that has gone.
+  explicit Location(const platform::File& file) : path(file.path()), only(fingerprint(file)) {}
+
+  bool admits(const platform::File& file) const { return !only || only == fingerprint(file); }
+
+  // The birthmark tells it from a later file that got its number.
+  using Fingerprint = std::pair<platform::FileIdentity, uint64_t>;
+  static Fingerprint fingerprint(const platform::File& file) {
+    return {file.status().identity, file.provenance().birthmark};
+  }
+
+  platform::Path path;
+  std::optional<Fingerprint> only;
+};
+
+}  // namespace wharf

@@ -1,0 +1,75 @@
+// What a file is mounted on. The numbers are written out, since older kernels' headers lack many of them.
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+#include <algorithm>
+#include <array>
+
+#include "platform/file.h"
+#include "platform/linux/at.h"
+#include "platform/linux/proc.h"
+#include "platform/linux/system_error.h"
+
+namespace wharf::platform {
+namespace {
+
+constexpr uint32_t btrfs = 0x9123683E, xfs = 0x58465342, overlay = 0x794C7630;
+// Other machines may use these too: network and cluster file systems, a host's shared folders, and FUSE.
+constexpr auto network_types = std::to_array<uint32_t>({
+    0x61636673,  // ACFS
+    0x5346414F,  // AFS
+    0x6B414653,  // AFS, the kernel's own
+    0x19830326,  // BeeGFS
+    0x00C36400,  // Ceph
+    0xFF534D42,  // CIFS
+    0x73757245,  // Coda
+    0x65735546,  // FUSE and virtiofs
+    0x01161970,  // GFS2
+    0x47504653,  // GPFS
+    0x013111A8,  // IBRIX
+    0x0BD00BD0,  // Lustre
+    0x0000564C,  // NCP
+    0x00006969,  // NFS
+    0x7461636F,  // OCFS2
+    0x20030528,  // OrangeFS
+    0xAAD7AAEA,  // PanFS
+    0x7C7C6673,  // Parallels
+    0x01021997,  // Plan 9
+    0x0000517B,  // SMB
+    0xFE534D42,  // SMB2
+    0xBEEFDEAD,  // StorNext
+    0x786F4256,  // VirtualBox
+    0xBACBACBC,  // VMware
+    0x18031977,  // WekaFS
+});
+
+constexpr uint64_t mount_root_attribute = 0x2000;  // since Linux 5.8
+
+std::optional<uint64_t> mount_id(int descriptor) {
+  return number_in_proc(concat("/proc/thread-self/fdinfo/", descriptor).c_str(), "\nmnt_id:", 10);
+}
+
+}  // namespace
+
+FileSystemKind File::file_system() const {
+  struct statfs status {};
+  if (fstatfs(descriptor_, &status) != 0) fail_with(errno, path_, "inspect its file system");
+  const auto type = static_cast<uint32_t>(status.f_type);
+  if (std::ranges::count(network_types, type) != 0) return FileSystemKind::network;
+  if (type == btrfs) return FileSystemKind::stores_wait;
+  if (type == xfs) return FileSystemKind::reads_wait;
+  return type == overlay ? FileSystemKind::overlay : FileSystemKind::local;
+}
+
+bool File::is_mounted_alone() const {
+  struct statx status {};
+  if (statx(checked_descriptor(), "", AT_EMPTY_PATH, 0, &status) != 0) fail_with(errno, path_, "inspect");
+  if ((status.stx_attributes_mask & mount_root_attribute) != 0)
+    return (status.stx_attributes & mount_root_attribute) != 0;
+  Description directory;
+  if (!open_parent(directory, At(path_), O_PATH)) fail_with(errno, path_, "inspect its directory");
+  const std::optional<uint64_t> own = mount_id(descriptor_), around = mount_id(directory.descriptor());
+  return own && around && own != around;
+}
+
+}  // namespace wharf::platform

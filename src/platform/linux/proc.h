@@ -1,0 +1,32 @@
+// Reads the kernel's small text files.
+#pragma once
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+#include <optional>
+#include <string>
+
+#include "platform/linux/description.h"
+
+namespace wharf::platform {
+
+// Empty if the file cannot be read.
+inline std::string start_of_proc_file(const char* path) {
+  std::array<char, 256> text{};
+  if (Description file; file.open([&] { return open(path, O_RDONLY | O_CLOEXEC); }))
+    uninterrupted([&] { return read(file.descriptor(), text.data(), text.size() - 1); });
+  return text.data();
+}
+
+// The number that follows `label` there.
+inline std::optional<uint64_t> number_in_proc(const char* path, std::string_view label, int base) {
+  const std::string text = start_of_proc_file(path);
+  const size_t at = text.find(label);
+  if (at == std::string::npos) return std::nullopt;
+  return std::strtoull(&text[at + label.size()], nullptr, base);
+}
+
+}  // namespace wharf::platform

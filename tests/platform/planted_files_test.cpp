@@ -1,0 +1,198 @@
+// Side files that somebody has put there who may not write the database.
+#include <fcntl.h>
+#include <grp.h>
+#include <linux/filter.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include "attach/membership.h"
+#include "operations/fixture.h"
+#include "platform/calls.h"
+#include "shared/region.h"
+
+namespace wharf::test {
+namespace {
+
+using platform::File;
+
+constexpr uid_t alice = 4001, bob = 4002, eve = 4003;
+constexpr gid_t team = 4000;  // of Alice and Bob
+
+// Alice's database, which all may read, in a directory like /tmp.
+class Planted : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!may_change_user()) GTEST_SKIP() << "becoming another user is not permitted here";
+    commit(open());
+    give(dir_.path(), 0, 0, 01777);
+    give(path_, alice, team, 0644);
+  }
+
+  Database open() const { return Database::open(path_, tiny_options()); }
+  static void commit(const Database& database) { put_rows(database, "t", {{"key", "value"}}); }
+  static void become(uid_t user) {
+    ASSERT_EQ(setgroups(user == eve ? 0 : 1, &team), 0);
+    ASSERT_EQ(setgid(user) + setuid(user), 0);
+  }
+  static void as(uid_t user, const std::function<void()>& body) {
+    EXPECT_TRUE(Child([&] { become(user), body(); }).succeeds());
+  }
+  // It opens the database, commits and stops.
+  std::unique_ptr<Child> holder(uid_t user) const {
+    auto child = std::make_unique<Child>([&] {
+      become(user);
+      const Database database = open();
+      commit(database);
+      raise(SIGSTOP);
+    });
+    EXPECT_TRUE(child->stops());
+    return child;
+  }
+
+  static void give(const std::string& path, uid_t owner, gid_t group, mode_t mode) {
+    ASSERT_EQ(chown(path.c_str(), owner, group) + chmod(path.c_str(), mode), 0);
+  }
+  // Adds an entry to a list that gives the owner everything, and others nothing.
+  static bool list_too(const std::string& path, uint16_t for_group, posix_acl_xattr_entry named) {
+    std::array<posix_acl_xattr_entry, 5> entries{
+        {{ACL_USER_OBJ, 7, 0}, named, {ACL_GROUP_OBJ, for_group, 0}, {ACL_MASK, 7, 0}, {ACL_OTHER, 0, 0}}};
+    std::ranges::sort(entries, {}, &posix_acl_xattr_entry::e_tag);
+    const posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
+    std::string list(bytes_of(header).begin(), bytes_of(header).end());
+    list.append(bytes_of(entries).begin(), bytes_of(entries).end());
+    return setxattr(path.c_str(), "system.posix_acl_access", list.data(), list.size(), 0) == 0;
+  }
+  // Returns it open, as its planter could keep it.
+  File plant_log(uid_t owner, gid_t group, mode_t mode) const {
+    write_file(log_, "");
+    give(log_, owner, group, S_ISVTX | mode);
+    return File::open(log_, platform::Access::write).value();
+  }
+  void expect_refused_to_alice(const std::string& text) const {
+    as(alice, [&] { EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, text)); });
+  }
+  static uid_t owner_of(const std::string& path) {
+    struct stat status {};
+    EXPECT_EQ(stat(path.c_str(), &status), 0);
+    return status.st_uid;
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file("db"), log_ = path_ + "-wal";
+};
+
+TEST_F(Planted, AReadersFileIsNotTakenForTheLog) {
+  const File log = plant_log(eve, eve, 0666);
+  expect_refused_to_alice("have its owner or root delete it");
+  const Database roots = open();
+  commit(roots);
+  EXPECT_EQ(log.status().size, 0U);
+}
+
+TEST_F(Planted, NorIsTheOwnersOwnIfOthersCouldOpenIt) {
+  const File log = plant_log(alice, team, 0666);
+  const auto alices = holder(alice);
+  EXPECT_EQ(log.status().size, 0U);
+}
+
+TEST_F(Planted, NorIsOneThatGotTheTeamsGroupThroughTheDirectorysList) {
+  give(path_, alice, team, 0660);
+  give(dir_.path(), 0, team, 03770);
+  if (!list_too(dir_.path(), 7, {ACL_USER, 7, eve})) GTEST_SKIP() << "this file system has no access lists";
+  plant_log(eve, team, 0660);
+  expect_refused_to_alice("have its owner or root delete it");
+  give(log_, bob, team, S_ISVTX | 0660);
+  as(alice, [&] { commit(open()); });
+}
+
+TEST_F(Planted, AReadersLogIsNotRecoveredFromUntilThatUserMayWrite) {
+  holder(alice)->kill();
+  give(log_, eve, eve, 01666);
+  expect_refused_to_alice("could have forged");
+  as(bob, [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "could have forged")); });
+  give(path_, alice, team, 0666);
+  as(alice, [&] { EXPECT_EQ(contents_of(path_)["t"].size(), 1U); });
+}
+
+TEST_F(Planted, ASessionThatAReaderFeignsIsNotJoined) {
+  holder(alice)->kill();
+  for (const char* suffix : {"-wal", "-shm"}) give(path_ + suffix, eve, eve, 01666);
+  const File main = File::open(path_, platform::Access::read).value();
+  const SessionHeader header =
+      read_session_header(File::open(path_ + "-shm", platform::Access::read).value()).value();
+  ASSERT_TRUE(
+      main.try_lock(Region::lock_byte(Incarnation{header.session} << 32), 1, platform::LockKind::shared));
+  EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
+              FailsWith(Errc::busy, "side files"));
+  EXPECT_EQ(owner_of(log_), eve);
+}
+
+TEST_F(Planted, TeammatesShareThoughAnyoneCouldGetTheirGroup) {
+  give(path_, alice, team, 0664);
+  give(dir_.path(), 0, team, 03777);
+  const auto bobs = stop_child_at("open.holds_side_files", [&] {
+    become(bob);
+    const Database database = open();
+    raise(SIGSTOP);
+  });
+  as(alice, [&] {
+    EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
+                FailsWith(Errc::busy, "side files"));
+  });
+  bobs->resume();
+  ASSERT_TRUE(bobs->stops());
+  as(alice, [&] { commit(open()); });
+}
+
+TEST_F(Planted, AFileThatIsRenamedIntoALiveSessionKeepsItsRights) {
+  give(dir_.path(), 0, 0, 0777);
+  const auto alices = holder(alice);
+  write_file(dir_.file("private"), read_file(log_));
+  give(dir_.file("private"), bob, bob, 01600);
+  fs::rename(dir_.file("private"), log_);
+  SessionHeader header{.log_file_identity =
+                           File::open(log_, platform::Access::read)->status().identity.digest()};
+  overwrite(path_ + "-shm", offsetof(SessionHeader, log_file_identity),
+            std::string(bytes_of(header.log_file_identity).data(), sizeof header.log_file_identity));
+  succeeds([&] { commit(open()); });
+  EXPECT_EQ(owner_of(log_), bob);
+  EXPECT_EQ(fs::status(log_).permissions(), fs::perms{01600});
+}
+
+TEST_F(Planted, NoTeammateIsRefusedWhileRootTakesOverAGuestsFiles) {
+  give(path_, alice, alice, 0600);
+  if (!list_too(path_, 0, {ACL_GROUP, 6, team})) GTEST_SKIP() << "this file system has no access lists";
+  const auto bobs = holder(bob);
+  Child roots([&] {
+    calls.after_change_of_owner = [] { raise(SIGSTOP); };
+    open();
+  });
+  while (roots.stops()) {
+    as(alice, [&] { commit(open()); });
+    roots.resume();
+  }
+  EXPECT_TRUE(roots.succeeds());
+  EXPECT_EQ(owner_of(log_), alice);
+}
+
+TEST_F(Planted, AServiceThatMayNotCallChownOpensADatabaseOfAnotherGroup) {
+  give(path_, eve, team, 0640);
+  as(eve, [&] {
+    std::array<sock_filter, 4> rules{
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fchown, 0, 1),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog program{rules.size(), rules.data()};
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+    commit(open());
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,73 @@
+// A handle stays with its own database, wherever that is mounted or moved.
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include "operations/fixture.h"
+#include "platform/calls.h"
+#include "platform/file.h"
+
+namespace wharf::test {
+namespace {
+
+TEST(Whereabouts, AForkedChildCommitsToItsParentsDatabaseAfterTheFolderWasSwapped) {
+  const TempDir dir;
+  for (const char* name : {"live", "copy"}) fs::create_directory(dir.file(name));
+  put_rows(Database::open(dir.file("copy/db")), "t", {});
+  Database database = Database::open(dir.file("live/db"));
+  fs::rename(dir.file("live"), dir.file("moved"));
+  fs::rename(dir.file("copy"), dir.file("live"));
+  ASSERT_TRUE(Child([&] { put_rows(database, "t", {{"from", "child"}}); }).succeeds());
+  EXPECT_EQ(contents_of(database.snapshot())["t"], (Rows{{"from", "child"}}));
+}
+
+TEST(Whereabouts, AForkedChildRefusesAnotherFileUnderTheSameName) {
+  const TempDir dir;
+  put_rows(Database::open(dir.file("other")), "t", {});
+  const Database database = Database::open(dir.file());
+  fs::rename(dir.file("other"), dir.file());
+  const auto commit = [&] { put_rows(database, "t", {{"from", "child"}}); };
+  EXPECT_TRUE(Child([&] { EXPECT_THAT(commit, FailsWith(Errc::incompatible, "no longer")); }).succeeds());
+}
+
+void with_own_mounts(const std::function<void(const TempDir&)>& body) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const TempDir dir;
+  EXPECT_TRUE(Child([&] { enter_private_mounts(), body(dir); }).succeeds());
+}
+
+TEST(Whereabouts, AFileThatIsMountedAloneIsRefusedOnAnOlderKernelToo) {
+  with_own_mounts([](const TempDir& dir) {
+    put_rows(Database::open(dir.file()), "t", {});
+    write_file(dir.file("alone"), "");
+    ASSERT_EQ(mount(dir.file().c_str(), dir.file("alone").c_str(), nullptr, MS_BIND, nullptr), 0);
+    calls.hides_mount_roots = true;
+    EXPECT_THAT([&] { Database::open(dir.file("alone")); }, FailsWith(Errc::read_only, "mount"));
+  });
+}
+
+// The number that processes exchange is the same for two files whose inode and device numbers differ alike.
+TEST(Whereabouts, FilesOnTwoVolumesAreToldApart) {
+  with_own_mounts([](const TempDir& dir) {
+    std::map<uint64_t, std::vector<std::string>> alike;
+    for (const std::string volume : {"one", "two"}) {
+      fs::create_directory(dir.file(volume));
+      ASSERT_EQ(mount("none", dir.file(volume).c_str(), "tmpfs", 0, nullptr), 0);
+      for (int number = 0; number < 1024; ++number) {
+        const std::string path = dir.file(volume + "/" + std::to_string(number));
+        write_file(path, "");
+        struct stat status {};
+        stat(path.c_str(), &status);
+        alike[status.st_ino ^ status.st_dev].push_back(path);
+      }
+    }
+    const auto pair = std::ranges::find_if(alike, [](const auto& files) { return files.second.size() == 2; });
+    if (pair == alike.end()) GTEST_SKIP() << "these volumes have no such pair";
+    const auto identity = [](const std::string& path) {
+      return platform::File::open(path, platform::Access::read).value().status().identity;
+    };
+    EXPECT_FALSE(identity(pair->second[0]) == identity(pair->second[1]));
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test
