@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/hooks.h"
 #include "checkpoint/load.h"
@@ -60,10 +61,12 @@ uint64_t growth_step(const Region& region, uint64_t blocks) {
 // blocks. The word is swapped, not raised, so that a call from before a compaction does not count.
 void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
   Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
+  bool is_synced = false;  // one who lost the swap to another grower has little to add
   for (uint64_t before; (before = allocated.load()) < blocks; allocated.compare_exchange(before, blocks)) {
     reached("room.before_allocate");
     region.check_exactly();
     files.main().allocate(before * region.page_bytes(), (blocks - before) * region.page_bytes());
+    if (std::exchange(is_synced, true)) continue;
     // Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here.
     if (!succeeds([&] { files.main_reader().sync(); })) files.main_reader().sync();
   }

@@ -151,7 +151,7 @@ void header_changes_mid_read(Plan& plan) {
 // A closer cannot drop its locks on the main file, and whoever next removes the side files sleeps half-way.
 void failed_unlock(Plan& plan) {
   cast(plan, {2, 1, 40}, {{read, 1}, {reopen, 2}});
-  plan.script = {{.step = "close.left", .fault = Fault::fail_call, .delay_min = 3, .delay_max = 4},
+  plan.script = {{.step = "close.withdraws", .fault = Fault::fail_call},
                  {.step = "close.before_removal", .fault = Fault::pause, .delay_max = 12},
                  {.step = "open.first", .fault = Fault::wake}};
 }
