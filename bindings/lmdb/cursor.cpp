@@ -47,11 +47,11 @@ namespace {
 // One call of mdb_cursor_get.
 class Move {
  public:
-  Move(MDB_cursor& cursor, const Handle& handle, Table table, MDB_val* key, MDB_val* data)
+  Move(MDB_cursor& cursor, const View& view, MDB_val* key, MDB_val* data)
       : cursor_(cursor),
         place_(cursor.place),
-        handle_(handle),
-        table_(table),
+        view_(view),
+        table_(view.table),
         key_(key),
         data_(data),
         was_deleted_(std::exchange(place_.deleted, false)) {}
@@ -91,7 +91,7 @@ class Move {
   }
 
   Cursor& engine() { return cursor_.engine(table_); }
-  StoredKey sought() const { return {key_from_lmdb(key_), handle_.is_reversed()}; }
+  StoredKey sought() const { return {key_from_lmdb(key_), view_.is_reversed()}; }
 
   // A cursor keeps its place across mdb_txn_renew, but the engine's does not.
   bool can_step() const {
@@ -118,7 +118,7 @@ class Move {
   }
 
   int set(bool returns_key) {
-    const std::optional<Row> row = cursor_.txn->get(handle_, table_, key_from_lmdb(key_));
+    const std::optional<Row> row = cursor_.txn->get(view_, key_from_lmdb(key_));
     if (!row) return miss(at_key);
     cursor_.go_to(sought());
     if (!returns_key) key_ = nullptr;
@@ -137,8 +137,10 @@ class Move {
     Cursor& rows = *cursor_.engine_cursor;
     cursor_.go_to(rows.key());
     cursor_.engine_at_place = true;
-    if (data_ != nullptr) return deliver(cursor_.txn->row_at(handle_, table_, rows));
-    return deliver({cursor_.txn->family.returned.copy(StoredKey(place_.key, handle_.is_reversed()))});
+    if (data_ != nullptr) return deliver(cursor_.txn->row_at(view_, rows));
+    if (key_ == nullptr) return MDB_SUCCESS;
+    return deliver(
+        {cursor_.txn->family.returned.key_alone(table_.id, StoredKey(place_.key, view_.is_reversed()))});
   }
 
   int deliver(const Row& row) {
@@ -149,7 +151,7 @@ class Move {
 
   MDB_cursor& cursor_;
   Place& place_;
-  const Handle& handle_;
+  const View& view_;
   Table table_;
   MDB_val* key_;
   MDB_val* data_;
@@ -164,9 +166,16 @@ MDB_txn& txn_of(MDB_cursor* cursor) {
 int move(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_op operation) {
   MDB_txn& txn = txn_of(cursor);
   txn.reading();
-  Handle& handle = txn.handle(cursor->dbi);
-  return txn.with_table(handle,
-                        [&](Table table) { return Move(*cursor, handle, table, key, data).run(operation); });
+  const View view = txn.view(cursor->dbi);
+  return view.is_missing() ? MDB_NOTFOUND : Move(*cursor, view, key, data).run(operation);
+}
+
+// As `guarded`, with the cursor's transaction to itself.
+int guarded(MDB_cursor* cursor, const auto& call) noexcept {
+  return lmdb::guarded([&] {
+    const std::lock_guard lock(*required(cursor).mutex);
+    return call();
+  });
 }
 
 // LMDB ignores a wrong key if the value keeps its size. Otherwise it stores that key, in or out of order.
@@ -183,11 +192,11 @@ int replace_current(MDB_cursor* cursor, Bytes key, MDB_val* data) {
 }  // namespace
 
 int mdb_cursor_open(MDB_txn* txn, MDB_dbi dbi, MDB_cursor** cursor) {
-  return guarded([&] {
+  return guarded(txn, [&] {
     MDB_cursor*& result = required(cursor);
-    required(txn).handle(dbi);
+    txn->handle(dbi);
     txn->reading();
-    auto created = std::make_unique<MDB_cursor>(MDB_cursor{txn, dbi, !txn->read_only});
+    auto created = std::make_unique<MDB_cursor>(MDB_cursor{txn, dbi, !txn->read_only, txn->family.mutex});
     if (created->writes) txn->family.cursors[dbi].push_back(created.get());
     result = created.release();
   });
@@ -202,6 +211,7 @@ void mdb_cursor_close(MDB_cursor* cursor) {
     std::vector<MDB_cursor*>& listed = cursor->txn->family.cursors[cursor->dbi];
     listed.erase(std::find(listed.rbegin(), listed.rend(), cursor).base() - 1);
   }
+  guarded(cursor, [&] { cursor->reset(); });
   delete cursor;
 }
 
@@ -210,8 +220,9 @@ int mdb_cursor_renew(MDB_txn* txn, MDB_cursor* cursor) {
     if (required(cursor).writes || !required(txn).read_only) refuse(EINVAL, "only read cursors are renewed");
     txn->handle(cursor->dbi);
     txn->reading();
+    guarded(cursor, [&] { cursor->reset(); });
     cursor->txn = txn;
-    cursor->reset();
+    cursor->mutex = txn->family.mutex;
   });
 }
 
@@ -224,11 +235,11 @@ MDB_dbi mdb_cursor_dbi(MDB_cursor* cursor) {
 }
 
 int mdb_cursor_get(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_op op) {
-  return guarded([&] { return move(cursor, key, data, op); });
+  return guarded(cursor, [&] { return move(cursor, key, data, op); });
 }
 
 int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned flags) {
-  return guarded([&] {
+  return guarded(cursor, [&] {
     MDB_txn& txn = txn_of(cursor);
     if ((flags & MDB_MULTIPLE) != 0) refuse(MDB_INCOMPATIBLE, "it needs sorted duplicates");
     txn.writing();
@@ -239,7 +250,7 @@ int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned fla
     if (code == MDB_KEYEXIST && (flags & MDB_APPEND) != 0) {
       move(cursor, nullptr, nullptr, MDB_LAST);
     } else {
-      cursor->go_to(StoredKey(given, txn.handle(cursor->dbi).is_reversed()));
+      cursor->go_to(StoredKey(given, txn.view(cursor->dbi).is_reversed()));
       if (code == MDB_SUCCESS) cursor->place.deleted = false;
     }
     return code;
@@ -247,7 +258,7 @@ int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned fla
 }
 
 int mdb_cursor_del(MDB_cursor* cursor, unsigned /*flags*/) {
-  return guarded([&] {
+  return guarded(cursor, [&] {
     txn_of(cursor).writing();
     MDB_val key{};
     if (const int code = move(cursor, &key, nullptr, MDB_GET_CURRENT)) return code;

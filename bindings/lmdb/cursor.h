@@ -32,7 +32,8 @@ struct MDB_cursor {
 
   MDB_txn* txn;  // null once its write transaction has ended
   MDB_dbi dbi;
-  bool writes;  // then its family lists it, and ends it
+  bool writes;                                  // then its family lists it, and ends it
+  std::shared_ptr<std::recursive_mutex> mutex;  // its transaction's
 
   wharf::lmdb::Place place;
   std::optional<wharf::Cursor> engine_cursor;

@@ -1,5 +1,5 @@
 // The functions on whole databases and their handles.
-#include "lmdb/transaction.h"
+#include "lmdb/handles.h"
 
 using namespace wharf;
 using namespace wharf::lmdb;
@@ -14,20 +14,18 @@ void check_order(Bytes name, unsigned stored, unsigned asked) {
   refuse(MDB_INCOMPATIBLE, "\"" + std::string(name) + "\" was created with another key order");
 }
 
-void set_unnamed_order(MDB_txn& txn, unsigned asked) {
+void open_unnamed(MDB_txn& txn, unsigned asked) {
   Handle& handle = txn.env.handles[unnamed_dbi];
-  if (!handle.open) handle.open = true;
-  const unsigned stored = read_order(txn.reading(), "");
-  if (stored != 0 && stored != handle.order) handle.order = stored;
-  if (handle.order == 0 && asked != 0) {
-    const auto first_row = [&](Table table) { return txn.reading().scan(table).first() ? 0 : MDB_NOTFOUND; };
-    if (txn.with_table(handle, first_row) == MDB_NOTFOUND) {
-      handle.order = asked;
-      txn.env.unnamed_order_unsaved = true;
-      txn.wrote = !txn.read_only;
-    }
-  }
-  check_order("", handle.order, asked);
+  Snapshot& snapshot = txn.reading();
+  const unsigned stored = read_order(snapshot, "");
+  const std::optional<Table> table = snapshot.find_table("");
+  const bool takes_order = asked != 0 && stored == 0 && !(table && snapshot.scan(*table).first());
+  if (!takes_order) check_order("", stored, asked);
+  handle.open = true;
+  handle.order = asked;
+  txn.family.views.erase(unnamed_dbi);
+  txn.view(unnamed_dbi);
+  if (takes_order) txn.wrote = !txn.read_only;
 }
 
 Table create(MDB_txn& txn, Bytes name, unsigned order) {
@@ -61,7 +59,7 @@ int open_named(MDB_txn& txn, Bytes name, unsigned flags, MDB_dbi& dbi) {
   const std::span<Handle> all = txn.env.handles;
   const std::span<Handle> named = all.subspan(unnamed_dbi + 1);
   auto handle = std::ranges::find_if(named, [&](const Handle& it) { return it.open && it.name == name; });
-  if (handle == named.end()) handle = std::ranges::find(named, false, &Handle::open);
+  if (handle == named.end()) handle = std::ranges::find_if(named, [](const Handle& it) { return !it.open; });
   if (handle == named.end()) refuse(MDB_DBS_FULL, "raise the limit with mdb_env_set_maxdbs");
 
   const Table table = find_or_create(txn, name, flags);
@@ -69,13 +67,14 @@ int open_named(MDB_txn& txn, Bytes name, unsigned flags, MDB_dbi& dbi) {
   const unsigned order = read_order(txn.reading(), name);
   check_order(name, order, flags & order_flags);
   dbi = &*handle - all.data();
-  handle->table_id = table.id;
-  if (handle->order != order) handle->order = order;
+  txn.family.views.erase(dbi);
+  handle->order = order;
   if (!handle->open) {
-    txn.opened_handles.push_back(dbi);
     handle->name = name;
-    handle->open = true;
+    handle->openers.clear();
   }
+  if (!handle->open || !handle->openers.empty()) add_opener(txn, dbi);
+  handle->open = true;
   return MDB_SUCCESS;
 }
 
@@ -85,6 +84,7 @@ void delete_named(MDB_txn& txn, Bytes name) {
   txn.family.ledger->remove(name);
   txn.family.lent.forget(table);
   transaction.drop_table(table);
+  std::erase_if(txn.family.views, [&](const auto& seen) { return seen.second.table == table; });
   save_order(transaction, name, 0);
   txn.erase(unnamed_dbi, name);
 }
@@ -104,8 +104,8 @@ void empty(MDB_txn& txn, Bytes name, Table table) {
 
 // Programs seldom check these results, so the transaction and the handle fail too, before any misuse.
 int refuse_callback(MDB_txn* txn, MDB_dbi dbi, const char* detail) {
-  return guarded([&] {
-    required(txn).doomed = true;
+  return guarded(txn, [&] {
+    txn->doomed = true;
     txn->handle(dbi).open = false;
     refuse(MDB_INCOMPATIBLE, detail);
   });
@@ -114,55 +114,47 @@ int refuse_callback(MDB_txn* txn, MDB_dbi dbi, const char* detail) {
 }  // namespace
 
 int mdb_dbi_open(MDB_txn* txn, const char* name, unsigned flags, MDB_dbi* dbi) {
-  return guarded([&] {
+  return guarded(txn, [&] {
     if ((flags & duplicate_flags) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support sorted duplicates");
     if ((flags & ~(order_flags | MDB_CREATE)) != 0) refuse(EINVAL, "a flag is unknown");
-    const std::lock_guard lock(required(txn).env.handles_mutex);
+    const std::lock_guard lock(txn->env.handles_mutex);
     if (name != nullptr) return open_named(*txn, name, flags, required(dbi));
-    set_unnamed_order(*txn, flags & order_flags);
+    open_unnamed(*txn, flags & order_flags);
     required(dbi) = unnamed_dbi;
     return MDB_SUCCESS;
   });
 }
 
-void mdb_dbi_close(MDB_env* env, MDB_dbi dbi) {
-  if (env == nullptr || dbi <= unnamed_dbi || dbi >= env->handles.size()) return;
-  const std::lock_guard lock(env->handles_mutex);
-  env->handles[dbi].open = false;
-}
-
 int mdb_dbi_flags(MDB_txn* txn, MDB_dbi dbi, unsigned* flags) {
-  return guarded([&] { required(flags) = required(txn).handle(dbi).order; });
+  return guarded(txn, [&] { required(flags) = txn->view(dbi).order; });
 }
 
 // Any Wharf program may add rows, so an exact count takes a walk over the keys.
 int mdb_stat(MDB_txn* txn, MDB_dbi dbi, MDB_stat* stat) {
-  return guarded([&] {
+  return guarded(txn, [&] {
     required(stat) = Space{}.stat(0);
     if (dbi < unnamed_dbi) return;
-    Handle& handle = required(txn).handle(dbi);
-    txn->with_table(handle, [&](Table table) {
-      size_t entries = 0;
-      Cursor cursor = txn->reading().scan(table);
-      for (bool on_row = cursor.first(); on_row; on_row = cursor.next()) ++entries;
-      const std::optional<Ledger>& ledger = txn->family.ledger;
-      *stat = (ledger ? ledger->of(handle.name) : space_of(txn->reading(), txn->env.notes, handle.name))
-                  .stat(entries);
-      return MDB_SUCCESS;
-    });
+    const View view = txn->view(dbi);
+    if (view.is_missing()) return;
+    size_t entries = 0;
+    Cursor cursor = txn->reading().scan(view.table);
+    for (bool on_row = cursor.first(); on_row; on_row = cursor.next()) ++entries;
+    const std::optional<Ledger>& ledger = txn->family.ledger;
+    *stat =
+        (ledger ? ledger->of(view.name) : space_of(txn->reading(), txn->env.notes, view.name)).stat(entries);
   });
 }
 
 int mdb_drop(MDB_txn* txn, MDB_dbi dbi, int del) {
-  return guarded([&] {
+  return guarded(txn, [&] {
     if (del != 0 && del != 1) refuse(EINVAL, "del must be 0 or 1");
-    Handle& handle = required(txn).handle(dbi);
+    txn->handle(dbi);
     txn->writing();
-    const Table table = *txn->look_up_again(handle);
+    const View view = txn->view(dbi);
     txn->change([&] {
       for (MDB_cursor* cursor : txn->family.cursors[dbi]) cursor->reset();
-      if (del == 1 && dbi != unnamed_dbi) return delete_named(*txn, handle.name);
-      empty(*txn, handle.name, table);
+      if (del == 1 && dbi != unnamed_dbi) return delete_named(*txn, view.name);
+      empty(*txn, view.name, view.table);
     });
     txn->family.appended = {};
     if (del == 1) mdb_dbi_close(&txn->env, dbi);

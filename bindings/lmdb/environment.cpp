@@ -66,10 +66,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   Snapshot snapshot = database.snapshot();
   env.notes = snapshot.find_table(notes_table_name);
   env.handles = std::vector<Handle>(size_t{env.named_max} + unnamed_dbi + 1);
-  Handle& unnamed = env.handles[unnamed_dbi];
-  unnamed.open = true;
-  unnamed.order = read_order(snapshot, "");
-  unnamed.table_id = snapshot.find_table("").value_or(Table{}).id;
+  env.handles[unnamed_dbi].open = true;
 
   env.path = path;
   env.flags |= flags;
@@ -83,7 +80,6 @@ void move_to_scratch(MDB_env& env) {
       Database::open(env.scratch_folder->file(), {.timeout = std::chrono::nanoseconds::max()}));
   prepare(database.begin_exclusive(), env.map_bytes);
   env.notes = database.table(notes_table_name);
-  env.handles[unnamed_dbi].table_id = database.table("").id;
   env.database = &database;
 }
 
@@ -151,8 +147,8 @@ int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode
 
 // It has no result, so a log that has to stay is reported on the standard error.
 void mdb_env_close(MDB_env* env) {
-  const std::unique_ptr<MDB_env> owned(env);
   guarded([&] {
+    const std::unique_ptr<MDB_env> owned(env);
     if (env == nullptr || !env->named_database || env->files->is_deleted()) return;
     try {
       env->named_database->close();

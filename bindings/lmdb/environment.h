@@ -14,15 +14,25 @@ inline constexpr MDB_dbi unnamed_dbi = 1;  // LMDB keeps 0 for its free list
 inline constexpr size_t lmdb_key_bytes_max = 511;
 static_assert(reverse_order == MDB_REVERSEKEY && integer_order == MDB_INTEGERKEY);
 
-// What an MDB_dbi stands for.
+// What an MDB_dbi stands for. Transactions read it without a lock, so its name changes only while it is closed.
 struct Handle {
-  bool is_reversed() const { return order != 0; }
-
-  bool open = false;
+  std::atomic<bool> open = false;
   std::string name;
-  unsigned order = 0;  // some of order_flags
-  // The table that had the name when last asked. Another process may have dropped it and made a new one.
-  std::atomic<uint64_t> table_id = 0;
+  // Some of order_flags. The unnamed database's is the last that was asked for, and 0 takes the stored one.
+  std::atomic<unsigned> order = 0;
+  // Until one of the transactions that opened it commits. It closes with the last of them.
+  std::vector<const MDB_txn*> openers;
+};
+
+// A handle's database as one transaction sees it. Another process may have dropped it and made a new one.
+struct View {
+  bool is_reversed() const { return order != 0; }
+  // Only the unnamed one can be, for a reader, if no LMDB program has written here yet. It is as good as empty.
+  bool is_missing() const { return table.id == 0; }
+
+  Bytes name;
+  Table table;
+  unsigned order = 0;
 };
 
 }  // namespace wharf::lmdb
@@ -55,7 +65,6 @@ struct MDB_env {
 
   std::mutex handles_mutex;  // for opening and closing handles
   std::vector<wharf::lmdb::Handle> handles;
-  std::atomic<bool> unnamed_order_unsaved = false;
 
   // Kept only to be reported back.
   unsigned readers_max = 126;

@@ -5,6 +5,8 @@
 #include <lmdb.h>
 #pragma GCC visibility pop
 
+#include <pthread.h>
+
 #include <cerrno>
 #include <string>
 #include <type_traits>
@@ -18,9 +20,22 @@ namespace wharf::lmdb {
 // For use in a catch block.
 int code_of_current_exception() noexcept;
 
+// No call is a cancellation point: a thread that was unwound in one would end the whole program.
+class Uncancellable {
+ public:
+  Uncancellable() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  Uncancellable(const Uncancellable&) = delete;
+  Uncancellable& operator=(const Uncancellable&) = delete;
+  ~Uncancellable() { pthread_setcancelstate(before_, nullptr); }
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
+
 // `call` returns nothing, or a code such as MDB_NOTFOUND that is too common to throw.
 template <class Call>
 int guarded(const Call& call) noexcept {
+  const Uncancellable uncancellable;
   try {
     if constexpr (std::is_void_v<std::invoke_result_t<Call>>) {
       call();

@@ -100,12 +100,17 @@ bool Files::is_deleted() const {
   return status().st_nlink == 0 && !fs::exists(data_path_);
 }
 
-Descriptor Files::open_stand_in(bool create) const {
-  const std::string path = data_path_.string() + "-wharf-lock";
+// The same for every symbolic link to the data.
+std::string Files::stand_in_path() const {
+  std::error_code error;
+  const fs::path real = fs::weakly_canonical(data_path_, error);
+  return (error ? data_path_ : real).string() + "-wharf-lock";
+}
+
+Descriptor Files::open_stand_in() const {
+  const std::string path = stand_in_path();
   constexpr int careful = O_NOFOLLOW | O_NONBLOCK;
-  Descriptor file =
-      Descriptor::try_open(path, careful | O_RDWR | (create ? O_CREAT : 0), create ? permissions() : 0);
-  if (file || !create) return file;
+  if (Descriptor file = Descriptor::try_open(path, careful | O_RDWR | O_CREAT, permissions())) return file;
   return Descriptor::open(path, careful | O_RDONLY);
 }
 
@@ -113,7 +118,7 @@ int Files::descriptor(std::optional<int64_t> commit_time_ns) {
   if ((flags_ & MDB_NOLOCK) == 0) return data_.number();
   const std::lock_guard lock(stand_in_mutex_);
   if (stand_in_) return stand_in_.number();
-  stand_in_ = open_stand_in(true);
+  stand_in_ = open_stand_in();
   stand_in_is_linked_ = true;
   const timespec time =
       commit_time_ns ? timespec{*commit_time_ns / second_ns, *commit_time_ns % second_ns} : status().st_mtim;
@@ -126,7 +131,8 @@ int Files::descriptor(std::optional<int64_t> commit_time_ns) {
 void Files::show_commit() const {
   futimens(data_.number(), nullptr);
   if ((flags_ & MDB_NOLOCK) == 0) return;
-  if (const Descriptor stand_in = open_stand_in(false)) futimens(stand_in.number(), nullptr);
+  // By name, since closing any descriptor of a file drops all the locks that the process has on it.
+  utimensat(AT_FDCWD, stand_in_path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
 }
 
 // The stand-in now belongs to the new database, so it keeps its name, and the descriptor gets a file with

@@ -38,7 +38,8 @@ class Files {
  private:
   struct stat status() const;
   Descriptor open_data(mode_t mode) const;
-  Descriptor open_stand_in(bool create) const;
+  std::string stand_in_path() const;
+  Descriptor open_stand_in() const;
 
   std::string given_path_;
   unsigned flags_;

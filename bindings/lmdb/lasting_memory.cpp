@@ -24,6 +24,14 @@ char* map(void* address, size_t bytes, int flags, int descriptor) {
   return static_cast<char*>(mapped);
 }
 
+// Sets errno if it returns false.
+bool try_allocate(int descriptor, size_t bytes) {
+  do {
+    errno = posix_fallocate(descriptor, 0, static_cast<off_t>(bytes));
+  } while (errno == EINTR);
+  return errno == 0;
+}
+
 // The blocks of the transactions that one thread has ended, oldest first.
 struct Lingering {
   std::deque<Block> blocks;
@@ -56,35 +64,38 @@ void FreeBlock::operator()(char* block) const {
 }
 
 void LastingMemory::start_block(size_t bytes_min) {
-  size_t bytes = std::max({bytes_min, heap_bytes_, heap_block_bytes_min});
+  if (!outgrew_heap()) heap_bytes_ -= free_.size();
   free_ = {};
-  if (!outgrew_heap() && heap_bytes_ + bytes <= heap_bytes_max) {
+  size_t bytes = 0;
+  if (!outgrew_heap() && heap_bytes_ + bytes_min <= heap_bytes_max) {
+    bytes = std::min(std::max({bytes_min, heap_bytes_, heap_block_bytes_min}), heap_bytes_max - heap_bytes_);
     blocks_.push_back(Block(new char[bytes], {bytes, false}));
     heap_bytes_ += bytes;
   } else {
-    if (last_is_evictable_) evict({blocks_.back().get(), blocks_.back().get_deleter().bytes});
+    if (last_is_evictable_) evict({blocks_.back().get(), blocks_.back().get_deleter().bytes}, false);
     last_is_evictable_ = false;
     bytes = (std::max(bytes_min, mapped_block_bytes_min) + huge_page_bytes - 1) / huge_page_bytes *
             huge_page_bytes;
     blocks_.push_back(Block(map(nullptr, bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1), {bytes, true}));
-    last_is_evictable_ = true;
     madvise(blocks_.back().get(), bytes, MADV_HUGEPAGE);
+    if (is_writable_) evict({blocks_.back().get(), bytes}, true);
+    last_is_evictable_ = !is_writable_;
   }
   free_ = {blocks_.back().get(), bytes};
 }
 
 // LMDB needs no disk to read. So without one, blocks stay in memory, until that would endanger the machine.
-void LastingMemory::evict(std::span<char> block) {
-  if (move_to_file(block)) return;
+void LastingMemory::evict(std::span<char> block, bool is_blank) {
+  if (move_to_file(block, is_blank)) return;
   const int cause = errno;
   const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   if (stranded_bytes_ + block.size() > memory_bytes / 4) refuse(cause, cannot_keep);
   stranded_bytes_ += block.size();
 }
 
-// Writing, and not storing through a mapping, makes a full disk an error and not a signal. Passing the limit
-// on a file's size would be a signal too. Sets errno if it returns false.
-bool LastingMemory::move_to_file(std::span<char> block) const {
+// Taking the room before any store through the mapping makes a full disk an error and not a signal. Passing the
+// limit on a file's size would be a signal too. Sets errno if it returns false.
+bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) const {
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && block.size() > limit.rlim_cur) {
     errno = EFBIG;
     return false;
@@ -92,7 +103,10 @@ bool LastingMemory::move_to_file(std::span<char> block) const {
   Descriptor file = Descriptor::try_open(folder_, O_TMPFILE | O_RDWR);
   std::error_code no_folder;
   if (!file) file = Descriptor::try_open(std::filesystem::temp_directory_path(no_folder), O_TMPFILE | O_RDWR);
-  if (!file || !try_write_all(file.number(), {block.data(), block.size()})) return false;
+  if (!file) return false;
+  if (is_blank ? !try_allocate(file.number(), block.size())
+               : !try_write_all(file.number(), {block.data(), block.size()}))
+    return false;
   map(block.data(), block.size(), MAP_SHARED | MAP_FIXED, file.number());
   return true;
 }

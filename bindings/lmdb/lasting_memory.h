@@ -3,7 +3,8 @@
 // LMDB hands out pointers into its map. Wharf builds pages as it reads them, so the drop-in hands out copies,
 // and a long scan makes more copies than memory holds. The first few blocks come from the heap. Each later
 // one is written, once it is full, to a file with no name, and that file is mapped over it.
-// The addresses and the bytes stay the same, at every instant, and the kernel may now evict them.
+// The addresses and the bytes stay the same, and the kernel may now evict them. That would drop what another
+// thread stores between the two steps, so blocks that the program may change are files from the start.
 #pragma once
 
 #include <memory>
@@ -27,7 +28,8 @@ class LastingMemory {
   static constexpr size_t alignment = 8;
 
   // The files go in `folder` if it can, since a temporary folder may itself be memory.
-  explicit LastingMemory(const std::filesystem::path& folder) : folder_(folder) {}
+  LastingMemory(const std::filesystem::path& folder, bool is_writable)
+      : folder_(folder), is_writable_(is_writable) {}
   LastingMemory(const LastingMemory&) = delete;
   LastingMemory& operator=(const LastingMemory&) = delete;
   ~LastingMemory() { clear(); }
@@ -45,14 +47,15 @@ class LastingMemory {
 
  private:
   void start_block(size_t bytes_min);
-  void evict(std::span<char> block);
-  bool move_to_file(std::span<char> block) const;
+  void evict(std::span<char> block, bool is_blank);
+  bool move_to_file(std::span<char> block, bool is_blank) const;
 
   const std::filesystem::path& folder_;
+  bool is_writable_;
   std::span<char> free_;
   std::vector<Block> blocks_;
-  size_t heap_bytes_ = 0;
-  size_t stranded_bytes_ = 0;  // of full blocks that no file could take
+  size_t heap_bytes_ = 0;      // without what full blocks have left over
+  size_t stranded_bytes_ = 0;  // of blocks that no file could take
   bool last_is_evictable_ = false;
 };
 

@@ -57,6 +57,12 @@ Row ReturnedRows::add(uint64_t table, Bytes key, size_t value_bytes) {
   return {{value + value_bytes, key.size()}, {value, value_bytes}};
 }
 
+// It is remembered under another number than the table's, so that it is never taken for a whole row.
+Bytes ReturnedRows::key_alone(uint64_t table, Bytes key) {
+  const std::optional<Row> earlier = find(~table, key);
+  return earlier ? earlier->key : add(~table, key, 0).key;
+}
+
 Bytes ReturnedRows::copy(Bytes bytes) {
   char* copy = memory_.allocate(bytes.size());
   bytes.copy(copy, bytes.size());

@@ -12,7 +12,7 @@ namespace wharf::lmdb {
 class ReturnedRows {
  public:
   ReturnedRows(const std::filesystem::path& folder, bool unchanging)
-      : memory_(folder), unchanging_(unchanging) {}
+      : memory_(folder, !unchanging), unchanging_(unchanging) {}
 
   // An earlier copy of the row, if one is remembered.
   std::optional<Row> find(uint64_t table, Bytes key) const {
@@ -20,6 +20,8 @@ class ReturnedRows {
   }
   // Copies the key, and leaves room for a value that the caller fills in at once.
   Row add(uint64_t table, Bytes key, size_t value_bytes);
+  // A lasting copy of the key, for a caller that wants no value.
+  Bytes key_alone(uint64_t table, Bytes key);
   Bytes copy(Bytes bytes);
   char* allocate(size_t bytes) { return memory_.allocate(bytes); }
 

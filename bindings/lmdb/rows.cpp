@@ -36,9 +36,8 @@ bool lends_values(const MDB_txn& txn) {
 std::optional<Row> lasting_row(MDB_txn& txn, Table table, Bytes key, Bytes stored_key, const auto& read) {
   Family& family = txn.family;
   const bool lends = lends_values(txn);
-  if (const std::optional<Bytes> lent = lends ? family.lent.find(table, stored_key) : std::nullopt) {
-    return Row{family.returned.copy(key), *lent};
-  }
+  if (const std::optional<Row> lent = lends ? family.lent.lend_again(table, stored_key) : std::nullopt)
+    return lent;
   if (const std::optional<Row> earlier = family.returned.find(table.id, key)) return earlier;
   RowCopy copy(family.returned, table, key);
   try {
@@ -47,7 +46,7 @@ std::optional<Row> lasting_row(MDB_txn& txn, Table table, Bytes key, Bytes store
     family.returned.forget();  // a half-filled copy must not be found later
     throw;
   }
-  if (lends) family.lent.lend(table, stored_key, copy.row().value);
+  if (lends) family.lent.lend(table, stored_key, copy.row());
   return copy.row();
 }
 
@@ -69,9 +68,9 @@ char* reserve(Family& family, size_t bytes, std::optional<Bytes> old) {
   return room;
 }
 
-void take_space(MDB_txn& txn, const Handle& handle, const Space& from, const Space& to) {
+void take_space(MDB_txn& txn, Bytes name, const Space& from, const Space& to) {
   Ledger& ledger = *txn.family.ledger;
-  ledger.change(handle.name, from, to);
+  ledger.change(name, from, to);
   const bool grows = to.leaf_bytes > from.leaf_bytes || to.overflow_pages > from.overflow_pages;
   if (grows && ledger.total().pages() * lmdb_page_bytes > txn.env.map_bytes) {
     refuse(MDB_MAP_FULL, "raise the limit with mdb_env_set_mapsize");
@@ -90,107 +89,105 @@ bool is_past_last_key(Family& family, Table table, Bytes stored_key) {
 
 }  // namespace
 
-std::optional<Row> MDB_txn::get(const Handle& handle, Table table, Bytes key) {
+std::optional<Row> MDB_txn::get(const View& from, Bytes key) {
   Snapshot& snapshot = reading();
-  if (key.size() > limits::key_bytes_max) return std::nullopt;
-  const StoredKey stored(key, handle.is_reversed());
-  return lasting_row(*this, table, key, stored,
-                     [&](ValueSink& sink) { return snapshot.get_into(table, stored, sink); });
+  if (key.size() > limits::key_bytes_max || from.is_missing()) return std::nullopt;
+  const StoredKey stored(key, from.is_reversed());
+  return lasting_row(*this, from.table, key, stored,
+                     [&](ValueSink& sink) { return snapshot.get_into(from.table, stored, sink); });
 }
 
-Row MDB_txn::row_at(const Handle& handle, Table table, Cursor& cursor) {
+Row MDB_txn::row_at(const View& from, Cursor& cursor) {
   const Bytes stored = cursor.key();
-  return *lasting_row(*this, table, StoredKey(stored, handle.is_reversed()), stored, [&](ValueSink& sink) {
+  return *lasting_row(*this, from.table, StoredKey(stored, from.is_reversed()), stored, [&](ValueSink& sink) {
     cursor.value_into(sink);
     return true;
   });
 }
 
 int MDB_txn::put(MDB_dbi dbi, const MDB_val* key, MDB_val* data, unsigned flags) {
-  Handle& target = handle(dbi);
+  handle(dbi);
   Transaction& transaction = writing();
   const Bytes given = key_from_lmdb(key);
   if (given.size() > lmdb_key_bytes_max) refuse(MDB_BAD_VALSIZE, "the key is over 511 bytes");
   if (required(data).mv_size > limits::value_bytes_max) refuse(MDB_BAD_VALSIZE, "the value is over 1 GiB");
+  const View target = view(dbi);
+  const Table table = target.table;
   const StoredKey stored(given, target.is_reversed());
 
-  return with_table(target, [&](Table table) {
-    const bool append = (flags & MDB_APPEND) != 0;
-    if (append && !is_past_last_key(family, table, stored)) return MDB_KEYEXIST;
-    if (const auto existing = (flags & MDB_NOOVERWRITE) != 0 ? get(target, table, given) : std::nullopt) {
-      *data = to_lmdb(existing->value);
-      return MDB_KEYEXIST;
+  const bool append = (flags & MDB_APPEND) != 0;
+  if (append && !is_past_last_key(family, table, stored)) return MDB_KEYEXIST;
+  if (const auto existing = (flags & MDB_NOOVERWRITE) != 0 ? get(target, given) : std::nullopt) {
+    *data = to_lmdb(existing->value);
+    return MDB_KEYEXIST;
+  }
+  protect_listing(*this, dbi, given);
+  const bool reserves = (flags & MDB_RESERVE) != 0;
+  const std::optional<Bytes> old = append ? std::nullopt : peek_value(family, table, stored);
+  const Space old_space = old ? Space::of_row(given.size(), old->size()) : Space{};
+  change([&] {
+    if (reserves) data->mv_data = reserve(family, data->mv_size, old);
+    take_space(*this, target.name, old_space, Space::of_row(given.size(), data->mv_size));
+    if (!old) {
+      for (MDB_cursor* cursor : family.cursors[dbi]) cursor->settle(table);
     }
-    protect_listing(*this, dbi, given);
-    const bool reserves = (flags & MDB_RESERVE) != 0;
-    const std::optional<Bytes> old = append ? std::nullopt : peek_value(family, table, stored);
-    const Space old_space = old ? Space::of_row(given.size(), old->size()) : Space{};
-    change([&] {
-      if (reserves) data->mv_data = reserve(family, data->mv_size, old);
-      take_space(*this, target, old_space, Space::of_row(given.size(), data->mv_size));
-      if (!old) {
-        for (MDB_cursor* cursor : family.cursors[dbi]) cursor->settle(table);
-      }
-      transaction.put(table, stored, reserves ? Bytes() : from_lmdb(data));
-      family.lent.forget(table, stored);
-      if (reserves) family.lent.lend(table, stored, from_lmdb(data));
-    });
-    family.appended.table_id = append ? table.id : 0;
-    if (append) family.appended.stored_key = stored;
-    return MDB_SUCCESS;
+    transaction.put(table, stored, reserves ? Bytes() : from_lmdb(data));
+    family.lent.forget(table, stored);
+    if (reserves) family.lent.lend(table, stored, {family.returned.copy(given), from_lmdb(data)});
   });
+  family.appended.table_id = append ? table.id : 0;
+  if (append) family.appended.stored_key = stored;
+  return MDB_SUCCESS;
 }
 
 int MDB_txn::erase(MDB_dbi dbi, Bytes key) {
-  Handle& target = handle(dbi);
   Transaction& transaction = writing();
+  const View target = view(dbi);
+  const Table table = target.table;
   const StoredKey stored(key, target.is_reversed());
-  return with_table(target, [&](Table table) {
-    const auto old = key.size() <= limits::key_bytes_max ? peek_value(family, table, stored) : std::nullopt;
-    if (!old) return MDB_NOTFOUND;
-    change([&] {
-      protect_listing(*this, dbi, key);
-      family.ledger->change(target.name, Space::of_row(key.size(), old->size()), {});
-      transaction.erase(table, stored);
-      family.lent.forget(table, stored);
-      for (MDB_cursor* cursor : family.cursors[dbi]) cursor->notice_deletion(stored);
-    });
-    family.appended = {};
-    return MDB_SUCCESS;
+  const auto old = key.size() <= limits::key_bytes_max ? peek_value(family, table, stored) : std::nullopt;
+  if (!old) return MDB_NOTFOUND;
+  change([&] {
+    protect_listing(*this, dbi, key);
+    family.ledger->change(target.name, Space::of_row(key.size(), old->size()), {});
+    transaction.erase(table, stored);
+    family.lent.forget(table, stored);
+    for (MDB_cursor* cursor : family.cursors[dbi]) cursor->notice_deletion(stored);
   });
+  family.appended = {};
+  return MDB_SUCCESS;
 }
 
 int mdb_get(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
-  return guarded([&] {
+  return guarded(txn, [&] {
     MDB_val& result = required(data);
-    Handle& handle = required(txn).handle(dbi);
-    return txn->with_table(handle, [&](Table table) {
-      const std::optional<Row> row = txn->get(handle, table, key_from_lmdb(key));
-      if (row) result = to_lmdb(row->value);
-      return row ? MDB_SUCCESS : MDB_NOTFOUND;
-    });
+    const View from = txn->view(dbi);
+    const std::optional<Row> row = txn->get(from, key_from_lmdb(key));
+    if (row) result = to_lmdb(row->value);
+    return row ? MDB_SUCCESS : MDB_NOTFOUND;
   });
 }
 
 int mdb_put(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data, unsigned flags) {
-  return guarded([&] {
+  return guarded(txn, [&] {
     // Without sorted duplicates, LMDB too makes nothing of the two flags that are about them.
     constexpr unsigned known = MDB_NOOVERWRITE | MDB_RESERVE | MDB_APPEND | MDB_NODUPDATA | MDB_APPENDDUP;
     if ((flags & ~known) != 0) refuse(EINVAL, "mdb_put does not take that flag");
-    return required(txn).put(dbi, key, data, flags);
+    return txn->put(dbi, key, data, flags);
   });
 }
 
 int mdb_del(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* /*data*/) {
-  return guarded([&] {
-    required(txn).handle(dbi);
+  return guarded(txn, [&] {
+    txn->handle(dbi);
     txn->writing();
     return txn->erase(dbi, key_from_lmdb(key));
   });
 }
 
 int mdb_cmp(MDB_txn* txn, MDB_dbi dbi, const MDB_val* a, const MDB_val* b) {
-  const bool reversed = txn->env.handles[dbi].is_reversed();
+  bool reversed = txn->env.handles[dbi].order != 0;  // it has no way to fail, and works even after a reset
+  guarded(txn, [&] { reversed = txn->view(dbi).is_reversed(); });
   return Bytes(StoredKey(from_lmdb(a), reversed)).compare(StoredKey(from_lmdb(b), reversed));
 }
 

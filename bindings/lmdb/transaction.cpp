@@ -3,6 +3,8 @@
 
 #include <array>
 
+#include "lmdb/handles.h"
+
 using namespace wharf;
 using namespace wharf::lmdb;
 
@@ -70,15 +72,8 @@ void end_cursors(MDB_txn& txn) {
   }
 }
 
-void close_opened_handles(MDB_txn& txn) {
-  for (const MDB_dbi dbi : txn.opened_handles) mdb_dbi_close(&txn.env, dbi);
-  txn.opened_handles.clear();
-}
-
 void commit_nested(MDB_txn& txn, MDB_txn& parent) {
   parent.wrote |= txn.wrote;
-  parent.opened_handles.insert(parent.opened_handles.end(), txn.opened_handles.begin(),
-                               txn.opened_handles.end());
   txn.family.lent.commit_nested();
 }
 
@@ -106,17 +101,16 @@ void commit_outermost(MDB_txn& txn) {
   Transaction& transaction = txn.writing();
   txn.wrote |= txn.family.lent.store(transaction);
   if (!txn.wrote) return;
-  const bool saves_order = txn.env.unnamed_order_unsaved;
-  if (saves_order) save_order(transaction, "", txn.handle(unnamed_dbi).order);
   write_notes(txn, transaction, *txn.env.notes);
   transaction.commit();
-  if (saves_order) txn.env.unnamed_order_unsaved = false;
   txn.env.files->show_commit();
 }
 
 void end(MDB_txn* txn) {
   end_cursors(*txn);
   if (txn->parent != nullptr) txn->parent->child = nullptr;
+  const std::shared_ptr mutex = txn->family.mutex;  // another thread may be closing one of its cursors
+  const std::lock_guard lock(*mutex);
   delete txn;
 }
 
@@ -139,17 +133,6 @@ size_t MDB_txn::id() const {
   return read_only ? commits : commits + 1;
 }
 
-// The unnamed table is missing only if no LMDB program has written here yet, and then it is as good as empty.
-std::optional<Table> MDB_txn::look_up_again(Handle& handle) const {
-  const std::optional<Table> table = reading().find_table(handle.name);
-  if (!table && handle.name.empty() && read_only) return std::nullopt;
-  if (!table || read_order(reading(), handle.name) != handle.order) {
-    refuse(MDB_BAD_DBI, "\"" + handle.name + "\" was dropped, or is newer than this transaction");
-  }
-  handle.table_id.store(table->id, std::memory_order_relaxed);
-  return table;
-}
-
 int mdb_txn_begin(MDB_env* env, MDB_txn* parent, unsigned flags, MDB_txn** txn) {
   return guarded([&] {
     const bool read_only = (flags & MDB_RDONLY) != 0;
@@ -164,7 +147,7 @@ MDB_env* mdb_txn_env(MDB_txn* txn) {
 
 size_t mdb_txn_id(MDB_txn* txn) {
   size_t id = 0;
-  guarded([&] { id = required(txn).id(); });
+  guarded(txn, [&] { id = txn->id(); });
   return id;
 }
 
@@ -179,6 +162,7 @@ int mdb_txn_commit(MDB_txn* txn) {
       } else if (!txn->read_only) {
         commit_outermost(*txn);
       }
+      commit_handles(*txn);
     });
   }
   if (code != MDB_SUCCESS && txn->parent != nullptr) txn->parent->doomed = true;
@@ -189,14 +173,15 @@ int mdb_txn_commit(MDB_txn* txn) {
 void mdb_txn_abort(MDB_txn* txn) {
   if (txn == nullptr) return;
   mdb_txn_abort(std::exchange(txn->child, nullptr));
-  close_opened_handles(*txn);
+  abort_handles(*txn);
   if (MDB_txn* parent = txn->parent) guarded([txn, parent] { abort_nested(*txn, *parent); });
   end(txn);
 }
 
 void mdb_txn_reset(MDB_txn* txn) {
   if (txn == nullptr || !txn->read_only) return;
-  close_opened_handles(*txn);
+  const std::lock_guard lock(*txn->family.mutex);
+  abort_handles(*txn);
   txn->doomed = false;
   Family& family = txn->family;
   family.reader = nullptr;
@@ -206,8 +191,8 @@ void mdb_txn_reset(MDB_txn* txn) {
 }
 
 int mdb_txn_renew(MDB_txn* txn) {
-  return guarded([&] {
-    if (required(txn).family.reader != nullptr) refuse(EINVAL, "the transaction was not reset");
+  return guarded(txn, [&] {
+    if (txn->family.reader != nullptr) refuse(EINVAL, "the transaction was not reset");
     txn->env.follow_files();
     start_reading(*txn);
   });

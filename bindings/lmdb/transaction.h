@@ -30,13 +30,22 @@ struct Family {
     std::string stored_key;
   };
 
+  struct Seen {
+    std::string name;
+    Table table;
+    unsigned order;
+  };
+
   Family(const MDB_env& env, bool read_only) : returned(env.files->folder(), read_only) {}
 
+  // Threads may share a read transaction. Its cursors, which may outlive it, take this too.
+  const std::shared_ptr<std::recursive_mutex> mutex = std::make_shared<std::recursive_mutex>();
   Snapshot* reader = nullptr;  // null while reset
   std::optional<Snapshot> snapshot;
   std::optional<Transaction> transaction;
   uint64_t renewals = 0;
   ReturnedRows returned;
+  std::map<MDB_dbi, Seen> views;  // each is looked up at its handle's first use
 
   // Only for write transactions.
   LentValues lent{returned};
@@ -49,6 +58,7 @@ struct Family {
 
 struct MDB_txn {
   using Handle = wharf::lmdb::Handle;
+  using View = wharf::lmdb::View;
 
   MDB_txn(MDB_env& of_env, bool is_read_only)
       : env(of_env), read_only(is_read_only), family(own_family.emplace(env, read_only)) {}
@@ -66,20 +76,9 @@ struct MDB_txn {
     }
     return env.handles[dbi];
   }
+  View view(MDB_dbi dbi);
   size_t id() const;
   [[noreturn]] void refuse_use() const;
-
-  std::optional<wharf::Table> look_up_again(Handle& handle) const;
-  // Returns `use(table)`, an LMDB code, with the table that has the handle's name in this transaction.
-  int with_table(Handle& handle, const auto& use) {
-    try {
-      return use(wharf::Table{handle.table_id.load(std::memory_order_relaxed)});
-    } catch (const wharf::Error& error) {
-      if (error.code() != wharf::Errc::not_found) throw;
-    }
-    const std::optional<wharf::Table> table = look_up_again(handle);
-    return table ? use(*table) : MDB_NOTFOUND;
-  }
 
   // Runs `steps`, which must happen whole. As in LMDB, after a failure the transaction can only be aborted.
   void change(const auto& steps) {
@@ -93,8 +92,8 @@ struct MDB_txn {
   }
 
   // Rows come back as the caller knows them, in memory that lasts as long as the transaction.
-  std::optional<wharf::Row> get(const Handle& handle, wharf::Table table, wharf::Bytes key);
-  wharf::Row row_at(const Handle& handle, wharf::Table table, wharf::Cursor& cursor);
+  std::optional<wharf::Row> get(const View& from, wharf::Bytes key);
+  wharf::Row row_at(const View& from, wharf::Cursor& cursor);
   int put(MDB_dbi dbi, const MDB_val* key, MDB_val* data, unsigned flags);
   int erase(MDB_dbi dbi, wharf::Bytes key);
 
@@ -114,3 +113,15 @@ struct MDB_txn {
   std::optional<wharf::lmdb::Ledger> inherited_ledger;
   std::map<MDB_cursor*, wharf::lmdb::Place> inherited_places;
 };
+
+namespace wharf::lmdb {
+
+// As `guarded`, with the transaction to itself.
+int guarded(MDB_txn* txn, const auto& call) noexcept {
+  return guarded([&] {
+    const std::lock_guard lock(*required(txn).family.mutex);
+    return call();
+  });
+}
+
+}  // namespace wharf::lmdb
