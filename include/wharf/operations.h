@@ -101,7 +101,7 @@ struct CheckReport {
   Position position = 0;
   std::vector<Damage> damage;  // empty if all is well; at most the first 1,000
   uint64_t tables = 0;
-  uint64_t rows = 0;  // may be off while a large transaction is being merged into its tables
+  uint64_t rows = 0;
   uint64_t page_bytes = 0;
   uint64_t pages = 0;
   uint64_t free_pages = 0;
