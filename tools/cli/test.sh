@@ -340,6 +340,11 @@ test_peers() {
   prints $'k\tv\nl\tw' wharf scan from-hash t
   printf 'k\n1\nk\n2\n' | db5.3_load -T -t btree -c duplicates=1 duplicates
   exits 2 'several values' wharf load db < <(db5.3_dump duplicates)
+  exits 2 'several values' wharf load db < <(printf '{"table":"twice","key":"%s","value":"v"}\n' a b a)
+
+  # Keys that share most of their bytes need far more room in LMDB than here.
+  seq -f "{\"table\":\"t\",\"key\":\"$(printf '%0480d' 0)%08g\",\"value\":\"\"}" 150000 | wharf load long-keys
+  (($(wharf dump long-keys | sed -n 's/^mapsize=//p') > 2 * 150000 * 488))
   printf 'one\ntwo\n' | db5.3_load -T -t recno numbered
   exits 2 'db_dump -k' wharf load db < <(db5.3_dump numbered)
   db5.3_dump -k numbered | wharf load from-numbered --table t

@@ -1,6 +1,7 @@
 // dump and load.
 #include <climits>
 #include <map>
+#include <set>
 
 #include "commands.h"
 #include "common/lmdb_layout.h"
@@ -35,10 +36,25 @@ class Tally {
   Progress progress_;
 };
 
-// LMDB's pages may be half empty, and the map takes no space until it is used.
-uint64_t map_bytes_for(const Stats& stats) {
+// LMDB's pages may be half empty, and the map takes no space until it is used. The file's size says little about
+// the keys, since Wharf stores what they share only once.
+uint64_t map_bytes_for(const Stats& stats, Snapshot& snapshot, const std::vector<std::string>& names) {
   constexpr uint64_t unit = 64 << 20;
-  return (8 * (stats.main_file_bytes + stats.backlog_bytes) / unit + 1) * unit;
+  uint64_t bytes = 8 * (stats.main_file_bytes + stats.backlog_bytes);
+  for (const std::string& name : names) {
+    const std::optional<Table> table = snapshot.find_table(name);
+    if (!table) continue;
+    try {
+      Cursor cursor = snapshot.scan(*table);
+      for (bool more = cursor.first(); more; more = cursor.next()) {
+        check_not_stopped();
+        bytes += 3 * cursor.key().size();
+      }
+    } catch (const Error&) {
+      break;  // the dump gives what it can, and then fails there too
+    }
+  }
+  return (bytes / unit + 1) * unit;
 }
 
 Exit dump(const Program& program, const Arguments& given) {
@@ -56,10 +72,11 @@ Exit dump(const Program& program, const Arguments& given) {
     unsent += text.size();
     tally.add(text.size());
   };
-  const std::unique_ptr<DumpWriter> writer = given.format == "jsonl"
-                                                 ? json_lines_writer(write)
-                                                 : lmdb_text_writer(write, map_bytes_for(database.stats()));
-  for (const std::string& name : given.table ? std::vector{*given.table} : names_to_dump(snapshot)) {
+  const std::vector<std::string> names = given.table ? std::vector{*given.table} : names_to_dump(snapshot);
+  const std::unique_ptr<DumpWriter> writer =
+      given.format == "jsonl" ? json_lines_writer(write)
+                              : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, names));
+  for (const std::string& name : names) {
     dump_table(snapshot, existing_table(program, snapshot, name), name, *writer);
   }
   writer->finish();
@@ -124,17 +141,21 @@ class TransactionLoader final : public Loader {
     if (!transaction_) transaction_ = database().begin();
     tables().admit(*transaction_, name, order);
     table_ = transaction_->create_table(name);
+    keys_.clear();
   }
 
   void store(Bytes stored_key, Bytes value) override {
     if ((bytes_ += stored_key.size() + value.size()) > limits::transaction_bytes_max) {
       reject("the input is too large for one transaction; use --bulk, or split it");
     }
+    if (!keys_.emplace(stored_key).second)
+      reject("this key has several values, and a table holds one for each; make the values part of the keys");
     transaction_.value().put(table_, stored_key, value);
   }
 
   std::optional<Transaction> transaction_;
   Table table_;
+  std::set<std::string> keys_;  // since the table began. A bulk load refuses a second value by itself
   uint64_t bytes_ = 0;
 };
 

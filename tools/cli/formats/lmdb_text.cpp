@@ -53,7 +53,6 @@ class Writer final : public DumpWriter {
 struct Section {
   std::optional<std::string> table;
   bool printable = false;
-  bool duplicates = false;
   bool backslashes_are_ambiguous = false;
   unsigned order = 0;
 };
@@ -103,7 +102,6 @@ Section read_header(Lines& lines, const ReadOptions& options) {
   const bool from_lmdb = fields.contains("mapsize");
   // Up to 0.9.24, mdb_dump -p does not escape a backslash, and a dump does not say which version wrote it.
   Section section{.printable = format == "print",
-                  .duplicates = fields["duplicates"] == "1" || fields["dupsort"] == "1",
                   .backslashes_are_ambiguous = from_lmdb && !options.trust_backslashes};
   for (const auto& [field, flag] : order_fields) section.order |= fields[field] == "1" ? flag : 0;
   if (fields.contains("database")) {
@@ -145,15 +143,10 @@ std::string read_value(Lines& lines, const Section& section) {
 }
 
 void read_rows(Lines& lines, const Section& section, RowSink& sink) {
-  std::optional<std::string> last_key;
   for (advance_within(lines, "DATA=END"); lines.text() != "DATA=END"; advance_within(lines, "DATA=END")) {
-    std::string key = read_key(lines, section);
-    if (section.duplicates && key == last_key) {
-      reject("this key has several values, and a table holds one for each; make the values part of the keys");
-    }
+    const std::string key = read_key(lines, section);
     advance_within(lines, "the last key's value");
     sink.row(key, read_value(lines, section));
-    last_key = std::move(key);
   }
 }
 
