@@ -57,16 +57,21 @@ inline void save_order(Transaction& transaction, Bytes table_name, unsigned orde
   }
 }
 
+// Each table that has been one of LMDB's databases has this note, which outlasts a drop by Wharf's own APIs.
+inline constexpr Bytes space_key_prefix = "space of ";
 inline std::string space_key(Bytes table_name) {
-  return "space of " + std::string(table_name);
+  return std::string(space_key_prefix).append(table_name);
 }
 
 // For whoever changes a table behind the drop-in's back, so that it measures the table again.
 inline void forget_space(Transaction& transaction, Bytes table_name) {
   if (const std::optional<Table> notes = transaction.find_table(notes_table_name)) {
-    transaction.erase(*notes, space_key(table_name));
+    transaction.put(*notes, space_key(table_name), "");
   }
 }
+
+// Its value is LMDB's id of the last transaction.
+inline constexpr Bytes commit_count_key = "commits";
 
 inline bool can_name_database(Bytes name) {
   return !name.empty() && name.size() <= limits::table_name_bytes_max && name != notes_table_name;
@@ -85,18 +90,44 @@ inline bool is_database_record(Bytes key, Bytes value) {
   return record.depth == 0 ? record.root == UINT64_MAX : record.leaf_pages != 0 && record.rows != 0;
 }
 
-// Whether this row of the table "" only lists a named database. `key` is as the caller sees it.
-inline bool is_listing(Snapshot& snapshot, Bytes key, Bytes value) {
-  const bool has_form = value.empty() ? can_name_database(key) && snapshot.find_table(notes_table_name)
-                                      : is_database_record(key, value);
-  return has_form && snapshot.find_table(key);
+inline bool has_form_of_listing(Bytes key, Bytes value) {
+  return value.empty() ? can_name_database(key) : is_database_record(key, value);
 }
 
-// The stored keys that would list the tables which are not listed yet, such as those of a Wharf program.
-inline std::vector<std::string> missing_listings(Snapshot& snapshot, Table unnamed) {
+// Whether Wharf's own APIs have dropped a named database, which leaves its listing and its notes behind.
+inline bool is_left_over(Snapshot& snapshot, Bytes name) {
+  if (!can_name_database(name) || snapshot.find_table(name)) return false;
+  const std::optional<Table> notes = snapshot.find_table(notes_table_name);
+  return notes && snapshot.peek(*notes, space_key(name));
+}
+
+// Whether this row of the table "" only lists a named database, or a left-over one. `key` is as the caller
+// sees it.
+inline bool is_listing(Snapshot& snapshot, Bytes key, Bytes value) {
+  return has_form_of_listing(key, value) && (!value.empty() || snapshot.find_table(notes_table_name)) &&
+         (snapshot.find_table(key) || is_left_over(snapshot, key));
+}
+
+// Removes the listing and the notes of a table that is dropped.
+inline void forget_table(Transaction& transaction, Bytes name) {
+  if (const std::optional<Table> unnamed = transaction.find_table("")) {
+    const StoredKey key(name, read_order(transaction, "") != 0);
+    const std::optional<std::string> value = transaction.get(*unnamed, key);
+    if (value && is_listing(transaction, name, *value)) transaction.erase(*unnamed, key);
+    forget_space(transaction, "");
+  }
+  save_order(transaction, name, 0);
+  if (const std::optional<Table> notes = transaction.find_table(notes_table_name)) {
+    transaction.erase(*notes, space_key(name));
+  }
+}
+
+// The stored keys that would list those of the tables which are not listed yet, such as a Wharf program's.
+inline std::vector<std::string> missing_listings(Snapshot& snapshot, Table unnamed,
+                                                 const std::vector<std::string>& names) {
   const bool reversed = read_order(snapshot, "") != 0;
   std::vector<std::string> missing;
-  for (const std::string& name : snapshot.table_names()) {
+  for (const std::string& name : names) {
     const StoredKey key(name, reversed);
     if (can_name_database(name) && !snapshot.peek(unnamed, key)) missing.emplace_back(key);
   }

@@ -12,6 +12,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+void lower_high_water_mark(Transaction& copy) {
+  std::optional<TotalSpace> total = total_space_note.read(copy, std::nullopt);
+  if (!total) return;
+  total->pages_max = total->pages();
+  total_space_note.write(copy, *copy.find_table(notes_table_name), *total);
+}
+
 void load_new_file(Snapshot snapshot, const fs::path& file) {
   Database target = Database::open(file, {.timeout = std::chrono::nanoseconds::max()});
   for (const std::string& name : snapshot.table_names()) {
@@ -19,6 +26,7 @@ void load_new_file(Snapshot snapshot, const fs::path& file) {
     for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) loader.append(key, value);
     loader.commit();
   }
+  target.update(lower_high_water_mark);
   target.close();
 }
 

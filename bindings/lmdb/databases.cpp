@@ -35,8 +35,8 @@ Table create(MDB_txn& txn, Bytes name, unsigned order) {
   Table table;
   txn.change([&] {
     save_order(txn.writing(), name, order);
+    txn.family.ledger->change(name, txn.family.ledger->of(name), {});
     table = txn.writing().create_table(name);
-    txn.family.ledger->change(name, {}, {});
   });
   return table;
 }
@@ -49,7 +49,8 @@ Table find_or_create(MDB_txn& txn, Bytes name, unsigned flags) {
   if (const std::optional<Table> table = txn.reading().find_table(name)) return *table;
   MDB_val key = to_lmdb(name);
   MDB_val value{};
-  if (mdb_get(&txn, unnamed_dbi, &key, &value) == MDB_SUCCESS) {
+  if (mdb_get(&txn, unnamed_dbi, &key, &value) == MDB_SUCCESS &&
+      !is_listing(txn.reading(), name, from_lmdb(&value))) {
     refuse(MDB_INCOMPATIBLE, "that name is an ordinary key of the unnamed database");
   }
   return (flags & MDB_CREATE) != 0 ? create(txn, name, flags & order_flags) : Table{};

@@ -25,14 +25,33 @@ size_t noted_map_bytes(MDB_env& env, Snapshot& snapshot) {
   return map_size_note.read(snapshot, env.notes).value_or(unknown_map_bytes);
 }
 
+bool are_all_counted(Snapshot& snapshot, Table notes) {
+  return std::ranges::all_of(snapshot.table_names(), [&](Bytes name) {
+    return name == notes_table_name || is_counted(snapshot, notes, name);
+  });
+}
+
+std::vector<std::string> left_over_names(Snapshot& snapshot, Table notes) {
+  std::vector<std::string> names;
+  for (const auto [key, value] : snapshot.scan(notes, Range::prefix(space_key_prefix))) {
+    const Bytes name = key.substr(space_key_prefix.size());
+    if (is_left_over(snapshot, name)) names.emplace_back(name);
+  }
+  return names;
+}
+
 bool is_prepared(Snapshot snapshot) {
   const std::optional<Table> notes = snapshot.find_table(notes_table_name);
   const std::optional<Table> unnamed = snapshot.find_table("");
-  const auto counted = [&](Bytes name) {
-    return name == notes_table_name || is_counted(snapshot, *notes, name);
-  };
-  return notes && unnamed && std::ranges::all_of(snapshot.table_names(), counted) &&
-         missing_listings(snapshot, *unnamed).empty();
+  return notes && unnamed && are_all_counted(snapshot, *notes) && left_over_names(snapshot, *notes).empty() &&
+         missing_listings(snapshot, *unnamed, snapshot.table_names()).empty();
+}
+
+// Wharf's own APIs count no commits, so it takes a look at the rows too.
+bool is_as_new(Snapshot& snapshot) {
+  const std::optional<Table> unnamed = snapshot.find_table("");
+  return !commit_count_note.read(snapshot, std::nullopt) && unnamed && !snapshot.scan(*unnamed).first() &&
+         snapshot.table_names() == std::vector<std::string>{"", std::string(notes_table_name)};
 }
 
 // Returns whether the database is new.
@@ -41,9 +60,10 @@ bool prepare(Transaction transaction, size_t map_bytes) {
   const Table notes = transaction.create_table(notes_table_name);
   const Table unnamed = transaction.create_table("");
   if (is_new) map_size_note.write(transaction, notes, map_bytes != 0 ? map_bytes : default_map_bytes);
+  for (const std::string& name : left_over_names(transaction, notes)) forget_table(transaction, name);
   Ledger ledger(transaction, notes);
   ledger.recount();
-  for (const std::string& key : missing_listings(transaction, unnamed)) {
+  for (const std::string& key : missing_listings(transaction, unnamed, transaction.table_names())) {
     ledger.change("", {}, Space::of_row(key.size(), 0));
     transaction.put(unnamed, key, "");
   }
@@ -55,6 +75,8 @@ bool prepare(Transaction transaction, size_t map_bytes) {
 // As in LMDB, 0 asks for the size in the file, and too small a size is rounded up.
 void set_map(MDB_env& env, Snapshot& snapshot, size_t bytes) {
   env.map_bytes = std::max(bytes != 0 ? bytes : noted_map_bytes(env, snapshot), env.used_bytes(snapshot));
+  const std::optional<Table> notes = snapshot.find_table(notes_table_name);
+  env.map_awaits_counts = !notes || !are_all_counted(snapshot, *notes);
 }
 
 void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
@@ -110,7 +132,7 @@ void MDB_env::follow_files() {
   const std::lock_guard lock(handles_mutex);
   if (!is_unused) return;
   Snapshot snapshot = opened().snapshot();
-  if (commit_count_note.read(snapshot, notes)) {
+  if (!is_as_new(snapshot)) {
     is_unused = false;
   } else if (files->is_deleted() && opened().attachments().size() == 1) {
     move_to_scratch(*this);
@@ -127,7 +149,8 @@ void MDB_env::check_map(Snapshot& snapshot) {
   if (map_checked_at == snapshot.position()) return;
   const std::optional<TotalSpace> total = total_space_note.read(snapshot, notes);
   if (total && total->pages_max * lmdb_page_bytes > map_bytes) {
-    refuse(MDB_MAP_RESIZED, "call mdb_env_set_mapsize with 0 to take over its size");
+    if (!map_awaits_counts) refuse(MDB_MAP_RESIZED, "call mdb_env_set_mapsize with 0 to take over its size");
+    set_map(*this, snapshot, map_bytes);
   }
   map_checked_at = snapshot.position();
 }

@@ -62,6 +62,8 @@ struct MDB_env {
   unsigned flags = 0;
   std::atomic<size_t> map_bytes = 0;  // 0 until it is set or opened
   std::atomic<wharf::Position> map_checked_at = 0;
+  std::atomic<bool> map_awaits_counts = false;  // it could not be rounded up to rows that nobody had counted
+  std::atomic<wharf::Position> counts_exact_at = 0;
 
   std::mutex handles_mutex;  // for opening and closing handles
   std::vector<wharf::lmdb::Handle> handles;

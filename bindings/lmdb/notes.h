@@ -25,7 +25,7 @@ struct Note {
   Bytes key;
 };
 
-inline constexpr Note<uint64_t> commit_count_note{"commits"};
+inline constexpr Note<uint64_t> commit_count_note{commit_count_key};
 inline constexpr Note<int64_t> commit_time_note{"time"};    // of the last, in nanoseconds since 1970
 inline constexpr Note<uint64_t> map_size_note{"map size"};  // the largest that a writer has had
 

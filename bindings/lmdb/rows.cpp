@@ -70,16 +70,24 @@ char* reserve(Family& family, size_t bytes, std::optional<Bytes> old) {
 
 void take_space(MDB_txn& txn, Bytes name, const Space& from, const Space& to) {
   Ledger& ledger = *txn.family.ledger;
-  ledger.change(name, from, to);
-  const bool grows = to.leaf_bytes > from.leaf_bytes || to.overflow_pages > from.overflow_pages;
-  if (grows && ledger.total().pages() * lmdb_page_bytes > txn.env.map_bytes) {
-    refuse(MDB_MAP_FULL, "raise the limit with mdb_env_set_mapsize");
+  const auto has_room = [&] { return ledger.has_room(name, from, to, txn.env.map_bytes); };
+  if (!has_room() && !ledger.is_exact && ledger.measure(txn.family.lent)) {
+    txn.env.counts_exact_at = txn.reading().position();
   }
+  if (!has_room()) refuse(MDB_MAP_FULL, "raise the limit with mdb_env_set_mapsize");
+  ledger.change(name, from, to);
 }
 
 void protect_listing(MDB_txn& txn, MDB_dbi dbi, Bytes key) {
   if (dbi != unnamed_dbi || key.size() > limits::table_name_bytes_max || key == notes_table_name) return;
   if (txn.reading().find_table(key)) refuse(MDB_INCOMPATIBLE, "the key is the name of a database");
+}
+
+// The row is the caller's from now on, so it must not be taken for the listing.
+void forget_left_over(MDB_txn& txn, Bytes name) {
+  if (!is_left_over(txn.reading(), name)) return;
+  txn.family.ledger->remove(name);
+  save_order(txn.writing(), name, 0);
 }
 
 bool is_past_last_key(Family& family, Table table, Bytes stored_key) {
@@ -125,9 +133,11 @@ int MDB_txn::put(MDB_dbi dbi, const MDB_val* key, MDB_val* data, unsigned flags)
   const bool reserves = (flags & MDB_RESERVE) != 0;
   const std::optional<Bytes> old = append ? std::nullopt : peek_value(family, table, stored);
   const Space old_space = old ? Space::of_row(given.size(), old->size()) : Space{};
+  const bool was_like_listing = dbi == unnamed_dbi && old && has_form_of_listing(given, *old);
   change([&] {
     if (reserves) data->mv_data = reserve(family, data->mv_size, old);
     take_space(*this, target.name, old_space, Space::of_row(given.size(), data->mv_size));
+    if (was_like_listing) forget_left_over(*this, given);
     if (!old) {
       for (MDB_cursor* cursor : family.cursors[dbi]) cursor->settle(table);
     }
@@ -148,7 +158,9 @@ int MDB_txn::erase(MDB_dbi dbi, Bytes key) {
   const auto old = key.size() <= limits::key_bytes_max ? peek_value(family, table, stored) : std::nullopt;
   if (!old) return MDB_NOTFOUND;
   change([&] {
+    const bool is_like_listing = dbi == unnamed_dbi && has_form_of_listing(key, *old);
     protect_listing(*this, dbi, key);
+    if (is_like_listing) forget_left_over(*this, key);
     family.ledger->change(target.name, Space::of_row(key.size(), old->size()), {});
     transaction.erase(table, stored);
     family.lent.forget(table, stored);

@@ -9,10 +9,22 @@ constexpr uint64_t page_header_bytes = 16;
 constexpr uint64_t node_header_bytes = 8;
 constexpr uint64_t node_pointer_bytes = 2;
 constexpr uint64_t node_bytes_max = 2038;  // a larger row has its value on pages of its own
-constexpr uint64_t branch_children = 200;
+constexpr uint64_t branch_children = 340;  // with the shortest keys
 
 uint64_t divide_up(uint64_t amount, uint64_t unit) {
   return (amount + unit - 1) / unit;
+}
+
+// A reserved row has its value only in `lent`.
+Space count_rows(Snapshot& snapshot, Bytes name, const LentValues* lent) {
+  Space space;
+  if (const std::optional<Table> table = snapshot.find_table(name)) {
+    for (const auto [key, value] : snapshot.scan(*table)) {
+      const Bytes whole = lent != nullptr ? lent->find(*table, key).value_or(value) : value;
+      space.change({}, Space::of_row(key.size(), whole.size()));
+    }
+  }
+  return space;
 }
 
 }  // namespace
@@ -47,18 +59,12 @@ MDB_stat Space::stat(size_t entries) const {
 }
 
 Space space_of(Snapshot& snapshot, std::optional<Table> notes, Bytes name) {
-  if (const auto noted = Note<Space>{space_key(name)}.read(snapshot, notes)) return *noted;
-  Space space;
-  if (const std::optional<Table> table = snapshot.find_table(name)) {
-    for (const auto [key, value] : snapshot.scan(*table)) {
-      space.change({}, Space::of_row(key.size(), value.size()));
-    }
-  }
-  return space;
+  const std::optional<Space> noted = Note<Space>{space_key(name)}.read(snapshot, notes);
+  return noted ? *noted : count_rows(snapshot, name, nullptr);
 }
 
 bool is_counted(Snapshot& snapshot, Table notes, Bytes name) {
-  return snapshot.peek(notes, space_key(name)).has_value();
+  return Note<Space>{space_key(name)}.read(snapshot, notes).has_value();
 }
 
 Ledger::Ledger(Transaction& transaction, Table notes)
@@ -73,14 +79,22 @@ Space Ledger::of(Bytes name) const {
 
 Space& Ledger::entry(Bytes name) {
   if (const auto found = tables_.find(name); found != tables_.end()) return found->second;
-  const Space space = of(name);
-  if (!is_counted(*transaction_, notes_, name)) change_total({}, space);
-  return tables_.emplace(name, space).first->second;
+  // The total may still hold what the table's note used to say.
+  if (!is_counted(*transaction_, notes_, name) && transaction_->find_table(name)) recount();
+  return tables_.emplace(name, of(name)).first->second;
 }
 
 void Ledger::change_total(const Space& from, const Space& to) {
   total_.rows.change(from, to);
   total_.pages_max = std::max(total_.pages_max, total_.pages());
+}
+
+bool Ledger::has_room(Bytes name, const Space& from, const Space& to, size_t map_bytes) {
+  if (to.leaf_bytes <= from.leaf_bytes && to.overflow_pages <= from.overflow_pages) return true;
+  entry(name);
+  TotalSpace after = total_;
+  after.rows.change(from, to);
+  return after.pages() * lmdb_page_bytes <= map_bytes;
 }
 
 void Ledger::change(Bytes name, const Space& from, const Space& to) {
@@ -97,8 +111,26 @@ void Ledger::remove(Bytes name) {
 void Ledger::recount() {
   total_.rows = {};
   for (const std::string& name : transaction_->table_names()) {
-    if (name != notes_table_name) change_total({}, tables_[name] = space_of(*transaction_, notes_, name));
+    if (name != notes_table_name) change_total({}, tables_[name] = of(name));
   }
+}
+
+bool Ledger::measure(const LentValues& lent) {
+  const Space total_before = total_.rows;
+  bool was_right = true;
+  for (const std::string& name : transaction_->table_names()) {
+    if (name == notes_table_name) continue;
+    Space& space = entry(name);
+    try {
+      const Space counted = count_rows(*transaction_, name, &lent);
+      was_right &= std::exchange(space, counted) == counted;
+    } catch (const Error& error) {
+      if (error.code() != Errc::corrupt) throw;  // a damaged table keeps its count, and stops no other
+    }
+  }
+  recount();
+  is_exact = true;
+  return was_right && total_.rows == total_before;
 }
 
 void Ledger::save() const {

@@ -3,11 +3,14 @@
 // Programs bound their caches and journals by MDB_MAP_FULL and by page counts. Wharf's own pages will not do:
 // a transaction has none until it commits, and they may outnumber LMDB's. So rows are counted as if packed
 // into full pages of LMDB's, which is never more than LMDB takes. What fits there fits here.
+//
+// Other Wharf programs do not keep the counts up, so no row is refused before they have been checked.
 #pragma once
 
 #include <map>
 
 #include "lmdb/errors.h"
+#include "lmdb/lent_values.h"
 #include "lmdb/notes.h"
 
 namespace wharf::lmdb {
@@ -21,6 +24,7 @@ struct Space {
   void change(const Space& from, const Space& to);
   uint64_t leaf_pages() const;
   MDB_stat stat(size_t entries) const;
+  bool operator==(const Space&) const = default;
 
   uint64_t leaf_bytes = 0;
   uint64_t overflow_pages = 0;
@@ -50,11 +54,17 @@ class Ledger {
   Space of(Bytes name) const;
   const TotalSpace& total() const { return total_; }
 
+  // Whether the change would leave the rows within the map.
+  bool has_room(Bytes name, const Space& from, const Space& to, size_t map_bytes);
   void change(Bytes name, const Space& from, const Space& to);
   void remove(Bytes name);
   // Counts the tables that have no note yet, and adds all up again.
   void recount();
+  // Counts every row. Returns whether the counts were right.
+  bool measure(const LentValues& lent);
   void save() const;
+
+  bool is_exact = false;  // they are known to agree with the rows
 
  private:
   Space& entry(Bytes name);

@@ -21,7 +21,8 @@ void start_writing(MDB_txn& txn) {
   Family& family = txn.family;
   Transaction& transaction = family.transaction.emplace(txn.env.opened().begin_exclusive(Sees::durable));
   family.reader = &transaction;
-  family.ledger.emplace(transaction, *txn.env.notes);
+  family.ledger.emplace(transaction, *txn.env.notes).is_exact =
+      txn.env.counts_exact_at == transaction.position();
   txn.env.check_map(transaction);
 }
 
@@ -102,7 +103,8 @@ void commit_outermost(MDB_txn& txn) {
   txn.wrote |= txn.family.lent.store(transaction);
   if (!txn.wrote) return;
   write_notes(txn, transaction, *txn.env.notes);
-  transaction.commit();
+  const Position position = transaction.commit();
+  if (txn.family.ledger->is_exact) txn.env.counts_exact_at = position;
   txn.env.files->show_commit();
 }
 

@@ -37,15 +37,11 @@ void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSin
   sink.end_table();
 }
 
-void forget_table(Transaction& transaction, const std::string& name) {
-  if (const std::optional<Table> unnamed = transaction.find_table("")) {
-    const StoredKey key(name, lmdb::read_order(transaction, "") != 0);
-    const std::optional<std::string> value = transaction.get(*unnamed, key);
-    if (value && lmdb::is_listing(transaction, name, *value)) transaction.erase(*unnamed, key);
-    lmdb::forget_space(transaction, "");
+// By an add, which conflicts with no other writer.
+void count_commit(Transaction& transaction) {
+  if (const std::optional<Table> notes = transaction.find_table(notes_table_name)) {
+    transaction.add(*notes, lmdb::commit_count_key, 1);
   }
-  lmdb::save_order(transaction, name, 0);
-  lmdb::forget_space(transaction, name);
 }
 
 void LoadedTables::admit(Snapshot& before, const std::string& name, unsigned order) {
@@ -76,15 +72,22 @@ void LoadedTables::save_orders(Transaction& transaction) const {
   }
 }
 
-// The drop-in lists new tables when it opens a database, but cannot if it opens it read-only.
+// The drop-in lists new tables when it opens a database, but cannot if it opens it read-only. To read the names
+// of all tables would be to conflict with whoever creates another.
 void LoadedTables::save_listing(Transaction& transaction, const std::filesystem::path& database) const {
   if (database.extension() != ".mdb" && !has_notes(transaction)) return;
-  for (const auto& [name, order] : orders_) lmdb::forget_space(transaction, name);
   transaction.create_table(notes_table_name);
   const Table unnamed = transaction.create_table("");
-  for (const std::string& key : lmdb::missing_listings(transaction, unnamed))
+  std::vector<std::string> names;
+  for (const auto& [name, order] : orders_) {
+    if (!lmdb::can_name_database(name)) continue;
+    names.push_back(name);
+    lmdb::forget_space(transaction, name);
+  }
+  for (const std::string& key : lmdb::missing_listings(transaction, unnamed, names))
     transaction.put(unnamed, key, "");
   lmdb::forget_space(transaction, "");
+  count_commit(transaction);
 }
 
 std::vector<std::string> LoadedTables::missing(Snapshot& after) const {

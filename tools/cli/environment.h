@@ -11,8 +11,8 @@ namespace wharf::cli {
 std::vector<std::string> names_to_dump(Snapshot& snapshot);
 void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSink& sink);
 
-// Removes what the drop-in knows of a table that is being dropped.
-void forget_table(Transaction& transaction, const std::string& name);
+// Moves the drop-in's transaction id, by which a program knows that the rows have changed.
+void count_commit(Transaction& transaction);
 
 // The tables that one load fills.
 class LoadedTables {
