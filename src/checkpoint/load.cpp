@@ -24,14 +24,11 @@ Load current_load(const Log& log) {
   const LogPosition target = log.reset().target();
   const LogPosition horizon = log.reset().horizon_position();
   const bool sweeping = target > horizon;
-  // A closed file's log begins a generation after its floor, and what that skips is no backlog.
-  const Generation first = std::min(header.first_generation, generation_of(header.floor) + 1);
-  const LogPosition begin = sweeping ? horizon : std::max(horizon, start_of(first));
   // The horizon's own segment may be all but spent.
   return {.cap = uint64_t{log.segments().count_for_commits() - 1} * header.segment_bytes,
           .window = window_of(region),
-          .backlog = log.distance(begin, region->log.indexed.load()),
-          .in_sweep = log.distance(horizon, target),
+          .backlog = log.distance(horizon, region->log.indexed.load()),
+          .in_sweep = sweeping ? std::max<uint64_t>(log.distance(horizon, target), 1) : 0,
           .swept = sweeping ? static_cast<double>(sweep.swept.get()) / swept_scale : 0,
           .awaited = sweep.awaited.load() > horizon};
 }

@@ -52,14 +52,15 @@ void Outcomes::await(Committer& committer, LogPosition position, const Deadline&
 bool Outcomes::is_durable(LogPosition ticket) {
   if (ticket != no_position && ticket < inherited_from_) {
     fail(Errc::outcome_unknown, region_.path(), "the ticket ", ticket,
-         " is from before a crash or a restore, ",
+         " is from before a crash, a restore or a copying of the file, ",
          "and whether its commit was kept is no longer known; read the data to find out");
   }
   if (ticket > inherited_to_ && ticket < start_of(region_.header().first_generation)) {
     reached("outcome.ticket_lost");
     fail(Errc::outcome_unknown, region_.path(), "the commit with ticket ", ticket,
          " was not recovered: every ",
-         "process that had the database open ended before it was flushed; read the data to see what to do "
+         "process that had the database open ended before it was flushed, or an older copy was put back; "
+         "read the data to see what to do "
          "again");
   }
   if (ticket <= region_->flush.durable.load() && !region_.spoiled()) {

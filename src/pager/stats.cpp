@@ -10,7 +10,8 @@ namespace {
 // Less the generation numbers that recoveries skipped, which take no space.
 uint64_t backlog_bytes(const Log& log, LogPosition horizon, LogPosition end) {
   uint64_t bytes = log.distance(horizon, end);
-  for (Generation generation = generation_of(horizon); generation < generation_of(end); ++generation) {
+  for (Generation generation = generation_of(std::max(horizon, log.start())); generation < generation_of(end);
+       ++generation) {
     if (!log.segments().find(generation))
       bytes -= std::min<uint64_t>(bytes, log.region().header().segment_bytes);
   }

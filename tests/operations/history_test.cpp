@@ -22,6 +22,12 @@ class History : public TinyApi {
     });
   }
 
+  // In place, and later than any slack in the time that its closer noted.
+  void put_back(const std::string& copy, const std::string& name) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    write_file(file(name), read_file(file(copy)));
+  }
+
   // Writes on until the position that the ticket had is passed, if that is near.
   void expect_never_confirmed(const std::string& name, Ticket ticket) {
     for (int session = 0; session < 8; ++session) {
@@ -56,6 +62,53 @@ TEST_F(History, ARestoredDatabaseConfirmsNoTicketOfItsSourceOrOfAnEarlierRestore
     restore({file("full")}, file("db"), {.replace = true});
     expect_never_confirmed("db", ticket);
   }
+}
+
+TEST_F(History, ACopyThatIsPutBackConfirmsNoTicketOfWhatFollowedIt) {
+  write("db", "first");
+  fs::copy_file(file("db"), file("copy"));
+  for (int round = 0; round < 2; ++round) {
+    write("db", "second");
+    const Ticket ticket = take_ticket("db");
+    write("db", "third");
+    EXPECT_TRUE(Database::open(file("db")).poll(ticket));
+    put_back("copy", "db");
+    expect_never_confirmed("db", ticket);
+  }
+}
+
+TEST_F(History, ACopyThatIsPutBackContinuesOnlyTheBackupsFromBeforeIt) {
+  write("db", "first");
+  const Position before = back_up("db", "before").next_since;
+  fs::copy_file(file("db"), file("copy"));
+  write("db", "second");
+  const Position after = back_up("db", "after").next_since;
+  put_back("copy", "db");
+  for (const char* table : {"a", "b"}) write("db", table);
+  Database database = Database::open(file("db"));
+  EXPECT_THAT([&] { backup(database, [](Bytes /*bytes*/) {}, {.since = after}); },
+              FailsWith(Errc::invalid_argument, "older copy"));
+  back_up("db", "next", before);
+  EXPECT_NO_THROW(verify_backups({file("before"), file("next")}));
+}
+
+TEST_F(History, AFileThatWasLeftAloneSkipsNothing) {
+  for (int session = 0; session < 4; ++session) write("db", std::to_string(session));
+  EXPECT_EQ(Database::open(file("db")).stats().generation, 9U);
+}
+
+TEST_F(History, WhatACopySkipsIsNoBacklogAndSurvivesACrash) {
+  write("db", "first");
+  put_back("db", "db");
+  const std::string closed = read_file(file("db"));
+  EXPECT_EQ(contents_of(file("db")).size(), 1U);
+  EXPECT_EQ(read_file(file("db")), closed);
+  crash_after(file("db"), options_, [](Database& database) {
+    put_rows(database, "second", {{"a", "b"}});
+    EXPECT_LT(database.stats().backlog_bytes, 64U << 10);
+  });
+  write("db", "third");
+  EXPECT_EQ(contents_of(file("db")).size(), 3U);
 }
 
 TEST_F(History, AnIncrementThatWouldNotRestoreOnTheChainBesideItIsRefused) {
