@@ -18,6 +18,9 @@ constexpr uint64_t presence_byte = uint64_t{1} << 61;
 constexpr uint64_t frozen_byte = presence_byte + 1;
 constexpr uint64_t first_own_byte = uint64_t{1} << 62;
 
+// Our readers lock the next byte along with it, which tells them from an older release's.
+constexpr uint64_t own_reader_bytes = 2;
+
 // The kernel may drop a killed process's locks a little after its death.
 constexpr int sightings_to_refuse = 200;
 constexpr platform::Nanos nap = 5 * platform::millisecond;
@@ -34,8 +37,12 @@ struct SessionHeader {
   uint64_t through_overlay;
 };
 
+// A reader that works alone locks its own byte only at the end of its open. The kernel names just one of the locks on
+// a byte, so until then one of our readers can hide it.
 bool has_older_handle(const File& main) {
-  return main.locked_by_another(first_own_byte, INT64_MAX - first_own_byte);
+  const std::optional<platform::ByteRange> reader = main.find_lock(frozen_byte, 1);
+  return (reader && reader->offset == frozen_byte && reader->size == 1) ||
+         main.locked_by_another(first_own_byte, INT64_MAX - first_own_byte);
 }
 
 // Such a lock may hide an older handle's, and is no sign of one.
@@ -46,9 +53,10 @@ bool locked_by_stranger(const File& main) {
 bool try_lock(const File& main, Purpose purpose) {
   if (purpose == Purpose::upgrade)
     return !has_older_handle(main) && main.try_lock(presence_byte, 1, LockKind::exclusive);
-  if (main.try_lock(frozen_byte, 1, LockKind::shared) && !main.locked_by_another(presence_byte, 1))
+  if (main.try_lock(frozen_byte, own_reader_bytes, LockKind::shared) &&
+      !main.locked_by_another(presence_byte, 1))
     return true;
-  main.unlock(frozen_byte, 1);
+  main.unlock(frozen_byte, own_reader_bytes);
   return false;
 }
 
@@ -84,7 +92,7 @@ bool lock_out_older_releases(const File& main, Purpose purpose, const Deadline& 
     platform::sleep_for(deadline.nap(nap));
   }
   if (!main.has_its_name()) {
-    main.unlock(presence_byte, 2);
+    main.unlock(presence_byte, 1 + own_reader_bytes);
     return false;
   }
   refuse_if_seen_across_an_overlay(main);

@@ -11,6 +11,7 @@
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "files/side_files.h"
+#include "format1/older_release.h"
 #include "ops/live_pages.h"
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
@@ -360,6 +361,55 @@ std::unique_ptr<Pager> try_to_join(const std::string& path) {
   }
 }
 
+SalvageReport salvage_files(const File& source, bool in_use, const platform::Path& target,
+                            const OnProgress& on_progress) {
+  const std::unique_ptr<RawPages> pages = RawPages::open(source);
+  SalvageReport report = copy_out(
+      {pages->reader(), pages->page_limit(), pages->stale_reads(), in_use || !pages->doubts().empty()},
+      source, target, on_progress);
+  for (const std::string& doubt : pages->doubts()) report.losses.push_back({{}, {}, doubt});
+  if (in_use)
+    report.losses.push_back({{}, {}, "it was read while in use, so rows may be from different times"});
+  return report;
+}
+
+SalvageReport salvage_in_use(const File& source, const platform::Path& target,
+                             const OnProgress& on_progress) {
+  const std::unique_ptr<Pager> pager = try_to_join(source.path());
+  if (!pager) return salvage_files(source, true, target, on_progress);
+  const Pager::LanePtr lane = pager->lane();
+  lane->pin(Start::durable);
+  LivePages pages(*lane, pager->log().region());
+  PageId page_limit = source.status().size / lane->page_bytes();
+  undamaged([&] { page_limit = tree::page_count(pages); });
+  return copy_out({pages, page_limit, 0, false}, source, target, on_progress);
+}
+
+// Nullopt unless the header shows a closed file. Nothing in one changes until it has been marked in use.
+std::optional<uint64_t> closed_mark_of(const File& source) {
+  std::optional<FileHeader> header;
+  succeeds([&] { header = read_file_header(source); });
+  return header && !header->needs_log() ? std::optional(header->closed.checksum) : std::nullopt;
+}
+
+// With no lock, so that nobody waits. Nullopt, with nothing made, if someone has written to it meanwhile.
+std::optional<SalvageReport> try_salvage_closed(const File& source, uint64_t mark,
+                                                const platform::Path& target, const OnProgress& on_progress) {
+  bool changed = false;
+  // The last report comes after the last read, and before the result has its name.
+  const auto watch = [&](const Progress& progress) {
+    changed = closed_mark_of(source) != mark;
+    if (changed) fail(Errc::busy, source.path(), "has changed");
+    if (on_progress) on_progress(progress);
+  };
+  try {
+    return salvage_files(source, false, target, watch);
+  } catch (const Error& error) {
+    if (!changed && (error.code() != Errc::corrupt || closed_mark_of(source) == mark)) throw;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 }  // namespace ops
 
@@ -370,24 +420,18 @@ SalvageReport salvage(const std::filesystem::path& source, const std::filesystem
       platform::File::open(platform::resolve_path(source.string()), platform::Access::read);
   if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");
 
-  const bool in_use = !Membership(*file).try_freeze();
-  if (const std::unique_ptr<Pager> pager = in_use ? ops::try_to_join(file->path()) : nullptr) {
-    const Pager::LanePtr lane = pager->lane();
-    lane->pin(Start::durable);
-    ops::LivePages pages(*lane, pager->log().region());
-    PageId page_limit = file->status().size / lane->page_bytes();
-    ops::undamaged([&] { page_limit = tree::page_count(pages); });
-    return ops::copy_out({pages, page_limit, 0, false}, *file, target_path, on_progress);
+  const Membership membership(*file);
+  if (!membership.try_freeze()) return ops::salvage_in_use(*file, target_path, on_progress);
+  if (const std::optional<uint64_t> mark = ops::closed_mark_of(*file)) {
+    membership.withdraw();
+    std::optional<SalvageReport> report = ops::try_salvage_closed(*file, *mark, target_path, on_progress);
+    return report ? std::move(*report) : ops::salvage_in_use(*file, target_path, on_progress);
   }
-
-  const std::unique_ptr<ops::RawPages> pages = ops::RawPages::open(*file);
-  SalvageReport report = ops::copy_out(
-      {pages->reader(), pages->page_limit(), pages->stale_reads(), in_use || !pages->doubts().empty()}, *file,
-      target_path, on_progress);
-  for (const std::string& doubt : pages->doubts()) report.losses.push_back({{}, {}, doubt});
-  if (in_use)
-    report.losses.push_back({{}, {}, "it was read while in use, so rows may be from different times"});
-  return report;
+  // Or an upgrade would take our lock for an older release's.
+  succeeds([&] {
+    return is_format_1(*file) && format1::lock_out_older_releases(*file, format1::Purpose::read, Deadline(0));
+  });
+  return ops::salvage_files(*file, false, target_path, on_progress);
 }
 
 }  // namespace wharf

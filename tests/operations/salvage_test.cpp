@@ -199,6 +199,17 @@ TEST_F(Salvage, CopiesAllOfACrashedDatabaseAndLeavesOneFile) {
   EXPECT_THAT([&] { salvage(path_, target_); }, FailsWith(Errc::invalid_argument, "exists already"));
 }
 
+TEST_F(Salvage, OfAClosedDatabaseKeepsNoWriterOutAndStartsAgainAfterOne) {
+  bool written = false;
+  const SalvageReport report = salvage(path_, target_, [&](const Progress& /*progress*/) {
+    if (std::exchange(written, true)) return;
+    put_rows(Database::open(path_, tiny_options()), "late", {{"k", "v"}});
+  });
+  EXPECT_TRUE(report.losses.empty());
+  expected_["late"] = {{"k", "v"}};
+  EXPECT_TRUE(contents_of(target_) == expected_);
+}
+
 TEST_F(Salvage, LosesOnlyADamagedLeafOrValue) {
   const std::array pages = {pages_to("second", key_of(1500)).back(), pages_to("first", key_of(7)).back()};
   for (const PageId page : pages) spoil(page);

@@ -9,7 +9,7 @@ constexpr const char* overview = R"(Examples:
   wharf put port.db ships Aurora "berth 4"
   wharf scan port.db ships --prefix Au
   wharf backup port.db monday.bak
-  mdb_dump -a old-lmdb | wharf load port.db
+  (mdb_dump old; mdb_dump -a old) | wharf load port.db
 Each command has its own --help. All but restore work while others use the database.
 
 Exit codes:

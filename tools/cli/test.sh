@@ -275,6 +275,8 @@ test_orders() {
   mdb_dump lmdb >unnamed
   mdb_dump -a lmdb >named
   exits 0 'named database "ships" but lacks its rows' wharf load partial <unnamed
+  exits 0 'only named databases' wharf load only-named <named
+  exits 2 'has MDB_DUPSORT' wharf load sorted < <(section 'database=holds\nmapsize=1048576\ndupsort=1' 61)
 
   for target in plain data.mdb 'bulk.mdb --bulk'; do
     read -r name bulk <<<"$target"
@@ -287,6 +289,10 @@ test_orders() {
     exits 0 ' version' mdb_dump -p "back-$name"
   done
   prints $'hosts\nids\nships\nversion' wharf scan second-data.mdb '' --keys
+
+  # An older release passes over the fields that give an order.
+  wharf dump data.mdb --as-stored | grep -v 'key=1$' | wharf load stored.mdb
+  cmp <(wharf dump stored.mdb -f jsonl) <(wharf dump data.mdb -f jsonl)
 
   mkdir alone
   wharf dump data.mdb --table ids | mdb_load alone

@@ -17,6 +17,7 @@ using Use = Program::Use;
 struct Arguments {
   std::string format = "lmdb";
   std::optional<std::string> table;
+  bool as_stored = false;
   bool bulk = false;
   bool trust_backslashes = false;
 };
@@ -57,6 +58,12 @@ uint64_t map_bytes_for(const Stats& stats, Snapshot& snapshot, const std::vector
   return (bytes / unit + 1) * unit;
 }
 
+void dump_as_stored(Snapshot& snapshot, Table table, const std::string& name, RowSink& sink) {
+  sink.begin_table(name, 0);
+  for (const auto [key, value] : snapshot.scan(table)) sink.row(key, value);
+  sink.end_table();
+}
+
 Exit dump(const Program& program, const Arguments& given) {
   Database database = program.open(Use::read);
   Snapshot snapshot = database.snapshot();
@@ -72,12 +79,14 @@ Exit dump(const Program& program, const Arguments& given) {
     unsent += text.size();
     tally.add(text.size());
   };
-  const std::vector<std::string> names = given.table ? std::vector{*given.table} : names_to_dump(snapshot);
+  std::vector<std::string> names = given.as_stored ? snapshot.table_names() : names_to_dump(snapshot);
+  if (given.table) names = {*given.table};
   const std::unique_ptr<DumpWriter> writer =
       given.format == "jsonl" ? json_lines_writer(write)
                               : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, names));
   for (const std::string& name : names) {
-    dump_table(snapshot, existing_table(program, snapshot, name), name, *writer);
+    const Table table = existing_table(program, snapshot, name);
+    (given.as_stored ? dump_as_stored : dump_table)(snapshot, table, name, *writer);
   }
   writer->finish();
   sync_stream(stdout, "standard output");
@@ -219,8 +228,9 @@ Exit load(const Program& program, const Arguments& given) {
     tally.add(count);
     return count;
   };
+  Coverage coverage = Coverage::whole;
   try {
-    read_dump(read, {given.table, given.trust_backslashes}, *loader);
+    coverage = read_dump(read, {given.table, given.trust_backslashes}, *loader);
   } catch (const Error& error) {
     throw Error(error.code(), fmt::format("{}. Nothing was loaded", error.what()));
   }
@@ -229,6 +239,11 @@ Exit load(const Program& program, const Arguments& given) {
         stderr,
         "wharf: the dump mentions the named database \"{}\" but lacks its rows; load `mdb_dump -a` too\n",
         escaped(name));
+  }
+  if (coverage == Coverage::named_only) {
+    fmt::print(stderr,
+               "wharf: this dump has only named databases. If the unnamed one has rows of its own, load "
+               "plain `mdb_dump` too\n");
   }
   return success;
 }
@@ -246,12 +261,18 @@ void add_transfer_commands(Program& program) {
       ->check(CLI::IsMember({"lmdb", "jsonl"}))
       ->capture_default_str();
   add_word(dumper, "-t,--table", given->table, "Only this table");
+  dumper
+      .add_flag("--as-stored", given->as_stored,
+                "For Wharf 0.1, which would lose the drop-in's key orders: its notes too, and keys as they "
+                "are stored")
+      ->excludes("--table");
 
-  CLI::App& loader = program.add(
-      "load", "Store the rows of a dump in either format, from standard input, all or none",
-      "  mdb_dump -a old-lmdb | wharf load port.db\n  db_dump old.bdb | wharf load port.db --table ships\n"
-      R"(  echo '{"table":"ships","key":"Aurora","value":"berth 4"}' | wharf load port.db)",
-      [&program, given] { return load(program, *given); });
+  CLI::App& loader =
+      program.add("load", "Store the rows of a dump in either format, from standard input, all or none",
+                  "  (mdb_dump old; mdb_dump -a old) | wharf load port.db\n  db_dump old.bdb | wharf load "
+                  "port.db --table ships\n"
+                  R"(  echo '{"table":"ships","key":"Aurora","value":"berth 4"}' | wharf load port.db)",
+                  [&program, given] { return load(program, *given); });
   add_word(loader, "-t,--table", given->table, "The table for rows that name none");
   loader.add_flag(
       "--bulk", given->bulk,

@@ -17,7 +17,7 @@ void reject(const std::string& cause) {
   throw Error(Errc::invalid_argument, cause);
 }
 
-void read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& sink) {
+Coverage read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& sink) {
   constexpr size_t quoted_bytes_max = 40;
   Lines lines(input);
   try {
@@ -30,7 +30,10 @@ void read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& sink
     const std::string_view json = first.substr(first.find_first_not_of(" \t"));
     if (json == "{") reject("JSON Lines has one whole object on each line; pipe this through `jq -c .`");
     if (json.starts_with('[')) reject("this is a JSON array, not JSON Lines; pipe it through `jq -c '.[]'`");
-    if (json.starts_with('{')) return read_json_lines(lines, options, sink);
+    if (json.starts_with('{')) {
+      read_json_lines(lines, options, sink);
+      return Coverage::whole;
+    }
     reject(
         fmt::format("\"{}\" starts neither the output of mdb_dump or db_dump (VERSION=3) nor JSON Lines "
                     "(one object a line), in UTF-8",

@@ -53,12 +53,15 @@ struct ReadOptions {
   bool trust_backslashes = false;    // even in the printable form of mdb_dump
 };
 
+// `mdb_dump -a` leaves out the unnamed database, and does not say whether that has rows.
+enum class Coverage { whole, named_only };
+
 // These start on the current line. What they cannot read is Errc::invalid_argument, with `lines` left there.
-void read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink);
+Coverage read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink);
 void read_json_lines(Lines& lines, const ReadOptions& options, RowSink& sink);
 
 // Either format, from its start. Every Error, the sink's too, names the line.
-void read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& sink);
+Coverage read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& sink);
 
 // Such as "integer". Empty for the order of bytes.
 std::string order_name(unsigned order);

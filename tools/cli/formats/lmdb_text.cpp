@@ -54,6 +54,7 @@ struct Section {
   std::optional<std::string> table;
   bool printable = false;
   bool backslashes_are_ambiguous = false;
+  bool named_by_lmdb = false;  // and not by `wharf dump`
   unsigned order = 0;
 };
 
@@ -100,6 +101,12 @@ Section read_header(Lines& lines, const ReadOptions& options) {
     reject(fmt::format("a table of type \"{}\" has no keys; dump it with db_dump -k", escaped(type)));
   }
   const bool from_lmdb = fields.contains("mapsize");
+  if (from_lmdb && fields["dupsort"] == "1") {
+    reject(
+        "this database has MDB_DUPSORT, and a table holds one value for each key, so a program that adds a "
+        "second "
+        "would replace the first. If none does, leave out the line dupsort=1");
+  }
   // Up to 0.9.24, mdb_dump -p does not escape a backslash, and a dump does not say which version wrote it.
   Section section{.printable = format == "print",
                   .backslashes_are_ambiguous = from_lmdb && !options.trust_backslashes};
@@ -108,6 +115,7 @@ Section read_header(Lines& lines, const ReadOptions& options) {
     // Berkeley DB escapes the name, and LMDB does not.
     section.table = from_lmdb ? fields["database"] : unescaped(fields["database"]);
     if (!section.table) reject("the database's name has a bad escape");
+    section.named_by_lmdb = fields.contains("maxreaders");
   }
   return section;
 }
@@ -156,13 +164,16 @@ std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes
   return std::make_unique<Writer>(std::move(write), map_bytes);
 }
 
-void read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink) {
+Coverage read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink) {
+  Coverage coverage = Coverage::named_only;
   do {
     const Section section = read_header(lines, options);
+    if (!section.named_by_lmdb) coverage = Coverage::whole;
     sink.begin_table(section.table.value_or(options.table.value_or("")), section.order);
     read_rows(lines, section, sink);
     sink.end_table();
   } while (lines.advance() && lines.skip_blanks());
+  return coverage;
 }
 
 }  // namespace wharf::cli
