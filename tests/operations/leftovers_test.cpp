@@ -54,6 +54,14 @@ TEST_F(Leftovers, AfterAPowerCutTheSharedMemoryMayHoldAnything) {
   EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
 }
 
+TEST_F(Leftovers, ALogWhoseFirstWriteWasTornIsSetAside) {
+  const std::string bytes = patterned(40, 1) + std::string(4096 - 40, 0);
+  write_file(path_ + "-wal", bytes);
+  fs::permissions(path_ + "-wal", fs::perms::sticky_bit, fs::perm_options::add);
+  EXPECT_TRUE(contents_of(path_) == expected_);
+  EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
+}
+
 TEST_F(Leftovers, TheSharedMemoryOfARunningFirstReleaseIsWaitedForAndLeftAsItIs) {
   const std::string bytes = "Wharfshm" + patterned(10'000, 1);
   write_file(path_ + "-shm", bytes);
