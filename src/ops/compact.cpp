@@ -5,6 +5,7 @@
 //  2. Set a ceiling, so that nobody allocates in the *tail* above it, and move what is in use there (mover.h).
 //  3. Reserve the tail for a hidden tree of ours. Nobody else uses it while we live, however long we pause,
 //     and if we die it is freed like any other. Clear the pages that are still free.
+//     Those that others hold aside are waited for after step 5, since two with a tail would wait for each other.
 //  4. Checkpoint, and wait for older snapshots. Now no reader needs the tail, or any version from before this.
 //  5. Drop the tail's groups from the map, and take it off the page count.
 //  6. Rewrite each group that has more than an image, and move blocks down.
@@ -15,6 +16,7 @@
 #include "api/state.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "ops/brief_snapshot.h"
 #include "ops/mover.h"
 #include "ops/page_runs.h"
 #include "ops/scrubber.h"
@@ -43,29 +45,27 @@ class Compaction {
         options_(options),
         lane_(pager_.lane()),
         meter_(pager_.path(), options.pace, pager_.options().interrupted),
-        packer_(
-            pager_.packer({.deadline = [this] { return pager_.deadline(); },
-                           .on_piece = [this](uint64_t bytes) { meter_.add(bytes); },
-                           .page_count = [this] { return in_snapshot(tree::page_count, Start::settled); }})) {
-  }
+        packer_(pager_.packer(
+            {.deadline = [this] { return pager_.deadline(); },
+             .on_piece = [this](uint64_t bytes) { meter_.add(bytes); },
+             .page_count = [this] { return in_snapshot(*lane_, tree::page_count, Start::settled); }})) {}
   Compaction(const Compaction&) = delete;
   Compaction& operator=(const Compaction&) = delete;
 
   ~Compaction() {
-    if (hidden_.id != 0) engine_.cleanup().abandon(hidden_.id);
-    succeeds([&] {
-      if (has_ceiling_) commit(tree::lift_ceiling);
-      if (hidden_.id != 0) engine_.cleanup().finish(*lane_);
-    });
+    if (has_ceiling_) succeeds([&] { commit(tree::lift_ceiling); });
+    if (hidden_.id != 0) engine_.cleanup().abandon(*lane_, hidden_.id);
   }
 
   CompactReport run() {
     report_.file_bytes_before = pager_.files().main_reader().status().size;
-    engine_.cleanup().finish(*lane_);
+    finish_cleanup();
+    await_hidden_rows();
     Scrubber scrubber(pager_, *lane_, meter_);
     meter_.begin("clearing erased rows", 0);
     scrubber.scrub_trees();
     shed_pages(scrubber);
+    clear_pending_pages(scrubber);
 
     meter_.begin("packing", 0);
     packer_.lower_room();
@@ -77,6 +77,11 @@ class Compaction {
     report_.released_bytes = packer_.clear_free_blocks();
     if (options_.shorten_file) shorten();
     report_.file_bytes_after = pager_.files().main_reader().status().size;
+    if (is_held_up_) {
+      fail(Errc::busy, pager_.path(),
+           "was compacted but for the pages held by a bulk load, a large transaction or another compaction, ",
+           "which may contain erased rows; compact again once that has ended, or allow a longer wait");
+    }
     return report_;
   }
 
@@ -91,11 +96,8 @@ class Compaction {
     return answer;
   }
 
-  template <class Read>
-  auto in_snapshot(Read read, Start start = Start::ordered) -> decltype(read(std::declval<Lane&>())) {
-    lane_->pin(start);
-    const ScopeExit unpin([&]() noexcept { lane_->unpin(); });
-    return read(*lane_);
+  void finish_cleanup() {
+    again_if_expired([&] { engine_.cleanup().finish(*lane_); });
   }
 
   uint64_t offset_of_page(uint64_t id) const { return id * pager_.log().region().page_bytes(); }
@@ -107,16 +109,47 @@ class Compaction {
     for (int tails = 0;; ++tails) {
       const std::optional<Run> tail = tails < tails_max ? empty_tail() : std::nullopt;
       meter_.begin("clearing free pages", 0);
-      engine_.cleanup().finish(*lane_);
-      scrubber.scrub_free_pages();
+      finish_cleanup();
+      scrubber.scrub_free_pages(hidden_.id);
       await_older_snapshots();
       if (!tail) return;
-      const bool is_last = in_snapshot(tree::page_count) == tail->end();
+      const bool is_last = in_snapshot(*lane_, tree::page_count) == tail->end();
       if (is_last) packer_.drop_pages(tail->first, tail->end());
       give_up(*tail, is_last);
       if (is_last) return;
       reached("compact.tail_outgrown");
     }
+  }
+
+  // Finished trees that are neither published nor garbage may belong to work that has failed, and whose owner has
+  // yet to say so.
+  void await_hidden_rows() {
+    std::vector<uint64_t> earlier = in_snapshot(*lane_, hidden_trees_with_rows);
+    await_others([&] {
+      const std::vector<uint64_t> now = in_snapshot(*lane_, hidden_trees_with_rows);
+      std::erase_if(earlier, [&](uint64_t id) { return !std::ranges::binary_search(now, id); });
+      return earlier.empty();
+    });
+  }
+
+  void clear_pending_pages(Scrubber& scrubber) {
+    if (!scrubber.has_pending_pages()) return;
+    await_others([&] {
+      scrubber.scrub_pending_pages();
+      return !scrubber.has_pending_pages();
+    });
+    await_older_snapshots();
+  }
+
+  // If they outlast the wait, all else is still done before it fails.
+  void await_others(const std::function<bool()>& is_over) {
+    if (is_over() || is_held_up_) return;
+    meter_.begin("waiting for large transactions", 0);
+    reached("compact.awaits_others");
+    is_held_up_ = !comes_true("a large transaction to end", [&] {
+      finish_cleanup();
+      return is_over();
+    });
   }
 
   void sort_free_pages() {
@@ -143,7 +176,7 @@ class Compaction {
     const std::vector<Run> free = tree::free_runs(pages);
     const uint32_t end = tree::page_count(pages);
     const uint32_t used = end - tree::pages_in(free);
-    const PageId ceiling = whole_groups(used + used / slack_share + slack_pages_min);
+    const PageId ceiling = whole_groups(used + used / slack_share + slack_pages_min + straddling_pages_);
     if (ceiling >= end) return std::nullopt;
     uint32_t to_move = end - ceiling;
     for (const Run& run : free)
@@ -161,15 +194,17 @@ class Compaction {
 
   std::optional<Run> empty_tail() {
     for (int plans = 0; plans < plans_max; ++plans) {
-      const std::optional<Run> planned = in_snapshot([&](PageReader& pages) { return plan(pages); });
+      const std::optional<Run> planned = in_snapshot(*lane_, [&](PageReader& pages) { return plan(pages); });
       if (!planned) break;
       reached("compact.planned");
       meter_.begin("moving", offset_of_page(planned->count));
       set_ceiling(planned->first);
       for (int pass = 0; pass < passes_max; ++pass) {
-        const uint64_t moved = Mover(engine_, *lane_, meter_, planned->first).run();
+        Mover mover(engine_, *lane_, meter_, planned->first);
+        const uint64_t moved = mover.run();
+        straddling_pages_ = std::max(straddling_pages_, mover.straddling_pages());
         report_.moved_pages += moved;
-        engine_.cleanup().finish(*lane_);
+        finish_cleanup();
         sort_free_pages();
         if (const std::optional<Run> tail = reserve_tail()) return tail;
         if (moved == 0) break;
@@ -177,7 +212,7 @@ class Compaction {
       reached("compact.plan_fell_short");
     }
     for (int tries = 0; has_ceiling_ && tries < shorter_tails_max; ++tries) {
-      const PageId start = in_snapshot([&](PageReader& pages) { return start_of_free_tail(pages); });
+      const PageId start = in_snapshot(*lane_, [&](PageReader& pages) { return start_of_free_tail(pages); });
       if (start == 0) break;
       set_ceiling(start);
       if (const std::optional<Run> tail = reserve_tail()) return tail;
@@ -187,7 +222,7 @@ class Compaction {
 
   // It is made up to whole groups, so that nobody else has a page in any of them.
   std::optional<Run> reserve_tail() {
-    const std::optional<tree::ParkedTail> parked = in_snapshot(tree::find_parked_tail);
+    const std::optional<tree::ParkedTail> parked = in_snapshot(*lane_, tree::find_parked_tail);
     if (!parked || whole_groups(parked->run.first) != parked->run.first) return std::nullopt;
     const Run tail{parked->run.first, whole_groups(parked->run.count)};
     const bool taken = commit_and_ask([&](PageEditor& pages) {
@@ -204,16 +239,20 @@ class Compaction {
     return tail;
   }
 
-  void await(const char* what, const std::function<bool()>& is_over) {
+  bool comes_true(const char* what, const std::function<bool()>& is_over) {
     const Deadline deadline(options_.snapshot_wait.count(), &pager_.options().interrupted);
     while (!is_over()) {
       deadline.check_interrupted(pager_.path(), what);
-      if (deadline.passed()) {
-        fail(Errc::busy, pager_.path(), "timed out waiting for ", what,
-             ", so no space was given back; compact again later, or allow a longer wait");
-      }
+      if (deadline.passed()) return false;
       platform::sleep_for(deadline.nap(quiet_poll));
     }
+    return true;
+  }
+
+  void await(const char* what, const std::function<bool()>& is_over) {
+    if (comes_true(what, is_over)) return;
+    fail(Errc::busy, pager_.path(), "timed out waiting for ", what,
+         ", so no space was given back; compact again later, or allow a longer wait");
   }
 
   void await_older_snapshots() {
@@ -251,7 +290,9 @@ class Compaction {
   Packer packer_;
   CompactReport report_;
   tree::HiddenTree hidden_;
+  uint32_t straddling_pages_ = 0;  // see Mover
   bool has_ceiling_ = false;
+  bool is_held_up_ = false;  // it has given up waiting for others' pages
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "ops/mover.h"
 
 #include "base/hooks.h"
+#include "ops/brief_snapshot.h"
 #include "tree/cursor.h"
 #include "tree/node_editor.h"
 #include "tree/remains.h"
@@ -14,6 +15,7 @@ namespace {
 // Other committers wait while a commit is built, so each moves few pages.
 constexpr uint32_t pages_per_commit = 8;
 constexpr uint32_t short_value_pages_max = 4;
+constexpr uint32_t nodes_per_snapshot = 64;
 
 // Validation takes a read to hold while its leaf is unchanged. Later writes will go to the copy, so the old
 // leaf is changed too, and whoever read it looks again.
@@ -44,75 +46,94 @@ class CountedAside final : public txn::Aside {
 }  // namespace
 
 Mover::Mover(txn::Engine& engine, Lane& lane, Meter& meter, PageId ceiling)
-    : engine_(engine),
-      lane_(lane),
-      snapshot_(engine.pager().lane()),
-      chunker_(engine.pager()),
-      meter_(meter),
-      ceiling_(ceiling) {}
+    : engine_(engine), lane_(lane), chunker_(engine.pager()), meter_(meter), ceiling_(ceiling) {}
 
 uint64_t Mover::run() {
-  snapshot_->pin(Start::ordered);
-  for (const tree::ListedTree& next : tree::list_trees(*snapshot_)) {
-    tree_ = next;
-    const PageId root = tree_.root(*snapshot_);
-    if (root == 0 || stopped_) continue;
-    const tree::HeldNode held = tree::read_node(*snapshot_, root);
-    visit(held.node, "", (held.node.header().root_flags & tree::NodeHeader::has_large_values) != 0);
-    flush();
+  for (const tree::ListedTree& listed : in_snapshot(lane_, tree::list_trees)) {
+    tree_ = listed;
+    for (std::optional<std::string> next = ""; next && !stopped_;) {
+      meter_.check_interrupted();
+      Stretch stretch = survey(*next);
+      for (const std::vector<Stray>& batch : stretch.batches) move_batch(batch);
+      for (const std::string& key : stretch.long_values) {
+        if (!stopped_) move_long_value(key);
+      }
+      next = std::move(stretch.end);
+    }
   }
-  snapshot_->unpin();
   return moved_;
 }
 
-void Mover::visit(const tree::Node& node, const std::string& lower_bound, bool has_large_values) {
-  meter_.check_interrupted();
-  if (node.id() >= ceiling_) add({lower_bound, false}, 1);
-  if (node.is_leaf()) return visit_values(node);
-  for (uint32_t index = 0; index <= node.count() && !stopped_; ++index) {
-    if (node.level() == 1 && !has_large_values && node.child(index) < ceiling_) continue;
-    visit(tree::read_child(*snapshot_, node, index).node, index == 0 ? lower_bound : node.key(index - 1),
-          has_large_values);
-  }
+Mover::Stretch Mover::survey(const std::string& begin) {
+  return in_snapshot(lane_, [&](PageReader& pages) {
+    Stretch stretch{.begin = begin};
+    if (const PageId root = tree_.root(pages)) {
+      const tree::HeldNode held = tree::read_node(pages, root);
+      stretch.has_large_values = (held.node.header().root_flags & tree::NodeHeader::has_large_values) != 0;
+      visit(held.node, "", stretch);
+    }
+    return stretch;
+  });
 }
 
-void Mover::visit_values(const tree::Node& leaf) {
-  for (uint32_t index = 0; index < leaf.count() && !stopped_; ++index) {
-    const tree::Value value = leaf.value(index);
-    if (!is_high(*snapshot_, value)) continue;
-    if (is_short(*snapshot_, value)) {
-      add({leaf.key(index), true}, tree::pages_for(value.paged_bytes, snapshot_->body_bytes()));
+void Mover::visit(const tree::Node& node, const std::string& lower_bound, Stretch& stretch) {
+  ++stretch.nodes_read;
+  if (node.id() >= ceiling_) stretch.add({lower_bound, false}, 1);
+  if (node.is_leaf()) return visit_values(node, stretch);
+  for (uint32_t index = node.child_index(stretch.begin); index <= node.count() && !stretch.end; ++index) {
+    if (node.level() == 1 && !stretch.has_large_values && node.child(index) < ceiling_) continue;
+    const std::string bound = index == 0 ? lower_bound : node.key(index - 1);
+    if (stretch.nodes_read >= nodes_per_snapshot && bound > stretch.begin) {
+      stretch.end = bound;
     } else {
-      move_long_value(leaf.key(index), value);
+      visit(tree::read_child(lane_, node, index).node, bound, stretch);
     }
   }
 }
 
-bool Mover::is_high(PageReader& pages, const tree::Value& value) const {
-  if (!value.is_large()) return false;
-  bool high = false;
-  const auto note = [&](tree::Run run) { high = high || run.end() > ceiling_; };
-  tree::walk_value(pages, value, note, [&](PageId id) { note({id, 1}); });
-  return high;
-}
-
-void Mover::add(Stray stray, uint32_t pages) {
-  strays_.push_back(std::move(stray));
-  if ((stray_pages_ += pages) >= pages_per_commit) flush();
-}
-
-void Mover::flush() {
-  std::string buffer;
-  for (size_t done = 0; done < strays_.size() && !stopped_;) {
-    lane_.pin(Start::ordered);  // to do the cold reads before the turn
-    const PageId root = tree_.root(lane_);
-    for (size_t index = done; root != 0 && index < strays_.size(); ++index) {
-      const tree::Found found = tree::find(lane_, root, strays_[index].key);
-      if (strays_[index].value_too && found.value && is_short(lane_, *found.value)) {
-        tree::read_value(lane_, *found.value, buffer);
-      }
+void Mover::visit_values(const tree::Node& leaf, Stretch& stretch) {
+  for (uint32_t index = 0; index < leaf.count(); ++index) {
+    const tree::Value value = leaf.value(index);
+    const uint32_t above = pages_above(lane_, value);
+    if (above == 0) continue;
+    const uint32_t pages = tree::pages_for(value.paged_bytes, lane_.body_bytes());
+    if (above < pages) straddling_pages_ = std::max(straddling_pages_, pages);
+    if (is_short(lane_, value)) {
+      stretch.add({leaf.key(index), true}, pages);
+    } else {
+      stretch.long_values.push_back(leaf.key(index));
     }
-    lane_.unpin();
+  }
+}
+
+uint32_t Mover::pages_above(PageReader& pages, const tree::Value& value) const {
+  if (!value.is_large()) return 0;
+  uint32_t above = 0;
+  const auto note = [&](tree::Run run) {
+    above += std::max<uint64_t>(run.end(), ceiling_) - std::max(run.first, ceiling_);
+  };
+  tree::walk_value(pages, value, note, [&](PageId id) { note({id, 1}); });
+  return above;
+}
+
+void Mover::Stretch::add(Stray stray, uint32_t pages) {
+  batches.back().push_back(std::move(stray));
+  if ((pages_in_last_batch += pages) < pages_per_commit) return;
+  batches.emplace_back();
+  pages_in_last_batch = 0;
+}
+
+void Mover::move_batch(const std::vector<Stray>& strays) {
+  std::string buffer;
+  for (size_t done = 0; done < strays.size() && !stopped_;) {
+    in_snapshot(lane_, [&](PageReader& pages) {  // to do the cold reads before the turn
+      const PageId root = tree_.root(pages);
+      for (size_t index = done; root != 0 && index < strays.size(); ++index) {
+        const tree::Found found = tree::find(pages, root, strays[index].key);
+        if (strays[index].value_too && found.value && is_short(pages, *found.value))
+          tree::read_value(pages, *found.value, buffer);
+      }
+    });
 
     size_t next = done;
     uint64_t moved = 0;
@@ -121,15 +142,13 @@ void Mover::flush() {
       moved = 0;
       do {
         stopped_ = tree::read_root_record(pages).ceiling != ceiling_;
-        if (!stopped_) moved += move(pages, strays_[next]);
-      } while (!stopped_ && ++next < strays_.size() && pages.pages_left() > 0);
+        if (!stopped_) moved += move(pages, strays[next]);
+      } while (!stopped_ && ++next < strays.size() && pages.pages_left() > 0);
     });
     reached("compact.moved");
     done = next;
     count(moved);
   }
-  strays_.clear();
-  stray_pages_ = 0;
 }
 
 uint64_t Mover::move(PageEditor& pages, const Stray& stray) const {
@@ -152,7 +171,7 @@ uint64_t Mover::move(PageEditor& pages, const Stray& stray) const {
 
   tree::Writer writer(pages, root);
   const std::optional<tree::Value> value = writer.find(stray.key);
-  if (!value || !is_short(pages, *value) || !is_high(pages, *value)) return moved;
+  if (!value || !is_short(pages, *value) || pages_above(pages, *value) == 0) return moved;
   std::string bytes;
   tree::read_value(pages, *value, bytes);
   writer.put(stray.key, bytes, value->flag);
@@ -160,12 +179,21 @@ uint64_t Mover::move(PageEditor& pages, const Stray& stray) const {
 }
 
 // The copy takes the original's place only if that is still the same, which its first page's stamp proves.
-void Mover::move_long_value(const std::string& key, const tree::Value& value) {
-  reached("compact.long_value");
+void Mover::move_long_value(const std::string& key) {
   std::string bytes;
-  tree::read_value(*snapshot_, value, bytes);
-  const LogPosition stamp = snapshot_->read(value.page).stamp();
-  const uint32_t body_bytes = snapshot_->body_bytes();
+  LogPosition stamp{};
+  const tree::Found original = in_snapshot(lane_, [&](PageReader& pages) {
+    const PageId root = tree_.root(pages);
+    tree::Found found = root == 0 ? tree::Found{} : tree::find(pages, root, key);
+    if (!found.value || pages_above(pages, *found.value) == 0) return tree::Found{};
+    tree::read_value(pages, *found.value, bytes);
+    stamp = pages.read(found.value->page).stamp();
+    return found;
+  });
+  if (!original.value) return;
+  reached("compact.long_value");
+  const tree::Value& value = *original.value;
+  const uint32_t body_bytes = lane_.body_bytes();
 
   CountedAside aside(engine_, lane_, chunker_, tree::pages_for(value.paged_bytes, body_bytes));
   aside.on_page = [this] { count(1); };

@@ -1,6 +1,6 @@
 // Moves the pages of the tables and the catalogue from above the ceiling (tree/space.h) to below it.
 //
-// It finds them in a snapshot, and names each by a key that leads to it. A commit then descends by that key
+// It finds them in short snapshots, and names each by a key that leads to it. A commit then descends by that key
 // and moves whatever it meets up there. So a stale plan misses pages, for a later pass, and harms nothing.
 #pragma once
 
@@ -17,6 +17,8 @@ class Mover {
 
   // One pass, which ends early if the ceiling changes. Returns how many pages it moved.
   uint64_t run();
+  // The pages of the longest value that lay on both sides of the ceiling. Its copy needs room for all of them.
+  uint32_t straddling_pages() const { return straddling_pages_; }
 
  private:
   struct Stray {
@@ -24,24 +26,35 @@ class Mover {
     bool value_too;
   };
 
-  void visit(const tree::Node& node, const std::string& lower_bound, bool has_large_values);
-  void visit_values(const tree::Node& leaf);
-  bool is_high(PageReader& pages, const tree::Value& value) const;
-  void add(Stray stray, uint32_t pages);
-  void flush();
+  // The part of a tree that one snapshot looks at.
+  struct Stretch {
+    std::string begin;
+    std::optional<std::string> end;  // none at the end of the tree
+    bool has_large_values = false;
+    uint32_t nodes_read = 0;
+    std::vector<std::vector<Stray>> batches{{}};  // each is for one commit
+    uint32_t pages_in_last_batch = 0;
+    std::vector<std::string> long_values;  // their keys
+
+    void add(Stray stray, uint32_t pages);
+  };
+
+  Stretch survey(const std::string& begin);
+  void visit(const tree::Node& node, const std::string& lower_bound, Stretch& stretch);
+  void visit_values(const tree::Node& leaf, Stretch& stretch);
+  uint32_t pages_above(PageReader& pages, const tree::Value& value) const;
+  void move_batch(const std::vector<Stray>& strays);
   uint64_t move(PageEditor& pages, const Stray& stray) const;
-  void move_long_value(const std::string& key, const tree::Value& value);
+  void move_long_value(const std::string& key);
   void count(uint64_t pages);
 
   txn::Engine& engine_;
   Lane& lane_;
-  Pager::LanePtr snapshot_;
   txn::Chunker chunker_;
   Meter& meter_;
   PageId ceiling_;
   tree::ListedTree tree_;
-  std::vector<Stray> strays_;
-  uint32_t stray_pages_ = 0;
+  uint32_t straddling_pages_ = 0;
   uint64_t moved_ = 0;
   bool stopped_ = false;
 };

@@ -55,6 +55,16 @@ std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots
   return std::move(marker.nodes);
 }
 
+std::vector<uint64_t> hidden_trees_with_rows(PageReader& pages) {
+  std::vector<uint64_t> ids;
+  for (const tree::HiddenTree& hidden : tree::list_hidden(pages, tree::Loans::left_out)) {
+    if (hidden.root == 0) continue;
+    const tree::HeldNode root = tree::read_node(pages, hidden.root);
+    if (!root.node.is_leaf() || root.node.count() != 0) ids.push_back(hidden.id);
+  }
+  return ids;
+}
+
 bool has_bulk_load(PageReader& pages) {
   return std::ranges::any_of(tree::list_hidden(pages), [](const tree::HiddenTree& hidden) {
     return hidden.root == 0 && hidden.owner != tree::HiddenTree::garbage;

@@ -16,6 +16,8 @@ std::vector<PageId> listed_roots(PageReader& pages);
 std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
                              const Meter& meter);
 
+// The ids of the hidden trees that are not empty, in order.
+std::vector<uint64_t> hidden_trees_with_rows(PageReader& pages);
 // Whether pages are being filled aside, as by a bulk load, and are neither finished nor cleaned up.
 bool has_bulk_load(PageReader& pages);
 

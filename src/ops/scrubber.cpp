@@ -1,7 +1,9 @@
 #include "ops/scrubber.h"
 
 #include "base/hooks.h"
+#include "ops/brief_snapshot.h"
 #include "ops/page_runs.h"
+#include "tree/hidden.h"
 #include "tree/remains.h"
 #include "tree/reshape.h"
 
@@ -25,6 +27,28 @@ void scrub_path(PageEditor& pages, PageId root, const std::string& key, std::vec
   tree::renew_separator(pages, path);
 }
 
+// The pages that hidden trees have borrowed or reserved, in file order.
+std::vector<tree::Run> runs_aside(PageReader& pages, uint64_t but_hidden) {
+  std::vector<tree::Run> runs;
+  for (const tree::HiddenTree& hidden : tree::list_hidden(pages)) {
+    if (hidden.id != but_hidden) std::ranges::copy(hidden.reserved, std::back_inserter(runs));
+  }
+  std::ranges::sort(runs, {}, &tree::Run::first);
+  return runs;
+}
+
+// Both are in file order.
+std::vector<tree::Run> overlap(const std::vector<tree::Run>& some, const std::vector<tree::Run>& others) {
+  std::vector<tree::Run> both;
+  for (auto one = some.begin(), other = others.begin(); one != some.end() && other != others.end();) {
+    const PageId first = std::max(one->first, other->first);
+    const uint64_t end = std::min(one->end(), other->end());
+    if (first < end) both.push_back({first, static_cast<uint32_t>(end - first)});
+    ++(one->end() == end ? one : other);
+  }
+  return both;
+}
+
 }  // namespace
 
 // A separator that is replaced leaves remains of its own, so the branches are gone over again.
@@ -37,10 +61,8 @@ void Scrubber::scrub_trees() {
 }
 
 std::vector<bool> Scrubber::current_nodes(uint32_t level_min) {
-  lane_.pin(Start::ordered);
-  std::vector<bool> nodes = find_nodes(lane_, listed_roots(lane_), level_min, meter_);
-  lane_.unpin();
-  return nodes;
+  return in_snapshot(
+      lane_, [&](PageReader& pages) { return find_nodes(pages, listed_roots(pages), level_min, meter_); });
 }
 
 // A sweep goes by keys, and writers can shift a node's keys to behind it. So the work is done only when a
@@ -59,13 +81,13 @@ void Scrubber::finish_pending() {
 }
 
 void Scrubber::sweep(Leaves leaves) {
-  lane_.pin(Start::ordered);
-  for (const tree::ListedTree& listed : tree::list_trees(lane_)) {
+  for (const tree::ListedTree& listed : in_snapshot(lane_, tree::list_trees)) {
     for (std::optional<std::string> next = ""; next;) {
-      Stretch stretch{.leaves = leaves, .begin = *next};
-      lane_.pin(Start::ordered);
-      if (const PageId root = listed.root(lane_)) survey(tree::read_node(lane_, root).node, "", stretch);
-      lane_.unpin();
+      Stretch stretch = in_snapshot(lane_, [&](PageReader& pages) {
+        Stretch found{.leaves = leaves, .begin = *next};
+        if (const PageId root = listed.root(pages)) survey(tree::read_node(pages, root).node, "", found);
+        return found;
+      });
       meter_.check_interrupted();
       scrub_paths(listed, stretch.keys);
       next = std::move(stretch.end);
@@ -116,31 +138,56 @@ void Scrubber::scrub_paths(const tree::ListedTree& listed, std::span<const std::
   }
 }
 
-// A page that is taken meanwhile needs nothing, since whoever takes a page starts it from zeros.
-void Scrubber::scrub_free_pages() {
-  lane_.pin(Start::ordered);
-  const std::vector<tree::Run> runs = tree::free_runs(lane_);
-  lane_.unpin();
+void Scrubber::scrub_free_pages(uint64_t own_hidden) {
+  pending_pages_ = in_snapshot(lane_, [&](PageReader& pages) {
+    std::vector<tree::Run> runs = tree::free_runs(pages);
+    std::ranges::copy(runs_aside(pages, own_hidden), std::back_inserter(runs));
+    return runs;
+  });
+  std::ranges::sort(pending_pages_, {}, &tree::Run::first);
+  scrub_pending_pages();
+}
+
+// A page that is neither free nor aside needs nothing: whoever put it to use started it from zeros, and one that
+// came off the page count was never written, or has been dropped.
+void Scrubber::scrub_pending_pages() {
+  const auto [free, aside] = in_snapshot(
+      lane_, [&](PageReader& pages) { return std::pair(tree::free_runs(pages), runs_aside(pages, 0)); });
+  const std::vector<tree::Run> to_zero = overlap(pending_pages_, free);
+  pending_pages_ = overlap(pending_pages_, aside);
+  reached("compact.listed_free_pages");
   std::vector<PageId> ids;
-  for (const tree::Run& run : runs) {
+  for (const tree::Run& run : to_zero) {
     for (PageId id = run.first; id < run.end(); ++id) {
       ids.push_back(id);
       if (ids.size() == chunker_.budget_pages()) zero_if_free(std::exchange(ids, {}));
     }
   }
   if (!ids.empty()) zero_if_free(ids);
+  std::ranges::sort(pending_pages_, {}, &tree::Run::first);
 }
 
+// A page that has been taken meanwhile may only have been lent, so it is pending again.
 void Scrubber::zero_if_free(const std::vector<PageId>& sorted_ids) {
+  std::vector<bool> cleared;
   chunker_.commit(lane_, [&](txn::Chunk& pages) {
-    const auto zero = [&](tree::Run run) {
+    cleared.assign(sorted_ids.size(), false);
+    const auto clear = [&](tree::Run run, bool zero) {
       for (auto id = std::ranges::lower_bound(sorted_ids, run.first);
            id != sorted_ids.end() && *id < run.end(); ++id) {
-        pages.create(*id);
+        if (zero) pages.create(*id);
+        cleared[id - sorted_ids.begin()] = true;
       }
     };
-    tree::walk_free_pages(pages, zero, [](PageId /*run_page*/) {});
+    tree::walk_free_pages(
+        pages, [&](tree::Run run) { clear(run, true); },
+        [&](PageId run_page) {
+          clear({run_page, 1}, false);
+        });
   });
+  for (size_t index = 0; index < sorted_ids.size(); ++index) {
+    if (!cleared[index]) tree::append_run(pending_pages_, {sorted_ids[index], 1});
+  }
   reached("compact.scrubbed_free_pages");
   meter_.add(sorted_ids.size() * lane_.page_bytes());
 }

@@ -21,8 +21,12 @@ class Scrubber {
 
   // Clears the nodes of the tables and the catalogue, and replaces the separators that erased keys have left.
   void scrub_trees();
-  // Fills the free pages with zeros.
-  void scrub_free_pages();
+  // Fills the free pages with zeros. Those that a hidden tree has borrowed or reserved, unless it is `own_hidden`,
+  // may hold erased rows too, and are left pending.
+  void scrub_free_pages(uint64_t own_hidden);
+  bool has_pending_pages() const { return !pending_pages_.empty(); }
+  // Goes on with those: each is done once it has been filled by its borrower, or given back and cleared.
+  void scrub_pending_pages();
 
  private:
   enum class Leaves { all, pending };
@@ -48,7 +52,8 @@ class Scrubber {
   Lane& lane_;
   txn::Chunker chunker_;
   Meter& meter_;
-  std::vector<bool> pending_;  // by page: the nodes that are not yet known to be clear
+  std::vector<bool> pending_;             // by page: the nodes that are not yet known to be clear
+  std::vector<tree::Run> pending_pages_;  // in file order
 };
 
 }  // namespace wharf::ops

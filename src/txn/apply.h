@@ -15,8 +15,8 @@ namespace wharf::txn {
 bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages_max);
 
 // Throws EditorFull if the writes do not fit. They may create or drop tables only if no layer set is
-// published. Returns whether it left hidden trees to be freed.
-bool apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, uint64_t part_rows);
+// published. Returns the id of the first hidden tree that it left to be freed, or 0.
+uint64_t apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, uint64_t part_rows);
 
 // A commit that is built again keeps the parts that nobody has disturbed, so a table with many rows makes several.
 // Ask once, since every build must cut them alike.

@@ -11,8 +11,8 @@ namespace wharf::txn {
 
 struct Ordered {
   LogPosition position{};
-  bool wrote = false;        // if not, the position is the snapshot's
-  bool leaves_work = false;  // a layer set to drain, or trees to free
+  bool wrote = false;      // if not, the position is the snapshot's
+  uint64_t work_left = 0;  // a layer set to drain, or trees to free, as Cleanup::finish_own takes it; or 0
 };
 
 enum class Wait { until_durable, deferred };

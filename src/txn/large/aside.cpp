@@ -12,7 +12,7 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expect
 }
 
 Aside::~Aside() {
-  if (hidden_id_ != 0) engine_.cleanup().abandon(hidden_id_);
+  if (hidden_id_ != 0) engine_.cleanup().abandon(lane_, hidden_id_);
 }
 
 // Past what is expected, each request adds half to those before it, which bounds both their number and the

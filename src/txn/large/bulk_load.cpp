@@ -42,7 +42,7 @@ LogPosition BulkLoad::commit() {
   const Hidden rows = pages_.finish_as_tree(root);
   std::optional<Ordered> ordered;
   const ScopeExit unless_ordered([&]() noexcept {
-    if (!ordered) engine_.cleanup().abandon(rows.id);
+    if (!ordered) engine_.cleanup().abandon(workspace_->lane(), rows.id);
   });
 
   Deadline deadline = engine_.pager().deadline();

@@ -14,7 +14,22 @@ namespace {
 constexpr platform::Nanos idle_look_interval = 100 * platform::millisecond;
 constexpr platform::Nanos busy_look_interval = 2 * platform::millisecond;
 constexpr platform::Nanos help_patience = platform::millisecond;
+constexpr platform::Nanos abandon_patience_max = 100 * platform::millisecond;
+constexpr platform::Nanos disown_retry_interval = 100 * platform::millisecond;
 constexpr size_t trees_per_chunk_max = 32;
+
+std::vector<uint64_t> published_ids(Lane& lane) {
+  lane.pin(Start::ordered);
+  const PublishedSets published = PublishedSets::read(lane);
+  std::vector<uint64_t> sets;
+  for (const LayerSet& set : published.oldest_first()) sets.push_back(set.directory.id);
+  return sets;
+}
+
+// The call that abandons may have used up its time, or been interrupted.
+Deadline moment_to_abandon(const Pager& pager) {
+  return Deadline(std::min(pager.options().timeout.count() / 8, abandon_patience_max));
+}
 
 }  // namespace
 
@@ -37,6 +52,7 @@ bool Cleanup::drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64
 // Owners are asked about before the snapshot that decides. One that was dead by then publishes nothing
 // later, so its trees are garbage unless that snapshot has a layer set of its own.
 std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
+  std::set<uint64_t> given_up = abandoned();
   lane.pin(Start::ordered);
   const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane, tree::Loans::left_out);
   std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
@@ -49,14 +65,11 @@ std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
   for (const LayerSet& set : published.oldest_first()) done[set.owner] = false;
 
   // Should a publishing commit have failed after it was ordered, its trees are not garbage yet.
-  std::set<uint64_t> abandoned;
-  if (std::ranges::count(published.oldest_first(), pager_.incarnation(), &LayerSet::owner) == 0) {
-    const std::lock_guard lock(mutex_);
-    abandoned = abandoned_;
-  }
+  if (std::ranges::count(published.oldest_first(), pager_.incarnation(), &LayerSet::owner) != 0)
+    given_up.clear();
   std::vector<uint64_t> garbage;
   for (const tree::HiddenTree& hidden : trees) {
-    if (!done[hidden.owner] && !abandoned.contains(hidden.id)) continue;
+    if (!done[hidden.owner] && !given_up.contains(hidden.id)) continue;
     if (hidden.owner != tree::HiddenTree::garbage) reached("txn.found_orphan");
     garbage.push_back(hidden.id);
   }
@@ -76,20 +89,11 @@ void Cleanup::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& ga
     } while (++gone < std::min(garbage.size(), trees_per_chunk_max) && pages.pages_left() > 0);
   });
   reached("txn.freed_chunk");
-
-  const std::lock_guard lock(mutex_);
-  for (; gone > 0; --gone) {
-    abandoned_.erase(garbage.back());
-    garbage.pop_back();
-  }
+  garbage.resize(garbage.size() - gone);
 }
 
 void Cleanup::finish(Lane& lane, const Deadline& call) {
-  lane.pin(Start::ordered);
-  const PublishedSets published = PublishedSets::read(lane);
-  std::vector<uint64_t> sets;
-  for (const LayerSet& set : published.oldest_first()) sets.push_back(set.directory.id);
-
+  const std::vector<uint64_t> sets = published_ids(lane);
   Chunker chunker(pager_, call);
   while (drain_chunk(lane, chunker, &sets)) {
   }
@@ -99,9 +103,55 @@ void Cleanup::finish(Lane& lane, const Deadline& call) {
 }
 
 void Cleanup::try_to_finish(Lane& lane, const Deadline& call) {
-  if (sometimes("txn.leave_cleanup_to_others")) return;
   if (!succeeds([&] { finish(lane, call); })) reached("txn.cleanup_left");
   lane.unpin();
+}
+
+// Others' work starts within half of the time, and a chunk of it may wait for the other half.
+void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
+  if (sometimes("txn.leave_cleanup_to_others")) return;
+  const bool finished = succeeds([&] {
+    Chunker chunker(pager_, call);
+    const Deadline share = call.for_step(call.left() / 2);
+    Chunker for_others(pager_, share);
+    std::vector<uint64_t> ahead = published_ids(lane);
+    if (const auto place = std::ranges::find(ahead, own); place != ahead.end()) {
+      ahead.erase(place, ahead.end());
+      while (!share.passed() && drain_chunk(lane, for_others, &ahead)) {
+      }
+      for (const std::vector<uint64_t> own_set{own}; drain_chunk(lane, chunker, &own_set);) {
+      }
+    }
+    for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
+      const bool is_own = garbage.back() >= own;
+      if (!is_own && share.passed()) return;
+      free_chunk(lane, is_own ? chunker : for_others, garbage);
+    }
+  });
+  if (!finished) reached("txn.cleanup_left");
+  lane.unpin();
+}
+
+void Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
+  Chunker chunker(pager_, call, call.left() / 2);
+  while (published_ids(lane).size() >= count && drain_chunk(lane, chunker, nullptr))
+    call.check(pager_.path(), "earlier large transactions to be merged into their tables");
+  lane.unpin();
+}
+
+bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {
+  bool freed = false;
+  succeeds([&] {
+    const Deadline share = call.for_step(call.left() / 2);
+    Chunker chunker(pager_, share);
+    for (std::vector<uint64_t> garbage = find_garbage(lane);
+         !garbage.empty() && !(freed && share.passed());) {
+      free_chunk(lane, chunker, garbage);
+      freed = true;
+    }
+  });
+  lane.unpin();
+  return freed;
 }
 
 void Cleanup::help(Lane& lane, const Deadline& call) {
@@ -134,6 +184,59 @@ void Cleanup::help(Lane& lane, const Deadline& call) {
 void Cleanup::abandon(uint64_t hidden_id) noexcept {
   const std::lock_guard lock(mutex_);
   succeeds([&] { abandoned_.insert(hidden_id); });
+}
+
+void Cleanup::release_abandoned(Lane& lane) noexcept {
+  if (disown_abandoned(lane)) {
+    free_garbage(lane, moment_to_abandon(pager_));
+  } else {
+    reached("txn.disowns_later");
+    std::ignore = disowner_.try_nudge();  // with no thread, the handle's later commits free them
+  }
+}
+
+std::set<uint64_t> Cleanup::abandoned() {
+  const std::lock_guard lock(mutex_);
+  return abandoned_;
+}
+
+// Returns whether all that were abandoned are garbage now, or gone. Only find_garbage can tell which may be.
+bool Cleanup::disown_abandoned(Lane& lane) {
+  bool all = false;
+  succeeds([&] {
+    const std::set<uint64_t> noted = abandoned();
+    const std::vector<uint64_t> garbage = find_garbage(lane);
+    const Deadline moment = moment_to_abandon(pager_);
+    Chunker chunker(pager_, moment);
+    size_t kept = 0;
+    for (auto first = noted.begin(), next = first; first != noted.end(); first = next) {
+      std::vector<uint64_t> settled;
+      chunker.commit(lane, [&](Chunk& pages) {
+        next = first;
+        settled.clear();
+        do {
+          std::optional<tree::HiddenTree> hidden = tree::find_hidden(pages, *next);
+          if (hidden && hidden->owner != tree::HiddenTree::garbage) {
+            if (!std::ranges::binary_search(garbage, *next)) continue;
+            hidden->owner = tree::HiddenTree::garbage;
+            tree::update_hidden(pages, *hidden);
+          }
+          settled.push_back(*next);
+        } while (++next != noted.end() && settled.size() < trees_per_chunk_max && pages.pages_left() > 0);
+      });
+      kept += std::distance(first, next) - settled.size();
+      const std::lock_guard lock(mutex_);
+      for (const uint64_t id : settled) abandoned_.erase(id);
+    }
+    all = kept == 0;
+  });
+  lane.unpin();
+  return all;
+}
+
+std::optional<platform::Nanos> Cleanup::retry_disowning() {
+  if (abandoned().empty() || disown_abandoned(*pager_.lane())) return std::nullopt;
+  return disown_retry_interval;
 }
 
 }  // namespace wharf::txn

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "shared/sighting.h"
+#include "shared/worker.h"
 #include "txn/large/chunks.h"
 
 namespace wharf::txn {
@@ -24,24 +25,41 @@ class Cleanup {
   void finish(Lane& lane) { finish(lane, pager_.deadline()); }
   // The same, for a caller whose outcome is settled: after an Error the rest is left to others.
   void try_to_finish(Lane& lane, const Deadline& call);
+  // For a commit that has left work: the layer set whose directory is `own`, or garbage from that id on. It
+  // finishes that, and others' work only within the call's time. It gives no Error.
+  void finish_own(Lane& lane, const Deadline& call, uint64_t own);
+  // Drains until fewer than `count` layer sets are left. Errc::busy once the call's time is up.
+  void drain_below(Lane& lane, const Deadline& call, uint32_t count);
+  // Frees garbage within the call's time. Returns whether it freed any, and gives no Error.
+  bool free_garbage(Lane& lane, const Deadline& call);
   // Does one chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
   void help(Lane& lane, const Deadline& call);
 
   // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
-  // note it, it stays until the handle has closed.
+  // note it, it stays until the handle has closed. Call `release_abandoned` after the last of them.
   void abandon(uint64_t hidden_id) noexcept;
+  // Makes them garbage, and frees what it can in a moment. If it cannot commit just now, a thread goes on trying.
+  void release_abandoned(Lane& lane) noexcept;
+  void abandon(Lane& lane, uint64_t hidden_id) noexcept {
+    abandon(hidden_id);
+    release_abandoned(lane);
+  }
 
  private:
   bool drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets);
   std::vector<uint64_t> find_garbage(Lane& lane);
   void free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage);
+  std::set<uint64_t> abandoned();
+  bool disown_abandoned(Lane& lane);
+  std::optional<platform::Nanos> retry_disowning();
 
   Pager& pager_;
   platform::Counter& beats_;
   platform::Counter next_look_at_{};
   Sighting last_beat_;
   platform::Mutex mutex_;
-  std::set<uint64_t> abandoned_;  // under mutex_
+  std::set<uint64_t> abandoned_;  // and not known to be garbage yet; under mutex_
+  Worker disowner_{[this] { return retry_disowning(); }};
 };
 
 }  // namespace wharf::txn

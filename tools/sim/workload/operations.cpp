@@ -109,7 +109,7 @@ void Operations::compact() {
                                .pace = {.bytes_per_second = 0}};
   const ExclusiveScope scope(world_.scheduler.process(), options.shorten_file);
   world_.trace("compacts");
-  unless(Errc::busy, "no space was given back", [&] {
+  unless(Errc::busy, "or allow a longer wait", [&] {
     const CompactReport report = wharf::compact(database_, options);
     if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
   });
