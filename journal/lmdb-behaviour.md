@@ -45,7 +45,7 @@ files, because a forked child must open the database by name.
 ## What no engine with checksums and checkpoints can match
 
 - **A write through a read transaction's pointer**, under `MDB_WRITEMAP`. On LMDB it changes the file under every other
-  reader, outside any transaction. There is no call at which to commit it or to refuse it.
+  reader, outside any transaction. There is no call at which to commit it, so the drop-in stops the program.
 - **A pointer used long after its transaction.** On LMDB it works until a writer reuses the page. A copy that is never
   freed is a leak, and no call says when the program has finished with it. See [lmdb-pointers.md](lmdb-pointers.md).
 - **Answers that depend on LMDB's page boundaries**, short of building its tree.

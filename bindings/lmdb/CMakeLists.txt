@@ -8,6 +8,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(wharf_lmdb SHARED ${sources})
 embed_engine(wharf_lmdb)
 target_include_directories(wharf_lmdb SYSTEM PUBLIC ${lmdb_include_directory})
+target_include_directories(wharf_lmdb PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(wharf_lmdb PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
 set_target_properties(wharf_lmdb PROPERTIES OUTPUT_NAME lmdb SOVERSION 0 CXX_VISIBILITY_PRESET hidden
                                             LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lmdb)

@@ -1,6 +1,5 @@
 // The mdb_env_copy functions. A copy is one snapshot, bulk loaded into a new database, so it is always
 // compact.
-#include <cstdio>
 #include <fstream>
 
 #include "lmdb/environment.h"
@@ -13,10 +12,10 @@ namespace {
 namespace fs = std::filesystem;
 
 void lower_high_water_mark(Transaction& copy) {
-  std::optional<TotalSpace> total = total_space_note.read(copy, std::nullopt);
+  std::optional<TotalSpace> total = total_space_note.read(copy);
   if (!total) return;
   total->pages_max = total->pages();
-  total_space_note.write(copy, *copy.find_table(notes_table_name), *total);
+  total_space_note.write(copy, *total);
 }
 
 void load_new_file(Snapshot snapshot, const fs::path& file) {
@@ -35,12 +34,6 @@ void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
   load_new_file(env.opened().snapshot(), file);
 }
 
-// Never replaces a file, even one that appeared during the copy. Not every file system has both ways.
-void publish(const fs::path& from, const fs::path& to) {
-  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return;
-  if (errno != EINVAL || link(from.c_str(), to.c_str()) != 0) refuse(errno, to.c_str());
-}
-
 }  // namespace
 
 int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
@@ -52,7 +45,7 @@ int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
     copy_to_new_file(*env, scratch.file(), flags);
     fs::permissions(scratch.file(),
                     fs::status(scratch.file()).permissions() & fs::perms{env->files->permissions()});
-    publish(scratch.file(), file);
+    if (!try_publish(AT_FDCWD, scratch.file().c_str(), file.c_str())) refuse(errno, file.c_str());
     if (fsync(Descriptor::open(file.parent_path(), O_RDONLY).number()) != 0) refuse(errno, file.c_str());
   });
 }

@@ -20,7 +20,7 @@ Cursor& MDB_cursor::engine(Table table) {
 void MDB_cursor::go_to(Bytes stored_key) {
   place.key = stored_key;
   place.kind = at_key;
-  place.unsettled = engine_at_place = false;
+  place.unsettled = place.sent_to_end = engine_at_place = false;
 }
 
 void MDB_cursor::settle(Table table) {
@@ -57,7 +57,15 @@ class Move {
         was_deleted_(std::exchange(place_.deleted, false)) {}
 
   int run(MDB_cursor_op operation) {
-    const int code = attempt(operation);
+    int code = 0;
+    try {
+      code = attempt(operation);
+    } catch (...) {
+      code = code_of_current_exception();
+      const bool as_lmdb_does = code == EINVAL || code == MDB_BAD_VALSIZE || code == MDB_INCOMPATIBLE;
+      if (!as_lmdb_does) place_.deleted = was_deleted_;
+      throw;
+    }
     if (cursor_.writes) cursor_.settle(table_);  // or it would not notice its row's deletion
     return code;
   }
@@ -100,9 +108,10 @@ class Move {
   }
 
   bool next() {
-    if (can_step() && engine().next()) return true;
+    if (can_step() && !was_deleted_ && engine().next()) return true;
     cursor_.settle(table_);
     if (place_.kind != at_key) return place_.kind == nowhere && engine().first();
+    if (place_.sent_to_end && !(engine().seek(place_.key) && engine().next())) return false;
     return engine().seek(place_.key) && (was_deleted_ || engine().key() != place_.key || engine().next());
   }
 
@@ -132,15 +141,19 @@ class Move {
     return MDB_NOTFOUND;
   }
 
+  // The place changes last, so that a move which fails can be made again.
   int arrive(bool on_row) {
     if (!on_row) return MDB_NOTFOUND;
     Cursor& rows = *cursor_.engine_cursor;
+    Row row;
+    if (data_ != nullptr) {
+      row = cursor_.txn->row_at(view_, rows);
+    } else if (key_ != nullptr) {
+      row.key = cursor_.txn->family.returned.key_alone(table_.id, StoredKey(rows.key(), view_.is_reversed()));
+    }
     cursor_.go_to(rows.key());
     cursor_.engine_at_place = true;
-    if (data_ != nullptr) return deliver(cursor_.txn->row_at(view_, rows));
-    if (key_ == nullptr) return MDB_SUCCESS;
-    return deliver(
-        {cursor_.txn->family.returned.key_alone(table_.id, StoredKey(place_.key, view_.is_reversed()))});
+    return deliver(row);
   }
 
   int deliver(const Row& row) {
@@ -170,10 +183,19 @@ int move(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_op operatio
   return view.is_missing() ? MDB_NOTFOUND : Move(*cursor, view, key, data).run(operation);
 }
 
+// For a write. Only mdb_cursor_get and a put that succeeds make a cursor forget a deletion.
+int move_quietly(MDB_cursor* cursor, MDB_val* key, MDB_cursor_op operation) {
+  const bool deleted = cursor->place.deleted;
+  const int code = move(cursor, key, nullptr, operation);
+  cursor->place.deleted = deleted;
+  return code;
+}
+
 // As `guarded`, with the cursor's transaction to itself.
 int guarded(MDB_cursor* cursor, const auto& call) noexcept {
   return lmdb::guarded([&] {
     const std::lock_guard lock(*required(cursor).mutex);
+    if (cursor->writes && cursor->txn != nullptr) cursor->txn->family.note_user();
     return call();
   });
 }
@@ -248,7 +270,8 @@ int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned fla
     if (flags == MDB_CURRENT) return replace_current(cursor, given, data);
     const int code = txn.put(cursor->dbi, key, data, flags);
     if (code == MDB_KEYEXIST && (flags & MDB_APPEND) != 0) {
-      move(cursor, nullptr, nullptr, MDB_LAST);
+      move_quietly(cursor, nullptr, MDB_LAST);
+      cursor->place.sent_to_end = true;
     } else {
       cursor->go_to(StoredKey(given, txn.view(cursor->dbi).is_reversed()));
       if (code == MDB_SUCCESS) cursor->place.deleted = false;
@@ -261,7 +284,7 @@ int mdb_cursor_del(MDB_cursor* cursor, unsigned /*flags*/) {
   return guarded(cursor, [&] {
     txn_of(cursor).writing();
     MDB_val key{};
-    if (const int code = move(cursor, &key, nullptr, MDB_GET_CURRENT)) return code;
+    if (const int code = move_quietly(cursor, &key, MDB_GET_CURRENT)) return code;
     return cursor->txn->erase(cursor->dbi, from_lmdb(&key));
   });
 }

@@ -12,8 +12,9 @@ struct Place {
   enum class Kind { nowhere, at_key, past_end };
 
   Kind kind = Kind::nowhere;
-  std::string key;       // as stored
-  bool deleted = false;  // its row was, since the last mdb_cursor_get
+  std::string key;           // as stored
+  bool deleted = false;      // its row was, since the last mdb_cursor_get
+  bool sent_to_end = false;  // by an MDB_APPEND that failed. Then MDB_NEXT never gives it the last row again
   // It has yet to look for the next row, or for whether there is any row. That can be a long walk over
   // deleted rows, and most moves do not need it. It must be done before a new row can change the answer.
   bool unsettled = false;

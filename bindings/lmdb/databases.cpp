@@ -141,8 +141,7 @@ int mdb_stat(MDB_txn* txn, MDB_dbi dbi, MDB_stat* stat) {
     Cursor cursor = txn->reading().scan(view.table);
     for (bool on_row = cursor.first(); on_row; on_row = cursor.next()) ++entries;
     const std::optional<Ledger>& ledger = txn->family.ledger;
-    *stat =
-        (ledger ? ledger->of(view.name) : space_of(txn->reading(), txn->env.notes, view.name)).stat(entries);
+    *stat = (ledger ? ledger->of(view.name) : space_of(txn->reading(), view.name)).stat(entries);
   });
 }
 

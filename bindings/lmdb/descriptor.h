@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <filesystem>
 #include <string_view>
 #include <utility>
@@ -35,6 +36,9 @@ class Descriptor {
   static Descriptor try_open(const std::filesystem::path& path, int flags, mode_t mode = 0600) {
     return Descriptor(::open(path.c_str(), flags | O_CLOEXEC, mode));
   }
+  Descriptor try_open_in(const std::string& name, int flags, mode_t mode = 0600) const {
+    return Descriptor(openat(number_, name.c_str(), flags | O_CLOEXEC, mode));
+  }
   static Descriptor open(const std::filesystem::path& path, int flags, mode_t mode = 0600) {
     Descriptor result = try_open(path, flags, mode);
     if (!result) refuse(errno, path.c_str());
@@ -47,6 +51,13 @@ class Descriptor {
  private:
   int number_ = -1;
 };
+
+// Never replaces a file. Not every file system has both ways, and one keeps the old name too. Sets errno if it
+// returns false.
+inline bool try_publish(int folder, const char* from, const char* to) {
+  return renameat2(folder, from, folder, to, RENAME_NOREPLACE) == 0 ||
+         (errno == EINVAL && linkat(folder, from, folder, to, 0) == 0);
+}
 
 // Sets errno if it returns false.
 inline bool try_write_all(int descriptor, std::string_view bytes) {

@@ -5,7 +5,9 @@
 #include <cstdio>
 #include <memory>
 
-#include "lmdb/transaction.h"
+#include "lmdb/abandoned.h"
+#include "lmdb/prepare.h"
+#include "lmdb/temporary.h"
 
 using namespace wharf;
 using namespace wharf::lmdb;
@@ -17,66 +19,17 @@ constexpr unsigned changeable_flags = MDB_NOSYNC | MDB_NOMETASYNC | MDB_MAPASYNC
 constexpr unsigned opening_flags =
     changeable_flags | MDB_NOSUBDIR | MDB_RDONLY | MDB_WRITEMAP | MDB_NOTLS | MDB_NOLOCK | MDB_NORDAHEAD;
 
-constexpr size_t default_map_bytes = 1 << 20;
 // For rows that came from `wharf load` or another Wharf program, with no word of their map.
 constexpr size_t unknown_map_bytes = size_t{1} << 40;
 
-size_t noted_map_bytes(MDB_env& env, Snapshot& snapshot) {
-  return map_size_note.read(snapshot, env.notes).value_or(unknown_map_bytes);
-}
-
-bool are_all_counted(Snapshot& snapshot, Table notes) {
-  return std::ranges::all_of(snapshot.table_names(), [&](Bytes name) {
-    return name == notes_table_name || is_counted(snapshot, notes, name);
-  });
-}
-
-std::vector<std::string> left_over_names(Snapshot& snapshot, Table notes) {
-  std::vector<std::string> names;
-  for (const auto [key, value] : snapshot.scan(notes, Range::prefix(space_key_prefix))) {
-    const Bytes name = key.substr(space_key_prefix.size());
-    if (is_left_over(snapshot, name)) names.emplace_back(name);
-  }
-  return names;
-}
-
-bool is_prepared(Snapshot snapshot) {
-  const std::optional<Table> notes = snapshot.find_table(notes_table_name);
-  const std::optional<Table> unnamed = snapshot.find_table("");
-  return notes && unnamed && are_all_counted(snapshot, *notes) && left_over_names(snapshot, *notes).empty() &&
-         missing_listings(snapshot, *unnamed, snapshot.table_names()).empty();
-}
-
-// Wharf's own APIs count no commits, so it takes a look at the rows too.
-bool is_as_new(Snapshot& snapshot) {
-  const std::optional<Table> unnamed = snapshot.find_table("");
-  return !commit_count_note.read(snapshot, std::nullopt) && unnamed && !snapshot.scan(*unnamed).first() &&
-         snapshot.table_names() == std::vector<std::string>{"", std::string(notes_table_name)};
-}
-
-// Returns whether the database is new.
-bool prepare(Transaction transaction, size_t map_bytes) {
-  const bool is_new = transaction.table_names().empty();
-  const Table notes = transaction.create_table(notes_table_name);
-  const Table unnamed = transaction.create_table("");
-  if (is_new) map_size_note.write(transaction, notes, map_bytes != 0 ? map_bytes : default_map_bytes);
-  for (const std::string& name : left_over_names(transaction, notes)) forget_table(transaction, name);
-  Ledger ledger(transaction, notes);
-  ledger.recount();
-  for (const std::string& key : missing_listings(transaction, unnamed, transaction.table_names())) {
-    ledger.change("", {}, Space::of_row(key.size(), 0));
-    transaction.put(unnamed, key, "");
-  }
-  ledger.save();
-  transaction.commit();
-  return is_new;
+size_t noted_map_bytes(Snapshot& snapshot) {
+  return map_size_note.read(snapshot).value_or(unknown_map_bytes);
 }
 
 // As in LMDB, 0 asks for the size in the file, and too small a size is rounded up.
 void set_map(MDB_env& env, Snapshot& snapshot, size_t bytes) {
-  env.map_bytes = std::max(bytes != 0 ? bytes : noted_map_bytes(env, snapshot), env.used_bytes(snapshot));
-  const std::optional<Table> notes = snapshot.find_table(notes_table_name);
-  env.map_awaits_counts = !notes || !are_all_counted(snapshot, *notes);
+  env.map_bytes = std::max(bytes != 0 ? bytes : noted_map_bytes(snapshot), env.used_bytes(snapshot));
+  env.map_awaits_counts = !are_all_counted(snapshot);
 }
 
 void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
@@ -86,7 +39,6 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
     env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
   }
   Snapshot snapshot = database.snapshot();
-  env.notes = snapshot.find_table(notes_table_name);
   env.handles = std::vector<Handle>(size_t{env.named_max} + unnamed_dbi + 1);
   env.handles[unnamed_dbi].open = true;
 
@@ -94,15 +46,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   env.flags |= flags;
   env.database = &env.named_database.emplace(database);
   set_map(env, snapshot, env.map_bytes);
-}
-
-void move_to_scratch(MDB_env& env) {
-  env.scratch_folder.emplace(std::filesystem::temp_directory_path()).share();
-  Database& database = env.scratch_database.emplace(
-      Database::open(env.scratch_folder->file(), {.timeout = std::chrono::nanoseconds::max()}));
-  prepare(database.begin_exclusive(), env.map_bytes);
-  env.notes = database.table(notes_table_name);
-  env.database = &database;
+  if (env.is_unused) move_before_forks(env);
 }
 
 MDB_env& unopened(MDB_env* env) {
@@ -122,32 +66,20 @@ int reading(MDB_env* env, const auto& read) {
 
 }  // namespace
 
-// Programs such as Knot DNS get a temporary environment by deleting a new one as soon as it is open. Wharf
-// refuses commits to a deleted file, since they would be lost. Here that is the aim, so it moves to a folder
-// of its own.
 void MDB_env::follow_files() {
   opened();
   files->show_replacement();
-  if (!is_unused) return;
-  const std::lock_guard lock(handles_mutex);
-  if (!is_unused) return;
-  Snapshot snapshot = opened().snapshot();
-  if (!is_as_new(snapshot)) {
-    is_unused = false;
-  } else if (files->is_deleted() && opened().attachments().size() == 1) {
-    move_to_scratch(*this);
-    is_unused = false;
-  }
+  move_if_temporary(*this);
 }
 
 size_t MDB_env::used_bytes(Snapshot& snapshot) {
-  const std::optional<TotalSpace> total = total_space_note.read(snapshot, notes);
+  const std::optional<TotalSpace> total = total_space_note.read(snapshot);
   return total ? total->pages_max * lmdb_page_bytes : opened().stats().main_file_bytes;
 }
 
 void MDB_env::check_map(Snapshot& snapshot) {
   if (map_checked_at == snapshot.position()) return;
-  const std::optional<TotalSpace> total = total_space_note.read(snapshot, notes);
+  const std::optional<TotalSpace> total = total_space_note.read(snapshot);
   if (total && total->pages_max * lmdb_page_bytes > map_bytes) {
     if (!map_awaits_counts) refuse(MDB_MAP_RESIZED, "call mdb_env_set_mapsize with 0 to take over its size");
     set_map(*this, snapshot, map_bytes);
@@ -172,7 +104,10 @@ int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode
 void mdb_env_close(MDB_env* env) {
   guarded([&] {
     const std::unique_ptr<MDB_env> owned(env);
-    if (env == nullptr || !env->named_database || env->files->is_deleted()) return;
+    if (env == nullptr || !env->named_database) return;
+    stop_moving(*env);
+    end_transactions_of(*env);
+    if (env->files->is_deleted()) return;
     try {
       env->named_database->close();
     } catch (const Error& error) {
@@ -222,7 +157,7 @@ int mdb_env_get_path(MDB_env* env, const char** path) {
 
 int mdb_env_get_fd(MDB_env* env, mdb_filehandle_t* fd) {
   return reading(env, [&](MDB_txn* txn) {
-    required(fd) = env->files->descriptor(commit_time_note.read(txn->reading(), env->notes));
+    required(fd) = env->files->descriptor(commit_time_note.read(txn->reading()));
   });
 }
 

@@ -56,14 +56,15 @@ struct MDB_env {
   std::optional<wharf::Database> scratch_database;
   std::atomic<bool> is_unused = false;  // it is new, and no transaction is known to have written to it
 
-  std::optional<wharf::Table> notes;  // always there, unless the environment is read-only
-  std::string path;                   // as given
+  std::string path;  // as given
   std::optional<wharf::lmdb::Files> files;
   unsigned flags = 0;
   std::atomic<size_t> map_bytes = 0;  // 0 until it is set or opened
   std::atomic<wharf::Position> map_checked_at = 0;
   std::atomic<bool> map_awaits_counts = false;  // it could not be rounded up to rows that nobody had counted
   std::atomic<wharf::Position> counts_exact_at = 0;
+
+  std::atomic<size_t> readers = 0;  // read transactions that are not reset
 
   std::mutex handles_mutex;  // for opening and closing handles
   std::vector<wharf::lmdb::Handle> handles;

@@ -1,5 +1,8 @@
 #include "lmdb/errors.h"
 
+#include <syslog.h>
+#include <unistd.h>
+
 #include <array>
 #include <cstdio>
 #include <cstring>
@@ -84,6 +87,15 @@ void refuse(int code, const std::string& detail) {
 
 void refuse(int code, const char* detail) {
   throw Refusal{code, detail};
+}
+
+// By _exit, so that none of the program's own tidying runs either.
+void stop_program(int status, const std::string& cause) {
+  const platform::Uncancellable uncancellable;
+  const std::string message = "Wharf's drop-in for LMDB stops this program: " + cause;
+  std::fprintf(stderr, "%s\n", message.c_str());
+  syslog(LOG_ERR, "%s", message.c_str());  // a daemon may have no standard error
+  _exit(status);
 }
 
 int code_of_current_exception() noexcept {

@@ -5,11 +5,11 @@
 #include <lmdb.h>
 #pragma GCC visibility pop
 
-#include <pthread.h>
-
 #include <cerrno>
 #include <string>
 #include <type_traits>
+
+#include "platform/linux/uncancellable.h"
 
 namespace wharf::lmdb {
 
@@ -17,25 +17,16 @@ namespace wharf::lmdb {
 [[noreturn, gnu::cold]] void refuse(int code, const std::string& detail);
 [[noreturn, gnu::cold]] void refuse(int code, const char* detail);
 
+// Ends the process, and says why on the standard error and in the system log.
+[[noreturn, gnu::cold]] void stop_program(int status, const std::string& cause);
+
 // For use in a catch block.
 int code_of_current_exception() noexcept;
-
-// No call is a cancellation point: a thread that was unwound in one would end the whole program.
-class Uncancellable {
- public:
-  Uncancellable() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
-  Uncancellable(const Uncancellable&) = delete;
-  Uncancellable& operator=(const Uncancellable&) = delete;
-  ~Uncancellable() { pthread_setcancelstate(before_, nullptr); }
-
- private:
-  int before_ = PTHREAD_CANCEL_ENABLE;
-};
 
 // `call` returns nothing, or a code such as MDB_NOTFOUND that is too common to throw.
 template <class Call>
 int guarded(const Call& call) noexcept {
-  const Uncancellable uncancellable;
+  const platform::Uncancellable uncancellable;
   try {
     if constexpr (std::is_void_v<std::invoke_result_t<Call>>) {
       call();

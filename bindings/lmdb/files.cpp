@@ -2,10 +2,10 @@
 
 #include <sys/mman.h>
 #include <sysexits.h>
-#include <syslog.h>
 
 #include <array>
-#include <cstdio>
+#include <random>
+#include <tuple>
 
 namespace wharf::lmdb {
 namespace {
@@ -32,36 +32,43 @@ bool is_lmdbs(const std::string& start) {
          (start.find("\xDE\xC0\xEF\xBE") != Bytes::npos || start.find("\xBE\xEF\xC0\xDE") != Bytes::npos);
 }
 
+fs::path behind_links(fs::path path) {
+  constexpr int links_max = 40;
+  for (int links = 0; links < links_max && fs::is_symlink(path); ++links) {
+    path = path.parent_path() / fs::read_symlink(path);
+  }
+  return path;
+}
+
 }  // namespace
 
+// Not absolute, since the folders above the current one may be closed to this user.
 fs::path data_file_of(const char* path, unsigned flags) {
-  const fs::path given = fs::absolute(&required(path));
+  if (required(path) == '\0') refuse(EINVAL, "the path is empty");
+  const fs::path given = fs::path(".") / path;
   return (flags & MDB_NOSUBDIR) != 0 ? given : given / "data.mdb";
 }
 
-// By _exit, so that none of the program's own tidying runs either.
 void stop_if_in_lmdbs_format(const char* path, unsigned flags) {
   const fs::path data_path = data_file_of(path, flags);
   const Descriptor data = Descriptor::try_open(data_path, O_RDONLY | O_NONBLOCK);
   if (!data || !is_lmdbs(start_of(data, data_path))) return;
   const bool one_file = (flags & MDB_NOSUBDIR) != 0;
-  const std::string message = "Wharf's drop-in for LMDB stops this program: " + std::string(path) +
+  stop_program(EX_CONFIG, std::string(path) +
                               " is in LMDB's own format, and was left untouched. With the real LMDB, run: " +
                               (one_file ? "mdb_dump -n " : "mdb_dump ") + path + " | wharf load " +
                               (one_file ? "NEW" : "NEW/data.mdb") +
-                              "; then again with mdb_dump -a, for named databases";
-  std::fprintf(stderr, "%s\n", message.c_str());
-  syslog(LOG_ERR, "%s", message.c_str());  // a daemon may have no standard error
-  _exit(EX_CONFIG);
+                              "; then again with mdb_dump -a, for named databases");
 }
 
 // Creating the data file here gives it the caller's mode, which Wharf passes on to the side files.
 Files::Files(const char* path, unsigned flags, mode_t mode)
-    : given_path_(&required(path)),
-      flags_(flags),
+    : flags_(flags),
       data_path_(data_file_of(path, flags)),
-      folder_(data_path_.parent_path()),
-      data_(open_data(mode)) {}
+      folder_(fs::absolute(data_path_).parent_path()),
+      data_(open_data(mode)),
+      real_name_(behind_links(data_path_).filename()),
+      real_folder_(Descriptor::open(behind_links(data_path_).parent_path(), O_PATH | O_DIRECTORY)) {}
 
 Descriptor Files::open_data(mode_t mode) const {
   return Descriptor::open(data_path_, (flags_ & MDB_RDONLY) != 0 ? O_RDONLY : O_RDWR | O_CREAT, mode);
@@ -76,12 +83,18 @@ Database Files::open_database() {
         data_path_, {.read_only = (flags_ & MDB_RDONLY) != 0, .timeout = std::chrono::nanoseconds::max()});
     if (status().st_nlink == 0) data_ = open_data(permissions());  // an upgrade has replaced it
     if ((flags_ & MDB_NOLOCK) == 0) {                              // nothing uses it, but programs expect it
-      Descriptor::try_open(one_file ? fs::path(data_path_.string() + "-lock") : folder_ / "lock.mdb",
-                           O_RDWR | O_CREAT | O_EXCL, permissions());
+      Descriptor::try_open(
+          one_file ? fs::path(data_path_.string() + "-lock") : data_path_.parent_path() / "lock.mdb",
+          O_RDWR | O_CREAT | O_EXCL, permissions());
     }
     return database;
   } catch (const Error& error) {
     if (!wharfs && error.code() == Errc::incompatible) refuse(MDB_INVALID, error.what());
+    if (error.code() == Errc::read_only && (flags_ & MDB_RDONLY) == 0 && !may_write(".")) {
+      refuse(EACCES,
+             "Wharf keeps its log beside the data file, so a writer needs write access to that folder: " +
+                 std::string(error.what()));
+    }
     throw;
   }
 }
@@ -96,29 +109,60 @@ mode_t Files::permissions() const {
   return status().st_mode & 0666;
 }
 
+bool Files::may_write(const std::string& name) const {
+  return faccessat(real_folder_.number(), name.c_str(), W_OK, AT_EACCESS) == 0;
+}
+
+bool Files::has_entry(const std::string& name) const {
+  struct stat ignored {};
+  return fstatat(real_folder_.number(), name.c_str(), &ignored, AT_SYMLINK_NOFOLLOW) == 0;
+}
+
 bool Files::is_deleted() const {
-  return status().st_nlink == 0 && !fs::exists(data_path_);
+  std::error_code unreachable;
+  return status().st_nlink == 0 && !has_entry(real_name_) &&
+         !fs::exists(folder_ / data_path_.filename(), unreachable);
 }
 
-// The same for every symbolic link to the data.
-std::string Files::stand_in_path() const {
-  std::error_code error;
-  const fs::path real = fs::weakly_canonical(data_path_, error);
-  return (error ? data_path_ : real).string() + "-wharf-lock";
+// Whoever can write the data must be able to lock it, so it gets that file's rights before it gets its name.
+// Sets errno if it returns false.
+bool Files::try_create_stand_in() const {
+  const std::string draft = "wharf-lock-" + std::to_string(std::random_device()());
+  const Descriptor file = real_folder_.try_open_in(draft, O_RDWR | O_CREAT | O_EXCL);
+  struct stat own {};
+  if (!file || fstat(file.number(), &own) != 0) return false;
+  const struct stat data = status();
+  const uid_t owner = own.st_uid == 0 ? data.st_uid : own.st_uid;
+  if (owner != own.st_uid || data.st_gid != own.st_gid)
+    std::ignore = fchown(file.number(), owner, data.st_gid);
+  fchmod(file.number(), permissions());
+  const int code = try_publish(real_folder_.number(), draft.c_str(), stand_in_name().c_str()) ? 0 : errno;
+  unlinkat(real_folder_.number(), draft.c_str(), 0);
+  errno = code;
+  return code == 0 || code == EEXIST;
 }
 
+// None for a reader that cannot make one which the writers could lock.
 Descriptor Files::open_stand_in() const {
-  const std::string path = stand_in_path();
-  constexpr int careful = O_NOFOLLOW | O_NONBLOCK;
-  if (Descriptor file = Descriptor::try_open(path, careful | O_RDWR | O_CREAT, permissions())) return file;
-  return Descriptor::open(path, careful | O_RDONLY);
+  const std::string name = stand_in_name();
+  const bool reads = (flags_ & MDB_RDONLY) != 0;
+  if (!has_entry(name) && ((reads && !may_write(real_name_)) || !try_create_stand_in())) {
+    if (reads) return {};
+    refuse(errno, name.c_str());
+  }
+  for (const int access : {O_RDWR, O_RDONLY}) {
+    if (Descriptor file = real_folder_.try_open_in(name, access | O_NOFOLLOW | O_NONBLOCK)) return file;
+  }
+  refuse(errno, name.c_str());
 }
 
 int Files::descriptor(std::optional<int64_t> commit_time_ns) {
   if ((flags_ & MDB_NOLOCK) == 0) return data_.number();
   const std::lock_guard lock(stand_in_mutex_);
   if (stand_in_) return stand_in_.number();
-  stand_in_ = open_stand_in();
+  if (!gives_data_) stand_in_ = open_stand_in();
+  gives_data_ = !stand_in_;
+  if (gives_data_) return data_.number();
   stand_in_is_linked_ = true;
   const timespec time =
       commit_time_ns ? timespec{*commit_time_ns / second_ns, *commit_time_ns % second_ns} : status().st_mtim;
@@ -132,7 +176,7 @@ void Files::show_commit() const {
   futimens(data_.number(), nullptr);
   if ((flags_ & MDB_NOLOCK) == 0) return;
   // By name, since closing any descriptor of a file drops all the locks that the process has on it.
-  utimensat(AT_FDCWD, stand_in_path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+  utimensat(real_folder_.number(), stand_in_name().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
 }
 
 // The stand-in now belongs to the new database, so it keeps its name, and the descriptor gets a file with

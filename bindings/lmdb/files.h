@@ -38,17 +38,23 @@ class Files {
  private:
   struct stat status() const;
   Descriptor open_data(mode_t mode) const;
-  std::string stand_in_path() const;
+  bool may_write(const std::string& name) const;
+  bool has_entry(const std::string& name) const;
+  std::string stand_in_name() const { return real_name_ + "-wharf-lock"; }
+  bool try_create_stand_in() const;
   Descriptor open_stand_in() const;
 
-  std::string given_path_;
   unsigned flags_;
-  std::filesystem::path data_path_;
+  std::filesystem::path data_path_;  // it may be relative, so it serves only while opening
   std::filesystem::path folder_;
   Descriptor data_;
+  // The same for every symbolic link to the data.
+  std::string real_name_;
+  Descriptor real_folder_;
 
   std::mutex stand_in_mutex_;
   Descriptor stand_in_;
+  bool gives_data_ = false;  // for want of one
   std::atomic<bool> stand_in_is_linked_ = false;
 };
 

@@ -10,16 +10,17 @@ namespace wharf::lmdb {
 // A row whose value is the bytes of a `Value`.
 template <class Value>
 struct Note {
-  std::optional<Value> read(Snapshot& snapshot, std::optional<Table> notes) const {
-    if (!notes) notes = snapshot.find_table(notes_table_name);
+  std::optional<Value> read(Snapshot& snapshot) const {
+    const std::optional<Table> notes = snapshot.find_table(notes_table_name);
     const std::optional<Bytes> bytes = notes ? snapshot.peek(*notes, key) : std::nullopt;
     if (!bytes || bytes->size() != sizeof(Value)) return std::nullopt;
     Value value;
     std::memcpy(&value, bytes->data(), sizeof value);
     return value;
   }
-  void write(Transaction& transaction, Table notes, const Value& value) const {
-    transaction.put(notes, key, {reinterpret_cast<const char*>(&value), sizeof value});
+  void write(Transaction& transaction, const Value& value) const {
+    transaction.put(transaction.create_table(notes_table_name), key,
+                    {reinterpret_cast<const char*>(&value), sizeof value});
   }
 
   Bytes key;

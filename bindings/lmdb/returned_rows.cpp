@@ -1,5 +1,7 @@
 #include "lmdb/returned_rows.h"
 
+#include <sysexits.h>
+
 #include <algorithm>
 
 namespace wharf::lmdb {
@@ -69,12 +71,26 @@ Bytes ReturnedRows::copy(Bytes bytes) {
   return {copy, bytes.size()};
 }
 
+void ReturnedRows::forbid_writes(Bytes bytes) {
+  watched_ = new (memory_.allocate(sizeof(Watched))) Watched{bytes, std::hash<Bytes>()(bytes), watched_};
+}
+
+void ReturnedRows::check_unwritten() noexcept {
+  for (; watched_ != nullptr; watched_ = watched_->earlier) {
+    if (std::hash<Bytes>()(watched_->bytes) == watched_->hash) continue;
+    stop_program(EX_SOFTWARE,
+                 "it has changed a value that a read transaction returned, and that cannot be stored. Use a "
+                 "write transaction");
+  }
+}
+
 void ReturnedRows::forget() noexcept {
   slots_ = std::vector<Slot>();
   remembered_ = 0;
 }
 
 void ReturnedRows::clear() noexcept {
+  check_unwritten();
   forget();
   memory_.clear();
 }

@@ -13,6 +13,9 @@ class ReturnedRows {
  public:
   ReturnedRows(const std::filesystem::path& folder, bool unchanging)
       : memory_(folder, !unchanging), unchanging_(unchanging) {}
+  ReturnedRows(const ReturnedRows&) = delete;
+  ReturnedRows& operator=(const ReturnedRows&) = delete;
+  ~ReturnedRows() { check_unwritten(); }
 
   // An earlier copy of the row, if one is remembered.
   std::optional<Row> find(uint64_t table, Bytes key) const {
@@ -24,6 +27,9 @@ class ReturnedRows {
   Bytes key_alone(uint64_t table, Bytes key);
   Bytes copy(Bytes bytes);
   char* allocate(size_t bytes) { return memory_.allocate(bytes); }
+
+  // Has `clear` stop the program if it has written to these bytes, which on LMDB would have stored them.
+  void forbid_writes(Bytes bytes);
 
   // Forgets where the copies are. They stay good.
   void forget() noexcept;
@@ -40,7 +46,13 @@ class ReturnedRows {
     uint64_t hash = 0;
     const Header* header = nullptr;
   };
+  struct Watched {
+    Bytes bytes;
+    size_t hash;
+    const Watched* earlier;
+  };
 
+  void check_unwritten() noexcept;
   std::optional<Row> look_up(uint64_t table, Bytes key) const;
   bool make_room();
   void insert(Slot slot);
@@ -49,6 +61,7 @@ class ReturnedRows {
   bool unchanging_;
   std::vector<Slot> slots_;  // a hash table with linear probing
   size_t remembered_ = 0;
+  const Watched* watched_ = nullptr;  // a list in memory_
 };
 
 }  // namespace wharf::lmdb

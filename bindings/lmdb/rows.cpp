@@ -47,6 +47,9 @@ std::optional<Row> lasting_row(MDB_txn& txn, Table table, Bytes key, Bytes store
     throw;
   }
   if (lends) family.lent.lend(table, stored_key, copy.row());
+  if (txn.read_only && (txn.env.flags & (MDB_WRITEMAP | MDB_RDONLY)) == MDB_WRITEMAP) {
+    family.returned.forbid_writes(copy.row().value);
+  }
   return copy.row();
 }
 

@@ -1,26 +1,19 @@
 #pragma once
 
-#include <cstdlib>
 #include <filesystem>
 
-#include "lmdb/errors.h"
+#include "lmdb/descriptor.h"
 
 namespace wharf::lmdb {
 
-// A private folder for one database and its side files.
+// A private folder for one database and its side files. It is locked while it is in use, and a new one first
+// removes those that killed programs have left in the same place.
 class ScratchFolder {
  public:
-  explicit ScratchFolder(const std::filesystem::path& parent) : path_(parent / "wharf-scratch-XXXXXX") {
-    if (mkdtemp(path_.data()) == nullptr) refuse(errno, path_.c_str());
-  }
+  explicit ScratchFolder(const std::filesystem::path& parent);
   ScratchFolder(const ScratchFolder&) = delete;
   ScratchFolder& operator=(const ScratchFolder&) = delete;
-  ~ScratchFolder() {
-    std::error_code ignored;
-    if (!is_shared_ || !std::filesystem::exists(path_ + "/data.mdb-wal", ignored)) {
-      std::filesystem::remove_all(path_, ignored);
-    }
-  }
+  ~ScratchFolder();
 
   std::filesystem::path file() const { return path_ + "/data.mdb"; }
   // Forked processes may use it too, so it is left to the last to close the database, which removes the log.
@@ -28,6 +21,7 @@ class ScratchFolder {
 
  private:
   std::string path_;
+  Descriptor lock_;
   bool is_shared_ = false;
 };
 

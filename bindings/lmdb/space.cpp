@@ -58,29 +58,27 @@ MDB_stat Space::stat(size_t entries) const {
   return stat;
 }
 
-Space space_of(Snapshot& snapshot, std::optional<Table> notes, Bytes name) {
-  const std::optional<Space> noted = Note<Space>{space_key(name)}.read(snapshot, notes);
+Space space_of(Snapshot& snapshot, Bytes name) {
+  const std::optional<Space> noted = Note<Space>{space_key(name)}.read(snapshot);
   return noted ? *noted : count_rows(snapshot, name, nullptr);
 }
 
-bool is_counted(Snapshot& snapshot, Table notes, Bytes name) {
-  return Note<Space>{space_key(name)}.read(snapshot, notes).has_value();
+bool is_counted(Snapshot& snapshot, Bytes name) {
+  return Note<Space>{space_key(name)}.read(snapshot).has_value();
 }
 
-Ledger::Ledger(Transaction& transaction, Table notes)
-    : transaction_(&transaction),
-      notes_(notes),
-      total_(total_space_note.read(transaction, notes).value_or(TotalSpace{})) {}
+Ledger::Ledger(Transaction& transaction)
+    : transaction_(&transaction), total_(total_space_note.read(transaction).value_or(TotalSpace{})) {}
 
 Space Ledger::of(Bytes name) const {
   const auto found = tables_.find(name);
-  return found != tables_.end() ? found->second : space_of(*transaction_, notes_, name);
+  return found != tables_.end() ? found->second : space_of(*transaction_, name);
 }
 
 Space& Ledger::entry(Bytes name) {
   if (const auto found = tables_.find(name); found != tables_.end()) return found->second;
   // The total may still hold what the table's note used to say.
-  if (!is_counted(*transaction_, notes_, name) && transaction_->find_table(name)) recount();
+  if (!is_counted(*transaction_, name) && transaction_->find_table(name)) recount();
   return tables_.emplace(name, of(name)).first->second;
 }
 
@@ -105,7 +103,7 @@ void Ledger::change(Bytes name, const Space& from, const Space& to) {
 void Ledger::remove(Bytes name) {
   change_total(entry(name), {});
   tables_.erase(tables_.find(name));
-  transaction_->erase(notes_, space_key(name));
+  transaction_->erase(transaction_->create_table(notes_table_name), space_key(name));
 }
 
 void Ledger::recount() {
@@ -134,8 +132,8 @@ bool Ledger::measure(const LentValues& lent) {
 }
 
 void Ledger::save() const {
-  for (const auto& [name, space] : tables_) Note<Space>{space_key(name)}.write(*transaction_, notes_, space);
-  total_space_note.write(*transaction_, notes_, total_);
+  for (const auto& [name, space] : tables_) Note<Space>{space_key(name)}.write(*transaction_, space);
+  total_space_note.write(*transaction_, total_);
 }
 
 }  // namespace wharf::lmdb

@@ -43,13 +43,13 @@ struct TotalSpace {
 inline constexpr Note<TotalSpace> total_space_note{"space"};
 
 // From its note, or else by reading every row.
-Space space_of(Snapshot& snapshot, std::optional<Table> notes, Bytes name);
-bool is_counted(Snapshot& snapshot, Table notes, Bytes name);
+Space space_of(Snapshot& snapshot, Bytes name);
+bool is_counted(Snapshot& snapshot, Bytes name);
 
 // The counts as one write transaction has changed them. Tell it of each change before making the change.
 class Ledger {
  public:
-  Ledger(Transaction& transaction, Table notes);
+  explicit Ledger(Transaction& transaction);
 
   Space of(Bytes name) const;
   const TotalSpace& total() const { return total_; }
@@ -71,7 +71,6 @@ class Ledger {
   void change_total(const Space& from, const Space& to);
 
   Transaction* transaction_;
-  Table notes_;
   TotalSpace total_;
   std::map<std::string, Space, std::less<>> tables_;
 };

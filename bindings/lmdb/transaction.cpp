@@ -3,26 +3,55 @@
 
 #include <array>
 
+#include "lmdb/abandoned.h"
 #include "lmdb/handles.h"
+#include "lmdb/temporary.h"
 
 using namespace wharf;
 using namespace wharf::lmdb;
 
 namespace {
 
+// Readers and writers share the engine's slots. It takes a while to count them, so only a crowd of readers does.
+void leave_slots_for_writers(MDB_env& env) {
+  constexpr size_t readers_between_counts = 128;
+  constexpr uint64_t spare_slots = 1024;
+  if (const size_t readers = env.readers; readers == 0 || readers % readers_between_counts != 0) return;
+  uint64_t taken = 0;
+  for (const Attachment& attachment : env.opened().attachments()) taken += attachment.snapshots + 1;
+  if (taken + spare_slots > limits::slots_max)
+    refuse(MDB_READERS_FULL, "end or reset some read transactions");
+}
+
+Snapshot take_snapshot(MDB_env& env) {
+  leave_slots_for_writers(env);
+  try {
+    return env.opened().snapshot();
+  } catch (const Error& error) {
+    if (error.code() == Errc::limit_exceeded) refuse(MDB_READERS_FULL, error.what());
+    throw;
+  }
+}
+
 void start_reading(MDB_txn& txn) {
-  Snapshot snapshot = txn.env.opened().snapshot();
+  Snapshot snapshot = take_snapshot(txn.env);
   txn.env.check_map(snapshot);
   txn.family.reader = &txn.family.snapshot.emplace(std::move(snapshot));
+  txn.family.is_counted = true;
+  ++txn.env.readers;
 }
 
 // Only what is durable: a reader that begins under this lock must see all that the writer sees.
 void start_writing(MDB_txn& txn) {
   Family& family = txn.family;
-  Transaction& transaction = family.transaction.emplace(txn.env.opened().begin_exclusive(Sees::durable));
+  while (family.database != &txn.env.opened()) {  // a temporary environment may move during the wait
+    family.transaction.reset();
+    family.database = &txn.env.opened();
+    family.transaction = family.database->begin_exclusive(Sees::durable);
+  }
+  Transaction& transaction = *family.transaction;
   family.reader = &transaction;
-  family.ledger.emplace(transaction, *txn.env.notes).is_exact =
-      txn.env.counts_exact_at == transaction.position();
+  family.ledger.emplace(transaction).is_exact = txn.env.counts_exact_at == transaction.position();
   txn.env.check_map(transaction);
 }
 
@@ -47,6 +76,7 @@ MDB_txn* begin(MDB_env& env, bool read_only) {
   env.follow_files();
   auto txn = std::make_unique<MDB_txn>(env, read_only);
   (read_only ? start_reading : start_writing)(*txn);
+  track(*txn);
   return txn.release();
 }
 
@@ -89,20 +119,22 @@ void abort_nested(MDB_txn& txn, MDB_txn& parent) {
   parent.doomed = was_doomed;
 }
 
-void write_notes(MDB_txn& txn, Transaction& transaction, Table notes) {
+void write_notes(MDB_txn& txn, Transaction& transaction) {
   using namespace std::chrono;
   txn.family.ledger->save();
-  commit_count_note.write(transaction, notes, txn.id());
-  commit_time_note.write(transaction, notes, nanoseconds(system_clock::now().time_since_epoch()).count());
+  commit_count_note.write(transaction, txn.id());
+  commit_time_note.write(transaction, nanoseconds(system_clock::now().time_since_epoch()).count());
   const size_t map_bytes = txn.env.map_bytes;
-  if (map_size_note.read(transaction, notes) < map_bytes) map_size_note.write(transaction, notes, map_bytes);
+  if (map_size_note.read(transaction) < map_bytes) map_size_note.write(transaction, map_bytes);
 }
 
 void commit_outermost(MDB_txn& txn) {
   Transaction& transaction = txn.writing();
   txn.wrote |= txn.family.lent.store(transaction);
   if (!txn.wrote) return;
-  write_notes(txn, transaction, *txn.env.notes);
+  write_notes(txn, transaction);
+  move_if_temporary(txn.env);
+  if (txn.family.database != &txn.env.opened()) return commit_after_move(txn.env, transaction);
   const Position position = transaction.commit();
   if (txn.family.ledger->is_exact) txn.env.counts_exact_at = position;
   txn.env.files->show_commit();
@@ -113,12 +145,20 @@ void end(MDB_txn* txn) {
   if (txn->parent != nullptr) txn->parent->child = nullptr;
   const std::shared_ptr mutex = txn->family.mutex;  // another thread may be closing one of its cursors
   const std::lock_guard lock(*mutex);
+  if (txn->parent == nullptr) txn->stop_reading();
   delete txn;
 }
 
 }  // namespace
 
+void MDB_txn::stop_reading() noexcept {
+  family.reader = nullptr;
+  family.snapshot.reset();
+  if (std::exchange(family.is_counted, false)) --env.readers;
+}
+
 void MDB_txn::refuse_use() const {
+  if (family.abandoned_because != nullptr) refuse(MDB_BAD_TXN, family.abandoned_because);
   if (doomed) refuse(MDB_BAD_TXN, "an earlier call in it failed; abort it");
   refuse(MDB_BAD_TXN, child != nullptr ? "it has a nested transaction" : "it was reset; renew it");
 }
@@ -131,16 +171,17 @@ Transaction& MDB_txn::writing() const {
 
 size_t MDB_txn::id() const {
   if (family.reader == nullptr) refuse_use();
-  const uint64_t commits = commit_count_note.read(*family.reader, env.notes).value_or(0);
+  const uint64_t commits = commit_count_note.read(*family.reader).value_or(0);
   return read_only ? commits : commits + 1;
 }
 
 int mdb_txn_begin(MDB_env* env, MDB_txn* parent, unsigned flags, MDB_txn** txn) {
-  return guarded([&] {
-    const bool read_only = (flags & MDB_RDONLY) != 0;
+  const bool read_only = (flags & MDB_RDONLY) != 0;
+  const auto call = [&] {
     MDB_txn*& result = required(txn);
     result = parent != nullptr ? begin_nested(*parent, read_only) : begin(required(env), read_only);
-  });
+  };
+  return parent != nullptr ? guarded(parent, call) : guarded(call);
 }
 
 MDB_env* mdb_txn_env(MDB_txn* txn) {
@@ -155,10 +196,11 @@ size_t mdb_txn_id(MDB_txn* txn) {
 
 int mdb_txn_commit(MDB_txn* txn) {
   if (txn == nullptr) return EINVAL;
+  untrack(*txn);
   int code = txn->child != nullptr ? mdb_txn_commit(std::exchange(txn->child, nullptr)) : MDB_SUCCESS;
   if (code == MDB_SUCCESS) {
-    code = guarded([&] {
-      if (txn->doomed) txn->refuse_use();
+    code = guarded(txn, [&] {
+      if (txn->doomed || txn->family.abandoned_because != nullptr) txn->refuse_use();
       if (txn->parent != nullptr) {
         commit_nested(*txn, *txn->parent);
       } else if (!txn->read_only) {
@@ -174,9 +216,10 @@ int mdb_txn_commit(MDB_txn* txn) {
 
 void mdb_txn_abort(MDB_txn* txn) {
   if (txn == nullptr) return;
+  untrack(*txn);
   mdb_txn_abort(std::exchange(txn->child, nullptr));
   abort_handles(*txn);
-  if (MDB_txn* parent = txn->parent) guarded([txn, parent] { abort_nested(*txn, *parent); });
+  if (MDB_txn* parent = txn->parent) guarded(txn, [txn, parent] { abort_nested(*txn, *parent); });
   end(txn);
 }
 
@@ -186,14 +229,14 @@ void mdb_txn_reset(MDB_txn* txn) {
   abort_handles(*txn);
   txn->doomed = false;
   Family& family = txn->family;
-  family.reader = nullptr;
-  family.snapshot.reset();
+  txn->stop_reading();
   family.returned.clear();
   ++family.renewals;
 }
 
 int mdb_txn_renew(MDB_txn* txn) {
   return guarded(txn, [&] {
+    if (txn->family.abandoned_because != nullptr) txn->refuse_use();
     if (txn->family.reader != nullptr) refuse(EINVAL, "the transaction was not reset");
     txn->env.follow_files();
     start_reading(*txn);

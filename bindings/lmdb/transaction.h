@@ -37,12 +37,17 @@ struct Family {
   };
 
   Family(const MDB_env& env, bool read_only) : returned(env.files->folder(), read_only) {}
+  void note_user() { last_user.store(pthread_self(), std::memory_order_relaxed); }
 
   // Threads may share a read transaction. Its cursors, which may outlive it, take this too.
   const std::shared_ptr<std::recursive_mutex> mutex = std::make_shared<std::recursive_mutex>();
-  Snapshot* reader = nullptr;  // null while reset
+  std::atomic<pthread_t> last_user = pthread_self();
+  Snapshot* reader = nullptr;  // null while reset, or once abandoned
+  const char* abandoned_because = nullptr;
   std::optional<Snapshot> snapshot;
+  bool is_counted = false;  // among the environment's readers
   std::optional<Transaction> transaction;
+  Database* database = nullptr;  // the transaction's
   uint64_t renewals = 0;
   ReturnedRows returned;
   std::map<MDB_dbi, Seen> views;  // each is looked up at its handle's first use
@@ -70,6 +75,7 @@ struct MDB_txn {
   }
   wharf::Transaction& writing() const;
   Handle& handle(MDB_dbi dbi) const {
+    if (family.abandoned_because != nullptr) refuse_use();
     if (family.reader == nullptr) wharf::lmdb::refuse(EINVAL, "the transaction was reset; renew it");
     if (dbi >= env.handles.size() || !env.handles[dbi].open) {
       wharf::lmdb::refuse(EINVAL, "that database handle is not open");
@@ -78,6 +84,7 @@ struct MDB_txn {
   }
   View view(MDB_dbi dbi);
   size_t id() const;
+  void stop_reading() noexcept;
   [[noreturn]] void refuse_use() const;
 
   // Runs `steps`, which must happen whole. As in LMDB, after a failure the transaction can only be aborted.
@@ -120,6 +127,7 @@ namespace wharf::lmdb {
 int guarded(MDB_txn* txn, const auto& call) noexcept {
   return guarded([&] {
     const std::lock_guard lock(*required(txn).family.mutex);
+    txn->family.note_user();
     return call();
   });
 }

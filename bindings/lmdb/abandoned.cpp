@@ -1,0 +1,80 @@
+#include "lmdb/abandoned.h"
+
+#include <unordered_set>
+
+namespace wharf::lmdb {
+namespace {
+
+struct Tracked {
+  std::mutex mutex;
+  std::unordered_set<MDB_txn*> transactions;
+};
+
+// Never destroyed, since a program may end a transaction at exit. A child cannot use its parent's.
+Tracked& tracked() {
+  static Tracked& all = *new Tracked;
+  [[maybe_unused]] static const int fork_handlers =
+      pthread_atfork([] { all.mutex.lock(); }, [] { all.mutex.unlock(); },
+                     [] {
+                       all.transactions.clear();
+                       all.mutex.unlock();
+                     });
+  return all;
+}
+
+void abandon(MDB_txn& txn, const char* cause) {
+  txn.family.abandoned_because = cause;
+  txn.stop_reading();
+  if (txn.family.transaction) txn.family.transaction->rollback();
+}
+
+void end_writers_of_this_thread() {
+  const std::lock_guard lock(tracked().mutex);
+  for (MDB_txn* txn : tracked().transactions) {
+    const auto is_ours = [&] { return pthread_equal(txn->family.last_user, pthread_self()) != 0; };
+    if (txn->read_only || (txn->env.flags & MDB_NOLOCK) != 0 || !is_ours()) continue;
+    const std::lock_guard own_lock(*txn->family.mutex);
+    if (is_ours()) abandon(*txn, "the thread that used it has ended; abort it");
+  }
+}
+
+// It acts in the second round of destructors, since one of the program's own may yet commit.
+void watch_this_thread() {
+  static char first_round, second_round;
+  static const pthread_key_t key = [] {
+    pthread_key_t created = 0;
+    const int code = pthread_key_create(&created, [](void* round) {
+      if (round == &first_round && pthread_setspecific(key, &second_round) == 0) return;
+      guarded(end_writers_of_this_thread);
+    });
+    if (code != 0) refuse(code, "cannot watch for the end of this thread");
+    return created;
+  }();
+  pthread_setspecific(key, &first_round);
+}
+
+}  // namespace
+
+void track(MDB_txn& txn) {
+  if (!txn.read_only) watch_this_thread();
+  const std::lock_guard lock(tracked().mutex);
+  tracked().transactions.insert(&txn);
+}
+
+void untrack(MDB_txn& txn) noexcept {
+  const std::lock_guard lock(tracked().mutex);
+  tracked().transactions.erase(&txn);
+}
+
+void end_transactions_of(MDB_env& env) {
+  const std::lock_guard lock(tracked().mutex);
+  std::erase_if(tracked().transactions, [&](MDB_txn* txn) {
+    if (&txn->env != &env) return false;
+    const std::lock_guard own_lock(*txn->family.mutex);
+    abandon(*txn, "its environment was closed");
+    for (MDB_txn* member = txn; member != nullptr; member = member->child) member->opened_handles.clear();
+    return true;
+  });
+}
+
+}  // namespace wharf::lmdb

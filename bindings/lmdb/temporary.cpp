@@ -1,0 +1,84 @@
+#include "lmdb/temporary.h"
+
+#include <set>
+
+#include "lmdb/prepare.h"
+
+namespace wharf::lmdb {
+namespace {
+
+// Wharf's own APIs count no commits, so it takes a look at the rows too.
+bool is_as_new(Snapshot& snapshot) {
+  const std::optional<Table> unnamed = snapshot.find_table("");
+  return !commit_count_note.read(snapshot) && unnamed && !snapshot.scan(*unnamed).first() &&
+         snapshot.table_names() == std::vector<std::string>{"", std::string(notes_table_name)};
+}
+
+void move_to_scratch(MDB_env& env) {
+  env.scratch_folder.emplace(std::filesystem::temp_directory_path()).share();
+  Database& database = env.scratch_database.emplace(
+      Database::open(env.scratch_folder->file(), {.timeout = std::chrono::nanoseconds::max()}));
+  prepare(database.begin_exclusive(), env.map_bytes);
+  env.database = &database;
+}
+
+struct NewEnvironments {
+  std::mutex mutex;
+  std::set<MDB_env*> members;
+};
+
+// Never destroyed, since a program may close one at exit. The engine has registered its handlers by the first
+// call, so it is still unlocked when this one runs.
+NewEnvironments& new_environments() {
+  static NewEnvironments& all = *new NewEnvironments;
+  [[maybe_unused]] static const int fork_handlers = pthread_atfork(
+      [] {
+        all.mutex.lock();
+        for (MDB_env* env : all.members) {
+          guarded([&] {
+            if (env->is_unused && env->files->is_deleted()) move_if_temporary(*env);
+          });
+        }
+      },
+      [] { all.mutex.unlock(); }, [] { all.mutex.unlock(); });
+  return all;
+}
+
+}  // namespace
+
+void move_if_temporary(MDB_env& env) {
+  if (!env.is_unused) return;
+  const std::lock_guard lock(env.handles_mutex);
+  if (!env.is_unused) return;
+  Snapshot snapshot = env.opened().snapshot();
+  if (!is_as_new(snapshot)) {
+    env.is_unused = false;
+  } else if (env.files->is_deleted() && env.opened().attachments().size() == 1) {
+    move_to_scratch(env);
+    env.is_unused = false;
+  }
+}
+
+// It began with no rows, so all that it sees is what it wrote.
+void commit_after_move(MDB_env& env, Transaction& transaction) {
+  Transaction moved = env.opened().begin_exclusive();
+  if (!is_as_new(moved)) refuse(MDB_BAD_TXN, "its environment was deleted, and another has committed since");
+  for (const std::string& name : transaction.table_names()) {
+    const Table table = moved.create_table(name);
+    for (const auto [key, value] : transaction.scan(*transaction.find_table(name)))
+      moved.put(table, key, value);
+  }
+  moved.commit();
+}
+
+void move_before_forks(MDB_env& env) {
+  const std::lock_guard lock(new_environments().mutex);
+  new_environments().members.insert(&env);
+}
+
+void stop_moving(MDB_env& env) {
+  const std::lock_guard lock(new_environments().mutex);
+  new_environments().members.erase(&env);
+}
+
+}  // namespace wharf::lmdb

@@ -1,0 +1,24 @@
+# The drop-in's own file calls lacked the engine's care
+
+**Found by** testers (models). The drop-in opened files by absolute paths, and made them with the rights of whoever came first.
+
+| Script | Fix |
+|---|---|
+| `drop-in/relative-path-needs-every-ancestor` | It opens the path as given, and keeps a descriptor of the folder |
+| `drop-in/roots-read-takes-the-owners-file-lock` | The stand-in gets the data file's owner, group and mode before it gets its name. A user who cannot write the data makes none |
+| `drop-in/reader-gets-no-descriptor` | Such a reader gets the data file, on which a shared lock works. A `memfd` has no link, which Postfix takes for a replaced table |
+| `everyday/drop-in-needs-writable-folder` | The error names the folder. The log has nowhere else to go |
+| `drop-in/temporary-environment-refuses-first-commit` | A deleted new environment also moves at a commit, which takes its rows along, and before a fork |
+
+An environment holds one more descriptor. The table of notes is now looked up at each use, since the database may change under a transaction.
+
+**Tests.** `DropInUsers.*` and `DropInEndings.*Temporary*`.
+
+## Still open
+
+- **`everyday/drop-in-leaves-scratch`.** A folder is now locked while in use, and the next one removes those of killed programs, so they do not pile up. The last stays.
+  A forked child opens the database by name, and the engine commits only to files that have one. A process that waits to tidy up would show in the program's `wait`.
+- **`drop-in/real-lmdb-calls-a-wharf-file-invalid`.** LMDB wants its magic number at offset 16, where format 2 has the segment size. It opens `lock.mdb` first, and making that a looping link
+  does change its error to `ELOOP`. But then `cp db/*` fails, so does the way back in the same folder, and `MDB_NOLOCK` is not helped.
+- **`drop-in/lmdb-file-ends-the-program`.** Converting on opening would make the file one that the real library's programs delete, and under `MDB_NOLOCK` nothing shows that none is using it.
+- **`admitted/drop-in-file-lock-hangs`.** A lock on the whole data file meets Wharf's own, and any other descriptor breaks the programs that compare inodes ([lmdb-behaviour.md](lmdb-behaviour.md#the-descriptor)).

@@ -1,0 +1,10 @@
+# A write through a reader's pointer was dropped in silence
+
+**Found by** a model, from the manual: `drop-in/readers-write-through-map-is-dropped`. Under `MDB_WRITEMAP` LMDB stores such a write, although `lmdb.h` says that it causes a `SIGSEGV`.
+
+**Cause.** The pointer leads to a copy.
+
+**Fix.** Under that flag a read transaction keeps a hash of each value that it returns, and checks them as it ends. A change ends the program, with a message. That costs 32 bytes and two passes for each value.
+Storing the change would need the write lock, which the same thread may hold, and could overwrite a later commit. An error would not do, since `mdb_txn_abort` has no result.
+
+**Test.** `DropInEndings.AWriteThroughAReadersPointerStopsTheProgram`.

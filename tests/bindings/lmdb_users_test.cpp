@@ -1,0 +1,94 @@
+// The drop-in's own files, for a user who is not root.
+#include <fcntl.h>
+#include <grp.h>
+
+#include "bindings/lmdb_fixture.h"
+#include "support/child.h"
+
+namespace wharf::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct DropInUsers : DropIn {
+  static constexpr uid_t user = 65534;
+  static constexpr unsigned own_locking = MDB_NOSUBDIR | MDB_NOLOCK;
+
+  void SetUp() override {
+    if (geteuid() != 0 || chown(folder.path().c_str(), user, user) != 0) GTEST_SKIP() << "it needs root";
+    ASSERT_EQ(open(folder.file("table"), MDB_NOSUBDIR), 0);
+    store("k", "v");
+    mdb_env_close(std::exchange(env, nullptr));
+    fs::permissions(folder.file("table"), fs::perms{0644});
+  }
+  // In the folder `place`.
+  bool as_user(const std::string& place, const std::function<void()>& steps) const {
+    return Child([&] {
+             ASSERT_TRUE(chdir(place.c_str()) == 0 && setgroups(0, nullptr) == 0 && setgid(user) == 0 &&
+                         setuid(user) == 0);
+             steps();
+             mdb_env_close(env);
+           })
+        .succeeds();
+  }
+  bool can_lock(short type) const {
+    struct flock whole {};
+    whole.l_type = type;
+    return fcntl(descriptor(), F_SETLK, &whole) == 0;
+  }
+  void close_folder_to_user(unsigned mode) const {
+    ASSERT_EQ(chown(folder.path().c_str(), 0, 0), 0);
+    fs::permissions(folder.path(), fs::perms{mode});
+  }
+};
+
+TEST_F(DropInUsers, AReaderGetsADescriptorAndMakesNoStandIn) {
+  for (const unsigned mode : {0755, 01777}) {
+    close_folder_to_user(mode);
+    EXPECT_TRUE(as_user(folder.path(), [&] {
+      ASSERT_EQ(open("table", own_locking | MDB_RDONLY), 0);
+      EXPECT_TRUE(can_lock(F_RDLCK));
+      EXPECT_EQ(status().st_nlink, 1);
+      EXPECT_EQ(look_up("k"), "v");
+    }));
+    EXPECT_FALSE(fs::exists(folder.file("table-wharf-lock")));
+  }
+}
+
+TEST_F(DropInUsers, TheOwnerCanLockAStandInThatRootMade) {
+  ASSERT_EQ(chown(folder.file("table").c_str(), user, user), 0);
+  ASSERT_EQ(open(folder.file("table"), own_locking | MDB_RDONLY), 0);
+  descriptor();
+  mdb_env_close(std::exchange(env, nullptr));
+  EXPECT_TRUE(as_user(folder.path(), [&] {
+    ASSERT_EQ(open("table", own_locking), 0);
+    EXPECT_TRUE(can_lock(F_WRLCK));
+  }));
+}
+
+TEST_F(DropInUsers, ARelativePathNeedsNoRightsAboveTheCurrentFolder) {
+  const std::string home = folder.file("home");
+  fs::create_directories(home + "/elsewhere");
+  ASSERT_EQ(chown(home.c_str(), user, user), 0);
+  close_folder_to_user(0700);
+  EXPECT_TRUE(as_user(home, [&] {
+    ASSERT_EQ(open("table", own_locking), 0);
+    EXPECT_EQ(mdb_env_copy(env, "copy"), 0);
+    ASSERT_EQ(chdir("elsewhere"), 0);
+    EXPECT_TRUE(can_lock(F_WRLCK));
+    store("k", "v");
+  }));
+  EXPECT_TRUE(fs::exists(home + "/table-wharf-lock"));
+}
+
+TEST_F(DropInUsers, AWriterIsToldThatItNeedsTheFolder) {
+  ASSERT_EQ(chown(folder.file("table").c_str(), user, user), 0);
+  close_folder_to_user(0755);
+  EXPECT_TRUE(as_user(folder.path(), [&] {
+    EXPECT_EQ(open("table", MDB_NOSUBDIR), EACCES);
+    EXPECT_THAT(mdb_strerror(EACCES), testing::HasSubstr("write access to that folder"));
+  }));
+}
+
+}  // namespace
+}  // namespace wharf::test
