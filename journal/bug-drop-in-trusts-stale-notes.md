@@ -18,7 +18,7 @@ gave `MDB_MAP_FULL` or `MDB_MAP_RESIZED`, and a dropped database could not be cr
 | the total | a map that was set before all tables were counted is rounded up when they are. A copy lowers the high-water mark |
 | a listing | one whose table is gone, but whose note of space is not, is left over: it is reused, or removed at the next open |
 
-A load lists only its own tables, so it does not read the names of all.
+A load lists only its own tables, so it does not read the names of all. It creates the unnamed table and that of the notes beforehand, so one that fails may leave those, empty.
 
 **Cost.** `MDB_MAP_FULL` reads every row, unless this process has done so and has made every commit since. Not timed.
 

@@ -22,3 +22,5 @@ An environment holds one more descriptor. The table of notes is now looked up at
   does change its error to `ELOOP`. But then `cp db/*` fails, so does the way back in the same folder, and `MDB_NOLOCK` is not helped.
 - **`drop-in/lmdb-file-ends-the-program`.** Converting on opening would make the file one that the real library's programs delete, and under `MDB_NOLOCK` nothing shows that none is using it.
 - **`admitted/drop-in-file-lock-hangs`.** A lock on the whole data file meets Wharf's own, and any other descriptor breaks the programs that compare inodes ([lmdb-behaviour.md](lmdb-behaviour.md#the-descriptor)).
+- **`lmdb-features/other-user-blocks-writer`.** A reader that cannot write cannot make its snapshots known, so it keeps writers out. If the drop-in let go between transactions,
+  that reader would fail for as long as the writer stayed, and could not come back after a `chroot`. It was not built.

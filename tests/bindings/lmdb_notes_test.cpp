@@ -76,6 +76,17 @@ TEST_F(DropInNotes, ALoadOutlastsTheCreationOfAnotherDatabase) {
   EXPECT_EQ(look_up("loaded"), "");
 }
 
+TEST_F(DropInNotes, TwoLoadsCanFillANewEnvironmentTogether) {
+  mdb_env_close(std::exchange(env, nullptr));
+  std::filesystem::remove(data_file());
+  FILE* loader = popen(command("load").c_str(), "w");
+  for (size_t row = 0; row < 20'000; ++row) send_row(loader, "long", key_of(row));
+  import("short", "k");
+  EXPECT_EQ(pclose(loader), 0);
+  ASSERT_EQ(open(folder.path(), MDB_RDONLY), 0);
+  for (const char* name : {"long", "short"}) EXPECT_EQ(look_up(name), "");
+}
+
 TEST_F(DropInNotes, TheFirstCountDoesNotOutgrowAReadersMap) {
   mdb_env_close(std::exchange(env, nullptr));
   natively([](Transaction& transaction) {

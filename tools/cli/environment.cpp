@@ -19,6 +19,10 @@ bool has_notes(Snapshot& snapshot) {
   return snapshot.find_table(notes_table_name).has_value();
 }
 
+bool is_for_drop_in(Snapshot& snapshot, const std::filesystem::path& database) {
+  return database.extension() == ".mdb" || has_notes(snapshot);
+}
+
 }  // namespace
 
 std::vector<std::string> names_to_dump(Snapshot& snapshot) {
@@ -42,6 +46,11 @@ void count_commit(Transaction& transaction) {
   if (const std::optional<Table> notes = transaction.find_table(notes_table_name)) {
     transaction.add(*notes, lmdb::commit_count_key, 1);
   }
+}
+
+void create_shared_tables(Database& database, const std::filesystem::path& path) {
+  if (Snapshot snapshot = database.snapshot(); !is_for_drop_in(snapshot, path)) return;
+  for (const Bytes name : {notes_table_name, Bytes()}) database.table(name);
 }
 
 void LoadedTables::admit(Snapshot& before, const std::string& name, unsigned order) {
@@ -75,7 +84,7 @@ void LoadedTables::save_orders(Transaction& transaction) const {
 // The drop-in lists new tables when it opens a database, but cannot if it opens it read-only. To read the names
 // of all tables would be to conflict with whoever creates another.
 void LoadedTables::save_listing(Transaction& transaction, const std::filesystem::path& database) const {
-  if (database.extension() != ".mdb" && !has_notes(transaction)) return;
+  if (!is_for_drop_in(transaction, database)) return;
   transaction.create_table(notes_table_name);
   const Table unnamed = transaction.create_table("");
   std::vector<std::string> names;

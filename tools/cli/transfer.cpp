@@ -147,7 +147,10 @@ class TransactionLoader final : public Loader {
 
  private:
   void begin(const std::string& name, unsigned order) override {
-    if (!transaction_) transaction_ = database().begin();
+    if (!transaction_) {
+      create_shared_tables(database(), path());
+      transaction_ = database().begin();
+    }
     tables().admit(*transaction_, name, order);
     table_ = transaction_->create_table(name);
     keys_.clear();
