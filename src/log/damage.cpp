@@ -24,12 +24,21 @@ bool is_cut_short(const Log& log, LogPosition end) {
   return is_cut;
 }
 
+bool has_lost_header(const Log& log, Generation generation) {
+  return log.segments().find(generation) && !log.header_of(generation) &&
+         generation >= log.reset().reusable_below();
+}
+
 }  // namespace
 
-// The length alone would not do: any later allocation restores it.
+// The length alone would not do: any later allocation restores it. Nor would the newest header, if this flush wrote it.
 void notice_lost_segments(const Log& log, LogPosition end) {
   bool is_whole = false;
-  succeeds([&] { is_whole = !is_cut_short(log, end) && log.header_of(generation_of(end)); });
+  succeeds([&] {
+    const Generation before = generation_of(log.region()->flush.durable.load());
+    is_whole = !is_cut_short(log, end) && log.header_of(generation_of(end)) &&
+               (before >= generation_of(end) || !has_lost_header(log, before));
+  });
   if (!is_whole) log.reset().note_damage(end);
 }
 

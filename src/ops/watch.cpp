@@ -7,6 +7,7 @@
 // does not wake the caller, and a change that was undone does. Where a checkpoint has got there first, the
 // leaves' stamps decide, and may raise a false alarm.
 #include <algorithm>
+#include <deque>
 
 #include "api/state.h"
 #include "base/hooks.h"
@@ -29,26 +30,57 @@ struct Commit {
   std::vector<PageId> pages;
 };
 
-// Oldest first. Nullopt if the log no longer says.
-std::optional<std::vector<Commit>> commits_between(const Pager& pager, LogPosition begin, LogPosition end) {
-  std::vector<Commit> commits;
-  try {
-    const Log& log = pager.log();
-    log.scan(log.spans(begin, end), [&](ByteSpan record) {
+// The commits between two positions, oldest first. It reads ever longer stretches of the log, so a caller that is far
+// behind pays little for the first.
+class Commits {
+ public:
+  Commits(const Log& log, LogPosition begin, LogPosition end) : log_(log) {
+    unless_lost([&] {
+      for (const Span& span : log.spans(begin, end)) unread_.push_back(span);
+    });
+  }
+
+  // Nullopt at the end, or once the log no longer says.
+  std::optional<Commit> next() {
+    while (read_.empty() && !unread_.empty() && !is_lost_) unless_lost([&] { read_stretch(); });
+    if (read_.empty() || is_lost_) return std::nullopt;
+    Commit commit = std::move(read_.front());
+    read_.pop_front();
+    return commit;
+  }
+
+  bool is_lost() const { return is_lost_; }
+
+ private:
+  void read_stretch() {
+    const Span stretch = log_.first_records(unread_.front(), stretch_bytes_);
+    stretch_bytes_ = std::min(4 * stretch_bytes_, uint32_t{1} << offset_bits);
+    unread_.front().begin = stretch.end;
+    if (stretch.end == unread_.front().end) unread_.pop_front();
+    log_.scan({&stretch, 1}, [&](ByteSpan record) {
       const auto header = load<RecordHeader>(record.data());
       if (header.kind != RecordKind::commit) return;
-      std::vector<PageId>& pages = commits.emplace_back(Commit{header.end()}).pages;
+      std::vector<PageId>& pages = read_.emplace_back(Commit{header.end()}).pages;
       for_each_entry(record,
                      [&](uint32_t /*offset*/, const EntryHeader& entry) { pages.push_back(entry.page()); });
     });
-  } catch (const Overtaken&) {
-    return std::nullopt;
-  } catch (const Error& error) {
-    if (error.code() != Errc::corrupt) throw;
-    return std::nullopt;  // `begin` may be a position at which no record starts
   }
-  return commits;
-}
+
+  // The first position may be one at which no record starts.
+  void unless_lost(const std::function<void()>& read) {
+    try {
+      is_lost_ = caught(read, Errc::corrupt).has_value();
+    } catch (const Overtaken&) {
+      is_lost_ = true;
+    }
+  }
+
+  const Log& log_;
+  std::deque<Span> unread_;
+  std::deque<Commit> read_;
+  uint32_t stretch_bytes_ = 1024;
+  bool is_lost_ = false;
+};
 
 // Sleeps until the durable position is past `seen`. False at the deadline.
 bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
@@ -133,7 +165,7 @@ class Sight {
 
   // Whether the commit that leads from here to `after` changed the rows.
   bool changed_by(const Commit& commit, Sight& after) {
-    if (!after.shape().exists()) return true;
+    if (!shape().exists() || !after.shape().exists()) return shape().exists() != after.shape().exists();
     if (shape() != after.shape()) return differs(after, keys_);
     bool changed = false;
     for_each_leaf([&](PageId id, KeyRange keys) {
@@ -186,32 +218,37 @@ class Watch {
  private:
   bool has_few_telltales() const { return !telltales_.empty() && telltales_.size() <= few_pages; }
 
+  // The table may be newer than the position.
   void take_stock() {
-    if (!before_->shape().exists()) txn::fail_no_such_table(pager_.path(), table_);
+    if (!before_->shape().exists()) {
+      after_->move_to_newest();
+      if (!after_->shape().exists()) txn::fail_no_such_table(pager_.path(), table_);
+    }
     telltales_ = before_->telltales();
   }
 
   std::optional<Change> follow_log() {
     const LogPosition durable = pager_.durable();
-    const std::optional<std::vector<Commit>> commits =
-        has_few_telltales() && are_unchanged(pager_.log().region(), telltales_, seen_)
-            ? std::vector<Commit>()
-            : commits_between(pager_, seen_, durable);
-    if (!commits) return std::nullopt;
+    const bool untouched = has_few_telltales() && are_unchanged(pager_.log().region(), telltales_, seen_);
+    Commits commits(pager_.log(), untouched ? durable : seen_, durable);
+    std::optional<Commit> commit = commits.next();
+    if (commits.is_lost()) return std::nullopt;
     if (telltales_.empty()) {
       if (!before_->move_to(seen_)) return std::nullopt;
       take_stock();
     }
-    for (const Commit& commit : *commits) {
+    for (; commit; commit = commits.next()) {
       const auto is_telltale = [&](PageId id) { return std::ranges::binary_search(telltales_, id); };
-      if (std::ranges::any_of(commit.pages, is_telltale)) {
-        if (!after_->move_to(commit.end)) return std::nullopt;
-        if (before_->changed_by(commit, *after_)) return Change{Change::Kind::certain, number_of(commit.end)};
+      if (std::ranges::any_of(commit->pages, is_telltale)) {
+        if (!after_->move_to(commit->end)) return std::nullopt;
+        if (before_->changed_by(*commit, *after_))
+          return Change{Change::Kind::certain, number_of(commit->end)};
         before_.swap(after_);
         take_stock();
       }
-      seen_ = commit.end;
+      seen_ = commit->end;
     }
+    if (commits.is_lost()) return std::nullopt;
     seen_ = durable;
     // An old snapshot would serve as well, but would keep old versions and hold up compaction.
     if (after_->move_to(seen_)) before_.swap(after_);
@@ -251,10 +288,10 @@ Change wait_for_commit(Database& database, Position after, std::chrono::nanoseco
   Pager& pager = Database::State::engine_behind(database).pager();
   return ops::wait(pager, LogPosition{after}, timeout, [&, seen = LogPosition{after}]() mutable -> Change {
     const LogPosition since = std::exchange(seen, pager.durable());
-    const auto commits = ops::commits_between(pager, since, seen);
-    if (!commits) return {Change::Kind::possible, number_of(seen)};
-    return commits->empty() ? Change{Change::Kind::none, number_of(seen)}
-                            : Change{Change::Kind::certain, number_of(commits->front().end)};
+    ops::Commits commits(pager.log(), since, seen);
+    if (const std::optional<ops::Commit> first = commits.next())
+      return {Change::Kind::certain, number_of(first->end)};
+    return {commits.is_lost() ? Change::Kind::possible : Change::Kind::none, number_of(seen)};
   });
 }
 

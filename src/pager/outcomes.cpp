@@ -46,7 +46,15 @@ void Outcomes::await(Committer& committer, LogPosition position, const Deadline&
     note_doubt(position);
     throw Error(out_of_memory_);
   }
+  refuse_reader_behind_damage(position);
   background_.offer_to_reside();
+}
+
+// Only a handle that writes can checkpoint past it.
+void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
+  if (marks_ != nullptr || !Reset(region_).is_behind_damage(position)) return;
+  fail_outcome_unknown(region_.path(),
+                       "the log before it may be damaged, and no checkpoint has got past that");
 }
 
 bool Outcomes::is_durable(LogPosition ticket) {
@@ -65,6 +73,7 @@ bool Outcomes::is_durable(LogPosition ticket) {
   }
   if (ticket <= region_->flush.durable.load() && !region_.spoiled()) {
     if (marks_ != nullptr) marks_->after_flush();
+    refuse_reader_behind_damage(ticket);
     return true;
   }
   const LogPosition head = region_->log.head.key();
@@ -90,13 +99,15 @@ bool Outcomes::poll(LogPosition ticket) {
 // A transaction that wrote nothing can get here before the session has left any trace on the disk.
 bool Outcomes::defer(LogPosition position) {
   const LogPosition durable = region_->flush.durable.load();
-  if (position <= durable) return true;
-  if (generation_of(position) > generation_of(durable) + 1 ||
-      durable < start_of(region_.header().first_generation)) {
-    reached("outcome.ticket_too_far_ahead");
-    return false;
+  if (position > durable) {
+    if (generation_of(position) > generation_of(durable) + 1 ||
+        durable < start_of(region_.header().first_generation)) {
+      reached("outcome.ticket_too_far_ahead");
+      return false;
+    }
+    background_.flush(position);
   }
-  background_.flush(position);
+  last_deferred_.raise(position);
   return true;
 }
 

@@ -22,6 +22,7 @@ class Outcomes {
 
   // Has `position` made durable with nobody waiting. False if it cannot serve as a ticket: wait for it instead.
   [[nodiscard]] bool defer(LogPosition position);
+  LogPosition last_deferred() const { return last_deferred_.load(); }
   // Flushes what was deferred, and stops the background thread for good.
   void finish() { background_.finish(); }
 
@@ -44,6 +45,7 @@ class Outcomes {
  private:
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
+  void refuse_reader_behind_damage(LogPosition position) const;
 
   const Region& region_;
   Marks* marks_;
@@ -53,6 +55,7 @@ class Outcomes {
 
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
   Atomic<LogPosition> must_see_{};
+  Atomic<LogPosition> last_deferred_{};
 
   Error out_of_memory_;  // made while there is some. Copying it takes none
   BackgroundFlusher background_;

@@ -59,7 +59,7 @@ Engine::WorkspacePtr Engine::begin_snapshot() {
 
 Engine::WorkspacePtr Engine::begin_writing() {
   pager_.check_writable();
-  const bool has_deferred = last_deferred_.load() > pager_.durable();
+  const bool has_deferred = last_deferred() > pager_.durable();
   return begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
 }
 
@@ -76,14 +76,8 @@ Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   return result;
 }
 
-bool Engine::defer(LogPosition position) {
-  if (!pager_.outcomes().defer(position)) return false;
-  last_deferred_.raise(position);
-  return true;
-}
-
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
-  if (position <= pager_.durable()) return;
+  if (position <= pager_.durable() && !pager_.log().reset().is_behind_damage(position)) return;
   reached("txn.await_read_durable");
   const std::optional<Error> error =
       caught([&] { lane.committer().await_durable(position, deadline); }, Errc::outcome_unknown);

@@ -30,8 +30,8 @@ class Engine {
 
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers. False
   // if the caller must wait for it after all.
-  [[nodiscard]] bool defer(LogPosition position);
-  LogPosition last_deferred() const { return last_deferred_.load(); }
+  [[nodiscard]] bool defer(LogPosition position) { return pager_.outcomes().defer(position); }
+  LogPosition last_deferred() { return pager_.outcomes().last_deferred(); }
   // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
   void await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline);
   void await_read_durable(Lane& lane, LogPosition position) {
@@ -54,7 +54,6 @@ class Engine {
   platform::FileIdentity file_identity_;
   Claims claims_;
   Cleanup cleanup_;
-  platform::Atomic<LogPosition> last_deferred_{};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without a lock
   IdlePool<Workspace> idle_;
 };

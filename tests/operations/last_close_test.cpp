@@ -77,6 +77,22 @@ TEST_F(LastClose, WaitsForTheLocksOfAReapedWorker) {
   expect_main_file_is_whole();
 }
 
+TEST_F(LastClose, IsNotLeftToAnotherCloser) {
+  Database database = Database::open(path_);
+  const auto closer = stop_child_at("close.withdraws", [&] { Database::open(path_); });
+  reap_a_worker_whose_locks_stay();
+  instrumented::on_step([&](std::string_view step) {
+    if (step != "close.waits_for_the_dead") return;
+    board_->may_go = true;
+    std::this_thread::sleep_for(patience / 1000);
+  });
+  database.close();
+  board_->may_go = true;
+  closer->resume();
+  EXPECT_TRUE(closer->succeeds());
+  expect_main_file_is_whole();
+}
+
 TEST_F(LastClose, ReportsLocksThatOutstayItsWait) {
   Database database = Database::open(path_);
   reap_a_worker_whose_locks_stay();

@@ -163,6 +163,34 @@ TEST_P(LostLog, NorItsTicket) {
               FailsWith(Errc::outcome_unknown, "damaged"));
 }
 
+TEST_P(LostLog, NorThroughARetryAReaderOrAClose) {
+  Database other = open(), database = open(), reader = Database::open(path_, {.read_only = true});
+  const Table table = database.table("t");
+  put_rows(database, "lost", rows_);
+  const auto bill = [&](Transaction& transaction) {
+    if (!transaction.get(table, "order")) transaction.put(table, "order", "billed");
+  };
+  cut();
+  const Ticket ticket = database.update_deferred(bill);
+  ASSERT_TRUE(eventually([&] { return database.stats().durable >= ticket.position; }));
+  EXPECT_THAT([&] { database.update(bill); }, FailsWith(Errc::io, "damaged"));
+  EXPECT_THAT([&] { reader.wait(ticket); }, FailsWith(Errc::outcome_unknown, "damaged"));
+  EXPECT_THAT([&] { (void)reader.poll(ticket); }, FailsWith(Errc::outcome_unknown, "damaged"));
+  EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::outcome_unknown, "may be lost"));
+}
+
+TEST_F(LogDamage, AnEmptiedLogIsNoticedByTheFlushThatOpensASegment) {
+  put_rows(open(), "other", {{"key", "value"}});
+  commit_and_crash();
+  Database database = open();
+  const Table other = database.table("other");
+  Transaction transaction = database.begin();
+  EXPECT_TRUE(transaction.get(other, "key"));
+  transaction.put(other, "key", "later");
+  fs::resize_file(log_path_, 0);
+  EXPECT_THAT([&] { transaction.commit(); }, testing::Throws<Error>());
+}
+
 INSTANTIATE_TEST_SUITE_P(EmptiedCutOrZeroed, LostLog,
                          testing::Values(std::pair(0, 0), std::pair(512, 512), std::pair(0, 8 << 20)));
 

@@ -28,6 +28,30 @@ TEST_F(Watch, WakesForAnotherProcessesCommit) {
   EXPECT_TRUE(writer.succeeds());
 }
 
+TEST_F(Watch, FollowsATableThatIsNewerThanItsPosition) {
+  const Position before = position();
+  set("unrelated", "row");
+  const Table later = db().table("later");
+  const Position created = position();
+  const Position written = change([&](Transaction& transaction) { transaction.put(later, "k", "v"); });
+  EXPECT_EQ(wait_for_change(db(), later, {}, before, 0s).position, created);
+  EXPECT_EQ(wait_for_change(db(), later, {}, created, 0s).position, written);
+}
+
+TEST_F(Watch, ReadsNoMoreOfABacklogThanItNeeds) {
+  const Position before = position();
+  const Position first = set("key", "first");
+  for (uint64_t index = 0; index < 50; ++index) set(key_of(index), patterned(100, index));
+  set("key", "<the far end>");
+  const std::string log = path() + "-wal";
+  const uint64_t far_end = read_file(log).find("the far end");
+  overwrite(log, far_end, "#");
+  const Change seen = wait_for_commit(db(), before, 0s);
+  overwrite(log, far_end, "t");
+  EXPECT_EQ(seen.kind, Kind::certain);
+  EXPECT_EQ(seen.position, first);
+}
+
 TEST_F(Watch, SleepsThroughNeighboursSplitsAndRewritesOfTheSameValue) {
   const Range key{key_of(500), key_of(500) + '\0'};
   set(key.begin, "same");
