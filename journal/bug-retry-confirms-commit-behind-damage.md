@@ -6,7 +6,7 @@ Also `emptied-log-passes-when-a-segment-opens`. Found by a tester, which is a mo
   And if the next flush opened a segment, nobody noticed the loss at all, and 100 of 100 later commits were confirmed.
 - **Cause:** *durable* passes such a commit, and only two of the places that compare with it asked about damage. The flusher checked the log's length, which a new segment's allocation
   restores, and the newest header, which that very flush had written.
-- **Fix:** a transaction that wrote nothing, and a close, get past the damage first or fail. A read-only handle cannot, and says that it does not know. A flush that opens a segment also checks the header of the one before.
+- **Fix:** a transaction that wrote nothing, and a close, get past the damage first or fail. A read-only handle cannot, so it reads the log as a recovery would, and says that it does not know if that fails. A flush that opens a segment also checks the header of the one before.
 - **Cost:** one small read for each segment.
 - **Left:** a snapshot shows such a commit, since reads must go on so that the rows can be saved.
 - **Tests:** `LostLog.NorThroughARetryAReaderOrAClose`, `LogDamage.AnEmptiedLogIsNoticedByTheFlushThatOpensASegment`.

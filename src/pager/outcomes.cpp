@@ -6,7 +6,8 @@ namespace wharf {
 
 // A dead process's locks may outlast its reaping, so nothing tells which commits still have someone waiting.
 Outcomes::Outcomes(const Log& log, Marks* marks)
-    : region_(log.region()),
+    : log_(log),
+      region_(log.region()),
       marks_(marks),
       inherited_from_(region_->inherited.from.load()),
       inherited_to_(region_->inherited.to.load()),
@@ -50,11 +51,10 @@ void Outcomes::await(Committer& committer, LogPosition position, const Deadline&
   background_.offer_to_reside();
 }
 
-// Only a handle that writes can checkpoint past it.
+// Only a handle that writes can checkpoint past it. One that reads can tell a false alarm.
 void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
   if (marks_ != nullptr || !Reset(region_).is_behind_damage(position)) return;
-  fail_outcome_unknown(region_.path(),
-                       "the log before it may be damaged, and no checkpoint has got past that");
+  if (const std::optional<Error> damage = log_.find_damage()) fail_behind_damage(region_.path(), *damage);
 }
 
 bool Outcomes::is_durable(LogPosition ticket) {

@@ -47,6 +47,7 @@ class Outcomes {
   void note_doubt(LogPosition position);
   void refuse_reader_behind_damage(LogPosition position) const;
 
+  const Log& log_;
   const Region& region_;
   Marks* marks_;
   LogPosition inherited_from_;
