@@ -11,6 +11,7 @@
 // own can *give way*: it looks now and then whether others write to the disk, and goes slowly while they do.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -24,9 +25,12 @@ class PacedWriter {
   static constexpr uint64_t piece_bytes = 32 << 10;
 
   // `waiter` is a second description of the file, so that waiting uses up no failure that a sync of `file`
-  // would report.
-  PacedWriter(const platform::File& file, const platform::File& waiter) : file_(file), waiter_(waiter) {}
+  // would report. All that the thread uses is on the heap, since a library of fibers may swap the caller's stack out.
+  static std::unique_ptr<PacedWriter> create(platform::File file, platform::File waiter) {
+    return std::unique_ptr<PacedWriter>(new PacedWriter(std::move(file), std::move(waiter)));
+  }
 
+  const platform::File& file() const { return file_; }
   void write(uint64_t offset, ByteSpan bytes);
   void sync();
   void give_way() { gives_way_ = true; }  // call it first
@@ -37,13 +41,16 @@ class PacedWriter {
     uint64_t size;
   };
 
+  PacedWriter(platform::File file, platform::File waiter)
+      : file_(std::move(file)), waiter_(std::move(waiter)) {}
+
   void take_burst();
   bool disk_is_shared();
   void send_burst();
   void send_in_background();
 
-  const platform::File& file_;
-  const platform::File& waiter_;
+  const platform::File file_;
+  const platform::File waiter_;
   std::vector<Piece> unsent_;
   bool gives_way_ = false;
   // These are the sender's, while there is one.

@@ -44,19 +44,20 @@ void remove_leftover(const Path& path) {
          "is in the way, and cannot be removed; have its owner remove it, or choose another name");
 }
 
-File create_locked(const Path& target, std::span<const File* const> sources) {
+std::unique_ptr<PacedWriter> create_locked(const Path& target, std::span<const File* const> sources) {
   const Path path = platform::sibling_path(target, suffix);
   remove_leftover(path);
   std::optional<File> file = File::create_for(target, path, sources);
   if (!file) fail_taken(path);
   lock(*file);
-  return std::move(*file);
+  File waiter = open_again(*file);
+  return PacedWriter::create(std::move(*file), std::move(waiter));
 }
 
 }  // namespace
 
 PendingFile::PendingFile(Path path, std::span<const File* const> sources)
-    : path_(std::move(path)), file_(create_locked(path_, sources)), waiter_(open_again(file_)) {}
+    : path_(std::move(path)), writer_(create_locked(path_, sources)) {}
 
 PendingFile::~PendingFile() {
   succeeds([&] {
@@ -72,7 +73,7 @@ void PendingFile::check_is_ours() const {
 }
 
 void PendingFile::take_name() {
-  writer_.sync();
+  writer_->sync();
   reached("pending_file.before_rename");
   check_is_ours();
   platform::rename_file(file_.path(), path_);
@@ -88,7 +89,7 @@ bool PendingFile::is_temporary(const Path& path) {
 }
 
 void PendingFile::publish(const Claim& claim) {
-  writer_.sync();
+  writer_->sync();
   std::optional<File> replaced;  // its lock keeps openers out until the new name is durable
   while (!published_) {
     replaced.reset();

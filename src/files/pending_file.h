@@ -25,8 +25,8 @@ class PendingFile {
   ~PendingFile();
 
   const platform::File& file() const { return file_; }
-  void write(uint64_t offset, ByteSpan bytes) { writer_.write(offset, bytes); }
-  void give_way() { writer_.give_way(); }
+  void write(uint64_t offset, ByteSpan bytes) { writer_->write(offset, bytes); }
+  void give_way() { writer_->give_way(); }
   // Errc::outcome_unknown if it got the name, but that may not be durable.
   void publish(const Claim& claim);
   // Replaces a file that the caller has locked. This one keeps its flag, and its name is not yet durable.
@@ -40,9 +40,8 @@ class PendingFile {
   void check_is_ours() const;
 
   platform::Path path_;
-  platform::File file_;
-  platform::File waiter_;
-  PacedWriter writer_{file_, waiter_};
+  const std::unique_ptr<PacedWriter> writer_;
+  const platform::File& file_ = writer_->file();
   bool published_ = false;
 };
 

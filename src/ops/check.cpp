@@ -2,6 +2,7 @@
 
 #include "api/state.h"
 #include "base/page_image.h"
+#include "ops/fork_guard.h"
 #include "ops/live_pages.h"
 #include "ops/meter.h"
 #include "ops/page_runs.h"
@@ -102,18 +103,15 @@ void count_through_layers(CheckReport& report, PageReader& pages, std::span<cons
   }
 }
 
-}  // namespace
-}  // namespace ops
-
-CheckReport check(Database& database, const Pace& pace) {
+CheckReport check_database(Database& database, const Pace& pace) {
   Pager& pager = Database::State::engine_behind(database).pager();
   const std::unique_ptr<Lane> lane = pager.cold_lane();
   CheckReport report{.position = number_of(lane->pin(Start::durable)),
                      .page_bytes = pager.log().region().page_bytes()};
-  ops::note_damage(report, file_header_page, "the file's header",
-                   [&] { ops::check_header(pager.files().main_reader()); });
+  note_damage(report, file_header_page, "the file's header",
+              [&] { check_header(pager.files().main_reader()); });
   const Region& region = pager.log().region();
-  ops::note_damage(report, file_header_page, "the file's root and map", [&] {
+  note_damage(report, file_header_page, "the file's root and map", [&] {
     audit_blocks(pager.files().main_reader(), grid_of(region), [&] { return newest_root(region); });
   });
   if (const std::optional<Error> error = pager.log().find_damage()) {
@@ -123,16 +121,16 @@ CheckReport check(Database& database, const Pace& pace) {
 
   uint64_t pages_expected = 0;
   succeeds([&] { pages_expected = tree::pages_in(tree::runs_in_use(*lane)); });
-  ops::Meter meter(pager.path(), pace, pager.options().interrupted);
+  Meter meter(pager.path(), pace, pager.options().interrupted);
   meter.begin("checking", pages_expected * report.page_bytes);
-  ops::LivePages live(*lane, region);
-  ops::MeteredPages pages(live, meter);
+  LivePages live(*lane, region);
+  MeteredPages pages(live, meter);
   tree::CheckReport found = tree::check(pages);
   meter.report();
 
   for (tree::Damage& damage : found.damage) {
     uint64_t offset = 0;
-    caught([&] { offset = ops::file_offset_of(pager, damage.page); }, Errc::io);
+    caught([&] { offset = file_offset_of(pager, damage.page); }, Errc::io);
     report.damage.push_back({damage.page, offset, std::move(damage.owner), std::move(damage.cause)});
   }
   for (const tree::TreeSummary& tree : found.trees) {
@@ -144,9 +142,16 @@ CheckReport check(Database& database, const Pace& pace) {
   report.free_pages = found.free_pages;
   if (!found.damage.empty()) return report;
 
-  ops::note_damage(report, tree::root_page, "a large transaction",
-                   [&] { ops::count_through_layers(report, pages, found.trees); });
+  note_damage(report, tree::root_page, "a large transaction",
+              [&] { count_through_layers(report, pages, found.trees); });
   return report;
+}
+
+}  // namespace
+}  // namespace ops
+
+CheckReport check(Database& database, const Pace& pace) {
+  return ops::ForkGuard::run(ops::check_database, database, pace);
 }
 
 }  // namespace wharf

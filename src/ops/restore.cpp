@@ -13,6 +13,7 @@
 #include "format1/header.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
+#include "ops/fork_guard.h"
 #include "ops/raw_pages.h"
 #include "platform/output.h"
 #include "shared/deadline.h"
@@ -195,25 +196,35 @@ class Restore {
   BackupInfo info_;
 };
 
+BackupInfo restore_files(const std::vector<std::filesystem::path>& files, const std::filesystem::path& target,
+                         const RestoreOptions& options) {
+  std::vector<BackupReader> readers = read_backup_files(files);
+  std::vector<const platform::File*> sources(readers.size());
+  std::ranges::transform(readers, sources.begin(), &BackupReader::file);
+  Restore work(target, options, std::move(sources));
+  for (BackupReader& reader : readers) work.apply_all(reader);
+  return work.finish();
+}
+
+BackupInfo restore_stream(const ReadBytes& input, const std::filesystem::path& target,
+                          const RestoreOptions& options) {
+  Restore work(target, options);
+  BackupReader reader("the backup", input);
+  work.apply_all(reader);
+  return work.finish();
+}
+
 }  // namespace
 }  // namespace ops
 
 BackupInfo restore(const std::vector<std::filesystem::path>& files, const std::filesystem::path& target,
                    const RestoreOptions& options) {
-  std::vector<ops::BackupReader> readers = ops::read_backup_files(files);
-  std::vector<const platform::File*> sources(readers.size());
-  std::ranges::transform(readers, sources.begin(), &ops::BackupReader::file);
-  ops::Restore work(target, options, std::move(sources));
-  for (ops::BackupReader& reader : readers) work.apply_all(reader);
-  return work.finish();
+  return ops::ForkGuard::run(ops::restore_files, files, target, options);
 }
 
 BackupInfo restore(const ReadBytes& input, const std::filesystem::path& target,
                    const RestoreOptions& options) {
-  ops::Restore work(target, options);
-  ops::BackupReader reader("the backup", input);
-  work.apply_all(reader);
-  return work.finish();
+  return ops::ForkGuard::run(ops::restore_stream, input, target, options);
 }
 
 }  // namespace wharf

@@ -12,6 +12,7 @@
 #include "files/pending_file.h"
 #include "files/side_files.h"
 #include "format1/older_release.h"
+#include "ops/fork_guard.h"
 #include "ops/live_pages.h"
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
@@ -410,28 +411,33 @@ std::optional<SalvageReport> try_salvage_closed(const File& source, uint64_t mar
   return std::nullopt;
 }
 
-}  // namespace
-}  // namespace ops
-
-SalvageReport salvage(const std::filesystem::path& source, const std::filesystem::path& target,
-                      const OnProgress& on_progress) {
+SalvageReport salvage_file(const std::filesystem::path& source, const std::filesystem::path& target,
+                           const OnProgress& on_progress) {
   const platform::Path target_path = platform::resolve_output(target);
   const std::optional<platform::File> file =
       platform::File::open(platform::resolve_path(source.string()), platform::Access::read);
   if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");
 
   const Membership membership(*file);
-  if (!membership.try_freeze()) return ops::salvage_in_use(*file, target_path, on_progress);
-  if (const std::optional<uint64_t> mark = ops::closed_mark_of(*file)) {
+  if (!membership.try_freeze()) return salvage_in_use(*file, target_path, on_progress);
+  if (const std::optional<uint64_t> mark = closed_mark_of(*file)) {
     membership.withdraw();
-    std::optional<SalvageReport> report = ops::try_salvage_closed(*file, *mark, target_path, on_progress);
-    return report ? std::move(*report) : ops::salvage_in_use(*file, target_path, on_progress);
+    std::optional<SalvageReport> report = try_salvage_closed(*file, *mark, target_path, on_progress);
+    return report ? std::move(*report) : salvage_in_use(*file, target_path, on_progress);
   }
   // Or an upgrade would take our lock for an older release's.
   succeeds([&] {
     return is_format_1(*file) && format1::lock_out_older_releases(*file, format1::Purpose::read, Deadline(0));
   });
-  return ops::salvage_files(*file, false, target_path, on_progress);
+  return salvage_files(*file, false, target_path, on_progress);
+}
+
+}  // namespace
+}  // namespace ops
+
+SalvageReport salvage(const std::filesystem::path& source, const std::filesystem::path& target,
+                      const OnProgress& on_progress) {
+  return ops::ForkGuard::run(ops::salvage_file, source, target, on_progress);
 }
 
 }  // namespace wharf

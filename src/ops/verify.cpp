@@ -1,5 +1,6 @@
 // A verification is a restore that writes nothing.
 #include "ops/backup_chain.h"
+#include "ops/fork_guard.h"
 
 namespace wharf {
 namespace ops {
@@ -30,6 +31,16 @@ BackupInfo verify(std::vector<BackupReader> readers, const OnProgress& on_progre
   return last;
 }
 
+BackupInfo verify_files(const std::vector<std::filesystem::path>& files, const OnProgress& on_progress) {
+  return verify(read_backup_files(files), on_progress);
+}
+
+BackupInfo verify_stream(const ReadBytes& input, const OnProgress& on_progress) {
+  std::vector<BackupReader> readers;
+  readers.emplace_back("the backup", input);
+  return verify(std::move(readers), on_progress);
+}
+
 }  // namespace
 }  // namespace ops
 
@@ -40,7 +51,7 @@ BackupInfo describe_backup(const std::filesystem::path& file) {
 }
 
 BackupInfo verify_backups(const std::vector<std::filesystem::path>& files, const OnProgress& on_progress) {
-  return ops::verify(ops::read_backup_files(files), on_progress);
+  return ops::ForkGuard::run(ops::verify_files, files, on_progress);
 }
 
 BackupInfo verify_backup(const std::filesystem::path& file, const OnProgress& on_progress) {
@@ -48,9 +59,7 @@ BackupInfo verify_backup(const std::filesystem::path& file, const OnProgress& on
 }
 
 BackupInfo verify_backup(const ReadBytes& input, const OnProgress& on_progress) {
-  std::vector<ops::BackupReader> readers;
-  readers.emplace_back("the backup", input);
-  return ops::verify(std::move(readers), on_progress);
+  return ops::ForkGuard::run(ops::verify_stream, input, on_progress);
 }
 
 }  // namespace wharf

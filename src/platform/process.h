@@ -23,6 +23,7 @@ Nanos now();
 void sleep_for(Nanos duration);  // a signal may cut it short
 void spin_once();                // one turn of a busy wait
 void yield();
+void nap_if_real_time();  // for some microseconds, since nothing else takes its core from such a thread
 // How many cores this process may keep busy, by its affinity and its CPU limit. It may be seconds old.
 int usable_cores() noexcept;
 

@@ -1,6 +1,6 @@
 #include "output.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace bench {
 namespace {

@@ -1,4 +1,5 @@
 // stat and top.
+#include <fmt/ranges.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 

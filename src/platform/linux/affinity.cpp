@@ -34,6 +34,13 @@ std::optional<cpu_set_t> allowed_cores() {
   return CPU_EQUAL(&cores, &bound) ? unbound_cores : cores;
 }
 
+const std::optional<cpu_set_t> first_cores = allowed_cores();
+
+bool is_real_time() {
+  const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
+  return policy == SCHED_FIFO || policy == SCHED_RR;
+}
+
 }  // namespace
 
 void allow_binding() {
@@ -43,6 +50,20 @@ void allow_binding() {
 int count_allowed_cores() {
   const std::optional<cpu_set_t> cores = allowed_cores();
   return cores ? CPU_COUNT(&*cores) : CPU_SETSIZE;  // the call fails on a machine with more
+}
+
+std::optional<cpu_set_t> cores_away_from_real_time() {
+  cpu_set_t cores;
+  if (!first_cores || has_call_filter() || !is_real_time() || sched_getaffinity(0, sizeof cores, &cores) != 0)
+    return std::nullopt;
+  CPU_AND(&cores, &cores, &*first_cores);
+  CPU_XOR(&cores, &cores, &*first_cores);
+  return CPU_COUNT(&cores) != 0 ? std::optional(cores) : std::nullopt;
+}
+
+// A yield would let only its equals run.
+void nap_if_real_time() {
+  if (is_real_time()) sleep_for(20 * microsecond);
 }
 
 bool has_call_filter() {

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdint>
 
+#include "platform/linux/unpinned.h"
 #include "platform/process.h"
 
 namespace wharf::platform {
@@ -48,14 +49,17 @@ Range* range_around(const void* address) {
 // It asks the kernel directly. An allocator's or a sanitizer's own mmap() may be unsafe in a signal handler,
 // or take this for a store that races with other threads.
 //
-// Writable zeros are shared, since private ones would count towards the limit on the process's data.
+// Writable zeros are shared if they can be, since private ones would count towards the limit on the process's data.
 bool map_zeros(char* begin, size_t size, bool writable) {
   const int saved_errno = errno;
-  const long zeros =
-      syscall(SYS_mmap, begin, size, writable ? PROT_READ | PROT_WRITE : PROT_READ,
-              (writable ? MAP_SHARED : MAP_PRIVATE) | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE, -1, 0L);
+  const int protection = writable ? PROT_READ | PROT_WRITE : PROT_READ;
+  constexpr int flags = MAP_ANONYMOUS | MAP_NORESERVE;
+  const bool mapped = pins_new_mappings()
+                          ? map_unpinned(begin, size, protection, flags | MAP_PRIVATE, -1) != MAP_FAILED
+                          : syscall(SYS_mmap, begin, size, protection,
+                                    flags | MAP_FIXED | (writable ? MAP_SHARED : MAP_PRIVATE), -1, 0L) != -1;
   errno = saved_errno;
-  return zeros != -1;
+  return mapped;
 }
 
 bool replace_with_zeros(char* address) {

@@ -24,7 +24,14 @@ auto uninterrupted(Call call) {
   }
 }
 
-std::mutex& fork_mutex();  // no thread forks while this is held
+// No thread forks while one of these lives. They do not wait for each other, since one may wait for a stalled disk.
+class NoFork {
+ public:
+  NoFork();
+  NoFork(const NoFork&) = delete;
+  NoFork& operator=(const NoFork&) = delete;
+  ~NoFork();
+};
 
 enum class Links { stop, follow };
 
@@ -45,7 +52,7 @@ class Description {
   // Takes the descriptor that `call` returns. False, with errno set, if there is none.
   bool open(const std::function<int()>& call);
   bool is_open() const { return descriptor_ >= 0; }
-  bool is_lost() const { return !status_if_ours(); }  // the application has closed its descriptor
+  bool is_lost() const;  // the application has closed its descriptor
   FileIdentity identity() const { return identity_; }
   int descriptor() const { return descriptor_; }
 
@@ -65,6 +72,7 @@ class Description {
  private:
   friend struct Descriptions;
   std::optional<FileStatus> status_if_ours() const;
+  bool has_our_flags() const;
 
   int descriptor_ = -1;
   int flags_ = 0;

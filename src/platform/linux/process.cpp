@@ -11,10 +11,10 @@
 #include <cerrno>
 #include <ctime>
 #include <system_error>
-#include <thread>
 
 #include "base/fail.h"
 #include "platform/linux/affinity.h"
+#include "platform/linux/clock.h"
 #include "platform/linux/signals_blocked.h"
 #include "platform/linux/uncancellable.h"
 
@@ -43,9 +43,7 @@ std::atomic<uint64_t>& word_cleared_by_fork() {
 }  // namespace
 
 Nanos now() {
-  timespec time{};
-  clock_gettime(CLOCK_MONOTONIC, &time);
-  return time.tv_sec * second + time.tv_nsec;
+  return read_clock(CLOCK_MONOTONIC);
 }
 
 void sleep_for(Nanos duration) {
@@ -137,29 +135,46 @@ std::atomic<uint64_t>& process_counter() {
 }
 
 struct Thread::State {
-  std::thread thread;
+  // Returns an error number.
+  int start(const std::optional<cpu_set_t>& cores) {
+    pthread_attr_t attributes;
+    if (cores) {
+      pthread_attr_init(&attributes);
+      pthread_attr_setaffinity_np(&attributes, sizeof *cores, &*cores);
+    }
+    const int error = pthread_create(&thread, cores ? &attributes : nullptr, run, &body);
+    if (cores) pthread_attr_destroy(&attributes);
+    return error;
+  }
+
+  static void* run(void* body) noexcept {
+    allow_binding();
+    (*static_cast<std::function<void()>*>(body))();
+    return nullptr;
+  }
+
+  std::function<void()> body;
+  pthread_t thread{};
 };
 
-Thread::Thread(std::function<void()> body) : state_(std::make_unique<State>()) {
+Thread::Thread(std::function<void()> body) : state_(new State{std::move(body)}) {
   const SignalsBlocked blocked;
-  try {
-    state_->thread = std::thread([body = std::move(body)] {
-      allow_binding();
-      body();
-    });
-  } catch (const std::system_error& error) {
-    fail(Errc::io, "wharf", "cannot start a thread: ", error.what(), "; raise the limit on processes");
+  if (const std::optional<cpu_set_t> cores = cores_away_from_real_time(); cores && state_->start(cores) == 0)
+    return;
+  if (const int error = state_->start(std::nullopt)) {
+    fail(Errc::io, "wharf", "cannot start a thread: ", std::generic_category().message(error),
+         "; raise the limit on processes");
   }
 }
 
 // The process's last thread runs its exit handlers, which may close a database.
 Thread::~Thread() {
-  if (state_->thread.get_id() == std::this_thread::get_id()) {
-    state_->thread.detach();
+  if (pthread_equal(state_->thread, pthread_self()) != 0) {
+    pthread_detach(state_->thread);
     return;
   }
   const Uncancellable uncancellable;
-  state_->thread.join();
+  pthread_join(state_->thread, nullptr);
 }
 
 }  // namespace wharf::platform

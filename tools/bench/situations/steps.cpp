@@ -2,7 +2,7 @@
 // itself there; the driver then resumes it when its own time is up, or kills it where it stands.
 #include "harness/steps.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
 #include <sstream>

@@ -137,6 +137,8 @@ void yield() {
   sleep_for(5 * microsecond);
 }
 
+void nap_if_real_time() {}
+
 int usable_cores() noexcept {
   World& world = World::current();
   return static_cast<int>((world.plan.seed + world.scheduler.process().id) % 4 * 4);

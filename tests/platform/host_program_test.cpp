@@ -1,0 +1,210 @@
+// What a program may do to its own process without being stopped or killed for it.
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <fstream>
+
+#include "files/pending_file.h"
+#include "operations/fixture.h"
+#include "platform/calls.h"
+#include "platform/linux/affinity.h"
+#include "platform/linux/description.h"
+#include "platform/shared_memory.h"
+
+namespace wharf::test {
+namespace {
+
+using platform::Access;
+using platform::File;
+
+class HostProgram : public testing::Test {
+ protected:
+  static void in_child(const std::function<void()>& body) {
+    Child child(body);
+    EXPECT_TRUE(child.succeeds()) << child.ending();
+  }
+
+  const TempDir dir_;
+};
+
+// A library of fibers copies a stack away, and gives its place to another.
+TEST_F(HostProgram, MaySwapItsStackOutWhileAFileIsSentToTheDisk) {
+  in_child([&] {
+    constexpr size_t stack_bytes = 64 << 10, pieces = 32;
+    void* stack = mmap(nullptr, stack_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    std::atomic<bool> is_swapped_out = false;
+    std::atomic<size_t> sent = 0;
+    calls.on_write_back = [&](int, off_t, unsigned flags) {
+      EXPECT_TRUE(eventually([&] { return is_swapped_out.load(); }));
+      if (flags == SYNC_FILE_RANGE_WRITE) ++sent;
+    };
+    auto* pending = new (stack) PendingFile(dir_.file(), std::span<const File* const>());
+    pending->write(0, std::string(pieces * PacedWriter::piece_bytes, 'x'));
+    mprotect(stack, stack_bytes, PROT_NONE);
+    is_swapped_out = true;
+    EXPECT_TRUE(eventually([&] { return sent == pieces; }));
+    mprotect(stack, stack_bytes, PROT_READ | PROT_WRITE);
+    std::destroy_at(pending);
+  });
+}
+
+TEST_F(HostProgram, MayBlockEverySignalAroundACallWhileTheSharedMemoryIsCut) {
+  using Call = std::function<void(Database&, Transaction&, Cursor&, Table)>;
+  const std::vector<Call> each_call = {
+      [](Database& database, auto&&...) { std::ignore = database.snapshot(); },
+      [](Database& database, auto&&...) { std::ignore = database.stats(); },
+      [](auto&, Transaction& transaction, auto&, Table table) {
+        std::ignore = transaction.get(table, key_of(0));
+      },
+      [](auto&, Transaction& transaction, auto&, Table table) {
+        std::ignore = transaction.get(table, key_of(99));
+      },
+      [](auto&, Transaction& transaction, auto&, Table table) {
+        transaction.put(table, "k", std::string(40 << 20, 'v'));
+      },
+      [](auto&, Transaction& transaction, auto&, auto) { transaction.create_table("new"); },
+      [](auto&, Transaction& transaction, auto&, auto) { transaction.commit(); },
+      [](auto&, Transaction& transaction, auto&, auto) { transaction.rollback(); },
+      [](auto&, auto&, Cursor& cursor, auto) { cursor.last(); },
+      [](Database& database, auto&&...) { database.close(); }};
+  for (size_t index = 0; index < each_call.size(); ++index) {
+    SCOPED_TRACE(index);
+    in_child([&] {
+      const std::string path = concat(dir_.file(), index);
+      Database database = Database::open(path);
+      put_rows(database, "rows", numbered_rows(100, 500));
+      const Table table = database.table("rows");
+      Transaction transaction = database.begin();
+      Cursor cursor = transaction.scan(table);
+      cursor.first();
+      fs::resize_file(path + "-shm", 0);
+      platform::expect_faults();
+      sigset_t all;
+      sigfillset(&all);
+      pthread_sigmask(SIG_BLOCK, &all, nullptr);
+      succeeds([&] { each_call[index](database, transaction, cursor, table); });
+      pthread_sigmask(SIG_UNBLOCK, &all, nullptr);
+    });
+  }
+}
+
+TEST_F(HostProgram, MayFakeItsClock) {
+  in_child([] {
+    calls.clock_shift = 1'000'000;
+    const platform::Atomic<uint32_t> word{};
+    const platform::Nanos began = platform::now();
+    platform::futex_wait(word, 0, platform::millisecond);
+    calls.clock_shift = -1'000'000;
+    EXPECT_GT(platform::now(), began);
+  });
+}
+
+// Whether it could be made real-time, on one core.
+bool take_a_core() {
+  cpu_set_t core{};
+  CPU_SET(sched_getcpu(), &core);
+  const sched_param lowest{.sched_priority = 1};
+  return sched_setaffinity(0, sizeof core, &core) == 0 && sched_setscheduler(0, SCHED_FIFO, &lowest) == 0;
+}
+
+TEST_F(HostProgram, MayKeepACoreForARealTimeThread) {
+  if (platform::count_allowed_cores() < 2 || platform::has_call_filter())
+    GTEST_SKIP() << "no thread can be moved";
+  if (!Child([] { _exit(take_a_core() ? 0 : 1); }).succeeds()) GTEST_SKIP() << "real time is refused here";
+  in_child([] {
+    ASSERT_TRUE(take_a_core());
+    const platform::Thread thread([taken = sched_getcpu()] { EXPECT_NE(sched_getcpu(), taken); });
+  });
+}
+
+TEST_F(HostProgram, LetsOthersUseItsCoreWhileItPollsInRealTime) {
+  if (!Child([] { _exit(take_a_core() ? 0 : 1); }).succeeds()) GTEST_SKIP() << "real time is refused here";
+  in_child([&] {
+    Database database = Database::open(dir_.file());
+    const Table table = database.table("rows");
+    std::atomic<bool> may_sync = false;
+    calls.on_sync = [&](int) { EXPECT_TRUE(eventually([&] { return may_sync.load(); })); };
+    const Ticket ticket = database.update_deferred([&](Transaction& writer) { writer.put(table, "k", "v"); });
+    const auto sleeps = [] {
+      rusage usage{};
+      getrusage(RUSAGE_THREAD, &usage);
+      return usage.ru_nvcsw;
+    };
+    EXPECT_TRUE(take_a_core());
+    const long before = sleeps();
+    for (int poll = 0; poll < 100; ++poll) EXPECT_FALSE(database.poll(ticket));
+    EXPECT_GE(sleeps() - before, 10);
+    may_sync = true;
+    database.close();
+  });
+}
+
+uint64_t locked_kibibytes() {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "VmLck:") {
+  }
+  uint64_t size = 0;
+  status >> size;
+  return size;
+}
+
+TEST_F(HostProgram, MayLockItsMemoryWithoutPinningAFileOrWhatReplacesIt) {
+  in_child([&] {
+    constexpr size_t size = 256 << 20;
+    const File file = File::open(dir_.file(), Access::create).value();
+    file.truncate(size);
+    ASSERT_EQ(syscall(SYS_mlockall, MCL_FUTURE | MCL_ONFAULT), 0);  // a sanitizer's own does nothing
+    const platform::SharedMemory memory(file, 4096, size);
+    EXPECT_LT(locked_kibibytes() << 10, size / 2);
+    memory.data()[1] = 'x';
+    std::array<char, 2> bytes{};
+    file.read(0, bytes);
+    EXPECT_EQ(bytes[1], 'x');
+    file.truncate(0);
+    EXPECT_TRUE(memory.lost());
+    EXPECT_EQ(memory.data()[size - 1], 0);
+    EXPECT_LT(locked_kibibytes() << 10, size / 2);
+  });
+}
+
+TEST_F(HostProgram, GetsItsDescriptorsBackFromAFileSystemThatHasFailed) {
+  in_child([&] {
+    const auto count_descriptors = [] { return std::distance(fs::directory_iterator("/proc/self/fd"), {}); };
+    const auto before = count_descriptors();
+    Database database = Database::open(dir_.file());
+    put_rows(database, "rows", numbered_rows(1, 1));
+    calls.status_error = EIO;
+    succeeds([&] { database.close(); });
+    EXPECT_THAT([&] { Database::open(dir_.file()); }, FailsWith(Errc::io));
+    EXPECT_EQ(count_descriptors(), before);
+  });
+}
+
+TEST_F(HostProgram, UsesOtherDatabasesWhileAnOpenIsStalledAndAForkWaitsForIt) {
+  in_child([&] {
+    std::atomic<bool> is_stalled = false, may_go_on = false;
+    platform::Description stalled;
+    const std::jthread opener([&] {
+      stalled.open([&] {
+        const int descriptor = open("/dev/null", O_RDONLY);
+        is_stalled = true;
+        EXPECT_TRUE(eventually([&] { return may_go_on.load(); }));
+        return descriptor;
+      });
+    });
+    ASSERT_TRUE(eventually([&] { return is_stalled.load(); }));
+    const std::jthread forker([&] {
+      EXPECT_TRUE(
+          Child([&] { raise(stalled.is_open() && stalled.is_lost() ? SIGKILL : SIGTERM); }).is_killed());
+    });
+    put_rows(Database::open(dir_.file()), "rows", numbered_rows(1, 1));
+    may_go_on = true;
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test
