@@ -50,10 +50,31 @@ bool DatabaseObject::await_other_threads() {
   return is_alone();
 }
 
+// Or a program could end, after its close had returned, with another thread's still under way.
+void DatabaseObject::await_closer() {
+  const auto must_wait = [&] {
+    return closer_ && closer_->thread != std::this_thread::get_id() && closer_->forks == fork_count() &&
+           std::ranges::count(callers(), std::this_thread::get_id()) == 0;
+  };
+  while (must_wait())
+    without_gil([] { return std::this_thread::sleep_for(std::chrono::milliseconds(1)), true; });
+}
+
+void DatabaseObject::close() {
+  if (closed.exchange(true)) return await_closer();
+  closer_ = {std::this_thread::get_id(), fork_count()};
+  try {
+    close_as_first();
+  } catch (...) {
+    closer_.reset();
+    throw;
+  }
+  closer_.reset();
+}
+
 // A failure that loses nothing is a warning, since an exception from a `with` block would suggest that its
 // commits had failed. After a signal handler's exception, it is that one's context.
-void DatabaseObject::close() {
-  if (closed.exchange(true)) return;
+void DatabaseObject::close_as_first() {
   const bool is_alone = await_other_threads();
   Database closing = database.value();
   if (callers().empty()) database.reset();
@@ -63,8 +84,11 @@ void DatabaseObject::close() {
     if (error.code() == Errc::outcome_unknown || PyErr_Occurred() != nullptr) throw;
     if (!warn(error.what())) throw Raised{};
   }
-  if (!is_alone &&
-      !warn("the database stays open, and needs its log, until a call in another thread has ended"))
+  if (is_alone && callers().empty()) return;
+  if (!warn(is_alone
+                ? "the database stays open, and needs its log, until the call that this close is inside has "
+                  "ended"
+                : "the database stays open, and needs its log, until a call in another thread has ended"))
     throw Raised{};
 }
 

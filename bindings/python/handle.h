@@ -39,11 +39,18 @@ class DatabaseObject {
  private:
   std::vector<std::thread::id>& callers();
   bool await_other_threads();
+  void await_closer();
+  void close_as_first();
   void end_and_warn() noexcept;
 
   std::vector<std::thread::id> callers_;
   uint64_t forks_ = 0;  // when they were listed
   bool closer_waits_ = false;
+  struct Closer {
+    std::thread::id thread;
+    uint64_t forks;
+  };
+  std::optional<Closer> closer_;  // while a close is under way
 };
 
 // Returns `call(Database&)`, run without the GIL.

@@ -48,7 +48,7 @@ bool has_segments(const Log& log, LogPosition end) {
   return true;
 }
 
-// A horizon that moves shows a member at work too. Damage to the log is for those who need its bytes to report.
+// A horizon that moves shows a member at work too. Damage to the log is noted, and keeps no reader out.
 bool has_durable_records(const Log& log, LogPosition end) {
   const Region& region = log.region();
   bool whole = true;
@@ -60,7 +60,7 @@ bool has_durable_records(const Log& log, LogPosition end) {
     }
   };
   try {
-    caught(compare, Errc::corrupt, Errc::io);
+    log.noting_damage(end, compare);
   } catch (const Overtaken&) {
   }
   return whole;

@@ -31,13 +31,15 @@ void Tender::before_transaction(bool writes) {
   worker_.nudge();
 }
 
-// With nothing left over it leaves the timing to the Worker, which may then end its thread.
+// With nothing left over it leaves the timing to the Worker, which may then end its thread. Other processes' commits
+// must not keep it from that.
 std::optional<Nanos> Tender::step() {
   const Nanos now = platform::now();
   if (now < next_round_) return next_round_ - now;
   next_round_ = now + period_ / 2;
   reached("tend.round");
-  return tend() || period_ != usual_period ? std::optional(period_ / 2) : std::nullopt;
+  const bool more = tend() && !platform::main_thread_has_ended();
+  return more || period_ != usual_period ? std::optional(period_ / 2) : std::nullopt;
 }
 
 // Whether there is more to do soon. No task waits for another to succeed.

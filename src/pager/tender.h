@@ -21,8 +21,8 @@ class Tender {
  public:
   Tender(const Log& log, const FileSet& files, Marks& marks);
 
-  // Checks the shared state. The thread starts with a handle's first write, or with a read once the handle is a
-  // second old and there is a log to look after. So a short visit, or a reader of a closed file, has none.
+  // Checks the shared state. A handle that may write starts the thread as it opens, since others may leave their
+  // commits to it while it is idle. A read-only one does with a read, once it is a second old and there is a log.
   void before_transaction(bool writes);
   void stop() noexcept { worker_.stop(); }  // for good
 

@@ -11,6 +11,16 @@ constexpr size_t beats_bytes = 64;
 // A flusher that stalls is replaced within this time.
 constexpr platform::Nanos first_read_patience_min = platform::second;
 
+// This process may be unable to write the log, as under a limit on the size of files, while the committer can.
+bool is_flushed_by_another(Pager& pager, LogPosition position, const Deadline& deadline) {
+  for (LogPosition durable = pager.durable(); durable < position; durable = pager.durable()) {
+    if (deadline.passed()) return false;
+    reached("txn.leaves_flush_to_another");
+    pager.await_commit_after(durable, deadline.left());
+  }
+  return true;
+}
+
 }  // namespace
 
 // The upper area holds the count of cleanup's chunks, in a cache line of its own, and then the claims.
@@ -47,7 +57,10 @@ Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
     const Deadline deadline = pager_.deadline();
     const platform::Nanos least =
         must_see == pager_.outcomes().ordered_at_open() ? first_read_patience_min : 0;
-    await_read_durable(result->lane(), must_see, deadline.for_step(std::max(deadline.left(), least)));
+    const Deadline step = deadline.for_step(std::max(deadline.left(), least));
+    const std::optional<Error> error =
+        caught([&] { await_read_durable(result->lane(), must_see, step); }, Errc::io);
+    if (error && !is_flushed_by_another(pager_, must_see, Deadline(least))) throw Error(*error);
     result->begin(mode, start);
   }
   return result;

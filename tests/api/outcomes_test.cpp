@@ -8,6 +8,7 @@
 #include "api/fixture.h"
 #include "base/fail.h"
 #include "shared/generation.h"
+#include "support/failing_writes.h"
 
 namespace wharf::test {
 namespace {
@@ -228,6 +229,30 @@ TEST_F(Outcome, ANewHandleSettlesTheCommitOfAWriterThatLooksAlive) {
     ASSERT_TRUE(writer.stops());
     EXPECT_TRUE(has(open().snapshot(), step));
   }
+}
+
+TEST_F(Outcome, ANewHandleThatCannotFlushWaitsForTheCommitter) {
+  Database bystander = open();
+  bystander.update(putting("before"));
+  Child writer([&] {
+    Database database = open();
+    stopping_at_ = "commit.after_order";
+    database.update(putting("key"));
+    _exit(0);
+  });
+  ASSERT_TRUE(writer.stops());
+  Database reader = open();
+  instrumented::on_step([&](std::string_view step) {
+    if (step != "txn.leaves_flush_to_another") return;
+    writer.resume();
+    EXPECT_TRUE(eventually([&] { return bystander.stats().durable == bystander.stats().ordered; }));
+  });
+  {
+    const FailingWrites failing;
+    EXPECT_NO_THROW(reader.snapshot());
+  }
+  instrumented::on_step(nullptr);
+  EXPECT_TRUE(has(reader.snapshot(), "key"));
 }
 
 // Its flush is behind that of a stopped process, so it has to wait, and is paused in that wait.

@@ -63,8 +63,25 @@ class Closing(DatabaseTest):
             caller.join()
         self.assertEqual(self.files(), ["test.db"])
 
+    def test_a_second_close_waits_for_the_first(self):
+        self.put(b"k")
+        watcher = self.start_watcher()
+        first = threading.Thread(target=self.db.close)
+        with warnings.catch_warnings(record=True) as warned:
+            warnings.simplefilter("always")
+            first.start()
+            with self.assertRaises(wharf.Error):
+                while True:
+                    self.db.stats()
+            self.db.close()
+            done = warned or self.files() == ["test.db"]
+            first.join()
+        watcher.join()
+        self.assertTrue(done)
+
     def test_a_body_may_close_its_own_handle(self):
-        self.db.update(lambda txn: (txn.put(self.table, b"k", b"v"), self.db.close()))
+        with self.assertWarnsRegex(RuntimeWarning, "stays open"):
+            self.db.update(lambda txn: (txn.put(self.table, b"k", b"v"), self.db.close()))
         self.assertEqual(self.files(), ["test.db"])
         with wharf.open(self.path) as self.db:
             self.assertEqual(self.rows(), {b"k": b"v"})

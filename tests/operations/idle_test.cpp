@@ -159,6 +159,14 @@ TEST_F(Idle, ADeletedLogIsPutBackBeforeACrash) {
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
 
+TEST_F(Idle, AlsoByAHandleThatHasDoneNothing) {
+  crash_after(path_, {}, [&](Database& /*holder*/) {
+    put_rows(Database::open(path_), "t", rows_);
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
+  });
+  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
+}
+
 TEST_F(Idle, AnUnfinishedCopyOfTheLogIsRefused) {
   crash_after(path_, {}, [&](Database& database) {
     put_each(database, rows_);
@@ -229,12 +237,12 @@ TEST_F(Idle, AHandleThatHasSeenNewerSharedStateNoticesAtOnce) {
 
 // The sanitizers have threads of their own, or take a main thread that ends for a fault.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-TEST_F(Idle, AProgramEndsWithItsLastThread) {
+std::unique_ptr<Child> program_that_leaves_main(const std::string& path, const Rows& rows) {
   instrumented::always_choose(nullptr);
-  Child program([&] {
-    auto* database = new Database(Database::open(path_));
+  return std::make_unique<Child>([&] {
+    auto* database = new Database(Database::open(path));
     const Table table = database->table("t");
-    database->wait(database->update_deferred([&](Transaction& txn) { put_all(txn, table, rows_); }));
+    database->wait(database->update_deferred([&](Transaction& txn) { put_all(txn, table, rows); }));
     // The last thread runs this, and it is one of the database's own.
     on_exit(
         [](int /*status*/, void* open) {
@@ -251,8 +259,16 @@ TEST_F(Idle, AProgramEndsWithItsLastThread) {
         &context, [] { pthread_exit(nullptr); }, 0);
     setcontext(&context);
   });
-  EXPECT_TRUE(program.succeeds());
+}
+
+TEST_F(Idle, AProgramEndsWithItsLastThread) {
+  EXPECT_TRUE(program_that_leaves_main(path_, rows_)->succeeds());
   EXPECT_FALSE(fs::exists(log_));
+}
+
+TEST_F(Idle, EvenWhileAnotherCommits) {
+  const BusyWriter writer(path_, {}, 1);
+  EXPECT_TRUE(program_that_leaves_main(path_, rows_)->succeeds());
 }
 #endif
 

@@ -179,6 +179,15 @@ TEST_P(LostLog, NorThroughARetryAReaderOrAClose) {
   EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::outcome_unknown, "may be lost"));
 }
 
+TEST_F(LogDamage, AJoinerThatReadsItConfirmsNoCommitBehindIt) {
+  crash_after(path_, options_, [&](Database& database) {
+    bury_marker(database);
+    spoil_marker();
+    put_rows(open(), "later", {{"key", "value"}});
+  });
+  EXPECT_TRUE(contents_of(path_).contains("later"));
+}
+
 TEST_F(LogDamage, AnEmptiedLogIsNoticedByTheFlushThatOpensASegment) {
   put_rows(open(), "other", {{"key", "value"}});
   commit_and_crash();
