@@ -249,7 +249,7 @@ TEST_F(Outcome, ANewHandleThatCannotFlushWaitsForTheCommitter) {
   });
   {
     const FailingWrites failing;
-    EXPECT_NO_THROW(reader.snapshot());
+    EXPECT_NO_THROW((void)reader.snapshot());
   }
   instrumented::on_step(nullptr);
   EXPECT_TRUE(has(reader.snapshot(), "key"));
