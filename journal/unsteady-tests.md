@@ -11,8 +11,8 @@
 | TSan | 6,100; later 18,800 and 12,700 | 3; 0 and 1 |
 | plain, with a random sleep of up to 0.3 ms, and seldom 8, at one named step in 32 | 42,100; later 35,800 | 3; 2 |
 
-The sleeps found five in 5.5 core-hours, and TSan four in 17. And they make a failure easy to repeat: one that no plain run had shown came in 3% of runs. They were a patch to
-`reached`, in the main thread, the others or both, and are not in the repository.
+The sleeps found five in 5.5 core-hours, and TSan four in 17. And they make a failure easy to repeat: one that no plain run had shown came in 3% of runs. `scripts/shake`
+repeats the suites in that way.
 
 **What they were.**
 

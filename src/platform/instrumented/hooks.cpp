@@ -1,6 +1,9 @@
 #include "platform/instrumented/hooks.h"
 
 #include <atomic>
+#include <chrono>
+#include <cstdlib>
+#include <thread>
 
 namespace wharf {
 namespace {
@@ -17,6 +20,16 @@ std::atomic<const StepHandler*> step_handler;
 std::atomic<const char*> constant_choice;
 std::atomic<uint32_t> unusual_one_in;
 
+const bool shakes = std::getenv("WHARF_SHAKE") != nullptr;  // see scripts/shake
+
+// At one step in 32, for up to 0.3 ms, and seldom for up to 8.
+void sleep_at_random() {
+  const uint64_t now = std::chrono::steady_clock::now().time_since_epoch().count();
+  const uint64_t draw = now * 0x9E3779B97F4A7C15 >> 32;
+  if (draw % 32 != 0) return;
+  std::this_thread::sleep_for(std::chrono::microseconds((draw >> 12) % (draw % 4096 == 0 ? 8000 : 300)));
+}
+
 }  // namespace
 
 void instrumented::on_step(std::function<void(std::string_view)> handler) {
@@ -32,6 +45,7 @@ void instrumented::take_unusual_paths(uint32_t one_in) {
 }
 
 void reached(const char* step) {
+  if (shakes) sleep_at_random();
   const StepHandler* handler = step_handler.load(std::memory_order_acquire);
   if (handler != nullptr && handler->call) handler->call(step);
 }
