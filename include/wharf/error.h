@@ -13,13 +13,13 @@ enum class Errc {
   conflict = 1,      // another commit changed what this transaction read; run it again
   busy,              // the timeout passed first
   no_space,          // the disk is full, or a file-size limit was reached
-  outcome_unknown,   // the commit was ordered, but its flush failed or outlasted the timeout
+  outcome_unknown,   // the commit was ordered, but is not known to be durable; docs/api.md has the causes
   snapshot_expired,  // the old versions that this snapshot needs outgrew their cap or the disk
   corrupt,           // stored bytes are damaged
   limit_exceeded,    // past one of the limits in limits.h
   invalid_argument,
   not_found,     // no such database or table; an absent key is not an error
-  read_only,     // a write through a read-only handle
+  read_only,     // a write through a read-only handle, or the files' rights forbid it
   incompatible,  // not a database, another version, or files that do not belong together
   interrupted,   // Options::interrupted ended a wait
   io,            // any other refusal by the operating system

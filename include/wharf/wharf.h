@@ -1,6 +1,7 @@
 // Wharf: an ordered, transactional key-value store in one file, shared by many processes.
 //
-// Every failure is a wharf::Error. A Database may be used by any number of threads at once. A Snapshot
+// Every failure is a wharf::Error, or std::bad_alloc.
+// A Database may be used by any number of threads at once. A Snapshot
 // or Transaction, with its cursors, may be used by any thread, one at a time, and keeps its Database
 // open. After fork, a Database and its Tables work in the child; snapshots and transactions do not.
 #pragma once
@@ -93,8 +94,8 @@ class WHARF_API Cursor {
 
 // An unchanging view of the database: a prefix of the commit order that holds every commit which had
 // returned when it began, deferred ones once they were durable. It holds up no writer, however long it
-// lives. Taking one waits only to settle a commit that this process was told is in doubt, or that was in doubt
-// or a dead process's when this handle was opened.
+// lives, unless its user cannot write the files. Taking one waits only to settle a commit that this process was told
+// is in doubt, or that was not yet durable when this handle was opened.
 class WHARF_API Snapshot {
  public:
   Snapshot(Snapshot&&) noexcept;

@@ -115,7 +115,8 @@ wharf_status wharf_savepoint(wharf_txn* txn, uint64_t* savepoint);
 wharf_status wharf_rollback_to(wharf_txn* txn, uint64_t savepoint);
 
 /* Cursors. Close each one, before or after its transaction ends. A move fills in `key` and `value`,
- * unless they are NULL, with bytes that last until the next move. It returns WHARF_ABSENT on no row. */
+ * unless they are NULL, with bytes that last until the next move or the transaction's end.
+ * It returns WHARF_ABSENT on no row. */
 wharf_status wharf_scan(wharf_txn* txn, wharf_table table, const wharf_bytes* begin, const wharf_bytes* end,
                         wharf_cursor** cursor);
 wharf_status wharf_scan_prefix(wharf_txn* txn, wharf_table table, wharf_bytes prefix, wharf_cursor** cursor);
