@@ -15,6 +15,7 @@ enum Exit {
   system_error = 5,
   incompatible = 6,
   outcome_unknown = 7,
+  left_log = 8,
   interrupted = 130,
   output_closed = 141,
 };

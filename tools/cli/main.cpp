@@ -16,7 +16,8 @@ Exit codes:
   0  success                                   4  busy or timed out; try again
   1  no such key, table or database            5  no space, no permission or an I/O error
   2  bad arguments or input, or a refusal      6  not a database, or files that do not match
-  3  damage was found                          7  the commit may or may not have happened)";
+  3  damage was found                          7  the commit may or may not have happened
+  8  done, but the close failed: keep DB-wal with DB, and run `wharf checkpoint` once the cause is gone)";
 
 Exit exit_for(Errc code) {
   switch (code) {
@@ -134,17 +135,19 @@ bool Program::finish_closing() const {
   }
 }
 
-// A failed close leaves the status alone, or a script might repeat a command that has taken effect.
+// A failed close has a status of its own, or a script might repeat a command that has taken effect. One that only
+// reads has left the files no worse than it found them.
 int Program::run(int argument_count, char** arguments) {
-  const int status = run_command(argument_count, arguments);
+  int status = run_command(argument_count, arguments);
+  const bool has_written = status == success && opened_to_write_;
   for (Database& database : std::exchange(opened_, {})) {
     try {
       database.close();
-    } catch (const Error& error) {
-      const bool goes_on = status == success && opened_to_write_ && error.code() == Errc::busy;
-      if (!goes_on || !finish_closing()) complain(error, success);
     } catch (const std::exception& error) {
-      complain(error, success);
+      const auto* ours = dynamic_cast<const Error*>(&error);
+      if (has_written && ours != nullptr && ours->code() == Errc::busy && finish_closing()) continue;
+      complain(error, left_log);
+      if (has_written) status = left_log;
     }
   }
   return status;

@@ -402,6 +402,13 @@ test_maintenance() {
   wharf del hurried t absent --timeout 0
   [[ ! -e hurried-wal ]] || fail 'a command that succeeded left its log'
 
+  wharf put no-room t k old
+  exits 8 'No space left' with_faults put no-room t k new
+  exits 0 new with_faults get no-room t k
+  wharf checkpoint no-room >/dev/null
+  mv no-room moved
+  prints new wharf get moved t k
+
   numbered_rows a 20000 | wharf load db
   exits 0 'full backup' wharf backup db full
   numbered_rows b 2000 | wharf load db
