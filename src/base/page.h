@@ -104,6 +104,9 @@ class PageEditor : public PageReader {
   virtual char* create(PageId id) = 0;
   // How many more pages this commit can take. Going past it throws EditorFull.
   virtual uint32_t pages_left() const = 0;
+  // Page numbers can be reserved and never used, and then need disk space when they are. Once a commit has been
+  // refused that, this tells how many such pages start at `id`. Otherwise it gives 0.
+  virtual uint32_t lacking_room(PageId /*id*/) { return 0; }
   // A commit may be built several times. The edits between these two calls must depend only on `name`, on the
   // first user page and on the pages that they touch. False if an earlier build's edits still hold, and are in
   // place again: then skip them, and end_part too.

@@ -11,22 +11,43 @@
 namespace wharf {
 namespace {
 
-constexpr uint32_t paused_writers = 3;       // each may hold an extent of the reserve
-constexpr uint32_t reserve_share = 64;       // of the groups, up to a zone
-constexpr uint32_t growth_share = 64;        // of the file, up to a zone
-constexpr uint32_t recent_growth_share = 4;  // or of what it has grown by in this session
-constexpr uint32_t small_gap_share = 8;
+constexpr uint32_t paused_writers = 3;                   // each may hold an extent of the reserve
+constexpr uint32_t reserve_share = 64;                   // of the groups, up to a zone
+constexpr uint32_t growth_share = 64;                    // of the file, up to a zone
+constexpr uint32_t recent_growth_share = 4;              // or of what it has grown by in this session
+constexpr platform::Nanos slow_sync = platform::second;  // after which it grows by a zone
 constexpr uint64_t unused_segments_max = 2;
 
 uint32_t groups_below(const Grid& grid, PageId page_limit) {
   return grid.group_of(page_limit - 1) + 1;
 }
 
-// Page numbers can be reserved and never used. If few groups are empty for that, they get room too, so that
-// reusing a free page needs none.
-uint32_t groups_to_cover(const Grid& grid, PageId page_limit, uint64_t with_pages) {
-  const uint32_t all = groups_below(grid, page_limit);
-  return with_pages + with_pages / small_gap_share >= all ? all : with_pages;
+// A late caller can raise what is covered past what a compaction has left wanted.
+PageId pages_covered(const RoomState& room) {
+  return std::min(room.pages_covered.load(), room.pages_wanted.load());
+}
+
+// Whether that page and all below it have room, in gaps too.
+bool is_covered(const Region& region, PageId id) {
+  const RoomState& room = region->checkpoint.room;
+  const PageId covered = pages_covered(room);
+  return id < covered && std::min(room.groups_covered.load(), room.groups_wanted.load()) >=
+                             groups_below(grid_of(region), covered);
+}
+
+// Whether a commit has asked for room that it has not got.
+bool is_short(const RoomState& room) {
+  return room.groups_wanted.load() > room.groups_covered.load() ||
+         room.pages_wanted.load() > room.pages_covered.load();
+}
+
+// Runs `allocate`, which makes room for all that is wanted.
+void cover(RoomState& room, const std::function<void()>& allocate) {
+  const PageId pages = room.pages_wanted.load();
+  const uint32_t groups = room.groups_wanted.load();
+  allocate();
+  room.groups_covered.raise(groups);
+  room.pages_covered.raise(pages);
 }
 
 uint32_t tight_groups(const Grid& grid, uint32_t groups) {
@@ -53,35 +74,42 @@ uint64_t blocks_needed(const Region& region) {
 uint64_t growth_step(const Region& region, uint64_t blocks) {
   const Grid grid = grid_of(region);
   const uint64_t grown = blocks - std::min(blocks, region->checkpoint.room.blocks_at_start.get());
-  return std::min<uint64_t>(std::max(blocks / growth_share, grown / recent_growth_share),
-                            grid.first_page(grid.zone_groups));
+  const uint64_t zone = grid.first_page(grid.zone_groups);
+  if (region->checkpoint.room.growth_is_slow.get() != 0) return zone;
+  return std::min(std::max(blocks / growth_share, grown / recent_growth_share), zone);
 }
 
 // By fallocate, which never shortens the file: a late call that set the length could cut off a successor's
 // blocks. The word is swapped, not raised, so that a call from before a compaction does not count.
 void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
   Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
-  bool is_synced = false;  // one who lost the swap to another grower has little to add
+  uint64_t synced_from = UINT64_MAX;
   for (uint64_t before; (before = allocated.load()) < blocks; allocated.compare_exchange(before, blocks)) {
-    reached("room.before_allocate");
+    // One who lost the swap to another grower has synced all this already. In a crowd, more syncs would stall the sweep.
+    const bool needs_sync = before < std::exchange(synced_from, before);
+    needs_sync ? reached("room.before_allocate") : reached("room.lost_to_another_grower");
     region.check_exactly();
     files.main().allocate(before * region.page_bytes(), (blocks - before) * region.page_bytes());
-    if (std::exchange(is_synced, true)) continue;
+    if (!needs_sync) continue;
+    const platform::Nanos began = platform::now();
     // Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here.
     if (!succeeds([&] { files.main_reader().sync(); })) files.main_reader().sync();
+    region->checkpoint.room.growth_is_slow.set(platform::now() - began >= slow_sync ? 1 : 0);
   }
 }
 
 // A file that has had to grow once will probably grow again, and each step costs a sync.
 void allocate_needed(const Region& region, const FileSet& files) {
   RoomState& room = region->checkpoint.room;
-  const uint64_t needed = blocks_needed(region);
-  const bool has_grown = needed > room.blocks_at_start.get();
-  if (has_grown && needed > room.blocks_allocated.load() && !is_window_narrowed(region))
-    succeeds([&] { grow_ahead(region, files); });
-  allocate_to(region, files, needed);
-  if (has_grown && needed + growth_step(region, needed) / 2 > room.blocks_allocated.load())
-    room.growth_wanted.set(1);
+  cover(room, [&] {
+    const uint64_t needed = blocks_needed(region);
+    const bool has_grown = needed > room.blocks_at_start.get();
+    if (has_grown && needed > room.blocks_allocated.load() && !is_window_narrowed(region))
+      succeeds([&] { grow_ahead(region, files); });
+    allocate_to(region, files, needed);
+    if (has_grown && needed + growth_step(region, needed) / 2 > room.blocks_allocated.load())
+      room.growth_wanted.set(1);
+  });
 }
 
 // In steps, since XFS refuses a range that is longer than its free space.
@@ -112,16 +140,17 @@ void recover_room(const Region& region, const platform::File& file, const Root& 
   RoomState& room = region->checkpoint.room;
   const uint64_t file_blocks = file.status().size / region.page_bytes();
   const PageId page_limit = std::max(room.pages_wanted.load(), root.page_limit);
-  const uint32_t groups =
-      groups_to_cover(grid_of(region), page_limit, uint64_t{root.used_groups} + room.groups_wanted.load());
+  const uint32_t all = groups_below(grid_of(region), page_limit);
+  const uint32_t groups = std::min<uint64_t>(uint64_t{root.used_groups} + room.groups_wanted.load(), all);
   room.pages_covered.store(page_limit);
-  room.groups_covered.store(groups);
+  // The log's groups are overcounted, so they do not prove that there is no gap.
+  room.groups_covered.store(root.used_groups < all ? std::min(groups, all - 1) : all);
   room.pages_wanted.store(page_limit);
   room.groups_wanted.store(groups);
   room.full_images.store(root.full_images);
   room.end.store(std::min<uint64_t>(root.end, file_blocks));
   room.blocks_allocated.store(room.end.load());
-  room.blocks_at_start.set(file_blocks);
+  room.blocks_at_start.set(std::min(file_blocks, blocks_needed(region)));
 }
 
 bool should_empty(const Log& log) {
@@ -175,35 +204,42 @@ void release_room(const Region& region, const FileSet& files, uint64_t first,
 }
 
 void restore_reserve(const Region& region, const FileSet& files) {
-  if (region->checkpoint.room.blocks_allocated.load() >= blocks_needed(region)) return;
-  succeeds([&] { fill_holes(region, files.main()); });
-  allocate_to(region, files, blocks_needed(region));
+  cover(region->checkpoint.room, [&] {
+    if (region->checkpoint.room.blocks_allocated.load() >= blocks_needed(region)) return;
+    succeeds([&] { fill_holes(region, files.main()); });
+    allocate_to(region, files, blocks_needed(region));
+  });
 }
 
-// Below a wide gap in the page numbers, it is not known which groups have pages. Then each that a commit
-// creates a page in is taken for new, but for the highest.
-void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created) {
+uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& has_group_of) {
+  if (!is_short(region->checkpoint.room) || is_covered(region, id) || has_group_of(id)) return 0;
+  reached("room.gap_passed_over");
+  return grid_of(region).group_pages - grid_of(region).index_of(id);
+}
+
+// A group got room for a whole image with its first page, unless the database was smaller than that.
+void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,
+                         const HasGroupOf& has_group_of) {
   const Grid grid = grid_of(region);
   RoomState& room = region->checkpoint.room;
-  const PageId page_limit = std::ranges::max(created) + 1;
-  const PageId covered = room.pages_covered.load();
-  // A late caller can raise what is covered past what a compaction has left wanted.
-  if (page_limit <= std::min(covered, room.pages_wanted.load()) &&
-      room.groups_covered.load() >= groups_below(grid, covered))
-    return;
+  const PageId last = std::ranges::max(created);
+  if (is_covered(region, last)) return;
 
-  std::set<uint32_t> new_groups;
-  for (const PageId page : created) new_groups.insert(grid.group_of(page));
-  new_groups.erase(grid.group_of(covered - 1));
-  room.pages_wanted.raise(page_limit);
-  uint32_t before = 0, groups = 0;
+  std::set<uint32_t> groups;
+  for (const PageId page : created) groups.insert(grid.group_of(page));
+  std::erase_if(groups, [&](uint32_t group) { return has_group_of(grid.first_page(group)); });
+  const PageId covered = pages_covered(room);
+  if (groups.empty() && (last < covered || (is_short(room) && covered >= grid.group_pages)))
+    return void(room.pages_wanted.raise(last + 1));
+
+  if (is_short(room)) allocate_needed(region, files);  // or each refusal would add to what is wanted
+  room.pages_wanted.raise(last + 1);
+  uint32_t before = 0, after = 0;
   do {
     before = room.groups_wanted.load();
-    groups = groups_to_cover(grid, room.pages_wanted.load(), before + new_groups.size());
-  } while (!room.groups_wanted.compare_exchange(before, groups));
+    after = std::min<uint64_t>(before + groups.size(), groups_below(grid, room.pages_wanted.load()));
+  } while (!room.groups_wanted.compare_exchange(before, after));
   allocate_needed(region, files);
-  room.pages_covered.raise(page_limit);
-  room.groups_covered.raise(groups);
 }
 
 void make_room_for_blocks(const Region& region, const FileSet& files, uint32_t end, bool tight) {

@@ -13,6 +13,9 @@
 // other piece each raise a shared word, and then allocate for all the words. So the later of the two allows
 // for the other.
 //
+// Page numbers that were reserved and never used leave *gaps*: groups with no pages, and so with no room. Once a commit
+// has been refused, others pass over the free pages in those (tree/space.h).
+//
 // An allocation counts once it has been synced. Otherwise a power cut could undo it. And on ext4 with no journal,
 // a flush of the log can store the main file's inode without the block of extents that it has come to lead to.
 #pragma once
@@ -41,12 +44,19 @@ uint64_t blocks_to_keep(const Region& region, const Root& root);
 void release_room(const Region& region, const FileSet& files, uint64_t first,
                   const std::function<void()>& release);
 
+// Whether the main file or the log has any page in that page's group.
+using HasGroupOf = std::function<bool(PageId)>;
+
+// See PageEditor::lacking_room.
+uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& has_group_of);
+
 // These throw Errc::no_space. The main file is open for writing.
 
 // For a handle's first commit. A file that was restored or copied has no reserve, and may have holes.
 void restore_reserve(const Region& region, const FileSet& files);
 // Call before ordering a commit that creates these pages.
-void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created);
+void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,
+                         const HasGroupOf& has_group_of);
 // Call before a piece takes blocks below `end`.
 void make_room_for_blocks(const Region& region, const FileSet& files, uint32_t end, bool tight);
 

@@ -12,6 +12,7 @@ using namespace catalog_rows;
 
 constexpr size_t loan_runs_max = 24;  // which stay in the leaf at any page size
 constexpr uint32_t loans_per_chunk_max = 16;
+constexpr uint32_t entry_pages_max = 4;  // for the first entry, or for one that splits a leaf
 
 void take_runs(Fields& fields, std::vector<Run>& runs) {
   while (fields.bytes_left() > 0) runs.push_back(fields.take<Run>());
@@ -145,6 +146,9 @@ void spend_hidden(PageEditor& pages, uint64_t id, const std::vector<Run>& unused
 }
 
 std::optional<uint64_t> discard_tree(PageEditor& pages, PageId root) {
+  // Its entry may need a page, and on a full disk the tree's own may be all that there are.
+  if (pages.lacking_room(page_count(pages)) != 0 && destroy_chunk(pages, root, entry_pages_max))
+    return std::nullopt;
   const NodeHeader header = read_node(pages, root).node.header();
   if (header.level > 0 || header.root_flags != 0) return add_hidden(pages, root, HiddenTree::garbage).id;
   free_run(pages, {root, 1});

@@ -14,6 +14,18 @@ void check_page_count(const RunPage& space) {
     space.damaged("the page count is impossible");
 }
 
+// What is left of `run` on either side of `part`.
+std::array<Run, 2> around(Run run, Run part) {
+  return {Run{run.first, part.first - run.first},
+          Run{static_cast<PageId>(part.end()), static_cast<uint32_t>(run.end() - part.end())}};
+}
+
+void push_all_but(RunPageEditor& list, Run run, PageId id) {
+  for (const Run& rest : around(run, {id, 1})) {
+    if (rest.count != 0) list.push(rest);
+  }
+}
+
 // The runs at hand are in no order, so that taking or adding one changes two or three words.
 class Space {
  public:
@@ -24,17 +36,26 @@ class Space {
 
   uint32_t page_count() const { return page_.header().page_count; }
 
+  // Pages that lack room are taken only if no others are free.
   std::optional<Run> take_free(uint32_t wanted) {
-    if (page_.count() == 0) refill();
-    if (page_.count() == 0) return std::nullopt;
+    std::vector<Run> passed;
+    std::optional<Run> taken;
+    while (!taken) {
+      if (page_.count() == 0) refill();
+      if (page_.count() == 0) break;
+      const uint32_t index = best_fit(wanted);
+      const Run found = page_.run(index, page_count());
+      if (const Run usable = with_room(found, wanted); usable.count != 0) {
+        taken = take_part(index, usable);
+      } else {
+        passed.push_back(take_part(index, found));
+      }
+    }
+    for (const Run& run : passed) keep_at_hand(run);
+    if (taken || passed.empty()) return taken;
     const uint32_t index = best_fit(wanted);
     const Run found = page_.run(index, page_count());
-    if (found.count <= wanted) {
-      page_.remove(index);
-      return found;
-    }
-    page_.replace(index, {found.first + wanted, found.count - wanted});
-    return Run{found.first, wanted};
+    return take_part(index, {found.first, std::min(found.count, wanted)});
   }
 
   Run extend(uint32_t count) {
@@ -53,13 +74,10 @@ class Space {
     if (root_.ceiling != 0 && run.end() > root_.ceiling) {
       check_allocated(run);
       const uint32_t below = std::max(root_.ceiling, run.first) - run.first;
-      park({run.first + below, run.count - below});
-      if (below == 0) return;
-      run.count = below;
+      if (park({run.first + below, run.count - below})) run.count = below;
+      if (run.count == 0) return;
     }
-    run = join_neighbours(run);
-    if (page_.is_full()) spill_into(run.first + --run.count);
-    if (run.count > 0) page_.push(run);
+    keep_at_hand(run);
   }
 
   void link(PageId first, PageId last) {
@@ -78,8 +96,10 @@ class Space {
     if (id == 0) return false;
     const HeldRunPage list(*pages_, id);
     set(root_.unsorted, list.header().next);
-    for (uint32_t index = 0; index < list.count(); ++index) free(list.run(index));
-    free({id, 1});
+    std::vector<Run> runs{
+        {id, 1}};  // first, since it has room, and so can list the others if they are parked
+    for (uint32_t index = 0; index < list.count(); ++index) runs.push_back(list.run(index));
+    for (const Run& run : runs) free(run);
     return true;
   }
 
@@ -123,6 +143,44 @@ class Space {
     return best;
   }
 
+  // The run's first pages that have room, up to so many. It may have none.
+  Run with_room(Run run, uint32_t wanted) const {
+    uint64_t first = run.first;
+    for (uint32_t gap; first < run.end() && (gap = pages_->lacking_room(first)) != 0;) first += gap;
+    if (first >= run.end()) return {};
+    Run part{static_cast<PageId>(first), 1};
+    while (part.count < wanted && part.end() < run.end() && pages_->lacking_room(part.end()) == 0)
+      ++part.count;
+    return part;
+  }
+
+  // One of the run's pages that has room, or 0.
+  PageId list_page_in(Run run) const {
+    const PageId last = run.end() - 1;
+    return pages_->lacking_room(last) == 0 ? last : with_room(run, 1).first;
+  }
+
+  Run take_part(uint32_t index, Run part) {
+    const auto [below, above] = around(page_.run(index), part);
+    above.count == 0 ? page_.remove(index) : page_.replace(index, above);
+    if (below.count != 0) keep_at_hand(below);
+    return part;
+  }
+
+  void keep_at_hand(Run run) {
+    run = join_neighbours(run);
+    if (!page_.is_full()) return page_.push(run);
+    PageId id = list_page_in(run);
+    for (uint32_t index = 0; id == 0 && index < page_.count(); ++index) {
+      const Run other = page_.run(index, page_count());
+      id = list_page_in(other);
+      if (id != 0) page_.replace(index, std::exchange(run, other));
+    }
+    if (id == 0) id = run.first;
+    spill_into(id);
+    push_all_but(page_, run, id);
+  }
+
   // Removes the runs at hand that touch this one, and returns the whole.
   Run join_neighbours(Run run) {
     check_allocated(run);
@@ -142,9 +200,13 @@ class Space {
     write_root_record(*pages_, root_);
   }
 
-  // It sorts at most one page, which bounds the commit. If that yields nothing, the file grows a little.
+  // It sorts at most one page, which bounds the commit. If that yields nothing, the file grows a little, if it can.
   void refill() {
-    if (page_.header().next == 0 && !sort_one_page() && (root_.parked != 0 || root_.ceiling != 0)) {
+    const auto must_lift = [&] {
+      if (!sort_one_page()) return true;
+      return page_.count() == 0 && page_.header().next == 0 && pages_->lacking_room(page_count()) != 0;
+    };
+    if (page_.header().next == 0 && must_lift() && (root_.parked != 0 || root_.ceiling != 0)) {
       reached("tree.ceiling_lifted");
       page_.set_next(root_.parked);
       set(root_.parked, 0);
@@ -153,19 +215,27 @@ class Space {
     if (page_.count() == 0 && page_.header().next != 0) take_in_next();
   }
 
-  void park(Run run) {
+  // False if that takes a new list page, and none of the run's has room.
+  bool park(Run run) {
     if (root_.parked != 0) {
       RunPageEditor head = RunPageEditor::edit(*pages_, root_.parked);
       const Run last = head.count() == 0 ? Run{} : head.run(head.count() - 1);
-      if (last.end() == run.first)
-        return head.replace(head.count() - 1, {last.first, last.count + run.count});
-      if (!head.is_full()) return head.push(run);
+      if (last.end() == run.first) {
+        head.replace(head.count() - 1, {last.first, last.count + run.count});
+        return true;
+      }
+      if (!head.is_full()) {
+        head.push(run);
+        return true;
+      }
     }
-    const PageId id = run.first + --run.count;
+    const PageId id = list_page_in(run);
+    if (id == 0) return false;
     RunPageEditor head = RunPageEditor::create(*pages_, id);
     head.set_next(root_.parked);
     set(root_.parked, id);
-    if (run.count > 0) head.push(run);
+    push_all_but(head, run, id);
+    return true;
   }
 
   // Moving half leaves the space page far from both full and empty.

@@ -2,6 +2,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <deque>
 #include <fstream>
 
 #include "operations/fixture.h"
@@ -92,6 +93,22 @@ TEST_F(Checkpoints, ThatKeepOldVersionsLeaveTheReserveAlone) {
   EXPECT_GE(fs::file_size(path_) / options_.geometry.page_bytes, end + 5 * image_blocks);
 }
 
+// A filler holds its segment between its steps.
+TEST_F(Checkpoints, AndManyFillersKeepTheLogWithinItsCap) {
+  options_.geometry.segment_bytes = 1 << 20;
+  options_.log_bytes_max = 8 << 20;
+  const Database database = open();
+  const Pager pager(path_, options_);
+  std::deque<OwnSlot> slots;
+  std::deque<SegmentFiller> fillers;
+  for (int handle = 0; handle < 12; ++handle) {
+    fillers.emplace_back(pager.log().segments(), *slots.emplace_back(pager.log().region()));
+    for (int step = 0; step < 2; ++step) fillers.back().step();
+  }
+  for (uint64_t turn = 0; turn < 100; ++turn) put_rows(database, "t", {{"k", patterned(100'000, turn)}});
+  EXPECT_LE(fs::file_size(path_ + "-wal"), options_.log_bytes_max + 2 * options_.geometry.segment_bytes);
+}
+
 // The parameter is whether each try has a handle of its own.
 class WritersThatNeverWait : public Checkpoints, public testing::WithParamInterface<bool> {};
 
@@ -159,6 +176,14 @@ class SmallDisk : public Checkpoints {
     EXPECT_THAT(insert, FailsWith(Errc::no_space));
   }
 
+  // It has reserved all the pages for a value, and has written few. They leave a gap once it is killed.
+  std::unique_ptr<Child> stopped_load() const {
+    return stop_child_at("txn.wrote_layer_chunk", [&] {
+      Database database = open();
+      database.bulk_load(database.table("loaded")).append("k", patterned(3 << 20, 0));
+    });
+  }
+
   void expect_overwrites_on_a_disk_that_fills() const {
     Database database = open();
     overwrite(database, 0);
@@ -219,6 +244,83 @@ TEST_F(SmallDisk, TakesOverwritesAfterSessionsThatWereRefusedAndDied) {
       crash_after(path_, options_, [&](Database& database) { insert_until_full(database, 40); });
     const Database database = open();
     for (uint64_t turn = 0; turn < 20; ++turn) overwrite(database, turn);
+  });
+}
+
+TEST_F(SmallDisk, ThatIsFullTakesOverwritesBesideAPausedWriter) {
+  on_disk("size=12m", [&] {
+    const Database database = open();
+    const std::unique_ptr<Child> writer = stop_child_at("flush.before_write", [&] { overwrite(open(), 0); });
+    overwrite(database, 1);
+    fill_disk();
+    for (uint64_t turn = 2; turn < 1000; ++turn) overwrite(database, turn);
+  });
+}
+
+TEST_F(SmallDisk, ThatALoadHasFilledGetsItsSpaceBack) {
+  on_disk("size=12m", [&] {
+    Database database = open();
+    EXPECT_THAT([&] { database.bulk_load(database.table("loaded")).append("k", patterned(20 << 20, 0)); },
+                FailsWith(Errc::no_space));
+    const CompactReport report = compact(database, {.pace = full_speed});
+    EXPECT_LT(report.file_bytes_after, report.file_bytes_before / 2);
+  });
+}
+
+// The stored ones are single pages, so the gap fits best.
+TEST_F(SmallDisk, ThatIsFullReusesTheFreePagesThatItStores) {
+  options_.log_bytes_max = 6 * options_.geometry.segment_bytes;  // which leaves it little to give back
+  on_disk("size=24m", [&] {
+    Database database = open();
+    for (uint64_t row = 0; row < 4000; ++row) put_rows(database, "old", {{key_of(row), patterned(900, row)}});
+    put_rows(database, "new", {{"for the staging buffer", patterned(20'000, 0)}});
+    std::unique_ptr<Child> load = stopped_load();
+    const Table table = database.table("old");
+    for (uint64_t row = 0; row < 4000; row += 2)
+      database.update([&](Transaction& txn) { txn.erase(table, key_of(row)); });
+    load.reset();
+    ASSERT_TRUE(eventually([&] { return database.checkpoint(), check(database).free_pages > 4500; }));
+    fill_disk();
+    for (uint64_t row = 0; row < 500; ++row) put_rows(database, "new", {{key_of(row), patterned(2000, row)}});
+    database.checkpoint();
+  });
+}
+
+// A recovery overcounts the log's groups, which must not pass for room in the gap.
+TEST_F(SmallDisk, ThatIsFullAfterACrashTakesOnlyWhatItCanCheckpoint) {
+  on_disk("size=24m", [&] {
+    {
+      const Database database = open();
+      const std::unique_ptr<Child> load = stopped_load();
+      put_rows(database, "above", {{"k", patterned(9000, 0)}});
+    }
+    crash_after(path_, options_, [&](Database& database) {
+      database.checkpoint();
+      for (char turn = 1; turn < 100; ++turn)
+        put_rows(database, "above", {{"k", turn + std::string(9000, 0)}});
+    });
+    Database database = open();
+    ASSERT_GT(check(database).free_pages, 3000);
+    fill_disk();
+    insert_until_full(database, 10);
+    database.checkpoint();
+    for (uint64_t turn = 0; turn < 100; ++turn) overwrite(database, turn);
+  });
+}
+
+TEST_F(SmallDisk, WithNoFreePageLetsATableBeDropped) {
+  on_disk("size=6m", [&] {
+    Database database = open();
+    const Table table = database.table("t");
+    insert_until_full(database, 1);
+    EXPECT_THAT(
+        [&] {
+          for (int name = 0;; ++name) database.table(concat("empty ", name));
+        },
+        FailsWith(Errc::no_space));
+    ASSERT_EQ(check(database, full_speed).free_pages, 0);
+    database.update([&](Transaction& txn) { txn.drop_table(table); });
+    put_rows(database, "new", numbered_rows(100, 100));
   });
 }
 

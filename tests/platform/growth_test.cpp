@@ -44,5 +44,27 @@ TEST(Growth, IsSyncedBeforeACheckpointRests) {
   expect_sync_between("piece.writes_new_blocks", "sweep.rests", 300);
 }
 
+TEST(Growth, TakesFewStepsWhereSyncsAreSlow) {
+  const TempDir dir;
+  put_rows(Database::open(dir.file()), "first", {});
+  fs::resize_file(dir.file(), 10 << 20);  // as growing ahead leaves it
+  const auto load = [&] {
+    static thread_local bool is_growing = false;
+    std::atomic<int> slow_syncs = 0;
+    instrumented::on_step([](std::string_view step) { is_growing = step == "room.before_allocate"; });
+    calls.on_sync = [&](int /*descriptor*/) {
+      if (!std::exchange(is_growing, false)) return;
+      ++slow_syncs;
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+    };
+    Database database = Database::open(dir.file());
+    BulkLoader loader = database.bulk_load(database.table("t"));
+    for (uint64_t row = 0; row < 1000; ++row) loader.append(key_of(row), patterned(20'000, row));
+    loader.commit();
+    EXPECT_LE(slow_syncs, 5);
+  };
+  EXPECT_TRUE(Child(load).succeeds());
+}
+
 }  // namespace
 }  // namespace wharf::test

@@ -22,6 +22,7 @@ class Chunk final : public PageEditor {
   char* edit(PageId id) override { return pages_.edit(id); }
   char* create(PageId id) override { return pages_.create(id); }
   uint32_t pages_left() const override { return std::max(pages_.pages_left(), floor_) - floor_; }
+  uint32_t lacking_room(PageId id) override { return pages_.lacking_room(id); }
   Scratch& scratch() override { return pages_.scratch(); }
 
   PageEditor& whole_commit() { return pages_; }

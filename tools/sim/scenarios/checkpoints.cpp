@@ -69,7 +69,7 @@ void roots_in_full_log(Plan& plan) {
   cast(plan, {2, 1, 1200}, {{blind_write, 1}});
   plan.options.log_bytes_max = 6 * uint64_t{plan.options.geometry.segment_bytes};
   plan.keys = 600;
-  plan.value_bytes_max = 40;
+  plan.value_bytes_max = 200;
   plan.operations_max = 1;
   plan.unusual_one_in = 1;
   plan.choices = {"sweep.small_piece", "sweep.early_rewrite"};

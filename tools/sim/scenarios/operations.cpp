@@ -124,6 +124,15 @@ void compaction_on_full_disk(Plan& plan) {
   plan.script = {{.step = "compact.reserved_tail", .fault = Fault::fill_disk, .delay_max = 20'000}};
 }
 
+// Loads die with pages that they have reserved and not written, and then the disk is mostly full.
+void gaps_on_full_disk(Plan& plan) {
+  cast(plan, {3, 1, 80}, {{update, 8}, {bulk_load, 5}, {change_tables, 2}, {compact, 1}, {checkpoint, 3}});
+  plan.keys = 120;
+  plan.value_bytes_max = 3000;
+  plan.script.assign(3, {.step = "txn.wrote_layer_chunk", .fault = Fault::kill, .one_in = 6});
+  plan.script.insert(plan.script.end(), 200, {.step = "commit.after_order", .fault = Fault::fill_disk});
+}
+
 void growth_during_compaction(Plan& plan) {
   shrinking(plan);
   plan.script = {{.step = "compact.before_truncate", .fault = Fault::pause},
@@ -148,6 +157,7 @@ Scenarios operations_scenarios() {
       {"full-after-drop", full_after_drop},
       {"full-after-punch", full_after_punch},
       {"compaction-on-full-disk", compaction_on_full_disk},
+      {"gaps-on-full-disk", gaps_on_full_disk},
       {"late-punch", late_punch},
       {"growth-during-compaction", growth_during_compaction},
   };
