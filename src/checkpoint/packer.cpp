@@ -144,7 +144,7 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
 }
 
 // Returns how many of the groups it has dealt with.
-size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight) const {
+size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight) {
   const Snapshots snapshots = piece.open_snapshots();
   const size_t count_max =
       std::min<size_t>(groups.size(), tight ? groups_per_tight_piece(region_) : SIZE_MAX);
@@ -160,14 +160,19 @@ size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piec
     if (GroupVersions none; change == Change::drop) {
       zone->drop(group);
     } else if (!zone->rewrite(group, none)) {
-      fail(Errc::io, region_.path(), "cannot be compacted, since one of the ", grid().group_pages,
-           " pages from ", grid().first_page(group),
-           " is unreadable or damaged; check the database, and salvage it if this lasts");
+      skipped_group_ = group;
     }
     piece.show_progress();
   }
   if (zone) zone->finish();
   return done;
+}
+
+void Packer::check_nothing_was_skipped() const {
+  if (!skipped_group_) return;
+  fail(Errc::io, region_.path(), "one of the ", grid().group_pages, " pages from ",
+       grid().first_page(*skipped_group_), " is unreadable or damaged, so those were not compacted; ",
+       "check the database, and salvage it if this lasts");
 }
 
 bool Packer::change_groups(Change change, std::span<const uint32_t> groups) {
@@ -213,6 +218,7 @@ void Packer::rewrite_groups() {
       if (zone == 0) zones = grid().zone_of(groups_of(piece) - 1) + 1;
       groups.clear();
       for (uint32_t group = grid().first_group(zone); const Line& line : piece.map().lines_of_zone(zone)) {
+        if (piece.map().is_unreadable(group)) skipped_group_ = group;
         if (line.bundle_bytes() != 0 || !line.past.empty()) groups.push_back(group);
         ++group;
       }

@@ -21,6 +21,8 @@ class Packer {
   Packer(const Log& log, const FileSet& files, Marks& marks, LogKeeper& keeper, Caller caller);
 
   const Grid& grid() const { return tools_.grid; }
+  // Errc::io if a group has had to be left as it was, since one of its pages could not be built.
+  void check_nothing_was_skipped() const;
 
   // Forgets whole groups. Nobody may read or create these pages meanwhile, and the log has no changes to them.
   void drop_pages(PageId first, PageId end);
@@ -46,7 +48,7 @@ class Packer {
   void with_piece(const std::function<void(Piece&)>& work);
   bool publish_piece(Change change, const std::function<void(Piece&, bool tight)>& work);
   bool change_groups(Change change, std::span<const uint32_t> groups);
-  size_t change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight) const;
+  size_t change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight);
   uint32_t file_blocks() const;
   uint32_t piece_blocks() const;
 
@@ -58,6 +60,7 @@ class Packer {
   Appender appender_;
   PieceTools tools_;
   uint64_t roots_ = 0;
+  std::optional<uint32_t> skipped_group_;
 };
 
 }  // namespace wharf

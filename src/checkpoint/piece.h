@@ -41,9 +41,11 @@ struct PieceTools {
   // For a first opener whom nobody has joined yet, and whose file is marked in use. No late write can come
   // then, so its roots can be named in the file's header, and need no room in the log.
   bool alone = false;
+  std::vector<Extent> bad_blocks;  // where writes have failed. Its pieces go around them
 };
 
-// Every call throws Overtaken once another has taken the fence. After any exception, drop the piece.
+// Every call throws Overtaken once another has taken the fence, as does a write that the next piece should make
+// elsewhere. After any exception, drop the piece.
 // A tight one may use the room that is kept for a full disk; see checkpoint/room.h.
 class Piece final : public RootWriter {
  public:
@@ -77,6 +79,7 @@ class Piece final : public RootWriter {
   Piece(PieceTools& tools, Last last);
   static Last load_root(PieceTools& tools, const Deadline& deadline);
   void raise_horizon();
+  void write_or_shun(uint64_t offset, ByteSpan bytes);
   void give_back(Extent blocks, const std::function<void()>& call);
   void make_room(uint32_t end) override;
   void log_root(const RootRef& ref, const Deadline& deadline);

@@ -2,7 +2,12 @@
 //
 // It never drops what it cannot read. A damaged part stays in its line with all that is older, and what is
 // newer goes in one bundle above it. That lasts until a read succeeds, or its bad pages are written whole.
+//
+// Lines that cannot be read stay too. Their bundles may share a block with any other of the zone's, so those
+// stay as if they were damaged, and new ones get blocks of their own.
 #pragma once
+
+#include <set>
 
 #include "checkpoint/group_reader.h"
 #include "checkpoint/merge_policy.h"
@@ -35,13 +40,15 @@ class ZoneWriter {
   void finish();
 
  private:
-  Line& line_of(uint32_t group) { return lines_.at(group - first_group_); }
+  Line& line_of(uint32_t group);
+  bool must_stay(const Part& bundle) const;
   MutableBytes blank_pages();
   MutableBytes page_at(uint32_t index);
   void join(GroupVersions& versions);
   void shrink_whole_versions(uint32_t group, GroupVersions& versions);
   uint64_t mean_added(uint32_t group, const GroupVersions& versions);
   uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
+  uint32_t free_a_level(uint32_t group);
   bool write_image(uint32_t group, const GroupVersions& versions);
   Part write_past(uint32_t group, const GroupVersions& past);
   void add_bundle(uint32_t group, uint32_t level, GroupVersions& versions);
@@ -53,7 +60,8 @@ class ZoneWriter {
   const Snapshots& snapshots_;
   uint32_t zone_;
   uint32_t first_group_;
-  std::vector<Line> lines_;  // one for every group
+  std::vector<Line> lines_;        // one for every group
+  std::set<uint32_t> unreadable_;  // the groups whose lines are only blanks in that
   ExtentSet old_blocks_;
   ZoneSizes sizes_;
   uint32_t first_merged_ = UINT32_MAX;

@@ -1,7 +1,7 @@
 // Compaction first makes the database's pages fewer, by ordinary commits, and then its blocks
 // (checkpoint/packer.h). Along the way it clears what erased rows have left in either.
 //
-//  1. Clear the nodes (scrubber.h).
+//  1. Free the leaks (tree/leaks.h), and clear the nodes (scrubber.h).
 //  2. Set a ceiling, so that nobody allocates in the *tail* above it, and move what is in use there (mover.h).
 //  3. Reserve the tail for a hidden tree of ours. Nobody else uses it while we live, however long we pause,
 //     and if we die it is freed like any other. Clear the pages that are still free.
@@ -21,6 +21,7 @@
 #include "ops/page_runs.h"
 #include "ops/scrubber.h"
 #include "tree/catalog.h"
+#include "tree/leaks.h"
 #include "tree/writer.h"
 
 namespace wharf {
@@ -60,8 +61,9 @@ class Compaction {
   CompactReport run() {
     report_.file_bytes_before = pager_.files().main_reader().status().size;
     finish_cleanup();
-    await_hidden_rows();
-    Scrubber scrubber(pager_, *lane_, meter_);
+    omissions_.spare([&] { await_hidden_rows(); });
+    omissions_.spare([&] { free_leaks(); });
+    Scrubber scrubber(pager_, *lane_, meter_, omissions_);
     meter_.begin("clearing erased rows", 0);
     scrubber.scrub_trees();
     shed_pages(scrubber);
@@ -77,6 +79,8 @@ class Compaction {
     report_.released_bytes = packer_.clear_free_blocks();
     if (options_.shorten_file) shorten();
     report_.file_bytes_after = pager_.files().main_reader().status().size;
+    omissions_.spare([&] { packer_.check_nothing_was_skipped(); });
+    omissions_.report();
     if (is_held_up_) {
       fail(Errc::busy, pager_.path(),
            "was compacted but for the pages held by a bulk load, a large transaction or another compaction, ",
@@ -97,7 +101,33 @@ class Compaction {
   }
 
   void finish_cleanup() {
-    again_if_expired([&] { engine_.cleanup().finish(*lane_); });
+    const txn::Drain drain = again_if_expired([&] { return engine_.cleanup().finish(*lane_); });
+    if (drain.stuck().empty()) return;
+    omissions_.note(drain.stuck().begin()->second);
+    is_held_up_ = true;  // to wait for those would be in vain
+  }
+
+  // It starts again if they change meanwhile.
+  void free_leaks() {
+    for (;;) {
+      tree::Leaks left;
+      const std::optional<std::vector<Run>> runs = in_snapshot(*lane_, [&](PageReader& pages) {
+        left.version = tree::read_root_record(pages).leaks_version;
+        std::optional<std::vector<Run>> found = tree::leaked_runs(pages);
+        if (!found && tree::may_have_leaks(tree::read_root_record(pages))) {
+          fail(Errc::corrupt, pager_.path(), "is damaged, so the pages that were left of a damaged table or ",
+               "value cannot be found; check the database");
+        }
+        return found;
+      });
+      if (!runs) return;
+      left.runs = *runs;
+      do {
+        tree::Leaks rest;
+        txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk& pages) { rest = tree::free_leaks(pages, left); });
+        left = rest;
+      } while (!left.runs.empty());
+    }
   }
 
   uint64_t offset_of_page(uint64_t id) const { return id * pager_.log().region().page_bytes(); }
@@ -200,7 +230,7 @@ class Compaction {
       meter_.begin("moving", offset_of_page(planned->count));
       set_ceiling(planned->first);
       for (int pass = 0; pass < passes_max; ++pass) {
-        Mover mover(engine_, *lane_, meter_, planned->first);
+        Mover mover(engine_, *lane_, meter_, omissions_, planned->first);
         const uint64_t moved = mover.run();
         straddling_pages_ = std::max(straddling_pages_, mover.straddling_pages());
         report_.moved_pages += moved;
@@ -287,6 +317,7 @@ class Compaction {
   const CompactOptions& options_;
   Pager::LanePtr lane_;
   Meter meter_;
+  Omissions omissions_;
   Packer packer_;
   CompactReport report_;
   tree::HiddenTree hidden_;

@@ -45,8 +45,13 @@ class CountedAside final : public txn::Aside {
 
 }  // namespace
 
-Mover::Mover(txn::Engine& engine, Lane& lane, Meter& meter, PageId ceiling)
-    : engine_(engine), lane_(lane), chunker_(engine.pager()), meter_(meter), ceiling_(ceiling) {}
+Mover::Mover(txn::Engine& engine, Lane& lane, Meter& meter, Omissions& omissions, PageId ceiling)
+    : engine_(engine),
+      lane_(lane),
+      chunker_(engine.pager()),
+      meter_(meter),
+      omissions_(omissions),
+      ceiling_(ceiling) {}
 
 uint64_t Mover::run() {
   for (const tree::ListedTree& listed : in_snapshot(lane_, tree::list_trees)) {
@@ -54,9 +59,9 @@ uint64_t Mover::run() {
     for (std::optional<std::string> next = ""; next && !stopped_;) {
       meter_.check_interrupted();
       Stretch stretch = survey(*next);
-      for (const std::vector<Stray>& batch : stretch.batches) move_batch(batch);
+      for (const std::vector<Stray>& batch : stretch.batches) omissions_.spare([&] { move_batch(batch); });
       for (const std::string& key : stretch.long_values) {
-        if (!stopped_) move_long_value(key);
+        if (!stopped_) omissions_.spare([&] { move_long_value(key); });
       }
       next = std::move(stretch.end);
     }
@@ -67,11 +72,13 @@ uint64_t Mover::run() {
 Mover::Stretch Mover::survey(const std::string& begin) {
   return in_snapshot(lane_, [&](PageReader& pages) {
     Stretch stretch{.begin = begin};
-    if (const PageId root = tree_.root(pages)) {
+    const PageId root = tree_.root(pages);
+    if (root == 0) return stretch;
+    omissions_.spare([&] {
       const tree::HeldNode held = tree::read_node(pages, root);
       stretch.has_large_values = (held.node.header().root_flags & tree::NodeHeader::has_large_values) != 0;
       visit(held.node, "", stretch);
-    }
+    });
     return stretch;
   });
 }
@@ -86,7 +93,7 @@ void Mover::visit(const tree::Node& node, const std::string& lower_bound, Stretc
     if (stretch.nodes_read >= nodes_per_snapshot && bound > stretch.begin) {
       stretch.end = bound;
     } else {
-      visit(tree::read_child(lane_, node, index).node, bound, stretch);
+      omissions_.spare([&] { visit(tree::read_child(lane_, node, index).node, bound, stretch); });
     }
   }
 }

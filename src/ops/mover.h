@@ -5,6 +5,7 @@
 #pragma once
 
 #include "ops/meter.h"
+#include "ops/omissions.h"
 #include "tree/listed_trees.h"
 #include "tree/node.h"
 #include "txn/engine.h"
@@ -13,7 +14,7 @@ namespace wharf::ops {
 
 class Mover {
  public:
-  Mover(txn::Engine& engine, Lane& lane, Meter& meter, PageId ceiling);
+  Mover(txn::Engine& engine, Lane& lane, Meter& meter, Omissions& omissions, PageId ceiling);
 
   // One pass, which ends early if the ceiling changes. Returns how many pages it moved.
   uint64_t run();
@@ -52,6 +53,7 @@ class Mover {
   Lane& lane_;
   txn::Chunker chunker_;
   Meter& meter_;
+  Omissions& omissions_;
   PageId ceiling_;
   tree::ListedTree tree_;
   uint32_t straddling_pages_ = 0;

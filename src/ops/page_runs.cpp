@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "tree/catalog.h"
+#include "tree/cursor.h"
 #include "tree/listed_trees.h"
-#include "tree/node.h"
 
 namespace wharf::ops {
 namespace {
@@ -15,6 +15,7 @@ struct NodeMarker {
   PageReader& pages;
   const Meter& meter;
   uint32_t level_min;
+  Omissions* omissions;
   uint32_t page_count = tree::page_count(pages);
   std::vector<bool> nodes{};
 
@@ -25,6 +26,8 @@ struct NodeMarker {
     nodes[id] = true;
   }
 
+  void descend(const auto& work) { omissions != nullptr ? void(omissions->spare(work)) : work(); }
+
   void mark_subtree(const tree::Node& node) {
     meter.check_interrupted();
     if (node.level() >= level_min) mark(node.id());
@@ -32,7 +35,7 @@ struct NodeMarker {
       if (node.level() == level_min + 1) {
         mark(node.child(index));
       } else {
-        mark_subtree(tree::read_child(pages, node, index).node);
+        descend([&] { mark_subtree(tree::read_child(pages, node, index).node); });
       }
     }
   }
@@ -47,10 +50,10 @@ std::vector<PageId> listed_roots(PageReader& pages) {
 }
 
 std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
-                             const Meter& meter) {
-  NodeMarker marker{pages, meter, level_min};
+                             const Meter& meter, Omissions* omissions) {
+  NodeMarker marker{pages, meter, level_min, omissions};
   for (const PageId root : roots) {
-    if (root != 0) marker.mark_subtree(tree::read_node(pages, root).node);
+    if (root != 0) marker.descend([&] { marker.mark_subtree(tree::read_node(pages, root).node); });
   }
   return std::move(marker.nodes);
 }
@@ -58,9 +61,7 @@ std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots
 std::vector<uint64_t> hidden_trees_with_rows(PageReader& pages) {
   std::vector<uint64_t> ids;
   for (const tree::HiddenTree& hidden : tree::list_hidden(pages, tree::Loans::left_out)) {
-    if (hidden.root == 0) continue;
-    const tree::HeldNode root = tree::read_node(pages, hidden.root);
-    if (!root.node.is_leaf() || root.node.count() != 0) ids.push_back(hidden.id);
+    if (hidden.root != 0 && !tree::is_empty(pages, hidden.root)) ids.push_back(hidden.id);
   }
   return ids;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "ops/meter.h"
+#include "ops/omissions.h"
 #include "tree/page_use.h"
 
 namespace wharf::ops {
@@ -12,9 +13,9 @@ namespace wharf::ops {
 std::vector<PageId> listed_roots(PageReader& pages);
 // For each page up to the last such node, whether it is a node of one of those trees, at that level or above.
 // A page cannot say so itself, since a large value's pages may hold anything. It reads only the roots and the
-// branches.
+// branches. With `omissions`, it goes around those that are damaged.
 std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
-                             const Meter& meter);
+                             const Meter& meter, Omissions* omissions = nullptr);
 
 // The ids of the hidden trees that are not empty, in order.
 std::vector<uint64_t> hidden_trees_with_rows(PageReader& pages);

@@ -61,8 +61,9 @@ void Scrubber::scrub_trees() {
 }
 
 std::vector<bool> Scrubber::current_nodes(uint32_t level_min) {
-  return in_snapshot(
-      lane_, [&](PageReader& pages) { return find_nodes(pages, listed_roots(pages), level_min, meter_); });
+  return in_snapshot(lane_, [&](PageReader& pages) {
+    return find_nodes(pages, listed_roots(pages), level_min, meter_, &omissions_);
+  });
 }
 
 // A sweep goes by keys, and writers can shift a node's keys to behind it. So the work is done only when a
@@ -85,7 +86,8 @@ void Scrubber::sweep(Leaves leaves) {
     for (std::optional<std::string> next = ""; next;) {
       Stretch stretch = in_snapshot(lane_, [&](PageReader& pages) {
         Stretch found{.leaves = leaves, .begin = *next};
-        if (const PageId root = listed.root(pages)) survey(tree::read_node(pages, root).node, "", found);
+        if (const PageId root = listed.root(pages))
+          omissions_.spare([&] { survey(tree::read_node(pages, root).node, "", found); });
         return found;
       });
       meter_.check_interrupted();
@@ -113,8 +115,9 @@ void Scrubber::survey(const tree::Node& node, const std::string& lower_bound, St
     const std::string bound = index == 0 ? lower_bound : node.key(index - 1);
     if (stretch.nodes_read >= nodes_per_snapshot && bound > stretch.begin) {
       stretch.end = bound;
-    } else {
-      survey(tree::read_child(lane_, node, index).node, bound, stretch);
+    } else if (!omissions_.spare(
+                   [&] { survey(tree::read_child(lane_, node, index).node, bound, stretch); })) {
+      cross_off(node.child(index));
     }
   }
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ops/meter.h"
+#include "ops/omissions.h"
 #include "tree/listed_trees.h"
 #include "tree/node.h"
 #include "txn/large/chunks.h"
@@ -17,7 +18,8 @@ namespace wharf::ops {
 // It leaves the lane with no snapshot, unless it throws.
 class Scrubber {
  public:
-  Scrubber(Pager& pager, Lane& lane, Meter& meter) : lane_(lane), chunker_(pager), meter_(meter) {}
+  Scrubber(Pager& pager, Lane& lane, Meter& meter, Omissions& omissions)
+      : lane_(lane), chunker_(pager), meter_(meter), omissions_(omissions) {}
 
   // Clears the nodes of the tables and the catalogue, and replaces the separators that erased keys have left.
   void scrub_trees();
@@ -52,6 +54,7 @@ class Scrubber {
   Lane& lane_;
   txn::Chunker chunker_;
   Meter& meter_;
+  Omissions& omissions_;
   std::vector<bool> pending_;             // by page: the nodes that are not yet known to be clear
   std::vector<tree::Run> pending_pages_;  // in file order
 };

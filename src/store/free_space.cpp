@@ -66,13 +66,19 @@ Extent FreeSpace::blocks_of_leaf(uint64_t leaf) const {
 }
 
 void FreeSpace::open(uint64_t leaf) {
-  if (!opened_.insert(leaf).second) return;
+  if (unreadable_.contains(leaf) || !opened_.insert(leaf).second) return;
   const SheetRef ref = tree_.ref_at({0, leaf});
   if (ref.is_empty()) return;
   reached("free_space.opens_a_leaf");
   std::vector<Extent> extents;
-  read_bitmap_leaf(source_.file, grid_, ref, leaf, extents);
+  const bool failed =
+      caught([&] { read_bitmap_leaf(source_.file, grid_, ref, leaf, extents); }, Errc::io).has_value();
   source_.show_progress();
+  if (failed) {
+    source_.note_damage();
+    unreadable_.insert(opened_.extract(leaf));
+    return;
+  }
   for (const Extent extent : extents) {
     if (extent.first == 0 || extent.end() > last_end_) continue;
     free_.add(extent);
@@ -87,7 +93,8 @@ bool FreeSpace::open_first_with(uint32_t count, uint64_t below_block) {
   std::optional<uint64_t> found;
   tree_.walk([&](SheetTree::Position position, const SheetRef& ref) {
     if (ref.most < count) return SheetTree::Next::skip;
-    if (position.level > 0 || opened_.contains(position.number)) return SheetTree::Next::descend;
+    if (position.level > 0 || opened_.contains(position.number) || unreadable_.contains(position.number))
+      return SheetTree::Next::descend;
     found = position.number;
     return SheetTree::Next::stop;
   });
@@ -211,11 +218,18 @@ void FreeSpace::plan() {
            block = blocks_of_leaf(*leaves.rbegin()).end())
         leaves.insert(block / blocks_per_leaf(grid_));
     }
+    std::erase_if(leaves, [&](uint64_t leaf) { return unreadable_.contains(leaf); });
+    if (leaves.empty()) {
+      if (loose.size() <= loose_extents_max(grid_)) return;
+      fail(Errc::io, source_.file.path(), "both copies of part of its bitmap of free blocks are unreadable; ",
+           "check the disk, and salvage the database if this lasts");
+    }
     // The opened leaves go back first. If that is enough, what was just released stays at hand.
     const auto is_open = [&](uint64_t leaf) { return opened_.contains(leaf); };
     if (std::ranges::any_of(leaves, is_open)) std::erase_if(leaves, std::not_fn(is_open));
     for (const uint64_t leaf : leaves) {
       open(leaf);
+      if (unreadable_.contains(leaf)) continue;
       refilled_.insert(leaf);
       tree_.change({0, leaf});
     }

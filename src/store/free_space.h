@@ -48,7 +48,7 @@ class FreeSpace {
   void release(Copies copies);
 
   SheetTree& tree() { return tree_; }
-  void open(uint64_t leaf);
+  void open(uint64_t leaf);                  // unless the disk cannot read it: then it stays as it is
   std::vector<Extent> last_extents() const;  // all that the last root has free, in order
 
   // Decides which leaves the next root needs. Call it again after each take or release.
@@ -77,6 +77,7 @@ class FreeSpace {
   std::vector<Extent> avoided_;
   std::deque<uint32_t> claimed_;  // for sheets: no longer usable, and still free
   std::set<uint64_t> opened_;
+  std::set<uint64_t> unreadable_;
   std::set<uint64_t> refilled_;  // the opened leaves that go back into the bitmap
 };
 

@@ -42,7 +42,17 @@ std::vector<Line>& Map::leaf_at(uint64_t leaf) {
   }
   if (unchanged_.size() == unchanged_leaves_max) unchanged_.clear();
   std::vector<Line> lines;
-  const SoundCopy sound = read_map_leaf(source_.file, source_.grid, tree_.ref_at({0, leaf}), leaf, lines);
+  SoundCopy sound = SoundCopy::none;
+  if (!unreadable_.contains(leaf)) {
+    const auto read = [&] {
+      sound = read_map_leaf(source_.file, source_.grid, tree_.ref_at({0, leaf}), leaf, lines);
+    };
+    if (const std::optional<Error> error = caught(read, Errc::io)) unreadable_.emplace(leaf, *error);
+  }
+  if (unreadable_.contains(leaf)) {
+    reached("map.passes_unreadable_leaf");
+    lines.assign(per_leaf_, {});
+  }
   source_.show_progress();
   if (sound != SoundCopy::first) source_.note_damage();
   unchanged_[leaf] = std::move(lines);
@@ -61,7 +71,15 @@ void Map::note_changed(uint64_t leaf) {
 
 void Map::move_leaf(uint64_t leaf) {
   leaf_at(leaf);
-  note_changed(leaf);
+  if (!unreadable_.contains(leaf)) note_changed(leaf);
+}
+
+void Map::check_readable(uint32_t group) const {
+  const auto found = unreadable_.find(group / per_leaf_);
+  if (found == unreadable_.end()) return;
+  throw Error(Errc::io, concat(found->second.what(), ". Both copies of the map of the pages from ",
+                               source_.grid.first_page(group),
+                               " are unreadable; check the disk, and salvage the database if this lasts"));
 }
 
 // The leaves may lie anywhere, so the disk is asked for them all at once.
@@ -69,8 +87,11 @@ std::vector<Line> Map::lines_of_zone(uint32_t zone) {
   const Grid& grid = source_.grid;
   const uint32_t first = grid.first_group(zone);
   for (uint64_t leaf = first / per_leaf_ + 1; leaf < map_leaves(grid, first + grid.zone_groups); ++leaf) {
-    if (const SheetRef ref = tree_.ref_at({0, leaf}); ref.is_stored())
-      source_.file.start_read(grid.offset_of_block(ref.copies.first), grid.page_bytes);
+    const auto ask = [&] {
+      if (const SheetRef ref = tree_.ref_at({0, leaf}); ref.is_stored())
+        source_.file.start_read(grid.offset_of_block(ref.copies.first), grid.page_bytes);
+    };
+    caught(ask, Errc::io);
   }
   std::vector<Line> lines(grid.zone_groups);
   for (uint32_t index = 0; index < lines.size(); ++index) lines[index] = line(first + index);
@@ -79,6 +100,7 @@ std::vector<Line> Map::lines_of_zone(uint32_t zone) {
 
 void Map::store_line(uint32_t group, const Line& line) {
   Line& stored = leaf_at(group / per_leaf_)[group % per_leaf_];
+  check_readable(group);
   if (std::memcmp(&stored, &line, sizeof line) == 0) return;
   stored = line;
   note_changed(group / per_leaf_);
@@ -104,7 +126,7 @@ void Map::set_credits(uint32_t zone, const Credits& credits) {
     const uint32_t group = source_.grid.first_group(zone) + level;
     Line changed = line(group);
     changed.credit = std::min(credits[level], Line::credit_max);
-    store_line(group, changed);
+    if (!is_unreadable(group)) store_line(group, changed);
   }
 }
 

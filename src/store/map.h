@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/buffer.h"
+#include "base/fail.h"
 #include "store/line.h"
 #include "store/sheet_tree.h"
 
@@ -26,6 +27,9 @@ SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const Shee
                         std::vector<Line>& into);
 
 // One root's map, and the changes that the next root makes to it.
+//
+// A leaf that the disk cannot read stays as it is, since it may come back. Its lines read as empty, and setting
+// one gives the disk's error.
 class Map {
  public:
   using Credits = std::array<uint32_t, level_count>;  // see checkpoint/merge_policy.h
@@ -34,6 +38,8 @@ class Map {
 
   Line line(uint32_t group) { return leaf_at(group / per_leaf_)[group % per_leaf_]; }
   std::vector<Line> lines_of_zone(uint32_t zone);
+  bool is_unreadable(uint32_t group) const { return unreadable_.contains(group / per_leaf_); }  // so far
+  void check_readable(uint32_t group) const;
   // It leaves the line's credit as it is, and a line that was lost stays marked.
   void set_line(uint32_t group, Line line);
 
@@ -61,6 +67,7 @@ class Map {
   SheetTree tree_;
   std::map<uint64_t, std::vector<Line>> unchanged_;  // some leaves that were lately read
   std::map<uint64_t, std::vector<Line>> changed_;
+  std::map<uint64_t, Error> unreadable_;
 };
 
 // Where one line is.

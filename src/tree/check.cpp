@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "tree/catalog.h"
+#include "tree/leaks.h"
 #include "tree/run_page.h"
 #include "tree/value_pages.h"
 
@@ -57,7 +58,7 @@ class Checker {
     if (root.has_space_page != 0) {
       for (const PageId head : {space_page, root.unsorted, root.parked}) check_free_list(head);
     }
-    report_unowned();
+    report_unowned(may_have_leaks(root));
     return std::move(report_);
   }
 
@@ -213,11 +214,15 @@ class Checker {
     return report_.page_count;
   }
 
-  void report_unowned() {
+  void report_unowned(bool are_leaks) {
     owner_ = "nothing";
     for (uint64_t id = find_page(first_allocated_page, false); id < report_.page_count;) {
       const uint64_t end = find_page(id, true);
-      report(id, concat("pages ", id, " to ", end - 1, " are neither free nor reachable"));
+      if (are_leaks) {
+        report_.leaks.push_back({static_cast<PageId>(id), static_cast<uint32_t>(end - id)});
+      } else {
+        report(id, concat("pages ", id, " to ", end - 1, " are neither free nor reachable"));
+      }
       id = find_page(end, false);
     }
   }

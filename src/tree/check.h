@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tree/node.h"
+#include "tree/run.h"
 
 namespace wharf::tree {
 
@@ -36,6 +37,7 @@ struct CheckReport {
   uint64_t page_count = 0;
   uint64_t free_pages = 0;
   uint64_t reserved_pages = 0;
+  std::vector<Run> leaks;  // see leaks.h. If there is damage, pages that it hides are among them
 };
 
 // The keys that a node may hold.

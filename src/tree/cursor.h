@@ -21,6 +21,12 @@ struct Found {
 
 Found find(PageReader& pages, PageId root, std::string_view key);
 
+// It reads only the root.
+inline bool is_empty(PageReader& pages, PageId root) {
+  const HeldNode held = read_node(pages, root);
+  return held.node.is_leaf() && held.node.count() == 0;
+}
+
 // Told of each leaf that a cursor enters, even one that it only passes through.
 class LeafObserver {
  public:

@@ -1,6 +1,7 @@
 #include "tree/destroy.h"
 
 #include "base/hooks.h"
+#include "tree/leaks.h"
 #include "tree/node_editor.h"
 #include "tree/value_pages.h"
 
@@ -51,6 +52,11 @@ class Destroyer {
       free_page(branch.child(index));
       return true;
     }
+    if (!is_readable(pages_, branch.child(index))) {
+      free_unreadable(pages_, branch.child(index));
+      ++frees_;
+      return true;
+    }
     HeldNode child = read_child(pages_, branch, index);
     return destroy(child.node);
   }
@@ -70,6 +76,10 @@ class Destroyer {
 }  // namespace
 
 bool destroy_chunk(PageEditor& pages, PageId root, uint32_t frees_max) {
+  if (!is_readable(pages, root)) {
+    free_unreadable(pages, root);
+    return true;
+  }
   HeldNode held = read_node(pages, root);
   if (Destroyer(pages, held.node, frees_max).destroy(held.node)) return true;
   reached("tree.destroy_paused");

@@ -1,6 +1,6 @@
 // Frees a tree from its right edge. What is left after each chunk is a tree with the same root, except that
 // branches on that edge may have a single child. Freed nodes are not edited, and if the tree never held a
-// large value its leaves are not even read.
+// large value its leaves are not even read. Below a node that cannot be read, it leaves leaks (leaks.h).
 #pragma once
 
 #include "base/page.h"

@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "tree/catalog_rows.h"
 #include "tree/destroy.h"
+#include "tree/leaks.h"
 #include "tree/space.h"
 
 namespace wharf::tree {
@@ -149,8 +150,11 @@ std::optional<uint64_t> discard_tree(PageEditor& pages, PageId root) {
   // Its entry may need a page, and on a full disk the tree's own may be all that there are.
   if (pages.lacking_room(page_count(pages)) != 0 && destroy_chunk(pages, root, entry_pages_max))
     return std::nullopt;
-  const NodeHeader header = read_node(pages, root).node.header();
-  if (header.level > 0 || header.root_flags != 0) return add_hidden(pages, root, HiddenTree::garbage).id;
+  const auto is_plain_leaf = [&] {
+    const NodeHeader header = read_node(pages, root).node.header();
+    return header.level == 0 && header.root_flags == 0;
+  };
+  if (!is_readable(pages, root) || !is_plain_leaf()) return add_hidden(pages, root, HiddenTree::garbage).id;
   free_run(pages, {root, 1});
   return std::nullopt;
 }

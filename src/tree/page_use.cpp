@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "tree/check.h"
 #include "tree/damage.h"
 #include "tree/hidden.h"
+#include "tree/leaks.h"
 
 namespace wharf::tree {
 namespace {
@@ -23,6 +25,13 @@ std::vector<Run> joined(PageReader& pages, std::vector<Run> runs) {
 
 }  // namespace
 
+std::optional<std::vector<Run>> leaked_runs(PageReader& pages) {
+  if (!may_have_leaks(read_root_record(pages))) return std::nullopt;
+  CheckReport report = check(pages);
+  if (!report.damage.empty()) return std::nullopt;
+  return std::move(report.leaks);
+}
+
 std::vector<Run> runs_in_use(PageReader& pages) {
   std::vector<Run> unused;
   walk_free_pages(
@@ -30,6 +39,7 @@ std::vector<Run> runs_in_use(PageReader& pages) {
   for (const HiddenTree& hidden : list_hidden(pages)) {
     unused.insert(unused.end(), hidden.reserved.begin(), hidden.reserved.end());
   }
+  std::ranges::copy(leaked_runs(pages).value_or(std::vector<Run>()), std::back_inserter(unused));
   unused = joined(pages, std::move(unused));
   unused.push_back({page_count(pages), 0});
 

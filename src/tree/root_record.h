@@ -11,7 +11,7 @@ struct RootRecord {
   PageId names_root;  // the catalogue's three trees; 0 until first needed
   PageId tables_root;
   PageId hidden_root;
-  uint64_t reserved;
+  uint64_t leaks_version;  // odd while there may be any (leaks.h). It rises whenever they change
   uint64_t table_count;
   uint64_t tables_version;  // raised so that the page changes with every table's record
   PageId ceiling;           // 0 unless the end of the file is being emptied; see space.h

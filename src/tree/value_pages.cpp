@@ -1,6 +1,7 @@
 #include "tree/value_pages.h"
 
 #include "base/hooks.h"
+#include "tree/leaks.h"
 #include "tree/run_page.h"
 
 namespace wharf::tree {
@@ -72,7 +73,9 @@ Value write_value(PageSink& sink, uint32_t body_bytes, uint64_t key_bytes, std::
 // long list, which would take too long or too many edits, is linked.
 void free_value(PageEditor& pages, const Value& value) {
   if (!value.indexed) return free_run(pages, only_run(pages, value));
+  if (!is_readable(pages, value.page)) return free_unreadable(pages, value.page);
   const PageId last = last_run_page(pages, value);
+  if (!is_readable(pages, last)) return free_unreadable(pages, last);
   const HeldRunPage list(pages, value.page);
   if (last != value.page || list.count() > runs_max(pages.body_bytes()) / 8) {
     reached("tree.value_chain_freed");

@@ -1,5 +1,6 @@
 #include "tree/warm.h"
 
+#include "tree/leaks.h"
 #include "tree/path.h"
 #include "tree/reshape.h"
 
@@ -17,8 +18,9 @@ void warm(PageReader& pages, PageId root, std::string_view key, std::optional<ui
   const bool reshapes = added < removed ? is_thin(used, at.node.capacity()) : used > at.node.capacity();
   if (!reshapes) return;
   const Step& parent = path[path.depth() - 2];
-  if (parent.index > 0) read_child(pages, parent.node, parent.index - 1);
-  if (parent.index < parent.node.count()) read_child(pages, parent.node, parent.index + 1);
+  // The change does without a sibling that cannot be read.
+  if (parent.index > 0) is_readable(pages, parent.node.child(parent.index - 1));
+  if (parent.index < parent.node.count()) is_readable(pages, parent.node.child(parent.index + 1));
 }
 
 uint64_t warm_range(PageReader& pages, PageId root, std::string_view begin,

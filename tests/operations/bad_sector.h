@@ -7,7 +7,7 @@
 namespace wharf::test {
 
 // While this lasts, in this process, a read that touches the 4 KiB around `offset` fails. So does a write of only part
-// of it, and one of all of it mends it. There is one at a time.
+// of it, and one of all of it mends it. There are at most two at a time.
 class BadSector {
  public:
   static constexpr int64_t bytes = 4096;
@@ -16,6 +16,9 @@ class BadSector {
   BadSector(const BadSector&) = delete;
   BadSector& operator=(const BadSector&) = delete;
   ~BadSector();
+
+ private:
+  size_t place_;
 };
 
 }  // namespace wharf::test

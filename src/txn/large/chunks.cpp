@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "base/hooks.h"
+#include "base/scope_exit.h"
 #include "commit/commit_loop.h"
 
 namespace wharf::txn {
@@ -39,12 +40,16 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
     work(chunk);
     return true;
   };
+  Draft& draft = lane.committer().draft();
+  bool stretched = false;
+  const ScopeExit unstretch([&]() noexcept { draft.stretch(false); });
   const auto shrink = [&] {
-    if (budget == 0) {
-      fail(Errc::limit_exceeded, pager_.path(), "one row needs more than the ", pager_.commit_pages_max(),
-           " pages that a commit can hold; use shorter keys, or a larger Geometry::segment_bytes");
+    if (stretched) {
+      fail(Errc::limit_exceeded, pager_.path(), "one row needs more changes than a commit can hold; ",
+           "use shorter keys, or a larger Geometry::segment_bytes");
     }
     reached("txn.chunk_overflowed");
+    draft.stretch(stretched = budget == 0);
     budget /= 2;
   };
   last_position_ = order_edits(lane.committer(), build, deadline(), shrink);

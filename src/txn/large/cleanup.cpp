@@ -5,7 +5,6 @@
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
-#include "txn/large/drain.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf::txn {
@@ -26,6 +25,17 @@ std::vector<uint64_t> published_ids(Lane& lane) {
   return sets;
 }
 
+void add_trees_of(PageReader& pages, const LayerSet& set, std::set<uint64_t>& hidden_ids) {
+  hidden_ids.insert({set.directory.id, set.names_id});
+  tree::Cursor directory(pages, set.directory.root);
+  std::string buffer;
+  for (directory.first(); directory.valid(); directory.next()) {
+    if (DirectoryKey::parse(pages, directory.key()).kind() == DirectoryKey::Kind::dropped) continue;
+    const LayerEntry layer = LayerEntry::parse(pages, tree::read_value(pages, directory.value(), buffer));
+    hidden_ids.insert({layer.rows.id, layer.erased.id});
+  }
+}
+
 // The call that abandons may have used up its time, or been interrupted.
 Deadline moment_to_abandon(const Pager& pager) {
   return Deadline(std::min(pager.options().timeout.count() / 8, abandon_patience_max));
@@ -33,26 +43,10 @@ Deadline moment_to_abandon(const Pager& pager) {
 
 }  // namespace
 
-// Returns false if there was nothing to do.
-bool Cleanup::drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets) {
-  lane.pin(Start::ordered);
-  const PublishedSets published = PublishedSets::read(lane);
-  if (published.count == 0) return false;
-  if (only_sets != nullptr && std::ranges::count(*only_sets, published.sets[0].directory.id) == 0) {
-    return false;
-  }
-  beats_.add();
-  const uint32_t rows_warmed = warm_drain(lane, published.sets[0], chunker.budget_pages());
-  lane.unpin();
-  chunker.commit(lane, [&](Chunk& pages) { drain(pages, rows_warmed); });
-  reached("txn.drained_chunk");
-  return true;
-}
-
 // Owners are asked about before the snapshot that decides. One that was dead by then publishes nothing
-// later, so its trees are garbage unless that snapshot has a layer set of its own.
+// later, so its trees are garbage unless they are in one of that snapshot's layer sets.
 std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
-  std::set<uint64_t> given_up = abandoned();
+  const std::set<uint64_t> given_up = abandoned();
   lane.pin(Start::ordered);
   const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane, tree::Loans::left_out);
   std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
@@ -62,14 +56,15 @@ std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
   }
   lane.pin(Start::settled);
   const PublishedSets published = PublishedSets::read(lane);
-  for (const LayerSet& set : published.oldest_first()) done[set.owner] = false;
-
-  // Should a publishing commit have failed after it was ordered, its trees are not garbage yet.
-  if (std::ranges::count(published.oldest_first(), pager_.incarnation(), &LayerSet::owner) != 0)
-    given_up.clear();
+  // Those that were given up may be too, should a publishing commit have failed after it was ordered.
+  std::set<uint64_t> in_use;
+  for (const LayerSet& set : published.oldest_first()) {
+    if (done[set.owner] || !given_up.empty()) add_trees_of(lane, set, in_use);
+  }
   std::vector<uint64_t> garbage;
   for (const tree::HiddenTree& hidden : trees) {
     if (!done[hidden.owner] && !given_up.contains(hidden.id)) continue;
+    if (in_use.contains(hidden.id)) continue;
     if (hidden.owner != tree::HiddenTree::garbage) reached("txn.found_orphan");
     garbage.push_back(hidden.id);
   }
@@ -92,14 +87,16 @@ void Cleanup::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& ga
   garbage.resize(garbage.size() - gone);
 }
 
-void Cleanup::finish(Lane& lane, const Deadline& call) {
+Drain Cleanup::finish(Lane& lane, const Deadline& call) {
+  Drain drain(&beats_);
   const std::vector<uint64_t> sets = published_ids(lane);
   Chunker chunker(pager_, call);
-  while (drain_chunk(lane, chunker, &sets)) {
+  while (drain.chunk(lane, chunker, &sets)) {
   }
   for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
     free_chunk(lane, chunker, garbage);
   }
+  return drain;
 }
 
 void Cleanup::try_to_finish(Lane& lane, const Deadline& call) {
@@ -117,9 +114,10 @@ void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
     std::vector<uint64_t> ahead = published_ids(lane);
     if (const auto place = std::ranges::find(ahead, own); place != ahead.end()) {
       ahead.erase(place, ahead.end());
-      while (!share.passed() && drain_chunk(lane, for_others, &ahead)) {
+      Drain drain(&beats_, false);
+      while (!share.passed() && drain.chunk(lane, for_others, &ahead)) {
       }
-      for (const std::vector<uint64_t> own_set{own}; drain_chunk(lane, chunker, &own_set);) {
+      for (const std::vector<uint64_t> own_set{own}; drain.chunk(lane, chunker, &own_set);) {
       }
     }
     for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
@@ -132,11 +130,13 @@ void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
   lane.unpin();
 }
 
-void Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
+Drain Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
+  Drain drain(&beats_);
   Chunker chunker(pager_, call, call.left() / 2);
-  while (published_ids(lane).size() >= count && drain_chunk(lane, chunker, nullptr))
+  while (published_ids(lane).size() >= count && drain.chunk(lane, chunker))
     call.check(pager_.path(), "earlier large transactions to be merged into their tables");
   lane.unpin();
+  return drain;
 }
 
 bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {
@@ -167,7 +167,7 @@ void Cleanup::help(Lane& lane, const Deadline& call) {
   if (!others_at_work) {
     succeeds([&] {
       Chunker chunker(pager_, call, help_patience);
-      worked = drain_chunk(lane, chunker, nullptr);
+      worked = Drain(&beats_, false).chunk(lane, chunker);
       if (worked) return;
       std::vector<uint64_t> garbage = find_garbage(lane);
       worked = !garbage.empty();

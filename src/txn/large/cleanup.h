@@ -9,7 +9,7 @@
 
 #include "shared/sighting.h"
 #include "shared/worker.h"
-#include "txn/large/chunks.h"
+#include "txn/large/drain.h"
 
 namespace wharf::txn {
 
@@ -20,16 +20,16 @@ class Cleanup {
   // so one that stops is replaced at the next look. A lost count costs at most a wasted chunk.
   Cleanup(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
 
-  // Does everything that is outstanding at the time of the call.
-  void finish(Lane& lane, const Deadline& call);
-  void finish(Lane& lane) { finish(lane, pager_.deadline()); }
+  // Does everything that is outstanding at the time of the call, but for layers that are stuck. The result has those.
+  Drain finish(Lane& lane, const Deadline& call);
+  Drain finish(Lane& lane) { return finish(lane, pager_.deadline()); }
   // The same, for a caller whose outcome is settled: after an Error the rest is left to others.
   void try_to_finish(Lane& lane, const Deadline& call);
   // For a commit that has left work: the layer set whose directory is `own`, or garbage from that id on. It
   // finishes that, and others' work only within the call's time. It gives no Error.
   void finish_own(Lane& lane, const Deadline& call, uint64_t own);
   // Drains until fewer than `count` layer sets are left. Errc::busy once the call's time is up.
-  void drain_below(Lane& lane, const Deadline& call, uint32_t count);
+  Drain drain_below(Lane& lane, const Deadline& call, uint32_t count);
   // Frees garbage within the call's time. Returns whether it freed any, and gives no Error.
   bool free_garbage(Lane& lane, const Deadline& call);
   // Does one chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
@@ -46,7 +46,6 @@ class Cleanup {
   }
 
  private:
-  bool drain_chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets);
   std::vector<uint64_t> find_garbage(Lane& lane);
   void free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage);
   std::set<uint64_t> abandoned();

@@ -16,14 +16,6 @@ struct Entry {
   std::string value;
 };
 
-std::optional<Entry> first_entry(PageReader& pages, const LayerSet& set) {
-  tree::Cursor directory(pages, set.directory.root);
-  if (!directory.first()) return std::nullopt;
-  std::string buffer;
-  return Entry{DirectoryKey::parse(pages, directory.key()),
-               std::string(tree::read_value(pages, directory.value(), buffer))};
-}
-
 std::optional<Range> first_range(PageReader& pages, const LayerEntry& layer) {
   if (layer.erased.root == 0) return std::nullopt;
   tree::Cursor ranges(pages, layer.erased.root);
@@ -31,10 +23,6 @@ std::optional<Range> first_range(PageReader& pages, const LayerEntry& layer) {
   std::string buffer;
   const KeyRange range = erased_range_at(pages, ranges, buffer);
   return Range{std::string(range.begin), std::optional<std::string>(range.end)};
-}
-
-bool is_empty(PageReader& pages, PageId root) {
-  return !tree::Cursor(pages, root).first();
 }
 
 void discard(PageEditor& pages, uint64_t hidden_id, PageId root) {
@@ -74,26 +62,29 @@ void move_rows(Chunk& pages, PageId rows_root, PageId base, uint32_t rows_max) {
   }
 }
 
+tree::TableRecord table_of(PageReader& pages, const Entry& entry) {
+  const auto found = tree::find_table(pages, entry.key.table());
+  if (!found) fail_layer_set_damaged(pages);
+  return *found;
+}
+
 // Does one step for a table. Returns whether its entry is done with, and its trees are gone.
 bool drain_layer(Chunk& pages, const Entry& entry, uint32_t rows_max) {
   const LayerEntry layer = LayerEntry::parse(pages, entry.value);
-  const auto found = layer.created != 0
-                         ? tree::create_table(pages, entry.value.substr(sizeof layer), entry.key.table())
-                         : tree::find_table(pages, entry.key.table());
-  if (!found) tree::fail_damaged(pages, layer.rows.root, "it is a layer of a table that does not exist");
-  tree::TableRecord table = *found;
+  tree::TableRecord table =
+      layer.created != 0 ? tree::create_table(pages, entry.value.substr(sizeof layer), entry.key.table())
+                         : table_of(pages, entry);
 
   if (first_range(pages, layer)) {
     erase_ranges(pages, layer, table.root, rows_max);
     return false;
   }
-  if (is_empty(pages, layer.rows.root)) {
-    if (layer.created == 0) {
-      discard(pages, layer.rows.id, layer.rows.root);
-      discard(pages, layer.erased.id, layer.erased.root);
-      return true;
-    }
-  } else if (layer.has_tombstones != 0 || !is_empty(pages, table.root)) {
+  if (layer.created == 0 && tree::is_empty(pages, layer.rows.root)) {
+    discard(pages, layer.rows.id, layer.rows.root);
+    discard(pages, layer.erased.id, layer.erased.root);
+    return true;
+  }
+  if (layer.has_tombstones != 0 || !tree::is_empty(pages, table.root)) {
     move_rows(pages, layer.rows.root, table.root, rows_max);
     return false;
   }
@@ -106,23 +97,51 @@ bool drain_layer(Chunk& pages, const Entry& entry, uint32_t rows_max) {
   return true;
 }
 
-void retire_oldest(PageEditor& pages, PublishedSets published) {
-  const LayerSet set = published.sets[0];
-  discard(pages, set.directory.id, set.directory.root);
-  discard(pages, set.names_id, set.names_root);
-  std::shift_left(published.sets.begin(), published.sets.end(), 1);
-  published.sets.back() = {};
-  --published.count;
+// Gives the table a new, empty base in place of one that a layer erases whole.
+void replace_base(PageEditor& pages, const Entry& entry) {
+  tree::TableRecord table = table_of(pages, entry);
+  tree::discard_tree(pages, std::exchange(table.root, tree::create_tree(pages)));
+  tree::update_table(pages, table);
+  tree::Writer(pages, LayerEntry::parse(pages, entry.value).erased.root).erase("");
+}
+
+// Of a table that a later set drops or erases whole. Returns whether the older sets had any.
+bool discard_older_layer(PageEditor& pages, std::span<const LayerSet> older, uint64_t table) {
+  const DirectoryKey key(DirectoryKey::Kind::layer, table);
+  for (const LayerSet& set : older) {
+    tree::Writer directory(pages, set.directory.root);
+    const std::optional<tree::Value> stored = directory.find(key.bytes());
+    if (!stored) continue;
+    reached("txn.discarded_stuck_layer");
+    std::string buffer;
+    const LayerEntry layer = LayerEntry::parse(pages, tree::read_value(pages, *stored, buffer));
+    directory.erase(key.bytes());
+    discard(pages, layer.rows.id, layer.rows.root);
+    discard(pages, layer.erased.id, layer.erased.root);
+    return true;
+  }
+  return false;
+}
+
+// The catalogue has taken in all the tables that the set creates and drops. Its names must go before those of
+// a later set are taken in, which they would hide.
+void retire(PageEditor& pages, PublishedSets published, uint32_t index) {
+  LayerSet& set = published.sets[index];
+  discard(pages, std::exchange(set.names_id, 0), std::exchange(set.names_root, 0));
+  if (tree::is_empty(pages, set.directory.root)) {
+    discard(pages, set.directory.id, set.directory.root);
+    if (index > 0) published.sets[index - 1].table_count = set.table_count;
+    std::shift_left(published.sets.begin() + index, published.sets.end(), 1);
+    published.sets.back() = {};
+    --published.count;
+  }
   published.write(pages);
 }
 
-}  // namespace
-
-uint32_t warm_drain(PageReader& pages, const LayerSet& oldest, uint32_t budget_pages) {
-  const auto entry = first_entry(pages, oldest);
-  if (!entry || entry->key.kind() == DirectoryKey::Kind::dropped) return 1;
-  const LayerEntry layer = LayerEntry::parse(pages, entry->value);
-  const auto table = tree::find_table(pages, entry->key.table());
+// Reads the pages that the next chunk will need. Returns how many rows they are good for.
+uint32_t warm_layer(PageReader& pages, const Entry& entry, uint32_t budget_pages) {
+  const LayerEntry layer = LayerEntry::parse(pages, entry.value);
+  const auto table = tree::find_table(pages, entry.key.table());
   if (!table) return 1;
 
   uint32_t count = 0;
@@ -148,21 +167,110 @@ uint32_t warm_drain(PageReader& pages, const LayerSet& oldest, uint32_t budget_p
   return std::max(count, 1U);
 }
 
-void drain(Chunk& pages, uint32_t rows_max) {
-  for (uint32_t done = 0; done < tables_per_chunk_max && (done == 0 || pages.pages_left() > 0); ++done) {
-    const PublishedSets published = PublishedSets::read(pages);
-    if (published.count == 0) return;
-    const LayerSet& set = published.sets[0];
-    const auto entry = first_entry(pages, set);
-    if (!entry) return retire_oldest(pages, published);
+}  // namespace
 
-    if (entry->key.kind() == DirectoryKey::Kind::dropped) {
-      tree::discard_tree(pages, tree::drop_table(pages, entry->key.table()).root);
-    } else if (!drain_layer(pages, *entry, done == 0 ? rows_max : 1)) {
+struct Drain::Step {
+  uint32_t set = 0;
+  std::optional<Entry> entry;   // none if the set is to be retired
+  bool replaces_table = false;  // it drops the table, or erases all of it
+};
+
+// Creating or dropping a table reads only the catalogue, so no such entry is ever passed.
+std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSets& published) {
+  passed_.clear();
+  sets_passed_ = 0;
+  std::string buffer;
+  for (const LayerSet& set : published.oldest_first()) {
+    at_layer_ = 0;
+    tree::Cursor directory(pages, set.directory.root);
+    const bool has_entries = directory.first();
+    for (; directory.valid(); at_layer_ = 0, directory.next()) {
+      Entry entry{DirectoryKey::parse(pages, directory.key()),
+                  std::string(tree::read_value(pages, directory.value(), buffer))};
+      const uint64_t table = entry.key.table();
+      bool replaces_table = entry.key.kind() == DirectoryKey::Kind::dropped;
+      if (!replaces_table) {
+        const LayerEntry layer = LayerEntry::parse(pages, entry.value);
+        if (const auto failure = failed_.find(layer.rows.id); failure != failed_.end()) {
+          passed_.emplace(table, failure->second);
+          continue;
+        }
+        if (layer.created == 0) at_layer_ = layer.rows.id;
+        replaces_table = erases_everything(pages, layer.erased.root);
+      }
+      if (!replaces_table && passed_.contains(table)) continue;
+      passed_.erase(table);
+      return Step{sets_passed_, std::move(entry), replaces_table};
+    }
+    if (!has_entries || set.names_root != 0) return Step{sets_passed_};
+    ++sets_passed_;
+  }
+  return std::nullopt;
+}
+
+void Drain::take_steps(Chunk& pages, uint32_t rows_max) {
+  for (uint32_t done = 0; done < tables_per_chunk_max && (done == 0 || pages.pages_left() > 0); ++done) {
+    PublishedSets published = PublishedSets::read(pages);
+    const std::optional<Step> step = next_step(pages, published);
+    if (!step) return;
+    if (!step->entry) return retire(pages, published, step->set);
+
+    const Entry& entry = *step->entry;
+    if (step->replaces_table &&
+        discard_older_layer(pages, published.oldest_first().first(step->set), entry.key.table())) {
+      return published.write(pages);
+    }
+    if (entry.key.kind() == DirectoryKey::Kind::dropped) {
+      tree::discard_tree(pages, tree::drop_table(pages, entry.key.table()).root);
+    } else if (step->replaces_table) {
+      return replace_base(pages, entry);
+    } else if (!drain_layer(pages, entry, done == 0 ? rows_max : 1)) {
       return;
     }
-    tree::Writer(pages, set.directory.root).erase(entry->key.bytes());
-    PublishedSets(published).write(pages);  // the table's shape has changed
+    tree::Writer(pages, published.sets[step->set].directory.root).erase(entry.key.bytes());
+    published.write(pages);  // the table's shape has changed
+  }
+}
+
+void Drain::check_a_place_is_left() const {
+  if (sets_passed_ < layer_sets_max) return;
+  const Error& cause = passed_.begin()->second;
+  throw Error(cause.code(),
+              concat(cause.what(), ". Such trouble keeps ", layer_sets_max,
+                     " large transactions from being merged, so there is no place for another"));
+}
+
+bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets) {
+  for (;;) {
+    bool found = false;
+    bool is_built = false;
+    const auto work = [&] {
+      at_layer_ = 0;
+      lane.pin(Start::ordered);
+      const PublishedSets published = PublishedSets::read(lane);
+      const std::optional<Step> step = next_step(lane, published);
+      found = step && (only_sets == nullptr || !step->entry ||
+                       std::ranges::count(*only_sets, published.sets[step->set].directory.id) != 0);
+      if (!found) return;
+      if (!must_finish_ && at_layer_ != 0 && sometimes("txn.passes_layer"))
+        fail(Errc::io, lane.path(), "a test has this layer pass for stuck");
+      if (beats_ != nullptr) beats_->add();
+      const bool moves_rows = at_layer_ != 0 && !step->replaces_table;
+      const uint32_t rows = moves_rows ? warm_layer(lane, *step->entry, chunker.budget_pages()) : 1;
+      lane.unpin();
+      chunker.commit(lane, [&](Chunk& pages) {
+        is_built = false;
+        take_steps(pages, rows);
+        is_built = true;
+      });
+      reached("txn.drained_chunk");
+    };
+    const std::optional<Error> error = caught(work, Errc::corrupt, Errc::io, Errc::limit_exceeded);
+    if (!error) return found;
+    const bool is_the_logs = is_built && error->code() != Errc::limit_exceeded;
+    if (at_layer_ == 0 || is_the_logs) throw Error(*error);
+    reached("txn.layer_stuck");
+    failed_.emplace(at_layer_, *error);
   }
 }
 

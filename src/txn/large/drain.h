@@ -1,19 +1,49 @@
-// Moving the oldest published layer set into its tables.
+// Moving published layer sets into their tables, oldest first.
 //
 // For each table: its ranges are erased from the base and then forgotten; its rows are moved to the base,
 // large values by reference; and its entry goes. Each step leaves what readers see as it was.
+//
+// A layer whose step needs a page that cannot be read, or more than a commit holds, is *stuck*. It stays, as do
+// later layers of its table, and the drain goes past them. If a later set drops that table or erases all of it,
+// they are thrown away unread. Nothing records that a layer is stuck, so each Drain tries it afresh.
 #pragma once
+
+#include <map>
 
 #include "txn/large/chunks.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf::txn {
 
-// Reads the pages that the next chunk will need. Returns how many rows they are good for.
-uint32_t warm_drain(PageReader& pages, const LayerSet& oldest, uint32_t budget_pages);
+class Drain {
+ public:
+  using Stuck = std::map<uint64_t, Error>;  // the cause, by table
 
-// One chunk, which moves at most `rows_max` rows of its first table. It does nothing if there is no layer
-// set.
-void drain(Chunk& pages, uint32_t rows_max);
+  // For `beats`, see Cleanup. With `must_finish` false, a test may have any layer pass for stuck.
+  explicit Drain(platform::Counter* beats = nullptr, bool must_finish = true)
+      : beats_(beats), must_finish_(must_finish) {}
+
+  // Commits one chunk, unless there is nothing to do but in stuck layers, or in those of sets that are not `only_sets`.
+  // The lane loses its snapshot.
+  bool chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets = nullptr);
+  // The edits of one chunk, which moves at most `rows_max` rows of its first table.
+  void take_steps(Chunk& pages, uint32_t rows_max);
+
+  // These two go by what the last chunk went past.
+  const Stuck& stuck() const { return passed_; }
+  void check_a_place_is_left() const;  // for a layer set
+
+ private:
+  struct Step;
+
+  std::optional<Step> next_step(PageReader& pages, const PublishedSets& published);
+
+  platform::Counter* beats_;
+  bool must_finish_;
+  std::map<uint64_t, Error> failed_;  // by the hidden id of a layer's rows
+  Stuck passed_;
+  uint32_t sets_passed_ = 0;
+  uint64_t at_layer_ = 0;  // the same id, of the layer that a failure would be blamed on
+};
 
 }  // namespace wharf::txn

@@ -25,4 +25,10 @@ KeyRange erased_range_at(PageReader& pages, const tree::Cursor& ranges, std::str
   return {ranges.key(), tree::read_value(pages, end, buffer)};
 }
 
+bool erases_everything(PageReader& pages, PageId erased_root) {
+  if (erased_root == 0) return false;
+  const tree::Found found = tree::find(pages, erased_root, "");
+  return found.value && found.value->flag;
+}
+
 }  // namespace wharf::txn

@@ -90,6 +90,9 @@ static_assert(sizeof(LayerEntry) == 40);
 // The range that a cursor in an erased tree is on. Good until the cursor moves or `buffer` changes.
 KeyRange erased_range_at(PageReader& pages, const tree::Cursor& ranges, std::string& buffer);
 
+// Whether an erased tree, which may be 0, has the range of all keys.
+bool erases_everything(PageReader& pages, PageId erased_root);
+
 [[noreturn]] void fail_layer_set_damaged(const PageReader& pages);
 
 }  // namespace wharf::txn

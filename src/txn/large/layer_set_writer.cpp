@@ -6,6 +6,7 @@
 #include "tree/value_pages.h"
 #include "tree/writer.h"
 #include "txn/large/aside.h"
+#include "txn/large/drain.h"
 
 namespace wharf::txn {
 namespace {
@@ -13,12 +14,23 @@ namespace {
 // Advancing finds a conflict early, and spares checkpoints from keeping old versions for the snapshot.
 constexpr uint32_t chunks_per_advance = 64;
 constexpr uint32_t row_overhead_bytes = 24;  // a generous share of cell pointers, branches and room left over
+constexpr uint32_t leaves_per_advance = 4096;
+
+// Whether the drain will merge these writes with rows that the table has.
+bool is_merged(const TableWrites& table) {
+  const auto first = table.erased.begin();
+  const bool erases_all = first != table.erased.end() && first->first.empty() && !first->second;
+  return table.has_rows_to_commit() && !table.created && !erases_all;
+}
 
 }  // namespace
 
 bool LayerSetWriter::build() {
   const WriteSet& writes = workspace_.writes();
+  refuse_stuck_tables();
+  if (!still_holds()) return false;  // first, since an add goes by what is committed now
   for (const auto& [id, table] : writes.tables()) {
+    if (is_merged(table) && !read_base(id, table)) return false;
     if (table.has_rows_to_commit()) plan_layer(id, table);
   }
   if (!writes.names().empty()) {
@@ -30,7 +42,7 @@ bool LayerSetWriter::build() {
   plan_tree(directory_, [this](const AddRow& add) { list_directory(add); });
 
   for (uint32_t chunks = 0; built_ < plans_.size(); ++chunks) {
-    if (chunks % chunks_per_advance == 0 && !still_holds()) return false;
+    if ((chunks + 1) % chunks_per_advance == 0 && !still_holds()) return false;
     if (is_small(plans_[built_])) {
       build_small_trees();
     } else if (!build_aside(plans_[built_])) {
@@ -38,6 +50,60 @@ bool LayerSetWriter::build() {
     }
   }
   return true;
+}
+
+// Each further layer would keep one of the few places for layer sets, which all tables share.
+void LayerSetWriter::refuse_stuck_tables() {
+  std::vector<uint64_t> layered;
+  for (const auto& [id, table] : workspace_.writes().tables()) {
+    if (is_merged(table) && workspace_.view().shape(id).layer_count != 0) layered.push_back(id);
+  }
+  if (layered.empty()) return;
+  Drain drain;
+  // Only an exclusive transaction's lane can commit, and it needs no snapshot to stay valid.
+  if (workspace_.mode() == Mode::exclusive) {
+    drain.chunk(workspace_.lane(), chunker_);
+  } else {
+    drain.chunk(*workspace_.pager().lane(), chunker_);
+  }
+  for (const uint64_t id : layered) {
+    const auto stuck = drain.stuck().find(id);
+    if (stuck == drain.stuck().end()) continue;
+    throw Error(stuck->second.code(),
+                concat(stuck->second.what(), ". That keeps an earlier large transaction from being merged ",
+                       "into this table, so it takes only small ones until it is dropped or erased whole"));
+  }
+}
+
+// Reads the leaves that the drain will change, so that damage there fails the commit, as it would a small one.
+bool LayerSetWriter::read_base(uint64_t id, const TableWrites& table) {
+  for (const Layer& layer : workspace_.view().shape(id).newest_first()) {
+    if (erases_everything(workspace_.lane(), layer.erased)) return true;
+  }
+  std::optional<tree::Path> path;
+  PageId last_leaf = 0;
+  uint32_t leaves = 0;
+  const auto seek = [&](Bytes key) {
+    if (leaves >= leaves_per_advance) {
+      leaves = 0;
+      path.reset();
+      chunker_.check_interrupt();
+      if (!still_holds()) return false;
+    }
+    if (!path) path.emplace(workspace_.lane(), workspace_.view().shape(id).base);
+    path->seek(key);
+    leaves += std::exchange(last_leaf, path->leaf().page.id()) != path->leaf().page.id() ? 1 : 0;
+    return true;
+  };
+  for (const auto& [begin, end] : table.erased) {
+    for (std::string from(begin);; from = path->leaf().node.key(0)) {
+      if (!seek(from)) return false;
+      const tree::Node& leaf = path->leaf().node;
+      if (end && leaf.count() != 0 && leaf.compare(leaf.count() - 1, *end) >= 0) break;
+      if (!path->step_leaf(Direction::forward)) break;
+    }
+  }
+  return std::ranges::all_of(table.rows, [&](const auto& row) { return seek(row.first); });
 }
 
 void LayerSetWriter::plan_tree(Hidden& tree, Rows rows) {

@@ -17,7 +17,8 @@ class LayerSetWriter {
   LayerSetWriter(Engine& engine, Workspace& workspace, CatchUp& catch_up, const Deadline& call)
       : engine_(engine), workspace_(workspace), catch_up_(catch_up), chunker_(workspace.pager(), call) {}
 
-  // Writes the layer set. Returns false if the transaction turned out on the way to have a conflict.
+  // Writes the layer set. Returns false if the transaction turned out on the way to have a conflict. It fails
+  // rather than write a layer that is sure to get stuck (drain.h).
   bool build();
   // Moves the workspace's snapshot forward, with the counters. Returns false on a conflict.
   bool advance();
@@ -37,6 +38,8 @@ class LayerSetWriter {
     uint64_t pages = 0;  // about how many
   };
 
+  void refuse_stuck_tables();
+  bool read_base(uint64_t id, const TableWrites& table);
   void plan_tree(Hidden& tree, Rows rows);
   void plan_layer(uint64_t id, const TableWrites& table);
   void list_directory(const AddRow& add) const;

@@ -1,0 +1,376 @@
+// Damage to the main file costs only what it hit.
+
+#include "operations/bad_sector.h"
+#include "operations/fixture.h"
+#include "pager/pager.h"
+#include "store/bundle.h"
+#include "store/map.h"
+#include "tree/catalog.h"
+#include "tree/cursor.h"
+#include "txn/large/layer_set.h"
+
+namespace wharf::test {
+namespace {
+
+using testing::IsEmpty;
+
+class ContainedDamage : public testing::Test {
+ protected:
+  static constexpr uint64_t row_count = 4000;
+
+  void open() {
+    database_.reset();
+    database_ = Database::open(path_, options_);
+  }
+  Database& db() { return database_.value(); }
+
+  // Two tables, `hit` and `sound`, that are all in the main file.
+  void create() {
+    open();
+    for (const char* name : {"hit", "sound"}) put_rows(db(), name, rows_);
+    hit_ = db().table("hit");
+    sound_ = db().table("sound");
+    db().checkpoint();
+  }
+
+  void put(Table table, const std::string& key, const std::string& value) {
+    db().update([&](Transaction& transaction) { transaction.put(table, key, value); });
+  }
+
+  template <class Look>
+  auto look(Look at) {
+    Pager pager(path_, options_);
+    const Pager::LanePtr lane = pager.lane();
+    lane->pin(Start::ordered);
+    return at(pager, *lane);
+  }
+
+  // From the root down.
+  std::vector<PageId> pages_to(Table table, const std::string& key) {
+    return look([&](Pager&, Lane& lane) {
+      tree::Path path(lane, tree::find_table(lane, table.id).value().root);
+      path.seek(key);
+      std::vector<PageId> ids;
+      for (uint32_t depth = 0; depth < path.depth(); ++depth) ids.push_back(path[depth].node.id());
+      return ids;
+    });
+  }
+
+  struct Stored {
+    Copies root;
+    Copies map_leaf;
+    Line line;
+    uint64_t image_offset;
+  };
+  Stored stored(PageId id) {
+    return look([&](Pager& pager, Lane&) {
+      const Grid grid = grid_of(pager.log().region());
+      const platform::File& file = pager.files().main_reader();
+      const RootRef ref = newest_root(pager.log().region());
+      MapReader map(file, grid);
+      const LinePlace place = map.locate(read_root(file, grid, ref).value().map, grid.group_of(id));
+      Line line;
+      EXPECT_TRUE(map.read(place, line));
+      return Stored{
+          ref.copies, place.leaf.copies, line,
+          line.image.place.offset() + grid.offset_of_block(line.image.pages_before(grid.index_of(id)))};
+    });
+  }
+
+  // A second call mends it.
+  void flip(uint64_t offset) {
+    database_.reset();
+    overwrite(path_, offset, std::string(1, static_cast<char>(~read_file(path_).at(offset))));
+    open();
+  }
+
+  // Compaction leaves the page in an image and nowhere else.
+  template <class Find>
+  PageId spoil(Find find) {
+    compact(db(), {.pace = full_speed});
+    const PageId id = find();
+    flip(stored(id).image_offset + 40);
+    return id;
+  }
+  PageId spoil_leaf(uint64_t row) {
+    return spoil([&] { return pages_to(hit_, key_of(row)).back(); });
+  }
+
+  Rows rows_in(Table table, const Range& range = {}) {
+    Snapshot snapshot = db().snapshot();
+    return rows_of(snapshot, table, range);
+  }
+
+  void expect_whole_again() {
+    db().checkpoint();
+    EXPECT_THAT(check(db()).damage, IsEmpty());
+    backup(db(), dir_.file("backup"), {.pace = full_speed});
+    compact(db(), {.pace = full_speed});
+    EXPECT_TRUE(rows_in(sound_) == rows_);
+  }
+
+  uint32_t layer_sets() {
+    return look([](Pager&, Lane& lane) { return txn::PublishedSets::read(lane).count; });
+  }
+
+  void drop_hit() {
+    db().update([&](Transaction& transaction) { transaction.drop_table(hit_); });
+  }
+
+  TempDir dir_;
+  const std::string path_ = dir_.file();
+  Options options_{.geometry = {.page_bytes = 1024, .segment_bytes = 512 << 10}};
+  Rows rows_ = numbered_rows(row_count, 100);
+  std::optional<Database> database_;
+  Table hit_;
+  Table sound_;
+};
+
+// By the depth of the damaged node.
+class DroppedDamage : public ContainedDamage, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, DroppedDamage, testing::Values(0, 1, 2));
+
+TEST_P(DroppedDamage, IsGoneWithItsTable) {
+  create();
+  put(hit_, key_of(2000), std::string(20000, 'x'));
+  spoil([&] { return pages_to(hit_, key_of(2000)).at(GetParam()); });
+  drop_hit();
+  expect_whole_again();
+  for (const std::string& file : {path_, dir_.file("backup")})
+    EXPECT_EQ(read_file(file).find(std::string(100, 'x')), std::string::npos) << file;
+}
+
+TEST_F(ContainedDamage, CompactionClearsAllElseBeforeItReportsABadSector) {
+  create();
+  const Table secrets = db().table("secrets");
+  for (uint64_t row = 0; row < 300; ++row) put(secrets, key_of(row), std::string(100, 'S'));
+  const uint64_t offset = stored(spoil_leaf(2000)).image_offset;
+  db().update([&](Transaction& transaction) { transaction.erase(secrets, Range{key_of(1)}); });
+  put(secrets, key_of(0), "");
+  {
+    const BadSector bad(path_, offset);
+    EXPECT_THAT([&] { compact(db(), {.pace = full_speed}); },
+                FailsWith(Errc::io, "All else has been compacted"));
+  }
+  database_.reset();
+  EXPECT_EQ(read_file(path_).find(std::string(16, 'S')), std::string::npos);
+}
+
+TEST_F(ContainedDamage, ALargeTransactionThatWouldMeetItIsRefusedAndOthersAreNot) {
+  create();
+  spoil_leaf(3000);
+  EXPECT_THAT([&] { put_rows(db(), "hit", numbered_rows(row_count, 90)); }, FailsWith(Errc::corrupt));
+  const Rows before_it = numbered_rows(2900, 200);
+  put_rows(db(), "hit", before_it);
+  EXPECT_EQ(layer_sets(), 0);
+  EXPECT_TRUE(rows_in(hit_, {"", key_of(2899)}) == Rows(before_it.begin(), std::prev(before_it.end())));
+}
+
+// The damage comes between a large transaction's commit and its merging.
+class StuckLayer : public ContainedDamage {
+ protected:
+  StuckLayer() {
+    create();
+    compact(db(), {.pace = full_speed});
+    leaf_ = pages_to(hit_, key_of(2000)).back();
+    const uint64_t offset = stored(leaf_).image_offset + 40;
+    stop_child_at("txn.published", [&] {
+      Database database = Database::open(path_, options_);
+      database.update([&](Transaction& transaction) {
+        put_all(transaction, hit_, new_rows_);
+        transaction.put(transaction.create_table("made with it"), "key", "value");
+      });
+    }).reset();
+    flip(offset);
+    EXPECT_EQ(layer_sets(), 1);
+  }
+
+  const Rows new_rows_ = numbered_rows(row_count, 100, 7);
+  PageId leaf_ = 0;
+};
+
+TEST_F(StuckLayer, StopsNoOtherTableAndIsMergedOnceTheDiskComesRight) {
+  for (uint64_t turn = 0; turn < 10; ++turn) {
+    put_rows(db(), "sound", rows_ = numbered_rows(row_count, 100, turn));
+    put_rows(db(), "new" + std::to_string(turn), {{"key", "value"}});
+    EXPECT_THAT([&] { put_rows(db(), "hit", numbered_rows(2100, 50)); }, FailsWith(Errc::corrupt, "merged"));
+  }
+  db().update([&](Transaction& transaction) {
+    transaction.drop_table(transaction.find_table("made with it").value());
+  });
+  db().checkpoint();
+  EXPECT_EQ(layer_sets(), 1);
+  EXPECT_EQ(db().snapshot().table_names().size(), 12);
+  EXPECT_EQ(db().snapshot().get(hit_, key_of(2000)), new_rows_.at(key_of(2000)));
+  EXPECT_THAT([&] { compact(db(), {.pace = full_speed}); }, FailsWith(Errc::corrupt));
+
+  flip(stored(leaf_).image_offset + 40);
+  expect_whole_again();
+  EXPECT_EQ(layer_sets(), 0);
+  EXPECT_TRUE(rows_in(hit_) == new_rows_);
+}
+
+TEST_F(StuckLayer, GoesWithItsTable) {
+  drop_hit();
+  EXPECT_EQ(layer_sets(), 0);
+  expect_whole_again();
+}
+
+TEST_F(StuckLayer, GoesWhenItsTableIsErasedWhole) {
+  db().update([&](Transaction& transaction) {
+    transaction.erase(hit_, Range{});
+    transaction.put(hit_, "only", "row");
+  });
+  EXPECT_EQ(layer_sets(), 0);
+  expect_whole_again();
+  EXPECT_EQ(rows_in(hit_), (Rows{{"only", "row"}}));
+}
+
+TEST_F(ContainedDamage, LongKeysAreMergedWithTheSmallestSegments) {
+  options_.geometry = {.page_bytes = 512, .segment_bytes = 32 * 512};
+  open();
+  const size_t filler = tree::key_bytes_max(512 - sizeof(PageHeader)) - 12;
+  Rows all;
+  for (uint64_t turn = 0; turn < 3; ++turn) {
+    Rows rows;
+    for (uint64_t row = turn; row < 3000; row += 3)
+      rows[key_of(row / 5) + std::string(filler, 'x') + std::to_string(row % 5)] = "v";
+    put_rows(db(), "long", rows);
+    all.merge(rows);
+  }
+  db().checkpoint();
+  EXPECT_EQ(layer_sets(), 0);
+  EXPECT_TRUE(rows_in(db().table("long")) == all);
+}
+
+TEST_F(ContainedDamage, ALargeTransactionsAddGoesByTheValueAtItsCommit) {
+  create();
+  Transaction large = db().begin();
+  put_all(large, sound_, numbered_rows(row_count, 50));
+  large.add(hit_, key_of(0), 5);
+  std::thread([&] { db().update([&](Transaction& other) { other.erase(hit_, key_of(0)); }); }).join();
+  large.commit();
+  EXPECT_EQ(db().snapshot().get(hit_, key_of(0)), counter(5));
+}
+
+TEST_F(ContainedDamage, AValueWhoseListOfRunsIsDamagedCanBeReplaced) {
+  create();
+  for (uint64_t row = 0; row < 20; ++row) put(hit_, key_of(row), std::string(2000, 'x'));
+  for (uint64_t row = 0; row < 20; row += 2) put(hit_, key_of(row), "");
+  put(hit_, "scattered", std::string(15000, 'x'));
+  db().checkpoint();
+  const PageId list = look([&](Pager&, Lane& lane) {
+    const tree::Found found = tree::find(lane, tree::find_table(lane, hit_.id).value().root, "scattered");
+    EXPECT_TRUE(found.value.value().indexed);
+    return found.value.value().page;
+  });
+  const Stored where = stored(list);
+  for (const Part& bundle : where.line.bundles) {
+    if (!bundle.empty())
+      overwrite(path_, bundle.place.offset() + VersionRange::offset(bundle, list % 64),
+                std::string(4, '\xFF'));
+  }
+  flip(where.image_offset + 40);
+  EXPECT_THAT([&] { std::ignore = db().snapshot().get(hit_, "scattered"); }, FailsWith(Errc::corrupt));
+  put(hit_, "scattered", "new");
+  EXPECT_EQ(db().snapshot().get(hit_, "scattered"), "new");
+}
+
+TEST_F(ContainedDamage, LeavesBesideADamagedOneSplitAndShrink) {
+  create();
+  const PageId leaf = spoil_leaf(2000);
+  uint64_t refused = 0;
+  for (uint64_t row = 1950; row < 2050; ++row) {
+    if (!works([&] { put(hit_, key_of(row), std::string(300, 'x')); })) ++refused;
+  }
+  const uint64_t lost = std::ranges::count_if(rows_, [&](const auto& row) {
+    return !works([&] { std::ignore = db().snapshot().get(hit_, row.first); });
+  });
+  EXPECT_GT(lost, 0) << leaf;
+  EXPECT_EQ(refused, lost);
+}
+
+// After 0 to 2 earlier checkpoints, which take the first levels.
+class DamagedBundles : public ContainedDamage, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, DamagedBundles, testing::Values(0, 1, 2));
+
+TEST_P(DamagedBundles, ThreeInOneGroupStopNoCheckpointAndCanComeRight) {
+  create();
+  compact(db(), {.pace = full_speed});
+  std::vector<std::string> keys;  // in different leaves of one group
+  for (uint64_t row = 1000; keys.size() < 7; row += 12) {
+    if (!keys.empty() && pages_to(hit_, keys[0]).back() / 64 != pages_to(hit_, key_of(row)).back() / 64)
+      keys.clear();
+    keys.push_back(key_of(row));
+  }
+  const auto change = [&](const std::string& key, char filler) {
+    put(hit_, key, rows_[key].replace(0, 24, 24, filler));
+    db().checkpoint();
+  };
+  for (int earlier = 0; earlier < GetParam(); ++earlier) change(keys[earlier], 'e');
+  std::vector<uint64_t> offsets;
+  for (const char filler : {'A', 'B', 'C'}) {
+    change(keys[3 + offsets.size()], filler);
+    const std::string file = read_file(path_);
+    offsets.push_back(file.find(std::string(16, filler)));
+    flip(offsets.back());
+  }
+  for (char filler = 'm'; filler < 'w'; ++filler) change(keys[6], filler);
+  for (const int index : {3, 4, 5})
+    EXPECT_THAT([&] { std::ignore = db().snapshot().get(hit_, keys[index]); }, FailsWith(Errc::corrupt));
+
+  for (const uint64_t offset : offsets) flip(offset);
+  EXPECT_TRUE(rows_in(hit_) == rows_);
+  EXPECT_THAT(check(db()).damage, IsEmpty());
+}
+
+TEST_F(ContainedDamage, AnUnreadablePartOfTheMapStopsNoCheckpointAndCanComeRight) {
+  options_.geometry = {.page_bytes = 4096, .segment_bytes = 512 << 10};  // 16 pages a group, 32 groups a zone
+  rows_ = numbered_rows(1200, 1000);
+  create();
+  compact(db(), {.pace = full_speed});
+  const auto change = [&](Table table, char filler) {
+    db().update([&](Transaction& transaction) {
+      for (uint64_t row = 0; row < 1200; row += 50)
+        transaction.put(table, key_of(row), rows_[key_of(row)].replace(0, 8, 8, filler));
+    });
+  };
+  change(hit_, 'a');  // so that both sides of the leaf's edge have bundles, in one block
+  change(sound_, 'a');
+  db().checkpoint();
+  const Rows hit_rows = rows_;
+  const Copies leaf = stored(pages_to(sound_, key_of(1100)).back()).map_leaf;
+  std::vector<std::string> elsewhere;
+  for (uint64_t row = 0; row < 1200; row += 50) {
+    if (stored(pages_to(hit_, key_of(row)).back()).map_leaf != leaf) elsewhere.push_back(key_of(row));
+  }
+  ASSERT_GT(elsewhere.size(), 10);
+  {
+    const BadSector first(path_, uint64_t{leaf.first} * 4096);
+    const BadSector second(path_, uint64_t{leaf.second} * 4096);
+    for (char filler = 'b'; filler < 'r'; ++filler) {
+      for (const std::string& key : elsewhere) put(hit_, key, rows_[key].replace(0, 400, 400, filler));
+      db().checkpoint();
+    }
+    EXPECT_GT(db().stats().damaged_reads, 0);
+  }
+  open();
+  EXPECT_THAT(check(db()).damage, IsEmpty());
+  EXPECT_TRUE(rows_in(hit_) == rows_);
+  EXPECT_TRUE(rows_in(sound_) == hit_rows);
+}
+
+TEST_F(ContainedDamage, CheckpointsGoAroundASectorThatRefusesSmallWrites) {
+  create();
+  for (int turn = 0; turn < 8; ++turn) {
+    const BadSector bad(path_, uint64_t{stored(tree::root_page).root.first} * 1024);
+    for (int change = 0; change < 6; ++change) {
+      put(sound_, key_of(0), patterned(100, turn * 10 + change));
+      db().checkpoint();
+    }
+  }
+  EXPECT_THAT(check(db()).damage, IsEmpty());
+}
+
+}  // namespace
+}  // namespace wharf::test
