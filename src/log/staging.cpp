@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t size_bits_mask = 63;
 constexpr uint32_t smallest_pages = 8;    // for commits
 constexpr uint32_t smallest_bytes = 512;  // for a few roots and openings
+// A quarter of what the shared file may grow by. The rest is for buffers that commits cannot do without.
+constexpr uint64_t widening_segments_max = 1024;
 
 }  // namespace
 
@@ -29,6 +31,17 @@ void Staging::grow(uint32_t bytes, Room room) {
   end_ = begin_ + size;
   slot_.staging.store(begin_ | std::countr_zero(size));
   pending_.clear();  // the old buffer is never used again
+}
+
+// Space is never taken back, so a buffer that only its last owner's records fill is not worth replacing.
+bool Staging::widen() {
+  const uint64_t size = end_ - begin_;
+  const uint64_t segment_bytes = region_.header().segment_bytes;
+  if (pending_.front().end_offset - pending_.front().begin_offset == size || size >= 2 * segment_bytes ||
+      region_->handles.staging_bytes.load() >= widening_segments_max * segment_bytes)
+    return false;
+  reached("staging.widen");
+  return succeeds([&] { grow(2 * size, Room::for_commits); });
 }
 
 std::optional<StagedAt> Staging::find_room(uint32_t bytes, Room room) {

@@ -16,6 +16,8 @@ class Staging {
   // Where a record of `bytes` can go, or nullopt until blocking() is durable. Grows if it is too small.
   std::optional<StagedAt> find_room(uint32_t bytes, Room room);
   LogPosition blocking() const { return pending_.front().end; }
+  // Instead of waiting for that: takes a buffer of twice the size. False if it should not, or cannot.
+  bool widen();
 
   // Keeps the bytes from being reused until `end` is durable.
   void keep(StagedAt at, uint32_t bytes, LogPosition end);

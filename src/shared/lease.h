@@ -34,6 +34,7 @@ class Lease {
   // How long the holder had shown no progress at the last look.
   platform::Nanos stalled_for() const { return stalled_for_; }
   uint64_t last_seen() const { return seen_; }  // the word then
+  platform::Nanos unchanged_since() const { return sighting_.since(); }
 
   // Shows progress, and asks for `extra_doublings` more until the next call. False if the lease is lost.
   bool renew(uint32_t extra_doublings = 0);

@@ -48,6 +48,7 @@ void CatchUp::pace(Lane& lane) {
   if (turn_ == turn && now < slice_ends_at_) return keep_turn();
 
   const bool slice_ended = turn_ == turn;
+  if (slice_ended) renew_turn();
   let_go();
   if (slice_ended) platform::sleep_for(gap);
   turn_ = turn;
@@ -55,8 +56,19 @@ void CatchUp::pace(Lane& lane) {
   slice_ends_at_ = platform::now() + slice_for(pressure_);
 }
 
+bool CatchUp::renew_turn() {
+  if (!turn_->held()) return false;
+  if (turn_->renew()) return true;
+  if (slice_for(pressure_) > Turn::patience << Turn::doublings_max) {
+    reached("txn.paused_while_pressing");
+    ++pauses_;
+  }
+  return false;
+}
+
 void CatchUp::keep_turn() {
-  if (turn_ != nullptr) turn_->hold(slice_for(pressure_), deadline_.for_step(time_left_));
+  if (turn_ != nullptr && !renew_turn())
+    turn_->hold(slice_for(pressure_), pauses_, deadline_.for_step(time_left_));
 }
 
 void CatchUp::let_go() noexcept {

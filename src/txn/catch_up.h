@@ -7,7 +7,9 @@
 // share of the time, and none of them waits for more than a few slices. A round that fits one slice ends with
 // the turn in hand, and leaves nothing to do.
 //
-// The turn is a hint, so validation does not rely on this, and a holder that stops loses it.
+// The turn is a hint, so validation does not rely on this, and a holder that stops loses it. One that is paused again
+// and again would never gain on the others, so each time that it comes back from losing a long slice it asks for
+// more patience, up to about that slice's length.
 #pragma once
 
 #include "pager/pager.h"
@@ -36,11 +38,14 @@ class CatchUp {
   void let_go() noexcept;
 
  private:
+  bool renew_turn();
+
   const Deadline& deadline_;
   // What the call had left when the round began. Its deadline may seem to pass until the round is discounted.
   platform::Nanos time_left_ = 0;
   uint64_t budget_leaves_;
   uint32_t pressure_ = 0;
+  uint32_t pauses_ = 0;  // that cost it a long slice
   platform::Nanos shortest_round_ = Deadline::forever;
   Turn* turn_ = nullptr;  // while it presses
   platform::Nanos slice_ends_at_ = 0;

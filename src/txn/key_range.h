@@ -15,6 +15,9 @@ struct KeyRange {
 
   bool ends_after(Bytes key) const { return !end || key < *end; }
   bool contains(Bytes key) const { return key >= begin && ends_after(key); }
+  bool covers(KeyRange other) const {
+    return other.begin >= begin && (!end || (other.end && *other.end <= *end));
+  }
   bool empty() const { return !ends_after(begin); }
 };
 

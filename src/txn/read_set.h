@@ -42,6 +42,12 @@ struct Read {
   std::pmr::vector<PageId> leaves;
 };
 
+// The keys from where a cursor set out to the edge of its range: what it would have read, had it found no row.
+struct Course {
+  uint64_t table;
+  KeyRange keys;
+};
+
 class ReadSet {
   Arena arena_;
 
@@ -49,6 +55,11 @@ class ReadSet {
   Read& add(uint64_t table, Read::Kind kind, Bytes begin) {
     by_leaf.reset();
     return keys.emplace_back(table, kind, begin, arena_.memory());
+  }
+  void add_course(uint64_t table, KeyRange range) {
+    if (!courses.empty() && courses.back().table == table && courses.back().keys.covers(range)) return;
+    if (range.end) range.end = arena_.copy(*range.end);
+    courses.push_back({table, {arena_.copy(range.begin), range.end}});
   }
   void add_name(Bytes name, uint64_t table) {
     if (!names.contains(name)) names.emplace(arena_.copy(name), table);
@@ -69,6 +80,8 @@ class ReadSet {
     keys.clear();
     if (keys.capacity() > kept_reads) keys.shrink_to_fit();
     by_leaf.reset();
+    courses.clear();
+    if (courses.capacity() > kept_reads) courses.shrink_to_fit();
     tables.clear();
     names.clear();
     listing.reset();
@@ -76,6 +89,7 @@ class ReadSet {
   }
 
   std::vector<Read> keys;
+  std::vector<Course> courses;                            // only for claims
   std::optional<LeafIndex> by_leaf;                       // of `keys`
   std::pmr::map<uint64_t, bool> tables{arena_.memory()};  // to whether it existed
   std::pmr::map<Bytes, uint64_t> names{arena_.memory()};  // to the table found, or to 0

@@ -70,6 +70,10 @@ bool WorkspaceCursor::start_at(std::optional<Bytes> key, Direction direction, bo
     read_index_ = workspace_.reads().keys.size();
     workspace_.reads().add(table_.id, key ? Read::Kind::bounded : Read::Kind::unbounded, key.value_or(""));
     read().end = read().begin;
+    KeyRange course = view_of(range_);
+    if (key && direction == Direction::forward) course.begin = *key;
+    if (key && direction == Direction::backward) course.end = key;
+    if (!course.empty()) workspace_.reads().add_course(table_.id, course);
   }
   return arrive(merged_.seek(key, direction, workspace_.writes().find(table_.id)));
 }

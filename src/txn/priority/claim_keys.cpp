@@ -141,7 +141,7 @@ class BoundsReader {
 
 }  // namespace
 
-ClaimedKeys::ClaimedKeys(const ReadSet& reads) {
+ClaimedKeys::ClaimedKeys(const ReadSet& reads, Breadth breadth) {
   const auto add_point = [&](uint64_t table, Bytes key) {
     stretches_.push_back({table, {.begin = key}, true});
     summary_ |= summary_bit(table, key);
@@ -158,6 +158,9 @@ ClaimedKeys::ClaimedKeys(const ReadSet& reads) {
     } else if (!read.is_point() && !read.range().empty()) {
       add_range(read.table, read.range());
     }
+  }
+  if (breadth == Breadth::courses_too) {
+    for (const Course& course : reads.courses) add_range(course.table, course.keys);
   }
   const auto beginning = [](const Stretch& stretch) { return std::pair(stretch.table, stretch.keys.begin); };
   if (!std::ranges::is_sorted(stretches_, {}, beginning)) std::ranges::sort(stretches_, {}, beginning);

@@ -1,6 +1,6 @@
 // The keys that a claim covers, as they lie in shared memory.
 //
-// They are exactly what was read: a rising list of bounds, each a table's id and a key. The first begins a
+// They are exactly what was read, or also the cursors' courses: a rising list of bounds, each a table's id and a key. The first begins a
 // covered range, the second ends it, and so on. The names of tables count as keys of a table with id 0.
 //
 //   u32 count of bounds | u32 offset of each block of bounds | bounds: u16 shared, u16 rest, the rest's bytes
@@ -13,10 +13,12 @@
 
 namespace wharf::txn {
 
+enum class Breadth : uint8_t { reads, courses_too };
+
 // What a claim on some reads is to hold. It must not outlive them.
 class ClaimedKeys {
  public:
-  explicit ClaimedKeys(const ReadSet& reads);
+  explicit ClaimedKeys(const ReadSet& reads, Breadth breadth = Breadth::reads);
 
   // Writes whose own summary shares no bit with this one do not overlap.
   uint64_t summary() const { return summary_; }

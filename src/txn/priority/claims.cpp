@@ -117,9 +117,9 @@ std::optional<uint32_t> Claims::take_seat(bool large) {
   }
 }
 
-std::optional<Claims::Held> Claims::claim(const ReadSet& reads, LogPosition began_at,
+std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Breadth breadth, LogPosition began_at,
                                           platform::Nanos duration, std::optional<Held> earlier) {
-  ClaimedKeys keys(reads);
+  ClaimedKeys keys(reads, breadth);
   // The earlier claim stops counting first, so that nobody gives way to a mix of its keys and the new ones.
   const bool reuses = earlier && holds(*earlier) &&
                       shared_.seats[earlier->seat].state.compare_exchange(earlier->state, earlier->state + 1);

@@ -47,8 +47,8 @@ class Claims {
   Claims(Pager& pager, MutableBytes shared);
 
   // Claims `reads` in place of `earlier`. There may be no room.
-  std::optional<Held> claim(const ReadSet& reads, LogPosition began_at, platform::Nanos duration,
-                            std::optional<Held> earlier);
+  std::optional<Held> claim(const ReadSet& reads, Breadth breadth, LogPosition began_at,
+                            platform::Nanos duration, std::optional<Held> earlier);
   bool holds(Held claim) const;
   // Starts the claim's duration again, unless it has ended.
   std::optional<Held> renew(Held claim);

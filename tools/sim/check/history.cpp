@@ -72,6 +72,11 @@ bool writes_what_it_read(const Record& writer, const Record& reader) {
   });
 }
 
+bool writes_in_its_courses(const Record& writer, Record reader) {
+  for (Operation& operation : reader.operations) operation.found = no_key;
+  return writes_what_it_read(writer, reader);
+}
+
 Record& History::begin(int process, std::optional<Position> snapshot) {
   highest_known_ = std::max(highest_known_, snapshot.value_or(0));
   return records_.emplace_back(Record{.id = records_.size(),

@@ -81,6 +81,9 @@ struct Record {
 // Whether `writer` changes any key or table that `reader` looked at.
 bool writes_what_it_read(const Record& writer, const Record& reader);
 
+// The same, had the reader's cursors found no row on their way to the edges of their ranges.
+bool writes_in_its_courses(const Record& writer, Record reader);
+
 // An epoch lasts from one recovery to the next. Commits that are ordered but not durable may be lost
 // between epochs, and nowhere else.
 class History {

@@ -66,7 +66,8 @@ bool Progress::has_cause_to_give_way(const Call& call) const {
   return std::ranges::any_of(calls_, [&](const Call& other) {
     return &other != &call && other.ended >= call.began &&
            std::ranges::any_of(other.may_claim, [&](const Record* claimant) {
-             return writes_what_it_read(*call.committing, *claimant);
+             return other.claims_courses ? writes_in_its_courses(*call.committing, *claimant)
+                                         : writes_what_it_read(*call.committing, *claimant);
            });
   });
 }
@@ -78,6 +79,8 @@ void Progress::at_step(std::string_view step) {
   const size_t id = call->committing->id;
   if (step == "txn.chunk_ordered") {
     call->waited = 0;
+  } else if (step == "txn.claims_courses") {
+    call->claims_courses = true;
   } else if (step == "txn.sent_back") {
     if (++call->rounds > rounds_max && world_.scheduler.process().paused_until < call->began) {
       world_.violate("transaction ", id, " is starving: its commit was sent back ", call->rounds, " times");

@@ -52,6 +52,7 @@ class Progress {
     Nanos ended = INT64_MAX;
     const Record* committing = nullptr;
     std::vector<const Record*> may_claim;
+    bool claims_courses = false;
     uint32_t rounds = 0;  // of the attempt
     Nanos waited = 0;     // since its last chunk
   };
