@@ -25,8 +25,12 @@ std::unique_ptr<txn::Engine> open_in_child(const Location& home, const Options& 
 Pager::CloseFailure flush_deferred(txn::Engine& engine) {
   Pager& pager = engine.pager();
   try {
-    if (const LogPosition last = engine.last_deferred(); last > pager.durable())
-      pager.outcomes().await(pager.lane()->committer(), last, Deadline(Deadline::forever));
+    const LogPosition last = engine.last_deferred();
+    const auto await = [&](const Deadline& deadline) {
+      pager.outcomes().await(pager.lane()->committer(), last, deadline);
+    };
+    if (last > pager.durable()) await(Deadline(Deadline::forever));
+    if (pager.log().reset().is_behind_damage(last)) await(pager.deadline());
     return {};
   } catch (const std::exception&) {
     return {std::current_exception(), false};
@@ -45,8 +49,7 @@ void report(const std::string& path, const Pager::CloseFailure& failure) {
     if (ours == nullptr) throw;
     // The message of a wait that was given up advises trying again.
     const bool ran_out_of_time =
-        ours->code() == Errc::interrupted ||
-        std::string_view(error.what()).find("timed out waiting") != std::string_view::npos;
+        ours->code() == Errc::interrupted || dynamic_cast<const TimedOut*>(ours) != nullptr;
     fail(ours->code(), path, "was closed, but still needs its log; keep ", path,
          "-wal with it until it has been opened and closed again (",
          ran_out_of_time ? "the last checkpoint timed out or was interrupted" : error.what(), ")");

@@ -17,9 +17,9 @@ std::string concat(const Parts&... parts) {
 }
 
 // Throws "file: message". The message gives the cause, then what to do about it.
-template <class... Parts>
+template <class Thrown = Error, class... Parts>
 [[noreturn, gnu::cold, gnu::noinline]] void fail(Errc code, std::string_view file, const Parts&... message) {
-  throw Error(code, concat(file, ": ", message...));
+  throw Thrown(code, concat(file, ": ", message...));
 }
 
 // The optimizer must not look into these two from outside, even without inlining them. GCC 12 would take

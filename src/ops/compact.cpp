@@ -17,6 +17,7 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "ops/brief_snapshot.h"
+#include "ops/fork_guard.h"
 #include "ops/mover.h"
 #include "ops/page_runs.h"
 #include "ops/scrubber.h"
@@ -326,14 +327,18 @@ class Compaction {
   bool is_held_up_ = false;  // it has given up waiting for others' pages
 };
 
+CompactReport compact_database(Database& database, const CompactOptions& options) {
+  txn::Engine& engine = Database::State::engine_behind(database);
+  engine.pager().check_writable();
+  check_outside_update(engine);
+  return Compaction(engine, options).run();
+}
+
 }  // namespace
 }  // namespace ops
 
 CompactReport compact(Database& database, const CompactOptions& options) {
-  txn::Engine& engine = Database::State::engine_behind(database);
-  engine.pager().check_writable();
-  check_outside_update(engine);
-  return ops::Compaction(engine, options).run();
+  return ops::ForkGuard::run(ops::compact_database, database, options);
 }
 
 }  // namespace wharf

@@ -58,7 +58,7 @@ std::string program_name();
 // Changes in the child of a fork, and only there.
 uint64_t fork_count();
 
-// Whether the process's first thread has ended, or may have. The process then ends with its last thread.
+// Whether the process's first thread is known to have ended. The process then ends with its last thread.
 bool main_thread_has_ended();
 
 // Tells the calling thread from those of all processes, in any namespace, but for a rare chance.

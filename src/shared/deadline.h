@@ -10,6 +10,11 @@
 
 namespace wharf {
 
+// The Errc::busy of a Deadline, whose message advises trying again.
+struct TimedOut : Error {
+  using Error::Error;
+};
+
 // When a call must give up: at a time, or when the application asks. One serves the whole call, so all its
 // waits add up. Work that gets the call nearer to its end is no wait, and the caller discounts it.
 class Deadline {
@@ -66,8 +71,8 @@ class Deadline {
   void check(std::string_view file, const Parts&... what) const {
     check_interrupted(file, what...);
     if (passed()) {
-      fail(Errc::busy, file, "timed out waiting for ", what...,
-           "; nothing was committed, so try again or raise the timeout");
+      fail<TimedOut>(Errc::busy, file, "timed out waiting for ", what...,
+                     "; nothing was committed, so try again or raise the timeout");
     }
   }
 

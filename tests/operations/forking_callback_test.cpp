@@ -93,6 +93,15 @@ TEST_F(ForkingCallback, InAVerification) {
   expect_survives([&](auto& callback) { verify_backup(reader(callback)); });
 }
 
+TEST_F(ForkingCallback, InACompaction) {
+  const Rows before = rows();
+  expect_survives(
+      [&](auto& callback) {
+        compact(db(), {.pace = {0, progress(callback)}});
+      },
+      [&] { EXPECT_EQ(rows(), before); });
+}
+
 TEST_F(ForkingCallback, InACheck) {
   expect_survives([&](auto& callback) { EXPECT_EQ(check(db(), {0, progress(callback)}).rows, 200); });
 }

@@ -188,6 +188,20 @@ TEST_F(LogDamage, AJoinerThatReadsItConfirmsNoCommitBehindIt) {
   EXPECT_TRUE(contents_of(path_).contains("later"));
 }
 
+TEST_P(LostLog, NorThroughACloseBesideAnOpenSnapshot) {
+  Database other = open(), database = open();
+  const Table table = database.table("t");
+  const Snapshot snapshot = database.snapshot();
+  put_rows(database, "lost", rows_);
+  put_rows(database, "t", {{"key", "value"}});
+  Transaction transaction = database.begin();
+  transaction.put(table, "later", "value");
+  cut();
+  const Ticket ticket = transaction.commit_deferred();
+  ASSERT_TRUE(eventually([&] { return database.stats().durable >= ticket.position; }));
+  EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::outcome_unknown, "may be lost"));
+}
+
 TEST_F(LogDamage, AnEmptiedLogIsNoticedByTheFlushThatOpensASegment) {
   put_rows(open(), "other", {{"key", "value"}});
   commit_and_crash();

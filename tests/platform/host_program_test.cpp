@@ -1,7 +1,10 @@
 // What a program may do to its own process without being stopped or killed for it.
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -99,6 +102,19 @@ TEST_F(HostProgram, MayFakeItsClock) {
     platform::futex_wait(word, 0, platform::millisecond);
     calls.clock_shift = -1'000'000;
     EXPECT_GT(platform::now(), began);
+  });
+}
+
+TEST_F(HostProgram, IsNotTakenToHaveEndedIfAFilterRefusesTheQuestion) {
+  in_child([] {
+    std::array<sock_filter, 4> steps = {{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_get_robust_list, 0, 1),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{steps.size(), steps.data()};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
+    EXPECT_FALSE(platform::main_thread_has_ended());
   });
 }
 

@@ -1,15 +1,29 @@
 #include <fcntl.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "base/scope_exit.h"
 #include "platform/file.h"
+#include "platform/linux/description.h"
+#include "platform/linux/system_error.h"
 
 namespace wharf::platform {
 
+bool File::try_sync() const {
+  description_->descriptor_for_reading(path_);  // syncing another file would harm only the answer
+  const int error = description_->sync(failed_syncs_seen_);
+  if (error != 0 && error != EROFS) fail_with(error, path_, "sync");
+  return error == 0;
+}
+
 bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
-  constexpr size_t alignment = 4096;  // of memory, offset and size; enough for any sector
+  // Of memory, offset and size. No sector is larger than a block of its file system, nor than 64 KiB.
+  struct statfs mount {};
+  fstatfs(descriptor_, &mount);
+  const size_t alignment = std::bit_ceil(std::clamp<size_t>(mount.f_bsize, 4 << 10, 64 << 10));
   const int flags = fcntl(descriptor_, F_GETFL);
   // A file system that refuses is in memory, or can only be read. Its cache holds nothing that it lacks.
   if (fcntl(descriptor_, F_SETFL, flags | O_DIRECT) != 0) return true;

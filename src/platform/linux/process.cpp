@@ -15,6 +15,7 @@
 #include "base/fail.h"
 #include "platform/linux/affinity.h"
 #include "platform/linux/clock.h"
+#include "platform/linux/proc.h"
 #include "platform/linux/signals_blocked.h"
 #include "platform/linux/uncancellable.h"
 
@@ -111,8 +112,11 @@ uint64_t fork_count() {
 bool main_thread_has_ended() {
   void* list = nullptr;
   size_t size = 0;
-  syscall(SYS_get_robust_list, getpid(), &list, &size);
-  return list == nullptr;
+  if (syscall(SYS_get_robust_list, getpid(), &list, &size) == 0) return list == nullptr;
+  // A filter refuses that call. The state follows the program's name, which may hold anything.
+  const std::string status = start_of_proc_file("/proc/self/stat");
+  const size_t name_end = status.rfind(')');
+  return name_end != std::string::npos && status.compare(name_end, 3, ") Z") == 0;
 }
 
 uint64_t thread_tag() {

@@ -1,0 +1,111 @@
+// Opening a database where the disk, the file system or the other processes are not as usual.
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "operations/fixture.h"
+#include "pager/pager.h"
+#include "platform/calls.h"
+
+namespace wharf::test {
+namespace {
+
+class UnusualHost : public testing::Test {
+ protected:
+  static void in_child(const std::function<void()>& body) {
+    Child child(body);
+    EXPECT_TRUE(child.succeeds()) << child.ending();
+  }
+
+  void crash() const {
+    crash_after(path_, {}, [&](Database& database) { put_rows(database, "t", contents_.at("t")); });
+  }
+
+  const TempDir dir_;
+  const std::string path_ = dir_.file();
+  const Contents contents_ = {{"t", {{"key", "value"}}}};
+};
+
+class OtherUser : public UnusualHost {
+ protected:
+  static constexpr int alice = 4001;
+
+  void SetUp() override {
+    if (!may_change_user()) GTEST_SKIP() << "becoming another user is not permitted here";
+    fs::permissions(dir_.path(), fs::perms::all);
+  }
+
+  // Reads a crashed database, with no right to write it.
+  void read_after_a_crash(const std::function<void()>& before) const {
+    crash();
+    for (const char* suffix : {"", "-wal", "-shm"}) chmod((path_ + suffix).c_str(), 0644);
+    in_child([&] {
+      become_user(alice);
+      before();
+      EXPECT_EQ(contents_of(path_), contents_);
+    });
+  }
+};
+
+TEST_F(OtherUser, ReadsAfterACrashWhereAnErrorHasTurnedTheFileSystemReadOnly) {
+  read_after_a_crash([] { calls.on_sync = [](int) { calls.next_sync_error = EROFS; }; });
+}
+
+TEST_F(OtherUser, ReadsAfterACrashFromADiskWithLargeSectors) {
+  read_after_a_crash([] { calls.sector_bytes = 16 << 10; });
+}
+
+TEST_F(OtherUser, WaitsForASideFileThatHasYetToGetItsRights) {
+  put_rows(Database::open(path_), "t", contents_.at("t"));
+  const std::string shared = path_ + "-shm";
+  write_file(shared, "");
+  chmod(path_.c_str(), 0666);
+  chmod(shared.c_str(), S_ISVTX | 0600);
+  const std::unique_ptr<Child> opener = stop_child_at("open.awaits_rights", [&] {
+    become_user(alice);
+    EXPECT_EQ(contents_of(path_, {}), contents_);
+  });
+  chmod(shared.c_str(), S_ISVTX | 0666);
+  opener->resume();
+  EXPECT_TRUE(opener->succeeds());
+}
+
+TEST_F(UnusualHost, AWriterIsNotServedWhatItCouldNotSync) {
+  crash();
+  in_child([&] {
+    calls.on_sync = [](int) { calls.next_sync_error = EROFS; };
+    EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::io, "Read-only file system"));
+  });
+}
+
+TEST_F(UnusualHost, ANewcomerHearsThatAFailedWriteBackKeepsItOut) {
+  in_child([&] {
+    {
+      const Database holder = Database::open(path_);
+      put_rows(holder, "t", contents_.at("t"));
+      calls.next_write_back_error = EIO;
+      EXPECT_TRUE(eventually([&] { return !succeeds([&] { contents_of(Database(holder).snapshot()); }); }));
+      EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "failing disk"));
+    }
+    EXPECT_EQ(contents_of(path_), contents_);
+  });
+}
+
+TEST_F(UnusualHost, ProgramsThatNeverCloseLeaveFewSlotsBehind) {
+  constexpr uint32_t idle = 100;
+  const Pager pager(path_, {});
+  const Region& region = pager.log().region();
+  std::deque<OwnSlot> slots;
+  while (region.slot_count() < idle) slots.emplace_back(region);
+  for (int program = 0; program < 100; ++program) {
+    Child child([&] {
+      const Pager own(path_, {});
+      const OwnSlot slot(own.log().region());
+      raise(SIGKILL);
+    });
+    ASSERT_TRUE(child.is_killed());
+  }
+  EXPECT_LE(region.slot_count(), idle + idle / 8);
+}
+
+}  // namespace
+}  // namespace wharf::test
