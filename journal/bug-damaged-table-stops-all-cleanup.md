@@ -14,8 +14,8 @@
 
 **Cost.** A large transaction reads its table's leaves once more before it commits, and does one chunk of draining if its table has layers. 0.2.0's `check` reports leaks as damage until a compaction.
 
-**Elsewhere.** A leaf could not split or shrink beside a damaged sibling, and the test for an empty table read its first leaf. A published set kept all of its owner's hidden trees from being garbage, which a stuck one would have done for good. A large transaction worked out its adds at its old snapshot, and failed on a value that had since been erased. All are fixed.
+**Elsewhere.** A damaged run page of the free list stopped every commit that needed a page; its chain is now cut there, and leaked. A leaf could not split or shrink beside a damaged sibling, and the test for an empty table read its first leaf. A published set kept all of its owner's hidden trees from being garbage, which a stuck one would have done for good. A large transaction worked out its adds at its old snapshot, and failed on a value that had since been erased. All are fixed.
 
-**Left.** Six tables with a stuck layer each take all places. Damage to the catalogue, the root page or a layer set's directory concerns every table, and needs `salvage`.
+**Left.** Six tables with a stuck layer each take all places. Damage to the catalogue, the root page, the space page or a layer set's directory concerns every table, and needs `salvage`.
 
-**Tests.** `DroppedDamage.*`, `StuckLayer.*` and `ContainedDamage.*`. The simulator has layers pass for stuck (`txn.passes_layer`).
+**Tests.** `DroppedDamage.*`, `StuckLayer.*`, `DamagedFreeList.*` and `ContainedDamage.*`. The simulator has layers pass for stuck (`txn.passes_layer`).

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/hooks.h"
+#include "tree/leaks.h"
 #include "tree/run_page.h"
 
 namespace wharf::tree {
@@ -24,6 +25,16 @@ void push_all_but(RunPageEditor& list, Run run, PageId id) {
   for (const Run& rest : around(run, {id, 1})) {
     if (rest.count != 0) list.push(rest);
   }
+}
+
+// The page of a chain whose link leads to one that cannot be read, or 0.
+PageId last_before_unreadable(PageReader& pages, PageId id) {
+  for (uint32_t left = page_count(pages); id != 0 && left > 0; --left) {
+    const PageId next = HeldRunPage(pages, id).header().next;
+    if (next != 0 && !is_readable(pages, next)) return id;
+    id = next;
+  }
+  return 0;
 }
 
 // The runs at hand are in no order, so that taking or adding one changes two or three words.
@@ -94,6 +105,7 @@ class Space {
   bool sort_one_page() {
     const PageId id = root_.unsorted;
     if (id == 0) return false;
+    if (cut_if_unreadable(root_.unsorted)) return true;
     const HeldRunPage list(*pages_, id);
     set(root_.unsorted, list.header().next);
     std::vector<Run> runs{
@@ -113,6 +125,23 @@ class Space {
       at_hand.push_back(page_.run(page_.count() - 1));
     for (const Run& run : at_hand) free(run);
     return true;
+  }
+
+  bool cut_if_unreadable(PageId& head) {
+    if (head == 0 || is_readable(*pages_, head)) return false;
+    set(head, 0);
+    leak();
+    return true;
+  }
+
+  void cut_unreadable_lists() {
+    for (PageId* head : {&root_.unsorted, &root_.parked}) cut_if_unreadable(*head);
+    for (const PageId head : {space_page, root_.unsorted, root_.parked}) {
+      const PageId last = last_before_unreadable(*pages_, head);
+      if (last == 0) continue;
+      RunPageEditor::edit(*pages_, last).set_next(0);
+      leak();
+    }
   }
 
   void check_allocated(Run run) const {
@@ -200,6 +229,11 @@ class Space {
     write_root_record(*pages_, root_);
   }
 
+  void leak() {
+    note_leaks(*pages_);
+    root_.leaks_version = read_root_record(*pages_).leaks_version;
+  }
+
   // It sorts at most one page, which bounds the commit. If that yields nothing, the file grows a little, if it can.
   void refill() {
     const auto must_lift = [&] {
@@ -217,6 +251,7 @@ class Space {
 
   // False if that takes a new list page, and none of the run's has room.
   bool park(Run run) {
+    cut_if_unreadable(root_.parked);
     if (root_.parked != 0) {
       RunPageEditor head = RunPageEditor::edit(*pages_, root_.parked);
       const Run last = head.count() == 0 ? Run{} : head.run(head.count() - 1);
@@ -253,6 +288,10 @@ class Space {
   void take_in_next() {
     reached("tree.free_list_refilled");
     const PageId id = page_.header().next;
+    if (!is_readable(*pages_, id)) {
+      page_.set_next(0);
+      return leak();
+    }
     const HeldRunPage next(*pages_, id);
     for (uint32_t index = 0; index < next.count(); ++index) page_.push(next.run(index, page_count()));
     page_.set_next(next.header().next);
@@ -330,6 +369,18 @@ void walk_free_pages(PageReader& pages, const std::function<void(Run)>& on_run,
   if (root.has_space_page == 0) return;
   for (const PageId head : {space_page, root.unsorted, root.parked})
     walk_chain(pages, head, on_run, on_run_page);
+}
+
+bool has_unreadable_list(PageReader& pages) {
+  const RootRecord root = read_root_record(pages);
+  return root.has_space_page != 0 &&
+         std::ranges::any_of(std::array{space_page, root.unsorted, root.parked}, [&](PageId head) {
+           return head != 0 && (!is_readable(pages, head) || last_before_unreadable(pages, head) != 0);
+         });
+}
+
+void cut_unreadable_lists(PageEditor& pages) {
+  Space(pages).cut_unreadable_lists();
 }
 
 bool sort_free_pages(PageEditor& pages) {

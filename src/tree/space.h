@@ -38,6 +38,11 @@ void unreserve_run(PageEditor& pages, Run run);
 void walk_free_pages(PageReader& pages, const std::function<void(Run)>& on_run,
                      const std::function<void(PageId)>& on_run_page);
 
+// A run page of free pages that cannot be read is cut off, with the rest of its chain, and all that they list is
+// leaked (leaks.h). Allocating does that when it comes to one. These two look through the whole of each chain.
+bool has_unreadable_list(PageReader& pages);
+void cut_unreadable_lists(PageEditor& pages);
+
 // Emptying the end of the file. While a ceiling is set, free pages at or above it are parked in a chain of
 // their own, and chains that may hold both kinds wait in a third to be sorted. Whoever finds no other free
 // page lifts the ceiling and uses the parked ones, so work that was abandoned needs no cleaning up.

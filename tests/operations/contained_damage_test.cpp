@@ -5,8 +5,10 @@
 #include "pager/pager.h"
 #include "store/bundle.h"
 #include "store/map.h"
+#include "support/random.h"
 #include "tree/catalog.h"
 #include "tree/cursor.h"
+#include "tree/space.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf::test {
@@ -94,6 +96,16 @@ class ContainedDamage : public testing::Test {
   }
   PageId spoil_leaf(uint64_t row) {
     return spoil([&] { return pages_to(hit_, key_of(row)).back(); });
+  }
+
+  void spoil_everywhere(PageId id) {
+    const Stored where = stored(id);
+    for (const Part& bundle : where.line.bundles) {
+      if (bundle.has(id % 64))
+        overwrite(path_, bundle.place.offset() + VersionRange::offset(bundle, id % 64),
+                  std::string(4, '\xFF'));
+    }
+    where.line.image.has(id % 64) ? flip(where.image_offset + 40) : open();
   }
 
   Rows rows_in(Table table, const Range& range = {}) {
@@ -227,14 +239,16 @@ TEST_F(StuckLayer, GoesWhenItsTableIsErasedWhole) {
 }
 
 TEST_F(ContainedDamage, LongKeysAreMergedWithTheSmallestSegments) {
-  options_.geometry = {.page_bytes = 512, .segment_bytes = 32 * 512};
+  options_.geometry = {.page_bytes = 4096, .segment_bytes = 32 * 4096};
   open();
-  const size_t filler = tree::key_bytes_max(512 - sizeof(PageHeader)) - 12;
+  Random random(1);
   Rows all;
-  for (uint64_t turn = 0; turn < 3; ++turn) {
+  for (int turn = 0; turn < 5; ++turn) {
     Rows rows;
-    for (uint64_t row = turn; row < 3000; row += 3)
-      rows[key_of(row / 5) + std::string(filler, 'x') + std::to_string(row % 5)] = "v";
+    while (rows.size() < 2000) {
+      const uint64_t row = random.below(20000);
+      rows[key_of(row / 5) + std::string(1984, 'x') + std::to_string(row % 5)] = "v";
+    }
     put_rows(db(), "long", rows);
     all.merge(rows);
   }
@@ -264,16 +278,39 @@ TEST_F(ContainedDamage, AValueWhoseListOfRunsIsDamagedCanBeReplaced) {
     EXPECT_TRUE(found.value.value().indexed);
     return found.value.value().page;
   });
-  const Stored where = stored(list);
-  for (const Part& bundle : where.line.bundles) {
-    if (!bundle.empty())
-      overwrite(path_, bundle.place.offset() + VersionRange::offset(bundle, list % 64),
-                std::string(4, '\xFF'));
-  }
-  flip(where.image_offset + 40);
+  spoil_everywhere(list);
   EXPECT_THAT([&] { std::ignore = db().snapshot().get(hit_, "scattered"); }, FailsWith(Errc::corrupt));
   put(hit_, "scattered", "new");
   EXPECT_EQ(db().snapshot().get(hit_, "scattered"), "new");
+}
+
+class DamagedFreeList : public ContainedDamage {
+ protected:
+  DamagedFreeList() {
+    create();
+    const Table gaps = db().table("gaps");
+    for (uint64_t row = 0; row < 600; ++row) put(gaps, key_of(row), std::string(1000, 'x'));
+    for (uint64_t row = 0; row < 600; row += 2) put(gaps, key_of(row), "");
+    db().checkpoint();
+    std::vector<PageId> lists;
+    look([&](Pager&, Lane& lane) {
+      tree::walk_free_pages(
+          lane, [](tree::Run) {}, [&](PageId id) { lists.push_back(id); });
+    });
+    spoil_everywhere(lists.at(1));
+    EXPECT_THAT(check(db()).damage, testing::Not(IsEmpty()));
+  }
+};
+
+TEST_F(DamagedFreeList, StopsNoCommit) {
+  for (uint64_t row = 0; row < 600; ++row) put(hit_, key_of(row), std::string(1000, 'y'));
+  EXPECT_THAT(check(db()).damage, IsEmpty());
+}
+
+TEST_F(DamagedFreeList, IsMendedByACheckpointAndItsPagesComeBackByCompaction) {
+  const uint64_t pages = check(db()).pages;
+  expect_whole_again();
+  EXPECT_LT(check(db()).pages, pages - 150);
 }
 
 TEST_F(ContainedDamage, LeavesBesideADamagedOneSplitAndShrink) {

@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
+#include "tree/space.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf::txn {
@@ -96,6 +97,10 @@ Drain Cleanup::finish(Lane& lane, const Deadline& call) {
   for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
     free_chunk(lane, chunker, garbage);
   }
+  lane.pin(Start::ordered);
+  const bool must_cut = tree::has_unreadable_list(lane);
+  lane.unpin();
+  if (must_cut) chunker.commit(lane, [](Chunk& pages) { tree::cut_unreadable_lists(pages); });
   return drain;
 }
 
