@@ -36,7 +36,7 @@ struct Options {
   // Errc::interrupted, or Errc::outcome_unknown once a commit is ordered.
   std::function<bool()> interrupted;
 
-  // Fixed by the first opener, until the last one has closed.
+  // Fixed by the first opener until the last has closed, but any opener sets the second if not the default.
   uint64_t log_bytes_max = uint64_t{512}
                            << 20;  // commits slow down, then wait; each paused writer may add a segment
   uint64_t retained_bytes_max = uint64_t{16} << 30;  // of the main file, for old versions that snapshots see

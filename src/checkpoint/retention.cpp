@@ -29,7 +29,7 @@ LogPosition last_to_expire(const Log& log, const Root& root, std::span<const Log
 
 bool expire_snapshots(const Log& log, Root& root, const Snapshots& snapshots, uint64_t kept_bytes,
                       uint64_t piece_bytes) {
-  const uint64_t cap = log.region().header().retained_bytes_max;
+  const uint64_t cap = log.region().retained_bytes_max();
   if (snapshots.positions().empty() || kept_bytes <= cap - cap / margin_share) return false;
   if (root.purging == 0) {
     reached("sweep.snapshot_expired");

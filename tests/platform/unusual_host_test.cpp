@@ -90,6 +90,21 @@ TEST_F(UnusualHost, ANewcomerHearsThatAFailedWriteBackKeepsItOut) {
   });
 }
 
+TEST_F(UnusualHost, AMonitorThatStaysOpenDoesNotOverrideTheCapOnOldVersions) {
+  Options options = tiny_options();
+  put_rows(Database::open(path_, options), "t", numbered_rows(500, 500));
+  const Database monitor = Database::open(path_, {.read_only = true});
+  options.retained_bytes_max = 16 << 10;
+  Database service = Database::open(path_, options);
+  const Database later_monitor = Database::open(path_, {.read_only = true});
+  const Snapshot snapshot = service.snapshot();
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    put_rows(service, "t", numbered_rows(500, 500, seed));
+    service.checkpoint();
+  }
+  EXPECT_LE(service.stats().retained_bytes, options.retained_bytes_max);
+}
+
 TEST_F(UnusualHost, ProgramsThatNeverCloseLeaveFewSlotsBehind) {
   constexpr uint32_t idle = 100;
   const Pager pager(path_, {});
