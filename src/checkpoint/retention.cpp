@@ -7,7 +7,15 @@
 namespace wharf {
 namespace {
 
-constexpr uint64_t margin_share = 8;  // of the cap, for what is added before a purge has freed anything
+// The purge mark is the least that the versions have taken since the last purge began.
+constexpr uint64_t purging_expired = UINT64_MAX;  // instead, during a purge for which snapshots have expired
+// Shares of the cap.
+constexpr uint64_t margin_share = 8;   // for what is added before a purge has freed anything
+constexpr uint64_t growth_share = 16;  // between purges, which are dear
+
+void begin_purge(Root& root) {
+  root.purging = root.cursor == 0 ? 1 : 2;
+}
 
 // A snapshot is taken to cost as much as the log between it and the next, and at most the whole database.
 LogPosition last_to_expire(const Log& log, const Root& root, std::span<const LogPosition> snapshots,
@@ -27,20 +35,30 @@ LogPosition last_to_expire(const Log& log, const Root& root, std::span<const Log
 
 }  // namespace
 
-bool expire_snapshots(const Log& log, Root& root, const Snapshots& snapshots, uint64_t kept_bytes,
-                      uint64_t piece_bytes) {
+bool expire_snapshots(const Log& log, Root& root, uint64_t& purge_mark, const Snapshots& snapshots,
+                      uint64_t kept_bytes, uint64_t piece_bytes) {
   const uint64_t cap = log.region().retained_bytes_max();
+  if (root.purging == 0) purge_mark = std::min(purge_mark, kept_bytes);
   if (snapshots.positions().empty() || kept_bytes <= cap - cap / margin_share) return false;
-  if (root.purging == 0) {
-    reached("sweep.snapshot_expired");
-    const double share = 1 - static_cast<double>(cap) / 2 / static_cast<double>(kept_bytes);
-    root.expired_below = last_to_expire(log, root, snapshots.positions(), share) + 1;
-    root.purging = root.cursor == 0 ? 1 : 2;
+
+  const uint64_t after_piece = kept_bytes + std::min(piece_bytes, log.distance(root.horizon, root.target));
+  const bool can_wait = kept_bytes <= cap && after_piece - cap / margin_share <= cap;
+  if (root.purging == 0 && can_wait && kept_bytes - purge_mark > cap / growth_share) {
+    reached("sweep.purges_first");
+    begin_purge(root);
+    purge_mark = kept_bytes;
+  }
+  if (root.purging != 0 && kept_bytes - std::min(kept_bytes, piece_bytes) > cap) {
+    reached("sweep.all_snapshots_expired");
+    root.expired_below = root.target;
     return true;
   }
-  if (kept_bytes - std::min(kept_bytes, piece_bytes) <= cap) return false;
-  reached("sweep.all_snapshots_expired");
-  root.expired_below = root.target;
+  if (after_piece <= cap || (root.purging != 0 && (can_wait || purge_mark == purging_expired))) return false;
+  reached("sweep.snapshot_expired");
+  const double share = 1 - static_cast<double>(cap) / 2 / static_cast<double>(kept_bytes);
+  root.expired_below = last_to_expire(log, root, snapshots.positions(), share) + 1;
+  begin_purge(root);
+  purge_mark = purging_expired;
   return true;
 }
 

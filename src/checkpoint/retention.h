@@ -1,8 +1,9 @@
 // Keeps old versions within Options::retained_bytes_max. It is asked before each piece.
 //
-// Near the cap the oldest snapshots expire, as many as seem to hold half of it. Their versions are mixed with
-// those of the others, so a whole sweep then *purges*: it rewrites each group that has a past. If the versions
-// outgrow the cap all the same, every snapshot expires, and dropping them then takes no writing.
+// The versions of snapshots that have ended are mixed with those of the others. So near the cap a whole sweep
+// *purges*: it rewrites each group that has a past. If the next piece could still pass the cap, the oldest snapshots expire, as many as seem to hold
+// half of it, and it purges again. If the versions grow all the same, every snapshot expires, and dropping them
+// then takes no writing.
 #pragma once
 
 #include "log/log.h"
@@ -13,7 +14,8 @@ namespace wharf {
 
 // `kept_bytes` are those for `snapshots`, and a piece may add `piece_bytes`. True if it has raised
 // `root.expired_below` past some of them.
-bool expire_snapshots(const Log& log, Root& root, const Snapshots& snapshots, uint64_t kept_bytes,
-                      uint64_t piece_bytes);
+// `purge_mark` is its memory from one published piece to the next. A wrong one moves a purge, and no more.
+bool expire_snapshots(const Log& log, Root& root, uint64_t& purge_mark, const Snapshots& snapshots,
+                      uint64_t kept_bytes, uint64_t piece_bytes);
 
 }  // namespace wharf

@@ -49,6 +49,7 @@ class Sweeper {
     Piece piece;
     Snapshots snapshots;
     std::optional<ZoneWriter> zone;
+    uint64_t purge_mark = 0;
     bool visits_pasts = false;  // also in zones with no change, to drop or purge them
     uint64_t pages = 0;         // that it has swept
     platform::Nanos time = 0;

@@ -69,8 +69,10 @@ TEST_F(DeferredCommits, NeedNoFlushWhenTheyFillTheirStagingBuffer) {
   });
   Rows expected = numbered_rows(200, 1000);
   Ticket last;
-  for (const auto& row : expected)
-    last = db().update_deferred([&](Transaction& writer) { writer.put(table_, row.first, row.second); });
+  EXPECT_TRUE(succeeds([&] {
+    for (const auto& row : expected)
+      last = db().update_deferred([&](Transaction& writer) { writer.put(table_, row.first, row.second); });
+  }));
   EXPECT_EQ(*own_flushes, 0);
   *stalled = false;
   stalled->notify_all();
