@@ -263,8 +263,8 @@ uint64_t Packer::clear_free_blocks() {
                                                 punched_from - std::min(punched_from, piece_blocks()));
       more = first < punched_from;
       if (!more) return;
-      piece.punch({static_cast<uint32_t>(first), static_cast<uint32_t>(punched_from - first)});
-      punched_from = first;
+      more = piece.punch({static_cast<uint32_t>(first), static_cast<uint32_t>(punched_from - first)});
+      more ? void(punched_from = first) : reached("compact.cannot_punch");  // the rest gets zeros
     });
   }
 

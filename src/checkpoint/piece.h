@@ -59,7 +59,7 @@ class Piece final : public RootWriter {
   }
 
   // These two give disk space back, from past the end. While a truncate is announced, nobody takes the fence.
-  void punch(Extent blocks);
+  [[nodiscard]] bool punch(Extent blocks);  // false if some of their bytes may be left
   void truncate(uint32_t blocks);
 
   // Those that need versions from before the root's target. Raise the shared target to that first.

@@ -41,7 +41,7 @@ class BlockPool {
   // Gives back the disk space of one free block of `file`, if more than `keep` free blocks have some.
   bool trim(Slot& slot, uint64_t free_below, uint32_t keep, const platform::File& file,
             uint64_t block_bytes) const;
-  // The same for that block, unless it is no longer free.
+  // The same for that block, unless it is no longer free or the file system cannot.
   bool discard(Slot& slot, uint32_t index, uint64_t free_below, const platform::File& file,
                uint64_t block_bytes) const;
 

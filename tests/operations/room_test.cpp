@@ -324,6 +324,21 @@ TEST_F(SmallDisk, WithNoFreePageLetsATableBeDropped) {
   });
 }
 
+TEST_F(SmallDisk, ThatCannotPunchHolesKeepsNoErasedValueAfterACompaction) {
+  EXPECT_TRUE(Child([&] {
+                enter_private_mounts();
+                ASSERT_EQ(mount("none", dir_.path().c_str(), "ramfs", 0, ""), 0);
+                Database database = open();
+                for (uint64_t row = 0; row < 1000; ++row)
+                  put_rows(database, "t", {{key_of(row), "a secret" + patterned(900, row)}});
+                database.checkpoint();
+                const Table table = database.table("t");
+                database.update([&](Transaction& txn) { txn.drop_table(table); });
+                EXPECT_EQ(compact(database, {.shorten_file = false, .pace = full_speed}).released_bytes, 0);
+                EXPECT_EQ(read_file(path_).find("a secret"), std::string::npos);
+              }).succeeds());
+}
+
 TEST_F(SmallDisk, ThatIsFullHasRoomInTheLogForTheRootsOfAWholeSweep) {
   options_.geometry.page_bytes = 512;
   options_.geometry.segment_bytes = 16 << 10;
