@@ -11,4 +11,7 @@ if the page began a new group, or if an earlier refusal had left more room wante
 **Other places.** Erasing a row takes no page, and a list of free pages lies in one of them. A large transaction is built aside, and needs free pages even if it only erases.
 Letting it borrow from the reserve would work once: inserts would then fill what it had borrowed.
 
-**Test.** `SmallDisk.WithNoFreePageLetsATableBeDropped`.
+A random load on a small disk showed a second cause: large commits had taken all the staging space in `-shm`, so a new handle could not drop or erase.
+A buffer of over 128 KiB now leaves 1 MiB, which is enough for 31 new handles. On a full disk, large commits are refused that much sooner.
+
+**Tests.** `SmallDisk.WithNoFreePageLetsATableBeDropped` and `WhoseStagingSpaceLargeCommitsHaveTakenLetsNewHandlesOverwrite`.

@@ -257,6 +257,22 @@ TEST_F(SmallDisk, ThatIsFullTakesOverwritesBesideAPausedWriter) {
   });
 }
 
+TEST_F(SmallDisk, WhoseStagingSpaceLargeCommitsHaveTakenLetsNewHandlesOverwrite) {
+  options_.geometry = {.index_buckets = 1024};
+  on_disk("size=48m", [&] {
+    const Database database = open();
+    overwrite(database, 0);
+    const Pager witness(path_, options_);
+    fill_disk();
+    for (const uint64_t bytes : {1 << 20, 256 << 10}) {
+      while (succeeds([&] { witness.log().region().allocate_staging(bytes); })) {
+      }
+    }
+    std::vector<Database> handles;
+    for (uint64_t turn = 1; turn <= 12; ++turn) overwrite(handles.emplace_back(open()), turn);
+  });
+}
+
 TEST_F(SmallDisk, ThatALoadHasFilledGetsItsSpaceBack) {
   on_disk("size=12m", [&] {
     Database database = open();
