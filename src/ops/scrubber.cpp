@@ -178,7 +178,7 @@ void Scrubber::zero_if_free(const std::vector<PageId>& sorted_ids) {
     const auto clear = [&](tree::Run run, bool zero) {
       for (auto id = std::ranges::lower_bound(sorted_ids, run.first);
            id != sorted_ids.end() && *id < run.end(); ++id) {
-        if (zero) pages.create(*id);
+        if (zero && pages.lacking_room(*id) == 0) pages.create(*id);  // one in a gap holds nothing
         cleared[id - sorted_ids.begin()] = true;
       }
     };

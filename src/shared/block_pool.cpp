@@ -69,7 +69,8 @@ bool BlockPool::discard(Slot& slot, uint32_t index, uint64_t free_below, const p
   reached("pool.before_trim");
   blocks_[index].space.store(Block::none);
   region_.check_exactly();
-  const bool is_gone = succeeds([&] { file.discard(index * block_bytes, block_bytes); });
+  const uint64_t offset = index * block_bytes;
+  const bool is_gone = offset >= file.status().size || succeeds([&] { file.discard(offset, block_bytes); });
   blocks_[index].space.store(Block::none);  // a would-be taker may have allocated it in between
   return is_gone;
 }

@@ -302,6 +302,22 @@ TEST_F(SmallDisk, ThatIsFullReusesTheFreePagesThatItStores) {
   });
 }
 
+TEST_F(SmallDisk, ThatIsFullIsCompactedThoughAGapLiesAmongItsRows) {
+  options_.log_bytes_max = 6 * options_.geometry.segment_bytes;
+  on_disk("size=24m", [&] {
+    Database database = open();
+    std::unique_ptr<Child> load = stopped_load();
+    for (uint64_t row = 0; row < 400; ++row)
+      put_rows(database, "above", {{key_of(row), patterned(9000, row)}});
+    load.reset();
+    ASSERT_TRUE(eventually([&] { return database.checkpoint(), check(database).free_pages > 3000; }));
+    const Contents before = contents_of(database.snapshot());
+    fill_disk();
+    compact(database, {.pace = full_speed});
+    EXPECT_TRUE(contents_of(database.snapshot()) == before);
+  });
+}
+
 // A recovery overcounts the log's groups, which must not pass for room in the gap.
 TEST_F(SmallDisk, ThatIsFullAfterACrashTakesOnlyWhatItCanCheckpoint) {
   on_disk("size=24m", [&] {
