@@ -16,6 +16,6 @@ It costs a look at the map for each commit that lengthens the file, or that crea
 **Not chosen.** Giving a reservation its room at once would allocate up to half as much again as a load needs. A session would forget that room, and stored files have gaps already.
 Taking the lowest free run fails when stored pages lie above a gap.
 
-**Left.** A compaction plans as if a gap below its ceiling had room. On a full disk it then moves less than it could. A large transaction that was lent a gap before anyone had been refused fails once.
+**Left.** A compaction plans as if a gap below its ceiling had room. On a full disk it then stops moving, and gives back only the free pages at the end. A large transaction that was lent a gap before anyone had been refused fails once.
 
-**Tests.** `SmallDisk.ThatIsFullReusesTheFreePagesThatItStores`, `ThatALoadHasFilledGetsItsSpaceBack` and `ThatIsFullAfterACrashTakesOnlyWhatItCanCheckpoint`, and the simulator's `gaps-on-full-disk`.
+**Tests.** `SmallDisk.ThatIsFullReusesTheFreePagesThatItStores`, `ThatALoadHasFilledGetsItsSpaceBack`, `ThatIsFullIsCompactedThoughAGapLiesAmongItsRows` and `ThatIsFullAfterACrashTakesOnlyWhatItCanCheckpoint`, and the simulator's `gaps-on-full-disk`.

@@ -232,7 +232,8 @@ class Compaction {
       set_ceiling(planned->first);
       for (int pass = 0; pass < passes_max; ++pass) {
         Mover mover(engine_, *lane_, meter_, omissions_, planned->first);
-        const uint64_t moved = mover.run();
+        uint64_t moved = 0;  // on a full disk, the free pages below the ceiling may be a gap with no room
+        if (caught([&] { moved = mover.run(); }, Errc::no_space)) reached("compact.no_room_to_move");
         straddling_pages_ = std::max(straddling_pages_, mover.straddling_pages());
         report_.moved_pages += moved;
         finish_cleanup();
