@@ -72,9 +72,9 @@ struct Database::State::Attached {
   EnginePtr engine;
 };
 
-Database::State::State(const std::string& path, const Options& options)
-    : home_(path), reopen_options_(options) {
-  auto engine = std::make_unique<txn::Engine>(path, options);
+Database::State::State(const Location& location, const Options& options)
+    : home_(location), reopen_options_(options) {
+  auto engine = std::make_unique<txn::Engine>(location, options);
   home_ = Location(engine->pager().files().main());
   home_.path = platform::keep_across_forks(home_.path);
   reopen_options_.create = false;

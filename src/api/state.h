@@ -15,11 +15,14 @@ namespace wharf {
 using EnginePtr = std::shared_ptr<txn::Engine>;
 
 struct [[gnu::visibility("hidden")]] Database::State {
-  State(const std::string& path, const Options& options);
+  State(const Location& location, const Options& options);
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();
 
+  static Database open(const Location& location, const Options& options) {
+    return Database(std::make_shared<State>(location, options));
+  }
   // This process's engine. The first call after a fork opens it.
   const EnginePtr& engine();
   static void close(std::shared_ptr<State> state);  // see Database::close

@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "base/page_image.h"
+#include "files/side_files.h"
 #include "wharf/limits.h"
 
 namespace wharf::format1 {
@@ -32,6 +33,13 @@ Source::Source(const File& main, uint32_t page_bytes, const std::optional<Header
     return;
   }
 
+  if (log_ && may_be_forged(log_->file(), main)) {
+    doubts_.push_back(
+        {Errc::read_only,
+         concat("its log ", main.path(), "-log was left out, since its owner could have forged it"),
+         to_trust_a_log});
+    return;
+  }
   followed_ = log_ && log_->follow(header ? header->floor : no_position, header ? header->tag : 0);
   if (!followed_) {
     doubts_.push_back({Errc::incompatible,

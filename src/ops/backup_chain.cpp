@@ -62,7 +62,8 @@ void BackupChain::append(BackupReader& reader, Meter& meter, const Output& outpu
       checksums_[id / run_pages].in_use |= uint64_t{1} << id % run_pages;
       page_limit_ = id + 1;
     }
-    meter.add(uint64_t{frame.count} * page_bytes);
+    const uint64_t bytes = uint64_t{frame.count} * page_bytes;
+    frame.kind == BackupFrame::stored ? meter.add(bytes) : meter.skip(bytes);
   }
   meter.report();
   last_ = reader.header();

@@ -129,11 +129,13 @@ BackupReader read_backup_file(const std::filesystem::path& path) {
   return read_backup(platform::resolve_path(path.string()), path);
 }
 
-std::vector<BackupReader> read_backup_files(const std::vector<std::filesystem::path>& paths) {
+std::vector<BackupReader> read_backup_files(
+    const std::vector<std::filesystem::path>& paths,
+    const std::function<platform::Path(const std::string&)>& resolve) {
   if (paths.empty()) throw Error(Errc::invalid_argument, "no backup was given");
   std::vector<BackupReader> readers;
   readers.reserve(paths.size());
-  for (const std::filesystem::path& path : paths) readers.push_back(read_backup_file(path));
+  for (const std::filesystem::path& path : paths) readers.push_back(read_backup(resolve(path), path));
   return readers;
 }
 

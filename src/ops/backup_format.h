@@ -103,7 +103,9 @@ class BackupReader {
 BackupReader read_backup(const platform::Path& path, const std::string& name);
 BackupReader read_backup_file(const std::filesystem::path& path);
 // Opens them all at once, so that a wrong name is found before hours of work.
-std::vector<BackupReader> read_backup_files(const std::vector<std::filesystem::path>& paths);
+std::vector<BackupReader> read_backup_files(
+    const std::vector<std::filesystem::path>& paths,
+    const std::function<platform::Path(const std::string&)>& resolve = platform::resolve_path);
 // Of a main file with that id, if a restore made it.
 std::optional<Origin> read_origin(const platform::File& file, uint64_t database_id);
 Origin origin_of(const BackupHeader& header);

@@ -6,6 +6,7 @@
 #include "base/fail.h"
 #include "files/pending_file.h"
 #include "ops/backup_chain.h"
+#include "platform/peek.h"
 
 namespace wharf::ops {
 namespace {
@@ -19,22 +20,15 @@ struct Neighbour {
   BackupHeader header;
 };
 
-std::optional<BackupHeader> header_of_backup(const File& file) {
-  BackupHeader header{};
-  file.read(0, mutable_bytes_of(header));
-  return header.magic == backup_magic ? std::optional(header) : std::nullopt;
-}
-
-// The other backups of that database in the directory, newest first. Symbolic links do not open.
+// The other backups of that database in the directory, newest first. Any file there may be the program's.
 std::vector<Neighbour> backups_beside(const Path& path, uint64_t database_id) {
   std::vector<Neighbour> others;
   for (const Path& other : platform::neighbours_of(path)) {
     if (other == path || PendingFile::is_temporary(other)) continue;
-    succeeds([&] {
-      const std::optional<File> file = File::open(other, Access::read);
-      const std::optional<BackupHeader> header = file ? header_of_backup(*file) : std::nullopt;
-      if (header && header->database_id == database_id) others.push_back({other, *header});
-    });
+    BackupHeader header{};
+    if (platform::peek(other, mutable_bytes_of(header)) && header.magic == backup_magic &&
+        header.database_id == database_id)
+      others.push_back({other, header});
   }
   std::ranges::sort(others, std::greater(), [](const Neighbour& other) { return other.header.position; });
   return others;
@@ -64,22 +58,26 @@ bool try_append(BackupChain& chain, const Path& path, Meter& meter) {
 }
 
 // Whether `made` restores on top of `chain` and some of `others`. One that has fitted a chain loses its path, since
-// it gives the same pages on any other.
-bool restores_on(const BackupChain& chain, std::vector<Neighbour>& others, const Path& made, Position since,
+// it gives the same pages on any other. A chain is large, so a copy is kept only where there is a choice.
+bool restores_on(BackupChain chain, std::vector<Neighbour>& others, const Path& made, Position since,
                  Meter& meter) {
   const Position reach = chain.last() ? chain.last()->next_since : 0;
   if (reach >= since) {
     BackupChain whole = chain;
     if (try_append(whole, made, meter)) return true;
   }
-  for (Neighbour& other : others) {
-    if (other.path == Path() || other.header.since > reach || (reach != 0 && other.header.since == 0) ||
-        (chain.last() && other.header.position < chain.last()->position))
-      continue;
-    BackupChain longer = chain;
-    if (!try_append(longer, other.path, meter)) continue;
-    other.path = {};
-    if (restores_on(longer, others, made, since, meter)) return true;
+  const Position position = chain.last() ? chain.last()->position : 0;
+  const auto leads_on = [&](const Neighbour& other) {
+    return other.path != Path() && other.header.since <= reach && (reach == 0 || other.header.since != 0) &&
+           other.header.next_since > reach && other.header.position >= position;
+  };
+  for (auto other = others.begin(); other != others.end(); ++other) {
+    if (!leads_on(*other)) continue;
+    const bool is_last = std::none_of(std::next(other), others.end(), leads_on);
+    BackupChain longer = is_last ? std::exchange(chain, BackupChain()) : BackupChain(chain);
+    if (!try_append(longer, other->path, meter)) continue;
+    other->path = {};
+    if (restores_on(std::move(longer), others, made, since, meter)) return true;
   }
   return false;
 }
@@ -90,12 +88,13 @@ bool restores_on(const BackupChain& chain, std::vector<Neighbour>& others, const
 // database is taken for one of them, unless others are seen to do without it.
 bool BackupTarget::may_build_on(const File& file) const {
   if (file.status().size == 0 && !file.locked_by_another(0, INT64_MAX)) return false;
-  const std::optional<BackupHeader> old = header_of_backup(file);
-  if (!old) {
+  BackupHeader old{};
+  file.read(0, mutable_bytes_of(old));
+  if (old.magic != backup_magic) {
     fail(Errc::invalid_argument, path_,
          "exists and is not a backup, so it was left untouched; back up to another name");
   }
-  return old->database_id == database_id_ && old->since < since_;
+  return old.database_id == database_id_ && old.since < since_;
 }
 
 void BackupTarget::fail_builds_on() const {

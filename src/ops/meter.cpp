@@ -23,9 +23,18 @@ void Meter::begin(std::string_view phase, uint64_t total_bytes) {
 }
 
 void Meter::add(uint64_t bytes) {
+  advance(bytes);
+  if ((unpaced_bytes_ += bytes) >= pace_step_bytes) keep_pace();
+}
+
+void Meter::skip(uint64_t bytes) {
+  advance(bytes);
+  check_interrupted();
+}
+
+void Meter::advance(uint64_t bytes) {
   const uint64_t before = std::exchange(progress_.done_bytes, progress_.done_bytes + bytes);
   if (before / report_step_bytes != progress_.done_bytes / report_step_bytes) report();
-  if ((unpaced_bytes_ += bytes) >= pace_step_bytes) keep_pace();
 }
 
 void Meter::report() const {

@@ -14,10 +14,12 @@ class Meter {
 
   void begin(std::string_view phase, uint64_t total_bytes);
   void add(uint64_t bytes);
+  void skip(uint64_t bytes);  // progress that took no reading, and so is not paced
   void report() const;
   void check_interrupted() const;
 
  private:
+  void advance(uint64_t bytes);
   void keep_pace();
 
   std::string path_;

@@ -67,12 +67,12 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   return is_blank ? nullptr : "has been written, and may hold newer data than the backup";
 }
 
-// A database keeps its rights. But neither an empty file nor one that a stranger may have put there chooses who
+// A database keeps its rights. But neither an empty file nor one that a stranger may have put there, or linked to, chooses who
 // reads the rows.
-bool keeps_its_rights(const File& file, const BackupHeader& backup) {
+bool keeps_its_rights(const File& file, const BackupHeader& backup, bool by_planted_link) {
   const std::optional<Target> target = read_target(file);
   if (target && target->descends_from(backup.database_id)) return true;
-  return file.status().size != 0 && !platform::may_be_planted(file.path());
+  return file.status().size != 0 && !by_planted_link && !platform::may_be_planted(file.path());
 }
 
 // Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
@@ -101,6 +101,7 @@ class Restore {
   Restore(const std::filesystem::path& target, const RestoreOptions& options,
           std::vector<const File*> sources = {})
       : path_(platform::resolve_output(target)),
+        by_planted_link_(platform::follows_planted_link(target, path_)),
         sources_(std::move(sources)),
         replace_(options.replace),
         meter_(path_, {0, options.on_progress}),
@@ -162,7 +163,7 @@ class Restore {
     chain_.check_next(reader);
     last_ = reader.header();
     if (!new_) {
-      if (old_ && keeps_its_rights(*old_, last_)) sources_ = {&*old_};
+      if (old_ && keeps_its_rights(*old_, last_, by_planted_link_)) sources_ = {&*old_};
       new_.emplace(path_, sources_);
       new_->give_way();
       whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),
@@ -184,6 +185,7 @@ class Restore {
   }
 
   platform::Path path_;
+  bool by_planted_link_;
   std::vector<const File*> sources_;
   bool replace_;
   Meter meter_;
@@ -198,7 +200,7 @@ class Restore {
 
 BackupInfo restore_files(const std::vector<std::filesystem::path>& files, const std::filesystem::path& target,
                          const RestoreOptions& options) {
-  std::vector<BackupReader> readers = read_backup_files(files);
+  std::vector<BackupReader> readers = read_backup_files(files, platform::resolve_input);
   std::vector<const platform::File*> sources(readers.size());
   std::ranges::transform(readers, sources.begin(), &BackupReader::file);
   Restore work(target, options, std::move(sources));

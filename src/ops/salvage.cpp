@@ -7,7 +7,9 @@
 #include <map>
 #include <set>
 
+#include "api/state.h"
 #include "attach/membership.h"
+#include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "files/side_files.h"
@@ -337,7 +339,8 @@ SalvageReport copy_out(const Input& input, const File& source, const platform::P
   meter.begin("salvaging", uint64_t{input.page_limit} * options.geometry.page_bytes);
   SalvageReport report;
   {
-    Database database = Database::open(path.text(), options);
+    reached("salvage.opens_result");
+    Database database = Database::State::open(Location(pending.file()), options);
     report = Salvage(input, database, meter).run(input.doubtful);
   }
   meter.report();
@@ -354,9 +357,9 @@ SalvageReport copy_out(const Input& input, const File& source, const platform::P
 }
 
 // Null if the live session cannot be joined.
-std::unique_ptr<Pager> try_to_join(const std::string& path) {
+std::unique_ptr<Pager> try_to_join(const File& source) {
   try {
-    return std::make_unique<Pager>(path, Options{.read_only = true});
+    return std::make_unique<Pager>(Location(source), Options{.read_only = true});
   } catch (const Error&) {
     return nullptr;
   }
@@ -376,7 +379,7 @@ SalvageReport salvage_files(const File& source, bool in_use, const platform::Pat
 
 SalvageReport salvage_in_use(const File& source, const platform::Path& target,
                              const OnProgress& on_progress) {
-  const std::unique_ptr<Pager> pager = try_to_join(source.path());
+  const std::unique_ptr<Pager> pager = try_to_join(source);
   if (!pager) return salvage_files(source, true, target, on_progress);
   const Pager::LanePtr lane = pager->lane();
   lane->pin(Start::durable);

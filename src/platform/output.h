@@ -8,6 +8,15 @@ namespace wharf::platform {
 // resolve_path, but Errc::invalid_argument if another user's symbolic link leads to a directory that is not that
 // user's. The file may be given to that user, who could otherwise choose where.
 Path resolve_output(const std::string& path);
+// The same for a backup, whose rows may be given to that user. A link may also lead to a file of its owner's.
+Path resolve_input(const std::string& path);
+// Whether `path` leads to `found` by a link that may be there only as may_be_planted says.
+bool follows_planted_link(const std::string& path, const Path& found);
+
+// A descriptor for reading a backup or for appending one, by the rules above. Output goes only to a descriptor that
+// `path` names, to a device, or to a pipe of root's, this user's or the owner's of `database`.
+int open_input_stream(const std::string& path);
+int open_output_stream(const std::string& path, const std::string& database);
 
 // Like rename_file, but false if a file has that name.
 [[nodiscard]] bool rename_to_free_name(const Path& from, const Path& to);

@@ -133,6 +133,7 @@ TEST_F(Backup, AStandbyTakesIncrementsOneByOneUntilItIsWritten) {
 
 TEST_F(Backup, AnIncrementFromACopyThatWentItsOwnWayIsRefused) {
   load(numbered_rows(500, 100));
+  db().checkpoint();  // so that nothing is being written during the copy
   copy_database(path(), file("twin"));
   put(key_of(0), "ours");
   const BackupInfo base = back_up("full");
@@ -144,6 +145,7 @@ TEST_F(Backup, AnIncrementFromACopyThatWentItsOwnWayIsRefused) {
 
 TEST_F(Backup, VerifyingAndRestoringAgreeOnEveryChainOfUpToThree) {
   load(numbered_rows(500, 100));
+  db().checkpoint();  // so that nothing is being written during the copy
   copy_database(path(), file("twin"));
   put(key_of(0), "ours");
   const Position after_full = back_up("full").next_since;

@@ -1,9 +1,13 @@
 // What a backup, a restore or a salvage does to whatever has its name, and whom it shows the rows.
+#include "platform/output.h"
+
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
+#include "ops/backup_chain.h"
 
 namespace wharf::test {
 namespace {
@@ -166,6 +170,92 @@ TEST_F(Output, AUsersLinkLeadsOnlyToThatUsersDirectory) {
     }
     give(link, 0);
   }
+}
+
+TEST_F(Output, AnIncrementLeavesTheProgramsLocksOnItsNeighbours) {
+  const Position since = back_up("full").next_since;
+  write_file(file("other"), std::string(4096, 'x'));
+  const int other = open(file("other").c_str(), O_RDWR);
+  ASSERT_EQ(lockf(other, F_TLOCK, 0), 0);
+  back_up("next", since);
+  back_up("next", since);  // which it may replace only if it has seen "full"
+  EXPECT_TRUE(Child([&] { EXPECT_NE(lockf(other, F_TEST, 0), 0); }).succeeds());
+  close(other);
+}
+
+TEST_F(Output, CheckingAChainIsPacedOnlyByWhatItReads) {
+  put_rows(db(), "t", {{"key", std::string(1 << 20, 'x')}});
+  back_up("next", back_up("full").next_since);
+  ops::BackupChain chain;
+  for (const char* name : {"full", "next"}) {
+    ops::BackupReader reader = ops::read_backup_file(file(name));
+    reader.next_backup();
+    const bool paced = chain.last().has_value();
+    int asked = 0;  // about once a frame, and after every nap
+    ops::Meter meter(name, {.bytes_per_second = paced ? 1U : 0U}, [&] { return paced && ++asked > 30; });
+    EXPECT_NO_THROW(chain.append(reader, meter, [](ByteSpan /*page*/) {}));
+  }
+}
+
+TEST_F(Output, ASalvageWritesOnlyToTheFileThatItMade) {
+  put_rows(db(), "t", {{"key", "value"}});
+  make_theirs("other");
+  for (const char* name : {"other", "absent"}) {
+    const auto child =
+        stop_child_at("salvage.opens_result", [&] { EXPECT_THROW(writers_.at("salvage")(), Error); });
+    fs::remove(file("target.wharf-partial"));
+    fs::create_symlink(name, file("target.wharf-partial"));
+    child->resume();
+    EXPECT_TRUE(child->succeeds());
+    fs::remove(file("target.wharf-partial"));
+  }
+  EXPECT_EQ(contents_of(file("other")), theirs_);
+  EXPECT_FALSE(fs::exists(file("absent")));
+}
+
+TEST_F(Output, ARestoreReadsThroughAUsersLinkOnlyWhatIsThatUsers) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  back_up("private");
+  give("private", alice);
+  fs::create_symlink("private", file("full"));
+  give("full", bob);
+  EXPECT_THAT(writers_.at("restore"), FailsWith(Errc::invalid_argument, "symbolic link"));
+  EXPECT_THAT([&] { platform::open_input_stream(file("full")); },
+              FailsWith(Errc::invalid_argument, "symbolic link"));
+  give("full", alice);
+  EXPECT_NO_THROW(writers_.at("restore")());
+}
+
+TEST_F(Output, AFileThatAStrangerHasLinkedToDoesNotChooseWhoReadsARestore) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  fs::permissions(path(), fs::perms{0600});
+  back_up("full");
+  fs::permissions(file("."), fs::perms{01770});
+  fs::create_directory(file("bobs"));
+  write_file(file("bobs/file"), "x");
+  fs::create_symlink("bobs/file", file("target"));
+  for (const char* name : {"bobs", "bobs/file", "target"}) give(name, bob);
+  restore({file("full")}, file("target"), {.replace = true});
+  EXPECT_EQ(mode_of("target"), 0600);
+}
+
+TEST_F(Output, AStreamGoesIntoNoStrangersPipe) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  ASSERT_EQ(mkfifo(file("pipe").c_str(), 0666), 0);
+  const int reader = open(file("pipe").c_str(), O_RDWR);
+  const std::string by_number = concat("/proc/self/fd/", reader);
+  give("pipe", bob);
+  fs::create_symlink(by_number, file("link"));
+  give("link", bob);
+  const auto opening = [&](const std::string& name) {
+    return [this, name] { close(platform::open_output_stream(name, path())); };
+  };
+  EXPECT_THAT(opening(file("pipe")), FailsWith(Errc::invalid_argument, "would get the rows"));
+  EXPECT_THAT(opening(file("link")), FailsWith(Errc::invalid_argument, "symbolic link"));
+  EXPECT_NO_THROW(opening(by_number)());
+  ASSERT_EQ(chown(path().c_str(), bob, bob), 0);
+  EXPECT_NO_THROW(opening(file("pipe"))());
+  close(reader);
 }
 
 }  // namespace

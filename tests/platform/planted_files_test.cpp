@@ -5,6 +5,7 @@
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 #include <linux/seccomp.h>
+#include <pwd.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -133,14 +134,29 @@ TEST_F(Planted, ASessionThatAReaderFeignsIsNotJoined) {
   EXPECT_EQ(owner_of(log_), eve);
 }
 
-TEST_F(Planted, TeammatesShareThoughAnyoneCouldGetTheirGroup) {
-  give(path_, alice, team, 0664);
-  give(dir_.path(), 0, team, 03777);
+// The database and a directory that gives the team's group to anyone's files.
+class PlantedInTeamsDirectory : public Planted {
+ protected:
+  void SetUp() override {
+    Planted::SetUp();
+    if (IsSkipped()) return;
+    give(path_, alice, team, 0664);
+    give(dir_.path(), 0, team, 03777);
+  }
+
+  // As if they had been made by release 0.2.0, or the file system kept no attributes.
+  void forget_members() const {
+    removexattr(path_.c_str(), concat("user.wharf.member.", bob, ".", team, ".0").c_str());
+  }
+};
+
+TEST_F(PlantedInTeamsDirectory, TeammatesShareThoughAnyoneCouldGetTheirGroup) {
   const auto bobs = stop_child_at("open.holds_side_files", [&] {
     become(bob);
     const Database database = open();
     raise(SIGSTOP);
   });
+  forget_members();
   as(alice, [&] {
     EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
                 FailsWith(Errc::busy, "side files"));
@@ -148,6 +164,33 @@ TEST_F(Planted, TeammatesShareThoughAnyoneCouldGetTheirGroup) {
   bobs->resume();
   ASSERT_TRUE(bobs->stops());
   as(alice, [&] { commit(open()); });
+}
+
+TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsUsed) {
+  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
+    GTEST_SKIP() << "this file system has no attributes";
+  holder(bob)->kill();
+  for (int round = 0; round < 2; ++round) as(alice, [&] { commit(open()); });
+  EXPECT_EQ(owner_of(log_), bob);
+}
+
+TEST_F(PlantedInTeamsDirectory, SoIsWhatAMemberByTheGroupDatabaseLeaves) {
+  const passwd* member = getpwnam("daemon");
+  if (member == nullptr) GTEST_SKIP() << "there is no such user";
+  holder(alice)->kill();
+  give(path_, alice, member->pw_gid, 0664);
+  give(dir_.path(), 0, member->pw_gid, 03777);
+  give(log_, member->pw_uid, member->pw_gid, 01664);
+  EXPECT_EQ(contents_of(path_)["t"].size(), 1U);
+}
+
+TEST_F(PlantedInTeamsDirectory, AnOutsidersLogIsNeitherRecoveredFromNorSalvaged) {
+  crash_after(path_, tiny_options(), [](Database& database) { put_rows(database, "forged", {{"a", "b"}}); });
+  give(log_, eve, team, 01664);
+  expect_refused_to_alice("could have forged");
+  const SalvageReport report = salvage(path_, dir_.file("rescued"));
+  ASSERT_FALSE(report.losses.empty());
+  EXPECT_FALSE(contents_of(dir_.file("rescued")).contains("forged"));
 }
 
 TEST_F(Planted, AFileThatIsRenamedIntoALiveSessionKeepsItsRights) {

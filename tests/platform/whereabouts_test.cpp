@@ -1,4 +1,5 @@
 // A handle stays with its own database, wherever that is mounted or moved.
+#include <fcntl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 
@@ -18,6 +19,38 @@ TEST(Whereabouts, AForkedChildCommitsToItsParentsDatabaseAfterTheFolderWasSwappe
   fs::rename(dir.file("copy"), dir.file("live"));
   ASSERT_TRUE(Child([&] { put_rows(database, "t", {{"from", "child"}}); }).succeeds());
   EXPECT_EQ(contents_of(database.snapshot())["t"], (Rows{{"from", "child"}}));
+}
+
+TEST(Whereabouts, ADaemonKeepsItsOwnDescriptorsOfTheDirectory) {
+  const TempDir dir;
+  Database database = Database::open(dir.file("db"), tiny_options());
+  Child daemon([&] {
+    std::vector<int> numbers;
+    for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
+      if (std::error_code gone; fs::equivalent(entry, dir.path(), gone))
+        numbers.push_back(std::stoi(entry.path().filename()));
+    }
+    ASSERT_FALSE(numbers.empty());
+    const int own = open(dir.path().c_str(), O_RDONLY);
+    for (const int number : numbers) dup2(own, number);
+    database.close();
+    for (const int number : numbers) EXPECT_GE(fcntl(number, F_GETFD), 0);
+  });
+  EXPECT_TRUE(daemon.succeeds());
+}
+
+TEST(Whereabouts, ALogThatIsSetAsideKeepsItsCommitsButNotItsEmptySpace) {
+  const TempDir dir;
+  const std::string path = dir.file("db"), moved = dir.file("moved");
+  crash_after(path, {}, [](Database& database) { put_rows(database, "t", {{"key", "value"}}); });
+  fs::rename(path, moved);
+  fs::create_hard_link(path + "-wal", moved + "-wal");
+  const std::string bytes = read_file(moved + "-wal");
+  Database::open(path).close();
+  EXPECT_TRUE(read_file(moved + "-wal") == bytes);
+  EXPECT_LT(platform::File::open(moved + "-wal", platform::Access::read)->status().allocated,
+            bytes.size() / 4);
+  EXPECT_EQ(contents_of(moved, {})["t"].size(), 1U);
 }
 
 TEST(Whereabouts, AForkedChildRefusesAnotherFileUnderTheSameName) {

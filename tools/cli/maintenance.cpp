@@ -1,5 +1,4 @@
 // backup, verify, restore, check, salvage, compact and checkpoint.
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -7,6 +6,7 @@
 #include "commands.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
+#include "platform/output.h"
 
 namespace wharf::cli {
 namespace {
@@ -35,21 +35,12 @@ bool is_stream(const std::string& name) {
          name.starts_with("/dev/std");
 }
 
-// Another user's link could lead root's output to a disk.
-void refuse_strangers_link(const std::string& name) {
-  struct stat link {};
-  if (lstat(name.c_str(), &link) != 0 || !S_ISLNK(link.st_mode) || link.st_uid == 0 ||
-      link.st_uid == geteuid() || name.starts_with("/dev/"))
-    return;
-  reject(
-      fmt::format("{}: is a symbolic link of user {}, and was left untouched; give the path that it leads to",
-                  name, link.st_uid));
-}
-
-// Output is appended, since /dev/stdout may stand for a file that already holds something.
-Stream open_stream(const std::string& name, std::FILE* standard) {
-  if (name != "-" && standard == stdout) refuse_strangers_link(name);
-  std::FILE* file = name == "-" ? standard : std::fopen(name.c_str(), standard == stdin ? "rb" : "ab");
+// Output, which is of a `database`, is appended, since /dev/stdout may stand for a file that already holds something.
+Stream open_stream(const std::string& name, const std::string* database = nullptr) {
+  std::FILE* const standard = database != nullptr ? stdout : stdin;
+  std::FILE* file = name == "-"           ? standard
+                    : database != nullptr ? fdopen(platform::open_output_stream(name, *database), "ab")
+                                          : fdopen(platform::open_input_stream(name), "rb");
   if (file == nullptr) throw Error(Errc::io, fmt::format("{}: cannot open: {}", name, std::strerror(errno)));
   Stream stream(file, [standard](std::FILE* open) { return open == standard ? 0 : std::fclose(open); });
   if (isatty(fileno(file)) != 0) reject("a backup is binary data; use a file or a pipe, not the terminal");
@@ -61,7 +52,7 @@ ReadBytes read_in_turn(const std::vector<std::string>& names) {
   return [names, next = size_t{0}, stream = Stream()](std::span<char> into) mutable -> size_t {
     for (; next < names.size(); ++next, stream.reset()) {
       const bool at_start = !stream;
-      if (at_start) stream = open_stream(names[next], stdin);
+      if (at_start) stream = open_stream(names[next]);
       if (const size_t count = read_from(stream.get(), names[next], into)) return count;
       if (at_start) {
         throw Error(
@@ -92,7 +83,7 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   }
   if (given.file != "-") program.check_output(given.file);
   Database database = program.open(Use::read);
-  const Stream stream = is_stream(given.file) ? open_stream(given.file, stdout) : nullptr;
+  const Stream stream = is_stream(given.file) ? open_stream(given.file, &program.path()) : nullptr;
   const WriteBytes write = [&](Bytes bytes) { write_to(stream.get(), given.file, bytes); };
   const BackupInfo info =
       stream ? backup(database, write, options) : backup(database, fs::path(given.file), options);
@@ -162,6 +153,20 @@ Exit salvage_to(const Program& program, const Arguments& given, ProgressBar& bar
   return report.losses.empty() ? success : damaged;
 }
 
+// Logs that were set aside may hold commits, so only the user can say that they may go.
+void mention_files_set_aside(const std::string& database) {
+  const platform::Path path = platform::resolve_path(database);
+  for (const platform::Path& other : platform::neighbours_of(path)) {
+    for (const char* side : {"-wal", "-log", "-shm"}) {
+      if (!other.name().starts_with(concat(path.name(), side, "-aside-"))) continue;
+      fmt::print(
+          stderr,
+          "wharf: {}: was set aside, and may hold erased rows; delete it unless its main file needs it\n",
+          without_controls(other.text()));
+    }
+  }
+}
+
 Exit compact_file(const Program& program, const Arguments& given, ProgressBar& bar) {
   Database database = program.open(Use::change);
   const CompactReport report = compact(
@@ -170,6 +175,7 @@ Exit compact_file(const Program& program, const Arguments& given, ProgressBar& b
   const auto size = [](uint64_t bytes) { return size_text(static_cast<double>(bytes)); };
   print("moved {} pages and gave back {}; the file's length was {} and is {}\n", report.moved_pages,
         size(report.released_bytes), size(report.file_bytes_before), size(report.file_bytes_after));
+  succeeds([&] { mention_files_set_aside(program.path()); });
   return success;
 }
 

@@ -170,6 +170,9 @@ test_stops() {
     exits 2 'Nothing was loaded' wharf load copy <&3
   done
 
+  exits 5 'cannot write' sh -c "ulimit -f 100; '$command_path' dump long -f jsonl >part"
+  exits 2 'Nothing was loaded' wharf load copy <part
+
   wharf put long b k 'the second table'
   printf X | dd of=long bs=1 seek="$(grep -abo 'the second table' long | tail -1 | cut -d: -f1)" conv=notrunc status=none
   for format in lmdb jsonl; do
@@ -393,6 +396,10 @@ test_status() {
 }
 
 test_maintenance() {
+  wharf put tidy t k v
+  touch tidy-wal-aside-1
+  exits 0 'tidy-wal-aside-1: was set aside' wharf compact tidy
+
   wharf put hurried t k v
   "$command_path" watch hurried >/dev/null 2>said &
   until_file_has said watching

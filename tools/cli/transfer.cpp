@@ -1,4 +1,8 @@
 // dump and load.
+#include <stdio_ext.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <climits>
 #include <map>
 #include <set>
@@ -37,6 +41,41 @@ class Tally {
   Progress progress_;
 };
 
+// Standard output, such that a dump which stops early ends where one of its pieces does.
+class DumpOutput {
+ public:
+  // A pipe takes so few bytes whole or not at all, even from a process that is killed.
+  void write(std::string_view piece) {
+    if (unsent_.size() + piece.size() > PIPE_BUF) send(std::exchange(unsent_, {}));
+    if (piece.size() > PIPE_BUF) return send(piece);
+    unsent_ += piece;
+  }
+  void flush() { send(std::exchange(unsent_, {})); }
+
+ private:
+  // A full disk cuts a write at any byte, so what it took is taken back, unless someone else writes there too.
+  static void send(std::string_view text) {
+    const off_t before = file_size();
+    try {
+      write_out(text);
+      flush_out();
+    } catch (const Error&) {
+      __fpurge(stdout);
+      const off_t after = file_size();
+      if (before < after && after - before < std::ssize(text) && lseek(STDOUT_FILENO, 0, SEEK_CUR) == after &&
+          ftruncate(STDOUT_FILENO, before) == 0)
+        lseek(STDOUT_FILENO, before, SEEK_SET);
+      throw;
+    }
+  }
+  static off_t file_size() {
+    struct stat status {};
+    return fstat(STDOUT_FILENO, &status) == 0 ? status.st_size : INT64_MAX;
+  }
+
+  std::string unsent_;
+};
+
 // LMDB's pages may be half empty, and the map takes no space until it is used. The file's size says little about
 // the keys, since Wharf stores what they share only once.
 uint64_t map_bytes_for(const Stats& stats, Snapshot& snapshot, const std::vector<std::string>& names) {
@@ -68,15 +107,10 @@ Exit dump(const Program& program, const Arguments& given) {
   Database database = program.open(Use::read);
   Snapshot snapshot = database.snapshot();
   Tally tally("dumping");
-  size_t unsent = 0;
-  // A pipe takes so few bytes whole or not at all. So even after a kill the output ends where a piece does.
+  DumpOutput output;
   const auto write = [&](std::string_view text) {
-    if (unsent + text.size() > PIPE_BUF) {
-      flush_out();
-      unsent = 0;
-    }
-    write_out(text);
-    unsent += text.size();
+    check_not_stopped();
+    output.write(text);
     tally.add(text.size());
   };
   std::vector<std::string> names = given.as_stored ? snapshot.table_names() : names_to_dump(snapshot);
@@ -84,11 +118,17 @@ Exit dump(const Program& program, const Arguments& given) {
   const std::unique_ptr<DumpWriter> writer =
       given.format == "jsonl" ? json_lines_writer(write)
                               : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, names));
-  for (const std::string& name : names) {
-    const Table table = existing_table(program, snapshot, name);
-    (given.as_stored ? dump_as_stored : dump_table)(snapshot, table, name, *writer);
+  try {
+    for (const std::string& name : names) {
+      const Table table = existing_table(program, snapshot, name);
+      (given.as_stored ? dump_as_stored : dump_table)(snapshot, table, name, *writer);
+    }
+  } catch (const Error&) {
+    output.flush();  // the rows up to the damage
+    throw;
   }
   writer->finish();
+  output.flush();
   sync_stream(stdout, "standard output");
   return success;
 }

@@ -5,6 +5,7 @@
 #include <sys/statfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
 #include <cstdio>
 
@@ -16,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int links_max = 40;
+constexpr size_t links_max = 40;
 
 struct statx owner_and_mode(int directory, const char* name, const std::string& path) {
   struct statx status {};
@@ -26,24 +27,65 @@ struct statx owner_and_mode(int directory, const char* name, const std::string& 
   return status;
 }
 
-bool is_stranger(uint32_t user, const struct statx& directory) {
-  return user != 0 && user != geteuid() && user != directory.stx_uid;
+bool is_trusted(uint32_t user) {
+  return user == 0 || user == geteuid();
+}
+
+bool may_have_planted(uint32_t user, const struct statx& directory) {
+  return (directory.stx_mode & (S_IWGRP | S_IWOTH)) != 0 && !is_trusted(user) && user != directory.stx_uid;
 }
 
 // Follows a path as the kernel does, but a name at a time, and so sees who owns each link.
 class Walk {
  public:
-  Walk(const std::string& path, const struct statx& destination) : path_(path), destination_(destination) {
+  // Whether it follows a last link in /proc by its text, or stops there.
+  enum class To { name, descriptor };
+
+  Walk(const std::string& path, To to) : path_(path), to_(to) {
     open(AT_FDCWD, fs::path(path).is_absolute() ? "/" : ".", 0).swap(directory_);
+    name_ = follow(path_, true);
+  }
+  // The links may change at any moment, so the walk that judges them must end where the path was resolved to.
+  Walk(const std::string& path, const Path& found) : Walk(path, To::name) {
+    if (status_of(At(found).directory).value_or(FileStatus{}).identity != directory_->identity() ||
+        name_ != found.name())
+      fail(Errc::busy, path, "a symbolic link on the way to it was changed meanwhile; try again");
   }
 
-  // Whether it ends at that name, in the directory with that identity.
-  bool leads_to(FileIdentity directory, std::string_view name) {
-    const fs::path last = follow(path_, true);
-    return directory_->identity() == directory && last == name;
+  bool has_planted_link() const { return std::ranges::any_of(links_, &Link::may_be_planted); }
+  bool ends_at_descriptor() const { return is_in_proc(); }
+  struct statx end() const {
+    return owner_and_mode(directory_->descriptor(), name_.c_str(), path_);
+  }
+
+  // Those of `harmless` may lead anywhere. A user's directory in /proc holds other users' files.
+  void refuse_strangers_links(uint32_t harmless = 0) const {
+    const uint32_t host = owner_and_mode(directory_->descriptor(), "", path_).stx_uid;
+    for (const Link& link : links_) {
+      // Only root gives files away. Others can be harmed only by the choice of the file's own name.
+      const bool matters = link.is_last || geteuid() == 0;
+      if (is_trusted(link.owner) ||
+          (!ends_at_descriptor() && (!matters || link.owner == host || link.owner == harmless)))
+        continue;
+      fail(Errc::invalid_argument, path_, "goes through a symbolic link of user ", link.owner,
+           " to a directory that is not that user's, and was left untouched; give the path that it leads to");
+    }
+  }
+
+  int open_end(int flags) const {
+    flags |= O_CLOEXEC | O_NOCTTY | (ends_at_descriptor() ? 0 : O_NOFOLLOW);
+    const int descriptor = openat(directory_->descriptor(), name_.c_str(), flags);
+    if (descriptor < 0) fail_with(errno, path_, "open");
+    return descriptor;
   }
 
  private:
+  struct Link {
+    uint32_t owner;
+    bool is_last;
+    bool may_be_planted;
+  };
+
   std::unique_ptr<Description> open(int from, const char* name, int flags) const {
     auto opened = std::make_unique<Description>();
     if (opened->open([&] { return openat(from, name, O_PATH | O_CLOEXEC | flags); })) return opened;
@@ -55,14 +97,11 @@ class Walk {
   std::optional<fs::path> text_of_link(const Description& entry, bool is_last) {
     const struct statx status = owner_and_mode(entry.descriptor(), "", path_);
     if (!S_ISLNK(status.stx_mode)) return std::nullopt;
-    // Only root gives files away. Others can be harmed only by the choice of the file's own name.
-    if ((is_last || geteuid() == 0) && is_stranger(status.stx_uid, destination_)) {
-      fail(Errc::invalid_argument, path_, "goes through a symbolic link of user ", status.stx_uid,
-           " to a directory that is not that user's, and was left untouched; give the path that it leads to");
-    }
+    const struct statx around = owner_and_mode(directory_->descriptor(), "", path_);
+    links_.push_back({status.stx_uid, is_last, may_have_planted(status.stx_uid, around)});
     std::string text(PATH_MAX, 0);
     const ssize_t size = readlinkat(entry.descriptor(), "", text.data(), text.size());
-    if (size < 0 || ++links_ > links_max) fail_with(size < 0 ? errno : ELOOP, path_, "resolve");
+    if (size < 0 || links_.size() > links_max) fail_with(size < 0 ? errno : ELOOP, path_, "resolve");
     return text.substr(0, size);
   }
 
@@ -77,6 +116,7 @@ class Walk {
       const bool is_last = ends_at_file && std::next(name) == text.end();
       const int from = directory_->descriptor();
       if (name->empty()) continue;
+      if (is_last && to_ == To::descriptor && is_in_proc()) return *name;
       if (!is_last && is_in_proc()) {  // whose links are the kernel's, and are not what their text says
         directory_ = open(from, name->c_str(), 0);
         continue;
@@ -95,23 +135,61 @@ class Walk {
   }
 
   const std::string& path_;
-  struct statx destination_;
+  To to_;
   std::unique_ptr<Description> directory_;
-  int links_ = 0;
+  fs::path name_;
+  std::vector<Link> links_;
 };
 
 }  // namespace
 
-// The links may change at any moment, so the walk that judges them must end where the path was resolved to.
 Path resolve_output(const std::string& path) {
   Path found = resolve_path(path);
-  const At at(found);
-  if (at.directory == AT_FDCWD)
+  if (At(found).directory == AT_FDCWD)
     fail(Errc::not_found, found, "its directory does not exist; create it, or check the path");
-  const FileIdentity directory = status_of(at.directory).value_or(FileStatus{}).identity;
-  if (!Walk(path, owner_and_mode(at.directory, "", path)).leads_to(directory, found.name()))
-    fail(Errc::busy, path, "a symbolic link on the way to it was changed meanwhile; try again");
+  Walk(path, found).refuse_strangers_links();
   return found;
+}
+
+Path resolve_input(const std::string& path) {
+  Path found = resolve_path(path);
+  const At at(found);
+  if (at.directory == AT_FDCWD || !status_of(at.directory, at.name))
+    fail(Errc::not_found, path, "there is no such backup; check the path");
+  const Walk walk(path, found);
+  walk.refuse_strangers_links(walk.end().stx_uid);
+  return found;
+}
+
+bool follows_planted_link(const std::string& path, const Path& found) {
+  return Walk(path, found).has_planted_link();
+}
+
+int open_input_stream(const std::string& path) {
+  const Walk walk(path, Walk::To::descriptor);
+  walk.refuse_strangers_links(walk.end().stx_uid);
+  return walk.open_end(O_RDONLY);
+}
+
+// It is judged before the open, which waits for a pipe's reader, and again after, since the name may change hands.
+int open_output_stream(const std::string& path, const std::string& database) {
+  const Walk walk(path, Walk::To::descriptor);
+  walk.refuse_strangers_links();
+  if (walk.ends_at_descriptor()) return walk.open_end(O_WRONLY | O_APPEND);
+  const struct statx seen = walk.end();
+  if (S_ISFIFO(seen.stx_mode) && !is_trusted(seen.stx_uid) &&
+      seen.stx_uid != Walk(database, Walk::To::name).end().stx_uid) {
+    fail(
+        Errc::invalid_argument, path, "belongs to user ", seen.stx_uid,
+        ", who would get the rows, and was left untouched; if you mean that, redirect standard output to it");
+  }
+  const int descriptor = walk.open_end(O_WRONLY | O_APPEND);
+  struct stat opened {};
+  if (fstat(descriptor, &opened) == 0 && opened.st_uid == seen.stx_uid && opened.st_mode == seen.stx_mode &&
+      !S_ISREG(opened.st_mode))
+    return descriptor;
+  close(descriptor);
+  fail(Errc::busy, path, "was replaced meanwhile; try again");
 }
 
 // Some file systems have no flags for a rename, and some no links either.
@@ -131,8 +209,7 @@ bool rename_to_free_name(const Path& from, const Path& to) {
 bool may_be_planted(const Path& path) {
   const At at(path);
   const struct statx directory = owner_and_mode(at.directory, at.parent().c_str(), path);
-  return (directory.stx_mode & (S_IWGRP | S_IWOTH)) != 0 &&
-         is_stranger(owner_and_mode(at.directory, at.name, path).stx_uid, directory);
+  return may_have_planted(owner_and_mode(at.directory, at.name, path).stx_uid, directory);
 }
 
 }  // namespace wharf::platform

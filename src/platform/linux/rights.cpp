@@ -1,13 +1,16 @@
 #include "platform/linux/rights.h"
 
 #include <fcntl.h>
+#include <grp.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -91,10 +94,13 @@ void drop_unmapped(AccessList& list) {
   drop_entry(list, {ACL_GROUP, no_id});
 }
 
+bool maps_every_id(const char* map_path) {
+  return start_of_proc_file(map_path).ends_with(" 4294967295\n");
+}
+
 // The overflow id is a real one only in a namespace that maps every id.
 uint32_t certain(uint32_t id, const char* map_path) {
-  if (id != overflow_id) return id;
-  return start_of_proc_file(map_path).ends_with(" 4294967295\n") ? id : no_id;
+  return id != overflow_id || maps_every_id(map_path) ? id : no_id;
 }
 
 Rights certain_rights_of(int file) {
@@ -152,6 +158,30 @@ bool gives_group_to_outsiders(int directory, const Rights& model, const Rights& 
     member.gid = entry.first;
     return (entry.second & ACL_WRITE) != 0 && !owner_may_write(model, member, true);
   });
+}
+
+// An attribute of the model. An id means another user in each namespace, so the name says which that is.
+std::string membership_note(uint32_t uid, uint32_t gid) {
+  const char* const map_path = "/proc/self/uid_map";
+  const uint64_t space =
+      maps_every_id(map_path) ? 0 : checksum(std::string_view(start_of_proc_file(map_path)));
+  return concat("user.wharf.member.", uid, ".", gid, ".", std::hex, space);
+}
+
+bool is_in_group_database(uint32_t uid, uint32_t gid) {
+  const Uncancellable uncancellable;
+  std::vector<char> text(16 << 10);
+  passwd user{}, *found = nullptr;
+  if (getpwuid_r(uid, &user, text.data(), text.size(), &found) != 0 || found == nullptr) return false;
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  int count = NGROUPS_MAX;
+  return getgrouplist(user.pw_name, user.pw_gid, groups.data(), &count) > 0 &&
+         std::count(groups.begin(), groups.begin() + count, gid) != 0;
+}
+
+bool is_known_member(int model, const Rights& file) {
+  return fgetxattr(model, membership_note(file.uid, file.gid).c_str(), nullptr, 0) >= 0 ||
+         is_in_group_database(file.uid, file.gid);
 }
 
 // A filter may end a process for this call, so one that has a filter does not make it in vain.
@@ -253,7 +283,17 @@ Owner judge_owner(int model, int file, int directory) {
   if (own.uid == wanted.uid || own.uid == 0) return Owner::same;
   if (owner_may_write(wanted, own, false)) return Owner::writer;
   if (!owner_may_write(wanted, own, true)) return Owner::stranger;
-  return gives_group_to_outsiders(directory, wanted, own) ? Owner::maybe_writer : Owner::writer;
+  const bool in_doubt = gives_group_to_outsiders(directory, wanted, own) && !is_known_member(model, own);
+  return in_doubt ? Owner::maybe_writer : Owner::writer;
+}
+
+void note_membership(int model, int directory) {
+  const Rights around = rights_of(directory), own{geteuid(), around.gid, 0, 0, {}};
+  if ((around.mode & S_ISVTX) == 0 || own.uid == 0 || (own.gid != getegid() && group_member(own.gid) == 0))
+    return;
+  const Rights wanted = certain_rights_of(model);
+  if (own.uid != wanted.uid && gives_group_to_outsiders(directory, wanted, own))
+    fsetxattr(model, membership_note(own.uid, own.gid).c_str(), "", 0, XATTR_CREATE);
 }
 
 }  // namespace wharf::platform

@@ -16,7 +16,10 @@ void copy_rights_to_output(int model, int file, std::span<const int> limits);
 // Whether nobody can read or write the file who cannot do so with the model, if its owner once could.
 bool grants_no_more(int model, int file);
 
-// By the owners and lists, and by the file's group unless an outsider can get that from `directory`.
+// By the owners and lists, and by the file's group. Where an outsider can get that from `directory`, the owner must
+// have noted its membership, or be a member by the group database.
 Owner judge_owner(int model, int file, int directory);
+// For one who is about to create a file there that it alone could remove. Only a writer of the model can.
+void note_membership(int model, int directory);
 
 }  // namespace wharf::platform

@@ -7,6 +7,14 @@ Path resolve_output(const std::string& path) {
   return path;
 }
 
+Path resolve_input(const std::string& path) {
+  return path;
+}
+
+bool follows_planted_link(const std::string& /*path*/, const Path& /*found*/) {
+  return false;
+}
+
 bool may_be_planted(const Path& /*path*/) {
   return false;
 }
