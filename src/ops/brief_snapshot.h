@@ -24,6 +24,7 @@ auto in_snapshot(Lane& lane, const auto& read, Start start = Start::ordered) {
   return again_if_expired([&] {
     lane.pin(start);
     const ScopeExit unpin([&]() noexcept { lane.unpin(); });
+    reached("compact.took_snapshot");
     return read(lane);
   });
 }

@@ -1,4 +1,5 @@
 // Work that failed, or that runs beside a compaction or a backup, keeps no erased row in the files.
+#include "base/fail.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -44,8 +45,15 @@ class ErasureBeside : public TinyApi {
     compact(outside, {.snapshot_wait = wait, .pace = full_speed});
   }
 
+  // With no time to wait, it may instead meet a snapshot that has only just ended.
   void expect_held_up() {
-    EXPECT_THAT([&] { compact_from_outside(0s); }, FailsWith(Errc::busy, "may contain erased rows"));
+    std::string refusal;
+    EXPECT_TRUE(eventually([&] {
+      refusal =
+          caught([&] { compact_from_outside(0s); }, Errc::busy).value_or(Error(Errc::busy, "none")).what();
+      return refusal.find("timed out waiting") == std::string::npos;
+    }));
+    EXPECT_THAT(refusal, testing::HasSubstr("may contain erased rows"));
   }
 
   // The load borrows pages at that step, fills few of them, and commits when the compaction waits for it.
@@ -139,6 +147,88 @@ TEST_F(ErasureBeside, SoItDoesForPagesThatAreBorrowedAfterItHasListedThem) {
   db().table("loaded");
   drop_secrets(10'000, 60);
   compact_beside_a_load_from("compact.listed_free_pages");
+}
+
+// The exclusive transaction keeps the backup from committing any cleanup.
+class BackupWithNoCommit : public ErasureBeside {
+ protected:
+  void SetUp() override {
+    Rows secrets = secret_rows(1500);
+    secrets[key_of(7)] = std::string(20'000, '.') + std::string(secret);
+    put_rows(db(), "secrets", secrets);
+    load(numbered_rows(1500, 100));
+    add_backup(db());
+  }
+
+  void add_backup(Database database) {
+    chain_.emplace_back(path() + "-backup" + std::to_string(chain_.size()));
+    next_since_ = backup(database, chain_.back(), {.since = next_since_, .pace = full_speed}).next_since;
+    expect_restored(chain_);
+  }
+
+  void expect_restored(const std::vector<fs::path>& files) {
+    const std::string copy = path() + "-copy";
+    restore(files, copy, {.replace = true});
+    EXPECT_TRUE(contents_of(copy) == contents_of(db().snapshot()));
+    expect_sound(Database::open(copy, {.read_only = true}));
+  }
+
+  void expect_clean_backups() {
+    Options hasty = options_;
+    hasty.timeout = 20ms;
+    {
+      const Transaction exclusive = another().begin_exclusive(Sees::durable);
+      Database database = Database::open(path(), hasty);
+      backup(database, path() + "-full", {.pace = full_speed});
+      EXPECT_FALSE(holds_secrets(path() + "-full"));
+      expect_restored({path() + "-full"});
+      add_backup(database);
+      EXPECT_FALSE(holds_secrets(chain_.back()));
+    }
+    add_backup(db());
+  }
+
+  void kill_at(const std::string& step, const std::function<void(Transaction&)>& body) {
+    stopped_at(step, [&] { db().update(body); })->kill();
+  }
+
+  static void drop(Transaction& transaction) { transaction.drop_table(transaction.create_table("secrets")); }
+
+  std::vector<fs::path> chain_;
+  Position next_since_ = 0;
+};
+
+TEST_F(BackupWithNoCommit, LacksATableThatIsHalfFreed) {
+  kill_at("txn.freed_chunk", drop);
+  expect_clean_backups();
+}
+
+TEST_F(BackupWithNoCommit, LacksATableThatALayerSetDrops) {
+  kill_at("txn.published", [&](Transaction& transaction) {
+    drop(transaction);
+    put_all(transaction, table_, numbered_rows(3000, 50, 1));
+  });
+  expect_clean_backups();
+}
+
+TEST_F(BackupWithNoCommit, LacksRowsThatALayerErasesOrReplaces) {
+  kill_at("txn.published", [&](Transaction& transaction) {
+    const Table secrets = transaction.create_table("secrets");
+    transaction.erase(secrets, Range{key_of(1000)});
+    put_all(transaction, secrets, numbered_rows(500, 300));
+    for (uint64_t number = 500; number < 1000; ++number) transaction.erase(secrets, key_of(number));
+    put_all(transaction, table_, numbered_rows(3000, 50, 1));
+  });
+  expect_clean_backups();
+}
+
+TEST_F(BackupWithNoCommit, LacksATransactionThatALiveProcessHasNotPublished) {
+  db().update(drop);
+  const auto writer = stopped_at("txn.before_publish", [&] { load(secret_rows(3000)); });
+  expect_clean_backups();
+  writer->resume();
+  EXPECT_TRUE(writer->succeeds());
+  add_backup(db());
 }
 
 }  // namespace

@@ -1,0 +1,20 @@
+# A backup that could not commit held dropped rows
+
+**Found by** testers (models): `admitted/readers-backup-holds-dropped-table`, `admitted/full-disk-backup-holds-dropped-table`, `operator/backup-beside-exclusive-holds-dropped-rows`.
+After a drop whose process was killed, about half of the table's values were in a later backup.
+
+**Cause.** The rows stay in use until cleanup frees them, and cleanup is a commit. A reader, a full disk or an exclusive transaction prevented that, and the backup went on.
+
+**Fix.** `TidyPages` runs the engine's own drain and freeing on private copies of the snapshot's pages, and the backup stores the result. It also frees the finished trees of a transaction that
+is not published yet, which may never be. No second piece of code decides which rows are dead, and the catalogue agrees with the pages.
+
+| other way | why not |
+|---|---|
+| refuse the backup | it is needed most when the database cannot be written |
+| leave the trees out | the catalogue still leads to them |
+| blank the rows in the copy | under a layer set, dead and live rows share leaves, and a mistake blanks live ones |
+
+**Cost.** The next increment stores every page, since this backup has pages that the database never had. So the commit is still tried first. Freeing takes little memory, but draining copies each
+leaf that it changes. It stops at 1 GiB, and the rows under what is left of that layer set are then in the backup.
+
+**Tests.** `BackupWithNoCommit.*`, and the planted bug `increment_builds_on_private_pages`.

@@ -1,0 +1,91 @@
+#include "ops/tidy_pages.h"
+
+#include "base/hooks.h"
+#include "base/page_image.h"
+#include "ops/page_runs.h"
+#include "txn/large/drain.h"
+
+namespace wharf::ops {
+namespace {
+
+constexpr uint64_t drained_bytes_max = 1 << 30;
+constexpr uint32_t step_budget_pages = 256;
+constexpr uint32_t step_pages_max = 1 << 20;
+
+bool may_be_published(PageReader& pages, uint64_t hidden_id) {
+  const std::optional<tree::HiddenTree> hidden = tree::find_hidden(pages, hidden_id);
+  const txn::PublishedSets published = txn::PublishedSets::read(pages);
+  return hidden && std::ranges::count(published.oldest_first(), hidden->owner, &txn::LayerSet::owner) != 0;
+}
+
+}  // namespace
+
+void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter) {
+  if (std::ranges::any_of(
+          earlier, [&](const tree::HiddenTree& hidden) { return may_be_published(*this, hidden.id); })) {
+    while (copies_.size() * page_bytes() < drained_bytes_max &&
+           do_step([](txn::Chunk& pages) { txn::Drain().take_steps(pages, txn::Chunk::rows_max); })) {
+      reached("backup.drained_privately");
+      meter.check_interrupted();
+    }
+  }
+  for (const uint64_t id : hidden_trees_with_rows(*this)) {
+    if (may_be_published(*this, id)) continue;
+    while (do_step([&](txn::Chunk& pages) { tree::free_hidden_chunk(pages, id); })) {
+      reached("backup.freed_privately");
+      meter.check_interrupted();
+    }
+  }
+}
+
+// Returns whether it changed anything. A step that fails is left out, and so its rows stay: a backup matters more.
+bool TidyPages::do_step(const std::function<void(txn::Chunk&)>& work) {
+  txn::Chunk chunk(*this, step_budget_pages);
+  if (caught([&] { work(chunk); }, Errc::corrupt, Errc::io)) drafts_.clear();
+  for (auto& [id, copy] : drafts_) {
+    stamp_page({copy->bytes.data(), page_bytes()}, id, stamp_);
+    copies_[id] = std::move(copy);
+  }
+  return !std::exchange(drafts_, {}).empty();
+}
+
+TidyPages::Copy* TidyPages::find(PageId id) {
+  for (const Copies* copies : {&drafts_, &copies_}) {
+    if (const auto found = copies->find(id); found != copies->end()) return found->second.get();
+  }
+  return nullptr;
+}
+
+PageRef TidyPages::read(PageId id) {
+  Copy* const copy = find(id);
+  return copy != nullptr ? PageRef(copy->frame) : snapshot_.read(id);
+}
+
+void TidyPages::read_into(PageId id, MutableBytes body) {
+  if (find(id) == nullptr) return snapshot_.read_into(id, body);
+  std::copy_n(read(id).body(), body.size(), body.data());
+}
+
+char* TidyPages::edit(PageId id) {
+  if (const auto found = drafts_.find(id); found != drafts_.end())
+    return found->second->bytes.data() + sizeof(PageHeader);
+  const PageRef before = read(id);
+  char* const body = create(id);
+  std::copy_n(before.body(), body_bytes(), body);
+  return body;
+}
+
+char* TidyPages::create(PageId id) {
+  std::unique_ptr<Copy>& copy = drafts_[id];
+  if (!copy) copy = std::make_unique<Copy>();
+  copy->bytes.assign(page_bytes() + Frame::slack_bytes, '\0');
+  copy->frame.bytes = copy->bytes.data();
+  store(copy->frame.bytes, PageHeader{.older = 0, .id = id, .checksum = 0, .stamp = stamp_});
+  return copy->frame.bytes + sizeof(PageHeader);
+}
+
+uint32_t TidyPages::pages_left() const {
+  return step_pages_max - std::min<size_t>(drafts_.size(), step_pages_max);
+}
+
+}  // namespace wharf::ops

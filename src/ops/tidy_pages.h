@@ -1,0 +1,49 @@
+// A snapshot as it would be with its cleanup done (txn/large/cleanup.h), for a backup that could not have that committed.
+// The engine's own steps do the work, on copies of the pages in private memory.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "ops/meter.h"
+#include "tree/hidden.h"
+#include "txn/large/chunks.h"
+
+namespace wharf::ops {
+
+class TidyPages final : public PageEditor {
+ public:
+  // Pages that it changes get `stamp`.
+  TidyPages(PageReader& snapshot, LogPosition stamp)
+      : PageEditor(snapshot.body_bytes(), snapshot.path()), snapshot_(snapshot), stamp_(stamp) {}
+
+  // Frees the hidden trees that no layer set needs: in a restored file their owners are dead. If the layer sets keep
+  // any of the `earlier` ones, it drains them first, as far as its memory allows.
+  void tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter);
+  bool differs() const { return !copies_.empty(); }
+
+  PageRef read(PageId id) override;
+  void read_into(PageId id, MutableBytes body) override;
+  void prefetch(PageId first, uint32_t count) override { snapshot_.prefetch(first, count); }
+  char* edit(PageId id) override;
+  char* create(PageId id) override;
+  uint32_t pages_left() const override;
+
+ private:
+  struct Copy {
+    std::vector<char> bytes;
+    Frame frame;
+  };
+  using Copies = std::unordered_map<PageId, std::unique_ptr<Copy>>;
+
+  bool do_step(const std::function<void(txn::Chunk&)>& work);
+  Copy* find(PageId id);
+
+  PageReader& snapshot_;
+  LogPosition stamp_;
+  Copies copies_;
+  Copies drafts_;  // of the step under way, which may still hold the versions from before it
+};
+
+}  // namespace wharf::ops
