@@ -41,7 +41,7 @@ void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& 
 // Returns whether it changed anything. A step that fails is left out, and so its rows stay: a backup matters more.
 bool TidyPages::do_step(const std::function<void(txn::Chunk&)>& work) {
   txn::Chunk chunk(*this, step_budget_pages);
-  if (caught([&] { work(chunk); }, Errc::corrupt, Errc::io)) drafts_.clear();
+  if (caught([&] { work(chunk); }, Errc::corrupt, Errc::io, Errc::limit_exceeded)) drafts_.clear();
   for (auto& [id, copy] : drafts_) {
     stamp_page({copy->bytes.data(), page_bytes()}, id, stamp_);
     copies_[id] = std::move(copy);

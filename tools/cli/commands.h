@@ -23,7 +23,7 @@ enum Exit {
 // The command line, and the database that it names.
 class Program {
  public:
-  enum class Use { read, change, create };
+  enum class Use { read, follow, change, create };  // to follow is to read for long, beside writers
 
   Program();
 

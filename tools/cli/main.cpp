@@ -106,12 +106,13 @@ void Program::check_output(const std::string& name) const {
 }
 
 Database Program::open(Use use) const {
-  opened_to_write_ |= use != Use::read;
+  const bool writes = use != Use::read && use != Use::follow;
+  opened_to_write_ |= writes;
   return opened_.emplace_back(Database::open(path_, {.create = use == Use::create,
-                                                     .read_only = use == Use::read,
+                                                     .read_only = !writes,
                                                      .timeout = duration_of(timeout_seconds_),
                                                      .interrupted = stop_requested,
-                                                     .read_alone_if_full = true}));
+                                                     .read_alone_if_full = use != Use::follow}));
 }
 
 // A last close ends at the timeout, however well it is getting on. With nobody else attached there is nobody to wait

@@ -178,7 +178,7 @@ size_t process_rows() {
 
 Exit top(const Program& program, const Arguments& given) {
   constexpr std::chrono::milliseconds nap(50);
-  Database database = program.open(Program::Use::read);
+  Database database = program.open(Program::Use::follow);
   Stats before = database.stats();
   Clock::time_point then = Clock::now();
   for (uint64_t screen = 0; screen < given.screens; ++screen) {
