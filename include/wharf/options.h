@@ -37,8 +37,8 @@ struct Options {
   std::function<bool()> interrupted;
 
   // Fixed by the first opener until the last has closed, but any opener sets the second if not the default.
-  uint64_t log_bytes_max = uint64_t{512}
-                           << 20;  // commits slow down, then wait; each paused writer may add a segment
+  // Commits slow down, then wait, to stay below it. Each paused writer may add a segment.
+  uint64_t log_bytes_max = uint64_t{512} << 20;
   uint64_t retained_bytes_max = uint64_t{16} << 30;  // of the main file, for old versions that snapshots see
 
   Geometry geometry;

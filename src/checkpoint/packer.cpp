@@ -297,13 +297,12 @@ uint64_t Packer::clear_free_blocks() {
   return grid().offset_of_block(length - punched_from);
 }
 
-void Packer::shorten(const std::function<void(const std::function<void()>&)>& exclusively) {
+// Room that a commit allocates meanwhile is allocated again afterwards, as after a punch.
+void Packer::shorten() {
   with_piece([&](Piece& piece) {
-    const auto excess = [&] { return blocks_to_keep(region_, piece.root()) < file_blocks(); };
-    if (!excess()) return;
-    exclusively([&] {
-      if (excess()) piece.truncate(blocks_to_keep(region_, piece.root()));
-    });
+    const uint64_t blocks = blocks_to_keep(region_, piece.root());
+    if (blocks >= file_blocks()) return;
+    piece.truncate(blocks);
     piece.sync();
   });
 }

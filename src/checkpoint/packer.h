@@ -39,8 +39,8 @@ class Packer {
   // Durably punches out what the file does not need, and fills its other free blocks with zeros. Returns the
   // bytes that it gave back.
   uint64_t clear_free_blocks();
-  // Cuts off what the file does not need, inside `exclusively`. No checkpoint can be made until that is done.
-  void shorten(const std::function<void(const std::function<void()>&)>& exclusively);
+  // Cuts off what the file does not need. No checkpoint can be made until that is done.
+  void shorten();
 
  private:
   enum class Change { drop, rewrite, move };

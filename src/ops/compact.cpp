@@ -11,7 +11,7 @@
 //  6. Rewrite each group that has more than an image, and move blocks down.
 //  7. Wait for writers that are late with old bytes. Then punch out the end of the file, and fill the other
 //     free blocks with zeros.
-//  8. Shorten the file. Nobody can go around the end of a file, so this alone takes an exclusive transaction.
+//  8. Shorten the file. Nobody can go around the end of a file, so checkpoints wait for this alone.
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
@@ -78,7 +78,7 @@ class Compaction {
     meter_.begin("clearing free blocks", 0);
     packer_.lower_room();
     report_.released_bytes = packer_.clear_free_blocks();
-    if (options_.shorten_file) shorten();
+    if (options_.shorten_file) packer_.shorten();
     report_.file_bytes_after = pager_.files().main_reader().status().size;
     omissions_.spare([&] { packer_.check_nothing_was_skipped(); });
     omissions_.report();
@@ -293,14 +293,6 @@ class Compaction {
     lane_->unpin();
     pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before that
     await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(cleared_at); });
-  }
-
-  void shorten() {
-    packer_.shorten([&](const std::function<void()>& truncate) {
-      lane_->committer().begin_exclusive(pager_.deadline());
-      const ScopeExit end([&]() noexcept { lane_->committer().end_exclusive(); });
-      truncate();
-    });
   }
 
   // Pages above the page count are never looked at again, so only those that were dropped may go there.

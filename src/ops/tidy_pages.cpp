@@ -29,7 +29,9 @@ void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& 
       meter.check_interrupted();
     }
   }
-  for (const uint64_t id : hidden_trees_with_rows(*this)) {
+  std::vector<uint64_t> ids;
+  caught([&] { ids = hidden_trees_with_rows(*this); }, Errc::corrupt, Errc::io);
+  for (const uint64_t id : ids) {
     if (may_be_published(*this, id)) continue;
     while (do_step([&](txn::Chunk& pages) { tree::free_hidden_chunk(pages, id); })) {
       reached("backup.freed_privately");

@@ -163,11 +163,18 @@ TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingOldBytes) {
   expect_intact();
 }
 
-TEST_F(Compact, NoPageIsAllocatedWhileItIsPausedBeforeTheTruncate) {
+TEST_F(Compact, CommitsGoOnWhileItIsPausedBeforeTheTruncateAndOutlastThat) {
   const auto compactor = stop_child_at("compact.before_truncate", [&] { run(); });
-  EXPECT_THAT([&] { put_rows(Database::open(path(), {.timeout = 20ms}), "more", {}); },
-              FailsWith(Errc::busy));
+  bulk_load("meanwhile", 20);
   expect_intact();
+  compactor->resume();
+  EXPECT_TRUE(compactor->succeeds());
+  db().checkpoint();
+  expect_intact();
+}
+
+TEST_F(Compact, AKillBeforeTheTruncateHoldsUpNobody) {
+  const auto compactor = stop_child_at("compact.before_truncate", [&] { run(); });
   compactor->kill();
   bulk_load("loaded", 3000);
   expect_intact();

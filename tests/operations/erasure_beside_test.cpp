@@ -130,7 +130,7 @@ TEST_F(ErasureBeside, CompactionSaysSoIfAnotherKeepsItsTail) {
 }
 
 TEST_F(ErasureBeside, CompactionSaysSoIfAFinishedTreeIsNeitherPublishedNorFreed) {
-  const auto writer = stopped_at("txn.before_publish", [&] { load(secret_rows(3000)); });
+  const auto writer = stopped_at("txn.bulk_finished", [&] { start_load(db(), secret_rows(1500)).commit(); });
   expect_held_up();
   writer->kill();
   compact_from_outside();

@@ -10,14 +10,15 @@ constexpr const char* overview = R"(Examples:
   wharf scan port.db ships --prefix Au
   wharf backup port.db monday.bak
   (mdb_dump old; mdb_dump -a old) | wharf load port.db
-Each command has its own --help. All but restore work while others use the database.
+Each command has its own --help. All but restore work while others use the database, if you may write it.
 
 Exit codes:
   0  success                                   4  busy or timed out; try again
   1  no such key, table or database            5  no space, no permission or an I/O error
   2  bad arguments or input, or a refusal      6  not a database, or files that do not match
   3  damage was found                          7  the commit may or may not have happened
-  8  done, but the close failed: keep DB-wal with DB, and run `wharf checkpoint` once the cause is gone)";
+  8  done, but the close failed: keep DB-wal with DB, and run `wharf checkpoint` once the cause is gone
+  130  stopped by Ctrl-C or SIGTERM            141  the reader of its output has gone)";
 
 Exit exit_for(Errc code) {
   switch (code) {

@@ -253,9 +253,8 @@ void add_maintenance_commands(Program& program) {
   compactor.add_option("--wait", given->wait_seconds, "How long to wait for older snapshots to end")
       ->check(seconds_check())
       ->capture_default_str();
-  compactor.add_flag(
-      "--keep-length", given->keep_length,
-      "Leave a hole rather than shorten the file, which takes an exclusive transaction for an instant");
+  compactor.add_flag("--keep-length", given->keep_length,
+                     "Leave a hole rather than shorten the file, which holds up checkpoints for an instant");
 
   add("checkpoint", "Copy the log into the main file now", "  wharf checkpoint port.db", checkpoint);
 }

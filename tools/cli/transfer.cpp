@@ -310,12 +310,12 @@ void add_transfer_commands(Program& program) {
                 "are stored")
       ->excludes("--table");
 
-  CLI::App& loader =
-      program.add("load", "Store the rows of a dump in either format, from standard input, all or none",
-                  "  (mdb_dump old; mdb_dump -a old) | wharf load port.db\n  db_dump old.bdb | wharf load "
-                  "port.db --table ships\n"
-                  R"(  echo '{"table":"ships","key":"Aurora","value":"berth 4"}' | wharf load port.db)",
-                  [&program, given] { return load(program, *given); });
+  CLI::App& loader = program.add(
+      "load", "Store the rows of a dump in either format, from standard input; all or none without --bulk",
+      "  (mdb_dump old; mdb_dump -a old) | wharf load port.db\n  db_dump old.bdb | wharf load "
+      "port.db --table ships\n"
+      R"(  echo '{"table":"ships","key":"Aurora","value":"berth 4"}' | wharf load port.db)",
+      [&program, given] { return load(program, *given); });
   add_word(loader, "-t,--table", given->table, "The table for rows that name none");
   loader.add_flag(
       "--bulk", given->bulk,

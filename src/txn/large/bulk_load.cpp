@@ -45,6 +45,7 @@ LogPosition BulkLoad::commit() {
     if (!ordered) engine_.cleanup().abandon(workspace_->lane(), rows.id);
   });
 
+  reached("txn.bulk_finished");
   Deadline deadline = engine_.pager().deadline();
   workspace_->begin(Mode::writing, Start::ordered);
   read_as_empty(*workspace_, table_, Errc::conflict);

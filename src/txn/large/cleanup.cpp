@@ -104,11 +104,6 @@ Drain Cleanup::finish(Lane& lane, const Deadline& call) {
   return drain;
 }
 
-void Cleanup::try_to_finish(Lane& lane, const Deadline& call) {
-  if (!succeeds([&] { finish(lane, call); })) reached("txn.cleanup_left");
-  lane.unpin();
-}
-
 // Others' work starts within half of the time, and a chunk of it may wait for the other half.
 void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
   if (sometimes("txn.leave_cleanup_to_others")) return;

@@ -23,8 +23,6 @@ class Cleanup {
   // Does everything that is outstanding at the time of the call, but for layers that are stuck. The result has those.
   Drain finish(Lane& lane, const Deadline& call);
   Drain finish(Lane& lane) { return finish(lane, pager_.deadline()); }
-  // The same, for a caller whose outcome is settled: after an Error the rest is left to others.
-  void try_to_finish(Lane& lane, const Deadline& call);
   // For a commit that has left work: the layer set whose directory is `own`, or garbage from that id on. It
   // finishes that, and others' work only within the call's time. It gives no Error.
   void finish_own(Lane& lane, const Deadline& call, uint64_t own);
