@@ -68,7 +68,7 @@ int open_named(MDB_txn& txn, Bytes name, unsigned flags, MDB_dbi& dbi) {
   const unsigned order = read_order(txn.reading(), name);
   check_order(name, order, flags & order_flags);
   dbi = &*handle - all.data();
-  txn.family.views.erase(dbi);
+  txn.family.views.insert_or_assign(dbi, Family::Seen{std::string(name), table, order});
   handle->order = order;
   if (!handle->open) {
     handle->name = name;

@@ -1,8 +1,11 @@
 #include "lmdb/lasting_memory.h"
 
+#include <linux/fs.h>
 #include <pthread.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 #include <deque>
@@ -24,8 +27,21 @@ char* map(void* address, size_t bytes, int flags, int descriptor) {
   return static_cast<char*>(mapped);
 }
 
+// There a store to a mapped file needs new room, however much was allocated.
+bool copies_on_write(int descriptor) {
+  constexpr uint32_t btrfs = 0x9123683E, zfs = 0x2FC12FC1, bcachefs = 0xCA451A4E;
+  struct statfs status {};
+  if (fstatfs(descriptor, &status) != 0) return false;
+  const auto type = static_cast<uint32_t>(status.f_type);
+  return type == btrfs || type == zfs || type == bcachefs;
+}
+
 // Sets errno if it returns false.
 bool try_allocate(int descriptor, size_t bytes) {
+  if (int flags = 0; ioctl(descriptor, FS_IOC_GETFLAGS, &flags) == 0) {
+    flags = (flags | FS_NOCOW_FL) & ~FS_COMPR_FL;
+    ioctl(descriptor, FS_IOC_SETFLAGS, &flags);  // most file systems have no such flag, and need none
+  }
   do {
     errno = posix_fallocate(descriptor, 0, static_cast<off_t>(bytes));
   } while (errno == EINTR);
@@ -86,16 +102,17 @@ void LastingMemory::start_block(size_t bytes_min) {
 
 // LMDB needs no disk to read. So without one, blocks stay in memory, until that would endanger the machine.
 void LastingMemory::evict(std::span<char> block, bool is_blank) {
-  if (move_to_file(block, is_blank)) return;
-  const int cause = errno;
   const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  if (stranded_bytes_ + block.size() > memory_bytes / 4) refuse(cause, cannot_keep);
+  const bool can_stay = stranded_bytes_ + block.size() <= memory_bytes / 4;
+  if (move_to_file(block, is_blank, can_stay)) return;
+  if (!can_stay) refuse(errno, cannot_keep);
   stranded_bytes_ += block.size();
 }
 
 // Taking the room before any store through the mapping makes a full disk an error and not a signal. Passing the
-// limit on a file's size would be a signal too. Sets errno if it returns false.
-bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) const {
+// limit on a file's size would be a signal too. Where the room is not sure to last, a blank file is the last
+// resort. Sets errno if it returns false for a block that cannot stay.
+bool LastingMemory::move_to_file(std::span<char> block, bool is_blank, bool can_stay) const {
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && block.size() > limit.rlim_cur) {
     errno = EFBIG;
     return false;
@@ -103,7 +120,7 @@ bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) const {
   Descriptor file = Descriptor::try_open(folder_, O_TMPFILE | O_RDWR);
   std::error_code no_folder;
   if (!file) file = Descriptor::try_open(std::filesystem::temp_directory_path(no_folder), O_TMPFILE | O_RDWR);
-  if (!file) return false;
+  if (!file || (is_blank && can_stay && copies_on_write(file.number()))) return false;
   if (is_blank ? !try_allocate(file.number(), block.size())
                : !try_write_all(file.number(), {block.data(), block.size()}))
     return false;
@@ -111,7 +128,14 @@ bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) const {
   return true;
 }
 
-// All that is in memory lingers until the thread ends another transaction, and a little of it for longer.
+bool LastingMemory::holds_newest(const Block& block) const {
+  return std::ranges::any_of(newest_, [&](const char* address) {
+    return std::less_equal<>()(block.get(), address) &&
+           std::less<>()(address, block.get() + block.get_deleter().bytes);
+  });
+}
+
+// The heap's blocks and the newest bytes linger until the thread ends another transaction, and a little for longer.
 void LastingMemory::clear() noexcept {
   try {
     if (!blocks_.empty()) {
@@ -120,13 +144,14 @@ void LastingMemory::clear() noexcept {
         lingering.bytes -= lingering.blocks.front().get_deleter().bytes;
       }
       for (Block& block : blocks_) {
-        if (block.get_deleter().mapped && &block != &blocks_.back()) continue;
+        if (block.get_deleter().mapped && &block != &blocks_.back() && !holds_newest(block)) continue;
         lingering.bytes += lingering.blocks.emplace_back(std::move(block)).get_deleter().bytes;
       }
     }
   } catch (...) {  // NOLINT(bugprone-empty-catch): then they last only as long as LMDB promises
   }
   blocks_.clear();
+  newest_ = {};
   free_ = {};
   heap_bytes_ = stranded_bytes_ = 0;
   last_is_evictable_ = false;

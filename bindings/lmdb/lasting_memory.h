@@ -5,8 +5,10 @@
 // one is written, once it is full, to a file with no name, and that file is mapped over it.
 // The addresses and the bytes stay the same, and the kernel may now evict them. That would drop what another
 // thread stores between the two steps, so blocks that the program may change are files from the start.
+// On a file system that copies on write, they stay in memory for as long as that is safe.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <span>
 #include <vector>
@@ -44,11 +46,14 @@ class LastingMemory {
   // The newest bytes stay readable for a while, since programs such as Postfix copy a value only after they
   // have ended the transaction.
   void clear() noexcept;
+  // Counts these bytes among the newest, however long ago they were allocated.
+  void note_returned(const char* address) { newest_[returns_++ % newest_.size()] = address; }
 
  private:
   void start_block(size_t bytes_min);
   void evict(std::span<char> block, bool is_blank);
-  bool move_to_file(std::span<char> block, bool is_blank) const;
+  bool move_to_file(std::span<char> block, bool is_blank, bool can_stay) const;
+  bool holds_newest(const Block& block) const;
 
   const std::filesystem::path& folder_;
   bool is_writable_;
@@ -57,6 +62,8 @@ class LastingMemory {
   size_t heap_bytes_ = 0;      // without what full blocks have left over
   size_t stranded_bytes_ = 0;  // of blocks that no file could take
   bool last_is_evictable_ = false;
+  std::array<const char*, 16> newest_{};  // a ring, for the keys and values of eight rows
+  size_t returns_ = 0;
 };
 
 }  // namespace wharf::lmdb

@@ -62,7 +62,7 @@ Row ReturnedRows::add(uint64_t table, Bytes key, size_t value_bytes) {
 // It is remembered under another number than the table's, so that it is never taken for a whole row.
 Bytes ReturnedRows::key_alone(uint64_t table, Bytes key) {
   const std::optional<Row> earlier = find(~table, key);
-  return earlier ? earlier->key : add(~table, key, 0).key;
+  return hand_out(earlier ? *earlier : add(~table, key, 0)).key;
 }
 
 Bytes ReturnedRows::copy(Bytes bytes) {

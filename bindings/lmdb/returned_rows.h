@@ -27,6 +27,12 @@ class ReturnedRows {
   Bytes key_alone(uint64_t table, Bytes key);
   Bytes copy(Bytes bytes);
   char* allocate(size_t bytes) { return memory_.allocate(bytes); }
+  // Returns the row, which will outlast `clear` for a while if it is among the last.
+  Row hand_out(Row row) {
+    memory_.note_returned(row.key.data());
+    memory_.note_returned(row.value.data());
+    return row;
+  }
 
   // Has `clear` stop the program if it has written to these bytes, which on LMDB would have stored them.
   void forbid_writes(Bytes bytes);

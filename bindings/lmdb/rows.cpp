@@ -37,8 +37,9 @@ std::optional<Row> lasting_row(MDB_txn& txn, Table table, Bytes key, Bytes store
   Family& family = txn.family;
   const bool lends = lends_values(txn);
   if (const std::optional<Row> lent = lends ? family.lent.lend_again(table, stored_key) : std::nullopt)
-    return lent;
-  if (const std::optional<Row> earlier = family.returned.find(table.id, key)) return earlier;
+    return family.returned.hand_out(*lent);
+  if (const std::optional<Row> earlier = family.returned.find(table.id, key))
+    return family.returned.hand_out(*earlier);
   RowCopy copy(family.returned, table, key);
   try {
     if (!read(copy)) return std::nullopt;
@@ -50,7 +51,7 @@ std::optional<Row> lasting_row(MDB_txn& txn, Table table, Bytes key, Bytes store
   if (txn.read_only && (txn.env.flags & (MDB_WRITEMAP | MDB_RDONLY)) == MDB_WRITEMAP) {
     family.returned.forbid_writes(copy.row().value);
   }
-  return copy.row();
+  return family.returned.hand_out(copy.row());
 }
 
 // The bytes last until the next call on the engine's transaction.

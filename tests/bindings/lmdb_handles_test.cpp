@@ -123,5 +123,19 @@ TEST_F(DropInHandles, ATransactionIsNotSwitchedToTheNextOwnerOfAClosedHandle) {
   mdb_txn_abort(second);
 }
 
+TEST_F(DropInHandles, NorIsOneThatHasOnlyOpenedItsDatabase) {
+  for (const char* name : {"bob", "alice"}) elsewhere([&] { rebuild(name, {"k"}); });
+  MDB_txn* reader = begin(MDB_RDONLY);
+  dbi = open_database(reader, "alice");
+  MDB_txn* writer = begin();
+  ASSERT_EQ(mdb_drop(writer, open_database(writer, "alice"), 1), 0);
+  ASSERT_EQ(open_database(writer, "bob"), dbi);
+  ASSERT_EQ(mdb_txn_commit(writer), 0);
+  MDB_val key = to_lmdb("k");
+  MDB_val value{};
+  EXPECT_EQ(mdb_get(reader, dbi, &key, &value), MDB_BAD_DBI);
+  mdb_txn_abort(reader);
+}
+
 }  // namespace
 }  // namespace wharf::test

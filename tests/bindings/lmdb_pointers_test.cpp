@@ -1,11 +1,14 @@
 // What a program may do with the pointers that it is given, and from which threads.
+#include <linux/magic.h>
 #include <pthread.h>
 
 #include <atomic>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "bindings/lmdb_fixture.h"
+#include "platform/calls.h"
 #include "support/child.h"
 
 namespace wharf::test {
@@ -21,6 +24,15 @@ struct DropInPointers : DropIn {
     MDB_val value{bytes, nullptr};
     EXPECT_EQ(mdb_put(txn, dbi, &key, &value, MDB_RESERVE), 0);
     return text_of(value);
+  }
+  static bool is_in_a_file(std::string_view value) {
+    std::ifstream maps("/proc/self/maps");
+    const auto address = reinterpret_cast<uintptr_t>(value.data());
+    for (std::string line; std::getline(maps, line);) {
+      const uintptr_t end = std::stoull(line.substr(line.find('-') + 1), nullptr, 16);
+      if (address < end) return line.find('/') != std::string::npos;
+    }
+    return false;
   }
 };
 
@@ -83,6 +95,18 @@ TEST_F(DropInPointers, NoStoreOfAnotherThreadToAReservationIsLost) {
   }
 }
 
+// There a store to a mapped file needs new room, and raises SIGBUS on a full disk.
+TEST_F(DropInPointers, AWritersCopiesStayOffAFileSystemThatCopiesOnWrite) {
+  for (const uint32_t type : {uint32_t{EXT4_SUPER_MAGIC}, uint32_t{BTRFS_SUPER_MAGIC}}) {
+    EXPECT_TRUE(Child([&] {
+                  MDB_txn* txn = begin();
+                  calls.file_system_type = type;
+                  EXPECT_EQ(is_in_a_file(reserve(txn, "k", 40 << 20)), type == EXT4_SUPER_MAGIC);
+                  mdb_txn_abort(txn);
+                }).succeeds());
+  }
+}
+
 TEST_F(DropInPointers, ThreadsThatShareAReadTransactionEachGetTheirOwnRows) {
   constexpr size_t rows = 300;
   load(rows);
@@ -125,6 +149,20 @@ TEST_F(DropInPointers, TheFirst32MiBCanBeCopiedJustAfterTheirTransactionEnds) {
   mdb_txn_abort(reader);
   for (size_t row = 0; row < (32 << 20) / (row_bytes + 24) - 1; ++row) {
     ASSERT_TRUE(text_of(rows[row].second) == value_of(row)) << row;
+  }
+}
+
+TEST_F(DropInPointers, SoCanTheLastRowsReturnedWhereverTheirCopiesAre) {
+  load(5000);
+  for (const unsigned flags : {MDB_RDONLY, 0}) {
+    MDB_txn* txn = begin(flags);
+    if (flags == 0) put(txn, "z", "");
+    scan(txn);
+    const std::string_view earlier = get(txn, key_of(2500));
+    const std::string_view last = get(txn, key_of(3500));
+    mdb_txn_abort(txn);
+    EXPECT_TRUE(earlier == value_of(2500));
+    EXPECT_TRUE(last == value_of(3500));
   }
 }
 
