@@ -31,6 +31,7 @@ namespace {
 
 using tree::Run;
 
+constexpr int rounds_max = 3;
 constexpr int tails_max = 3;
 constexpr int plans_max = 3;
 constexpr int passes_max = 3;
@@ -63,12 +64,11 @@ class Compaction {
     report_.file_bytes_before = pager_.files().main_reader().status().size;
     finish_cleanup();
     omissions_.spare([&] { await_hidden_rows(); });
-    omissions_.spare([&] { free_leaks(); });
-    Scrubber scrubber(pager_, *lane_, meter_, omissions_);
-    meter_.begin("clearing erased rows", 0);
-    scrubber.scrub_trees();
-    shed_pages(scrubber);
-    clear_pending_pages(scrubber);
+    for (int rounds = 1; !clear_pages(); ++rounds) {
+      if (rounds < rounds_max) continue;
+      omissions_.note(Error(Errc::io, pager_.path() + ": pages keep being lost to errors in reading it"));
+      break;
+    }
 
     meter_.begin("packing", 0);
     packer_.lower_room();
@@ -108,8 +108,20 @@ class Compaction {
     is_held_up_ = true;  // to wait for those would be in vain
   }
 
-  // It starts again if they change meanwhile.
-  void free_leaks() {
+  // False if pages have been leaked meanwhile, since those are neither free nor in use, and so were passed over.
+  bool clear_pages() {
+    std::optional<uint64_t> version;
+    omissions_.spare([&] { version = free_leaks(); });
+    Scrubber scrubber(pager_, *lane_, meter_, omissions_);
+    meter_.begin("clearing erased rows", 0);
+    scrubber.scrub_trees();
+    shed_pages(scrubber);
+    clear_pending_pages(scrubber);
+    return !version || in_snapshot(*lane_, tree::read_root_record).leaks_version == *version;
+  }
+
+  // It starts again if they change meanwhile. Returns the version at which there were none.
+  uint64_t free_leaks() {
     for (;;) {
       tree::Leaks left;
       const std::optional<std::vector<Run>> runs = in_snapshot(*lane_, [&](PageReader& pages) {
@@ -121,7 +133,7 @@ class Compaction {
         }
         return found;
       });
-      if (!runs) return;
+      if (!runs) return left.version;
       left.runs = *runs;
       do {
         tree::Leaks rest;

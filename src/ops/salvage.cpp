@@ -21,6 +21,7 @@
 #include "pager/pager.h"
 #include "platform/output.h"
 #include "tree/catalog.h"
+#include "tree/leaks.h"
 #include "tree/space.h"
 #include "txn/large/layer_set.h"
 
@@ -244,7 +245,7 @@ class Salvage {
       mark({tree::page_count(pages_), page_limit_});
       tree::walk_free_pages(pages_, mark, [&](PageId id) { mark({id, 1}); });
     });
-    return hidden_known && free_known;
+    return hidden_known && free_known && !tree::may_have_leaks(root);
   }
 
   // A part of the catalogue is known by its first row, which names a table and leads to another orphan.

@@ -139,7 +139,8 @@ class Space {
     for (const PageId head : {space_page, root_.unsorted, root_.parked}) {
       const PageId last = last_before_unreadable(*pages_, head);
       if (last == 0) continue;
-      RunPageEditor::edit(*pages_, last).set_next(0);
+      // The parked chain may change only at its head; see take_parked_tail.
+      head == root_.parked ? set(root_.parked, 0) : RunPageEditor::edit(*pages_, last).set_next(0);
       leak();
     }
   }

@@ -29,7 +29,9 @@ Engine::Engine(const Location& location, const Options& options)
       file_identity_(pager_.files().main_reader().status().identity),
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
       cleanup_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
-      idle_(idle_workspaces_max) {}
+      idle_(idle_workspaces_max) {
+  if (!options.read_only) pager_.before_transaction(true);  // see Tender
+}
 
 Engine::~Engine() {
   delete spare_.load();

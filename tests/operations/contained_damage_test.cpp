@@ -152,6 +152,31 @@ TEST_P(DroppedDamage, IsGoneWithItsTable) {
     EXPECT_EQ(read_file(file).find(std::string(100, 'x')), std::string::npos) << file;
 }
 
+TEST_F(ContainedDamage, SalvageGivesWhatADropHasLeakedToNoOtherTable) {
+  create();
+  put_rows(db(), "hit", numbered_rows(row_count + 1000, 100, 7));
+  spoil([&] { return pages_to(hit_, key_of(0)).front(); });
+  flip(stored(pages_to(sound_, key_of(0)).front()).image_offset + 40);
+  drop_hit();
+  database_.reset();
+  salvage(path_, dir_.file("rescued"));
+  Contents rescued = contents_of(dir_.file("rescued"));
+  EXPECT_TRUE(std::ranges::includes(rows_, rescued["sound"]));
+}
+
+TEST_F(ContainedDamage, CompactionGoesRoundAgainForWhatIsLeakedMeanwhile) {
+  create();
+  put(hit_, key_of(2000), std::string(20000, 'x'));
+  spoil([&] { return pages_to(hit_, key_of(2000)).front(); });
+  bool dropped = false;
+  const auto drop_once = [&](const Progress& progress) {
+    if (progress.phase == "clearing erased rows" && !std::exchange(dropped, true)) drop_hit();
+  };
+  compact(db(), {.pace = {.bytes_per_second = 0, .on_progress = drop_once}});
+  database_.reset();
+  EXPECT_EQ(read_file(path_).find(std::string(100, 'x')), std::string::npos);
+}
+
 TEST_F(ContainedDamage, CompactionClearsAllElseBeforeItReportsABadSector) {
   create();
   const Table secrets = db().table("secrets");

@@ -79,6 +79,7 @@ class MemoryPages final : public PageEditor {
   char* body_to_damage(PageId id) { return existing(id).body(); }
 
   Counts counts;
+  PageId unreadable = 0;
 
  private:
   struct Page {
@@ -100,6 +101,7 @@ class MemoryPages final : public PageEditor {
   }
 
   Page& existing(PageId id) {
+    if (id != 0 && id == unreadable) fail(Errc::io, path(), "page ", id, " cannot be read");
     if (!is_written(id)) fail(Errc::corrupt, path(), "page ", id, " was never written");
     return *pages_[id];
   }

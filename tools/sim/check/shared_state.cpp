@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/extent.h"
 #include "log/record.h"
 #include "shared/layout.h"
 
@@ -45,6 +46,15 @@ std::optional<int> exclusive_holder(const StoredFile& shared_file) {
   const auto slot_plus_one = static_cast<uint16_t>(peek(state.gate.holder));
   if (slot_plus_one == 0) return std::nullopt;
   return static_cast<int>(peek(state.slots.at(slot_plus_one - 1).process_id));
+}
+
+bool is_truncating(const StoredFile& shared_file, int process) {
+  const SharedState& state = state_of(shared_file);
+  constexpr size_t slots_in_use_max = 256;
+  return std::ranges::any_of(std::span(state.slots).first(slots_in_use_max), [&](const Slot& slot) {
+    return static_cast<int>(peek(slot.process_id)) == process &&
+           Extent::unpack(peek(slot.pages)).end() == UINT32_MAX;
+  });
 }
 
 }  // namespace wharf::sim

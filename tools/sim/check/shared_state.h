@@ -13,5 +13,7 @@ uint64_t backlog_bytes(const StoredFile& shared_file);
 
 // The process that is in an exclusive transaction, if any is.
 std::optional<int> exclusive_holder(const StoredFile& shared_file);
+// Whether that process has announced a truncate, for which checkpoints wait.
+bool is_truncating(const StoredFile& shared_file, int process);
 
 }  // namespace wharf::sim
