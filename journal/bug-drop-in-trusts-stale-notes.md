@@ -23,5 +23,6 @@ A load lists only its own tables, so it does not read the names of all. It creat
 **Cost.** `MDB_MAP_FULL` reads every row, unless this process has done so and has made every commit since. Not timed.
 
 **Left.** A commit through Wharf's own APIs does not move the id. The engine's position cannot stand in for it: it is no count, and programs expect each commit to add one.
+Nor can it tell that another program has committed: a checkpoint moved it by 80, and a reopening by 4 MiB, with no commit at all. A fix needs a count of commits in the engine, which the format does not hold.
 
 **Tests.** `DropInNotes.*`.

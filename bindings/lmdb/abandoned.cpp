@@ -16,6 +16,7 @@ Tracked& tracked() {
   [[maybe_unused]] static const int fork_handlers =
       pthread_atfork([] { all.mutex.lock(); }, [] { all.mutex.unlock(); },
                      [] {
+                       ++fork_depth;
                        all.transactions.clear();
                        all.mutex.unlock();
                      });

@@ -33,10 +33,17 @@ Snapshot take_snapshot(MDB_env& env) {
   }
 }
 
+void read_from(Family& family, Snapshot snapshot) {
+  family.position = snapshot.position();
+  family.taken_at_depth = fork_depth;
+  family.reader = &family.snapshot.emplace(std::move(snapshot));
+}
+
 void start_reading(MDB_txn& txn) {
+  txn.family.database = &txn.env.opened();
   Snapshot snapshot = take_snapshot(txn.env);
   txn.env.check_map(snapshot);
-  txn.family.reader = &txn.family.snapshot.emplace(std::move(snapshot));
+  read_from(txn.family, std::move(snapshot));
   txn.family.is_counted = true;
   ++txn.env.readers;
 }
@@ -151,6 +158,18 @@ void end(MDB_txn* txn) {
 
 }  // namespace
 
+// A snapshot stays with the parent. One of the child's own is the same, if it has the same position.
+void MDB_txn::retake_if_inherited() const {
+  if (!read_only || family.taken_at_depth == fork_depth) return;
+  Snapshot snapshot = take_snapshot(env);
+  if (family.database != &env.opened() || snapshot.position() != family.position) {
+    refuse(EINVAL,
+           "the data has changed since the parent process began this transaction; reset and renew it");
+  }
+  read_from(family, std::move(snapshot));
+  ++family.renewals;
+}
+
 void MDB_txn::stop_reading() noexcept {
   family.reader = nullptr;
   family.snapshot.reset();
@@ -171,6 +190,7 @@ Transaction& MDB_txn::writing() const {
 
 size_t MDB_txn::id() const {
   if (family.reader == nullptr) refuse_use();
+  retake_if_inherited();
   const uint64_t commits = commit_count_note.read(*family.reader).value_or(0);
   return read_only ? commits : commits + 1;
 }

@@ -22,6 +22,9 @@ inline Bytes key_from_lmdb(const MDB_val* key) {
   return from_lmdb(key);
 }
 
+// One more in a forked child than in its parent, once any transaction has begun.
+inline std::atomic<uint64_t> fork_depth = 0;
+
 // What a transaction shares with those nested in it.
 struct Family {
   // After an MDB_APPEND, and until any other write, the last key is known without looking.
@@ -45,9 +48,11 @@ struct Family {
   Snapshot* reader = nullptr;  // null while reset, or once abandoned
   const char* abandoned_because = nullptr;
   std::optional<Snapshot> snapshot;
-  bool is_counted = false;  // among the environment's readers
+  Position position = 0;                 // the snapshot's
+  uint64_t taken_at_depth = fork_depth;  // which tells an inherited snapshot
+  bool is_counted = false;               // among the environment's readers
   std::optional<Transaction> transaction;
-  Database* database = nullptr;  // the transaction's
+  Database* database = nullptr;  // the snapshot's or the transaction's
   uint64_t renewals = 0;
   ReturnedRows returned;
   std::map<MDB_dbi, Seen> views;  // each is looked up at its handle's first use
@@ -71,6 +76,7 @@ struct MDB_txn {
 
   wharf::Snapshot& reading() const {
     if (family.reader == nullptr || child != nullptr || doomed) refuse_use();
+    retake_if_inherited();
     return *family.reader;
   }
   wharf::Transaction& writing() const;
@@ -84,6 +90,7 @@ struct MDB_txn {
   }
   View view(MDB_dbi dbi);
   size_t id() const;
+  void retake_if_inherited() const;
   void stop_reading() noexcept;
   [[noreturn]] void refuse_use() const;
 
