@@ -17,4 +17,6 @@ is not published yet, which may never be. No second piece of code decides which 
 **Cost.** The next increment stores every page, since this backup has pages that the database never had. So the commit is still tried first. Freeing takes little memory, but draining copies each
 leaf that it changes. It stops at 1 GiB, and the rows under what is left of that layer set are then in the backup.
 
-**Tests.** `BackupWithNoCommit.*`, and the planted bug `increment_builds_on_private_pages`.
+A read error in that work fails the backup. If it were passed over, one that had gone by the time of the copying would leave erased rows in it, as a tester (a model) showed.
+
+**Tests.** `BackupWithNoCommit.*`, `StuckLayer.FailsABackup...`, and the planted bug `increment_builds_on_private_pages`.

@@ -29,9 +29,7 @@ void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& 
       meter.check_interrupted();
     }
   }
-  std::vector<uint64_t> ids;
-  caught([&] { ids = hidden_trees_with_rows(*this); }, Errc::corrupt, Errc::io);
-  for (const uint64_t id : ids) {
+  for (const uint64_t id : hidden_trees_with_rows(*this)) {
     if (may_be_published(*this, id)) continue;
     while (do_step([&](txn::Chunk& pages) { tree::free_hidden_chunk(pages, id); })) {
       reached("backup.freed_privately");
@@ -40,10 +38,11 @@ void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& 
   }
 }
 
-// Returns whether it changed anything. A step that fails is left out, and so its rows stay: a backup matters more.
+// Returns whether it changed anything. A page that it cannot read would fail the copying too, unless the error
+// passes, and then the backup would hold erased rows.
 bool TidyPages::do_step(const std::function<void(txn::Chunk&)>& work) {
   txn::Chunk chunk(*this, step_budget_pages);
-  if (caught([&] { work(chunk); }, Errc::corrupt, Errc::io, Errc::limit_exceeded)) drafts_.clear();
+  work(chunk);
   for (auto& [id, copy] : drafts_) {
     stamp_page({copy->bytes.data(), page_bytes()}, id, stamp_);
     copies_[id] = std::move(copy);

@@ -247,6 +247,17 @@ TEST_F(StuckLayer, StopsNoOtherTableAndIsMergedOnceTheDiskComesRight) {
   EXPECT_TRUE(rows_in(hit_) == new_rows_);
 }
 
+TEST_F(StuckLayer, FailsABackupEvenIfTheDiskComesRightBeforeTheCopying) {
+  const uint64_t offset = stored(leaf_).image_offset + 40;
+  const std::string sound(1, static_cast<char>(~read_file(path_).at(offset)));
+  const auto mend = [&](const Progress& progress) {
+    if (progress.phase == "copying") overwrite(path_, offset, sound);
+  };
+  EXPECT_THAT(
+      [&] { backup(db(), dir_.file("backup"), {.pace = {.bytes_per_second = 0, .on_progress = mend}}); },
+      FailsWith(Errc::corrupt));
+}
+
 TEST_F(StuckLayer, GoesWithItsTable) {
   drop_hit();
   EXPECT_EQ(layer_sets(), 0);
