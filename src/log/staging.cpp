@@ -10,8 +10,8 @@ namespace {
 constexpr uint64_t size_bits_mask = 63;
 constexpr uint32_t smallest_pages = 8;    // for commits
 constexpr uint32_t smallest_bytes = 512;  // for a few roots and openings
-// A quarter of what the shared file may grow by. The rest is for buffers that commits cannot do without.
-constexpr uint64_t widening_segments_max = 1024;
+// Of the log's cap. Widening only saves a wait, so it must not take the room that commits cannot do without.
+constexpr uint32_t widening_share = 8;
 
 }  // namespace
 
@@ -38,7 +38,7 @@ bool Staging::widen() {
   const uint64_t size = end_ - begin_;
   const uint64_t segment_bytes = region_.header().segment_bytes;
   if (pending_.front().end_offset - pending_.front().begin_offset == size || size >= 2 * segment_bytes ||
-      region_->handles.staging_bytes.load() >= widening_segments_max * segment_bytes)
+      region_->handles.staging_bytes.load() >= region_.header().segments_cap * segment_bytes / widening_share)
     return false;
   reached("staging.widen");
   return succeeds([&] { grow(2 * size, Room::for_commits); });

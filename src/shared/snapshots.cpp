@@ -77,13 +77,17 @@ void SnapshotNotice::post(LogPosition position, bool reader) {
     withdraw();
     if (reader && try_lock(position, now)) return;
   }
+  slot_.check_not_lost();
   slot_->snapshot.store(position);
   slot_->snapshot_since.set(now);
   stored_ = true;
 }
 
 void SnapshotNotice::withdraw() noexcept {
-  if (std::exchange(stored_, false)) return slot_->snapshot.store(no_position);
+  if (std::exchange(stored_, false)) {
+    if (!slot_.is_lost()) slot_->snapshot.store(no_position);
+    return;
+  }
   if (locks_ == nullptr) return;
   const std::lock_guard lock(mutex_);
   if (!std::exchange(in_use_, false)) return;

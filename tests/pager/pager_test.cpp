@@ -224,6 +224,20 @@ TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
   EXPECT_EXIT(read_as_another_user(), testing::ExitedWithCode(0), "");
 }
 
+TEST_F(PagerTest, ALaneWhoseSlotWasTakenStoresNothingMoreInIt) {
+  Pager pager(path_, tiny_options());
+  std::unique_ptr<Lane> lane = pager.cold_lane();
+  const LogPosition position = lane->pin(Start::ordered);
+  Slot& slot = pager.log().region()->slots[lane->slot()];
+  const Incarnation another = slot.owner.load() + 1;
+  slot.owner.store(another);
+  lane->unpin();
+  EXPECT_THROW(lane->pin(Start::ordered), Error);
+  lane.reset();
+  EXPECT_EQ(slot.owner.load(), another);
+  EXPECT_EQ(slot.snapshot.load(), position);
+}
+
 TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItReads) {
   ASSERT_TRUE(test::Child([&] {
                 Pager pager(path_, tiny_options());

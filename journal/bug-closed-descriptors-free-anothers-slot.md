@@ -1,0 +1,15 @@
+# A handle whose descriptors were closed freed another's slot
+
+Found by a tester, which is a model.
+
+- **Seen:** on an overlay, a program closed all its descriptors and then its handle. Two healthy writers hung, and a reader got `corrupt`. Under 0.2.0 an acknowledged commit was lost once.
+- **Cause:** an overlay's mappings keep no lock, so the handle passed for dead and its slot was taken. It then cleared that slot, and a third process took it too.
+- **Fix:** a snapshot's start and end, and a slot's release, first see that the slot is still ours. A commit already checks the files before it stages anything.
+- **Left:** such a handle that is paused between that look and its store.
+- **Cost:** two loads for each snapshot.
+- **Test:** `PagerTest.ALaneWhoseSlotWasTakenStoresNothingMoreInIt`.
+
+The same tester found that wider buffers for deferred commits ([bug-slow-updates-starve.md](bug-slow-updates-starve.md)) could fill a small disk with `db-shm`. They are now widened only while all
+buffers together are under an eighth of the log's cap.
+
+It also found a case that stays open, `read-only-disk-refuses-an-unfinished-flush`. If ext4 turns read-only between a write of the log and its sync, a reader cannot learn whether the tail is on the disk, and is refused. Salvage works.
