@@ -1,9 +1,9 @@
 #include "platform/instrumented/hooks.h"
 
 #include <atomic>
-#include <chrono>
 #include <cstdlib>
-#include <thread>
+
+#include "platform/process.h"
 
 namespace wharf {
 namespace {
@@ -24,10 +24,11 @@ const bool shakes = std::getenv("WHARF_SHAKE") != nullptr;  // see scripts/shake
 
 // At one step in 32, for up to 0.3 ms, and seldom for up to 8.
 void sleep_at_random() {
-  const uint64_t now = std::chrono::steady_clock::now().time_since_epoch().count();
+  const uint64_t now = platform::now();
   const uint64_t draw = now * 0x9E3779B97F4A7C15 >> 32;
   if (draw % 32 != 0) return;
-  std::this_thread::sleep_for(std::chrono::microseconds((draw >> 12) % (draw % 4096 == 0 ? 8000 : 300)));
+  platform::sleep_for(static_cast<platform::Nanos>((draw >> 12) % (draw % 4096 == 0 ? 8000 : 300)) *
+                      platform::microsecond);
 }
 
 }  // namespace
