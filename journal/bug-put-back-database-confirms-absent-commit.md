@@ -11,4 +11,5 @@ Found by a tester, which is a model.
 - **Not done:** a tag in the ticket, which is 64 bits and a position; a skip in every session, which would need a list of them all; a skip
   after every crash, whose generations would share the segment table with the recovered ones.
 - **Left:** a disk's snapshot that is rolled back, and a crashed database that is put back with its log. Nothing in them shows it.
+  A tester (a model) also showed that a second skip, as after a `chmod`, makes the file forget the first, so that a bad increment is taken: `operator/chmod-lets-a-put-back-copy-take-bad-increments`. No fix has been tried.
 - **Tests:** `History.ACopyThatIsPutBack*`, `History.WhatACopySkipsIsNoBacklogAndSurvivesACrash`.

@@ -56,6 +56,17 @@ class ErasureBeside : public TinyApi {
     EXPECT_THAT(refusal, testing::HasSubstr("may contain erased rows"));
   }
 
+  // `work` waits at that step, in this process. A stopped child could be in a checkpoint too, and hold it up by that.
+  void expect_held_up_at(const std::string& step, const std::function<void()>& work) {
+    bool has_come = false;
+    instrumented::on_step([&, step](std::string_view reached) {
+      if (reached == step && !std::exchange(has_come, true)) expect_held_up();
+    });
+    work();
+    instrumented::on_step(nullptr);
+    EXPECT_TRUE(has_come);
+  }
+
   // The load borrows pages at that step, fills few of them, and commits when the compaction waits for it.
   void compact_beside_a_load_from(std::string_view start) {
     const auto compact_beside = [&] {
@@ -122,17 +133,23 @@ TEST_F(ErasureBeside, CompactionSaysSoIfALoadKeepsBorrowedPages) {
 
 TEST_F(ErasureBeside, CompactionSaysSoIfAnotherKeepsItsTail) {
   drop_secrets(0);
-  const auto other = stop_child_at("compact.reserved_tail", [&] { compact_from_outside(); });
-  expect_held_up();
-  other->kill();
+  expect_held_up_at("compact.reserved_tail", [&] { compact_from_outside(); });
+  expect_cleared();
+}
+
+TEST_F(ErasureBeside, CompactionClearsTheTailOfAnotherThatWasKilled) {
+  drop_secrets(0);
+  stop_child_at("compact.reserved_tail", [&] { compact_from_outside(); })->kill();
   compact_from_outside();
   expect_cleared();
 }
 
 TEST_F(ErasureBeside, CompactionSaysSoIfAFinishedTreeIsNeitherPublishedNorFreed) {
-  const auto writer = stopped_at("txn.bulk_finished", [&] { start_load(db(), secret_rows(1500)).commit(); });
-  expect_held_up();
-  writer->kill();
+  expect_held_up_at("txn.bulk_finished", [&] { start_load(db(), secret_rows(1500)).commit(); });
+}
+
+TEST_F(ErasureBeside, CompactionClearsAFinishedTreeWhoseOwnerWasKilled) {
+  stopped_at("txn.bulk_finished", [&] { start_load(db(), secret_rows(1500)).commit(); })->kill();
   compact_from_outside();
   expect_cleared();
 }
