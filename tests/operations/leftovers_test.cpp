@@ -29,11 +29,18 @@ class Leftovers : public testing::Test {
 };
 
 TEST_F(Leftovers, ABlankFileThatLacksTheFlagIsSetAside) {
-  for (const char* suffix : {"-wal", "-shm"}) {
-    for (const std::string& bytes : {std::string(), std::string(5000, 0)}) {
-      write_file(path_ + suffix, bytes);
-      EXPECT_TRUE(contents_of(path_) == expected_);
-      EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
+  constexpr fs::perms rights{0640};
+  for (const bool exists : {true, false}) {
+    for (const char* suffix : {"-wal", "-shm"}) {
+      for (const std::string& bytes : {std::string(), std::string(5000, 0)}) {
+        if (!exists) fs::remove(path_);
+        write_file(path_ + suffix, bytes);
+        fs::permissions(path_ + suffix, rights);
+        EXPECT_TRUE(contents_of(path_, {}) == (exists ? expected_ : Contents{}));
+        for (const auto& entry : fs::directory_iterator(dir_.path()))
+          EXPECT_TRUE(entry.path() == path_ || entry.status().permissions() == rights) << entry.path();
+        EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
+      }
     }
   }
 }

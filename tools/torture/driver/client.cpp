@@ -197,8 +197,8 @@ class Client {
   static void compact(wharf::Database& database, bool shorten) {
     try {
       wharf::compact(database, {.snapshot_wait = 100ms, .shorten_file = shorten, .pace = {0}});
-    } catch (const wharf::Error& error) {  // a long reader may outlast that wait
-      if (std::string_view(error.what()).find("no space was given back") == std::string_view::npos) throw;
+    } catch (const wharf::Error& error) {  // a long reader or a load may outlast that wait
+      if (std::string_view(error.what()).find("or allow a longer wait") == std::string_view::npos) throw;
     }
   }
 
