@@ -126,12 +126,7 @@ class Compaction {
       tree::Leaks left;
       const std::optional<std::vector<Run>> runs = in_snapshot(*lane_, [&](PageReader& pages) {
         left.version = tree::read_root_record(pages).leaks_version;
-        std::optional<std::vector<Run>> found = tree::leaked_runs(pages);
-        if (!found && tree::may_have_leaks(tree::read_root_record(pages))) {
-          fail(Errc::corrupt, pager_.path(), "is damaged, so the pages that were left of a damaged table or ",
-               "value cannot be found; check the database");
-        }
-        return found;
+        return tree::leaked_runs(pages);
       });
       if (!runs) return left.version;
       left.runs = *runs;

@@ -28,7 +28,10 @@ std::vector<Run> joined(PageReader& pages, std::vector<Run> runs) {
 std::optional<std::vector<Run>> leaked_runs(PageReader& pages) {
   if (!may_have_leaks(read_root_record(pages))) return std::nullopt;
   CheckReport report = check(pages);
-  if (!report.damage.empty()) return std::nullopt;
+  if (!report.damage.empty()) {
+    fail(Errc::corrupt, pages.path(), "is damaged, so the pages that were left of a damaged table or ",
+         "value cannot be found; check the database");
+  }
   return std::move(report.leaks);
 }
 

@@ -7,7 +7,7 @@
 
 namespace wharf::tree {
 
-// The leaks (leaks.h), for which it reads every page. Nullopt if there can be none, or if there is damage, since
+// See leaks.h. Nullopt if there can be none. Otherwise it reads everything, and damage is Errc::corrupt, since
 // the pages that it hides would pass for leaks.
 std::optional<std::vector<Run>> leaked_runs(PageReader& pages);
 // The pages whose contents matter: neither free, leaked nor merely reserved.

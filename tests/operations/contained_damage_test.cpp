@@ -164,6 +164,30 @@ TEST_F(ContainedDamage, SalvageGivesWhatADropHasLeakedToNoOtherTable) {
   EXPECT_TRUE(std::ranges::includes(rows_, rescued["sound"]));
 }
 
+TEST_F(ContainedDamage, NoIncrementBuildsOnABackupThatLeftOutLeaks) {
+  create();
+  spoil([&] { return pages_to(hit_, key_of(0)).front(); });
+  drop_hit();
+  const BackupInfo full = backup(db(), dir_.file("full"), {.pace = full_speed});
+  EXPECT_EQ(backup(db(), dir_.file("next"), {.since = full.next_since, .pace = full_speed}).pages,
+            full.pages);
+}
+
+TEST_F(ContainedDamage, ABackupFailsIfABadReadHidesTheLeaksEvenIfThatPasses) {
+  create();
+  spoil([&] { return pages_to(hit_, key_of(0)).front(); });
+  const uint64_t offset = stored(pages_to(sound_, key_of(2000)).back()).image_offset + 40;
+  drop_hit();
+  const std::string sound = read_file(path_).substr(offset, 1);
+  overwrite(path_, offset, std::string(1, static_cast<char>(~sound[0])));
+  const auto mend = [&](const Progress& progress) {
+    if (progress.phase == "copying") overwrite(path_, offset, sound);
+  };
+  EXPECT_THAT(
+      [&] { backup(db(), dir_.file("backup"), {.pace = {.bytes_per_second = 0, .on_progress = mend}}); },
+      FailsWith(Errc::corrupt, "cannot be found"));
+}
+
 TEST_F(ContainedDamage, CompactionGoesRoundAgainForWhatIsLeakedMeanwhile) {
   create();
   put(hit_, key_of(2000), std::string(20000, 'x'));
