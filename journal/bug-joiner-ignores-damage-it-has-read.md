@@ -11,6 +11,7 @@ Found by testers, which are models, in trying to break those fixes.
 | Python's `close` returned in silence and left the log, inside a signal handler or beside another thread's `close` | It did not count its own call, or wait for the other | It warns, or waits | `python_closing_test.py` |
 
 **Cost.** Each handle that may write has a thread from the start.
+Starting it through `before_transaction` also used up the handle's first check of the shared state, so the first transaction could skip it. `OlderSharedFile.IsNotRead` and `TakesNoCommit` then failed about once in 120 runs. `Tender::start` checks nothing.
 
 **Left.** A database that only idle read-only handles hold is not looked after. Once the handle that copied a deleted log has closed, no other renews that copy; salvage then has the rows.
 

@@ -21,8 +21,9 @@ class Tender {
  public:
   Tender(const Log& log, const FileSet& files, Marks& marks);
 
-  // Checks the shared state. A handle that may write starts the thread as it opens, since others may leave their
-  // commits to it while it is idle. A read-only one does with a read, once it is a second old and there is a log.
+  // For a handle that may write, as it opens, since others may leave their commits to it while it is idle.
+  void start() noexcept { worker_.nudge(); }
+  // Checks the shared state. A read-only handle starts the thread here, once it is a second old and there is a log.
   void before_transaction(bool writes);
   void stop() noexcept { worker_.stop(); }  // for good
 

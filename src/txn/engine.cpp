@@ -30,7 +30,7 @@ Engine::Engine(const Location& location, const Options& options)
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
       cleanup_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
       idle_(idle_workspaces_max) {
-  if (!options.read_only) pager_.before_transaction(true);  // see Tender
+  if (!options.read_only) pager_.start_tending();
 }
 
 Engine::~Engine() {
