@@ -46,6 +46,7 @@ uint32_t HandleLifeline::hold() {
   if (!lifeline_) {
     slot_.emplace(region_);
     (*slot_)->lifeline.store(0);  // an earlier owner's may be cut
+    (*slot_)->lifeline_namespace.store(platform::process_namespace() ^ region_.incarnation());
     lifeline_.emplace((*slot_)->lifeline);
   }
   lifeline_->hold();
@@ -79,8 +80,12 @@ void ExclusiveGate::release() noexcept {
 
 // The lifeline is quick. The file lock is sure: it needs no thread, and outlasts the reuse of the slot.
 bool ExclusiveGate::is_dead(uint64_t holder) const {
-  if ((region_->slots[lifeline_slot_of(holder)].lifeline.load() & platform::Lifeline::cut) != 0) return true;
-  return !region_.alive(region_.incarnation() >> 32 << 32 | holder >> 32);
+  const Slot& slot = region_->slots[lifeline_slot_of(holder)];
+  if ((slot.lifeline.load() & platform::Lifeline::cut) != 0) return true;
+  if (!region_.alive(region_.incarnation() >> 32 << 32 | holder >> 32)) return true;
+  const uint32_t its_namespace = slot.lifeline_namespace.load() ^ holder >> 32;
+  return its_namespace != 0 && its_namespace == platform::process_namespace() &&
+         platform::is_dumping_core(static_cast<int>(slot.process_id.get()));
 }
 
 void ExclusiveGate::fail_taken_for_dead() const {

@@ -27,4 +27,9 @@ class Lifeline {
   std::unique_ptr<State> state_;
 };
 
+// While a process dumps core, which can take minutes, it keeps its lifeline and its locks. Its id means something only to
+// those whose namespace is the same.
+uint32_t process_namespace();  // 0 if unknown
+bool is_dumping_core(int process_id);
+
 }  // namespace wharf::platform

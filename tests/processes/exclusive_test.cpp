@@ -1,6 +1,10 @@
 // The one thing that others wait for: a live holder of an exclusive transaction.
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/mman.h>
+
+#include <filesystem>
+#include <fstream>
 
 #include "processes/bank.h"
 
@@ -85,6 +89,48 @@ TEST_F(Exclusive, AForkedChildThatExitsDoesNotFreeALiveHoldersLock) {
     });
   });
   expect_recovery_from(holder);
+}
+
+bool is_dumping_core(pid_t process) {
+  std::ifstream status("/proc/" + std::to_string(process) + "/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line == "CoreDumping:\t1") return true;
+  }
+  return false;
+}
+
+TEST_F(Exclusive, OthersProceedWhileItsHolderDumpsCore) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers keep the address space for themselves";
+#endif
+  std::string pattern;
+  std::getline(std::ifstream("/proc/sys/kernel/core_pattern"), pattern);
+  rlimit limit{};
+  getrlimit(RLIMIT_CORE, &limit);
+  if (pattern.empty() || pattern.find_first_of("|/@") != std::string::npos || limit.rlim_max != RLIM_INFINITY)
+    GTEST_SKIP() << "core dumps do not go to the current folder here";
+
+  Database database = open();
+  Child holder([&] {
+    hold([&] {
+      std::filesystem::current_path(std::filesystem::path(path_).parent_path());
+      limit.rlim_cur = RLIM_INFINITY;
+      setrlimit(RLIMIT_CORE, &limit);
+      // The dump looks at each page of this, which takes no room and lasts until the kill.
+      void* memory = mmap(nullptr, size_t{1} << 40, PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+      if (memory != MAP_FAILED) *static_cast<volatile char*>(memory) = 1;
+      flags_->holding = true;
+      std::abort();
+    });
+  });
+  ASSERT_TRUE(is_held());
+  if (!eventually([&] { return is_dumping_core(holder.id()) || holder.poll(); }) || holder.has_ended())
+    GTEST_SKIP() << "no long core dump can be made here";
+  Transaction next = database.begin_exclusive();
+  EXPECT_EQ(next.get(next.create_table("held"), "key"), std::nullopt);
+  next.commit();
+  EXPECT_TRUE(is_dumping_core(holder.id()));
 }
 
 bool enter_pid_namespace() {

@@ -4,6 +4,7 @@
 #include "platform/lifeline.h"
 
 #include <linux/futex.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include <mutex>
 
 #include "base/fail.h"
+#include "platform/linux/proc.h"
 #include "platform/linux/uncancellable.h"
 #include "platform/process.h"
 
@@ -68,6 +70,20 @@ void Lifeline::hold() {
 void Lifeline::release() noexcept {
   const std::lock_guard lock(state_->mutex);
   --state_->holds;
+}
+
+uint32_t process_namespace() {
+  struct stat status {};
+  return stat("/proc/self/ns/pid", &status) == 0 ? status.st_ino : 0;
+}
+
+// "/proc" may be another namespace's. The kernel escapes line ends in the program's name.
+bool is_dumping_core(int process_id) {
+  constexpr size_t status_bytes = 16 << 10;
+  const std::string status =
+      start_of_proc_file(concat("/proc/", process_id, "/status").c_str(), status_bytes);
+  return status.find("\nCoreDumping:\t1") != std::string::npos &&
+         start_of_proc_file("/proc/self/stat").starts_with(concat(getpid(), " "));
 }
 
 }  // namespace wharf::platform

@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <array>
 #include <cstdlib>
 #include <optional>
 #include <string>
@@ -14,11 +13,12 @@
 namespace wharf::platform {
 
 // Empty if the file cannot be read.
-inline std::string start_of_proc_file(const char* path) {
-  std::array<char, 256> text{};
+inline std::string start_of_proc_file(const char* path, size_t size = 256) {
+  std::string text(size, '\0');
   if (Description file; file.open([&] { return open(path, O_RDONLY | O_CLOEXEC); }))
     uninterrupted([&] { return read(file.descriptor(), text.data(), text.size() - 1); });
-  return text.data();
+  text.resize(text.find('\0'));
+  return text;
 }
 
 // The number that follows `label` there.

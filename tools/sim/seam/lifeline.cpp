@@ -23,4 +23,13 @@ void Lifeline::release() noexcept {
   state_->held.extract(state_->word);
 }
 
+uint32_t process_namespace() {
+  return 1;
+}
+
+// To the gate that is a cut lifeline, which is simulated.
+bool is_dumping_core(int) {
+  return false;
+}
+
 }  // namespace wharf::platform
