@@ -15,3 +15,26 @@
 **Left.** Checkpoints still stop if a group has no level to free, which takes three or four damaged parts in 64 pages, or if a page changes whose line is unreadable in both copies. A version with a wrong checksum would do as a stored mark for a lost page, and the line could be marked lost. Either makes a passing error permanent, so neither was done.
 
 **Tests.** `DamagedBundles.*`, `ContainedDamage.AnUnreadablePartOfTheMap*` and `ContainedDamage.CheckpointsGoAround*`. The simulator leaves bundles as if they were damaged (`sweep.leaves_bundles`).
+
+## Pages that are put to use under an unreadable leaf
+
+**Found by** a fixer (a model), in testing what the README admitted.
+
+| how it showed | cause | fix | test, in `UnreadableMap` |
+|---|---|---|---|
+| Commits to a sound table stopped all checkpoints | They took free pages under the leaf, or grew the file into it | A commit reads the line of each page that it creates (`read/map_probe.h`). The allocator leaks such pages, and anything else is refused before it is ordered | `ItsFreePagesAreNotUsed*`, `TheFileGrowsPastIt` |
+| So did dropping the table that had been hit | The drop wrote zeros over each node that it could not read | Those are leaked too | `ATableThatIsDroppedUnderIt*` |
+| After that drop a backup still failed | Its read-ahead, which is only a hint, passed the error on | It ends there | the same |
+
+No byte is given up. An error that passes costs some free pages until the next compaction, and `free_leaks` no longer forgets pages that are leaked while it runs.
+
+**Cost.** A commit that creates pages reads one line of the map for each leaf that they lie under, and the root once after each piece.
+
+**Left.** A page that was changed from a cached copy, or just before the leaf went bad, still has nowhere to go. Going on would mean marking up to 1,216 pages as lost, after an error that may pass.
+
+**`unreadable-map-stops-every-commit` was itself wrong.** It took any two equal blocks for the copies of a sheet, and its third pair and later ones were free blocks. Its shim then failed reads of them even after
+a checkpoint had written and synced both copies of a new leaf there. A disk mends a sector that is written whole, or fails the write. With the shim mending such blocks, the unchanged engine passed with all six pairs.
+`UnreadableMap.NoTwoEqualBlocksThatSpareATableStopItsCommits` replaces it. It tries every pair, writes the log's cap twice over, and demands a checkpoint too.
+
+**Bundles.** Two sound bundles between damaged ones were not joined, since the search began at the oldest and ended at the first damage (`ContainedDamage.SoundBundlesBetween*`).
+Three damaged bundles still stop checkpoints if the sound one lies between them, as do four. Moving its versions above a damaged bundle is wrong for each page that both have.

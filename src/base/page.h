@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/fail.h"
 #include "base/position.h"
 
 namespace wharf {
@@ -107,6 +108,10 @@ class PageEditor : public PageReader {
   // Page numbers can be reserved and never used, and then need disk space when they are. Once a commit has been
   // refused that, this tells how many such pages start at `id`. Otherwise it gives 0.
   virtual uint32_t lacking_room(PageId /*id*/) { return 0; }
+  // No page can be created while the disk cannot read its part of the map. This gives the page after the last such part
+  // that these pages touch, or else `first`.
+  virtual PageId storable_from(PageId first, uint32_t /*count*/) { return first; }
+  bool can_store(PageId first, uint32_t count = 1) { return storable_from(first, count) == first; }
   // A commit may be built several times. The edits between these two calls must depend only on `name`, on the
   // first user page and on the pages that they touch. False if an earlier build's edits still hold, and are in
   // place again: then skip them, and end_part too.
@@ -125,5 +130,10 @@ class PageEditor : public PageReader {
 };
 
 struct EditorFull {};
+
+[[noreturn]] inline void fail_unreadable_map(std::string_view path, PageId id) {
+  fail(Errc::io, path, "both copies of the map of page ", id,
+       " are unreadable; check the disk, and salvage the database if this lasts");
+}
 
 }  // namespace wharf

@@ -48,6 +48,7 @@ class ZoneWriter {
   void shrink_whole_versions(uint32_t group, GroupVersions& versions);
   uint64_t mean_added(uint32_t group, const GroupVersions& versions);
   uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
+  uint32_t read_bundles(uint32_t group, uint32_t level, GroupVersions& versions);
   uint32_t free_a_level(uint32_t group);
   bool write_image(uint32_t group, const GroupVersions& versions);
   Part write_past(uint32_t group, const GroupVersions& past);

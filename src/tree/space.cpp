@@ -47,6 +47,23 @@ class Space {
 
   uint32_t page_count() const { return page_.header().page_count; }
 
+  // Free pages that cannot be stored become leaks, or they would be in the way of every later search.
+  std::optional<Run> take_storable(uint32_t wanted) {
+    for (;; leak()) {
+      const std::optional<Run> run = take_free(wanted);
+      if (!run || pages_->can_store(run->first, run->count)) return run;
+    }
+  }
+
+  // So do any that lie where the file would grow.
+  Run extend_storable(uint32_t count) {
+    while (const uint32_t gap = pages_->storable_from(page_count(), count) - page_count()) {
+      extend(gap);
+      leak();
+    }
+    return extend(count);
+  }
+
   // Pages that lack room are taken only if no others are free.
   std::optional<Run> take_free(uint32_t wanted) {
     std::vector<Run> passed;
@@ -207,6 +224,7 @@ class Space {
       if (id != 0) page_.replace(index, std::exchange(run, other));
     }
     if (id == 0) id = run.first;
+    if (!pages_->can_store(id)) return leak();
     spill_into(id);
     push_all_but(page_, run, id);
   }
@@ -266,7 +284,7 @@ class Space {
       }
     }
     const PageId id = list_page_in(run);
-    if (id == 0) return false;
+    if (id == 0 || !pages_->can_store(id)) return false;
     RunPageEditor head = RunPageEditor::create(*pages_, id);
     head.set_next(root_.parked);
     set(root_.parked, id);
@@ -327,8 +345,8 @@ uint32_t page_count(PageReader& pages) {
 
 Run allocate_run(PageEditor& pages, uint32_t wanted) {
   Space space(pages);
-  const std::optional<Run> run = space.take_free(wanted);
-  return run ? *run : space.extend(wanted);
+  const std::optional<Run> run = space.take_storable(wanted);
+  return run ? *run : space.extend_storable(wanted);
 }
 
 PageId allocate_page(PageEditor& pages) {
@@ -336,7 +354,7 @@ PageId allocate_page(PageEditor& pages) {
 }
 
 std::optional<Run> take_free_run(PageEditor& pages, uint32_t wanted) {
-  return Space(pages).take_free(wanted);
+  return Space(pages).take_storable(wanted);
 }
 
 void free_run(PageEditor& pages, Run run) {

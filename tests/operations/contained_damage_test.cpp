@@ -8,6 +8,7 @@
 #include "support/random.h"
 #include "tree/catalog.h"
 #include "tree/cursor.h"
+#include "tree/leaks.h"
 #include "tree/space.h"
 #include "txn/large/layer_set.h"
 
@@ -111,6 +112,22 @@ class ContainedDamage : public testing::Test {
   Rows rows_in(Table table, const Range& range = {}) {
     Snapshot snapshot = db().snapshot();
     return rows_of(snapshot, table, range);
+  }
+
+  // Of `hit`, each in another leaf.
+  std::vector<std::string> keys_of_one_group(size_t count) {
+    std::vector<std::string> keys;
+    for (uint64_t row = 1000; keys.size() < count; row += 12) {
+      if (!keys.empty() && pages_to(hit_, keys[0]).back() / 64 != pages_to(hit_, key_of(row)).back() / 64)
+        keys.clear();
+      keys.push_back(key_of(row));
+    }
+    return keys;
+  }
+
+  void change_and_checkpoint(const std::string& key, char filler) {
+    put(hit_, key, rows_[key].replace(0, 24, 24, filler));
+    db().checkpoint();
   }
 
   void expect_whole_again() {
@@ -394,25 +411,16 @@ INSTANTIATE_TEST_SUITE_P(, DamagedBundles, testing::Values(0, 1, 2));
 TEST_P(DamagedBundles, ThreeInOneGroupStopNoCheckpointAndCanComeRight) {
   create();
   compact(db(), {.pace = full_speed});
-  std::vector<std::string> keys;  // in different leaves of one group
-  for (uint64_t row = 1000; keys.size() < 7; row += 12) {
-    if (!keys.empty() && pages_to(hit_, keys[0]).back() / 64 != pages_to(hit_, key_of(row)).back() / 64)
-      keys.clear();
-    keys.push_back(key_of(row));
-  }
-  const auto change = [&](const std::string& key, char filler) {
-    put(hit_, key, rows_[key].replace(0, 24, 24, filler));
-    db().checkpoint();
-  };
-  for (int earlier = 0; earlier < GetParam(); ++earlier) change(keys[earlier], 'e');
+  const std::vector<std::string> keys = keys_of_one_group(7);
+  for (int earlier = 0; earlier < GetParam(); ++earlier) change_and_checkpoint(keys[earlier], 'e');
   std::vector<uint64_t> offsets;
   for (const char filler : {'A', 'B', 'C'}) {
-    change(keys[3 + offsets.size()], filler);
+    change_and_checkpoint(keys[3 + offsets.size()], filler);
     const std::string file = read_file(path_);
     offsets.push_back(file.find(std::string(16, filler)));
     flip(offsets.back());
   }
-  for (char filler = 'm'; filler < 'w'; ++filler) change(keys[6], filler);
+  for (char filler = 'm'; filler < 'w'; ++filler) change_and_checkpoint(keys[6], filler);
   for (const int index : {3, 4, 5})
     EXPECT_THAT([&] { std::ignore = db().snapshot().get(hit_, keys[index]); }, FailsWith(Errc::corrupt));
 
@@ -455,6 +463,123 @@ TEST_F(ContainedDamage, AnUnreadablePartOfTheMapStopsNoCheckpointAndCanComeRight
   EXPECT_THAT(check(db()).damage, IsEmpty());
   EXPECT_TRUE(rows_in(hit_) == rows_);
   EXPECT_TRUE(rows_in(sound_) == hit_rows);
+}
+
+// Those two are bad at first, so that each of four checkpoints takes another level.
+TEST_F(ContainedDamage, SoundBundlesBetweenTwoDamagedOnesAreJoined) {
+  create();
+  compact(db(), {.pace = full_speed});
+  const std::vector<std::string> keys = keys_of_one_group(5);
+  std::vector<uint64_t> offsets;
+  for (const char filler : {'A', 'B', 'C', 'D'}) {
+    change_and_checkpoint(keys[offsets.size()], filler);
+    offsets.push_back(read_file(path_).find(std::string(16, filler)));
+    flip(offsets.back());
+  }
+  for (const int level : {1, 2}) flip(offsets[level]);
+  for (char filler = 'm'; filler < 'q'; ++filler) change_and_checkpoint(keys[4], filler);
+  for (const int level : {0, 3}) flip(offsets[level]);
+  EXPECT_TRUE(rows_in(hit_) == rows_);
+  EXPECT_THAT(check(db()).damage, IsEmpty());
+}
+
+// Both copies of a leaf of the map that has only the pages of `hit`, which is the last table in the file.
+class UnreadableMap : public ContainedDamage {
+ protected:
+  UnreadableMap() {
+    options_.geometry = {.page_bytes = 4096, .segment_bytes = 512 << 10};  // 304 pages a leaf
+    rows_ = numbered_rows(400, 900);
+    open();
+    put_rows(db(), "sound", rows_);
+    sound_ = db().table("sound");
+    hit_ = db().table("hit");
+    for (const auto& [key, value] : hit_rows_) put(hit_, key, value);
+    compact(db(), {.pace = full_speed});
+  }
+
+  Copies leaf_of(uint64_t row) { return stored(pages_to(hit_, key_of(row)).back()).map_leaf; }
+
+  void while_unreadable(Copies leaf, const std::function<void()>& body) {
+    database_.reset();
+    {
+      const BadSector first(path_, uint64_t{leaf.first} * 4096);
+      const BadSector second(path_, uint64_t{leaf.second} * 4096);
+      open();
+      body();
+      db().checkpoint();
+      database_.reset();
+    }
+    open();
+  }
+
+  void grow_sound(uint64_t count) {
+    for (uint64_t row = rows_.size(), end = row + count; row < end; ++row)
+      put(sound_, key_of(row), rows_[key_of(row)] = patterned(20'000, row));
+  }
+
+  Rows hit_rows_ = numbered_rows(3000, 900);
+};
+
+TEST_F(UnreadableMap, ItsFreePagesAreNotUsedAndComeBackByCompaction) {
+  const PageId freed = pages_to(hit_, key_of(1500)).back();
+  drop_hit();
+  db().checkpoint();
+  while_unreadable(stored(freed).map_leaf, [&] { grow_sound(200); });
+  expect_whole_again();
+  EXPECT_FALSE(look([](Pager&, Lane& lane) { return tree::may_have_leaks(tree::read_root_record(lane)); }));
+}
+
+TEST_F(UnreadableMap, TheFileGrowsPastIt) {
+  while_unreadable(leaf_of(2999), [&] { grow_sound(100); });
+  EXPECT_TRUE(rows_in(hit_) == hit_rows_);
+  expect_whole_again();
+}
+
+TEST_F(UnreadableMap, ATableThatIsDroppedUnderItStopsNoCheckpointOrBackup) {
+  put(hit_, key_of(0), patterned(20'000, 0));  // so that the drop reads the leaves
+  while_unreadable(leaf_of(1500), [&] {
+    drop_hit();
+    db().checkpoint();
+    grow_sound(200);
+    backup(db(), dir_.file("backup"), {.pace = full_speed});
+    EXPECT_THAT([&] { compact(db(), {.pace = full_speed}); }, FailsWith(Errc::io));
+    grow_sound(20);
+  });
+  restore({dir_.file("backup")}, dir_.file("restored"));
+  EXPECT_EQ(contents_of(dir_.file("restored"))["sound"].size(), 600);
+  expect_whole_again();
+}
+
+// A bad sector is mended by a write of all of it, so the blocks that are free may be bad too.
+TEST_F(UnreadableMap, NoTwoEqualBlocksThatSpareATableStopItsCommits) {
+  database_.reset();
+  const std::string file = read_file(path_);
+  std::map<std::string, std::vector<uint32_t>> places;
+  for (uint32_t block = 1; block < file.size() / 4096; ++block)
+    places[file.substr(size_t{block} * 4096, 4096)].push_back(block);
+  options_.log_bytes_max = 4 << 20;
+  int tried = 0;
+  for (const auto& [bytes, blocks] : places) {
+    if (blocks.size() != 2) continue;
+    write_file(path_, file);
+    const BadSector first(path_, uint64_t{blocks[0]} * 4096);
+    const BadSector second(path_, uint64_t{blocks[1]} * 4096);
+    if (!succeeds([&] {
+          Snapshot snapshot = Database::open(path_, {.read_only = true}).snapshot();
+          rows_of(snapshot, sound_, {});
+        }))
+      continue;
+    ++tried;
+    open();
+    for (int turn = 0; turn < 100; ++turn) {
+      db().update([&](Transaction& transaction) {
+        for (uint64_t row = 0; row < 100; ++row) transaction.put(sound_, key_of(row), patterned(900, turn));
+      });
+    }
+    db().checkpoint();
+    database_.reset();
+  }
+  EXPECT_GE(tried, 2);
 }
 
 TEST_F(ContainedDamage, CheckpointsGoAroundASectorThatRefusesSmallWrites) {

@@ -23,6 +23,7 @@ class Chunk final : public PageEditor {
   char* create(PageId id) override { return pages_.create(id); }
   uint32_t pages_left() const override { return std::max(pages_.pages_left(), floor_) - floor_; }
   uint32_t lacking_room(PageId id) override { return pages_.lacking_room(id); }
+  PageId storable_from(PageId first, uint32_t count) override { return pages_.storable_from(first, count); }
   Scratch& scratch() override { return pages_.scratch(); }
 
   PageEditor& whole_commit() { return pages_; }
