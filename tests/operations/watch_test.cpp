@@ -52,6 +52,23 @@ TEST_F(Watch, ReadsNoMoreOfABacklogThanItNeeds) {
   EXPECT_EQ(seen.position, first);
 }
 
+TEST_F(Watch, FollowsABacklogOfOneLeafInLinearTime) {
+  constexpr uint64_t commits = 3000;
+  Position seen = position();
+  std::vector<Ticket> tickets;
+  for (uint64_t index = 0; index < commits; ++index) {
+    tickets.push_back(
+        db().update_deferred([&](Transaction& transaction) { transaction.add(table_, "count", 1); }));
+  }
+  db().wait(tickets.back());
+  for (const Ticket& ticket : tickets) {
+    const Change next = look({}, seen);
+    ASSERT_EQ(next.kind, Kind::certain);
+    ASSERT_EQ(seen = next.position, ticket.position);
+  }
+  EXPECT_THAT(times_reached("versions.short_cut"), testing::AllOf(testing::Gt(0), testing::Lt(20 * commits)));
+}
+
 TEST_F(Watch, SleepsThroughNeighboursSplitsAndRewritesOfTheSameValue) {
   const Range key{key_of(500), key_of(500) + '\0'};
   set(key.begin, "same");
