@@ -43,5 +43,4 @@ lengthen `db-shm` at every opening.
 | script | why |
 |---|---|
 | `staging-space-stays` | A buffer belongs to its slot, and the next owner takes it to have disk space. If it were punched out, a process of 0.2.0 that took the slot would die of SIGBUS on a full disk. Passing buffers between a handle's lanes might work, but two slots with one buffer would overwrite ordered records. It was not tried |
-| `transaction-memory` | A cursor's value lasts until it moves, even through a rollback, so undone values cannot simply be freed. Repeated reads could be noted once, at a cost to every large transaction. Neither was tried. The memory goes when the transaction ends |
 | `cached-read-waits-out-disk-stall` | The kernel holds up a store to a mapped page. The one known cure is to announce snapshots [by lock](snapshots-by-lock.md) on ext4 too, at about 12 µs for each. That is not done |

@@ -3,9 +3,14 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
+#include <tuple>
+#include <unordered_set>
 #include <vector>
 
+#include "base/fail.h"
+#include "base/hooks.h"
 #include "base/page.h"
 #include "txn/arena.h"
 #include "txn/key_range.h"
@@ -26,6 +31,7 @@ struct Read {
   Read(uint64_t of_table, Kind of_kind, Bytes from, std::pmr::memory_resource* memory)
       : table(of_table), kind(of_kind), begin(from, memory), end(memory), leaves(memory) {}
 
+  bool operator==(const Read&) const = default;
   bool is_point() const { return kind == Kind::point || kind == Kind::counter; }
   KeyRange range() const { return {begin, kind == Kind::bounded ? std::optional<Bytes>(end) : std::nullopt}; }
   void served_by(PageId leaf) {
@@ -46,6 +52,12 @@ struct Read {
 struct Course {
   uint64_t table;
   KeyRange keys;
+
+  // Of two that begin together, the longer is first.
+  bool operator<(const Course& other) const {
+    const auto start = std::tie(table, keys.begin), others_start = std::tie(other.table, other.keys.begin);
+    return start != others_start ? start < others_start : !other.keys.covers(keys);
+  }
 };
 
 class ReadSet {
@@ -54,12 +66,39 @@ class ReadSet {
  public:
   Read& add(uint64_t table, Read::Kind kind, Bytes begin) {
     by_leaf.reset();
-    return keys.emplace_back(table, kind, begin, arena_.memory());
+    if (repeats_.empty()) return keys.emplace_back(table, kind, begin, arena_.memory());
+    Read& read = keys[repeats_.back()];
+    read.begin = begin;  // first, since it may throw
+    read.table = table;
+    read.kind = kind;
+    read.end.clear();
+    read.leaves.clear();
+    repeats_.pop_back();
+    return read;
+  }
+  size_t index_of(const Read& read) const { return &read - keys.data(); }
+  // Call it at most once, when the read will not grow. If it repeats an earlier one exactly, the next takes its place.
+  // Remembering every read would double its cost. So until repeats are common, only a sample is remembered.
+  void finish(const Read& read) noexcept {
+    const bool eagerly = sometimes("txn.sifts_reads");
+    if (keys.size() <= unsifted_reads_max && !eagerly) return;
+    succeeds([&] {
+      if (!distinct_) distinct_.emplace(0, ByContents{&keys}, ByContents{&keys}, arena_.memory());
+      const size_t index = index_of(read);
+      if (distinct_->contains(index)) {
+        repeats_.push_back(index);
+        ++repeats_seen_;
+      } else if (eagerly || index % sample_step == 0 || repeats_seen_ * 2 * sample_step > keys.size()) {
+        distinct_->insert(index);
+      }
+    });
   }
   void add_course(uint64_t table, KeyRange range) {
-    if (!courses.empty() && courses.back().table == table && courses.back().keys.covers(range)) return;
+    const auto after = courses.upper_bound({table, range});
+    if (after != courses.begin() && std::prev(after)->table == table && std::prev(after)->keys.covers(range))
+      return;
     if (range.end) range.end = arena_.copy(*range.end);
-    courses.push_back({table, {arena_.copy(range.begin), range.end}});
+    courses.insert(after, {table, {arena_.copy(range.begin), range.end}});
   }
   void add_name(Bytes name, uint64_t table) {
     if (!names.contains(name)) names.emplace(arena_.copy(name), table);
@@ -81,7 +120,9 @@ class ReadSet {
     if (keys.capacity() > kept_reads) keys.shrink_to_fit();
     by_leaf.reset();
     courses.clear();
-    if (courses.capacity() > kept_reads) courses.shrink_to_fit();
+    distinct_.reset();
+    repeats_.clear();
+    repeats_seen_ = 0;
     tables.clear();
     names.clear();
     listing.reset();
@@ -89,11 +130,32 @@ class ReadSet {
   }
 
   std::vector<Read> keys;
-  std::vector<Course> courses;                            // only for claims
+  std::pmr::set<Course> courses{arena_.memory()};         // only for claims
   std::optional<LeafIndex> by_leaf;                       // of `keys`
   std::pmr::map<uint64_t, bool> tables{arena_.memory()};  // to whether it existed
   std::pmr::map<Bytes, uint64_t> names{arena_.memory()};  // to the table found, or to 0
   std::optional<std::vector<std::string>> listing;        // every table's name, if that was asked for
+
+ private:
+  static constexpr size_t unsifted_reads_max = 1000;
+  static constexpr size_t sample_step = 32;
+
+  // Hashes and compares indexes of `keys`.
+  struct ByContents {
+    const std::vector<Read>* keys;
+
+    size_t operator()(size_t index) const {
+      const Read& read = (*keys)[index];
+      const std::hash<Bytes> hash;
+      return hash(read.begin) + read.table + (read.is_point() ? 0 : 3 * hash(read.end));
+    }
+    bool operator()(size_t one, size_t other) const { return (*keys)[one] == (*keys)[other]; }
+  };
+
+  std::optional<std::pmr::unordered_set<size_t, ByContents, ByContents>>
+      distinct_;                 // these keep their places
+  std::vector<size_t> repeats_;  // of those
+  size_t repeats_seen_ = 0;
 };
 
 }  // namespace wharf::txn

@@ -35,6 +35,7 @@ Workspace::Workspace(Pager& pager)
 void Workspace::begin(Mode mode, Start start) {
   forget();
   mode_ = mode;
+  if (mode != Mode::reading) began_at_ = platform::now();
   position_ = lane_->pin(start);
   catalog_->refresh(*lane_);
 }
@@ -77,7 +78,11 @@ void Workspace::check_room(uint64_t more_bytes) const {
 }
 
 tree::Found Workspace::find_noted(uint64_t table, const Shape& shape, Bytes key, Read::Kind kind) {
-  return find_committed(*lane_, shape, key, notes_reads() ? &reads_.add(table, kind, key) : nullptr);
+  if (!notes_reads()) return find_committed(*lane_, shape, key);
+  Read& read = reads_.add(table, kind, key);
+  tree::Found found = find_committed(*lane_, shape, key, &read);
+  if (kind == Read::Kind::point) reads_.finish(read);
+  return found;
 }
 
 Sum Workspace::sum(uint64_t table, Bytes key, uint64_t amount, std::optional<Read::Kind> noted_as) {

@@ -63,7 +63,9 @@ class Workspace {
   View view() const { return {*lane_, *catalog_}; }
   Mode mode() const { return mode_; }
   LogPosition position() const { return position_; }
+  platform::Nanos began_at() const { return began_at_; }  // of the last transaction that could write
   const WriteSet& writes() const { return writes_; }
+  WriteSet::Loans& loans() { return writes_.loans(); }
   ReadSet& reads() { return reads_; }
   bool notes_reads() const { return mode_ == Mode::writing; }
 
@@ -79,6 +81,7 @@ class Workspace {
   uint32_t key_bytes_max_;
   Mode mode_ = Mode::reading;
   LogPosition position_{};
+  platform::Nanos began_at_ = 0;
   std::unique_ptr<Catalog> catalog_ = std::make_unique<Catalog>();
   std::unique_ptr<Catalog> later_catalog_ = std::make_unique<Catalog>();
   WriteSet writes_;

@@ -16,7 +16,20 @@ WorkspaceCursor::WorkspaceCursor(Workspace& workspace, Table table, Range range)
       shape_(workspace.open(table)),
       writable_(workspace.mode() != Mode::reading),
       notes_(workspace.notes_reads() && shape_.exists()),
-      merged_(workspace.lane(), shape_, view_of(range_), notes_ ? this : nullptr) {}
+      merged_(workspace.lane(), shape_, view_of(range_), notes_ ? this : nullptr) {
+  if (writable_) loan_ = workspace.loans().emplace(workspace.loans().end());
+}
+
+WorkspaceCursor::~WorkspaceCursor() {
+  if (writable_) workspace_.loans().erase(loan_);
+  finish_read();
+}
+
+void WorkspaceCursor::finish_read() noexcept {
+  if (!read_index_) return;
+  workspace_.reads().finish(workspace_.reads().keys[*read_index_]);
+  read_index_.reset();
+}
 
 void WorkspaceCursor::entered(const PageRef& leaf) {
   read().served_by(leaf.id());
@@ -67,19 +80,22 @@ bool WorkspaceCursor::start_at(std::optional<Bytes> key, Direction direction, bo
   if (writable_) workspace_.open(table_);
   writes_version_ = workspace_.writes().version();
   if (notes_ && !same_read) {
-    read_index_ = workspace_.reads().keys.size();
-    workspace_.reads().add(table_.id, key ? Read::Kind::bounded : Read::Kind::unbounded, key.value_or(""));
+    finish_read();
+    ReadSet& reads = workspace_.reads();
+    read_index_ = reads.index_of(
+        reads.add(table_.id, key ? Read::Kind::bounded : Read::Kind::unbounded, key.value_or("")));
     read().end = read().begin;
     KeyRange course = view_of(range_);
     if (key && direction == Direction::forward) course.begin = *key;
     if (key && direction == Direction::backward) course.end = key;
-    if (!course.empty()) workspace_.reads().add_course(table_.id, course);
+    if (!course.empty()) reads.add_course(table_.id, course);
   }
   return arrive(merged_.seek(key, direction, workspace_.writes().find(table_.id)));
 }
 
 // Stretches the read to the row reached, or to the edge of the range if there was none.
 bool WorkspaceCursor::arrive(bool on_row) {
+  if (writable_) *loan_ = on_row && merged_.buffered() != nullptr ? writes_version_ : 0;
   if (!notes_) return land(on_row);
   Read& covered = read();
   if (merged_.direction() == Direction::backward) {

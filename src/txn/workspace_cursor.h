@@ -9,6 +9,7 @@ namespace wharf::txn {
 class WorkspaceCursor final : private tree::LeafObserver {
  public:
   WorkspaceCursor(Workspace& workspace, Table table, Range range);
+  ~WorkspaceCursor() override;
 
   bool seek(Bytes key);
   bool seek_before(std::optional<Bytes> key);  // no key lies past the end
@@ -46,7 +47,8 @@ class WorkspaceCursor final : private tree::LeafObserver {
     return on_row;
   }
   bool stay_off_rows() const;
-  Read& read() { return workspace_.reads().keys[read_index_]; }
+  Read& read() { return workspace_.reads().keys[read_index_.value()]; }
+  void finish_read() noexcept;
 
   Workspace& workspace_;
   Table table_;
@@ -56,11 +58,12 @@ class WorkspaceCursor final : private tree::LeafObserver {
   bool notes_;
   Place place_ = Place::no_row;
   uint64_t writes_version_ = 0;
-  size_t read_index_ = 0;
+  std::optional<size_t> read_index_;
   std::string start_;
   std::optional<Gap> gap_;
   std::string value_bytes_;
   MergeCursor merged_;
+  WriteSet::Loans::iterator loan_;  // if it is writable
 };
 
 }  // namespace wharf::txn

@@ -28,14 +28,20 @@ void WriteSet::assign(Map& map, Bytes key, const typename Map::mapped_type& valu
   map.emplace_hint(place, kept, value);
 }
 
+// The same node goes back, since a new one would lie in memory that the rollback frees.
 template <class Map>
 typename Map::iterator WriteSet::remove(Map& map, typename Map::iterator entry) {
-  to_undo([&map, old = *entry] { map.insert(old); });
-  return map.erase(entry);
+  if (marks_.empty()) return map.erase(entry);
+  const auto node = std::make_shared<typename Map::node_type>();
+  to_undo([&map, node] { map.insert(std::move(*node)); });
+  *node = map.extract(entry++);
+  return entry;
 }
 
 TableWrites& WriteSet::writes_to(uint64_t table) {
   ++version_;
+  if (const auto found = tables_.find(table); found != tables_.end()) return found->second;
+  to_undo([this, table] { tables_.erase(table); });
   return tables_.try_emplace(table, arena_.memory()).first->second;
 }
 
@@ -118,7 +124,10 @@ void WriteSet::create_table(uint64_t table, Bytes name) {
 
 void WriteSet::drop_table(uint64_t table, Bytes name) {
   TableWrites& writes = writes_to(table);
-  to_undo([&writes] { writes.dropped = false; });
+  to_undo([&writes, old_name = writes.name] {
+    writes.dropped = false;
+    writes.name = old_name;
+  });
   writes.name = arena_.copy(name);
   assign(names_, name, 0);
   writes.dropped = true;
@@ -126,7 +135,7 @@ void WriteSet::drop_table(uint64_t table, Bytes name) {
 }
 
 void WriteSet::savepoint(uint64_t id) {
-  marks_.push_back({id, undo_.size(), totals_});
+  marks_.push_back({id, undo_.size(), totals_, version_, arena_.mark()});
 }
 
 void WriteSet::undo_to(size_t undo_count) {
@@ -138,6 +147,8 @@ bool WriteSet::rollback_to(uint64_t id) {
   if (mark == marks_.end() || mark->id != id) return false;
   undo_to(mark->undo_count);
   totals_ = mark->totals;
+  if (std::ranges::all_of(loans_, [&](uint64_t version) { return version <= mark->version; }))
+    arena_.rewind(mark->memory);
   marks_.erase(mark + 1, marks_.end());
   ++revivals_;
   ++version_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <vector>
 
@@ -37,12 +38,15 @@ struct TableWrites {
   bool dropped = false;
 };
 
-// It copies the bytes that it is given, and they stay where they are until `clear`. A write that runs out of
-// memory has no effect.
+// It copies the bytes that it is given, and they stay where they are until `clear`, or a rollback that undoes
+// them while they are not lent. A write that runs out of memory has no effect.
 class WriteSet {
  public:
   using Tables = std::pmr::map<uint64_t, TableWrites>;
   using Names = std::pmr::map<Bytes, uint64_t>;  // to the table that now has the name, or to 0
+
+  // One for each cursor: the version whose bytes it shows, or 0 if it shows none.
+  using Loans = std::list<uint64_t>;
 
   struct Totals {
     uint64_t bytes = 0;  // of the keys and values given, overwritten ones included
@@ -70,6 +74,7 @@ class WriteSet {
   const Tables& tables() const { return tables_; }
   const Names& names() const { return names_; }
   const Totals& totals() const { return totals_; }
+  Loans& loans() { return loans_; }
   uint64_t row_count() const;  // an erased range, a load, or a table created or dropped counts as one
   uint64_t version() const { return version_; }  // changes with every write and rollback
 
@@ -80,6 +85,8 @@ class WriteSet {
     uint64_t id;
     size_t undo_count;
     Totals totals;
+    uint64_t version;
+    Arena::Mark memory;
   };
 
   TableWrites& writes_to(uint64_t table);
@@ -101,6 +108,7 @@ class WriteSet {
   Totals totals_;
   uint64_t version_ = 0;
   uint64_t revivals_ = 0;
+  Loans loans_;
   std::vector<Mark> marks_;
   std::vector<std::function<void()>> undo_;
 };

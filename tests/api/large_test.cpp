@@ -1,5 +1,6 @@
 #include <filesystem>
 #include <random>
+#include <thread>
 
 #include "api/fixture.h"
 #include "wharf/operations.h"
@@ -58,6 +59,20 @@ TEST_F(Large, KilledAfterPublishingItIsFinishedByOrdinaryCommits) {
   EXPECT_EQ(rows(), expected);
   EXPECT_TRUE(has_second());
   EXPECT_GT(times_reached("txn.write_through_layer"), 0);
+}
+
+TEST_F(Large, KilledAfterPublishingItIsFinishedInFewCommitsIfTheyAreSlow) {
+  stopped_at("txn.published", [&] { commit_change(); })->kill();
+  const uint64_t chunks_before = times_reached("txn.drained_chunk");
+  uint64_t commits = 0;
+  for (; commits < 30 && hidden_trees() != 0; ++commits) {
+    db().update([&](Transaction& transaction) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      transaction.put(table_, key_of(1999), after()[key_of(1999)]);
+    });
+  }
+  EXPECT_LT(commits, times_reached("txn.drained_chunk") - chunks_before);
+  EXPECT_EQ(rows(), after());
 }
 
 TEST_F(Large, PausedWhileDrainingItWakesAndDoesNoHarm) {

@@ -14,6 +14,7 @@ namespace {
 constexpr platform::Nanos idle_look_interval = 100 * platform::millisecond;
 constexpr platform::Nanos busy_look_interval = 2 * platform::millisecond;
 constexpr platform::Nanos help_patience = platform::millisecond;
+constexpr platform::Nanos help_time_max = 100 * platform::millisecond;
 constexpr platform::Nanos abandon_patience_max = 100 * platform::millisecond;
 constexpr platform::Nanos disown_retry_interval = 100 * platform::millisecond;
 constexpr size_t trees_per_chunk_max = 32;
@@ -154,7 +155,7 @@ bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {
   return freed;
 }
 
-void Cleanup::help(Lane& lane, const Deadline& call) {
+void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction_began_at) {
   const platform::Nanos now = platform::now();
   const auto look_at = static_cast<platform::Nanos>(next_look_at_.get());
   if (now < look_at && !sometimes("txn.help_early")) return;
@@ -167,7 +168,12 @@ void Cleanup::help(Lane& lane, const Deadline& call) {
   if (!others_at_work) {
     succeeds([&] {
       Chunker chunker(pager_, call, help_patience);
-      worked = Drain(&beats_, false).chunk(lane, chunker);
+      const Deadline share(std::min({now - transaction_began_at, help_time_max, call.left() / 2}));
+      Drain drain(&beats_, false);
+      for (uint64_t beat = beats_.get(); drain.chunk(lane, chunker);) {
+        worked = true;
+        if (share.passed() || beats_.get() != ++beat) break;
+      }
       if (worked) return;
       std::vector<uint64_t> garbage = find_garbage(lane);
       worked = !garbage.empty();

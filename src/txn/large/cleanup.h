@@ -30,8 +30,9 @@ class Cleanup {
   Drain drain_below(Lane& lane, const Deadline& call, uint32_t count);
   // Frees garbage within the call's time. Returns whether it freed any, and gives no Error.
   bool free_garbage(Lane& lane, const Deadline& call);
-  // Does one chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
-  void help(Lane& lane, const Deadline& call);
+  // Does a chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
+  // That work may be what slowed the caller's transaction, so it goes on for up to as long again.
+  void help(Lane& lane, const Deadline& call, platform::Nanos transaction_began_at);
 
   // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
   // note it, it stays until the handle has closed. Call `release_abandoned` after the last of them.
