@@ -70,7 +70,7 @@ inline void forget_space(Transaction& transaction, Bytes table_name) {
   }
 }
 
-// Its value is LMDB's id of the last transaction.
+// Its value is LMDB's id of the last transaction. Once it is there, the engine adds one at each commit that leaves it alone.
 inline constexpr Bytes commit_count_key = "commits";
 
 inline bool can_name_database(Bytes name) {

@@ -25,7 +25,10 @@ void load_new_file(Snapshot snapshot, const fs::path& file) {
     for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) loader.append(key, value);
     loader.commit();
   }
-  target.update(lower_high_water_mark);
+  target.update([&](Transaction& copy) {
+    lower_high_water_mark(copy);
+    if (const auto count = commit_count_note.read(snapshot)) commit_count_note.write(copy, *count);
+  });
   target.close();
 }
 

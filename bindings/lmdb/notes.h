@@ -1,9 +1,11 @@
 // The rows that the drop-in keeps in the table of notes, besides the key orders.
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 
 #include "common/lmdb_layout.h"
+#include "txn/commit_count.h"
 
 namespace wharf::lmdb {
 
@@ -29,5 +31,21 @@ struct Note {
 inline constexpr Note<uint64_t> commit_count_note{commit_count_key};
 inline constexpr Note<int64_t> commit_time_note{"time"};    // of the last, in nanoseconds since 1970
 inline constexpr Note<uint64_t> map_size_note{"map size"};  // the largest that a writer has had
+
+static_assert(notes_table_name == txn::commit_count_table && commit_count_key == txn::commit_count_key);
+
+// Whether there is no named database, and no row in the unnamed one.
+inline bool holds_nothing(Snapshot& snapshot) {
+  const std::optional<Table> unnamed = snapshot.find_table("");
+  return !(unnamed && snapshot.scan(*unnamed).first()) &&
+         std::ranges::all_of(snapshot.table_names(),
+                             [](Bytes name) { return name.empty() || name == notes_table_name; });
+}
+
+// Until the count is begun the position stands in for it, since that too moves with every commit.
+inline uint64_t last_transaction_id(Snapshot& snapshot) {
+  if (const std::optional<uint64_t> count = commit_count_note.read(snapshot)) return *count;
+  return holds_nothing(snapshot) ? 0 : snapshot.position();
+}
 
 }  // namespace wharf::lmdb

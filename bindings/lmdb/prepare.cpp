@@ -28,12 +28,14 @@ bool are_all_counted(Snapshot& snapshot) {
 bool is_prepared(Snapshot snapshot) {
   const std::optional<Table> notes = snapshot.find_table(notes_table_name);
   const std::optional<Table> unnamed = snapshot.find_table("");
-  return notes && unnamed && are_all_counted(snapshot) && left_over_names(snapshot, *notes).empty() &&
+  return notes && unnamed && commit_count_note.read(snapshot) && are_all_counted(snapshot) &&
+         left_over_names(snapshot, *notes).empty() &&
          missing_listings(snapshot, *unnamed, snapshot.table_names()).empty();
 }
 
 bool prepare(Transaction transaction, size_t map_bytes) {
   const bool is_new = transaction.table_names().empty();
+  const uint64_t last_id = last_transaction_id(transaction);
   const Table notes = transaction.create_table(notes_table_name);
   const Table unnamed = transaction.create_table("");
   if (is_new) map_size_note.write(transaction, map_bytes != 0 ? map_bytes : default_map_bytes);
@@ -45,6 +47,7 @@ bool prepare(Transaction transaction, size_t map_bytes) {
     transaction.put(unnamed, key, "");
   }
   ledger.save();
+  commit_count_note.write(transaction, last_id == 0 && holds_nothing(transaction) ? 0 : last_id + 1);
   transaction.commit();
   return is_new;
 }

@@ -7,11 +7,9 @@
 namespace wharf::lmdb {
 namespace {
 
-// Wharf's own APIs count no commits, so it takes a look at the rows too.
+// The APIs of 0.2.0 count no commits, so it takes a look at the rows too.
 bool is_as_new(Snapshot& snapshot) {
-  const std::optional<Table> unnamed = snapshot.find_table("");
-  return !commit_count_note.read(snapshot) && unnamed && !snapshot.scan(*unnamed).first() &&
-         snapshot.table_names() == std::vector<std::string>{"", std::string(notes_table_name)};
+  return last_transaction_id(snapshot) == 0 && holds_nothing(snapshot);
 }
 
 void move_to_scratch(MDB_env& env) {

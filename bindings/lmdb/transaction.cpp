@@ -191,7 +191,7 @@ Transaction& MDB_txn::writing() const {
 size_t MDB_txn::id() const {
   if (family.reader == nullptr) refuse_use();
   retake_if_inherited();
-  const uint64_t commits = commit_count_note.read(*family.reader).value_or(0);
+  const uint64_t commits = last_transaction_id(*family.reader);
   return read_only ? commits : commits + 1;
 }
 

@@ -18,6 +18,10 @@ bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages
 // published. Returns the id of the first hidden tree that it left to be freed, or 0.
 uint64_t apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, uint64_t part_rows);
 
+// Adds one to the count of commits, if there is one and the writes leave it alone. `apply` does so itself. It must come
+// before other edits.
+void count_commit(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
+
 // A commit that is built again keeps the parts that nobody has disturbed, so a table with many rows makes several.
 // Ask once, since every build must cut them alike.
 uint64_t rows_per_part(const WriteSet& writes);

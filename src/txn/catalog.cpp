@@ -4,6 +4,7 @@
 
 #include "tree/catalog.h"
 #include "tree/cursor.h"
+#include "txn/commit_count.h"
 
 namespace wharf::txn {
 namespace {
@@ -50,6 +51,7 @@ void Catalog::refresh(PageReader& pages) {
   published_ = PublishedSets::read(pages);
   shapes_.clear();
   recent_ = {};
+  table_of_commit_count_.reset();
   stamp_ = stamp;
 }
 
@@ -65,6 +67,11 @@ uint64_t Catalog::table_named(PageReader& pages, Bytes name) const {
     if (const auto stored = find_copy(pages, set.names_root, name)) return parse_table_id(pages, *stored);
   }
   return tree::find_table_id(pages, name).value_or(0);
+}
+
+uint64_t Catalog::table_of_commit_count(PageReader& pages) {
+  if (!table_of_commit_count_) table_of_commit_count_ = table_named(pages, commit_count_table);
+  return *table_of_commit_count_;
 }
 
 std::string Catalog::name_of(PageReader& pages, uint64_t table) const {

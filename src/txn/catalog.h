@@ -44,6 +44,7 @@ class Catalog {
   std::string name_of(PageReader& pages, uint64_t table) const;
   std::vector<std::string> names(PageReader& pages) const;  // in order
   uint64_t table_count(PageReader& pages) const;
+  uint64_t table_of_commit_count(PageReader& pages);  // 0 if there is none
 
  private:
   struct Recent {
@@ -56,6 +57,7 @@ class Catalog {
   PublishedSets published_;
   std::unordered_map<uint64_t, Shape> shapes_;
   std::array<Recent, 64> recent_;
+  std::optional<uint64_t> table_of_commit_count_;
 };
 
 // The whole database at one position.

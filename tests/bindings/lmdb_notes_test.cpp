@@ -58,6 +58,75 @@ TEST_F(DropInNotes, EachCommandThatWritesMovesTheTransactionId) {
   }
 }
 
+TEST_F(DropInNotes, EachKindOfNativeCommitMovesTheTransactionIdByOne) {
+  Database database = Database::open(data_file());
+  size_t id = 0;
+  const auto expect_one_more = [&] { EXPECT_EQ(info().me_last_txnid, ++id); };
+  const Table table = database.table("native");
+  expect_one_more();
+  BulkLoader loader = database.bulk_load(table);
+  loader.append("loaded", "v");
+  loader.commit();
+  expect_one_more();
+  for (const size_t rows : {1, 5000}) {
+    database.update([&](Transaction& transaction) {
+      for (size_t row = 0; row < rows; ++row) transaction.put(table, key_of(row), "v");
+    });
+    expect_one_more();
+  }
+  database.update([&](Transaction& transaction) { transaction.drop_table(table); });
+  expect_one_more();
+
+  database.update([](Transaction& /*transaction*/) {});
+  database.checkpoint();
+  database.close();
+  ASSERT_EQ(open(folder.path()), 0);
+  MDB_txn* writer = begin();
+  EXPECT_EQ(mdb_txn_id(writer), id + 1);
+  mdb_txn_abort(writer);
+}
+
+TEST_F(DropInNotes, ACommitThatBeganBeforeTheCountDidMovesItAndDoesNotConflict) {
+  const TempDir other;
+  Database database = Database::open(other.file("data.mdb"));
+  const Table table = database.table("");
+  std::array transactions = {database.begin(), database.begin()};
+  ASSERT_EQ(open(other.path()), 0);
+  size_t id = info().me_last_txnid;
+  for (Transaction& transaction : transactions) {
+    transaction.put(table, "k", "v");
+    transaction.commit();
+    EXPECT_EQ(info().me_last_txnid, ++id);
+  }
+  mdb_env_close(std::exchange(env, nullptr));
+}
+
+TEST_F(DropInNotes, TheIdRisesForAReaderOfRowsThatNoLmdbProgramHasWrittenTo) {
+  const auto put_natively = [](Transaction& transaction) {
+    transaction.put(transaction.create_table(""), "k", "v");
+  };
+  mdb_env_close(std::exchange(env, nullptr));
+  std::filesystem::remove(data_file());
+  natively(put_natively);
+  ASSERT_EQ(open(folder.path(), MDB_RDONLY), 0);
+  size_t id = info().me_last_txnid;
+  natively(put_natively);
+  EXPECT_LT(id, info().me_last_txnid);
+  id = info().me_last_txnid;
+  elsewhere([&] { store("k", "later"); });
+  EXPECT_LT(id, info().me_last_txnid);
+}
+
+TEST_F(DropInNotes, ACopyKeepsTheTransactionId) {
+  create("named");
+  store("k", "v");
+  const TempDir copy;
+  ASSERT_EQ(mdb_env_copy(env, copy.path().c_str()), 0);
+  ASSERT_EQ(open(copy.path()), 0);
+  EXPECT_EQ(info().me_last_txnid, 2);
+  mdb_env_close(std::exchange(env, nullptr));
+}
+
 TEST_F(DropInNotes, ALoadDoesNotCountATableTwice) {
   load(20);
   const size_t pages = info().me_last_pgno;

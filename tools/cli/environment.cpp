@@ -41,13 +41,6 @@ void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSin
   sink.end_table();
 }
 
-// By an add, which conflicts with no other writer.
-void count_commit(Transaction& transaction) {
-  if (const std::optional<Table> notes = transaction.find_table(notes_table_name)) {
-    transaction.add(*notes, lmdb::commit_count_key, 1);
-  }
-}
-
 void create_shared_tables(Database& database, const std::filesystem::path& path) {
   if (Snapshot snapshot = database.snapshot(); !is_for_drop_in(snapshot, path)) return;
   for (const Bytes name : {notes_table_name, Bytes()}) database.table(name);
@@ -96,7 +89,6 @@ void LoadedTables::save_listing(Transaction& transaction, const std::filesystem:
   for (const std::string& key : lmdb::missing_listings(transaction, unnamed, names))
     transaction.put(unnamed, key, "");
   lmdb::forget_space(transaction, "");
-  count_commit(transaction);
 }
 
 std::vector<std::string> LoadedTables::missing(Snapshot& after) const {

@@ -11,9 +11,6 @@ namespace wharf::cli {
 std::vector<std::string> names_to_dump(Snapshot& snapshot);
 void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSink& sink);
 
-// Moves the drop-in's transaction id, by which a program knows that the rows have changed.
-void count_commit(Transaction& transaction);
-
 // Those that every load for the drop-in writes to. A long transaction that created them itself would conflict
 // with whoever did so meanwhile.
 void create_shared_tables(Database& database, const std::filesystem::path& path);

@@ -5,6 +5,7 @@
 #include "tree/catalog.h"
 #include "tree/value_pages.h"
 #include "tree/writer.h"
+#include "txn/apply.h"
 #include "txn/large/aside.h"
 #include "txn/large/drain.h"
 
@@ -251,6 +252,7 @@ bool LayerSetWriter::advance() {
 
 void LayerSetWriter::publish(PageEditor& pages, const View& now,
                              const std::vector<size_t>& changed_counters) {
+  count_commit(pages, now.catalog, workspace_.writes());
   for (const size_t index : changed_counters) {
     const Read& counter = workspace_.reads().keys[index];
     const tree::Found found = find_committed(pages, now.shape(counter.table), counter.begin);
