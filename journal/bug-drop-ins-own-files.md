@@ -14,10 +14,20 @@ An environment holds one more descriptor. The table of notes is now looked up at
 
 **Tests.** `DropInUsers.*` and `DropInEndings.*Temporary*`.
 
+## Scratch folders
+
+`everyday/drop-in-leaves-scratch`: a killed program left its temporary environment in `TMPDIR`, and likewise the copy that `mdb_env_copyfd` was sending. The engine committed only to files that have a name,
+and a forked child opens the database by name. A process that waits to tidy up would show in the program's `wait`, and die with its group.
+
+Now the three files are unlinked while they are empty, and their folder is removed. A `Path` can carry their descriptors: `File` opens them afresh through `/proc`, so each handle has locks of its own, and
+reports that they have their names. The engine above `platform` is unchanged, and treats them as files that it may not remove. A child can now also use the environment after its parent has closed it.
+
+**Cost.** Five more descriptors. Without `/proc` the folder stays as before: it is locked while in use, and the next one removes those of killed programs. `mdb_env_copy` still builds in such a folder beside its target.
+
+**Tests.** `DropInEndings.*LeavesNothing*` and `DropInEndings.ATemporaryEnvironmentLastsAsLongAsAnyForkedProcess`.
+
 ## Still open
 
-- **`everyday/drop-in-leaves-scratch`.** A folder is now locked while in use, and the next one removes those of killed programs, so they do not pile up. The last stays.
-  A forked child opens the database by name, and the engine commits only to files that have one. A process that waits to tidy up would show in the program's `wait`.
 - **`drop-in/real-lmdb-calls-a-wharf-file-invalid`.** LMDB wants its magic number at offset 16, where format 2 has the segment size. It opens `lock.mdb` first, and making that a looping link
   does change its error to `ELOOP`. But then `cp db/*` fails, so does the way back in the same folder, and `MDB_NOLOCK` is not helped.
 - **`drop-in/lmdb-file-ends-the-program`.** Converting on opening would make the file one that the real library's programs delete, and under `MDB_NOLOCK` nothing shows that none is using it.

@@ -1,7 +1,6 @@
 // The mdb_env_copy functions. A copy is one snapshot, bulk loaded into a new database, so it is always
 // compact.
-#include <fstream>
-
+#include "api/state.h"
 #include "lmdb/environment.h"
 
 using namespace wharf;
@@ -18,8 +17,8 @@ void lower_high_water_mark(Transaction& copy) {
   total_space_note.write(copy, *total);
 }
 
-void load_new_file(Snapshot snapshot, const fs::path& file) {
-  Database target = Database::open(file, {.timeout = std::chrono::nanoseconds::max()});
+void load_new_file(Snapshot snapshot, const Location& file) {
+  Database target = Database::State::open(file, {.timeout = std::chrono::nanoseconds::max()});
   for (const std::string& name : snapshot.table_names()) {
     BulkLoader loader = target.bulk_load(target.table(name));
     for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) loader.append(key, value);
@@ -32,7 +31,7 @@ void load_new_file(Snapshot snapshot, const fs::path& file) {
   target.close();
 }
 
-void copy_to_new_file(MDB_env& env, const fs::path& file, unsigned flags) {
+void copy_to_new_file(MDB_env& env, const Location& file, unsigned flags) {
   if ((flags & ~unsigned{MDB_CP_COMPACT}) != 0) refuse(EINVAL, "a flag is unknown");
   load_new_file(env.opened().snapshot(), file);
 }
@@ -45,7 +44,7 @@ int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
     const fs::path file = data_file_of(path, env->flags);
     if (fs::exists(fs::symlink_status(file))) refuse(EEXIST, file.c_str());
     const ScratchFolder scratch(file.parent_path());
-    copy_to_new_file(*env, scratch.file(), flags);
+    copy_to_new_file(*env, scratch.file().string(), flags);
     fs::permissions(scratch.file(),
                     fs::status(scratch.file()).permissions() & fs::perms{env->files->permissions()});
     if (!try_publish(AT_FDCWD, scratch.file().c_str(), file.c_str())) refuse(errno, file.c_str());
@@ -55,13 +54,15 @@ int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
 
 int mdb_env_copyfd2(MDB_env* env, mdb_filehandle_t fd, unsigned flags) {
   return guarded([&] {
-    const ScratchFolder scratch(fs::temp_directory_path());
-    copy_to_new_file(required(env), scratch.file(), flags);
-    std::ifstream input(scratch.file(), std::ios::binary);
-    for (std::string buffer(1 << 20, '\0'); input.read(buffer.data(), std::ssize(buffer)).gcount() > 0;) {
-      if (!try_write_all(fd, Bytes(buffer).substr(0, input.gcount()))) refuse(errno, "cannot write the copy");
+    ScratchFolder scratch(fs::temp_directory_path());
+    const Location copy = scratch.hide();
+    copy_to_new_file(required(env), copy, flags);
+    const std::optional<platform::File> input = platform::File::open(copy.path, platform::Access::read);
+    if (!input) refuse(EIO, "cannot read the copy back");
+    std::string buffer(1 << 20, '\0');
+    for (uint64_t offset = 0; const size_t bytes = input->read(offset, buffer); offset += bytes) {
+      if (!try_write_all(fd, Bytes(buffer).substr(0, bytes))) refuse(errno, "cannot write the copy");
     }
-    if (!input.eof()) refuse(EIO, "cannot read the copy back");
   });
 }
 

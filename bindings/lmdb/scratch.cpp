@@ -37,10 +37,29 @@ ScratchFolder::ScratchFolder(const fs::path& parent) : path_((parent / prefix).s
   remove_abandoned(parent);
   if (mkdtemp(path_.data()) == nullptr) refuse(errno, path_.c_str());
   lock_ = lock_own_folder(path_);
+  mark();
+}
+
+Location ScratchFolder::hide() {
+  is_shared_ = true;
+  Location location(file().string());
+  fs::remove(fs::path(path_) / locked_mark);
+  if (const std::optional<platform::Path> hidden = platform::hide_new_database(location.path)) {
+    location.path = *hidden;
+    is_removed_ = true;
+    lock_ = {};
+  } else {
+    mark();
+  }
+  return location;
+}
+
+void ScratchFolder::mark() const {
   if (lock_) Descriptor::try_open(fs::path(path_) / locked_mark, O_RDONLY | O_CREAT);
 }
 
 ScratchFolder::~ScratchFolder() {
+  if (is_removed_) return;
   std::error_code ignored;
   if (!is_shared_ || !fs::exists(path_ + "/data.mdb-wal", ignored)) fs::remove_all(path_, ignored);
 }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "files/location.h"
 #include "lmdb/descriptor.h"
 
 namespace wharf::lmdb {
@@ -16,13 +17,17 @@ class ScratchFolder {
   ~ScratchFolder();
 
   std::filesystem::path file() const { return path_ + "/data.mdb"; }
-  // Forked processes may use it too, so it is left to the last to close the database, which removes the log.
-  void share() { is_shared_ = true; }
+  // In place of `file`, for a database that needs no name. If it can, it removes the folder at once, so that not even
+  // a killed program leaves any row. Otherwise that is left to the last forked process to close the database.
+  Location hide();
 
  private:
+  void mark() const;
+
   std::string path_;
   Descriptor lock_;
   bool is_shared_ = false;
+  bool is_removed_ = false;
 };
 
 }  // namespace wharf::lmdb

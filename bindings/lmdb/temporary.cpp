@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "api/state.h"
 #include "lmdb/prepare.h"
 
 namespace wharf::lmdb {
@@ -13,9 +14,9 @@ bool is_as_new(Snapshot& snapshot) {
 }
 
 void move_to_scratch(MDB_env& env) {
-  env.scratch_folder.emplace(std::filesystem::temp_directory_path()).share();
+  const Location location = env.scratch_folder.emplace(std::filesystem::temp_directory_path()).hide();
   Database& database = env.scratch_database.emplace(
-      Database::open(env.scratch_folder->file(), {.timeout = std::chrono::nanoseconds::max()}));
+      Database::State::open(location, {.timeout = std::chrono::nanoseconds::max()}));
   prepare(database.begin_exclusive(), env.map_bytes);
   env.database = &database;
 }

@@ -1,6 +1,6 @@
 // Programs such as Knot DNS get a temporary environment by deleting a new one as soon as it is open. Wharf
-// refuses commits to a deleted file, since they would be lost. Here that is the aim, so it moves to a folder
-// of its own.
+// refuses commits to a deleted file, since they would be lost. Here that is the aim, so it moves to files
+// that have no name.
 #pragma once
 
 #include "lmdb/environment.h"
@@ -11,7 +11,7 @@ void move_if_temporary(MDB_env& env);
 // For a transaction that began before the move.
 void commit_after_move(MDB_env& env, Transaction& transaction);
 
-// A child opens the database by name, so a new environment moves before a fork too, until it is closed.
+// A child cannot open a deleted database again, so a new environment moves before a fork too, until it is closed.
 void move_before_forks(MDB_env& env);
 void stop_moving(MDB_env& env);
 

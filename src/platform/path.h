@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <ostream>
 #include <string>
 #include <string_view>
@@ -12,6 +13,7 @@
 namespace wharf::platform {
 
 class Description;
+struct HiddenFiles;
 
 // One that comes from resolve_path holds its directory open, so it stays in that directory whatever becomes
 // of the way there: a rename, a mount, a chroot. Its text is for messages. One that is made from text is
@@ -41,9 +43,11 @@ class Path {
   friend struct At;
   friend Path resolve_path(const Path& path);
   friend Path keep_across_forks(const Path& path);
+  friend std::optional<Path> hide_new_database(const Path& path);
 
   std::string text_;
   std::shared_ptr<Description> directory_;
+  std::shared_ptr<const HiddenFiles> hidden_;  // which stand for the files of a directory that is gone
 };
 
 // Where the kernel says that `path` leads, through any symbolic links. The file need not exist, nor its
@@ -52,6 +56,10 @@ class Path {
 Path resolve_path(const Path& path);
 // The same resolved path, whose directory stays open in a forked child. Others' do not.
 Path keep_across_forks(const Path& path);
+// For a database that is to vanish with the last process that uses it, however that ends. It removes the directory of
+// `path`, which must be empty, and returns a path that leads to three files with no name, in this process and its forked
+// children. Nullopt, with the directory left as it was, if such files cannot be made or opened again.
+std::optional<Path> hide_new_database(const Path& path);
 // `path` and `suffix`, with part of the name replaced by a hash if it would be too long.
 Path sibling_path(const Path& path, const std::string& suffix);
 

@@ -1,4 +1,8 @@
 // Transactions and temporary environments that a program does not end or use as lmdb.h says.
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <fstream>
 #include <thread>
 
 #include "bindings/lmdb_fixture.h"
@@ -116,22 +120,72 @@ TEST_F(DropInEndings, AChildCanMakeATemporaryEnvironmentsFirstCommit) {
               }).succeeds());
 }
 
-TEST_F(DropInEndings, ATemporaryEnvironmentRemovesThoseOfKilledProgramsOnly) {
-  const auto use_and_raise = [&](int signal) {
-    return with_new_environment([&] {
-      fs::remove_all(doomed);
-      store("key", "value");
-      raise(signal);
-      store("key", "later");
-    });
-  };
-  fs::create_directory(temporary.file("wharf-scratch-unmarked"));
-  Child paused = use_and_raise(SIGSTOP);
-  ASSERT_TRUE(paused.stops());
-  for (int round = 0; round < 3; ++round) ASSERT_TRUE(use_and_raise(SIGKILL).is_killed());
-  EXPECT_EQ(scratch_folders(), 3);
-  paused.resume();
-  EXPECT_TRUE(paused.succeeds());
+TEST_F(DropInEndings, AKilledProgramLeavesNothingOfATemporaryEnvironment) {
+  ASSERT_TRUE(with_new_environment([&] {
+                fs::remove_all(doomed);
+                store("key", "value");
+                raise(SIGKILL);
+              }).is_killed());
+  EXPECT_EQ(scratch_folders(), 0);
+}
+
+TEST_F(DropInEndings, AProgramThatIsKilledAsItSendsACopyLeavesNothing) {
+  ASSERT_TRUE(with_new_environment([&] {
+                store("key", "value");
+                std::array<int, 2> ends{};
+                ASSERT_EQ(pipe(ends.data()), 0);
+                ASSERT_EQ(fcntl(ends[1], F_SETPIPE_SZ, 4096), 4096);
+                const std::jthread killer([&] {
+                  if (char byte = 0; read(ends[0], &byte, 1) == 1) kill(getpid(), SIGKILL);
+                });
+                mdb_env_copyfd(env, ends[1]);
+                close(ends[1]);
+              }).is_killed());
+  EXPECT_EQ(scratch_folders(), 0);
+}
+
+// The first child commits and then closes or dies, with no other handle open. So the second is a first opener.
+TEST_F(DropInEndings, ATemporaryEnvironmentLastsAsLongAsAnyForkedProcess) {
+  for (const bool dies : {false, true}) {
+    EXPECT_TRUE(with_new_environment([&] {
+                  fs::remove_all(doomed);
+                  Child heir([&] {
+                    raise(SIGSTOP);
+                    EXPECT_EQ(look_up("first"), "parent");
+                    EXPECT_EQ(look_up("second"), "child");
+                    store("third", "heir");
+                  });
+                  Child writer([&] {
+                    raise(SIGSTOP);
+                    store("second", "child");
+                    dies ? void(raise(SIGKILL)) : mdb_env_close(env);
+                  });
+                  ASSERT_TRUE(heir.stops() && writer.stops());
+                  store("first", "parent");
+                  mdb_env_close(std::exchange(env, nullptr));
+                  writer.resume();
+                  EXPECT_TRUE(dies ? writer.is_killed() : writer.succeeds());
+                  heir.resume();
+                  EXPECT_TRUE(heir.succeeds());
+                }).succeeds());
+  }
+}
+
+TEST_F(DropInEndings, AScratchFolderRemovesThoseOfKilledProgramsOnly) {
+  for (const std::string name : {"unmarked", "in-use", "abandoned"}) {
+    const std::string path = temporary.file("wharf-scratch-" + name);
+    fs::create_directory(path);
+    std::ofstream(path + (name == "unmarked" ? "/data.mdb" : "/removed-once-unlocked")) << "";
+  }
+  const int in_use = ::open(temporary.file("wharf-scratch-in-use").c_str(), O_RDONLY);
+  ASSERT_EQ(flock(in_use, LOCK_EX), 0);
+  EXPECT_TRUE(with_new_environment([&] {
+                fs::remove_all(doomed);
+                store("key", "value");
+              }).succeeds());
+  EXPECT_EQ(scratch_folders(), 2);
+  EXPECT_FALSE(fs::exists(temporary.file("wharf-scratch-abandoned")));
+  close(in_use);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "platform/linux/description.h"
+#include "platform/linux/hidden_files.h"
 #include "platform/path.h"
 
 namespace wharf::platform {
@@ -17,8 +18,15 @@ struct At {
   }
   // Saves a call, but if the application has closed the descriptor, this may lead anywhere.
   static At unchecked(const Path& path) {
-    if (!path.directory_) return {AT_FDCWD, path.text_.c_str()};
-    return {path.directory_->descriptor(), path.text_.c_str() + (path.text_.rfind('/') + 1)};
+    if (!path.directory_) return {path, AT_FDCWD, path.text_.c_str()};
+    return {path, path.directory_->descriptor(), path.text_.c_str() + (path.text_.rfind('/') + 1)};
+  }
+
+  // Whether the path leads to one of the files of hide_new_database.
+  static bool is_hidden(const Path& path) { return path.hidden_ && path.hidden_->has(path.name()); }
+  // Like openat, but it finds those files too.
+  int open(int flags, mode_t mode = 0) const {
+    return is_hidden(path_) ? path_.hidden_->open(path_.name(), flags) : openat(directory, name, flags, mode);
   }
 
   std::string parent() const { return std::filesystem::path(name).replace_filename("."); }
@@ -27,7 +35,9 @@ struct At {
   const char* name;
 
  private:
-  At(int from, const char* to) : directory(from), name(to) {}
+  At(const Path& path, int from, const char* to) : directory(from), name(to), path_(path) {}
+
+  const Path& path_;
 };
 
 inline bool open_parent(Description& directory, const At& at, int flags) {

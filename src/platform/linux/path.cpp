@@ -77,6 +77,7 @@ fs::path plainest_text(const fs::path& text, const Description& directory) {
 // belong beside its target. The links in /proc are not what their text says, so that text must lead to the
 // same file.
 Path resolve_path(const Path& path) {
+  if (path.hidden_) return path;
   if (path.text_.find('\0') != std::string::npos) {
     fail(Errc::invalid_argument, path.text_.c_str(),
          "the path goes on with a zero byte, which no file name can hold");
@@ -155,6 +156,7 @@ void rename_file(const Path& from, const Path& to) {
 }
 
 bool remove_if_permitted(const Path& path) {
+  if (At::is_hidden(path)) return false;
   const At at(path);
   if (unlinkat(at.directory, at.name, 0) == 0 || errno == ENOENT) return true;
   if (errno == EACCES || errno == EPERM || errno == EROFS) return false;

@@ -1,0 +1,40 @@
+#include "platform/linux/hidden_files.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "platform/linux/at.h"
+
+namespace wharf::platform {
+
+int HiddenFiles::open(std::string_view name, int flags) const {
+  const Description& file = files.find(name)->second;
+  if (proc.is_lost() || file.is_lost()) return errno = EBADF, -1;
+  return openat(proc.descriptor(), concat("thread-self/fd/", file.descriptor()).c_str(), flags & ~O_NOFOLLOW);
+}
+
+// The path keeps the removed directory, in which every other name is missing and none can be made.
+std::optional<Path> hide_new_database(const Path& path) {
+  Path found = keep_across_forks(resolve_path(path));
+  const At at(found);
+  const auto hidden = std::make_shared<HiddenFiles>();
+  if (!hidden->proc.open([] { return open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC); })) return std::nullopt;
+  for (const std::string_view suffix : {"", "-wal", "-shm"}) {
+    const std::string name = concat(found.name(), suffix);
+    const mode_t mode = 0600 | (suffix.empty() ? 0 : S_ISVTX);  // see File::is_flagged
+    Description& file = hidden->files.try_emplace(name, Description::InChild::open).first->second;
+    if (!file.open([&] {
+          return openat(at.directory, name.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, mode);
+        }) ||
+        unlinkat(at.directory, name.c_str(), 0) != 0)
+      return std::nullopt;
+    if (Description again; !again.open([&] { return hidden->open(name, O_RDWR | O_CLOEXEC); }) ||
+                           again.identity() != file.identity())
+      return std::nullopt;
+  }
+  if (rmdir(std::filesystem::path(found.text()).parent_path().c_str()) != 0) return std::nullopt;
+  found.hidden_ = hidden;
+  return found;
+}
+
+}  // namespace wharf::platform

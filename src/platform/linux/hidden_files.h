@@ -1,0 +1,19 @@
+// Files that have no name, and can still be opened afresh, by the links in /proc.
+#pragma once
+
+#include <map>
+
+#include "platform/linux/description.h"
+
+namespace wharf::platform {
+
+struct HiddenFiles {
+  bool has(std::string_view name) const { return files.contains(name); }
+  // A new description, as from open(). Sets errno if it returns -1.
+  int open(std::string_view name, int flags) const;
+
+  Description proc{Description::InChild::open};  // a chroot may leave no other way there
+  std::map<std::string, Description, std::less<>> files;
+};
+
+}  // namespace wharf::platform
