@@ -4,11 +4,12 @@
 
 **Cause.** Past 32 MiB, a writer's copies went into mapped blank files, and relied on `posix_fallocate`. Where the file system copies on write, a store can still need room.
 
-**Fix.** On btrfs, ZFS and bcachefs those blocks stay in memory, up to a quarter of the machine's. Only btrfs was tried. Readers write each block before they map it, and store no more to it.
+**Fix.** On btrfs, ZFS and bcachefs those blocks never become files. They go to `TMPDIR` if that is elsewhere, or stay in memory, up to a quarter of the machine's. Past that the call fails with `ENOMEM`.
+At first they went to files again there, with `FS_NOCOW_FL`, but ZFS lacks that flag and a snapshot undoes it. An overlay hides the type of the file system under it, so there the test is whether that flag sticks.
+Only btrfs was tried. Readers write each block before they map it, and store no more to it.
 
-**Cost.** There a large write transaction uses more memory, which a container's limit may not allow.
+**Cost.** There a large write transaction uses more memory, which a container's limit may not allow. One that reads more than that quarter needs a `TMPDIR` on another kind of file system.
 
-**Left.** Past that quarter the blocks are files again, since refusing would stop programs that work. They ask for `FS_NOCOW_FL`, which ZFS lacks and a snapshot undoes, so it cannot be the whole fix.
-An overlay hides the type of the file system under it, and so has only that flag.
+**Left.** ZFS under an overlay cannot be told from ext4.
 
-**Test.** `DropInPointers.AWritersCopiesStayOffAFileSystemThatCopiesOnWrite`.
+**Tests.** `DropInPointers.AWritersCopiesStayOffAFileSystemThatCopiesOnWrite` and `DropInPointers.AWriterThatOutgrowsMemoryThereIsRefused`.

@@ -30,7 +30,6 @@ reports that they have their names. The engine above `platform` is unchanged, an
 
 - **`drop-in/real-lmdb-calls-a-wharf-file-invalid`.** LMDB wants its magic number at offset 16, where format 2 has the segment size. It opens `lock.mdb` first, and making that a looping link
   does change its error to `ELOOP`. But then `cp db/*` fails, so does the way back in the same folder, and `MDB_NOLOCK` is not helped.
-- **`drop-in/lmdb-file-ends-the-program`.** Converting on opening would make the file one that the real library's programs delete, and under `MDB_NOLOCK` nothing shows that none is using it.
 - **`admitted/drop-in-file-lock-hangs`.** A lock on the whole data file meets Wharf's own, and any other descriptor breaks the programs that compare inodes ([lmdb-behaviour.md](lmdb-behaviour.md#the-descriptor)).
 - **`lmdb-features/other-user-blocks-writer`.** A reader that cannot write cannot make its snapshots known, so it keeps writers out. If the drop-in let go between transactions,
   that reader would fail for as long as the writer stayed, and could not come back after a `chroot`. It was not built.

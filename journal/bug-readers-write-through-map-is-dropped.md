@@ -7,4 +7,7 @@
 **Fix.** Under that flag a read transaction keeps a hash of each value that it returns, and checks them as it ends. A change ends the program, with a message. That costs 32 bytes and two passes for each value.
 Storing the change would need the write lock, which the same thread may hold, and could overwrite a later commit. An error would not do, since `mdb_txn_abort` has no result.
 
+**Left.** `drop-in/write-through-a-readers-pointer-ends-the-program`. On LMDB 0.9.24 every reader sees the store at once, before any further call, so programs can count under a lock of their own. Copies cannot do that:
+stored at the transaction's end, one of two such increments would be lost in silence.
+
 **Test.** `DropInEndings.AWriteThroughAReadersPointerStopsTheProgram`.

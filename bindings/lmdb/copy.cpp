@@ -39,6 +39,7 @@ void copy_to_new_file(MDB_env& env, const Location& file, unsigned flags) {
 }  // namespace
 
 int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
+  PASS_ON_IF_REAL(mdb_env_copy2, env, path, flags);
   return guarded([&] {
     required(env).opened();
     const fs::path file = data_file_of(path, env->flags);
@@ -53,6 +54,7 @@ int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
 }
 
 int mdb_env_copyfd2(MDB_env* env, mdb_filehandle_t fd, unsigned flags) {
+  PASS_ON_IF_REAL(mdb_env_copyfd2, env, fd, flags);
   return guarded([&] {
     ScratchFolder scratch(fs::temp_directory_path());
     const Location copy = scratch.hide();

@@ -214,11 +214,12 @@ int replace_current(MDB_cursor* cursor, Bytes key, MDB_val* data) {
 }  // namespace
 
 int mdb_cursor_open(MDB_txn* txn, MDB_dbi dbi, MDB_cursor** cursor) {
+  PASS_ON_IF_REAL(mdb_cursor_open, txn, dbi, cursor);
   return guarded(txn, [&] {
     MDB_cursor*& result = required(cursor);
     txn->handle(dbi);
     txn->reading();
-    auto created = std::make_unique<MDB_cursor>(MDB_cursor{txn, dbi, !txn->read_only, txn->family.mutex});
+    auto created = std::make_unique<MDB_cursor>(MDB_cursor{{}, txn, dbi, !txn->read_only, txn->family.mutex});
     if (created->writes) txn->family.cursors[dbi].push_back(created.get());
     result = created.release();
   });
@@ -227,6 +228,7 @@ int mdb_cursor_open(MDB_txn* txn, MDB_dbi dbi, MDB_cursor** cursor) {
 // A read cursor's transaction may be gone. A write cursor that came from a parent is left for the parent to
 // end.
 void mdb_cursor_close(MDB_cursor* cursor) {
+  PASS_ON_IF_REAL(mdb_cursor_close, cursor);
   if (cursor == nullptr) return;
   if (cursor->writes) {
     if (cursor->txn == nullptr || cursor->txn->inherited_places.contains(cursor)) return;
@@ -238,6 +240,7 @@ void mdb_cursor_close(MDB_cursor* cursor) {
 }
 
 int mdb_cursor_renew(MDB_txn* txn, MDB_cursor* cursor) {
+  PASS_ON_IF_REAL(mdb_cursor_renew, txn, cursor);
   return guarded([&] {
     if (required(cursor).writes || !required(txn).read_only) refuse(EINVAL, "only read cursors are renewed");
     txn->handle(cursor->dbi);
@@ -249,18 +252,22 @@ int mdb_cursor_renew(MDB_txn* txn, MDB_cursor* cursor) {
 }
 
 MDB_txn* mdb_cursor_txn(MDB_cursor* cursor) {
+  PASS_ON_IF_REAL(mdb_cursor_txn, cursor);
   return cursor != nullptr ? cursor->txn : nullptr;
 }
 
 MDB_dbi mdb_cursor_dbi(MDB_cursor* cursor) {
+  PASS_ON_IF_REAL(mdb_cursor_dbi, cursor);
   return cursor->dbi;
 }
 
 int mdb_cursor_get(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_op op) {
+  PASS_ON_IF_REAL(mdb_cursor_get, cursor, key, data, op);
   return guarded(cursor, [&] { return move(cursor, key, data, op); });
 }
 
 int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned flags) {
+  PASS_ON_IF_REAL(mdb_cursor_put, cursor, key, data, flags);
   return guarded(cursor, [&] {
     MDB_txn& txn = txn_of(cursor);
     if ((flags & MDB_MULTIPLE) != 0) refuse(MDB_INCOMPATIBLE, "it needs sorted duplicates");
@@ -280,7 +287,8 @@ int mdb_cursor_put(MDB_cursor* cursor, MDB_val* key, MDB_val* data, unsigned fla
   });
 }
 
-int mdb_cursor_del(MDB_cursor* cursor, unsigned /*flags*/) {
+int mdb_cursor_del(MDB_cursor* cursor, unsigned flags) {
+  PASS_ON_IF_REAL(mdb_cursor_del, cursor, flags);
   return guarded(cursor, [&] {
     txn_of(cursor).writing();
     MDB_val key{};
@@ -289,7 +297,8 @@ int mdb_cursor_del(MDB_cursor* cursor, unsigned /*flags*/) {
   });
 }
 
-int mdb_cursor_count(MDB_cursor* cursor, size_t* /*count*/) {
+int mdb_cursor_count(MDB_cursor* cursor, size_t* count) {
+  PASS_ON_IF_REAL(mdb_cursor_count, cursor, count);
   return guarded(
       [&] { refuse(cursor != nullptr ? MDB_INCOMPATIBLE : EINVAL, "it needs sorted duplicates"); });
 }

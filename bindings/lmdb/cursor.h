@@ -22,7 +22,7 @@ struct Place {
 
 }  // namespace wharf::lmdb
 
-struct MDB_cursor {
+struct MDB_cursor : wharf::lmdb::OwnHandle {
   // The engine's cursor, for a move that takes it away from the place.
   wharf::Cursor& engine(wharf::Table table);
   void go_to(wharf::Bytes stored_key);

@@ -115,6 +115,7 @@ int refuse_callback(MDB_txn* txn, MDB_dbi dbi, const char* detail) {
 }  // namespace
 
 int mdb_dbi_open(MDB_txn* txn, const char* name, unsigned flags, MDB_dbi* dbi) {
+  PASS_ON_IF_REAL(mdb_dbi_open, txn, name, flags, dbi);
   return guarded(txn, [&] {
     if ((flags & duplicate_flags) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support sorted duplicates");
     if ((flags & ~(order_flags | MDB_CREATE)) != 0) refuse(EINVAL, "a flag is unknown");
@@ -127,11 +128,13 @@ int mdb_dbi_open(MDB_txn* txn, const char* name, unsigned flags, MDB_dbi* dbi) {
 }
 
 int mdb_dbi_flags(MDB_txn* txn, MDB_dbi dbi, unsigned* flags) {
+  PASS_ON_IF_REAL(mdb_dbi_flags, txn, dbi, flags);
   return guarded(txn, [&] { required(flags) = txn->view(dbi).order; });
 }
 
 // Any Wharf program may add rows, so an exact count takes a walk over the keys.
 int mdb_stat(MDB_txn* txn, MDB_dbi dbi, MDB_stat* stat) {
+  PASS_ON_IF_REAL(mdb_stat, txn, dbi, stat);
   return guarded(txn, [&] {
     required(stat) = Space{}.stat(0);
     if (dbi < unnamed_dbi) return;
@@ -146,6 +149,7 @@ int mdb_stat(MDB_txn* txn, MDB_dbi dbi, MDB_stat* stat) {
 }
 
 int mdb_drop(MDB_txn* txn, MDB_dbi dbi, int del) {
+  PASS_ON_IF_REAL(mdb_drop, txn, dbi, del);
   return guarded(txn, [&] {
     if (del != 0 && del != 1) refuse(EINVAL, "del must be 0 or 1");
     txn->handle(dbi);
@@ -161,18 +165,22 @@ int mdb_drop(MDB_txn* txn, MDB_dbi dbi, int del) {
   });
 }
 
-int mdb_set_compare(MDB_txn* txn, MDB_dbi dbi, MDB_cmp_func* /*cmp*/) {
+int mdb_set_compare(MDB_txn* txn, MDB_dbi dbi, MDB_cmp_func* cmp) {
+  PASS_ON_IF_REAL(mdb_set_compare, txn, dbi, cmp);
   return refuse_callback(txn, dbi, "Wharf does not support custom comparators");
 }
 
-int mdb_set_dupsort(MDB_txn* txn, MDB_dbi dbi, MDB_cmp_func* /*cmp*/) {
+int mdb_set_dupsort(MDB_txn* txn, MDB_dbi dbi, MDB_cmp_func* cmp) {
+  PASS_ON_IF_REAL(mdb_set_dupsort, txn, dbi, cmp);
   return refuse_callback(txn, dbi, "Wharf does not support sorted duplicates");
 }
 
-int mdb_set_relfunc(MDB_txn* txn, MDB_dbi dbi, MDB_rel_func* /*rel*/) {
+int mdb_set_relfunc(MDB_txn* txn, MDB_dbi dbi, MDB_rel_func* rel) {
+  PASS_ON_IF_REAL(mdb_set_relfunc, txn, dbi, rel);
   return refuse_callback(txn, dbi, "Wharf does not support MDB_FIXEDMAP");
 }
 
-int mdb_set_relctx(MDB_txn* txn, MDB_dbi dbi, void* /*ctx*/) {
+int mdb_set_relctx(MDB_txn* txn, MDB_dbi dbi, void* ctx) {
+  PASS_ON_IF_REAL(mdb_set_relctx, txn, dbi, ctx);
   return refuse_callback(txn, dbi, "Wharf does not support MDB_FIXEDMAP");
 }

@@ -92,11 +92,13 @@ int mdb_env_create(MDB_env** env) {
 }
 
 int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode) {
+  PASS_ON_IF_REAL(mdb_env_open, env, path, flags, mode);
   return guarded([&] {
-    stop_if_in_lmdbs_format(path, flags);
+    if (is_in_lmdbs_format(path, flags)) return open_with_real_lmdb(unopened(env), path, flags, mode);
     if ((flags & MDB_FIXEDMAP) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support MDB_FIXEDMAP");
     if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
     open(unopened(env), path, flags, mode);
+    return MDB_SUCCESS;
   });
 }
 
@@ -104,6 +106,7 @@ int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode
 void mdb_env_close(MDB_env* env) {
   guarded([&] {
     const std::unique_ptr<MDB_env> owned(env);
+    if (env != nullptr && env->real != nullptr) return REAL(mdb_env_close)(env->real);
     if (env == nullptr || !env->named_database) return;
     stop_moving(*env);
     end_transactions_of(*env);
@@ -117,10 +120,12 @@ void mdb_env_close(MDB_env* env) {
 }
 
 int mdb_env_stat(MDB_env* env, MDB_stat* stat) {
+  PASS_ON_IF_REAL(mdb_env_stat, env, stat);
   return reading(env, [&](MDB_txn* txn) { return mdb_stat(txn, unnamed_dbi, stat); });
 }
 
 int mdb_env_info(MDB_env* env, MDB_envinfo* stat) {
+  PASS_ON_IF_REAL(mdb_env_info, env, stat);
   return reading(env, [&](MDB_txn* txn) {
     unsigned readers = 0;
     for (const Attachment& attachment : env->opened().attachments()) readers += attachment.snapshots;
@@ -134,13 +139,15 @@ int mdb_env_info(MDB_env* env, MDB_envinfo* stat) {
 }
 
 // Every commit is durable already.
-int mdb_env_sync(MDB_env* env, int /*force*/) {
+int mdb_env_sync(MDB_env* env, int force) {
+  PASS_ON_IF_REAL(mdb_env_sync, env, force);
   return guarded([&] {
     if ((required(env).flags & MDB_RDONLY) != 0) refuse(EACCES, "the environment is read-only");
   });
 }
 
 int mdb_env_set_flags(MDB_env* env, unsigned flags, int onoff) {
+  PASS_ON_IF_REAL(mdb_env_set_flags, env, flags, onoff);
   return guarded([&] {
     if ((flags & ~changeable_flags) != 0) refuse(EINVAL, "that flag can only be given to mdb_env_open");
     required(env).flags = onoff != 0 ? required(env).flags | flags : required(env).flags & ~flags;
@@ -148,25 +155,30 @@ int mdb_env_set_flags(MDB_env* env, unsigned flags, int onoff) {
 }
 
 int mdb_env_get_flags(MDB_env* env, unsigned* flags) {
+  PASS_ON_IF_REAL(mdb_env_get_flags, env, flags);
   return guarded([&] { required(flags) = required(env).flags; });
 }
 
 int mdb_env_get_path(MDB_env* env, const char** path) {
+  PASS_ON_IF_REAL(mdb_env_get_path, env, path);
   return guarded([&] { required(path) = required(env).path.c_str(); });
 }
 
 int mdb_env_get_fd(MDB_env* env, mdb_filehandle_t* fd) {
+  PASS_ON_IF_REAL(mdb_env_get_fd, env, fd);
   return reading(env, [&](MDB_txn* txn) {
     required(fd) = env->files->descriptor(commit_time_note.read(txn->reading()));
   });
 }
 
 int mdb_env_set_mapsize(MDB_env* env, size_t size) {
+  PASS_ON_IF_REAL(mdb_env_set_mapsize, env, size);
   if (env == nullptr || !env->database) return guarded([&] { required(env).map_bytes = size; });
   return reading(env, [&](MDB_txn* txn) { set_map(*env, txn->reading(), size); });
 }
 
 int mdb_env_set_maxreaders(MDB_env* env, unsigned readers) {
+  PASS_ON_IF_REAL(mdb_env_set_maxreaders, env, readers);
   return guarded([&] {
     if (readers == 0) refuse(EINVAL, "there must be room for a reader");
     unopened(env).readers_max = readers;
@@ -174,32 +186,37 @@ int mdb_env_set_maxreaders(MDB_env* env, unsigned readers) {
 }
 
 int mdb_env_get_maxreaders(MDB_env* env, unsigned* readers) {
+  PASS_ON_IF_REAL(mdb_env_get_maxreaders, env, readers);
   return guarded([&] { required(readers) = required(env).readers_max; });
 }
 
 int mdb_env_set_maxdbs(MDB_env* env, MDB_dbi dbs) {
+  PASS_ON_IF_REAL(mdb_env_set_maxdbs, env, dbs);
   return guarded([&] { unopened(env).named_max = std::min<uint64_t>(dbs, limits::tables_max); });
 }
 
-int mdb_env_get_maxkeysize(MDB_env* /*env*/) {
+int mdb_env_get_maxkeysize(MDB_env* env) {
+  PASS_ON_IF_REAL(mdb_env_get_maxkeysize, env);
   return lmdb_key_bytes_max;
 }
 
 int mdb_env_set_userctx(MDB_env* env, void* ctx) {
-  return guarded([&] { required(env).user_context = ctx; });
+  return guarded([&] { required(own_environment(env)).user_context = ctx; });
 }
 
 void* mdb_env_get_userctx(MDB_env* env) {
-  return env != nullptr ? env->user_context : nullptr;
+  return env != nullptr ? own_environment(env)->user_context : nullptr;
 }
 
-// The callback is for LMDB's own assertions, and there are none here to fail.
-int mdb_env_set_assert(MDB_env* env, MDB_assert_func* /*func*/) {
-  return guarded([&] { required(env); });
+// The callback is for LMDB's own assertions, and the drop-in has none to fail.
+int mdb_env_set_assert(MDB_env* env, MDB_assert_func* func) {
+  PASS_ON_IF_REAL(mdb_env_set_assert, env, func);
+  return guarded([&] { required(env).on_assertion = func; });
 }
 
 // One line for each handle that has snapshots, with the position of its oldest.
 int mdb_reader_list(MDB_env* env, MDB_msg_func* func, void* ctx) {
+  PASS_ON_IF_REAL(mdb_reader_list, env, func, ctx);
   return guarded([&] {
     std::vector<Attachment> readers = required(env).opened().attachments();
     std::erase_if(readers, [](const Attachment& attachment) { return attachment.snapshots == 0; });
@@ -217,6 +234,7 @@ int mdb_reader_list(MDB_env* env, MDB_msg_func* func, void* ctx) {
 
 // A dead reader holds nothing in Wharf, so there is never one to clear.
 int mdb_reader_check(MDB_env* env, int* dead) {
+  PASS_ON_IF_REAL(mdb_reader_check, env, dead);
   if (dead != nullptr) *dead = 0;
   return guarded([&] { required(env); });
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "lmdb/files.h"
+#include "lmdb/real_lmdb.h"
 #include "lmdb/scratch.h"
 #include "lmdb/space.h"
 
@@ -37,7 +38,7 @@ struct View {
 
 }  // namespace wharf::lmdb
 
-struct MDB_env {
+struct MDB_env : wharf::lmdb::OwnHandle {
   wharf::Database& opened() {
     wharf::Database* in_use = database;
     if (in_use == nullptr) wharf::lmdb::refuse(EINVAL, "the environment is not open");
@@ -50,6 +51,7 @@ struct MDB_env {
   // Refuses a transaction once another process has outgrown this one's map.
   void check_map(wharf::Snapshot& snapshot);
 
+  MDB_env* real = nullptr;                           // if it is in LMDB's own format
   std::atomic<wharf::Database*> database = nullptr;  // one of the two below
   std::optional<wharf::Database> named_database;
   std::optional<wharf::lmdb::ScratchFolder> scratch_folder;
@@ -69,8 +71,9 @@ struct MDB_env {
   std::mutex handles_mutex;  // for opening and closing handles
   std::vector<wharf::lmdb::Handle> handles;
 
-  // Kept only to be reported back.
+  // Kept only to be reported back, or passed on.
   unsigned readers_max = 126;
   void* user_context = nullptr;
+  MDB_assert_func* on_assertion = nullptr;
   MDB_dbi named_max = 0;
 };

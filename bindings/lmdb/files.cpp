@@ -1,7 +1,6 @@
 #include "lmdb/files.h"
 
 #include <sys/mman.h>
-#include <sysexits.h>
 
 #include <array>
 #include <random>
@@ -49,16 +48,10 @@ fs::path data_file_of(const char* path, unsigned flags) {
   return (flags & MDB_NOSUBDIR) != 0 ? given : given / "data.mdb";
 }
 
-void stop_if_in_lmdbs_format(const char* path, unsigned flags) {
+bool is_in_lmdbs_format(const char* path, unsigned flags) {
   const fs::path data_path = data_file_of(path, flags);
   const Descriptor data = Descriptor::try_open(data_path, O_RDONLY | O_NONBLOCK);
-  if (!data || !is_lmdbs(start_of(data, data_path))) return;
-  const bool one_file = (flags & MDB_NOSUBDIR) != 0;
-  stop_program(EX_CONFIG, std::string(path) +
-                              " is in LMDB's own format, and was left untouched. With the real LMDB, run: " +
-                              (one_file ? "mdb_dump -n " : "mdb_dump ") + path + " | wharf load " +
-                              (one_file ? "NEW" : "NEW/data.mdb") +
-                              "; then again with mdb_dump -a, for named databases");
+  return data && is_lmdbs(start_of(data, data_path));
 }
 
 // Creating the data file here gives it the caller's mode, which Wharf passes on to the side files.

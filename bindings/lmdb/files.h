@@ -13,9 +13,7 @@ namespace wharf::lmdb {
 
 std::filesystem::path data_file_of(const char* path, unsigned flags);
 
-// Ends the process if the environment is LMDB's own. No error is safe to return for one, since some programs
-// answer any failed open by deleting their data.
-void stop_if_in_lmdbs_format(const char* path, unsigned flags);
+bool is_in_lmdbs_format(const char* path, unsigned flags);
 
 class Files {
  public:

@@ -1,6 +1,7 @@
 #include "lmdb/lasting_memory.h"
 
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -27,21 +28,29 @@ char* map(void* address, size_t bytes, int flags, int descriptor) {
   return static_cast<char*>(mapped);
 }
 
-// There a store to a mapped file needs new room, however much was allocated.
+// There a store to a mapped file needs new room, however much was allocated. An overlay hides the type of the file
+// system under it, but only such a one takes the flag.
 bool copies_on_write(int descriptor) {
   constexpr uint32_t btrfs = 0x9123683E, zfs = 0x2FC12FC1, bcachefs = 0xCA451A4E;
   struct statfs status {};
-  if (fstatfs(descriptor, &status) != 0) return false;
-  const auto type = static_cast<uint32_t>(status.f_type);
-  return type == btrfs || type == zfs || type == bcachefs;
+  const auto type = static_cast<uint32_t>(fstatfs(descriptor, &status) == 0 ? status.f_type : 0);
+  if (type == btrfs || type == zfs || type == bcachefs) return true;
+  int flags = FS_NOCOW_FL;
+  return type == OVERLAYFS_SUPER_MAGIC && ioctl(descriptor, FS_IOC_SETFLAGS, &flags) == 0 &&
+         ioctl(descriptor, FS_IOC_GETFLAGS, &flags) == 0 && (flags & FS_NOCOW_FL) != 0;
+}
+
+// None, with errno set, unless the folder can hold such a file.
+Descriptor unnamed_file(const std::filesystem::path& folder, bool is_stored_to) {
+  Descriptor file = Descriptor::try_open(folder, O_TMPFILE | O_RDWR);
+  if (!file || !is_stored_to || !copies_on_write(file.number())) return file;
+  file = {};
+  errno = ENOMEM;
+  return file;
 }
 
 // Sets errno if it returns false.
 bool try_allocate(int descriptor, size_t bytes) {
-  if (int flags = 0; ioctl(descriptor, FS_IOC_GETFLAGS, &flags) == 0) {
-    flags = (flags | FS_NOCOW_FL) & ~FS_COMPR_FL;
-    ioctl(descriptor, FS_IOC_SETFLAGS, &flags);  // most file systems have no such flag, and need none
-  }
   do {
     errno = posix_fallocate(descriptor, 0, static_cast<off_t>(bytes));
   } while (errno == EINTR);
@@ -102,25 +111,24 @@ void LastingMemory::start_block(size_t bytes_min) {
 
 // LMDB needs no disk to read. So without one, blocks stay in memory, until that would endanger the machine.
 void LastingMemory::evict(std::span<char> block, bool is_blank) {
+  if (move_to_file(block, is_blank)) return;
+  const int cause = errno;
   const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  const bool can_stay = stranded_bytes_ + block.size() <= memory_bytes / 4;
-  if (move_to_file(block, is_blank, can_stay)) return;
-  if (!can_stay) refuse(errno, cannot_keep);
+  if (stranded_bytes_ + block.size() > memory_bytes / 4) refuse(cause, cannot_keep);
   stranded_bytes_ += block.size();
 }
 
 // Taking the room before any store through the mapping makes a full disk an error and not a signal. Passing the
-// limit on a file's size would be a signal too. Where the room is not sure to last, a blank file is the last
-// resort. Sets errno if it returns false for a block that cannot stay.
-bool LastingMemory::move_to_file(std::span<char> block, bool is_blank, bool can_stay) const {
+// limit on a file's size would be a signal too. Sets errno if it returns false.
+bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) const {
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && block.size() > limit.rlim_cur) {
     errno = EFBIG;
     return false;
   }
-  Descriptor file = Descriptor::try_open(folder_, O_TMPFILE | O_RDWR);
+  Descriptor file = unnamed_file(folder_, is_blank);
   std::error_code no_folder;
-  if (!file) file = Descriptor::try_open(std::filesystem::temp_directory_path(no_folder), O_TMPFILE | O_RDWR);
-  if (!file || (is_blank && can_stay && copies_on_write(file.number()))) return false;
+  if (!file) file = unnamed_file(std::filesystem::temp_directory_path(no_folder), is_blank);
+  if (!file) return false;
   if (is_blank ? !try_allocate(file.number(), block.size())
                : !try_write_all(file.number(), {block.data(), block.size()}))
     return false;

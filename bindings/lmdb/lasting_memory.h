@@ -5,7 +5,7 @@
 // one is written, once it is full, to a file with no name, and that file is mapped over it.
 // The addresses and the bytes stay the same, and the kernel may now evict them. That would drop what another
 // thread stores between the two steps, so blocks that the program may change are files from the start.
-// On a file system that copies on write, they stay in memory for as long as that is safe.
+// They are never files of a file system that copies on write, where a store to one can raise SIGBUS.
 #pragma once
 
 #include <array>
@@ -52,7 +52,7 @@ class LastingMemory {
  private:
   void start_block(size_t bytes_min);
   void evict(std::span<char> block, bool is_blank);
-  bool move_to_file(std::span<char> block, bool is_blank, bool can_stay) const;
+  bool move_to_file(std::span<char> block, bool is_blank) const;
   bool holds_newest(const Block& block) const;
 
   const std::filesystem::path& folder_;

@@ -175,6 +175,7 @@ int MDB_txn::erase(MDB_dbi dbi, Bytes key) {
 }
 
 int mdb_get(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
+  PASS_ON_IF_REAL(mdb_get, txn, dbi, key, data);
   return guarded(txn, [&] {
     MDB_val& result = required(data);
     const View from = txn->view(dbi);
@@ -185,6 +186,7 @@ int mdb_get(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
 }
 
 int mdb_put(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data, unsigned flags) {
+  PASS_ON_IF_REAL(mdb_put, txn, dbi, key, data, flags);
   return guarded(txn, [&] {
     // Without sorted duplicates, LMDB too makes nothing of the two flags that are about them.
     constexpr unsigned known = MDB_NOOVERWRITE | MDB_RESERVE | MDB_APPEND | MDB_NODUPDATA | MDB_APPENDDUP;
@@ -193,7 +195,8 @@ int mdb_put(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data, unsigned fla
   });
 }
 
-int mdb_del(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* /*data*/) {
+int mdb_del(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
+  PASS_ON_IF_REAL(mdb_del, txn, dbi, key, data);
   return guarded(txn, [&] {
     txn->handle(dbi);
     txn->writing();
@@ -202,11 +205,13 @@ int mdb_del(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* /*data*/) {
 }
 
 int mdb_cmp(MDB_txn* txn, MDB_dbi dbi, const MDB_val* a, const MDB_val* b) {
+  PASS_ON_IF_REAL(mdb_cmp, txn, dbi, a, b);
   bool reversed = txn->env.handles[dbi].order != 0;  // it has no way to fail, and works even after a reset
   guarded(txn, [&] { reversed = txn->view(dbi).is_reversed(); });
   return Bytes(StoredKey(from_lmdb(a), reversed)).compare(StoredKey(from_lmdb(b), reversed));
 }
 
-int mdb_dcmp(MDB_txn* /*txn*/, MDB_dbi /*dbi*/, const MDB_val* a, const MDB_val* b) {
+int mdb_dcmp(MDB_txn* txn, MDB_dbi dbi, const MDB_val* a, const MDB_val* b) {
+  PASS_ON_IF_REAL(mdb_dcmp, txn, dbi, a, b);
   return from_lmdb(a).compare(from_lmdb(b));
 }

@@ -196,6 +196,7 @@ size_t MDB_txn::id() const {
 }
 
 int mdb_txn_begin(MDB_env* env, MDB_txn* parent, unsigned flags, MDB_txn** txn) {
+  PASS_ON_IF_REAL(mdb_txn_begin, env, parent, flags, txn);
   const bool read_only = (flags & MDB_RDONLY) != 0;
   const auto call = [&] {
     MDB_txn*& result = required(txn);
@@ -205,16 +206,19 @@ int mdb_txn_begin(MDB_env* env, MDB_txn* parent, unsigned flags, MDB_txn** txn) 
 }
 
 MDB_env* mdb_txn_env(MDB_txn* txn) {
+  if (is_real(txn)) return own_environment(REAL(mdb_txn_env)(txn));
   return txn != nullptr ? &txn->env : nullptr;
 }
 
 size_t mdb_txn_id(MDB_txn* txn) {
+  PASS_ON_IF_REAL(mdb_txn_id, txn);
   size_t id = 0;
   guarded(txn, [&] { id = txn->id(); });
   return id;
 }
 
 int mdb_txn_commit(MDB_txn* txn) {
+  PASS_ON_IF_REAL(mdb_txn_commit, txn);
   if (txn == nullptr) return EINVAL;
   untrack(*txn);
   int code = txn->child != nullptr ? mdb_txn_commit(std::exchange(txn->child, nullptr)) : MDB_SUCCESS;
@@ -235,6 +239,7 @@ int mdb_txn_commit(MDB_txn* txn) {
 }
 
 void mdb_txn_abort(MDB_txn* txn) {
+  PASS_ON_IF_REAL(mdb_txn_abort, txn);
   if (txn == nullptr) return;
   untrack(*txn);
   mdb_txn_abort(std::exchange(txn->child, nullptr));
@@ -244,6 +249,7 @@ void mdb_txn_abort(MDB_txn* txn) {
 }
 
 void mdb_txn_reset(MDB_txn* txn) {
+  PASS_ON_IF_REAL(mdb_txn_reset, txn);
   if (txn == nullptr || !txn->read_only) return;
   const std::lock_guard lock(*txn->family.mutex);
   abort_handles(*txn);
@@ -255,6 +261,7 @@ void mdb_txn_reset(MDB_txn* txn) {
 }
 
 int mdb_txn_renew(MDB_txn* txn) {
+  PASS_ON_IF_REAL(mdb_txn_renew, txn);
   return guarded(txn, [&] {
     if (txn->family.abandoned_because != nullptr) txn->refuse_use();
     if (txn->family.reader != nullptr) refuse(EINVAL, "the transaction was not reset");

@@ -66,7 +66,7 @@ struct Family {
 
 }  // namespace wharf::lmdb
 
-struct MDB_txn {
+struct MDB_txn : wharf::lmdb::OwnHandle {
   using Handle = wharf::lmdb::Handle;
   using View = wharf::lmdb::View;
 

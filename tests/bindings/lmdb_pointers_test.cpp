@@ -11,6 +11,14 @@
 #include "platform/calls.h"
 #include "support/child.h"
 
+namespace {
+long memory_bytes = 0;  // the machine's, or 0 for the truth
+}
+
+extern "C" long sysconf(int name) noexcept {
+  return name == _SC_PHYS_PAGES && memory_bytes != 0 ? memory_bytes / getpagesize() : __sysconf(name);
+}
+
 namespace wharf::test {
 namespace {
 
@@ -105,6 +113,18 @@ TEST_F(DropInPointers, AWritersCopiesStayOffAFileSystemThatCopiesOnWrite) {
                   mdb_txn_abort(txn);
                 }).succeeds());
   }
+}
+
+TEST_F(DropInPointers, AWriterThatOutgrowsMemoryThereIsRefused) {
+  EXPECT_TRUE(Child([&] {
+                MDB_txn* txn = begin();
+                calls.file_system_type = BTRFS_SUPER_MAGIC;
+                memory_bytes = 100 << 20;
+                MDB_val key = to_lmdb("k"), value{40 << 20, nullptr};
+                EXPECT_EQ(mdb_put(txn, dbi, &key, &value, MDB_RESERVE), ENOMEM);
+                mdb_txn_abort(txn);
+                store("k", "v");
+              }).succeeds());
 }
 
 TEST_F(DropInPointers, ThreadsThatShareAReadTransactionEachGetTheirOwnRows) {

@@ -52,10 +52,9 @@ cmp lmdb.txt wharf.txt
 head -c 8 wharf.lmdb | grep -q Wharf
 
 before=$(cksum real.lmdb)
-if on_wharf -q user1@example.org lmdb:real 2>refusal.txt; then exit 1; fi
-grep 'mdb_dump -n real.lmdb | wharf load' refusal.txt
+[[ $(on_wharf -q user1@example.org lmdb:real) == box1 ]]
 [[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-wal ]]
 
-# The command in that message works.
+# The command in the system log works.
 mdb_dump -n real.lmdb | "$3" load moved.lmdb
 cmp <(on_lmdb -s lmdb:real) <(on_wharf -s lmdb:moved)

@@ -1,0 +1,98 @@
+#include "lmdb/real_lmdb.h"
+
+#include <dlfcn.h>
+#include <sysexits.h>
+#include <syslog.h>
+
+#include "lmdb/environment.h"
+
+namespace wharf::lmdb {
+namespace {
+
+// Where the loader looks, in order, but for its cache.
+std::vector<std::string> library_folders() {
+  void* const program = dlopen(nullptr, RTLD_LAZY);
+  Dl_serinfo size{};
+  if (program == nullptr || dlinfo(program, RTLD_DI_SERINFOSIZE, &size) != 0) return {};
+  std::vector<Dl_serinfo> room(size.dls_size / sizeof size + 1, size);
+  if (dlinfo(program, RTLD_DI_SERINFO, room.data()) != 0) return {};
+  std::vector<std::string> folders;
+  for (const Dl_serpath& entry : std::span(&room[0].dls_serpath[0], size.dls_cnt))
+    folders.emplace_back(entry.dls_name);
+  return folders;
+}
+
+// It has the drop-in's name, so only a path leads to it.
+void* load_real_library() {
+  for (const std::string& folder : library_folders()) {
+    void* const library = dlopen((folder + "/liblmdb.so.0").c_str(), RTLD_NOW | RTLD_LOCAL);
+    if (library == nullptr) continue;
+    const auto version = reinterpret_cast<decltype(&mdb_version)>(dlsym(library, "mdb_version"));
+    if (version != nullptr && std::strstr(version(nullptr, nullptr, nullptr), " on Wharf ") == nullptr)
+      return library;
+    dlclose(library);
+  }
+  return nullptr;
+}
+
+std::string how_to_convert(const std::string& path, unsigned flags) {
+  const bool one_file = (flags & MDB_NOSUBDIR) != 0;
+  return std::string("To convert it, run with the real LMDB: ") + (one_file ? "mdb_dump -n " : "mdb_dump ") +
+         path + " | wharf load " + (one_file ? "NEW" : "NEW/data.mdb") +
+         "; then again with mdb_dump -a, for named databases";
+}
+
+void require_real_library(const std::string& path, unsigned flags) {
+  if (real_library != nullptr) return;
+  void* const library = load_real_library();
+  if (library == nullptr) {
+    stop_program(
+        EX_CONFIG,
+        path + " is in LMDB's own format, and was left untouched, since the real library was not found. " +
+            how_to_convert(path, flags));
+  }
+  real_library = library;
+  syslog(LOG_WARNING,
+         "Wharf's drop-in leaves %s, and any other environment in LMDB's own format, to the real LMDB. %s",
+         path.c_str(), how_to_convert(path, flags).c_str());
+}
+
+int hand_over_settings(MDB_env& env, MDB_env* real) {
+  int code = REAL(mdb_env_set_userctx)(real, &env);
+  if (code == 0) code = REAL(mdb_env_set_assert)(real, env.on_assertion);
+  if (code == 0) code = REAL(mdb_env_set_maxdbs)(real, env.named_max);
+  if (code == 0) code = REAL(mdb_env_set_maxreaders)(real, env.readers_max);
+  if (code == 0) code = REAL(mdb_env_set_mapsize)(real, env.map_bytes);
+  return code;
+}
+
+}  // namespace
+
+void* real_symbol(const char* name) {
+  return dlsym(real_library, name);
+}
+
+// The real library may call its own functions through the drop-in's.
+MDB_env* real_handle(MDB_env* env) {
+  return env == nullptr || is_real(env) ? env : env->real;
+}
+
+MDB_env* own_environment(MDB_env* env) {
+  return is_real(env) ? static_cast<MDB_env*>(REAL(mdb_env_get_userctx)(env)) : env;
+}
+
+int open_with_real_lmdb(MDB_env& env, const char* path, unsigned flags, mdb_mode_t mode) {
+  require_real_library(path, flags);
+  MDB_env* real = nullptr;
+  int code = REAL(mdb_env_create)(&real);
+  if (code == 0) code = hand_over_settings(env, real);
+  if (code == 0) code = REAL(mdb_env_open)(real, path, env.flags | flags, mode);
+  if (code == 0) {
+    env.real = real;
+  } else {
+    REAL(mdb_env_close)(real);
+  }
+  return code;
+}
+
+}  // namespace wharf::lmdb
