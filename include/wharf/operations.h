@@ -134,8 +134,8 @@ struct CompactOptions {
   // Snapshots from before the pages were moved and cleared still read the old ones. If one outlasts this, the call
   // fails with Errc::busy; the moves are kept, so the next try is quick.
   std::chrono::nanoseconds snapshot_wait = std::chrono::minutes(2);
-  // Shortening the file holds up checkpoints for an instant. Without that the disk space is
-  // still given back, as a hole, and nobody ever waits for this process.
+  // The disk space is given back as a hole in any case. The file is shortened at once if no other handle has it open,
+  // and otherwise by the last close.
   bool shorten_file = true;
   Pace pace = {.bytes_per_second = 32 << 20};  // of what it writes
 };

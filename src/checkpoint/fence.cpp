@@ -1,6 +1,7 @@
 #include "checkpoint/fence.h"
 
 #include "base/hooks.h"
+#include "checkpoint/room.h"
 #include "log/root_ref.h"
 #include "shared/period.h"
 
@@ -47,9 +48,7 @@ bool Fence::try_take(platform::Nanos patience) {
   // free.
   fence_committers(region_);
   // A piece could not go around a truncate, and would take that for a full disk.
-  must_wait_ = region_.count_live(&Slot::pages, [](uint64_t announced) {
-    return Extent::unpack(announced).end() == UINT32_MAX;
-  }) != 0;
+  must_wait_ = is_being_shortened(region_);
   if (!must_wait_) return true;
   reached("checkpoint.waits_for_truncate");
   turn_.release();

@@ -15,7 +15,7 @@ class Fence {
   Fence(const Log& log, const FileSet& files, const OwnSlot& slot);
 
   // Takes the turn if it is free, or its holder has been silent for `patience`, and then raises the fence.
-  // False also while a compaction, which holds an exclusive transaction for that, is about to truncate the file.
+  // False also while a compaction is about to truncate the file.
   [[nodiscard]] bool try_take(platform::Nanos patience);
   platform::Nanos wait_left(platform::Nanos patience);
   void release() noexcept;

@@ -258,14 +258,18 @@ uint64_t Packer::clear_free_blocks() {
   const uint32_t length = file_blocks();
   uint32_t punched_from = length;
   for (bool more = true; more; caller_.on_piece(0)) {
+    std::optional<Piece::Punch> punch;
     with_piece([&](Piece& piece) {
       const uint64_t first = std::max<uint64_t>(blocks_to_keep(region_, piece.root()),
                                                 punched_from - std::min(punched_from, piece_blocks()));
-      more = first < punched_from;
-      if (!more) return;
-      more = piece.punch({static_cast<uint32_t>(first), static_cast<uint32_t>(punched_from - first)});
-      more ? void(punched_from = first) : reached("compact.cannot_punch");  // the rest gets zeros
+      if (first >= punched_from) return;
+      punch = piece.punch({static_cast<uint32_t>(first), static_cast<uint32_t>(punched_from - first)});
+      if (punch == Piece::Punch::done) punched_from = first;
     });
+    if (punch == Piece::Punch::put_off) caller_.await_late_writers();
+    cannot_punch_ = punch == Piece::Punch::failed;
+    if (cannot_punch_) reached("compact.cannot_punch");  // the rest gets zeros
+    more = punch && !cannot_punch_;
   }
 
   Buffer zeros;
@@ -297,13 +301,17 @@ uint64_t Packer::clear_free_blocks() {
   return grid().offset_of_block(length - punched_from);
 }
 
-// Room that a commit allocates meanwhile is allocated again afterwards, as after a punch.
+// Where there are no holes, it is the only way to give space back.
 void Packer::shorten() {
+  region_->checkpoint.shortening_wanted.set(1);
   with_piece([&](Piece& piece) {
     const uint64_t blocks = blocks_to_keep(region_, piece.root());
-    if (blocks >= file_blocks()) return;
-    piece.truncate(blocks);
-    piece.sync();
+    if (blocks < file_blocks()) {
+      reached("compact.looks_for_others");
+      if (!(cannot_punch_ || caller_.is_alone()) || !piece.truncate(blocks)) return;
+      piece.sync();
+    }
+    region_->checkpoint.shortening_wanted.set(0);
   });
 }
 

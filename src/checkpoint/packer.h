@@ -16,6 +16,8 @@ class Packer {
     std::function<Deadline()> deadline;            // for one piece, from now
     std::function<void(uint64_t bytes)> on_piece;  // called without the turn, so it may sleep or throw
     std::function<PageId()> page_count;            // after every commit that has been ordered
+    std::function<void()> await_late_writers;      // until has_late_writer is false
+    std::function<bool()> is_alone;                // whether no other handle has the database open
   };
 
   Packer(const Log& log, const FileSet& files, Marks& marks, LogKeeper& keeper, Caller caller);
@@ -39,7 +41,8 @@ class Packer {
   // Durably punches out what the file does not need, and fills its other free blocks with zeros. Returns the
   // bytes that it gave back.
   uint64_t clear_free_blocks();
-  // Cuts off what the file does not need. No checkpoint can be made until that is done.
+  // Cuts off what the file does not need. Until that is done there is no checkpoint and no growth, so beside other
+  // handles it is left to the last close.
   void shorten();
 
  private:
@@ -60,6 +63,7 @@ class Packer {
   Appender appender_;
   PieceTools tools_;
   uint64_t roots_ = 0;
+  bool cannot_punch_ = false;
   std::optional<uint32_t> skipped_group_;
 };
 

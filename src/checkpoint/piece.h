@@ -59,8 +59,10 @@ class Piece final : public RootWriter {
   }
 
   // These two give disk space back, from past the end. While a truncate is announced, nobody takes the fence.
-  [[nodiscard]] bool punch(Extent blocks);  // false if some of their bytes may be left
-  void truncate(uint32_t blocks);
+  // Either is put off if the blocks have come to be needed, or another compaction is late with its call.
+  enum class Punch { done, failed, put_off };  // after a failure, some of their bytes may be left
+  [[nodiscard]] Punch punch(Extent blocks);
+  [[nodiscard]] bool truncate(uint32_t blocks);
 
   // Those that need versions from before the root's target. Raise the shared target to that first.
   Snapshots open_snapshots();
@@ -80,7 +82,8 @@ class Piece final : public RootWriter {
   static Last load_root(PieceTools& tools, const Deadline& deadline);
   void raise_horizon();
   void write_or_shun(uint64_t offset, ByteSpan bytes);
-  void give_back(Extent blocks, const std::function<void()>& call);
+  bool give_back(Extent blocks, const std::function<void()>& call);
+  bool call_announced(Extent blocks, const std::function<void()>& call);
   void make_room(uint32_t end) override;
   void log_root(const RootRef& ref, const Deadline& deadline);
 

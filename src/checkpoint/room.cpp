@@ -54,6 +54,18 @@ uint32_t tight_groups(const Grid& grid, uint32_t groups) {
   return std::clamp(groups / reserve_share, 1U, grid.zone_groups);
 }
 
+Extent doubtful_blocks(const Region& region) {
+  return Extent::unpack(region->checkpoint.doubt.load().value);
+}
+
+bool is_truncate(Extent blocks) {
+  return blocks.end() == UINT32_MAX;
+}
+
+bool is_announced(const Region& region, Extent blocks) {
+  return region.count_live(&Slot::pages, [&](uint64_t announced) { return announced == blocks.pack(); }) != 0;
+}
+
 // An image is counted only after the end that covers it, so reading them in this order cannot ask for too
 // little. A group's share of its map is less than a block.
 uint64_t blocks_needed(const Region& region) {
@@ -71,6 +83,16 @@ uint64_t blocks_needed(const Region& region) {
   return stored + (tight + 1) * image + sheets + paused_writers * std::max(image, sheets);
 }
 
+// The doubt is read after what is wanted, and a compaction does the reverse. Going around it may waste an image's room.
+uint64_t blocks_to_allocate(const Region& region) {
+  const uint64_t needed = blocks_needed(region);
+  const Extent doubt = doubtful_blocks(region);
+  if (doubt.count == 0 || needed <= doubt.first) return needed;
+  if (is_truncate(doubt)) fail(Errc::busy, region.path(), "cannot grow while a compaction shortens it");
+  reached("room.goes_around_doubt");
+  return needed + doubt.count + grid_of(region).group_pages;
+}
+
 uint64_t growth_step(const Region& region, uint64_t blocks) {
   const Grid grid = grid_of(region);
   const uint64_t grown = blocks - std::min(blocks, region->checkpoint.room.blocks_at_start.get());
@@ -79,9 +101,17 @@ uint64_t growth_step(const Region& region, uint64_t blocks) {
   return std::min(std::max(blocks / growth_share, grown / recent_growth_share), zone);
 }
 
+// Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here.
+void sync_allocation(const Region& region, const FileSet& files) {
+  const platform::Nanos began = platform::now();
+  if (!succeeds([&] { files.main_reader().sync(); })) files.main_reader().sync();
+  region->checkpoint.room.growth_is_slow.set(platform::now() - began >= slow_sync ? 1 : 0);
+}
+
 // By fallocate, which never shortens the file: a late call that set the length could cut off a successor's
 // blocks. The word is swapped, not raised, so that a call from before a compaction does not count.
-void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
+void allocate_to(const Region& region, const FileSet& files, uint64_t blocks,
+                 const std::function<bool()>& is_off = {}) {
   Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
   uint64_t synced_from = UINT64_MAX;
   for (uint64_t before; (before = allocated.load()) < blocks; allocated.compare_exchange(before, blocks)) {
@@ -90,19 +120,17 @@ void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
     needs_sync ? reached("room.before_allocate") : reached("room.lost_to_another_grower");
     region.check_exactly();
     files.main().allocate(before * region.page_bytes(), (blocks - before) * region.page_bytes());
-    if (!needs_sync) continue;
-    const platform::Nanos began = platform::now();
-    // Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here.
-    if (!succeeds([&] { files.main_reader().sync(); })) files.main_reader().sync();
-    region->checkpoint.room.growth_is_slow.set(platform::now() - began >= slow_sync ? 1 : 0);
+    if (needs_sync) sync_allocation(region, files);
+    if (is_off && is_off()) return;
   }
 }
 
 // A file that has had to grow once will probably grow again, and each step costs a sync.
 void allocate_needed(const Region& region, const FileSet& files) {
   RoomState& room = region->checkpoint.room;
+  settle_doubt(region, files);
   cover(room, [&] {
-    const uint64_t needed = blocks_needed(region);
+    const uint64_t needed = blocks_to_allocate(region);
     const bool has_grown = needed > room.blocks_at_start.get();
     if (has_grown && needed > room.blocks_allocated.load() && !is_window_narrowed(region))
       succeeds([&] { grow_ahead(region, files); });
@@ -194,20 +222,48 @@ uint64_t blocks_to_keep(const Region& region, const Root& root) {
   return std::max<uint64_t>(root.end, blocks_needed(region));
 }
 
-void release_room(const Region& region, const FileSet& files, uint64_t first,
-                  const std::function<void()>& release) {
+// A doubt that could not be settled must not keep a full disk from getting space back. Its blocks are left to the next
+// allocation.
+bool try_give_up(const Region& region, Extent blocks) {
   Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
-  lower(allocated, first);
-  release();
-  lower(allocated, first);
-  succeeds([&] { allocate_to(region, files, blocks_needed(region)); });  // or the next to need it says so
+  const Pair last = region->checkpoint.doubt.load();
+  if (const Extent doubt = Extent::unpack(last.value); doubt.count != 0) {
+    if (doubt != blocks && is_announced(region, doubt)) return false;
+    lower<uint64_t>(allocated, doubt.first);
+  }
+  if (!region->checkpoint.doubt.compare_exchange(last, {last.key + 1, blocks.pack()})) return false;
+  lower<uint64_t>(allocated, blocks.first);  // for Wharf 0.2.0, which knows of no doubt
+  return blocks_needed(region) <= blocks.first;
+}
+
+Extent settle_doubt(const Region& region, const FileSet& files) {
+  const Pair seen = region->checkpoint.doubt.load();
+  const Extent doubt = Extent::unpack(seen.value);
+  if (doubt.count == 0 || is_announced(region, doubt)) return doubt;
+  reached("room.settles_doubt");
+  const bool is_whole = succeeds([&] {
+    if (is_truncate(doubt) || blocks_needed(region) <= doubt.first)
+      return void(lower<uint64_t>(region->checkpoint.room.blocks_allocated, doubt.first));
+    const Grid grid = grid_of(region);
+    region.check_exactly();
+    files.main().allocate(grid.offset_of_block(doubt.first), grid.offset_of_block(doubt.count));
+    sync_allocation(region, files);
+  });
+  if (is_whole) region->checkpoint.doubt.compare_exchange(seen, {seen.key + 1, 0});
+  return doubtful_blocks(region);
+}
+
+bool is_being_shortened(const Region& region) {
+  return region.count_live(&Slot::pages,
+                           [](uint64_t announced) { return is_truncate(Extent::unpack(announced)); }) != 0;
 }
 
 void restore_reserve(const Region& region, const FileSet& files) {
+  settle_doubt(region, files);
   cover(region->checkpoint.room, [&] {
-    if (region->checkpoint.room.blocks_allocated.load() >= blocks_needed(region)) return;
+    if (region->checkpoint.room.blocks_allocated.load() >= blocks_to_allocate(region)) return;
     succeeds([&] { fill_holes(region, files.main()); });
-    allocate_to(region, files, blocks_needed(region));
+    allocate_to(region, files, blocks_to_allocate(region));
   });
 }
 
@@ -251,10 +307,14 @@ bool should_grow_ahead(const Region& region) {
   return region->checkpoint.room.growth_wanted.get() != 0;
 }
 
+// Not beside a compaction's call, which spares only what is needed.
 void grow_ahead(const Region& region, const FileSet& files) {
   region->checkpoint.room.growth_wanted.set(0);
+  const Pair doubt = region->checkpoint.doubt.load();
+  if (doubt.value != 0) return;
   const uint64_t needed = blocks_needed(region);
-  allocate_to(region, files, needed + growth_step(region, needed));
+  allocate_to(region, files, needed + growth_step(region, needed),
+              [&] { return region->checkpoint.doubt.key() != doubt.key; });
 }
 
 uint32_t groups_per_tight_piece(const Region& region) {

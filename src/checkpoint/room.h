@@ -16,6 +16,9 @@
 // Page numbers that were reserved and never used leave *gaps*: groups with no pages, and so with no room. Once a commit
 // has been refused, others pass over the free pages in those (tree/space.h).
 //
+// Blocks that a compaction has set out to give back are *doubtful*: its call may come at any time, and it may die just
+// after. They count as no room, and no piece takes them, until that is over and they have been allocated again.
+//
 // An allocation counts once it has been synced. Otherwise a power cut could undo it. And on ext4 with no journal,
 // a flush of the log can store the main file's inode without the block of extents that it has come to lead to.
 #pragma once
@@ -39,10 +42,13 @@ bool should_empty(const Log& log);
 // count need. `page_count` gives that after every commit that has been ordered.
 void lower_room(const Region& region, const Root& root, const std::function<PageId()>& page_count);
 uint64_t blocks_to_keep(const Region& region, const Root& root);
-// Calls `release`, which gives back some of the disk space from that block on. Others may come to need it
-// meanwhile, and then it is allocated again.
-void release_room(const Region& region, const FileSet& files, uint64_t first,
-                  const std::function<void()>& release);
+// For a compaction that has announced these blocks, and is about to give them back. False if it must not, since they
+// have come to be needed, or another is at the same. Either way it then withdraws, and calls restore_reserve.
+[[nodiscard]] bool try_give_up(const Region& region, Extent blocks);
+// Ends the doubt, unless its blocks are still announced, or are needed and cannot be allocated. Returns what is left.
+Extent settle_doubt(const Region& region, const FileSet& files);
+// Whether a live compaction has announced a truncate.
+bool is_being_shortened(const Region& region);
 
 // Whether the main file or the log has any page in that page's group.
 using HasGroupOf = std::function<bool(PageId)>;
@@ -50,7 +56,7 @@ using HasGroupOf = std::function<bool(PageId)>;
 // See PageEditor::lacking_room.
 uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& has_group_of);
 
-// These throw Errc::no_space. The main file is open for writing.
+// These throw Errc::no_space, or Errc::busy if the room would lie past a truncate that is to come. The main file is open for writing.
 
 // For a handle's first commit. A file that was restored or copied has no reserve, and may have holes.
 void restore_reserve(const Region& region, const FileSet& files);

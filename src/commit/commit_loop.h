@@ -8,6 +8,7 @@
 //   an exclusive transaction   Committer::admit          until that ends
 //   room to stage its record   Committer::admit          a flush
 //   room in the log            Committer::admit          a checkpoint
+//   a compaction's truncate    Committer::admit          that call
 //   other wide commits         QueuePlace::await_front   until they finish, or stall for 8 ms
 //   the turn                   Committer::take_turn      until its holder finishes or stalls
 //   its flush, once ordered    Committer::await_durable  two flushes

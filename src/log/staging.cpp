@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/hooks.h"
+#include "base/scope_exit.h"
 
 namespace wharf {
 namespace {
@@ -13,15 +14,47 @@ constexpr uint32_t smallest_bytes = 512;  // for a few roots and openings
 // Of the log's cap. Widening only saves a wait, so it must not take the room that commits cannot do without.
 constexpr uint32_t widening_share = 8;
 
+uint64_t size_of(uint64_t word) {
+  return uint64_t{1} << (word & size_bits_mask);
+}
+
 }  // namespace
 
 Staging::Staging(const Region& region, Slot& slot) : region_(region), slot_(slot) {
-  const uint64_t word = slot.staging.load();
-  if (word == 0) return;
+  if (const uint64_t word = slot.staging.load()) inherit(word);
+}
+
+bool Staging::is_large(const Region& region, const Slot& slot) {
+  return region.is_large_buffer(size_of(slot.staging.load()));
+}
+
+void Staging::inherit(uint64_t word) {
   begin_ = word & ~size_bits_mask;
-  end_ = begin_ + (uint64_t{1} << (word & size_bits_mask));
-  // The slot's last owner may have left ordered records anywhere in it.
-  pending_.push_back({begin_, end_, region->log.head.key()});
+  end_ = begin_ + size_of(word);
+  pending_.clear();
+  // Its last owner may have left ordered records anywhere in it.
+  pending_.push_back({begin_, end_, region_->log.head.key()});
+}
+
+// No two slots ever name one buffer, so a death on the way wastes one at worst.
+bool Staging::trade_with_free_slot(uint32_t bytes) {
+  for (uint32_t index = 0, count = region_.slot_count(); index < count; ++index) {
+    Slot& other = region_->slots[index];
+    if (other.owner.load() != 0 || size_of(other.staging.load()) < bytes ||
+        !other.owner.compare_exchange(0, region_.incarnation()))
+      continue;
+    const ScopeExit let_go([&]() noexcept { other.owner.store(0); });
+    const uint64_t theirs = other.staging.load();
+    if (size_of(theirs) < bytes) continue;
+    const uint64_t ours = slot_.staging.load();
+    slot_.staging.store(0);
+    other.staging.store(ours);
+    reached("staging.trades");
+    slot_.staging.store(theirs);
+    inherit(theirs);
+    return true;
+  }
+  return false;
 }
 
 void Staging::grow(uint32_t bytes, Room room) {
@@ -47,7 +80,8 @@ bool Staging::widen() {
 std::optional<StagedAt> Staging::find_room(uint32_t bytes, Room room) {
   const uint32_t size =
       std::max(bytes, room == Room::for_commits ? smallest_pages * region_.page_bytes() : smallest_bytes);
-  if (size > end_ - begin_) grow(size, room);
+  if (size > end_ - begin_ && !(region_.is_large_buffer(size) && trade_with_free_slot(size)))
+    grow(size, room);
   const LogPosition durable = region_->flush.durable.load();
   while (!pending_.empty() && pending_.front().end <= durable) pending_.pop_front();
   if (pending_.empty()) return begin_ / 8;

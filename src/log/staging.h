@@ -13,7 +13,10 @@ class Staging {
  public:
   Staging(const Region& region, Slot& slot);
 
-  // Where a record of `bytes` can go, or nullopt until blocking() is durable. Grows if it is too small.
+  static bool is_large(const Region& region, const Slot& slot);
+
+  // Where a record of `bytes` can go, or nullopt until blocking() is durable. If the buffer is too small, it
+  // takes a free slot's or a new one.
   std::optional<StagedAt> find_room(uint32_t bytes, Room room);
   LogPosition blocking() const { return pending_.front().end; }
   // Instead of waiting for that: takes a buffer of twice the size. False if it should not, or cannot.
@@ -30,6 +33,8 @@ class Staging {
     LogPosition end;
   };
 
+  void inherit(uint64_t word);  // of Slot::staging
+  bool trade_with_free_slot(uint32_t bytes);
   void grow(uint32_t bytes, Room room);
 
   const Region& region_;

@@ -11,7 +11,7 @@
 //  6. Rewrite each group that has more than an image, and move blocks down.
 //  7. Wait for writers that are late with old bytes. Then punch out the end of the file, and fill the other
 //     free blocks with zeros.
-//  8. Shorten the file. Nobody can go around the end of a file, so checkpoints wait for this alone.
+//  8. Shorten the file. Nobody can go around the end of a file, so beside other handles that is left to the last close.
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
@@ -51,7 +51,8 @@ class Compaction {
         packer_(pager_.packer(
             {.deadline = [this] { return pager_.deadline(); },
              .on_piece = [this](uint64_t bytes) { meter_.add(bytes); },
-             .page_count = [this] { return in_snapshot(*lane_, tree::page_count, Start::settled); }})) {}
+             .page_count = [this] { return in_snapshot(*lane_, tree::page_count, Start::settled); },
+             .await_late_writers = [this] { await_late_writers(); }})) {}
   Compaction(const Compaction&) = delete;
   Compaction& operator=(const Compaction&) = delete;
 
@@ -74,7 +75,7 @@ class Compaction {
     packer_.lower_room();
     packer_.rewrite_groups();
     packer_.move_down();
-    await("a paused checkpointer", [&] { return !packer_.has_late_writer(); });
+    await_late_writers();
     meter_.begin("clearing free blocks", 0);
     packer_.lower_room();
     report_.released_bytes = packer_.clear_free_blocks();
@@ -129,6 +130,7 @@ class Compaction {
         return tree::leaked_runs(pages);
       });
       if (!runs) return left.version;
+      await_older_snapshots();  // one may take a leaked page for its table's root (txn/large/drain.cpp)
       left.runs = *runs;
       do {
         tree::Leaks rest;
@@ -292,6 +294,10 @@ class Compaction {
     if (comes_true(what, is_over)) return;
     fail(Errc::busy, pager_.path(), "timed out waiting for ", what,
          ", so no space was given back; compact again later, or allow a longer wait");
+  }
+
+  void await_late_writers() {
+    await("a paused checkpointer", [&] { return !packer_.has_late_writer(); });
   }
 
   void await_older_snapshots() {

@@ -2,7 +2,8 @@
 //
 // Slots are shared by every process, so what a burst leaves here would count against everyone's limit for as
 // long as the handle lived. Hence all but one go within two periods of their last use. A paused process
-// cannot do even that, so only the first quarter of the slots may ever be held idle.
+// cannot do even that, so only the first quarter of the slots may ever be held idle. And only a few are kept
+// for the sake of one with a large staging buffer, which others can take once its slot is free.
 #pragma once
 
 #include <algorithm>
@@ -32,9 +33,10 @@ class IdlePool {
   }
 
   // Keeps the item, or destroys it.
-  void put(std::unique_ptr<Item> item, uint32_t slot) noexcept {
+  void put(std::unique_ptr<Item> item, uint32_t slot, bool has_large_buffer = false) noexcept {
     std::unique_lock lock(mutex_);
-    if (items_.size() == items_max_ || (slot >= idle_slots_max && !items_.empty())) return;
+    if (items_.size() >= (has_large_buffer ? few : items_max_)) return;
+    if (slot >= idle_slots_max && !items_.empty()) return;
     items_.push_back(std::move(item));
     if (items_.size() == 1) return;
     lock.unlock();
@@ -49,6 +51,7 @@ class IdlePool {
 
  private:
   static constexpr uint32_t idle_slots_max = limits::slots_max / 4;
+  static constexpr size_t few = 8;
   static constexpr platform::Nanos period = 500 * platform::millisecond;
 
   std::optional<platform::Nanos> trim() {

@@ -40,7 +40,8 @@ Engine::~Engine() {
 void Engine::ReturnWorkspace::operator()(Workspace* workspace) const noexcept {
   workspace->end();
   if (engine->spare_.compare_exchange(nullptr, workspace)) return;
-  engine->idle_.put(std::unique_ptr<Workspace>(workspace), workspace->lane().slot());
+  const Lane& lane = workspace->lane();
+  engine->idle_.put(std::unique_ptr<Workspace>(workspace), lane.slot(), lane.has_large_buffer());
 }
 
 Engine::WorkspacePtr Engine::workspace() {

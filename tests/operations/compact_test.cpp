@@ -39,6 +39,23 @@ class Compact : public TinyApi {
     return compact(db(), options);
   }
 
+  // Our handle comes only once it has stopped.
+  std::unique_ptr<Child> stop_lone_compactor_at(const std::string& step) {
+    db().close();
+    auto compactor = stop_child_at(step, [&] {
+      Database database = Database::open(path(), options_);
+      compact(database, {.pace = full_speed});
+    });
+    reopen();
+    return compactor;
+  }
+
+  uint64_t space_taken() const {
+    struct stat status {};
+    EXPECT_EQ(stat(path().c_str(), &status), 0);
+    return status.st_blocks * 512;
+  }
+
   void expect_intact() {
     EXPECT_TRUE(now() == expected_);
     expect_sound(db());
@@ -89,10 +106,9 @@ TEST_F(Compact, ReportsTheExactLengths) {
 
 TEST_F(Compact, CanLeaveTheLengthAndStillGiveTheSpaceBack) {
   run({.shorten_file = false});
-  struct stat status {};
-  ASSERT_EQ(stat(path().c_str(), &status), 0);
-  EXPECT_GE(static_cast<uint64_t>(status.st_size), size_before_);
-  EXPECT_LT(static_cast<uint64_t>(status.st_blocks) * 512, size_before_ / 2);
+  EXPECT_LT(space_taken(), size_before_ / 2);
+  reopen();
+  EXPECT_GE(fs::file_size(path()), size_before_);
   expect_intact();
   EXPECT_LT(run().file_bytes_after, size_before_ / 2);
 }
@@ -163,9 +179,27 @@ TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingOldBytes) {
   expect_intact();
 }
 
-TEST_F(Compact, CommitsGoOnWhileItIsPausedBeforeTheTruncateAndOutlastThat) {
-  const auto compactor = stop_child_at("compact.before_truncate", [&] { run(); });
-  bulk_load("meanwhile", 20);
+TEST_F(Compact, BesideAnotherHandleGivesTheSpaceBackAndLeavesTheTruncateToTheLastClose) {
+  Child compactor([&] {
+    instrumented::on_step([](std::string_view step) {
+      if (step == "compact.before_truncate") raise(SIGKILL);
+    });
+    run();
+  });
+  EXPECT_TRUE(compactor.succeeds());
+  EXPECT_LT(space_taken(), size_before_ / 2);
+  EXPECT_GE(fs::file_size(path()), size_before_);
+  put(key_of(599), expected_["main"][key_of(599)] = "changed");
+  db().close();
+  EXPECT_LT(fs::file_size(path()), size_before_ / 2);
+  EXPECT_FALSE(fs::exists(path() + "-wal"));
+  reopen();
+  expect_intact();
+}
+
+TEST_F(Compact, ANewcomersCommitsGoOnWhileItIsPausedBeforeTheTruncateAndOutlastThat) {
+  const auto compactor = stop_lone_compactor_at("compact.before_truncate");
+  bulk_load("meanwhile", 3);
   expect_intact();
   compactor->resume();
   EXPECT_TRUE(compactor->succeeds());
@@ -173,35 +207,41 @@ TEST_F(Compact, CommitsGoOnWhileItIsPausedBeforeTheTruncateAndOutlastThat) {
   expect_intact();
 }
 
+TEST_F(Compact, NoCommitCountsOnRoomThatItsTruncateWillTake) {
+  const auto compactor = stop_lone_compactor_at("compact.before_truncate");
+  Options impatient = options_;
+  impatient.timeout = 100ms;
+  EXPECT_THAT([&] { put_rows(Database::open(path(), impatient), "more", numbered_rows(150, 900)); },
+              FailsWith(Errc::busy, "a compaction to shorten the file"));
+  const auto writer =
+      stop_child_at("commit.waits_for_truncate", [&] { put_rows(db(), "more", numbered_rows(150, 900)); });
+  expected_["more"] = numbered_rows(150, 900);
+  writer->resume();
+  compactor->resume();
+  EXPECT_TRUE(writer->succeeds());
+  EXPECT_TRUE(compactor->succeeds());
+  db().checkpoint();
+  expect_intact();
+}
+
 TEST_F(Compact, AKillBeforeTheTruncateHoldsUpNobody) {
-  const auto compactor = stop_child_at("compact.before_truncate", [&] { run(); });
-  compactor->kill();
+  stop_lone_compactor_at("compact.before_truncate")->kill();
   bulk_load("loaded", 3000);
   expect_intact();
 }
 
 TEST_F(Compact, ACheckpointWaitsForItsTruncateAndEndsNoSnapshot) {
-  std::optional<Snapshot> old;
-  Child compactor([&] {
-    instrumented::on_step([once = true](std::string_view step) mutable {
-      if ((step == "compact.wrote_zeros" && std::exchange(once, false)) || step == "compact.before_truncate")
-        raise(SIGSTOP);
-    });
-    run();
-  });
-  ASSERT_TRUE(compactor.stops());
-  old = db().snapshot();
+  const auto compactor = stop_lone_compactor_at("compact.before_truncate");
+  Snapshot old = db().snapshot();
   const Contents before = expected_;
   put(key_of(599), expected_["main"][key_of(599)] = "changed");
-  compactor.resume();
-  ASSERT_TRUE(compactor.stops());
   Options impatient = options_;
   impatient.timeout = 300ms;
   EXPECT_THAT([&] { Database::open(path(), impatient).checkpoint(); }, FailsWith(Errc::busy));
-  compactor.resume();
-  EXPECT_TRUE(compactor.succeeds());
+  compactor->resume();
+  EXPECT_TRUE(compactor->succeeds());
   db().checkpoint();
-  EXPECT_TRUE(contents_of(std::move(*old)) == before);
+  EXPECT_TRUE(contents_of(std::move(old)) == before);
   expect_intact();
 }
 
@@ -210,6 +250,8 @@ TEST_F(Compact, StillShrinksTheFileIfWritersAddPagesPastItsTail) {
   bulk_load("loaded", 300);
   compactor->resume();
   EXPECT_TRUE(compactor->succeeds());
+  EXPECT_LT(space_taken(), size_before_ * 2 / 3);
+  reopen();
   EXPECT_LT(fs::file_size(path()), size_before_ * 2 / 3);
   expect_intact();
 }

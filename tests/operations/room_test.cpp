@@ -93,6 +93,17 @@ TEST_F(Checkpoints, ThatKeepOldVersionsLeaveTheReserveAlone) {
   EXPECT_GE(fs::file_size(path_) / options_.geometry.page_bytes, end + 5 * image_blocks);
 }
 
+TEST_F(Checkpoints, TransactionsThatAreOpenTogetherAndCommitInTurnShareTheirStagingSpace) {
+  Database database = open();
+  const Table table = database.table("t");
+  const Pager witness(path_, options_);
+  std::deque<Transaction> transactions;
+  for (uint64_t turn = 0; turn < 100; ++turn)
+    transactions.emplace_back(database.begin()).put(table, "k", patterned(20'000, turn));
+  for (; !transactions.empty(); transactions.pop_front()) transactions.front().commit();
+  EXPECT_LT(witness.log().region()->handles.staging_bytes.load(), 100 * 20'000 * 3 / 4);
+}
+
 // A filler holds its segment between its steps.
 TEST_F(Checkpoints, AndManyFillersKeepTheLogWithinItsCap) {
   options_.geometry.segment_bytes = 1 << 20;
@@ -280,6 +291,62 @@ TEST_F(SmallDisk, ThatALoadHasFilledGetsItsSpaceBack) {
                 FailsWith(Errc::no_space));
     const CompactReport report = compact(database, {.pace = full_speed});
     EXPECT_LT(report.file_bytes_after, report.file_bytes_before / 2);
+  });
+}
+
+// The parameter is the step before its call. Rows are committed while it is paused there.
+class SmallDiskAndALateCompaction : public SmallDisk, public testing::WithParamInterface<const char*> {};
+
+TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) {
+  options_.timeout = std::chrono::milliseconds(500);
+  on_disk("size=24m", [&] {
+    {
+      Database database = open();
+      put_rows(database, "old", numbered_rows(200, 900));
+      database.checkpoint();
+      database.update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+    }
+    Child compactor([&] {
+      instrumented::on_step([is_late = false](std::string_view step) mutable {
+        if (step == GetParam() && !std::exchange(is_late, true)) raise(SIGSTOP);
+        if (step == "compact.gave_back" && is_late) raise(SIGKILL);
+      });
+      Database database = open();
+      compact(database, {.pace = full_speed});
+    });
+    ASSERT_TRUE(compactor.stops());
+    Database database = open();
+    caught(
+        [&] {
+          for (uint64_t row = 0; row < 400; ++row)
+            put_rows(database, "new", {{key_of(row), patterned(900, row)}});
+        },
+        Errc::busy);
+    compactor.resume();
+    ASSERT_TRUE(compactor.is_killed());
+    fill_disk();
+    database.checkpoint();
+    for (uint64_t turn = 0; turn < 300; ++turn) overwrite(database, turn);
+    database.checkpoint();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Calls, SmallDiskAndALateCompaction,
+                         testing::Values("compact.before_punch", "compact.before_truncate"));
+
+TEST_F(SmallDisk, ThatIsFullKeepsAReadersSnapshotBesideACompaction) {
+  on_disk("size=12m", [&] {
+    Database database = open();
+    put_rows(database, "above", numbered_rows(3000, 100));
+    const Table table = database.table("t");
+    database.update([&](Transaction& txn) { txn.drop_table(table); });
+    database.checkpoint();
+    Snapshot snapshot = open().snapshot();
+    fill_disk();
+    EXPECT_THAT([&] { compact(database, {.snapshot_wait = {}, .pace = full_speed}); },
+                FailsWith(Errc::busy, "older snapshot"));
+    EXPECT_TRUE(contents_of(std::move(snapshot)).at("above") == numbered_rows(3000, 100));
+    EXPECT_GT(compact(database, {.pace = full_speed}).released_bytes, 0);
   });
 }
 

@@ -254,7 +254,7 @@ void add_maintenance_commands(Program& program) {
       ->check(seconds_check())
       ->capture_default_str();
   compactor.add_flag("--keep-length", given->keep_length,
-                     "Leave a hole rather than shorten the file, which holds up checkpoints for an instant");
+                     "Leave a hole, and do not shorten the file now or at the last close");
 
   add("checkpoint", "Copy the log into the main file now", "  wharf checkpoint port.db", checkpoint);
 }

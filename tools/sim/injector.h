@@ -42,6 +42,7 @@ class Injector {
 
   Nanos longest_calm_since(Nanos time) const;  // with no new pause or kill
   bool exclusive_paused_since(Nanos time) const;
+  bool truncate_paused_since(Nanos time, Nanos joined_at) const;  // one that may hold up who came then
   bool recovery_paused_since(Nanos time) const;
 
  private:
@@ -54,7 +55,8 @@ class Injector {
     Nanos end;
     int64_t commits_left;  // by others, after which it ends at one of their named steps
     bool in_exclusive;
-    bool in_recovery;  // or removing the side files
+    bool in_recovery;     // or removing the side files
+    Nanos holds_up_from;  // by a truncate, the handles that came then or later
   };
 
   bool directed() const { return plan_.strike || !plan_.script.empty(); }

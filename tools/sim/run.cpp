@@ -113,6 +113,7 @@ class Director {
     process.opening = false;
     if (!handle) process.may_read_alone = false;
     process.attached = handle.has_value();
+    process.attached_at = world_.now();
     return handle;
   }
 

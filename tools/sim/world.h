@@ -6,6 +6,7 @@
 
 #include "base/fail.h"
 #include "check/history.h"
+#include "check/hold_ups.h"
 #include "check/live_blocks.h"
 #include "check/progress.h"
 #include "injector.h"
@@ -75,6 +76,7 @@ class World {
   FileSystem files;
   History history;
   Progress progress{*this};
+  HoldUps hold_ups{*this};
   LiveBlocks live_blocks;
   Backups backups;
   Upgrades upgrades{*this};

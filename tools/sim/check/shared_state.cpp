@@ -49,6 +49,7 @@ std::optional<int> exclusive_holder(const StoredFile& shared_file) {
 }
 
 bool is_truncating(const StoredFile& shared_file, int process) {
+  if (shared_file.size() < sizeof(SharedState)) return false;
   const SharedState& state = state_of(shared_file);
   constexpr size_t slots_in_use_max = 256;
   return std::ranges::any_of(std::span(state.slots).first(slots_in_use_max), [&](const Slot& slot) {

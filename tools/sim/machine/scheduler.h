@@ -35,6 +35,7 @@ struct Process {
   bool opening = false;
   bool asked_to_read_alone = false;
   bool attached = false;  // from the end of an open to the start of the close
+  Nanos attached_at = 0;
 
   // Set by its system calls.
   bool may_read_alone = false;   // it asked to, and then one failed for lack of space while it opened

@@ -1,6 +1,7 @@
 #include "workload/client.h"
 
 #include "base/hooks.h"
+#include "base/scope_exit.h"
 #include "workload/operations.h"
 
 namespace wharf::sim {
@@ -64,6 +65,7 @@ void Client::run() {
 bool Client::perform(Action action) {
   attempt_ = {
       .start = world_.now(), .called = world_.history.tick(), .may_wait_for_exclusive = !only_reads(action)};
+  const ScopeExit end([&]() noexcept { world_.hold_ups.end_action(); });
   try {
     dispatch(action);
     if (ticket_ && world_.random.one_in(3)) await_ticket();

@@ -20,6 +20,13 @@ bool kept_out_by_lone_reader(const World& world, const Attempt& attempt) {
   return world.scheduler.process().met_lone_reader_at >= attempt.start + patient_timeout * 9 / 10;
 }
 
+// Only a call that writes, on a handle that came once the compaction had found itself alone, and only if someone
+// needed a checkpoint or more room meanwhile.
+bool held_up_by_truncate(const World& world, const Attempt& attempt) {
+  return attempt.may_wait_for_exclusive && world.hold_ups.truncate_was_awaited_since(attempt.start) &&
+         world.injector.truncate_paused_since(attempt.start, world.scheduler.process().attached_at);
+}
+
 bool excused(const World& world, Errc code, const Attempt& attempt) {
   const Injector& injector = world.injector;
   const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
@@ -28,7 +35,8 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
              (attempt.opening && kept_out_by_lone_reader(world, attempt)) ||
-             (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start));
+             (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
+             held_up_by_truncate(world, attempt);
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
       return may_time_out(world, attempt) || interrupted;
     case Errc::interrupted:

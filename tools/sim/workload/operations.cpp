@@ -97,7 +97,11 @@ void Operations::use_standby(bool write) {
   world_.trace("reads the standby, at ", position_text(origin.position));
   Snapshot snapshot = standby->snapshot();
   Reader(world_, keys_, snapshot, *found->second).read_everything(visits_table);
-  for (const Damage& damage : check(*standby).damage) world_.violate("in the standby: ", damage.cause);
+  for (const Damage& damage : check(*standby).damage) {
+    if (damage.cause.find("simulated failure of read") != std::string::npos)
+      throw Error(Errc::io, damage.cause);
+    world_.violate("in the standby: ", damage.cause);
+  }
   // Apart from the modelled tables, so that a death now leaves the next restore a log to deal with.
   if (write)
     standby->update([](Transaction& change) { change.add(change.create_table(visits_table), "", 1); });
@@ -107,12 +111,15 @@ void Operations::compact() {
   const CompactOptions options{.snapshot_wait = std::chrono::milliseconds(world_.random.pick({1, 100})),
                                .shorten_file = !world_.random.one_in(3),
                                .pace = {.bytes_per_second = 0}};
-  const ExclusiveScope scope(world_.scheduler.process(), options.shorten_file);
   world_.trace("compacts");
-  unless(Errc::busy, "or allow a longer wait", [&] {
-    const CompactReport report = wharf::compact(database_, options);
-    if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
+  const bool nobody_held_pages = unless(Errc::busy, "but for the pages held", [&] {
+    unless(Errc::busy, "so no space was given back", [&] {
+      const CompactReport report = wharf::compact(database_, options);
+      if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
+    });
   });
+  if (!nobody_held_pages && !world_.hold_ups.met_held_pages())
+    world_.violate("a compaction gave up waiting for pages that nobody held");
 }
 
 // Looks for a commit that surely gave the key another value: its last word on the key was a put.

@@ -1,0 +1,49 @@
+#include "check/hold_ups.h"
+
+#include <algorithm>
+
+#include "world.h"
+
+namespace wharf::sim {
+
+void HoldUps::at_step(std::string_view step) {
+  const Thread* const self = &world_.scheduler.thread();
+  if (step == "commit.before_order") {
+    holders_.insert(self);
+    for (auto& [waiter, has_met] : met_holder_) has_met |= waiter != self;
+  } else if (step == "txn.disowns_later") {
+    failed_.insert(self->process);
+  } else if (step == "close.withdrawn") {
+    if (!self->process->attached) failed_.erase(self->process);  // or it has closed the standby
+  } else if (step == "compact.awaits_others") {
+    met_holder_[self] =
+        std::ranges::any_of(holders_,
+                            [&](const Thread* one) { return one != self && one->process->alive; }) ||
+        std::ranges::any_of(failed_, &Process::alive);
+  } else if (step == "compact.cannot_punch") {
+    cannot_punch_.insert(self);
+  } else if (step == "compact.looks_for_others") {
+    alone_at_[self->process] = cannot_punch_.contains(self) ? 0 : world_.now();
+  } else if (step == "checkpoint.waits_for_truncate" || step == "commit.waits_for_truncate") {
+    truncate_awaited_at_ = world_.now();
+  }
+}
+
+void HoldUps::end_action() {
+  const Thread* const self = &world_.scheduler.thread();
+  holders_.erase(self);
+  met_holder_.erase(self);
+  cannot_punch_.erase(self);
+}
+
+bool HoldUps::met_held_pages() const {
+  const auto found = met_holder_.find(&world_.scheduler.thread());
+  return found != met_holder_.end() && found->second;
+}
+
+std::optional<Nanos> HoldUps::alone_at(const Process& process) const {
+  const auto found = alone_at_.find(&process);
+  return found == alone_at_.end() ? std::nullopt : std::optional(found->second);
+}
+
+}  // namespace wharf::sim
