@@ -3,6 +3,8 @@
 #include "base/hooks.h"
 #include "tree/catalog.h"
 #include "tree/cursor.h"
+#include "tree/leaks.h"
+#include "tree/remains.h"
 #include "tree/warm.h"
 #include "tree/writer.h"
 
@@ -97,10 +99,25 @@ bool drain_layer(Chunk& pages, const Entry& entry, uint32_t rows_max) {
   return true;
 }
 
+// A discarded tree's leaves are freed unchanged, so reads of them would pass validation if their table ever had the same
+// root again. Hence this leaks that page, and returns a copy. A compaction frees it once older snapshots have ended.
+PageId leak_root(PageEditor& pages, PageId root) {
+  reached("txn.leaked_root");
+  const PageId copy = tree::create_tree(pages);
+  if (tree::is_readable(pages, root)) {
+    const tree::HeldNode held = tree::read_node(pages, root);
+    tree::copy_without_remains(held.node, {pages.create(copy), pages.body_bytes()});
+  }
+  pages.create(root);
+  tree::note_leaks(pages);
+  return copy;
+}
+
 // Gives the table a new, empty base in place of one that a layer erases whole.
-void replace_base(PageEditor& pages, const Entry& entry) {
+void replace_base(PageEditor& pages, const Entry& entry, bool may_have_readers) {
   tree::TableRecord table = table_of(pages, entry);
-  tree::discard_tree(pages, std::exchange(table.root, tree::create_tree(pages)));
+  const PageId old = std::exchange(table.root, tree::create_tree(pages));
+  tree::discard_tree(pages, may_have_readers ? leak_root(pages, old) : old);
   tree::update_table(pages, table);
   tree::Writer(pages, LayerEntry::parse(pages, entry.value).erased.root).erase("");
 }
@@ -173,6 +190,7 @@ struct Drain::Step {
   uint32_t set = 0;
   std::optional<Entry> entry;   // none if the set is to be retired
   bool replaces_table = false;  // it drops the table, or erases all of it
+  bool replaces_base = false;   // it erases all of it, and not leaf by leaf
 };
 
 // Creating or dropping a table reads only the catalogue, so no such entry is ever passed.
@@ -189,6 +207,7 @@ std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSe
                   std::string(tree::read_value(pages, directory.value(), buffer))};
       const uint64_t table = entry.key.table();
       bool replaces_table = entry.key.kind() == DirectoryKey::Kind::dropped;
+      bool replaces_base = false;
       if (!replaces_table) {
         const LayerEntry layer = LayerEntry::parse(pages, entry.value);
         if (const auto failure = failed_.find(layer.rows.id); failure != failed_.end()) {
@@ -197,10 +216,11 @@ std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSe
         }
         if (layer.created == 0) at_layer_ = layer.rows.id;
         replaces_table = erases_everything(pages, layer.erased.root);
+        replaces_base = replaces_table && (!is_committing_ || failed_once_.contains(layer.rows.id));
       }
       if (!replaces_table && passed_.contains(table)) continue;
       passed_.erase(table);
-      return Step{sets_passed_, std::move(entry), replaces_table};
+      return Step{sets_passed_, std::move(entry), replaces_table, replaces_base};
     }
     if (!has_entries || set.names_root != 0) return Step{sets_passed_};
     ++sets_passed_;
@@ -222,8 +242,8 @@ void Drain::take_steps(Chunk& pages, uint32_t rows_max) {
     }
     if (entry.key.kind() == DirectoryKey::Kind::dropped) {
       tree::discard_tree(pages, tree::drop_table(pages, entry.key.table()).root);
-    } else if (step->replaces_table) {
-      return replace_base(pages, entry);
+    } else if (step->replaces_base) {
+      return replace_base(pages, entry, is_committing_);
     } else if (!drain_layer(pages, entry, done == 0 ? rows_max : 1)) {
       return;
     }
@@ -241,6 +261,7 @@ void Drain::check_a_place_is_left() const {
 }
 
 bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets) {
+  is_committing_ = true;
   for (;;) {
     bool found = false;
     bool is_built = false;
@@ -255,7 +276,7 @@ bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* onl
       if (!must_finish_ && at_layer_ != 0 && sometimes("txn.passes_layer"))
         fail(Errc::io, lane.path(), "a test has this layer pass for stuck");
       if (beats_ != nullptr) beats_->add();
-      const bool moves_rows = at_layer_ != 0 && !step->replaces_table;
+      const bool moves_rows = at_layer_ != 0 && !step->replaces_base;
       const uint32_t rows = moves_rows ? warm_layer(lane, *step->entry, chunker.budget_pages()) : 1;
       lane.unpin();
       chunker.commit(lane, [&](Chunk& pages) {
@@ -269,6 +290,8 @@ bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* onl
     if (!error) return found;
     const bool is_the_logs = is_built && error->code() != Errc::limit_exceeded;
     if (at_layer_ == 0 || is_the_logs) throw Error(*error);
+    reached("txn.layer_failed");
+    if (failed_once_.insert(at_layer_).second) continue;
     reached("txn.layer_stuck");
     failed_.emplace(at_layer_, *error);
   }

@@ -5,10 +5,12 @@
 //
 // A layer whose step needs a page that cannot be read, or more than a commit holds, is *stuck*. It stays, as do
 // later layers of its table, and the drain goes past them. If a later set drops that table or erases all of it,
-// they are thrown away unread. Nothing records that a layer is stuck, so each Drain tries it afresh.
+// they are thrown away unread, and so is a base that an erase of all has failed to read. Nothing records that a
+// layer is stuck, so each Drain tries it afresh.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "txn/large/chunks.h"
 #include "txn/large/layer_set.h"
@@ -40,7 +42,9 @@ class Drain {
 
   platform::Counter* beats_;
   bool must_finish_;
+  bool is_committing_ = false;        // or else no transaction ever sees its edits
   std::map<uint64_t, Error> failed_;  // by the hidden id of a layer's rows
+  std::set<uint64_t> failed_once_;
   Stuck passed_;
   uint32_t sets_passed_ = 0;
   uint64_t at_layer_ = 0;  // the same id, of the layer that a failure would be blamed on

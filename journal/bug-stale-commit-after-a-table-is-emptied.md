@@ -1,0 +1,16 @@
+# A stale transaction committed after its table was erased whole and reloaded
+
+**Found by** a tester, which is a model, in plain use. A worker read a row; another process erased the whole table and loaded new rows; the worker's commit succeeded. Only 0.2.1 does it.
+
+**Cause.** Validation takes a read to hold while its table's root is the same page and its leaves are unchanged. The fix for [damaged tables](bug-damaged-table-stops-all-cleanup.md) had every large erase of a whole table
+swap in a new base and free the old leaves unchanged. The freed root was the first page to be reused, so the table often got it back.
+
+**Fix.** A table is erased leaf by leaf again. Its base is replaced only when that fails, and then the old root's page is leaked, so that the table cannot get it back. Compaction frees leaks only once older snapshots have ended.
+An id for the base, as layers have, would not protect the transactions of 0.2.0, which validate by the old rule.
+
+**Cost.** Erasing a large table whole takes as long as in 0.2.0.
+
+**Elsewhere.** A layer that becomes the table replaces a base of one empty leaf, which is changed if it is reused. Dropped tables' ids and layers' ids are never used again. The mover retires each leaf that it copies.
+A backup that cannot commit still replaces the base, in pages that no transaction sees.
+
+**Tests.** `EmptiedTable.*`. Without the fix the first commits in 7 of its 8 rounds.
