@@ -3,7 +3,7 @@
 // Nothing here is refused: what is wrong is noted as a doubt. A page is built as a read would build it, through
 // either copy of the root and of its map, and then from the log as far as that is sound. Where the root or the
 // map gives no answer, the newest copy of the page in any block takes its place, and is *stale*: it may lack
-// changes.
+// changes. A page is stale too if it has later ones than the others, from a checkpoint that was under way.
 #pragma once
 
 #include <memory>

@@ -137,6 +137,7 @@ class Salvage {
   // Returns the number of rows.
   uint64_t copy_tree(PageId root, const Range& keys, const Destination& to, BulkLoader* loader = nullptr) {
     uint64_t rows = 0;
+    std::optional<Destination> strays;
     const auto copy_row = [&](const PageRef& /*leaf*/, const std::string& key, const tree::Value& value) {
       const std::optional<Bytes> bytes = read_current_value(value);
       if (!bytes)
@@ -144,6 +145,11 @@ class Salvage {
       if (value.flag) {  // a layer's tombstone
         if (loader == nullptr) output_.take(key.size()).erase(to.table, key);
         return;
+      }
+      if (value.is_large() && walk_.is_below_stale()) {  // its pages may have gone to another value
+        if (!strays) strays = create(next_stray_name());
+        ++report_.stray_rows;
+        return output_.take(key.size() + bytes->size()).put(strays->table, key, *bytes);
       }
       ++rows;
       if (loader != nullptr) return loader->append(key, *bytes);

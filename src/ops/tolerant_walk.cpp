@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/scope_exit.h"
 #include "tree/check.h"
 #include "tree/value_pages.h"
 
@@ -45,7 +46,11 @@ void TolerantWalk::walk_node(Gap place, const VisitRow& visit, std::vector<Gap>&
     return gaps.push_back(std::move(place));
   }
   taken_[place.page] = true;
-  if (stale_reads_ != stale_before) note_stale(place, gaps);
+  const bool stale = stale_reads_ != stale_before;
+  if (stale) note_stale(place, gaps);
+  const ScopeExit leave([this, above = std::exchange(stale_above_, stale_above_ || stale)]() noexcept {
+    stale_above_ = above;
+  });
   const tree::Node& node = sound->node;
   const std::vector<std::string>& keys = sound->keys;
   if (node.is_leaf()) {

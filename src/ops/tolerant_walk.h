@@ -47,6 +47,8 @@ class TolerantWalk {
   // Nullopt if it is damaged. Good until the next call.
   std::optional<Bytes> read_value(const tree::Value& value);
 
+  // During a visit: whether the leaf, or a node above it, may be of another time than the pages that it names.
+  bool is_below_stale() const { return stale_above_; }
   bool is_taken(PageId id) const { return id >= taken_.size() || taken_[id]; }
   void mark_unused(tree::Run run);
   Orphans find_orphans();
@@ -77,6 +79,7 @@ class TolerantWalk {
   std::vector<bool> taken_;
   std::vector<bool> unused_;
   std::string value_;
+  bool stale_above_ = false;
 };
 
 // Runs `action`, and says whether it met no damage.

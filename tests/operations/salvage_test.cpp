@@ -145,6 +145,79 @@ class Damaged : public testing::Test {
 using Check = Damaged;
 using Salvage = Damaged;
 
+// By how many pieces of a checkpoint were made before the kill.
+class SalvageOfHalfACheckpoint : public Damaged, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr uint64_t large_rows = 60;
+
+  // Large values trade pages, and leaves split.
+  static void change(Database& database, uint64_t round) {
+    const Table table = database.table("first");
+    database.update([&](Transaction& transaction) {
+      for (uint64_t row = round % 3; row < large_rows; row += 3) transaction.erase(table, key_of(row * 50));
+    });
+    for (uint64_t row = large_rows - 3 + round % 3; row < large_rows; row -= 3) {
+      put_rows(database, "first",
+               {{key_of(row * 50), large_value(row, round)},
+                {key_of(row * 50 + 25) + "+", patterned(200, round)}});
+    }
+  }
+  static std::string large_value(uint64_t row, uint64_t round) { return patterned(3000, row * 10 + round); }
+
+  void SetUp() override {
+    expected_ = {{"first", numbered_rows(3000, 100)}};
+    for (uint64_t row = 0; row < large_rows; ++row)
+      expected_["first"][key_of(row * 50)] = large_value(row, 9);
+    Options options{.geometry = {.page_bytes = page_bytes, .segment_bytes = 1 << 20}};
+    put_rows(Database::open(path_, options), "first", expected_["first"]);
+    Child writer([&] {
+      Database database = Database::open(path_, options);
+      put_rows(database, "first", {{"last", "kept"}});
+      put_rows(database, "first", {{"lost", "the damage is here"}});
+      for (uint64_t round = 0; round < 3; ++round) change(database, round);
+      static std::atomic<int> pieces;
+      instrumented::always_choose("sweep.small_piece");
+      instrumented::on_step([](std::string_view step) {
+        if (step == "piece.ordered" && ++pieces == GetParam()) raise(SIGKILL);
+      });
+      database.checkpoint();
+    });
+    ASSERT_TRUE(writer.is_killed());
+  }
+
+  void expect_no_row_made_up_or_dropped_in_silence() {
+    const SalvageReport report = salvage(path_, target_);
+    const auto is_in_a_range = [&](const std::string& key) {
+      return std::ranges::any_of(report.losses, [&](const Loss& loss) {
+        return loss.table && key >= loss.keys.begin && (!loss.keys.end || key < *loss.keys.end);
+      });
+    };
+    Rows rescued = contents_of(target_).at("first");
+    for (const auto& [key, value] : expected_["first"])
+      EXPECT_TRUE((rescued.contains(key) && rescued[key] == value) || is_in_a_range(key)) << key;
+    for (uint64_t row = 0; row < large_rows; ++row) {
+      const auto found = rescued.find(key_of(row * 50));
+      EXPECT_TRUE(found == rescued.end() || found->second == large_value(row, 9) ||
+                  found->second == large_value(row, row % 3))
+          << row;
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, SalvageOfHalfACheckpoint, testing::Values(1, 3, 5, 7));
+
+TEST_P(SalvageOfHalfACheckpoint, WithNoLog) {
+  fs::remove(path_ + "-wal");
+  expect_no_row_made_up_or_dropped_in_silence();
+}
+
+TEST_P(SalvageOfHalfACheckpoint, WithADamagedLog) {
+  const size_t offset = read_file(path_ + "-wal").find("damage is here");
+  ASSERT_NE(offset, std::string::npos);
+  overwrite(path_ + "-wal", offset, "!");
+  expected_["first"]["last"] = "kept";
+  expect_no_row_made_up_or_dropped_in_silence();
+}
+
 TEST_F(Check, SaysWhichPageOfWhichTableIsDamagedEvenIfItIsCached) {
   const PageId leaf = pages_to("second", key_of(1500)).back();
   Database database = Database::open(path_);
