@@ -108,7 +108,7 @@ PageId leak_root(PageEditor& pages, PageId root) {
     const tree::HeldNode held = tree::read_node(pages, root);
     tree::copy_without_remains(held.node, {pages.create(copy), pages.body_bytes()});
   }
-  pages.create(root);
+  if (pages.can_store(root)) pages.create(root);
   tree::note_leaks(pages);
   return copy;
 }
