@@ -1,9 +1,13 @@
-# A read-only open sets off watchers of the main file
+# A read sets off file watchers
 
-Found by a tester, who is a model. **It is still open.**
+**Still open.** Found by a tester, which is a model. A program that reloads a database at `IN_CLOSE_WRITE` reloads for ever, though its handle is read-only.
 
-**Cause.** A read-only handle opens the main file for writing if it may, and Linux reports `IN_CLOSE_WRITE` for any such description, written or not. A first opener needs one for its exclusive lock.
+**Cause.** The kernel reports the close of any description that could write. A read-only handle opens the main file for writing if it may: as the first opener it needs an exclusive lock, which Linux gives only to such a description, and
+as the last closer it checkpoints what others committed.
 
-**What was weighed.** Working alone, as a reader without write access does, would keep writers out. Shared locks and a test could stand in for the exclusive one, but that handle may still recover,
-close last, or have to prove its right to write. It would then need a second description in mid-session, with its locks divided between the two and its rights perhaps gone.
-That changes how handles exclude each other, and was not built. A watcher can use `wait_for_commit` instead.
+**Built:** a read-only handle opens the file only for reading. The script then passes. But that handle cannot start a session that others may join, so it works alone, and a writer's open gave `busy` while it was there.
+That breaks promise 6, and was not kept.
+
+**Not built:** taking shared locks and then looking for other holders, in place of the first opener's exclusive lock, and opening the file for writing only when there is something to write. That replaces the exclusion that recovery rests on, and must hold
+against running processes of 0.2.0. The header's turn, snapshots on btrfs and the proof of write access in a sticky directory need exclusive locks too, so one handle's locks would lie on two descriptions, and no longer end together. A slip there lets two processes recover or close
+one file at once, which loses commits, where the bug costs a reload.

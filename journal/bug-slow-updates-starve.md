@@ -38,9 +38,12 @@ written again, so no rule of the protocol changes. `db-shm` grows by at most fou
 [wipe the file](bug-power-cut-without-journal-wipes-main-file.md), so it stays. A buffer that a slot's last owner may have left records in is not replaced either, or brief handles would
 lengthen `db-shm` at every opening.
 
+Giving a new file the room of a whole group of pages from its first commit was built. The script then passes, but with 1,000 commits the wait comes in the 229th, where it came in the 9th, and a database of one row
+takes 1,984 KiB, not 268. Any headroom is outrun by a burst, so that was not kept. To order the commit first and sync later puts data at risk: any process may flush it meanwhile, one of 0.2.1 too,
+and that flush is what wipes the file.
+
 ## Left open
 
 | script | why |
 |---|---|
 | `staging-space-stays` | A buffer belongs to its slot, and the next owner takes it to have disk space. If it were punched out, a process of 0.2.0 that took the slot would die of SIGBUS on a full disk. Passing buffers between a handle's lanes might work, but two slots with one buffer would overwrite ordered records. It was not tried |
-| `cached-read-waits-out-disk-stall` | The kernel holds up a store to a mapped page. The one known cure is to announce snapshots [by lock](snapshots-by-lock.md) on ext4 too, at about 12 µs for each. That is not done |

@@ -21,6 +21,7 @@ Tests: `Retention.*`.
 
 ## Still open: `many-snapshots-of-hot-rows-expire`
 
-Over 2,000 snapshots that each see other contents of the same 64 pages give one group a past of 512 MiB, and all expire. A line has one place for a past, of under 1 GiB, so using all of that only moves the bug to 4,000.
+Over 2,000 snapshots that each see other contents of the same 64 pages give one group a past of 512 MiB, and all expire. A line has one place for a past, of under 1 GiB, so using all of that only moves the bug.
+That was built: the script's 2,300 snapshots then pass, and 4,500 expire at 1,859 of 16,384 MiB. It also doubles the memory that a checkpoint may need, so it was not kept.
 To spare the oldest, some younger ones must lose their versions. But a root can only say that all below a position have expired, so those readers, and any of 0.2.0, would be given an older row with no error.
 Either cure needs a new format.
