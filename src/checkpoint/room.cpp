@@ -101,6 +101,15 @@ uint64_t growth_step(const Region& region, uint64_t blocks) {
   return std::min(std::max(blocks / growth_share, grown / recent_growth_share), zone);
 }
 
+// False if it was no higher.
+template <class Word>
+bool lower(Atomic<Word>& word, Word value) {
+  for (Word seen; (seen = word.load()) > value;) {
+    if (word.compare_exchange(seen, value)) return true;
+  }
+  return false;
+}
+
 // Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here.
 void sync_allocation(const Region& region, const FileSet& files) {
   const platform::Nanos began = platform::now();
@@ -109,19 +118,27 @@ void sync_allocation(const Region& region, const FileSet& files) {
 }
 
 // By fallocate, which never shortens the file: a late call that set the length could cut off a successor's
-// blocks. The word is swapped, not raised, so that a call from before a compaction does not count.
-void allocate_to(const Region& region, const FileSet& files, uint64_t blocks,
-                 const std::function<bool()>& is_off = {}) {
+// blocks. A call that a compaction may have undone does not count.
+void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
   Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
   uint64_t synced_from = UINT64_MAX;
-  for (uint64_t before; (before = allocated.load()) < blocks; allocated.compare_exchange(before, blocks)) {
+  for (uint64_t before; (before = allocated.load()) < blocks;) {
+    const auto may_be_undone = [&, changes = region->checkpoint.doubt.key()] {
+      const Pair now = region->checkpoint.doubt.load();
+      return now.key != changes && Extent::unpack(now.value).first < blocks;
+    };
     // One who lost the swap to another grower has synced all this already. In a crowd, more syncs would stall the sweep.
     const bool needs_sync = before < std::exchange(synced_from, before);
     needs_sync ? reached("room.before_allocate") : reached("room.lost_to_another_grower");
     region.check_exactly();
     files.main().allocate(before * region.page_bytes(), (blocks - before) * region.page_bytes());
     if (needs_sync) sync_allocation(region, files);
-    if (is_off && is_off()) return;
+    reached("room.allocated");
+    if (!may_be_undone()) allocated.compare_exchange(before, blocks);
+    if (!may_be_undone()) continue;
+    reached("room.allocation_undone");
+    lower(allocated, before);
+    synced_from = UINT64_MAX;
   }
 }
 
@@ -150,15 +167,6 @@ void fill_holes(const Region& region, const platform::File& file) {
     region.check_exactly();
     file.allocate(offset, std::min(step, end - offset));
   }
-}
-
-// False if it was no higher.
-template <class Word>
-bool lower(Atomic<Word>& word, Word value) {
-  for (Word seen; (seen = word.load()) > value;) {
-    if (word.compare_exchange(seen, value)) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -241,15 +249,23 @@ Extent settle_doubt(const Region& region, const FileSet& files) {
   const Extent doubt = Extent::unpack(seen.value);
   if (doubt.count == 0 || is_announced(region, doubt)) return doubt;
   reached("room.settles_doubt");
-  const bool is_whole = succeeds([&] {
-    if (is_truncate(doubt) || blocks_needed(region) <= doubt.first)
-      return void(lower<uint64_t>(region->checkpoint.room.blocks_allocated, doubt.first));
-    const Grid grid = grid_of(region);
-    region.check_exactly();
-    files.main().allocate(grid.offset_of_block(doubt.first), grid.offset_of_block(doubt.count));
-    sync_allocation(region, files);
-  });
-  if (is_whole) region->checkpoint.doubt.compare_exchange(seen, {seen.key + 1, 0});
+  Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
+  const auto clear = [&] {
+    region->checkpoint.doubt.compare_exchange(seen, {seen.key + 1, Extent{doubt.first, 0}.pack()});
+  };
+  if (is_truncate(doubt) || blocks_needed(region) <= doubt.first) {
+    lower<uint64_t>(allocated, doubt.first);
+    clear();
+    lower<uint64_t>(allocated, doubt.first);  // for a grower that came between the two
+  } else {
+    succeeds([&] {
+      const Grid grid = grid_of(region);
+      region.check_exactly();
+      files.main().allocate(grid.offset_of_block(doubt.first), grid.offset_of_block(doubt.count));
+      sync_allocation(region, files);
+      clear();
+    });
+  }
   return doubtful_blocks(region);
 }
 
@@ -307,14 +323,11 @@ bool should_grow_ahead(const Region& region) {
   return region->checkpoint.room.growth_wanted.get() != 0;
 }
 
-// Not beside a compaction's call, which spares only what is needed.
 void grow_ahead(const Region& region, const FileSet& files) {
   region->checkpoint.room.growth_wanted.set(0);
-  const Pair doubt = region->checkpoint.doubt.load();
-  if (doubt.value != 0) return;
+  if (doubtful_blocks(region).count != 0) return;
   const uint64_t needed = blocks_needed(region);
-  allocate_to(region, files, needed + growth_step(region, needed),
-              [&] { return region->checkpoint.doubt.key() != doubt.key; });
+  allocate_to(region, files, needed + growth_step(region, needed));
 }
 
 uint32_t groups_per_tight_piece(const Region& region) {

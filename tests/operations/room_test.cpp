@@ -78,6 +78,25 @@ TEST_F(Checkpoints, ASessionDoesNotAllocateTheWholeFileAgain) {
             row_count * 100);
 }
 
+TEST_F(Checkpoints, CountOnNoAllocationThatACompactionHasUndone) {
+  load();
+  const Pager pager(path_, options_);
+  const Region& region = pager.log().region();
+  restore_reserve(region, pager.files());
+  const auto& allocated = region->checkpoint.room.blocks_allocated;
+  const auto first = static_cast<uint32_t>(allocated.load());
+  instrumented::on_step([&, once = true](std::string_view step) mutable {
+    if (step != "room.allocated" || !std::exchange(once, false)) return;
+    ASSERT_TRUE(try_give_up(region, {first, UINT32_MAX - first}));
+    fs::resize_file(path_, uint64_t{first} * region.page_bytes());
+    settle_doubt(region, pager.files());
+  });
+  grow_ahead(region, pager.files());
+  instrumented::on_step(nullptr);
+  EXPECT_GT(allocated.load(), first);
+  EXPECT_GE(fs::file_size(path_), allocated.load() * region.page_bytes());
+}
+
 TEST_F(Checkpoints, ThatKeepOldVersionsLeaveTheReserveAlone) {
   load();
   const Pager witness(path_, options_);
@@ -281,6 +300,17 @@ TEST_F(SmallDisk, WhoseStagingSpaceLargeCommitsHaveTakenLetsNewHandlesOverwrite)
     }
     std::vector<Database> handles;
     for (uint64_t turn = 1; turn <= 12; ++turn) overwrite(handles.emplace_back(open()), turn);
+  });
+}
+
+TEST_F(SmallDisk, ThatGivesTheNextSessionABlockLessTakesOverwrites) {
+  options_.geometry = {.index_buckets = 1024};
+  on_disk("size=48m", [&] {
+    crash_after(path_, options_, [](Database& database) { overwrite(database, 0); });
+    fs::resize_file(path_ + "-shm", fs::file_size(path_ + "-shm") - 4096);
+    fill_disk();
+    const Database database = open();
+    for (uint64_t turn = 1; turn < 100; ++turn) overwrite(database, turn);
   });
 }
 

@@ -133,8 +133,10 @@ void gaps_on_full_disk(Plan& plan) {
   plan.script.insert(plan.script.end(), 200, {.step = "commit.after_order", .fault = Fault::fill_disk});
 }
 
+// Only one who is alone truncates, so the others must come and go.
 void growth_during_compaction(Plan& plan) {
   shrinking(plan);
+  plan.actions[reopen] = 4;
   plan.script = {{.step = "compact.before_truncate", .fault = Fault::pause},
                  {.step = "checkpoint.waits_for_truncate", .fault = Fault::wake, .one_in = 8}};
 }

@@ -98,8 +98,7 @@ void Operations::use_standby(bool write) {
   Snapshot snapshot = standby->snapshot();
   Reader(world_, keys_, snapshot, *found->second).read_everything(visits_table);
   for (const Damage& damage : check(*standby).damage) {
-    if (damage.cause.find("simulated failure of read") != std::string::npos)
-      throw Error(Errc::io, damage.cause);
+    if (damage.cause.find("simulated failure of ") != std::string::npos) throw Error(Errc::io, damage.cause);
     world_.violate("in the standby: ", damage.cause);
   }
   // Apart from the modelled tables, so that a death now leaves the next restore a log to deal with.
