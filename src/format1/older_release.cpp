@@ -25,6 +25,8 @@ constexpr uint64_t own_reader_bytes = 2;
 constexpr int sightings_to_refuse = 200;
 constexpr platform::Nanos nap = 5 * platform::millisecond;
 
+constexpr uint64_t unsigned_bytes_max = disk_sector_bytes + 16;  // with its note of how far the log had got
+
 // How "-shm" starts.
 struct SessionHeader {
   static constexpr uint64_t signature = 0x6D68'7366'7261'6857;  // "Wharfshm"
@@ -37,12 +39,16 @@ struct SessionHeader {
   uint64_t through_overlay;
 };
 
-// A reader that works alone locks its own byte only at the end of its open. The kernel names just one of the locks on
-// a byte, so until then one of our readers can hide it.
+// One that works alone locks its own byte only at the end of its open. A query names just one of the locks on a byte,
+// so until then one of our readers can hide it from that.
+bool has_older_reader(const File& main) {
+  const std::optional<platform::ByteRange> lock = main.find_lock(frozen_byte, 1);
+  return lock && ((lock->offset == frozen_byte && lock->size == 1) ||
+                  platform::lists_lock_on_byte(main.status().identity.inode, frozen_byte));
+}
+
 bool has_older_handle(const File& main) {
-  const std::optional<platform::ByteRange> reader = main.find_lock(frozen_byte, 1);
-  return (reader && reader->offset == frozen_byte && reader->size == 1) ||
-         main.locked_by_another(first_own_byte, INT64_MAX - first_own_byte);
+  return has_older_reader(main) || main.locked_by_another(first_own_byte, INT64_MAX - first_own_byte);
 }
 
 // Such a lock may hide an older handle's, and is no sign of one.
@@ -110,11 +116,14 @@ void end_last_session(const File& main) {
     if (!file || file->locked_by_another(0, INT64_MAX)) continue;
     std::array<char, disk_sector_bytes> start{};
     const bool empty = file->read(0, start) == 0;
-    // The first release wrote the signature only once it had recovered.
-    const bool unsigned_yet = std::string_view(suffix) == "-shm" && all_zeros(start);
+    // The first release wrote the signature only once it had recovered. A longer file may be a user's, and so may a
+    // flagged one after `chmod -R +t`.
+    const bool unsigned_yet =
+        std::string_view(suffix) == "-shm" && all_zeros(start) && file->status().size <= unsigned_bytes_max;
+    const bool flagged = file->is_flagged() && !main.is_flagged();
     if (load<SessionHeader>(start.data()).magic == SessionHeader::signature) {
       file->write(offsetof(SessionHeader, session), bytes_of(uint32_t{0}));
-    } else if (!empty && !unsigned_yet && !file->is_flagged()) {
+    } else if (!empty && !unsigned_yet && !flagged) {
       continue;
     }
     platform::remove_file(file->path());

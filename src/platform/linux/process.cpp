@@ -6,12 +6,15 @@
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <ctime>
 #include <system_error>
+#include <vector>
 
+#include "base/checksum.h"
 #include "base/fail.h"
 #include "platform/linux/affinity.h"
 #include "platform/linux/clock.h"
@@ -90,6 +93,26 @@ uint64_t random_u64() {
     fail(Errc::io, "getentropy", std::generic_category().message(errno));
   }
   return value;
+}
+
+uint64_t disk_tag(uint64_t device) {
+  const std::string folder = concat("/sys/dev/block/", major(device), ":", minor(device));
+  return checksum(start_of_proc_file("/proc/sys/kernel/random/boot_id") +
+                      start_of_proc_file((folder + "/diskseq").c_str()) +
+                      start_of_proc_file((folder + "/../diskseq").c_str()),
+                  device);
+}
+
+// A line ends with "DEVICE:INODE FIRST LAST". That device is not always the one that a file shows.
+bool lists_lock_on_byte(uint64_t inode, uint64_t offset) {
+  Description file;
+  if (!file.open([] { return open("/proc/locks", O_RDONLY | O_CLOEXEC); })) return false;
+  std::string list;
+  std::vector<char> part(64 << 10);
+  for (ssize_t size = 0;
+       (size = uninterrupted([&] { return read(file.descriptor(), part.data(), part.size()); })) > 0;)
+    list.append(part.data(), size);
+  return list.find(concat(":", inode, " ", offset, " ", offset, "\n")) != std::string::npos;
 }
 
 int process_id() {

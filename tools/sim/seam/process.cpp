@@ -182,6 +182,14 @@ uint64_t random_u64() {
   return World::current().random.next();
 }
 
+uint64_t disk_tag(uint64_t /*device*/) {
+  return 0;
+}
+
+bool lists_lock_on_byte(uint64_t /*inode*/, uint64_t /*offset*/) {
+  return false;
+}
+
 int process_id() {
   return World::current().scheduler.process().id;
 }
