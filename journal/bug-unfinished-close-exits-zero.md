@@ -17,3 +17,6 @@ would have cost that everywhere. And a session that grew into length which the f
 A grower that loses a race syncs again only if a compaction has given blocks back meanwhile: syncing each time made a crowd displace the checkpointer, in the simulator.
 
 **Tests.** `command.maintenance` is the last to close a long log with a timeout of 0, and one whose checkpoint has no room. `Growth.TakesFewStepsWhereSyncsAreSlow`.
+
+**It reopened by the path's text,** which a model found by reading. If a link had been pointed elsewhere meanwhile, the command closed that other database and succeeded.
+It now goes on only with the file that it wrote, and otherwise gives status 8. `command.maintenance` shows it.

@@ -39,12 +39,16 @@ class Program {
   int run(int argument_count, char** arguments);
 
  private:
+  using FileId = std::pair<uint64_t, uint64_t>;
+
+  std::optional<FileId> file_at_path() const;
   int run_command(int argument_count, char** arguments);
   bool finish_closing() const;
 
   CLI::App app_;
   mutable std::vector<Database> opened_;  // to be closed last, where a failure can be reported
   mutable bool opened_to_write_ = false;
+  mutable std::optional<FileId> opened_file_;  // what the path led to then
   std::string path_;
   double timeout_seconds_ = 10;
   Exit result_ = success;

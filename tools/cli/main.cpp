@@ -1,4 +1,6 @@
 // The `wharf` command.
+#include <sys/stat.h>
+
 #include "commands.h"
 #include "formats/bytes.h"
 
@@ -106,22 +108,33 @@ void Program::check_output(const std::string& name) const {
   }
 }
 
+std::optional<Program::FileId> Program::file_at_path() const {
+  struct stat status {};
+  if (stat(path_.c_str(), &status) != 0) return std::nullopt;
+  return FileId(status.st_dev, status.st_ino);
+}
+
 Database Program::open(Use use) const {
   const bool writes = use != Use::read && use != Use::follow;
   opened_to_write_ |= writes;
-  return opened_.emplace_back(Database::open(path_, {.create = use == Use::create,
-                                                     .read_only = !writes,
-                                                     .timeout = duration_of(timeout_seconds_),
-                                                     .interrupted = stop_requested,
-                                                     .read_alone_if_full = use != Use::follow}));
+  opened_.emplace_back(Database::open(path_, {.create = use == Use::create,
+                                              .read_only = !writes,
+                                              .timeout = duration_of(timeout_seconds_),
+                                              .interrupted = stop_requested,
+                                              .read_alone_if_full = use != Use::follow}));
+  if (opened_.size() == 1) opened_file_ = file_at_path();
+  return opened_.back();
 }
 
 // A last close ends at the timeout, however well it is getting on. With nobody else attached there is nobody to wait
 // for, so this goes on until the main file is whole.
 bool Program::finish_closing() const {
+  const std::optional<FileId> written = opened_file_;
+  if (file_at_path() != written) return false;  // the path leads to another database by now
   try {
     Database database = open(Use::change);
     opened_.pop_back();
+    if (opened_file_ != written) return false;
     for (bool done = false; !done && database.attachments().size() == 1;) {
       try {
         database.checkpoint();

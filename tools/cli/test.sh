@@ -409,6 +409,20 @@ test_maintenance() {
   wharf del hurried t absent --timeout 0
   [[ ! -e hurried-wal ]] || fail 'a command that succeeded left its log'
 
+  ln -s hurried current
+  "$command_path" watch hurried >/dev/null 2>said &
+  local watcher=$! code=0
+  until_file_has said watching
+  numbered_rows b 20000 | wharf load hurried
+  {
+    numbered_rows c 5000 # more than a pipe holds, so the command has opened the database
+    kill -KILL $watcher
+    while [[ -e /proc/$watcher/exe ]]; do sleep 0.01; done
+    ln -sfn tidy current
+  } | wharf load current --timeout 0 2>/dev/null || code=$?
+  wait $watcher || true
+  [[ $code != 0 || ! -e hurried-wal ]] || fail 'a command closed the database that had taken its name, and succeeded'
+
   wharf put no-room t k old
   exits 8 'No space left' with_faults put no-room t k new
   exits 0 new with_faults get no-room t k
