@@ -8,3 +8,7 @@
 One that is still in use when it is set aside keeps its space.
 
 **Tests.** `Whereabouts.ALogThatIsSetAsideKeepsItsCommitsButNotItsEmptySpace`, `command.maintenance`.
+
+**Purged rows stay in them** (`everyday/deleted-cache-stays-in-logs`), and no opener can safely do better. `rm data.mdb` and `mv data.mdb` to another disk leave the same directory: the inode is freed either way, and
+nothing in the log says where its main file went. After the move, those rows are confirmed commits with no other copy. A checkpoint at exit would not help, since the log names the roots. Closing at exit would, but
+the program's other threads and later exit handlers may still use the environment, as LMDB allows.

@@ -15,7 +15,8 @@ is not published yet, which may never be. No second piece of code decides which 
 | blank the rows in the copy | under a layer set, dead and live rows share leaves, and a mistake blanks live ones |
 
 **Cost.** The next increment stores every page, since this backup has pages that the database never had. So the commit is still tried first. Freeing takes little memory, but draining copies each
-leaf that it changes. It stops at 1 GiB, and the rows under what is left of that layer set are then in the backup.
+leaf that it changes. It used to stop at 1 GiB, and the rows under what was left of that layer set were in the backup. Such copies now go to a file with no name, which takes room beside the backup.
+Only a stream whose `TMPDIR` is full still stops there. With no limit on memory, the system might kill the backup.
 
 A read error in that work fails the backup. If it were passed over, one that had gone by the time of the copying would leave erased rows in it, as a tester (a model) showed.
 

@@ -1,23 +1,35 @@
-// A closed file may be an older copy that was put back. It cannot know what followed it, but it can keep clear of
-// the positions that were used meanwhile, which tickets and backups name.
+// A file may be an older copy that was put back. It cannot know what followed it, but it can keep clear of the
+// positions that were used meanwhile, which tickets and backups name.
 //
-// A closer notes when the file last changed. No program can set that time back, so a copy has a later one. So has a
-// file that was only renamed or given other rights. A session on any of these skips generations, and then treats
-// earlier tickets as it does after a crash. Both notes are hints, and an older release ignores them.
+// A closer notes when the file last changed, and on which disk. No program can set that time back, so a copy has a
+// later one. So has a file that was only renamed or given other rights, and a crashed file shows nothing either way.
+// A session on any of these skips generations, and so ends a *run*: positions that are all this history's own.
+//
+// Every note is a hint. Without one Wharf knows less, and an older release ignores them.
 #pragma once
 
 #include "files/file_header.h"
+#include "log/scanner.h"
 
 namespace wharf {
 
 // For the mark that has just been written. It does not sync.
 void note_closing_time(const platform::File& file, const ClosedMark& mark);
-// How many more than usual a session on this closed file must skip.
-Generation generations_to_skip(const platform::File& file, const ClosedMark& mark);
+// How many more than usual a session on this file must skip.
+Generation generations_to_skip(const platform::File& file, const FileHeader& header, const LogSurvey& survey);
 
-// Notes that no commit of this history lies between the two, if they are that far apart. Only the last such stretch is
-// remembered. It does not sync.
-void note_skipped(const platform::File& file, uint64_t database_id, Generation floor, Generation first);
-bool was_skipped(const platform::File& file, uint64_t database_id, LogPosition position);
+// Sessions that an older release begins may use another history's positions. Ours show in their number, and in a note
+// that goes with their in-use mark.
+uint32_t session_number_for(HistoryTag tag);
+bool kept_clear(const platform::File& file, uint64_t database_id, HistoryTag tag);
+
+// Call it before the session's in-use mark is written. It does not sync.
+void note_session(const Region& region, const platform::File& file);
+// Remembers the run that the session inherited, if it has ended it. It does not sync.
+void note_ended_run(const Region& region, const platform::File& file) noexcept;
+
+enum class Whose { own, anothers, unknown };
+// Which history a position that the session has passed was used by.
+Whose whose_position(const Region& region, const platform::File& file, LogPosition position);
 
 }  // namespace wharf

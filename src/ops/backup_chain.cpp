@@ -13,7 +13,13 @@ namespace {
        "; give a full backup and then each of its increments, oldest first");
 }
 
-[[noreturn]] void fail_other_versions(const BackupReader& reader) {
+[[noreturn]] void fail_out_of_order(const BackupReader& reader, const Origin& under) {
+  fail_order(reader.name(), "is out of order: it holds the changes from position ", reader.header().since,
+             " to ", reader.header().position, ", but those from ", under.next_since, " come next");
+}
+
+[[noreturn]] void fail_other_versions(const BackupReader& reader, const Origin& under) {
+  if (reader.header().since > under.next_since) fail_out_of_order(reader, under);
   const BackupFrame& frame = reader.frame();
   fail(Errc::corrupt, reader.name(), "needs other versions of pages ", frame.first, " to ",
        frame.first + frame.count - 1,
@@ -27,6 +33,10 @@ void fail_without_base(const std::string& increment) {
   fail_order(increment, "is an increment, and has no full backup to build on");
 }
 
+Origin BackupChain::top() const {
+  return last_ ? origin_of(*last_) : standby_.value().origin;
+}
+
 void BackupChain::check_next(const BackupReader& reader) const {
   const BackupHeader& next = reader.header();
   if (next.since == 0) {
@@ -34,15 +44,14 @@ void BackupChain::check_next(const BackupReader& reader) const {
     return;
   }
   if (!last_ && !standby_) fail_without_base(reader.name());
-  const Origin under = last_ ? origin_of(*last_) : standby_->origin;
+  const Origin under = top();
   if (under.database_id != next.database_id ||
       (last_ && (last_->page_bytes != next.page_bytes || last_->segment_bytes != next.segment_bytes))) {
     fail_order(reader.name(), "is an increment of another database");
   }
-  if (next.since > under.next_since || next.position < under.position) {
-    fail_order(reader.name(), "is out of order: it holds the changes from position ", next.since, " to ",
-               next.position, ", but those from ", under.next_since, " come next");
-  }
+  // A backup that left out unfinished work asks for more than most increments need. The digests decide about those.
+  const bool reaches = next.since <= under.next_since || next.since < under.position + 8;
+  if (!reaches || next.position < under.position) fail_out_of_order(reader, under);
 }
 
 void BackupChain::append(BackupReader& reader, Meter& meter, const Output& output) {
@@ -56,7 +65,7 @@ void BackupChain::append(BackupReader& reader, Meter& meter, const Output& outpu
     } else {
       reached("restore.keeps_pages");
       if (!last_) take_from_standby(reader, output);
-      if (!has_pages(frame)) fail_other_versions(reader);
+      if (!has_pages(frame)) fail_other_versions(reader, top());
     }
     for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
       checksums_[id / run_pages].in_use |= uint64_t{1} << id % run_pages;
@@ -89,11 +98,11 @@ void BackupChain::take(ByteSpan pages, uint32_t page_bytes, const Output& output
 void BackupChain::take_from_standby(const BackupReader& reader, const Output& output) {
   PageReader& pages = *standby_.value().pages;
   const BackupFrame& frame = reader.frame();
-  if (pages.page_bytes() != reader.header().page_bytes) fail_other_versions(reader);
+  if (pages.page_bytes() != reader.header().page_bytes) fail_other_versions(reader, top());
   pages.prefetch(frame.first, frame.count);
   for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
     PageRef page;
-    if (caught([&] { page = pages.read(id); }, Errc::corrupt)) fail_other_versions(reader);
+    if (caught([&] { page = pages.read(id); }, Errc::corrupt)) fail_other_versions(reader, top());
     take({page.body() - sizeof(PageHeader), pages.page_bytes()}, pages.page_bytes(), output);
   }
 }

@@ -40,6 +40,7 @@ class BackupChain {
     uint64_t in_use;  // those that the last backup has
   };
 
+  Origin top() const;  // what the next backup goes on
   void take(ByteSpan pages, uint32_t page_bytes, const Output& output);
   void take_from_standby(const BackupReader& reader, const Output& output);
   bool has_pages(const BackupFrame& frame) const;

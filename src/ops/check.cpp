@@ -4,49 +4,15 @@
 #include "base/page_image.h"
 #include "ops/fork_guard.h"
 #include "ops/live_pages.h"
-#include "ops/meter.h"
+#include "ops/metered_pages.h"
 #include "ops/page_runs.h"
 #include "store/audit.h"
+#include "tree/leaks.h"
 #include "txn/merge.h"
 
 namespace wharf {
 namespace ops {
 namespace {
-
-// Counts the pages that are read, and reads ahead while they follow one another closely.
-class MeteredPages final : public PageReader {
- public:
-  MeteredPages(PageReader& pages, Meter& meter)
-      : PageReader(pages.body_bytes(), pages.path()), pages_(pages), meter_(meter) {}
-
-  PageRef read(PageId id) override {
-    note(id);
-    return pages_.read(id);
-  }
-
-  void read_into(PageId id, MutableBytes body) override {
-    note(id);
-    pages_.read_into(id, body);
-  }
-
-  void prefetch(PageId first, uint32_t count) override { pages_.prefetch(first, count); }
-
- private:
-  static constexpr uint32_t stride_max = 4;
-  static constexpr uint32_t streak_min = 8;
-  static constexpr uint32_t read_ahead_pages = 256;
-
-  void note(PageId id) {
-    meter_.add(page_bytes());
-    streak_ = id - std::exchange(last_, id) <= stride_max ? streak_ + 1 : 0;
-    if (streak_ % (read_ahead_pages / 2) == streak_min) pages_.prefetch(id, read_ahead_pages);
-  }
-
-  PageReader& pages_;
-  Meter& meter_;
-  PageId last_ = 0;
-  uint32_t streak_ = 0;
-};
 
 // Runs `action`, and lists the damage that it finds under `page`.
 void note_damage(CheckReport& report, PageId page, const char* owner, const std::function<void()>& action) {
@@ -120,7 +86,10 @@ CheckReport check_database(Database& database, const Pace& pace) {
   }
 
   uint64_t pages_expected = 0;
-  succeeds([&] { pages_expected = tree::pages_in(tree::runs_in_use(*lane)); });
+  succeeds([&] {  // with leaks, to count them would take a check of its own
+    if (!tree::may_have_leaks(tree::read_root_record(*lane)))
+      pages_expected = tree::pages_in(tree::runs_in_use(*lane));
+  });
   Meter meter(pager.path(), pace, pager.options().interrupted);
   meter.begin("checking", pages_expected * report.page_bytes);
   LivePages live(*lane, region);

@@ -66,10 +66,11 @@ std::vector<uint64_t> hidden_trees_with_rows(PageReader& pages) {
   return ids;
 }
 
-bool has_bulk_load(PageReader& pages) {
-  return std::ranges::any_of(tree::list_hidden(pages), [](const tree::HiddenTree& hidden) {
-    return hidden.root == 0 && hidden.owner != tree::HiddenTree::garbage;
-  });
+std::optional<LogPosition> start_of_bulk_loads(PageReader& pages) {
+  for (const tree::HiddenTree& hidden : tree::list_hidden(pages, tree::Loans::left_out)) {
+    if (hidden.root == 0 && hidden.owner != tree::HiddenTree::garbage) return LogPosition{hidden.id};
+  }
+  return std::nullopt;
 }
 
 }  // namespace wharf::ops

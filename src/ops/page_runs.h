@@ -19,7 +19,8 @@ std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots
 
 // The ids of the hidden trees that are not empty, in order.
 std::vector<uint64_t> hidden_trees_with_rows(PageReader& pages);
-// Whether pages are being filled aside, as by a bulk load, and are neither finished nor cleaned up.
-bool has_bulk_load(PageReader& pages);
+// If pages are being filled aside, as by a bulk load, and are neither finished nor cleaned up: a position before which
+// none of them was written.
+std::optional<LogPosition> start_of_bulk_loads(PageReader& pages);
 
 }  // namespace wharf::ops

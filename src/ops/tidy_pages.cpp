@@ -8,7 +8,8 @@
 namespace wharf::ops {
 namespace {
 
-constexpr uint64_t drained_bytes_max = 1 << 30;
+constexpr uint64_t copied_bytes_max = 1 << 30;
+constexpr size_t reloaded_pages_max = 1024;
 constexpr uint32_t step_budget_pages = 256;
 constexpr uint32_t step_pages_max = 1 << 20;
 
@@ -23,7 +24,7 @@ bool may_be_published(PageReader& pages, uint64_t hidden_id) {
 void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter) {
   if (std::ranges::any_of(
           earlier, [&](const tree::HiddenTree& hidden) { return may_be_published(*this, hidden.id); })) {
-    while (copies_.size() * page_bytes() < drained_bytes_max &&
+    while (make_room() &&
            do_step([](txn::Chunk& pages) { txn::Drain().take_steps(pages, txn::Chunk::rows_max); })) {
       reached("backup.drained_privately");
       meter.check_interrupted();
@@ -50,11 +51,36 @@ bool TidyPages::do_step(const std::function<void(txn::Chunk&)>& work) {
   return !std::exchange(drafts_, {}).empty();
 }
 
+// Between steps. A backup is needed most when disks are full, so it goes on without.
+bool TidyPages::make_room() {
+  const auto is_full = [&] { return copies_.size() * page_bytes() >= copied_bytes_max; };
+  if (!is_full() && !sometimes("backup.spills")) return true;
+  reloaded_.clear();
+  succeeds([&] {
+    for (auto copy = copies_.begin(); copy != copies_.end(); copy = copies_.erase(copy))
+      spilled_.put({copy->second->bytes.data(), page_bytes()});
+  });
+  return !is_full();
+}
+
 TidyPages::Copy* TidyPages::find(PageId id) {
-  for (const Copies* copies : {&drafts_, &copies_}) {
+  for (const Copies* copies : {&drafts_, &copies_, &reloaded_}) {
     if (const auto found = copies->find(id); found != copies->end()) return found->second.get();
   }
-  return nullptr;
+  if (!spilled_.has(id)) return nullptr;
+  if (reloaded_.size() >= reloaded_pages_max)
+    std::erase_if(reloaded_, [](const auto& entry) { return entry.second->frame.pins == 0; });
+  std::unique_ptr<Copy> copy = new_copy();
+  spilled_.get(id, {copy->bytes.data(), page_bytes()});
+  reached("backup.reloaded_page");
+  return (reloaded_[id] = std::move(copy)).get();
+}
+
+std::unique_ptr<TidyPages::Copy> TidyPages::new_copy() const {
+  auto copy = std::make_unique<Copy>();
+  copy->bytes.resize(page_bytes() + Frame::slack_bytes);
+  copy->frame.bytes = copy->bytes.data();
+  return copy;
 }
 
 PageRef TidyPages::read(PageId id) {
@@ -78,9 +104,8 @@ char* TidyPages::edit(PageId id) {
 
 char* TidyPages::create(PageId id) {
   std::unique_ptr<Copy>& copy = drafts_[id];
-  if (!copy) copy = std::make_unique<Copy>();
-  copy->bytes.assign(page_bytes() + Frame::slack_bytes, '\0');
-  copy->frame.bytes = copy->bytes.data();
+  if (!copy) copy = new_copy();
+  std::ranges::fill(copy->bytes, '\0');
   store(copy->frame.bytes, PageHeader{.older = 0, .id = id, .checksum = 0, .stamp = stamp_});
   return copy->frame.bytes + sizeof(PageHeader);
 }

@@ -1,5 +1,5 @@
 // A snapshot as it would be with its cleanup done (txn/large/cleanup.h), for a backup that could not have that committed.
-// The engine's own steps do the work, on copies of the pages in private memory.
+// The engine's own steps do the work, on private copies of the pages.
 #pragma once
 
 #include <memory>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ops/meter.h"
+#include "ops/spilled_pages.h"
 #include "tree/hidden.h"
 #include "txn/large/chunks.h"
 
@@ -15,13 +16,16 @@ namespace wharf::ops {
 class TidyPages final : public PageEditor {
  public:
   // Pages that it changes get `stamp`.
-  TidyPages(PageReader& snapshot, LogPosition stamp)
-      : PageEditor(snapshot.body_bytes(), snapshot.path()), snapshot_(snapshot), stamp_(stamp) {}
+  TidyPages(PageReader& snapshot, LogPosition stamp, SpilledPages spilled)
+      : PageEditor(snapshot.body_bytes(), snapshot.path()),
+        snapshot_(snapshot),
+        stamp_(stamp),
+        spilled_(std::move(spilled)) {}
 
   // Frees the hidden trees that no layer set needs: in a restored file their owners are dead. If the layer sets keep
-  // any of the `earlier` ones, it drains them first, as far as its memory allows.
+  // any of the `earlier` ones, it drains them first, as far as it has room.
   void tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter);
-  bool differs() const { return !copies_.empty(); }
+  bool differs() const { return !copies_.empty() || !spilled_.empty(); }
 
   PageRef read(PageId id) override;
   void read_into(PageId id, MutableBytes body) override;
@@ -38,12 +42,16 @@ class TidyPages final : public PageEditor {
   using Copies = std::unordered_map<PageId, std::unique_ptr<Copy>>;
 
   bool do_step(const std::function<void(txn::Chunk&)>& work);
+  bool make_room();
   Copy* find(PageId id);
+  std::unique_ptr<Copy> new_copy() const;
 
   PageReader& snapshot_;
   LogPosition stamp_;
-  Copies copies_;
-  Copies drafts_;  // of the step under way, which may still hold the versions from before it
+  SpilledPages spilled_;
+  Copies reloaded_;  // of those, lately
+  Copies copies_;    // which are newer than any that was spilled
+  Copies drafts_;    // of the step under way, which may still hold the versions from before it
 };
 
 }  // namespace wharf::ops

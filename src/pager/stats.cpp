@@ -9,13 +9,9 @@ namespace {
 
 // Less the generation numbers that recoveries skipped, which take no space.
 uint64_t backlog_bytes(const Log& log, LogPosition horizon, LogPosition end) {
-  uint64_t bytes = log.distance(horizon, end);
-  for (Generation generation = generation_of(std::max(horizon, log.start())); generation < generation_of(end);
-       ++generation) {
-    if (!log.segments().find(generation))
-      bytes -= std::min<uint64_t>(bytes, log.region().header().segment_bytes);
-  }
-  return bytes;
+  const uint64_t segments = log.segments().count_between(generation_of(horizon), generation_of(end));
+  const uint64_t bytes = segments * log.region().header().segment_bytes + offset_of(end);
+  return bytes - std::min<uint64_t>(bytes, offset_of(horizon));
 }
 
 void add_snapshot(const OpenSnapshot& snapshot, Attachment& attachment) {

@@ -96,8 +96,9 @@ std::vector<HiddenTree> list_hidden(PageReader& pages, Loans loans) {
   return trees;
 }
 
-HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner) {
-  HiddenTree hidden{find_row(pages, &RootRecord::hidden_root, "", decode_id).value_or(0) + 1, root, owner};
+HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner, uint64_t id_min) {
+  const uint64_t last = find_row(pages, &RootRecord::hidden_root, "", decode_id).value_or(0);
+  HiddenTree hidden{std::max(last + 1, id_min), root, owner};
   writer_of(pages, &RootRecord::hidden_root).put("", pack(hidden.id));
   update_hidden(pages, hidden);
   return hidden;

@@ -12,7 +12,8 @@ namespace wharf::tree {
 struct HiddenTree {
   static constexpr uint64_t garbage = 0;
 
-  uint64_t id = 0;  // from 1, never used again
+  // From 1, and never used again. It is below the position of each later commit, since ids grow more slowly.
+  uint64_t id = 0;
   PageId root = 0;  // 0 if there is none
   uint64_t owner = garbage;
   std::vector<Run> reserved;  // owned as a whole, and not reachable from `root`
@@ -27,7 +28,7 @@ enum class Loans { left_out, among_reserved };
 std::optional<HiddenTree> find_hidden(PageReader& pages, uint64_t id);  // with its loans left out
 std::vector<HiddenTree> list_hidden(PageReader& pages, Loans loans = Loans::among_reserved);  // by id
 
-HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner);
+HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner, uint64_t id_min = 1);
 void update_hidden(PageEditor& pages, const HiddenTree& hidden);
 // Removes the entry alone. The caller now owns its pages.
 void remove_hidden(PageEditor& pages, uint64_t id);

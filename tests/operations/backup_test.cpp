@@ -93,6 +93,21 @@ TEST_F(Backup, AnIncrementHoldsABulkLoadThatWasUnderWayAtItsBase) {
   expect_holds("copy", now());
 }
 
+TEST_F(Backup, ABulkLoadAtItsBaseCostsAnIncrementOnlyWhatChangedSinceThatBegan) {
+  put_rows(db(), "other", numbered_rows(5000, 100));
+  const BackupInfo earlier = back_up("earlier");
+  BulkLoader loader = db().bulk_load(table_);
+  for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
+  const BackupInfo base = back_up("full");
+  loader.commit();
+  for (const Position since : {base.next_since, earlier.next_since}) {
+    EXPECT_LT(backup(db(), file("next"), {.since = since}).pages, earlier.pages / 2);
+    restore_to("copy", {"full"}, true);
+    restore_to("copy", {"next"});
+    expect_holds("copy", now());
+  }
+}
+
 TEST_F(Backup, IncrementsOutOfOrderAreRefused) {
   BackupInfo last;
   for (const char* name : {"full", "first", "second"}) {
@@ -134,18 +149,20 @@ TEST_F(Backup, AStandbyTakesIncrementsOneByOneUntilItIsWritten) {
 TEST_F(Backup, AnIncrementFromACopyThatWentItsOwnWayIsRefused) {
   load(numbered_rows(500, 100));
   db().checkpoint();  // so that nothing is being written during the copy
+  const Position shared = back_up("shared").next_since;
   copy_database(path(), file("twin"));
   put(key_of(0), "ours");
-  const BackupInfo base = back_up("full");
-  put_rows(Database::open(file("twin")), "main", {{key_of(499), "theirs"}});
+  back_up("full");
   Database twin = Database::open(file("twin"));
-  back_up_unchecked(twin, "next", base.next_since);
+  put_rows(twin, "main", {{key_of(499), "theirs"}});
+  back_up_unchecked(twin, "next", shared);
   EXPECT_THAT([&] { restore_to("copy", {"full", "next"}); }, FailsWith(Errc::corrupt, "went its own way"));
 }
 
 TEST_F(Backup, VerifyingAndRestoringAgreeOnEveryChainOfUpToThree) {
   load(numbered_rows(500, 100));
   db().checkpoint();  // so that nothing is being written during the copy
+  const Position shared = back_up("shared").next_since;
   copy_database(path(), file("twin"));
   put(key_of(0), "ours");
   const Position after_full = back_up("full").next_since;
@@ -155,7 +172,7 @@ TEST_F(Backup, VerifyingAndRestoringAgreeOnEveryChainOfUpToThree) {
   back_up("second", after_first);
   Database twin = Database::open(file("twin"));
   put_rows(twin, "main", {{key_of(499), "theirs"}});
-  back_up_unchecked(twin, "parted", after_full);
+  back_up_unchecked(twin, "parted", shared);
   Database other = Database::open(file("other"));
   backup(other, file("foreign"));
 

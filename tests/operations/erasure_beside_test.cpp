@@ -239,6 +239,21 @@ TEST_F(BackupWithNoCommit, LacksRowsThatALayerErasesOrReplaces) {
   expect_clean_backups();
 }
 
+TEST_F(BackupWithNoCommit, LacksReplacedRowsThoughItsCopiesOutgrowItsMemory) {
+  kill_at("txn.published", [&](Transaction& transaction) {
+    put_all(transaction, transaction.create_table("secrets"), numbered_rows(1500, 300));
+    put_all(transaction, table_, numbered_rows(3000, 50, 1));
+  });
+  instrumented::always_choose("backup.spills");
+  static std::atomic<int> reloads;
+  reloads = 0;
+  instrumented::on_step([](std::string_view step) { reloads += step == "backup.reloaded_page" ? 1 : 0; });
+  expect_clean_backups();
+  instrumented::on_step(nullptr);
+  instrumented::always_choose(nullptr);
+  EXPECT_GT(reloads, 0);
+}
+
 TEST_F(BackupWithNoCommit, LacksATransactionThatALiveProcessHasNotPublished) {
   db().update(drop);
   const auto writer = stopped_at("txn.before_publish", [&] { load(secret_rows(3000)); });

@@ -1,5 +1,7 @@
 // A copy of a database that goes its own way has the same identity, and may use the same positions.
+#include "files/file_header.h"
 #include "operations/fixture.h"
+#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -90,6 +92,92 @@ TEST_F(History, ACopyThatIsPutBackContinuesOnlyTheBackupsFromBeforeIt) {
               FailsWith(Errc::invalid_argument, "older copy"));
   back_up("db", "next", before);
   EXPECT_NO_THROW(verify_backups({file("before"), file("next")}));
+}
+
+TEST_F(History, AnIncrementOnALostHistoryRestoresHoweverOftenTheFileHasChangedSince) {
+  write("db", "first");
+  fs::copy_file(file("db"), file("copy"));
+  put_rows(Database::open(file("db"), options_), "first", {{"a", "lost"}});
+  const Position since = back_up("db", "lost").next_since;
+  put_back("copy", "db");
+  write("db", "second");
+  put_back("db", "db");
+  write("db", "third");
+  back_up("db", "next", since);
+  restore({file("lost"), file("next")}, file("restored"));
+  EXPECT_EQ(contents_of(file("restored")), contents_of(file("db")));
+}
+
+TEST_F(History, ACrashedDatabaseThatIsPutBackKnowsNothingOfWhatFollowedIt) {
+  crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
+  copy_database(file("db"), file("copy"));
+  const Ticket ticket = take_ticket("db");
+  const Position since = back_up("db", "lost").next_since;
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));  // two laps of the table of segments
+  for (const std::string suffix : {"", "-wal"})
+    write_file(file("db" + suffix), read_file(file("copy" + suffix)));
+  Database database = Database::open(file("db"), options_);
+  for (const char* table : {"a", "b", "c"}) put_rows(database, table, numbered_rows(100, 100));
+  EXPECT_THAT([&] { database.wait(ticket); }, FailsWith(Errc::outcome_unknown, "put back"));
+  EXPECT_THAT([&] { backup(database, [](Bytes /*bytes*/) {}, {.since = since}); },
+              FailsWith(Errc::invalid_argument, "older copy"));
+}
+
+TEST_F(History, ACopyFromDuringABulkLoadContinuesALaterBackupFromDuringIt) {
+  put_rows(db(), "rows", {{"a", "b"}});
+  BulkLoader loader = db().bulk_load(table_);
+  for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
+  db().checkpoint();  // so that nothing is being written during the copy
+  copy_database(path(), file("copy"));
+  put_rows(db(), "rows", {{"a", "lost"}});
+  const Position since = backup(db(), file("lost")).next_since;
+  write("copy", "later");
+  back_up("copy", "next", since);
+  EXPECT_NO_THROW(verify_backups({file("lost"), file("next")}));
+}
+
+TEST_F(History, AFileThatWasClosedOnAnotherDiskSkipsGenerations) {
+  write("db", "first");
+  const FileHeader header =
+      read_file_header(*platform::File::open(file("db"), platform::Access::read)).value();
+  const uint64_t hour = uint64_t{1} << 42;  // so that this write does not count as a change
+  std::array<uint64_t, 2> note{0, (wharf::load<uint64_t>(&read_file(file("db"))[296]) + hour) ^ 1};
+  seal(mutable_bytes_of(note), header.closed.checksum);
+  overwrite(file("db"), 288, pack(note));
+  EXPECT_GT(generation_of(LogPosition{take_ticket("db").position}), generation_of(header.floor()) + 1);
+}
+
+// Such a release uses the positions of a lost history again, and vouches for none of its sessions.
+TEST_F(History, NothingIsKnownOfWhatAnOlderReleaseWrote) {
+  put_rows(Database::open(file("db"), options_), "rows", numbered_rows(100, 100));
+  const Ticket ticket = take_ticket("db");
+  const BackupInfo full = back_up("db", "full");
+  overwrite(file("db"), 288, std::string(32, '\0'));
+  EXPECT_THAT([&] { Database::open(file("db")).wait(ticket); },
+              FailsWith(Errc::outcome_unknown, "no longer known"));
+  EXPECT_EQ(back_up("db", "next", full.next_since).pages, full.pages);
+  write("db", "later");
+  EXPECT_GE(back_up("db", "after", full.next_since).pages, full.pages);
+  EXPECT_EQ(back_up("db", "last", back_up("db", "again").next_since).pages, 0U);
+}
+
+TEST_F(History, CrashesAndCopyingLeaveIncrementsAndTheBacklogSmall) {
+  put_rows(Database::open(file("db")), "rows", numbered_rows(5000, 100));
+  const BackupInfo full = back_up("db", "full");
+  for (int round = 0; round < 2; ++round) {
+    put_back("db", "db");
+    for (const char* table : {"a", "b", "c"}) {
+      crash_after(file("db"), {}, [&](Database& database) {
+        const LogPosition horizon{database.stats().horizon};
+        put_rows(database, table, {{"a", std::to_string(round)}});
+        const Pager pager(file("db"), {});
+        EXPECT_LT(pager.log().distance(horizon, pager.ordered()), 64U << 20);
+        EXPECT_LT(database.stats().backlog_bytes, 64U << 20);
+      });
+    }
+    write("db", "closes");
+  }
+  EXPECT_LT(back_up("db", "next", full.next_since).pages, full.pages / 4);
 }
 
 TEST_F(History, AFileThatWasLeftAloneSkipsNothing) {

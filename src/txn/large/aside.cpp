@@ -7,8 +7,11 @@ namespace wharf::txn {
 
 Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expected_pages)
     : engine_(engine), lane_(lane), chunker_(chunker), expected_pages_(expected_pages) {
-  chunker_.commit(
-      lane, [&](Chunk& pages) { hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation()).id; });
+  // The id tells a backup how old the pages that it leaves out can be.
+  const uint64_t start = number_of(engine.pager().ordered());
+  chunker_.commit(lane, [&](Chunk& pages) {
+    hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation(), start).id;
+  });
 }
 
 Aside::~Aside() {

@@ -1,0 +1,12 @@
+# An increment stored every page after a backup beside a large value
+
+Found by a tester, which is a model: `operator/increment-stores-everything`.
+
+- **Seen:** no row had changed, and the increment was as large as the full backup. A standby of that backup refused an increment that built on an earlier one.
+- **Cause:** a bulk load or a large value writes pages aside, which a backup leaves out. They are older than the backup when they join a table, and nothing said how much older. So the backup asked for everything.
+- **Fix:** the id of such work is now at least the position at which it began, and the backup asks for the changes since then. An id of 0.2.0's is lower, which only asks for more.
+  A restore lets the digests decide about an increment that starts before the last backup's own position.
+- **A trap:** that start may be in the past of a copy that is put back, though the backup is not. So a low bit marks it, and it is trusted only if no session has skipped since.
+- **Left:** a backup that had to leave out a large transaction's finished trees, or leaks, has pages that the database never had. The next increment stores every page.
+- **Also:** with leaks, the walk that finds them was neither paced nor interruptible in a backup, and `check` made it twice.
+- **Tests:** `Backup.ABulkLoadAtItsBaseCostsAnIncrementOnly*`, `History.ACopyFromDuringABulkLoad*`, and the planted bug `increment_misses_bulk_load`.
