@@ -8,6 +8,7 @@ Both were reproduced by a tester, which is a model.
 - **Fix:** our readers lock two bytes from there in one call, and an upgrade takes a lock of one byte for an older release's.
 - **Cost:** a reader of 0.2.0 on a file of format 1 now holds up the upgrade, which says so.
 - **Hidden by ours:** a query names one lock on a byte, so a reader of ours that came first hid the older one. Beside such a reader the upgrade now reads `/proc/locks`, which lists them all.
+  On a busy machine one reading missed the line, so it makes 16.
 - **Left:** without `/proc` it stays hidden.
 - **Tests:** `Upgrade.IsRefusedWhileAnOlderReaderIsStillOpeningTheFile`, `Upgrade.IsRefusedThoughOurOwnReaderHidesTheOlderOne`.
 

@@ -103,16 +103,21 @@ uint64_t disk_tag(uint64_t device) {
                   device);
 }
 
-// A line ends with "DEVICE:INODE FIRST LAST". That device is not always the one that a file shows.
+// A line ends with "DEVICE:INODE FIRST LAST". That device is not always the one that a file shows. The list comes a
+// page at a time, and a lock that goes in between makes it skip a line, so it is read several times.
 bool lists_lock_on_byte(uint64_t inode, uint64_t offset) {
-  Description file;
-  if (!file.open([] { return open("/proc/locks", O_RDONLY | O_CLOEXEC); })) return false;
-  std::string list;
+  constexpr int readings = 16;
+  const std::string ending = concat(":", inode, " ", offset, " ", offset, "\n");
   std::vector<char> part(64 << 10);
-  for (ssize_t size = 0;
-       (size = uninterrupted([&] { return read(file.descriptor(), part.data(), part.size()); })) > 0;)
-    list.append(part.data(), size);
-  return list.find(concat(":", inode, " ", offset, " ", offset, "\n")) != std::string::npos;
+  for (int reading = 0; reading < readings; ++reading) {
+    Description file;
+    if (!file.open([] { return open("/proc/locks", O_RDONLY | O_CLOEXEC); })) return false;
+    const auto read_part = [&] { return read(file.descriptor(), part.data(), part.size()); };
+    std::string list;
+    for (ssize_t size = 0; (size = uninterrupted(read_part)) > 0;) list.append(part.data(), size);
+    if (list.find(ending) != std::string::npos) return true;
+  }
+  return false;
 }
 
 int process_id() {
