@@ -14,3 +14,4 @@ An id for the base, as layers have, would not protect the transactions of 0.2.0,
 A backup that cannot commit still replaces the base, in pages that no transaction sees.
 
 **Tests.** `EmptiedTable.*`. Without the fix the first commits in 7 of its 8 rounds.
+The simulator's stand-in for a failed read (`txn.passes_layer`) now leaks roots too. A compaction that meets new leaks three times says so with `io`, in one run of 15,000, and the simulator accepts that message only after such a leak.
