@@ -16,6 +16,7 @@ constexpr int rounds_max = 7;      // of moving. Sweeps may undo some of each
 constexpr int sliding_rounds = 4;  // the first. What slides may go up past the end, and come down in the next
 constexpr uint32_t slack_share = 32;  // of the blocks in use: so many may stay free below the end
 constexpr uint32_t slack_images = 2;
+constexpr uint32_t side_segments = 8;  // of the log and the staging space, with two to spare
 constexpr uint32_t sheets_per_piece_min = 512;
 constexpr uint32_t segment_bytes_per_root = 1024;  // far more than its record takes
 
@@ -28,6 +29,20 @@ uint64_t end_of(const Line& line, const Grid& grid) {
   return extents.empty() ? 0 : extents.back().end();
 }
 
+// On a full disk a hole cannot be written, and need not be.
+void write_zeros(Piece& piece, Extent blocks, ByteSpan zeros) {
+  const uint64_t bytes = piece.grid().offset_of_block(blocks.count);
+  const std::optional<Error> error =
+      caught([&] { piece.overwrite(blocks, zeros.first(bytes)); }, Errc::no_space);
+  if (!error) return;
+  reached("compact.no_room_for_zeros");
+  std::vector<char> found(bytes);
+  piece.file().read(piece.grid().offset_of_block(blocks.first), found);
+  if (all_zeros(found)) return;
+  if (blocks.count == 1) throw Error(*error);
+  for (uint32_t block = blocks.first; block < blocks.end(); ++block) write_zeros(piece, {block, 1}, zeros);
+}
+
 struct Plan {
   uint32_t goal = 0;             // for the end
   std::vector<uint32_t> groups;  // to move, lowest first
@@ -35,12 +50,12 @@ struct Plan {
 
 // What lies past the goal goes into the holes below. But holes that are too short for an image only close if
 // everything after them slides down, so that begins where they add up to the slack.
-std::optional<Plan> plan_moves(Piece& piece, bool may_slide) {
+std::optional<Plan> plan_moves(Piece& piece, bool may_slide, std::optional<uint32_t> goal) {
   const Grid& grid = piece.grid();
   const std::vector<Extent> free = piece.free_extents();
   const uint32_t used = piece.root().end - ExtentSet(free).block_count();
   const uint32_t slack = used / slack_share + slack_images * grid.group_pages;
-  Plan plan{used + slack};
+  Plan plan{goal ? std::max(*goal, used + slack_images * grid.group_pages) : used + slack};
   if (piece.root().end <= plan.goal) return std::nullopt;
   uint32_t from = plan.goal;
   uint32_t wasted = 0;
@@ -230,11 +245,16 @@ void Packer::rewrite_groups() {
 
 void Packer::move_down() {
   publish_piece(Change::move, [](Piece& piece, bool) { piece.mend_sheets(); });
+  move_rounds(std::nullopt);
+}
+
+// With a goal for the end, it does no more than that takes.
+void Packer::move_rounds(std::optional<uint32_t> goal) {
   for (int round = 0; round < rounds_max; ++round) {
     std::optional<Plan> plan;
     uint64_t sheets = 0;
     with_piece([&](Piece& piece) {
-      plan = plan_moves(piece, round < sliding_rounds);
+      plan = plan_moves(piece, !goal && round < sliding_rounds, goal);
       sheets = map_leaves(grid(), groups_of(piece));
     });
     if (!plan) return;
@@ -245,6 +265,28 @@ void Packer::move_down() {
     for (uint64_t pieces = sheets / sheets_per_piece_min + 2; moved && pieces > 0; --pieces)
       publish_piece(Change::move, [&](Piece& piece, bool) { moved = piece.move_sheets(plan->goal); });
   }
+}
+
+void Packer::shed(std::vector<uint32_t> groups) {
+  tools_.alone = true;
+  const SessionHeader& header = region_.header();
+  const uint32_t wanted =
+      grid().blocks_for(Region::fixed_bytes(header) + uint64_t{side_segments} * header.segment_bytes);
+  uint32_t goal = 0;
+  with_piece([&](Piece& piece) {
+    goal = piece.root().end - std::min(piece.root().end, wanted);
+    std::erase_if(groups, [&](uint32_t group) {
+      return group >= groups_of(piece) || piece.map().line(group).image.page_count() != grid().group_pages;
+    });
+  });
+  groups.resize(std::min<size_t>(groups.size(), wanted / grid().group_pages + 1));
+  change_groups(Change::drop, groups);
+  reached("open.shed_groups");
+  const auto count_room = [&](Piece& piece) { recover_room_alone(region_, tools_.writer, piece.root()); };
+  with_piece(count_room);
+  move_rounds(goal);
+  with_piece(count_room);
+  shorten();
 }
 
 bool Packer::has_late_writer() {
@@ -287,7 +329,7 @@ uint64_t Packer::clear_free_blocks() {
         for (uint32_t count = 0; hole.count != 0 && written < piece_blocks();
              hole.first += count, hole.count -= count) {
           count = std::min(hole.count, grid().group_pages);
-          piece.overwrite({hole.first, count}, zeros.span().first(grid().offset_of_block(count)));
+          write_zeros(piece, {hole.first, count}, zeros.span());
           written += count;
         }
         if (hole.count != 0) next = std::min(next, hole.first);

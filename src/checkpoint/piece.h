@@ -38,7 +38,7 @@ struct PieceTools {
   platform::File writer;  // its sync hears of every failed write-back since its last
   Fence fence;
   uint64_t cost = 0;  // of all that its pieces have sent to the disk; see request_cost
-  // For a first opener whom nobody has joined yet, and whose file is marked in use. No late write can come
+  // For a first opener whom nobody has joined yet. No late write can come
   // then, so its roots can be named in the file's header, and need no room in the log.
   bool alone = false;
   std::vector<Extent> bad_blocks;  // where writes have failed. Its pieces go around them

@@ -189,6 +189,11 @@ void recover_room(const Region& region, const platform::File& file, const Root& 
   room.blocks_at_start.set(std::min(file_blocks, blocks_needed(region)));
 }
 
+void recover_room_alone(const Region& region, const platform::File& file, const Root& root) {
+  region->checkpoint.room.groups_wanted.store(0);
+  recover_room(region, file, root);
+}
+
 bool should_empty(const Log& log) {
   const Region& region = log.region();
   try {

@@ -34,6 +34,8 @@ namespace wharf {
 
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
+// Again, if it is still alone, has no log, and has made pieces.
+void recover_room_alone(const Region& region, const platform::File& file, const Root& root);
 // Allocates what a first commit needs in the side files, before a checkpoint can take that room. Returns whether
 // the opener should checkpoint alone: they lack it, or the log is mostly the unused ends of segments, as when one
 // session after another commits a little and dies.

@@ -22,6 +22,7 @@ struct Location {
 
   platform::Path path;
   std::optional<Fingerprint> only;
+  bool to_shed = false;  // see txn/shedding.h
 };
 
 }  // namespace wharf

@@ -63,6 +63,7 @@ class Compaction {
 
   CompactReport run() {
     report_.file_bytes_before = pager_.files().main_reader().status().size;
+    spare_open_snapshots();
     finish_cleanup();
     omissions_.spare([&] { await_hidden_rows(); });
     for (int rounds = 1; !clear_pages(); ++rounds) {
@@ -294,6 +295,18 @@ class Compaction {
     if (comes_true(what, is_over)) return;
     fail(Errc::busy, pager_.path(), "timed out waiting for ", what,
          ", so no space was given back; compact again later, or allow a longer wait");
+  }
+
+  // With no room for the old versions of the pages that we change, a checkpoint would end them.
+  void spare_open_snapshots() {
+    const platform::File& file = pager_.files().main_reader();
+    if (file.disk_room() / 2 >= file.status().allocated || !pager_.has_snapshot_before(last_position)) return;
+    meter_.begin("waiting for older snapshots", 0);
+    Committer& committer = lane_->committer();
+    const LogPosition marked_at =
+        txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk&) { committer.draft().require_record(); });
+    committer.await_durable(marked_at, pager_.deadline());  // after which no snapshot starts before that
+    await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(marked_at); });
   }
 
   void await_late_writers() {

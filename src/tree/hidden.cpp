@@ -97,6 +97,7 @@ std::vector<HiddenTree> list_hidden(PageReader& pages, Loans loans) {
 }
 
 HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner, uint64_t id_min) {
+  if (owner != HiddenTree::garbage) reached("tree.hides_pages");
   const uint64_t last = find_row(pages, &RootRecord::hidden_root, "", decode_id).value_or(0);
   HiddenTree hidden{std::max(last + 1, id_min), root, owner};
   writer_of(pages, &RootRecord::hidden_root).put("", pack(hidden.id));

@@ -329,10 +329,11 @@ class SmallDiskAndALateCompaction : public SmallDisk, public testing::WithParamI
 
 TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) {
   options_.timeout = std::chrono::milliseconds(500);
-  on_disk("size=24m", [&] {
+  options_.geometry.segment_bytes = 1 << 20;  // one punch then takes all, and no checkpoint falls due
+  on_disk("size=32m", [&] {
     {
       Database database = open();
-      put_rows(database, "old", numbered_rows(200, 900));
+      put_rows(database, "old", numbered_rows(600, 900));
       database.checkpoint();
       database.update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
     }
@@ -354,6 +355,9 @@ TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) 
         Errc::busy);
     compactor.resume();
     ASSERT_TRUE(compactor.is_killed());
+    const Pager witness(path_, options_);
+    EXPECT_GE(witness.files().main().status().allocated / options_.geometry.page_bytes,
+              blocks_to_keep(witness.log().region(), {}) * 9 / 10);  // which counts a refused commit too
     fill_disk();
     database.checkpoint();
     for (uint64_t turn = 0; turn < 300; ++turn) overwrite(database, turn);
@@ -364,7 +368,24 @@ TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) 
 INSTANTIATE_TEST_SUITE_P(Calls, SmallDiskAndALateCompaction,
                          testing::Values("compact.before_punch", "compact.before_truncate"));
 
+TEST_F(SmallDisk, ThatIsFullIsCompactedThoughAFreeBlockIsAHole) {
+  options_.log_bytes_max = 6 * options_.geometry.segment_bytes;
+  on_disk("size=12m", [&] {
+    Database database = open();
+    overwrite(database, 0);
+    const uint64_t size = compact(database, {.pace = full_speed}).file_bytes_after;
+    fs::resize_file(path_, size - 8192);
+    fs::resize_file(path_, size);
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "room.lowered") fill_disk();
+    });
+    compact(database, {.pace = full_speed});
+    instrumented::on_step(nullptr);
+  });
+}
+
 TEST_F(SmallDisk, ThatIsFullKeepsAReadersSnapshotBesideACompaction) {
+  options_.log_bytes_max = 6 * options_.geometry.segment_bytes;  // which leaves it little to give back
   on_disk("size=12m", [&] {
     Database database = open();
     put_rows(database, "above", numbered_rows(3000, 100));
@@ -377,6 +398,57 @@ TEST_F(SmallDisk, ThatIsFullKeepsAReadersSnapshotBesideACompaction) {
                 FailsWith(Errc::busy, "older snapshot"));
     EXPECT_TRUE(contents_of(std::move(snapshot)).at("above") == numbered_rows(3000, 100));
     EXPECT_GT(compact(database, {.pace = full_speed}).released_bytes, 0);
+  });
+}
+
+// A closed file that is mostly free pages, with rows at its end.
+class SmallDiskThatIsFull : public SmallDisk {
+ protected:
+  void on_full_disk(const std::function<void()>& body) {
+    on_disk("size=24m", [&] {
+      {
+        Database database = open();
+        for (uint64_t row = 0; row < 800; ++row)
+          put_rows(database, "old", {{key_of(row), patterned(9000, row)}});
+        put_rows(database, "above", numbered_rows(1000, 100));
+        database.update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+        database.checkpoint();
+        before_ = contents_of(database.snapshot());
+      }
+      size_before_ = fs::file_size(path_);
+      fill_disk();
+      body();
+    });
+  }
+
+  void expect_compaction() {
+    Database database = open();
+    EXPECT_LT(compact(database, {.pace = full_speed}).file_bytes_after, size_before_ / 2);
+    EXPECT_TRUE(contents_of(database.snapshot()) == before_);
+    overwrite(database, 0);
+  }
+
+  Contents before_;
+  uint64_t size_before_ = 0;
+};
+
+TEST_F(SmallDiskThatIsFull, GetsRoomForSideFilesFromFreePages) {
+  on_full_disk([&] { expect_compaction(); });
+}
+
+TEST_F(SmallDiskThatIsFull, KeepsItsRowsWhereverOpenersDieInMakingThatRoom) {
+  on_full_disk([&] {
+    for (int steps = 1; fs::file_size(path_) == size_before_; steps += 1 + steps / 8) {
+      ASSERT_TRUE(Child([&] {
+                    instrumented::on_step([left = steps](std::string_view) mutable {
+                      if (--left == 0) raise(SIGKILL);
+                    });
+                    const Database database = open();
+                    raise(SIGKILL);
+                  }).is_killed());
+      ASSERT_TRUE(contents_of(path_, {.read_only = true, .read_alone_if_full = true}) == before_);
+    }
+    expect_compaction();
   });
 }
 

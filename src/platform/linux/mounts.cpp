@@ -49,12 +49,21 @@ std::optional<uint64_t> mount_id(int descriptor) {
   return number_in_proc(concat("/proc/thread-self/fdinfo/", descriptor).c_str(), "\nmnt_id:", 10);
 }
 
+struct statfs file_system_of(int descriptor, const Path& path) {
+  struct statfs status {};
+  if (fstatfs(descriptor, &status) != 0) fail_with(errno, path, "inspect its file system");
+  return status;
+}
+
 }  // namespace
 
+uint64_t File::disk_room() const {
+  const struct statfs status = file_system_of(descriptor_, path_);
+  return status.f_blocks == 0 ? UINT64_MAX : status.f_bavail * status.f_frsize;  // some have no size
+}
+
 FileSystemKind File::file_system() const {
-  struct statfs status {};
-  if (fstatfs(descriptor_, &status) != 0) fail_with(errno, path_, "inspect its file system");
-  const auto type = static_cast<uint32_t>(status.f_type);
+  const auto type = static_cast<uint32_t>(file_system_of(descriptor_, path_).f_type);
   if (std::ranges::count(network_types, type) != 0) return FileSystemKind::network;
   if (type == btrfs) return FileSystemKind::stores_wait;
   if (type == xfs) return FileSystemKind::reads_wait;

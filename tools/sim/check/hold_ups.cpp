@@ -8,7 +8,7 @@ namespace wharf::sim {
 
 void HoldUps::at_step(std::string_view step) {
   const Thread* const self = &world_.scheduler.thread();
-  if (step == "commit.before_order") {
+  if (step == "tree.hides_pages") {
     holders_.insert(self);
     for (auto& [waiter, has_met] : met_holder_) has_met |= waiter != self;
   } else if (step == "txn.disowns_later") {

@@ -61,6 +61,10 @@ std::optional<std::string> LiveBlocks::owner(const StoredFile& main_file, const 
   const RootRef marked = closed.number >= in_use.number ? closed.root : in_use.root;
   if ((closed.number >= in_use.number || marked.serial > newest.key) && hits(reach_of(main_file, marked)))
     return concat("root ", marked.serial, ", which the header names");
+  // A first opener that failed has left that state, and another has shed pages since.
+  if (closed.number >= in_use.number && marked.serial > newest.key &&
+      peek<SessionHeader>(*shared_file, 0).session == 0)
+    return std::nullopt;
 
   const auto sum =
       peek<Pair<>>(*shared_file, state + offsetof(RootState, checksums) + newest.key % 2 * sizeof newest);
