@@ -26,6 +26,8 @@ void HoldUps::at_step(std::string_view step) {
     alone_at_[self->process] = cannot_punch_.contains(self) ? 0 : world_.now();
   } else if (step == "checkpoint.waits_for_truncate" || step == "commit.waits_for_truncate") {
     truncate_awaited_at_ = world_.now();
+  } else if (step == "txn.leaked_root") {
+    leaked_at_ = world_.now();
   }
 }
 

@@ -26,6 +26,8 @@ class HoldUps {
   // For a process that has announced a truncate: it holds up only handles that came after this time.
   std::optional<Nanos> alone_at(const Process& process) const;
   bool truncate_was_awaited_since(Nanos time) const { return truncate_awaited_at_ >= time; }
+  // By a table that could not be read, which the choice txn.passes_layer stands for.
+  bool pages_were_leaked_since(Nanos time) const { return leaked_at_ && *leaked_at_ >= time; }
 
  private:
   World& world_;
@@ -35,6 +37,7 @@ class HoldUps {
   std::set<const Thread*> cannot_punch_;
   std::map<const Process*, Nanos> alone_at_;
   Nanos truncate_awaited_at_ = 0;
+  std::optional<Nanos> leaked_at_;
 };
 
 }  // namespace wharf::sim

@@ -27,10 +27,15 @@ bool held_up_by_truncate(const World& world, const Attempt& attempt) {
          world.injector.truncate_paused_since(attempt.start, world.scheduler.process().attached_at);
 }
 
-bool excused(const World& world, Errc code, const Attempt& attempt) {
+bool compaction_met_leaks(const World& world, const Error& error, const Attempt& attempt) {
+  return std::string_view(error.what()).find("pages keep being lost") != std::string_view::npos &&
+         world.hold_ups.pages_were_leaked_since(attempt.start);
+}
+
+bool excused(const World& world, const Error& error, const Attempt& attempt) {
   const Injector& injector = world.injector;
   const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
-  switch (code) {
+  switch (error.code()) {
     case Errc::busy:
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
@@ -49,7 +54,7 @@ bool excused(const World& world, Errc code, const Attempt& attempt) {
       return injector.disk_full_since(attempt.start) ||
              world.scheduler.process().sync_lacked_space_at >= attempt.start;
     case Errc::io:
-      return injector.io_error_since(attempt.start);
+      return injector.io_error_since(attempt.start) || compaction_met_leaks(world, error, attempt);
     case Errc::snapshot_expired:
       return world.plan.retention_is_tight() || disk_trouble(world, attempt);
     case Errc::not_found:
@@ -81,7 +86,7 @@ bool checkpoint_should_have_had_room(const World& world, const Error& error) {
 void require_excuse(World& world, const Error& error, const Attempt& attempt) {
   world.count("error.", to_string(error.code()));
   world.trace("fails with ", to_string(error.code()), ": ", error.what());
-  if (!excused(world, error.code(), attempt) || checkpoint_should_have_had_room(world, error)) {
+  if (!excused(world, error, attempt) || checkpoint_should_have_had_room(world, error)) {
     world.violate("no fault justifies ", to_string(error.code()), ": ", error.what());
   }
 }
