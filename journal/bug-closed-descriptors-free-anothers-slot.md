@@ -12,4 +12,4 @@ Found by a tester, which is a model.
 The same tester found that wider buffers for deferred commits ([bug-slow-updates-starve.md](bug-slow-updates-starve.md)) could fill a small disk with `db-shm`. They are now widened only while all
 buffers together are under an eighth of the log's cap.
 
-It also found a case that stays open, `read-only-disk-refuses-an-unfinished-flush`. If ext4 turns read-only between a write of the log and its sync, a reader cannot learn whether the tail is on the disk, and is refused. Salvage works.
+It also found [bug-read-only-disk-refuses-an-unfinished-flush.md](bug-read-only-disk-refuses-an-unfinished-flush.md).

@@ -11,3 +11,17 @@ Three cures were worked through, and none was built:
 - **Let a handle prove by a file lock that it is not writing.** That would be safe, and 0.2.0, which takes no such lock, would count as writing. But the paused handle still holds the presence and user locks.
   Every first opener, last closer and restore needs those to be free, in 0.2.0 too, so each would need a second way to exclude the others. That is a new membership protocol,
   in which a slip loses data, to cure a stop that loses none.
+
+A fourth was then built, as a prototype, and not kept:
+
+- **Prove that no page has left memory.** Each handle maps `-shm` a second time, faults all of it in, and never touches it again. An eviction clears that mapping's entry for good, which `/proc/self/pagemap` shows.
+  On hearing of a failure the handle dirties every page, and goes on if all entries are still there. The script passed 3 times of 3.
+
+  | on ext4, best of 60, on a busy machine | before | with it |
+  |---|---|---|
+  | a first open, a read and a close | 1.0 ms | 15 ms |
+  | the same beside a holder | 0.3 ms | 5.6 ms |
+  | resident memory of a handle | under 1 MB | 28 MB |
+
+  It also takes an `fstat` at each check, to follow the file's growth. And it cures only the script's case: one page evicted at any time since the open, even an unused one, leaves the same stop.
+  Evictions are what makes a failed write-back harmful, and the unused pages that it brings in are the first to go.

@@ -14,6 +14,3 @@ Found by testers, which are models, in trying to break those fixes.
 Starting it through `before_transaction` also used up the handle's first check of the shared state, so the first transaction could skip it. `OlderSharedFile.IsNotRead` and `TakesNoCommit` then failed about once in 120 runs. `Tender::start` checks nothing.
 
 **Left.** A database that only idle read-only handles hold is not looked after. Once the handle that copied a deleted log has closed, no other renews that copy; salvage then has the rows.
-
-**`second-failed-flush-blocks-reopening`** stays open. After two failed flushes and a kill, the log ends just before a block that cannot be read, and opening is refused.
-`db-shm` says that nothing there was durable, but it says the same after a power cut or a remount has made it stale, and then a confirmed commit would be dropped in silence. Salvage keeps every row.

@@ -18,7 +18,8 @@ BadBlocks read_by_blocks(const platform::File& file, uint64_t offset, MutableByt
   file.drop_cached(offset, into.size());
   for (uint64_t at = offset, end = offset + into.size(); at < end;) {
     const uint64_t next = std::min(end, round_up(at + 1, cache_page_bytes));
-    if (!try_read(file, at, into.subspan(at - offset, next - at))) bad.push_back({at, next - at});
+    if (!try_read(file, at, into.subspan(at - offset, next - at)) && !file.was_never_stored(at, next - at))
+      bad.push_back({at, next - at});
     at = next;
   }
   return bad;

@@ -14,7 +14,8 @@ using BadBlocks = std::vector<platform::ByteRange>;  // in the order of the file
 // False, and all zeros, if the read fails. What lies past the end of the file is zeros too.
 bool try_read(const platform::File& file, uint64_t offset, MutableBytes into);
 
-// Reads past the page cache, block by block. What cannot be read is zeros, and is returned.
+// Reads past the page cache, block by block. What cannot be read is zeros, and is returned unless it is known to
+// hide nothing.
 BadBlocks read_by_blocks(const platform::File& file, uint64_t offset, MutableBytes into);
 
 // The first, and if that fails the second.

@@ -29,7 +29,8 @@ struct Replay {
 // Fills the index, and installs the roots that the log names. Damage to the log is Errc::corrupt, and a bad
 // block that may hide commits is Errc::io.
 Replay replay_log(const Log& log, const LogSurvey& survey);
-// Sets the shared positions. It syncs the tail, and if the log is `writable` first writes that again.
+// Sets the shared positions. It syncs the tail, and if the log is `writable` first writes that again. If a disk that
+// has turned read-only will not say whether it has the tail, the inherited position stops before that.
 void adopt_log(const Log& log, const LogSurvey& survey, const Replay& replay, bool writable);
 
 }  // namespace wharf

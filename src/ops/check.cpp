@@ -7,6 +7,7 @@
 #include "ops/metered_pages.h"
 #include "ops/page_runs.h"
 #include "store/audit.h"
+#include "tree/hidden.h"
 #include "tree/leaks.h"
 #include "txn/merge.h"
 
@@ -69,6 +70,27 @@ void count_through_layers(CheckReport& report, PageReader& pages, std::span<cons
   }
 }
 
+// Rows that are yet to be merged into a table go with it, so that is what an operator must drop.
+void blame_tables_for_layers(PageReader& pages, std::span<tree::Damage> damages) {
+  txn::Catalog catalog;
+  catalog.refresh(pages);
+  if (!catalog.has_layer_sets()) return;
+  std::unordered_map<PageId, std::string> table_of;  // by the root of a layer's tree
+  for (const std::string& name : catalog.names(pages)) {
+    succeeds([&] {
+      for (const txn::Layer& layer : catalog.shape(pages, catalog.table_named(pages, name)).newest_first())
+        table_of[layer.rows] = table_of[layer.erased] = name;
+    });
+  }
+  for (const tree::HiddenTree& hidden : tree::list_hidden(pages)) {
+    if (hidden.root == 0 || !table_of.contains(hidden.root)) continue;
+    for (tree::Damage& damage : damages) {
+      if (damage.owner == tree::owner_of_hidden(hidden.id))
+        damage.owner = tree::owner_of_table(table_of[hidden.root]);
+    }
+  }
+}
+
 CheckReport check_database(Database& database, const Pace& pace) {
   Pager& pager = Database::State::engine_behind(database).pager();
   const std::unique_ptr<Lane> lane = pager.cold_lane();
@@ -97,6 +119,7 @@ CheckReport check_database(Database& database, const Pace& pace) {
   tree::CheckReport found = tree::check(pages);
   meter.report();
 
+  if (!found.damage.empty()) succeeds([&] { blame_tables_for_layers(*lane, found.damage); });
   for (tree::Damage& damage : found.damage) {
     uint64_t offset = 0;
     caught([&] { offset = file_offset_of(pager, damage.page); }, Errc::io);

@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "ops/brief_snapshot.h"
 #include "ops/page_runs.h"
+#include "store/audit.h"
 #include "tree/hidden.h"
 #include "tree/remains.h"
 #include "tree/reshape.h"
@@ -58,6 +59,15 @@ void Scrubber::scrub_trees() {
   finish_pending();
   pending_ = current_nodes(1);
   finish_pending();
+  note_lost_blocks();
+}
+
+// The blocks that a lost sheet led to are kept for salvage, with whatever rows they hold.
+void Scrubber::note_lost_blocks() {
+  const Region& region = pager_.log().region();
+  omissions_.spare([&] {
+    audit_owners(pager_.files().main_reader(), grid_of(region), [&] { return newest_root(region); });
+  });
 }
 
 std::vector<bool> Scrubber::current_nodes(uint32_t level_min) {

@@ -19,7 +19,7 @@ namespace wharf::ops {
 class Scrubber {
  public:
   Scrubber(Pager& pager, Lane& lane, Meter& meter, Omissions& omissions)
-      : lane_(lane), chunker_(pager), meter_(meter), omissions_(omissions) {}
+      : pager_(pager), lane_(lane), chunker_(pager), meter_(meter), omissions_(omissions) {}
 
   // Clears the nodes of the tables and the catalogue, and replaces the separators that erased keys have left.
   void scrub_trees();
@@ -43,6 +43,7 @@ class Scrubber {
   };
 
   std::vector<bool> current_nodes(uint32_t level_min);
+  void note_lost_blocks();
   void finish_pending();
   void sweep(Leaves leaves);
   void survey(const tree::Node& node, const std::string& lower_bound, Stretch& stretch);
@@ -51,6 +52,7 @@ class Scrubber {
   bool is_pending(PageId id) const { return id < pending_.size() && pending_[id]; }
   void cross_off(PageId id);
 
+  Pager& pager_;
   Lane& lane_;
   txn::Chunker chunker_;
   Meter& meter_;

@@ -19,6 +19,9 @@ class Audit {
       if (!is_outdated()) throw Error(*damage);
     }
     count_owners();
+  }
+
+  void report_bad_copies() const {
     if (!bad_copies_.empty()) fail_bad_copies();
   }
 
@@ -166,6 +169,12 @@ class Audit {
 }  // namespace
 
 void audit_blocks(const platform::File& file, const Grid& grid, const std::function<RootRef()>& newest_root) {
+  Audit audit(file, grid, newest_root);
+  audit.run();
+  audit.report_bad_copies();
+}
+
+void audit_owners(const platform::File& file, const Grid& grid, const std::function<RootRef()>& newest_root) {
   Audit(file, grid, newest_root).run();
 }
 

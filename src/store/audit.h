@@ -10,5 +10,7 @@ namespace wharf {
 // A root's blocks may be reused once there is a newer one, so only damage to the newest is real. It then goes
 // on with that root, and reads only the leaves that differ, so it ends even beside checkpoints.
 void audit_blocks(const platform::File& file, const Grid& grid, const std::function<RootRef()>& newest_root);
+// The same, but one sound copy of each sheet will do.
+void audit_owners(const platform::File& file, const Grid& grid, const std::function<RootRef()>& newest_root);
 
 }  // namespace wharf

@@ -103,8 +103,7 @@ class Checker {
         }
       }
     });
-    for (const TableRecord& table : tables)
-      check_tree(concat("table \"", table.name, '"'), table.root, table.id);
+    for (const TableRecord& table : tables) check_tree(owner_of_table(table.name), table.root, table.id);
   }
 
   void check_hidden_trees(const RootRecord& root) {
@@ -112,7 +111,7 @@ class Checker {
     owner_ = "the catalogue";
     guarded(root.hidden_root, [&] { trees = list_hidden(pages_); });
     for (const HiddenTree& hidden : trees) {
-      check_tree(concat("hidden tree ", hidden.id), hidden.root);
+      check_tree(owner_of_hidden(hidden.id), hidden.root);
       for (const Run& run : hidden.reserved) {
         if (guarded(run.first, [&] { own(run); })) report_.reserved_pages += run.count;
       }

@@ -15,6 +15,13 @@ struct Damage {
   std::string cause;
 };
 
+inline std::string owner_of_table(std::string_view name) {
+  return concat("table \"", name, '"');
+}
+inline std::string owner_of_hidden(uint64_t id) {
+  return concat("hidden tree ", id);
+}
+
 struct TreeSummary {
   std::string owner;
   uint64_t table_id = 0;  // 0 for a hidden tree or one of the catalogue's

@@ -116,7 +116,7 @@ void remove_hidden(PageEditor& pages, uint64_t id) {
 
 Run reserve_for_hidden(PageEditor& pages, uint64_t id, uint32_t count) {
   HiddenTree hidden = existing_load(pages, id);
-  const Run run = reserve_run(pages, count);
+  const Run run = reserve_storable_run(pages, count);
   append_run(hidden.reserved, run);
   update_hidden(pages, hidden);
   return run;

@@ -372,6 +372,10 @@ Run reserve_run(PageEditor& pages, uint32_t count) {
   return Space(pages).extend(count);
 }
 
+Run reserve_storable_run(PageEditor& pages, uint32_t count) {
+  return Space(pages).extend_storable(count);
+}
+
 void unreserve_run(PageEditor& pages, Run run) {
   Space space(pages);
   space.check_allocated(run);

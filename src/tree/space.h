@@ -31,6 +31,8 @@ void free_chain(PageEditor& pages, PageId first, PageId last);
 
 // Takes pages that were never used from the end of the file.
 Run reserve_run(PageEditor& pages, uint32_t count);
+// The same, but they may start later, past pages that cannot be stored.
+Run reserve_storable_run(PageEditor& pages, uint32_t count);
 // Gives back reserved pages that were never written.
 void unreserve_run(PageEditor& pages, Run run);
 

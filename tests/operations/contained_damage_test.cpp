@@ -315,6 +315,27 @@ TEST_F(StuckLayer, GoesWhenItsTableIsErasedWhole) {
   EXPECT_EQ(rows_in(hit_), (Rows{{"only", "row"}}));
 }
 
+TEST_F(ContainedDamage, InALayerIsBlamedOnItsTable) {
+  create();
+  Rows rows = numbered_rows(row_count, 100, 7);
+  const std::string marker(100, 'L');
+  rows[key_of(2000)] = marker;
+  stop_child_at("txn.published", [&] {
+    Database::open(path_, options_).update([&](Transaction& transaction) {
+      put_all(transaction, hit_, rows);
+    });
+  }).reset();
+  database_.reset();
+  const std::string file = read_file(path_);
+  for (size_t at = file.find(marker); at != std::string::npos; at = file.find(marker, at + 1))
+    overwrite(path_, at, "#");
+  open();
+  ASSERT_EQ(layer_sets(), 1);
+  EXPECT_EQ(check(db()).damage.at(0).owner, "table \"hit\"");
+  drop_hit();
+  expect_whole_again();
+}
+
 TEST_F(ContainedDamage, LongKeysAreMergedWithTheSmallestSegments) {
   options_.geometry = {.page_bytes = 4096, .segment_bytes = 32 * 4096};
   open();
@@ -535,6 +556,16 @@ TEST_F(UnreadableMap, TheFileGrowsPastIt) {
   expect_whole_again();
 }
 
+TEST_F(UnreadableMap, SoDoesABulkLoad) {
+  while_unreadable(leaf_of(2999), [&] {
+    BulkLoader loader = db().bulk_load(db().table("loaded"));
+    for (const auto& [key, value] : hit_rows_) loader.append(key, value);
+    loader.commit();
+  });
+  EXPECT_TRUE(rows_in(db().table("loaded")) == hit_rows_);
+  expect_whole_again();
+}
+
 TEST_F(UnreadableMap, ATableThatIsDroppedUnderItStopsNoCheckpointOrBackup) {
   put(hit_, key_of(0), patterned(20'000, 0));  // so that the drop reads the leaves
   while_unreadable(leaf_of(1500), [&] {
@@ -548,6 +579,15 @@ TEST_F(UnreadableMap, ATableThatIsDroppedUnderItStopsNoCheckpointOrBackup) {
   restore({dir_.file("backup")}, dir_.file("restored"));
   EXPECT_EQ(contents_of(dir_.file("restored"))["sound"].size(), 600);
   expect_whole_again();
+}
+
+TEST_F(UnreadableMap, CompactionDoesNotClaimToHaveClearedWhatALostLeafLedTo) {
+  const Copies leaf = leaf_of(1500);
+  for (const uint32_t block : {leaf.first, leaf.second}) flip(uint64_t{block} * 4096 + 32);
+  drop_hit();
+  for (int turn = 0; turn < 2; ++turn)
+    EXPECT_THAT([&] { compact(db(), {.pace = full_speed}); }, FailsWith(Errc::corrupt, "erased rows may"));
+  EXPECT_TRUE(rows_in(sound_) == rows_);
 }
 
 // A bad sector is mended by a write of all of it, so the blocks that are free may be bad too.

@@ -235,6 +235,29 @@ TEST_F(Idle, AHandleThatHasSeenNewerSharedStateNoticesAtOnce) {
   EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
 }
 
+// The copy is put back after the commit has looked for one.
+TEST_F(Idle, AFlushOverwritesNoCommitThatAnOlderSharedFileLacks) {
+  instrumented::always_choose(nullptr);
+  Database database = Database::open(path_);
+  put_rows(database, "t", {*rows_.begin()});
+  const Table table = database.table("t");
+  const std::string older = read_file(shared_);
+  Transaction transaction = database.begin();
+  transaction.put(table, "later", "row");
+  crash_after(path_, {}, [&](Database& writer) { put_each(writer, rows_); });
+  bool is_put_back = false;
+  instrumented::on_step([&, own = std::this_thread::get_id()](std::string_view step) {
+    if (step == "commit.before_order" && std::this_thread::get_id() == own &&
+        !std::exchange(is_put_back, true))
+      overwrite(shared_, 0, older);
+  });
+  EXPECT_FALSE(succeeds([&] { transaction.commit(); }));
+  instrumented::on_step(nullptr);
+  EXPECT_TRUE(is_put_back);
+  succeeds([&] { database.close(); });
+  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
+}
+
 // The sanitizers have threads of their own, or take a main thread that ends for a fault.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 std::unique_ptr<Child> program_that_leaves_main(const std::string& path, const Rows& rows) {

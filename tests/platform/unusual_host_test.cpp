@@ -50,6 +50,44 @@ TEST_F(OtherUser, ReadsAfterACrashWhereAnErrorHasTurnedTheFileSystemReadOnly) {
   read_after_a_crash([] { calls.on_sync = [](int) { calls.next_sync_error = EROFS; }; });
 }
 
+// As ext4 does if the files still have unwritten pages.
+void turn_read_only_and_refuse_direct_reads() {
+  calls.on_sync = [](int) { calls.next_sync_error = EROFS; };
+  calls.direct_read_error = EROFS;
+}
+
+TEST_F(OtherUser, ReadsWhatIsKnownToBeDurableWhereTheDiskWillNotSay) {
+  read_after_a_crash(turn_read_only_and_refuse_direct_reads);
+}
+
+TEST_F(OtherUser, ReadsAroundAFlushThatIsInDoubtAndBacksItUp) {
+  in_child([&] {
+    Database database = Database::open(path_);
+    put_rows(database, "t", contents_.at("t"));
+    put_rows(database, "doubt", {{"key", "old"}});
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "flush.before_sync" && read_file(path_ + "-wal").find("newest") != std::string::npos)
+        _exit(0);
+    });
+    put_rows(database, "doubt", {{"key", "the newest value"}});
+  });
+  for (const char* suffix : {"", "-wal", "-shm"}) chmod((path_ + suffix).c_str(), 0644);
+  in_child([&] {
+    become_user(alice);
+    turn_read_only_and_refuse_direct_reads();
+    Database database = Database::open(path_, {.read_only = true});
+    Snapshot snapshot = database.snapshot();
+    EXPECT_EQ(snapshot.get(snapshot.find_table("t").value(), "key"), "value");
+    EXPECT_THAT([&] { std::ignore = snapshot.get(snapshot.find_table("doubt").value(), "key"); },
+                FailsWith(Errc::io, "was being flushed"));
+    EXPECT_THAT([&] { database.wait({snapshot.position()}); }, FailsWith(Errc::outcome_unknown));
+    calls.on_sync = nullptr;
+    EXPECT_LT(backup(database, dir_.file("backup")).next_since, 8);  // so an increment stores every page
+  });
+  restore({dir_.file("backup")}, dir_.file("restored"));
+  EXPECT_EQ(contents_of(dir_.file("restored")), contents_of(path_));
+}
+
 TEST_F(OtherUser, ReadsAfterACrashFromADiskWithLargeSectors) {
   read_after_a_crash([] { calls.sector_bytes = 16 << 10; });
 }

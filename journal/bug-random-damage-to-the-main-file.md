@@ -1,0 +1,18 @@
+# `check` blamed a hidden tree, and not the table to drop
+
+Found by a fixer, which is a model, with two testers' loads under random damage to the main file.
+
+After each run it demanded an open, commits, a checkpoint and a reopening, and a backup unless `check` named a table. With the first load it then dropped the tables that were named, and demanded a backup, a compaction and a clean `check`.
+
+| load | runs | clean | the others |
+|---|---|---|---|
+| ten processes, with kills and pauses, and about 10 to 150 hits | 88 | 86 | One hit the catalogue. One is this bug |
+| power cuts and failed requests on ext4 and XFS, with four hits between rounds | 12 | 10 | Both hit one of the first pages, which concern every table |
+
+No checkpoint failed in a run whose first pages were sound. Under 0.2.0, 22 of 28 runs of the first load ended with one failing.
+
+**How it showed.** A page of a large transaction went bad before it was merged. `check` named "hidden tree 639", and backups failed after every table that it named had been dropped.
+
+**Fix.** `check` names the table that such a layer belongs to. Dropping that discards the layer unread.
+
+**Test.** `ContainedDamage.InALayerIsBlamedOnItsTable`.
