@@ -39,8 +39,8 @@ written again, so no rule of the protocol changes. `db-shm` grows by at most fou
 lengthen `db-shm` at every opening.
 
 Giving a new file the room of a whole group of pages from its first commit was built. The script then passes, but with 1,000 commits the wait comes in the 229th, where it came in the 9th, and a database of one row
-takes 1,984 KiB, not 268. Any headroom is outrun by a burst, so that was not kept. To order the commit first and sync later puts data at risk: any process may flush it meanwhile, one of 0.2.1 too,
-and that flush is what wipes the file.
+takes 1,984 KiB, not 268. Any headroom is outrun by a burst, so that was not kept. To order the commit first and sync later puts data at risk: the commit's own flush, which any process may make,
+could then come before the sync, and such a flush is what wiped the file.
 
 ## Left open
 
