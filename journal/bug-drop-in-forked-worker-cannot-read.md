@@ -9,5 +9,19 @@
 **Fix.** At its first use the child takes a snapshot of its own, of the same file, and goes on if that has the same position. Cursors keep their places, as after a renewal.
 
 **Left.** If the log has moved on, it is still `EINVAL`. The engine cannot take a snapshot in the past, and the parent may end its own at any time.
+The child also opens the database again, so it needs the file's name, and the right to write it while its parent has it open: `drop-in/inherited-reader-needs-the-files-name`. A lock of its own needs a description
+of its own, and the engine refuses newcomers to a deleted file.
+
+## Two more, from the same round's fixes
+
+Found by a tester (a model).
+
+| Script | Cause | Fix |
+|---|---|---|
+| `drop-in-childs-abort-empties-the-parents-rows` | Past 32 MiB a writer's memory is shared mappings of files. A child's abort unlinked entries there from the parent's map of reservations, which then committed empty values. Any store through a pointer reached the parent too | Each such block has a spare private mapping, which the child moves over it. The child drops that map without walking it, and refuses an inherited writer before any other step |
+| `drop-in-forked-worker-hangs-on-a-lock` | A fork copied the lock of a transaction or of the handles while another thread held it | One fork handler takes them all (`bindings/lmdb/tracked.h`). The stand-in's lock is now the handles' |
+
+**Cost.** Those blocks take twice the address space. A fork waits for the calls that other threads are in, but for those that begin or end a transaction. `_Fork` runs no handlers, so its child still shares the blocks.
+A child reads its parent's later changes to pages that it has not written itself.
 
 **Tests.** `DropInFork.*`.

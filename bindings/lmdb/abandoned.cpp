@@ -1,27 +1,9 @@
 #include "lmdb/abandoned.h"
 
-#include <unordered_set>
+#include "lmdb/tracked.h"
 
 namespace wharf::lmdb {
 namespace {
-
-struct Tracked {
-  std::mutex mutex;
-  std::unordered_set<MDB_txn*> transactions;
-};
-
-// Never destroyed, since a program may end a transaction at exit. A child cannot use its parent's.
-Tracked& tracked() {
-  static Tracked& all = *new Tracked;
-  [[maybe_unused]] static const int fork_handlers =
-      pthread_atfork([] { all.mutex.lock(); }, [] { all.mutex.unlock(); },
-                     [] {
-                       ++fork_depth;
-                       all.transactions.clear();
-                       all.mutex.unlock();
-                     });
-  return all;
-}
 
 void abandon(MDB_txn& txn, const char* cause) {
   txn.family.abandoned_because = cause;
@@ -32,10 +14,13 @@ void abandon(MDB_txn& txn, const char* cause) {
 void end_writers_of_this_thread() {
   const std::lock_guard lock(tracked().mutex);
   for (MDB_txn* txn : tracked().transactions) {
-    const auto is_ours = [&] { return pthread_equal(txn->family.last_user, pthread_self()) != 0; };
-    if (txn->read_only || (txn->env.flags & MDB_NOLOCK) != 0 || !is_ours()) continue;
-    const std::lock_guard own_lock(*txn->family.mutex);
-    if (is_ours()) abandon(*txn, "the thread that used it has ended; abort it");
+    Family& family = txn->family;
+    if (txn->read_only || (txn->env.flags & MDB_NOLOCK) != 0 || family.began_on != pthread_self()) continue;
+    family.began_on.reset();  // a later thread may get the same id
+    const auto is_ours = [&] { return family.last_user == pthread_self(); };
+    if (!is_ours()) continue;
+    const std::lock_guard own_lock(*family.mutex);
+    if (is_ours()) abandon(*txn, "the thread that began it has ended; abort it");
   }
 }
 
@@ -56,6 +41,11 @@ void watch_this_thread() {
 
 }  // namespace
 
+void track(MDB_env& env) {
+  const std::lock_guard lock(tracked().mutex);
+  tracked().environments.insert(&env);
+}
+
 void track(MDB_txn& txn) {
   if (!txn.read_only) watch_this_thread();
   const std::lock_guard lock(tracked().mutex);
@@ -67,8 +57,9 @@ void untrack(MDB_txn& txn) noexcept {
   tracked().transactions.erase(&txn);
 }
 
-void end_transactions_of(MDB_env& env) {
+void untrack(MDB_env& env) {
   const std::lock_guard lock(tracked().mutex);
+  tracked().environments.erase(&env);
   std::erase_if(tracked().transactions, [&](MDB_txn* txn) {
     if (&txn->env != &env) return false;
     const std::lock_guard own_lock(*txn->family.mutex);

@@ -1,5 +1,5 @@
 // Transactions that a program never ends. As in LMDB, each ends with its environment, and a write transaction
-// also with the thread that used it last. It can then only be aborted.
+// also with the thread that began it, if that used it last. It can then only be aborted.
 #pragma once
 
 #include "lmdb/transaction.h"
@@ -10,6 +10,7 @@ namespace wharf::lmdb {
 void track(MDB_txn& txn);
 void untrack(MDB_txn& txn) noexcept;
 
-void end_transactions_of(MDB_env& env);
+void track(MDB_env& env);
+void untrack(MDB_env& env);  // and end its transactions
 
 }  // namespace wharf::lmdb

@@ -176,9 +176,20 @@ MDB_txn& txn_of(MDB_cursor* cursor) {
   return *cursor->txn;
 }
 
+// A reader may walk LMDB's list of free pages, which is empty here.
+bool is_free_list(const MDB_txn& txn, MDB_dbi dbi) {
+  return dbi < unnamed_dbi && txn.read_only;
+}
+
+void require_walkable(const MDB_txn& txn, MDB_dbi dbi) {
+  if (!is_free_list(txn, dbi)) txn.handle(dbi);
+  txn.reading();
+}
+
 int move(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_op operation) {
   MDB_txn& txn = txn_of(cursor);
   txn.reading();
+  if (is_free_list(txn, cursor->dbi)) return MDB_NOTFOUND;
   const View view = txn.view(cursor->dbi);
   return view.is_missing() ? MDB_NOTFOUND : Move(*cursor, view, key, data).run(operation);
 }
@@ -217,8 +228,7 @@ int mdb_cursor_open(MDB_txn* txn, MDB_dbi dbi, MDB_cursor** cursor) {
   PASS_ON_IF_REAL(mdb_cursor_open, txn, dbi, cursor);
   return guarded(txn, [&] {
     MDB_cursor*& result = required(cursor);
-    txn->handle(dbi);
-    txn->reading();
+    require_walkable(*txn, dbi);
     auto created = std::make_unique<MDB_cursor>(MDB_cursor{{}, txn, dbi, !txn->read_only, txn->family.mutex});
     if (created->writes) txn->family.cursors[dbi].push_back(created.get());
     result = created.release();
@@ -243,8 +253,7 @@ int mdb_cursor_renew(MDB_txn* txn, MDB_cursor* cursor) {
   PASS_ON_IF_REAL(mdb_cursor_renew, txn, cursor);
   return guarded([&] {
     if (required(cursor).writes || !required(txn).read_only) refuse(EINVAL, "only read cursors are renewed");
-    txn->handle(cursor->dbi);
-    txn->reading();
+    require_walkable(*txn, cursor->dbi);
     guarded(cursor, [&] { cursor->reset(); });
     cursor->txn = txn;
     cursor->mutex = txn->family.mutex;

@@ -46,7 +46,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   env.flags |= flags;
   env.database = &env.named_database.emplace(database);
   set_map(env, snapshot, env.map_bytes);
-  if (env.is_unused) move_before_forks(env);
+  track(env);
 }
 
 MDB_env& unopened(MDB_env* env) {
@@ -108,8 +108,7 @@ void mdb_env_close(MDB_env* env) {
     const std::unique_ptr<MDB_env> owned(env);
     if (env != nullptr && env->real != nullptr) return REAL(mdb_env_close)(env->real);
     if (env == nullptr || !env->named_database) return;
-    stop_moving(*env);
-    end_transactions_of(*env);
+    untrack(*env);
     if (env->files->is_deleted()) return;
     try {
       env->named_database->close();
@@ -167,6 +166,7 @@ int mdb_env_get_path(MDB_env* env, const char** path) {
 int mdb_env_get_fd(MDB_env* env, mdb_filehandle_t* fd) {
   PASS_ON_IF_REAL(mdb_env_get_fd, env, fd);
   return reading(env, [&](MDB_txn* txn) {
+    const std::lock_guard lock(env->handles_mutex);
     required(fd) = env->files->descriptor(commit_time_note.read(txn->reading()));
   });
 }

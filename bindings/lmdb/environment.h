@@ -68,7 +68,7 @@ struct MDB_env : wharf::lmdb::OwnHandle {
 
   std::atomic<size_t> readers = 0;  // read transactions that are not reset
 
-  std::mutex handles_mutex;  // for opening and closing handles
+  std::mutex handles_mutex;  // also for the move to scratch files, and for Files::descriptor
   std::vector<wharf::lmdb::Handle> handles;
 
   // Kept only to be reported back, or passed on.

@@ -151,7 +151,6 @@ Descriptor Files::open_stand_in() const {
 
 int Files::descriptor(std::optional<int64_t> commit_time_ns) {
   if ((flags_ & MDB_NOLOCK) == 0) return data_.number();
-  const std::lock_guard lock(stand_in_mutex_);
   if (stand_in_) return stand_in_.number();
   if (!gives_data_) stand_in_ = open_stand_in();
   gives_data_ = !stand_in_;

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <atomic>
-#include <mutex>
 
 #include "lmdb/descriptor.h"
 #include "wharf/wharf.h"
@@ -27,6 +26,7 @@ class Files {
 
   // The data file's, unless the program does its own locking. A lock on the whole data file would collide
   // with Wharf's, so under MDB_NOLOCK it is a stand-in's, which is given the time of the last commit.
+  // For one thread at a time.
   int descriptor(std::optional<int64_t> commit_time_ns);
   // Programs compare the file's time with another's. The engine only keeps it roughly fresh, for cleaners.
   void show_commit() const;
@@ -50,7 +50,6 @@ class Files {
   std::string real_name_;
   Descriptor real_folder_;
 
-  std::mutex stand_in_mutex_;
   Descriptor stand_in_;
   bool gives_data_ = false;  // for want of one
   std::atomic<bool> stand_in_is_linked_ = false;

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <tuple>
 
 namespace wharf::lmdb {
 namespace {
@@ -22,8 +23,8 @@ constexpr size_t mapped_block_bytes_min = 8 * huge_page_bytes;
 
 constexpr const char* cannot_keep = "cannot keep what this transaction has read; use shorter transactions";
 
-char* map(void* address, size_t bytes, int flags, int descriptor) {
-  void* mapped = mmap(address, bytes, PROT_READ | PROT_WRITE, flags, descriptor, 0);
+char* map(void* address, size_t bytes, int flags, int descriptor, int protection = PROT_READ | PROT_WRITE) {
+  void* mapped = mmap(address, bytes, protection, flags, descriptor, 0);
   if (mapped == MAP_FAILED) refuse(errno, cannot_keep);  // NOLINT(performance-no-int-to-ptr)
   return static_cast<char*>(mapped);
 }
@@ -120,7 +121,7 @@ void LastingMemory::evict(std::span<char> block, bool is_blank) {
 
 // Taking the room before any store through the mapping makes a full disk an error and not a signal. Passing the
 // limit on a file's size would be a signal too. Sets errno if it returns false.
-bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) const {
+bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) {
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && block.size() > limit.rlim_cur) {
     errno = EFBIG;
     return false;
@@ -132,8 +133,23 @@ bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) const {
   if (is_blank ? !try_allocate(file.number(), block.size())
                : !try_write_all(file.number(), {block.data(), block.size()}))
     return false;
+  Block spare(
+      is_blank ? map(nullptr, block.size(), MAP_PRIVATE | MAP_NORESERVE, file.number(), PROT_READ) : nullptr,
+      {block.size(), true});
   map(block.data(), block.size(), MAP_SHARED | MAP_FIXED, file.number());
+  if (spare) for_children_.emplace_back(block.data(), std::move(spare));
   return true;
+}
+
+// A block that cannot be made private, or writable again, is left read-only.
+void LastingMemory::stop_sharing() noexcept {
+  for (auto& [address, spare] : for_children_) {
+    const size_t bytes = spare.get_deleter().bytes;
+    const bool moved = mremap(spare.get(), bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address) == address;
+    if (moved) std::ignore = spare.release();
+    mprotect(address, bytes, moved ? PROT_READ | PROT_WRITE : PROT_READ);
+  }
+  for_children_.clear();
 }
 
 bool LastingMemory::holds_newest(const Block& block) const {
@@ -159,6 +175,7 @@ void LastingMemory::clear() noexcept {
   } catch (...) {  // NOLINT(bugprone-empty-catch): then they last only as long as LMDB promises
   }
   blocks_.clear();
+  for_children_.clear();
   newest_ = {};
   free_ = {};
   heap_bytes_ = stranded_bytes_ = 0;

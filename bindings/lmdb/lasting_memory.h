@@ -46,19 +46,23 @@ class LastingMemory {
   // The newest bytes stay readable for a while, since programs such as Postfix copy a value only after they
   // have ended the transaction.
   void clear() noexcept;
+  // For a forked child, whose stores must not reach its parent through a file.
+  void stop_sharing() noexcept;
   // Counts these bytes among the newest, however long ago they were allocated.
   void note_returned(const char* address) { newest_[returns_++ % newest_.size()] = address; }
 
  private:
   void start_block(size_t bytes_min);
   void evict(std::span<char> block, bool is_blank);
-  bool move_to_file(std::span<char> block, bool is_blank) const;
+  bool move_to_file(std::span<char> block, bool is_blank);
   bool holds_newest(const Block& block) const;
 
   const std::filesystem::path& folder_;
   bool is_writable_;
   std::span<char> free_;
   std::vector<Block> blocks_;
+  // For each writable block in a file, a private mapping of that file, which a child moves over it.
+  std::vector<std::pair<char*, Block>> for_children_;
   size_t heap_bytes_ = 0;      // without what full blocks have left over
   size_t stranded_bytes_ = 0;  // of blocks that no file could take
   bool last_is_evictable_ = false;

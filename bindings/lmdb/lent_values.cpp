@@ -55,6 +55,12 @@ bool LentValues::store(Transaction& transaction) const {
   return changed;
 }
 
+void LentValues::disown() noexcept {
+  std::construct_at(&values_, static_cast<memory_resource*>(this));
+  undo_.clear();
+  copies_.clear();
+}
+
 // The parent's pointer stands for the row again, and shows the nested transaction's edit.
 void LentValues::give_back(const Copy& copy) noexcept {
   const auto found = values_.find(copy.key);

@@ -27,6 +27,9 @@ class LentValues final : std::pmr::memory_resource {
   // Puts those that differ from the transaction's rows, and returns whether any did.
   bool store(Transaction& transaction) const;
 
+  // For a forked child. The entries may lie in a file that its parent goes on changing, so it never looks at them again.
+  void disown() noexcept;
+
   // These pair up, around each nested transaction.
   void begin_nested() { marks_.push_back({undo_.size(), loans_made_}); }
   void commit_nested() noexcept;

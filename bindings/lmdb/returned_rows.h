@@ -37,6 +37,7 @@ class ReturnedRows {
   // Has `clear` stop the program if it has written to these bytes, which on LMDB would have stored them.
   void forbid_writes(Bytes bytes);
 
+  void stop_sharing() noexcept { memory_.stop_sharing(); }
   // Forgets where the copies are. They stay good.
   void forget() noexcept;
   void clear() noexcept;

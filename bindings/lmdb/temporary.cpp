@@ -1,7 +1,5 @@
 #include "lmdb/temporary.h"
 
-#include <set>
-
 #include "api/state.h"
 #include "lmdb/prepare.h"
 
@@ -19,28 +17,6 @@ void move_to_scratch(MDB_env& env) {
       Database::State::open(location, {.timeout = std::chrono::nanoseconds::max()}));
   prepare(database.begin_exclusive(), env.map_bytes);
   env.database = &database;
-}
-
-struct NewEnvironments {
-  std::mutex mutex;
-  std::set<MDB_env*> members;
-};
-
-// Never destroyed, since a program may close one at exit. The engine has registered its handlers by the first
-// call, so it is still unlocked when this one runs.
-NewEnvironments& new_environments() {
-  static NewEnvironments& all = *new NewEnvironments;
-  [[maybe_unused]] static const int fork_handlers = pthread_atfork(
-      [] {
-        all.mutex.lock();
-        for (MDB_env* env : all.members) {
-          guarded([&] {
-            if (env->is_unused && env->files->is_deleted()) move_if_temporary(*env);
-          });
-        }
-      },
-      [] { all.mutex.unlock(); }, [] { all.mutex.unlock(); });
-  return all;
 }
 
 }  // namespace
@@ -68,16 +44,6 @@ void commit_after_move(MDB_env& env, Transaction& transaction) {
       moved.put(table, key, value);
   }
   moved.commit();
-}
-
-void move_before_forks(MDB_env& env) {
-  const std::lock_guard lock(new_environments().mutex);
-  new_environments().members.insert(&env);
-}
-
-void stop_moving(MDB_env& env) {
-  const std::lock_guard lock(new_environments().mutex);
-  new_environments().members.erase(&env);
 }
 
 }  // namespace wharf::lmdb

@@ -11,8 +11,4 @@ void move_if_temporary(MDB_env& env);
 // For a transaction that began before the move.
 void commit_after_move(MDB_env& env, Transaction& transaction);
 
-// A child cannot open a deleted database again, so a new environment moves before a fork too, until it is closed.
-void move_before_forks(MDB_env& env);
-void stop_moving(MDB_env& env);
-
 }  // namespace wharf::lmdb

@@ -160,7 +160,8 @@ void end(MDB_txn* txn) {
 
 // A snapshot stays with the parent. One of the child's own is the same, if it has the same position.
 void MDB_txn::retake_if_inherited() const {
-  if (!read_only || family.taken_at_depth == fork_depth) return;
+  if (family.taken_at_depth == fork_depth) return;
+  if (!read_only) refuse(EINVAL, "this write transaction belongs to the parent process; begin a new one");
   Snapshot snapshot = take_snapshot(env);
   if (family.database != &env.opened() || snapshot.position() != family.position) {
     refuse(EINVAL,

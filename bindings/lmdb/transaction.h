@@ -44,6 +44,7 @@ struct Family {
 
   // Threads may share a read transaction. Its cursors, which may outlive it, take this too.
   const std::shared_ptr<std::recursive_mutex> mutex = std::make_shared<std::recursive_mutex>();
+  std::optional<pthread_t> began_on = pthread_self();  // until that thread ends
   std::atomic<pthread_t> last_user = pthread_self();
   Snapshot* reader = nullptr;  // null while reset, or once abandoned
   const char* abandoned_because = nullptr;

@@ -62,5 +62,17 @@ TEST_F(DropInCursors, AStepThatFailsSkipsNoRow) {
   mdb_txn_abort(txn);
 }
 
+TEST_F(DropIn, OnlyAReaderCanWalkTheFreeListWhichIsEmpty) {
+  store("k", "v");
+  dbi = 0;
+  MDB_txn* reader = begin(MDB_RDONLY);
+  EXPECT_EQ(scan(reader).size(), 0);
+  mdb_txn_abort(reader);
+  MDB_txn* writer = begin();
+  MDB_cursor* cursor = nullptr;
+  EXPECT_EQ(mdb_cursor_open(writer, dbi, &cursor), EINVAL);
+  mdb_txn_abort(writer);
+}
+
 }  // namespace
 }  // namespace wharf::test

@@ -74,6 +74,22 @@ TEST_F(DropInEndings, AWriterThatAnotherThreadHasTakenOverOutlastsItsFirst) {
   EXPECT_EQ(mdb_txn_commit(writer), 0);
 }
 
+TEST_F(DropInEndings, AWriterOutlastsAHelperThatUsedItLast) {
+  MDB_txn* writer = nullptr;
+  std::atomic<int> step = 0;
+  std::thread helper([&] {
+    store("own", "v");
+    step = 1;
+    EXPECT_TRUE(eventually([&] { return step == 2; }));
+    put(writer, "k", "v");
+  });
+  EXPECT_TRUE(eventually([&] { return step == 1; }));
+  writer = begin();
+  step = 2;
+  helper.join();
+  EXPECT_EQ(mdb_txn_commit(writer), 0);
+}
+
 TEST_F(DropInEndings, AWriteThroughAReadersPointerStopsTheProgram) {
   store("hits", "0");
   const auto read = [&](bool edits) {

@@ -1,4 +1,6 @@
 // What a forked child may do with the transactions that it inherits.
+#include <cstring>
+
 #include "bindings/lmdb_fixture.h"
 #include "support/child.h"
 
@@ -72,6 +74,51 @@ TEST_F(DropInFork, AnInheritedWriterStaysTheParents) {
               }).succeeds());
   ASSERT_EQ(mdb_txn_commit(writer), 0);
   EXPECT_EQ(look_up("b"), "b");
+}
+
+// Past 32 MiB a writer's memory is in files.
+TEST_F(DropInFork, NothingThatAChildDoesReachesALargeWriter) {
+  const auto reserve = [&](MDB_txn* txn, std::string_view key_text, size_t bytes) {
+    MDB_val key = to_lmdb(key_text), value{bytes, nullptr};
+    EXPECT_EQ(mdb_put(txn, dbi, &key, &value, MDB_RESERVE), 0);
+    return static_cast<char*>(std::memset(value.mv_data, 'p', bytes));
+  };
+  for (const bool child_commits : {false, true}) {
+    MDB_txn* writer = begin();
+    reserve(writer, "large", 33 << 20);
+    char* const outer = reserve(writer, "outer", 4);
+    MDB_txn* nested = begin_in(writer);
+    const std::string name = child_commits ? "second" : "first";
+    reserve(nested, name, 4);
+    EXPECT_TRUE(Child([&] {
+                  outer[0] = 'c';
+                  EXPECT_EQ(std::string_view(outer, 4), "cppp");
+                  EXPECT_EQ(put(nested, name, "child"), EINVAL);
+                  if (!child_commits) return mdb_txn_abort(writer);
+                  EXPECT_EQ(mdb_txn_commit(writer), EINVAL);
+                }).succeeds());
+    ASSERT_EQ(mdb_txn_commit(writer), 0);
+    EXPECT_EQ(look_up("outer"), "pppp");
+    EXPECT_EQ(look_up(name), "pppp");
+  }
+}
+
+TEST_F(DropInFork, AChildFindsNoLockThatAnotherThreadHeld) {
+  store("a", "a");
+  MDB_txn* shared = begin(MDB_RDONLY);
+  const auto read = [&](MDB_txn* txn) {
+    open_database(txn, nullptr);
+    EXPECT_EQ(get(txn, "a"), "a");
+  };
+  {
+    const std::jthread busy([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) open_database(shared, nullptr);
+    });
+    for (int worker = 0; worker < 10; ++worker) {
+      ASSERT_TRUE(Child([&] { read(worker % 2 == 0 ? shared : begin(MDB_RDONLY)); }).succeeds());
+    }
+  }
+  mdb_txn_abort(shared);
 }
 
 }  // namespace

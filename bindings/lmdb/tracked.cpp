@@ -1,0 +1,53 @@
+#include "lmdb/tracked.h"
+
+#include "lmdb/temporary.h"
+
+namespace wharf::lmdb {
+namespace {
+
+// A child cannot open a deleted database again, so a temporary environment moves first.
+void before_fork() {
+  Tracked& all = tracked();
+  all.mutex.lock();
+  for (MDB_env* env : all.environments) {
+    guarded([&] {
+      if (env->is_unused && env->files->is_deleted()) move_if_temporary(*env);
+    });
+  }
+  for (MDB_txn* txn : all.transactions) txn->family.mutex->lock();
+  for (MDB_env* env : all.environments) env->handles_mutex.lock();
+}
+
+void unlock_the_rest() {
+  for (MDB_env* env : tracked().environments) env->handles_mutex.unlock();
+  tracked().mutex.unlock();
+}
+
+void in_parent() {
+  for (MDB_txn* txn : tracked().transactions) txn->family.mutex->unlock();
+  unlock_the_rest();
+}
+
+void in_child() {
+  ++fork_depth;
+  std::erase_if(tracked().transactions, [](MDB_txn* txn) {
+    std::construct_at(txn->family.mutex.get());  // only the parent's thread could unlock it
+    if (txn->read_only) return false;
+    txn->family.lent.disown();
+    txn->family.returned.stop_sharing();
+    return true;
+  });
+  unlock_the_rest();
+}
+
+}  // namespace
+
+// Never destroyed, since a program may end a transaction at exit. The engine has registered its handlers by the first
+// call, so it is still unlocked when these run.
+Tracked& tracked() {
+  static Tracked& all = *new Tracked;
+  [[maybe_unused]] static const int fork_handlers = pthread_atfork(before_fork, in_parent, in_child);
+  return all;
+}
+
+}  // namespace wharf::lmdb
