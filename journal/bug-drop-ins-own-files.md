@@ -28,8 +28,29 @@ reports that they have their names. The engine above `platform` is unchanged, an
 
 ## Still open
 
-- **`drop-in/real-lmdb-calls-a-wharf-file-invalid`.** LMDB wants its magic number at offset 16, where format 2 has the segment size. It opens `lock.mdb` first, and making that a looping link
-  does change its error to `ELOOP`. But then `cp db/*` fails, so does the way back in the same folder, and `MDB_NOLOCK` is not helped.
-- **`admitted/drop-in-file-lock-hangs`.** A lock on the whole data file meets Wharf's own, and any other descriptor breaks the programs that compare inodes ([lmdb-behaviour.md](lmdb-behaviour.md#the-descriptor)).
-- **`lmdb-features/other-user-blocks-writer`.** A reader that cannot write cannot make its snapshots known, so it keeps writers out. If the drop-in let go between transactions,
-  that reader would fail for as long as the writer stayed, and could not come back after a `chroot`. It was not built.
+### `drop-in/real-lmdb-calls-a-wharf-file-invalid`
+
+LMDB wants a flag at offset 10 and its magic number at 16, where format 2 has its version and its segment size. So it gives `MDB_INVALID` for any such file that it reads. Either it must fail before that, which only
+`lock.mdb` can bring about, or `data.mdb` must be no such file. These were tried on LMDB 0.9.24:
+
+| Way | Root | Another user | `MDB_NOLOCK` | Breaks |
+|---|---|---|---|---|
+| `lock.mdb` has other bytes | `MDB_INVALID` | `MDB_INVALID` | `MDB_INVALID` | |
+| it is read-only | `MDB_INVALID` | `EACCES` | `MDB_INVALID` | |
+| it is a folder, or a link that dangles or loops | another error | another error | `MDB_INVALID` | `cp db/*` fails |
+| it is a named pipe | `ESPIPE` | `ESPIPE` | `MDB_INVALID` | `cp db/*` hangs |
+| `data.mdb` is a folder that holds the data | `EISDIR` | `EISDIR` | `EISDIR` | `cp db/*` fails, and 0.2.0 cannot open it |
+
+Each one that stops LMDB also stops the way back in the same folder. A link to `/dev/null` would let `chmod db/*` change that device, and a second name for the data would bring back what a program deletes on purpose; neither was tried.
+Baloo deletes its index after any error, so none would help it. Within format 2 there is no full fix. A later format can put LMDB's magic number there with another version, for `MDB_VERSION_MISMATCH`.
+
+### `admitted/drop-in-file-lock-hangs`
+
+A lock on the whole data file meets Wharf's own, and any other descriptor breaks the programs that compare inodes ([lmdb-behaviour.md](lmdb-behaviour.md#the-descriptor)). Wharf's cannot move, since 0.2.0 looks for them there.
+A library that defines `fcntl`, and ends such a lock below Wharf's bytes, was built and linked in beside the drop-in. The script's program then passed. It still hung with `lockf`, which calls the C library's own `fcntl`,
+and as a plug-in, the way that Postfix and Python load LMDB. That is too little for taking over every `fcntl` of every program.
+
+### `lmdb-features/other-user-blocks-writer`
+
+A reader that cannot write cannot make its snapshots known, so it keeps writers out. To let go between transactions is to open the database for each. A program that did so on the drop-in took 15 ms a transaction, on a busy machine.
+It would also fail for as long as the writer stayed, and after a `chroot` even with no writer. That moves the stop to the reader, so it was not built into the drop-in.
