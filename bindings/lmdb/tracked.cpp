@@ -31,7 +31,9 @@ void in_parent() {
 void in_child() {
   ++fork_depth;
   std::erase_if(tracked().transactions, [](MDB_txn* txn) {
-    std::construct_at(txn->family.mutex.get());  // only the parent's thread could unlock it
+    // The C library refuses the unlock, since this thread has a new id. It is for ThreadSanitizer.
+    txn->family.mutex->unlock();
+    std::construct_at(txn->family.mutex.get());
     if (txn->read_only) return false;
     txn->family.lent.disown();
     txn->family.returned.stop_sharing();

@@ -4,7 +4,7 @@
 // The child keeps the readers. The writers stay the parent's, and the child is cut off from their memory.
 #pragma once
 
-#include <unordered_set>
+#include <set>
 
 #include "lmdb/transaction.h"
 
@@ -13,8 +13,8 @@ namespace wharf::lmdb {
 // Its mutex comes before a transaction's, and that before an environment's.
 struct Tracked {
   std::mutex mutex;
-  std::unordered_set<MDB_env*> environments;
-  std::unordered_set<MDB_txn*> transactions;
+  std::set<MDB_env*> environments;
+  std::set<MDB_txn*> transactions;
 };
 
 Tracked& tracked();

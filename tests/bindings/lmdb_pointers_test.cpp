@@ -15,7 +15,8 @@ namespace {
 long memory_bytes = 0;  // the machine's, or 0 for the truth
 }
 
-extern "C" long sysconf(int name) noexcept {
+// A sanitizer calls it before it is ready.
+extern "C" [[gnu::no_sanitize("thread", "address")]] long sysconf(int name) noexcept {
   return name == _SC_PHYS_PAGES && memory_bytes != 0 ? memory_bytes / getpagesize() : __sysconf(name);
 }
 
