@@ -16,7 +16,7 @@ long memory_bytes = 0;  // the machine's, or 0 for the truth
 }
 
 // A sanitizer calls it before it is ready.
-extern "C" [[gnu::no_sanitize("thread", "address")]] long sysconf(int name) noexcept {
+extern "C" __attribute__((no_sanitize("thread", "address"))) long sysconf(int name) noexcept {
   return name == _SC_PHYS_PAGES && memory_bytes != 0 ? memory_bytes / getpagesize() : __sysconf(name);
 }
 
