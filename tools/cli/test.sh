@@ -417,7 +417,7 @@ test_maintenance() {
   {
     numbered_rows c 5000 # more than a pipe holds, so the command has opened the database
     kill -KILL $watcher
-    while [[ -e /proc/$watcher/exe ]]; do sleep 0.01; done
+    while [[ -e /proc/$watcher ]]; do sleep 0.01; done # until it is reaped, and its locks have gone
     ln -sfn tidy current
   } | wharf load current --timeout 0 2>/dev/null || code=$?
   wait $watcher || true
