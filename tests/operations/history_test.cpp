@@ -66,6 +66,29 @@ TEST_F(History, ARestoredDatabaseConfirmsNoTicketOfItsSourceOrOfAnEarlierRestore
   }
 }
 
+TEST_F(History, AClosersLateNoteDoesNotMakeTheFilePassForACopy) {
+  write("db", "first");
+  std::optional<Database> other = Database::open(file("db"), options_);
+  Shared<Ticket> ticket;
+  Child closer([&] {
+    Database database = Database::open(file("db"), options_);
+    *ticket = database.update_deferred(
+        [](Transaction& change) { change.put(change.create_table("invoices"), "1", "paid"); });
+    database.wait(*ticket);
+    instrumented::on_step([](std::string_view step) {
+      if (step == "close.notes_progress") raise(SIGSTOP);
+    });
+    database.close();
+  });
+  ASSERT_TRUE(closer.stops());
+  other.reset();
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));  // more than any slack in the time of a close
+  closer.resume();
+  ASSERT_TRUE(closer.succeeds());
+  write("db", "later");
+  EXPECT_NO_THROW(Database::open(file("db"), options_).wait(*ticket));
+}
+
 TEST_F(History, ACopyThatIsPutBackConfirmsNoTicketOfWhatFollowedIt) {
   write("db", "first");
   fs::copy_file(file("db"), file("copy"));
