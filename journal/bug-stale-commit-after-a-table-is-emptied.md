@@ -15,3 +15,5 @@ A backup that cannot commit still replaces the base, in pages that no transactio
 
 **Tests.** `EmptiedTable.*`. Without the fix the first commits in 7 of its 8 rounds.
 The simulator's stand-in for a failed read (`txn.passes_layer`) now leaks roots too. A compaction that meets new leaks three times says so with `io`, in one run of 15,000, and the simulator accepts that message only after such a leak.
+
+The simulator also found a slip in this fix, once in 300,000 runs: a failed lock test in a chunk's wait was blamed on its layer, which was tried again with a new timeout. Only the steps' own errors now count against a layer.

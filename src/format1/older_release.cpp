@@ -40,11 +40,10 @@ struct SessionHeader {
 };
 
 // One that works alone locks its own byte only at the end of its open. A query names just one of the locks on a byte,
-// so until then one of our readers can hide it from that.
+// so until then one of our readers can hide it.
 bool has_older_reader(const File& main) {
   const std::optional<platform::ByteRange> lock = main.find_lock(frozen_byte, 1);
-  return lock && ((lock->offset == frozen_byte && lock->size == 1) ||
-                  platform::lists_lock_on_byte(main.status().identity.inode, frozen_byte));
+  return lock && lock->offset == frozen_byte && lock->size == 1;
 }
 
 bool has_older_handle(const File& main) {

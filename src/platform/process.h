@@ -54,10 +54,6 @@ uint64_t random_u64();  // unpredictable, and different in a forked child
 // Of a device that holds files. It changes with each boot, and when a disk is attached anew, as far as the system shows.
 uint64_t disk_tag(uint64_t device);
 
-// Whether the system's list of all locks has one on just that byte of a file with that inode number. It is slow, and
-// false where there is no such list.
-bool lists_lock_on_byte(uint64_t inode, uint64_t offset);
-
 // For reports only: a process id proves nothing across namespaces.
 int process_id();
 std::string program_name();

@@ -12,7 +12,6 @@
 #include <cerrno>
 #include <ctime>
 #include <system_error>
-#include <vector>
 
 #include "base/checksum.h"
 #include "base/fail.h"
@@ -101,23 +100,6 @@ uint64_t disk_tag(uint64_t device) {
                       start_of_proc_file((folder + "/diskseq").c_str()) +
                       start_of_proc_file((folder + "/../diskseq").c_str()),
                   device);
-}
-
-// A line ends with "DEVICE:INODE FIRST LAST". That device is not always the one that a file shows. The list comes a
-// page at a time, and a lock that goes in between makes it skip a line, so it is read several times.
-bool lists_lock_on_byte(uint64_t inode, uint64_t offset) {
-  constexpr int readings = 16;
-  const std::string ending = concat(":", inode, " ", offset, " ", offset, "\n");
-  std::vector<char> part(64 << 10);
-  for (int reading = 0; reading < readings; ++reading) {
-    Description file;
-    if (!file.open([] { return open("/proc/locks", O_RDONLY | O_CLOEXEC); })) return false;
-    const auto read_part = [&] { return read(file.descriptor(), part.data(), part.size()); };
-    std::string list;
-    for (ssize_t size = 0; (size = uninterrupted(read_part)) > 0;) list.append(part.data(), size);
-    if (list.find(ending) != std::string::npos) return true;
-  }
-  return false;
 }
 
 int process_id() {

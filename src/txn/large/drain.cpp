@@ -264,7 +264,7 @@ bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* onl
   is_committing_ = true;
   for (;;) {
     bool found = false;
-    bool is_built = false;
+    bool in_the_commit = false;  // and not in the steps that it is built from
     const auto work = [&] {
       at_layer_ = 0;
       lane.pin(Start::ordered);
@@ -279,16 +279,17 @@ bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* onl
       const bool moves_rows = at_layer_ != 0 && !step->replaces_base;
       const uint32_t rows = moves_rows ? warm_layer(lane, *step->entry, chunker.budget_pages()) : 1;
       lane.unpin();
+      in_the_commit = true;
       chunker.commit(lane, [&](Chunk& pages) {
-        is_built = false;
+        in_the_commit = false;
         take_steps(pages, rows);
-        is_built = true;
+        in_the_commit = true;
       });
       reached("txn.drained_chunk");
     };
     const std::optional<Error> error = caught(work, Errc::corrupt, Errc::io, Errc::limit_exceeded);
     if (!error) return found;
-    const bool is_the_logs = is_built && error->code() != Errc::limit_exceeded;
+    const bool is_the_logs = in_the_commit && error->code() != Errc::limit_exceeded;
     if (at_layer_ == 0 || is_the_logs) throw Error(*error);
     reached("txn.layer_failed");
     if (failed_once_.insert(at_layer_).second) continue;

@@ -186,10 +186,6 @@ uint64_t disk_tag(uint64_t /*device*/) {
   return 0;
 }
 
-bool lists_lock_on_byte(uint64_t /*inode*/, uint64_t /*offset*/) {
-  return false;
-}
-
 int process_id() {
   return World::current().scheduler.process().id;
 }
