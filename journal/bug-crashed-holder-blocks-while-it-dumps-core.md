@@ -9,6 +9,6 @@ The id is believed only if the holder noted the waiter's own PID namespace, and 
 
 **Cost.** One `stat` for each handle that takes the gate, and one read of `/proc` for each wake that finds the same holder.
 
-**Left.** A holder in another PID namespace, one hidden by `hidepid`, or one of an earlier release, is waited for until its dump ends. A sleeper on a futex would show the dump across namespaces, but a stop signal wakes it too, so a paused holder would lose its transaction.
+**Left.** A holder in another PID namespace, one hidden by `hidepid`, or one of an earlier release, is waited for until its dump ends. So is one whose main thread has ended, or that has thousands of groups, as a second tester showed (`core/dumping-holder-without-a-main-thread-blocks`); the status of the lifeline's thread would show the first. A sleeper on a futex would show the dump across namespaces, but a stop signal wakes it too, so a paused holder would lose its transaction.
 
 **Test.** `Exclusive.OthersProceedWhileItsHolderDumpsCore`. Without the fix it waits 41 s for the dump and fails.

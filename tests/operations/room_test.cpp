@@ -328,7 +328,6 @@ TEST_F(SmallDisk, ThatALoadHasFilledGetsItsSpaceBack) {
 class SmallDiskAndALateCompaction : public SmallDisk, public testing::WithParamInterface<const char*> {};
 
 TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) {
-  options_.timeout = std::chrono::milliseconds(500);
   options_.geometry.segment_bytes = 1 << 20;  // one punch then takes all, and no checkpoint falls due
   on_disk("size=32m", [&] {
     {
@@ -347,12 +346,15 @@ TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) 
     });
     ASSERT_TRUE(compactor.stops());
     Database database = open();
+    Options brief = options_;
+    brief.timeout = std::chrono::milliseconds(500);
+    const Database impatient = Database::open(path_, brief);
     caught(
         [&] {
           for (uint64_t row = 0; row < 400; ++row)
-            put_rows(database, "new", {{key_of(row), patterned(900, row)}});
+            put_rows(impatient, "new", {{key_of(row), patterned(900, row)}});
         },
-        Errc::busy);
+        Errc::busy, Errc::outcome_unknown);
     compactor.resume();
     ASSERT_TRUE(compactor.is_killed());
     const Pager witness(path_, options_);

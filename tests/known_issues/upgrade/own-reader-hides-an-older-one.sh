@@ -2,10 +2,13 @@
 # A reader of this release has a file of 0.1.0 open. A reader of 0.1.0 with no write access is paused in its open; the lock that
 # it then holds stands in for it. Right: the upgrade is refused, or that reader would go on to serve old rows for ever.
 # CONTROL=1 has no reader of this release.
-fixture=$PWD/tests/fixtures/format-1-small
+fixtures=$PWD/tests/fixtures/format-1-small.tar.xz
 source "$(dirname "$0")/../lib.sh"
 
-cp "$fixture/crashed.db" db && cp "$fixture/crashed.db-log" db-log && chmod u+w db db-log || cannot "the set-up failed"
+tar -xf "$fixtures" --no-same-owner || cannot "the set-up failed"
+cp format-1-small/crashed.db db
+cp format-1-small/crashed.db-log db-log
+chmod u+w db db-log
 python3 - <<'PY'
 import fcntl, os, struct, sys, wharf
 ours = None if os.environ.get("CONTROL") == "1" else wharf.open("db", read_only=True)

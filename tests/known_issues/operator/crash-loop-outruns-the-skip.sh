@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# A crashed database is copied with its log. A worker then crashes 40 times in a row, and the copy is put back 2 s later.
+# Right: as jobs use the copy, no ticket of the lost history is confirmed. With CONTROL=1 the worker closes the database each time.
+# shellcheck source=/dev/null
+source "$(dirname "$0")/../lib.sh"
+timeout 200 python3 - <<'PY'
+import os, shutil, signal, sys, time, wharf
+def worker(key, crashes):
+    read, write = os.pipe()
+    if not (pid := os.fork()):
+        db = wharf.open("live/db")
+        table = db.table("t")
+        ticket = db.update_deferred(lambda txn: txn.put(table, key, b"v"))[1]
+        db.wait(ticket)
+        os.write(write, b"%d" % ticket)
+        if crashes: os.kill(os.getpid(), signal.SIGKILL)
+        db.close()
+        os._exit(0)
+    os.close(write)
+    os.waitpid(pid, 0)
+    with open(read) as pipe: return int(pipe.read())
+os.mkdir("live")
+worker(b"first", True)
+shutil.copytree("live", "copy")
+lost = {key: worker(key, os.environ.get("CONTROL") != "1") for key in (b"invoice%d" % n for n in range(40))}
+time.sleep(2)
+shutil.rmtree("live")
+shutil.copytree("copy", "live")
+for job in range(1, 101):
+    worker(b"job%d" % job, False)
+    with wharf.open("live/db") as db:
+        table = db.table("t")
+        for key, ticket in lost.items():
+            try: db.wait(ticket)
+            except wharf.Error: continue
+            with db.snapshot() as snap:
+                if snap.get(table, key) is None:
+                    print(f"after {job} jobs, the ticket {ticket} of {key.decode()} was confirmed, and its row is absent")
+                    sys.exit(1)
+print("no ticket of the lost history was confirmed")
+PY
