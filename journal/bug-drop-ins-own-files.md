@@ -54,3 +54,5 @@ and as a plug-in, the way that Postfix and Python load LMDB. That is too little 
 
 A reader that cannot write cannot make its snapshots known, so it keeps writers out. To let go between transactions is to open the database for each. A program that did so on the drop-in took 15 ms a transaction, on a busy machine.
 It would also fail for as long as the writer stayed, and after a `chroot` even with no writer. That moves the stop to the reader, so it was not built into the drop-in.
+
+A model that checked the changed tests found that passing LMDB's own format to the real library let `MDB_INVALID` through for a file that this library cannot read, on which programs delete it. That ends the program again (`DropIn.AProgramNeverGetsTheChanceToDeleteAFileInLmdbsFormat`).

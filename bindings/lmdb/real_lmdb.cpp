@@ -92,6 +92,14 @@ int open_with_real_lmdb(MDB_env& env, const char* path, unsigned flags, mdb_mode
   } else {
     REAL(mdb_env_close)(real);
   }
+  // It may be the file of another build, such as one for 32 bits. On these errors programs delete it.
+  if (code == MDB_INVALID || code == MDB_VERSION_MISMATCH) {
+    stop_program(
+        EX_CONFIG,
+        std::string(path) +
+            " is in a format of LMDB's that the real library here cannot read, and was left untouched. " +
+            how_to_convert(path, flags));
+  }
   return code;
 }
 

@@ -264,6 +264,22 @@ TEST_F(DropIn, AFullMapTakesRowsAgainAfterDeletesAndAnotherProcessLearnsOfItsGro
   EXPECT_EQ(look_up("and another"), value_of(0));
 }
 
+TEST_F(DropIn, AProgramNeverGetsTheChanceToDeleteAFileInLmdbsFormat) {
+  mdb_env_close(std::exchange(env, nullptr));
+  const std::string path = folder.file("other");
+  for (const size_t offset : {12, 16}) {
+    const std::string contents = std::string(offset, '\0') + "\xDE\xC0\xEF\xBE" + std::string(8192, 'x');
+    std::ofstream(path) << contents;
+    for (const unsigned flags : {0, MDB_RDONLY, MDB_FIXEDMAP}) {
+      const auto open_or_delete = [&] {
+        if (open(path, MDB_NOSUBDIR | flags) != 0) std::filesystem::remove(path);
+      };
+      EXPECT_EXIT(open_or_delete(), testing::ExitedWithCode(78), "wharf load");
+      EXPECT_EQ(contents_of(path), contents);
+    }
+  }
+}
+
 TEST_F(DropIn, OnlyAFileThatIsNobodysDatabaseIsCalledInvalid) {
   const std::string path = folder.file("other");
   const auto open_with = [&](const std::string& start) {

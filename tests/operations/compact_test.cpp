@@ -199,7 +199,7 @@ TEST_F(Compact, BesideAnotherHandleGivesTheSpaceBackAndLeavesTheTruncateToTheLas
 
 TEST_F(Compact, ANewcomersCommitsGoOnWhileItIsPausedBeforeTheTruncateAndOutlastThat) {
   const auto compactor = stop_lone_compactor_at("compact.before_truncate");
-  bulk_load("meanwhile", 3);
+  bulk_load("meanwhile", 20);
   expect_intact();
   compactor->resume();
   EXPECT_TRUE(compactor->succeeds());

@@ -117,10 +117,10 @@ TEST_F(Checkpoints, TransactionsThatAreOpenTogetherAndCommitInTurnShareTheirStag
   const Table table = database.table("t");
   const Pager witness(path_, options_);
   std::deque<Transaction> transactions;
-  for (uint64_t turn = 0; turn < 100; ++turn)
+  for (uint64_t turn = 0; turn < 300; ++turn)
     transactions.emplace_back(database.begin()).put(table, "k", patterned(20'000, turn));
   for (; !transactions.empty(); transactions.pop_front()) transactions.front().commit();
-  EXPECT_LT(witness.log().region()->handles.staging_bytes.load(), 100 * 20'000 * 3 / 4);
+  EXPECT_LT(witness.log().region()->handles.staging_bytes.load(), 300 * 20'000 * 37 / 100);
 }
 
 // A filler holds its segment between its steps.
