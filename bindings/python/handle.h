@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -12,7 +13,7 @@
 
 namespace wharf::python {
 
-// All but `closed` is used with the GIL.
+// All but the atomics and `failure_` is used with the GIL.
 class DatabaseObject {
  public:
   // For as long as a call is without the GIL.
@@ -39,8 +40,11 @@ class DatabaseObject {
  private:
   std::vector<std::thread::id>& callers();
   bool await_other_threads();
+  bool another_thread_is_closing() const;
   void await_closer();
   void close_as_first();
+  void close_and_keep_failure(Database& closing);
+  void close_again();
   void end_and_warn() noexcept;
 
   std::vector<std::thread::id> callers_;
@@ -50,7 +54,10 @@ class DatabaseObject {
     std::thread::id thread;
     uint64_t forks;
   };
-  std::optional<Closer> closer_;  // while a close is under way
+  std::optional<Closer> closer_;                  // while a close is under way
+  std::atomic<bool> closes_without_gil_ = false;  // and sets `failure_` without asking for it
+  std::optional<Error> failure_;                  // of the first close
+  std::set<uint64_t> told_;                       // the threads that know of it
 };
 
 // Returns `call(Database&)`, run without the GIL.

@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -9,6 +11,34 @@ import warnings
 
 import wharf
 from python_fixture import DatabaseTest
+
+# A finalizer closes the handle once a daemon thread has begun to. That one may be waiting for a body.
+ENDS_WHILE_CLOSING = """
+import os, sys, threading, wharf
+
+class Store:
+    def __del__(self, say=os.write):
+        self.db.close()
+        say(1, b"closed")
+
+store = sys.modules["service"] = Store()  # which no thread's frame leads to
+db = store.db = wharf.open(sys.argv[1])
+del store
+table = db.table("t")
+if sys.argv[2] == "body":
+    inside = threading.Event()
+    body = lambda txn: (inside.set(), threading.Event().wait())
+    threading.Thread(target=db.update, args=[body], daemon=True).start()
+    inside.wait()
+for row in range(200):
+    db.update_deferred(lambda txn: txn.put(table, b"%d" % row, os.urandom(100_000)))
+threading.Thread(target=db.close, daemon=True).start()
+try:
+    while True:
+        db.stats()
+except wharf.Error:
+    pass
+"""
 
 
 class Closing(DatabaseTest):
@@ -78,6 +108,18 @@ class Closing(DatabaseTest):
             first.join()
         watcher.join()
         self.assertTrue(done)
+
+    def test_a_finalizer_may_close_what_a_daemon_thread_was_closing(self):
+        for beside in ("nothing", "body"):
+            with self.subTest(beside):
+                path = self.folder / beside
+                program = [sys.executable, "-c", ENDS_WHILE_CLOSING, str(path), beside]
+                ended = subprocess.run(program, capture_output=True, timeout=60, check=True)
+                self.assertEqual(ended.stdout, b"closed", ended.stderr)
+                has_log = f"{beside}-wal" in self.files()
+                self.assertEqual(has_log, b"needs its log" in ended.stderr, ended.stderr)
+                with wharf.open(path) as db:
+                    self.assertEqual(len(list(db.snapshot().scan(db.table("t")).only_keys())), 200)
 
     def test_a_body_may_close_its_own_handle(self):
         with self.assertWarnsRegex(RuntimeWarning, "stays open"):

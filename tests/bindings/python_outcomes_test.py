@@ -5,7 +5,10 @@ import ctypes
 import multiprocessing
 import os
 import resource
+import threading
 import unittest
+import warnings
+from concurrent.futures import ThreadPoolExecutor
 
 import wharf
 from python_fixture import DatabaseTest
@@ -60,6 +63,34 @@ class Outcomes(DatabaseTest):
                 db.update_deferred(self.change)
                 self.assertRaises(wharf.OutcomeUnknownError, db.close)
             del snapshot
+
+    def test_each_thread_that_closes_is_told_so_once(self):
+        db = wharf.open(self.path)
+        db.update(self.change)
+        with failing_writes(), ThreadPoolExecutor(1) as other:
+            db.update_deferred(self.change)
+            self.assertIsInstance(other.submit(db.close).exception(), wharf.OutcomeUnknownError)
+            self.assertRaises(wharf.OutcomeUnknownError, db.close)
+            db.close()
+
+    def test_so_is_a_callback_that_closes_while_another_thread_waits_to(self):
+        db = wharf.open(self.path)
+        db.update(self.change)
+        first = threading.Thread(target=lambda: self.assertRaises(wharf.OutcomeUnknownError, db.close))
+
+        def close_second(phase, done, total):
+            if first.ident is not None:
+                return
+            db.update_deferred(self.change)
+            first.start()
+            with self.assertRaises(wharf.InvalidArgumentError):
+                while True:
+                    db.stats()
+            db.close()
+
+        with failing_writes(), warnings.catch_warnings(record=True):
+            self.assertRaises(wharf.OutcomeUnknownError, db.check, progress=close_second)
+            first.join()
 
     def test_a_lost_commit_is_not_confirmed(self):
         context = multiprocessing.get_context("fork")
