@@ -82,6 +82,7 @@ struct Database::State::Attached {
 
   std::shared_ptr<Ending> ending = std::make_shared<Ending>();
   EnginePtr engine;
+  int process = platform::process_id();
 };
 
 Database::State::State(const Location& location, const Options& options)
@@ -94,7 +95,18 @@ Database::State::State(const Location& location, const Options& options)
 }
 
 Database::State::~State() {
+  succeeds([&] { adopt_if_orphaned(); });
   delete attached_.load();
+}
+
+// A process that has ended, as in daemon(3), has left its close to the child. That takes an engine, whose close finds
+// out who is last. A parent that lives closes for itself, so a worker's close costs nothing and cannot fail.
+void Database::State::adopt_if_orphaned() {
+  const Attached& current = *attached_.load();
+  if (!current.engine->inherited() || std::exchange(is_ending_, true)) return;
+  if (platform::parent_process_id() == current.process) return;
+  const platform::Path log = platform::sibling_path(platform::resolve_path(home_.path), "-wal");
+  if (platform::File::open(log, platform::Access::read)) engine();
 }
 
 // It takes no lock, since one might have been held by another thread at the fork. Another may still be looking
@@ -110,10 +122,17 @@ const EnginePtr& Database::State::engine() {
 // Of several threads that close their copies at once, the one that ends the engine is sure to report it.
 void Database::State::close(std::shared_ptr<State> state) {
   if (!state) return;
+  const std::string path = state->home_.path;
+  try {
+    if (state.use_count() == 1) state->adopt_if_orphaned();
+  } catch (const Error& error) {
+    // A reader with no write access never closes the file.
+    if (error.code() != Errc::read_only || !state->reopen_options_.read_only)
+      report(path, {std::current_exception(), true});
+  }
   Attached attached = *state->attached_.load();
   if (attached.engine->inherited()) return;
   platform::expect_faults();
-  const std::string path = state->home_.path;
   state.reset();
   const Pager::CloseFailure flush =
       attached.engine.use_count() == 1 ? Pager::CloseFailure{} : flush_deferred(*attached.engine);

@@ -31,9 +31,12 @@ struct [[gnu::visibility("hidden")]] Database::State {
  private:
   struct Attached;
 
+  void adopt_if_orphaned();  // for the last copy, once
+
   platform::Atomic<Attached*> attached_{};
   Location home_;  // for a forked child
   Options reopen_options_;
+  bool is_ending_ = false;
 };
 
 struct [[gnu::visibility("hidden")]] Snapshot::State {

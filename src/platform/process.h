@@ -54,8 +54,9 @@ uint64_t random_u64();  // unpredictable, and different in a forked child
 // Of a device that holds files. It changes with each boot, and when a disk is attached anew, as far as the system shows.
 uint64_t disk_tag(uint64_t device);
 
-// For reports only: a process id proves nothing across namespaces.
+// For reports and hints only: a process id proves nothing across namespaces.
 int process_id();
+int parent_process_id();  // it changes when the parent ends
 std::string program_name();
 
 // Changes in the child of a fork, and only there.

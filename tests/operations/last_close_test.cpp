@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/fail.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -125,6 +126,51 @@ TEST_F(LastClose, IgnoresAnInterruptionFromBeforeItBegan) {
   stopping = true;
   database.close();
   expect_main_file_is_whole();
+}
+
+// The opener forks and ends without closing, as in daemon(3).
+class DaemonsClose : public LastClose {
+ protected:
+  void run_daemon(const std::function<void(Database)>& body) {
+    const Shared<std::atomic<int>> ending;
+    ASSERT_TRUE(Child([&] {
+                  Database database = Database::open(path_);
+                  put_rows(database, "t", rows_);
+                  if (fork() != 0) _exit(0);
+                  if (!eventually([&] { return board_->may_go.load(); })) _exit(1);
+                  const bool ran = succeeds([&] { body(std::move(database)); });
+                  *ending = ran && !HasFailure() ? 1 : -1;
+                  _exit(0);
+                }).succeeds());
+    board_->may_go = true;
+    ASSERT_TRUE(eventually([&] { return *ending != 0; }));
+    EXPECT_EQ(*ending, 1);
+  }
+};
+
+TEST_F(DaemonsClose, LeavesOnlyTheMainFileThoughTheHandleWasNeverUsedThere) {
+  run_daemon([](Database database) { database.close(); });
+  expect_main_file_is_whole();
+}
+
+TEST_F(DaemonsClose, SoDoesItsDestructor) {
+  run_daemon([](Database database) { const Database last = std::move(database); });
+  expect_main_file_is_whole();
+}
+
+TEST_F(DaemonsClose, ReportsALogThatItCannotGetAt) {
+  run_daemon([&](Database database) {
+    fs::rename(path_, dir_.file("moved"));
+    EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::not_found, "still needs its log"));
+  });
+}
+
+TEST_F(LastClose, IsLeftToTheParentByAChildThatNeverUsedTheHandle) {
+  Database database = Database::open(path_);
+  EXPECT_TRUE(Child([&] {
+                instrumented::on_step([](std::string_view step) { ADD_FAILURE() << step; });
+                database.close();
+              }).succeeds());
 }
 
 using AnotherProgramsLock = LastClose;

@@ -106,6 +106,10 @@ int process_id() {
   return getpid();
 }
 
+int parent_process_id() {
+  return getppid();
+}
+
 std::string program_name() {
   return program_invocation_short_name;
 }

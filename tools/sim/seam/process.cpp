@@ -190,6 +190,10 @@ int process_id() {
   return World::current().scheduler.process().id;
 }
 
+int parent_process_id() {
+  return 0;
+}
+
 std::string program_name() {
   return "wharf-sim";
 }

@@ -1,0 +1,14 @@
+# A daemon's close left the log in silence
+
+**Found by** a tester (a model): `daemons-close-leaves-the-log-in-silence`. A program opened, committed, called `daemon(3)` and closed before any other call. The close succeeded,
+and the main file alone was refused.
+
+**Cause.** Closing an inherited handle did nothing, on the assumption that the parent would close. It had called `_exit`.
+
+**Fix.** If the opener is no longer this process's parent, and there is a log, the last copy of the handle attaches and then closes like any other. So the locks decide who is last.
+If it cannot attach, `close` says that the log stays. The destructor does the same, in silence.
+
+The parent's id only spares ordinary workers: to attach in each would cost time, and fail in those that have given up their rights. While the parent lives, the child's close is not
+the last one, even if the parent goes on to end without closing. A grandchild always attaches, and gets an error from `close` if it may not.
+
+**Tests.** `DaemonsClose.*`, and `LastClose.IsLeftToTheParentByAChildThatNeverUsedTheHandle`, which passed before too.
