@@ -99,7 +99,8 @@ struct Damage {
 
 struct CheckReport {
   Position position = 0;
-  std::vector<Damage> damage;  // empty if all is well; at most the first 1,000
+  // Empty if all is well. After 1,000 it has only each owner's first, and an owner's last counts those left out.
+  std::vector<Damage> damage;
   uint64_t tables = 0;
   uint64_t rows = 0;
   uint64_t page_bytes = 0;

@@ -21,6 +21,11 @@ void note_damage(CheckReport& report, PageId page, const char* owner, const std:
     report.damage.push_back({page, page * report.page_bytes, owner, error->what()});
 }
 
+// Reads also fail once the program has closed the handle's descriptors, and that is no damage.
+void require_descriptors(const FileSet& files) {
+  for (const platform::File* file : {&files.main_reader(), &files.side().log()}) file->status();
+}
+
 // The header's marks may be being written as we read them, so only damage that stays is real.
 void check_header(const platform::File& file) {
   constexpr int looks = 20;
@@ -93,6 +98,7 @@ void blame_tables_for_layers(PageReader& pages, std::span<tree::Damage> damages)
 
 CheckReport check_database(Database& database, const Pace& pace) {
   Pager& pager = Database::State::engine_behind(database).pager();
+  require_descriptors(pager.files());  // or the log would be noted as damaged, for every handle
   const std::unique_ptr<Lane> lane = pager.cold_lane();
   CheckReport report{.position = number_of(lane->pin(Start::durable)),
                      .page_bytes = pager.log().region().page_bytes()};
@@ -132,10 +138,11 @@ CheckReport check_database(Database& database, const Pace& pace) {
   }
   report.pages = found.page_count;
   report.free_pages = found.free_pages;
-  if (!found.damage.empty()) return report;
-
-  note_damage(report, tree::root_page, "a large transaction",
-              [&] { count_through_layers(report, pages, found.trees); });
+  if (found.damage.empty()) {
+    note_damage(report, tree::root_page, "a large transaction",
+                [&] { count_through_layers(report, pages, found.trees); });
+  }
+  if (!report.damage.empty()) require_descriptors(pager.files());
   return report;
 }
 

@@ -1,6 +1,7 @@
 #include "tree/check.h"
 
 #include <bit>
+#include <map>
 #include <optional>
 
 #include "tree/catalog.h"
@@ -59,15 +60,30 @@ class Checker {
       for (const PageId head : {space_page, root.unsorted, root.parked}) check_free_list(head);
     }
     report_unowned(may_have_leaks(root));
+    for (const auto& [owner, listed] : listed_) {
+      if (listed.left_out != 0)
+        report_.damage[listed.last].cause +=
+            concat(". ", listed.left_out, " more places in it are not listed");
+    }
     return std::move(report_);
   }
 
  private:
   static constexpr uint32_t word_bits = 64;
 
+  struct Listed {
+    size_t last = 0;  // in the report
+    uint64_t left_out = 0;
+  };
+
   void report(PageId page, std::string cause) {
-    if (report_.damage.size() < CheckReport::damage_max)
+    const auto [entry, is_new] = listed_.try_emplace(owner_);
+    if (is_new || report_.damage.size() < CheckReport::damage_max) {
+      entry->second.last = report_.damage.size();
       report_.damage.push_back({page, owner_, std::move(cause)});
+    } else {
+      ++entry->second.left_out;
+    }
   }
 
   // Runs a step of the walk, and blames any damage that it finds on `page`.
@@ -230,8 +246,9 @@ class Checker {
   std::vector<char> buffer_;
   std::vector<uint64_t> owned_;
   CheckReport report_;
-  std::string owner_;       // of the pages being walked
-  uint8_t root_flags_ = 0;  // of the tree being walked
+  std::map<std::string, Listed> listed_;  // by the owner of the damage
+  std::string owner_;                     // of the pages being walked
+  uint8_t root_flags_ = 0;                // of the tree being walked
 };
 
 }  // namespace

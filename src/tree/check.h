@@ -37,7 +37,7 @@ struct TreeSummary {
 };
 
 struct CheckReport {
-  static constexpr size_t damage_max = 1000;  // any more is not listed
+  static constexpr size_t damage_max = 1000;  // past these, only each owner's first is listed
 
   std::vector<Damage> damage;  // empty if all is well
   std::vector<TreeSummary> trees;

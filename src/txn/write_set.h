@@ -28,6 +28,9 @@ struct TableWrites {
   bool has_rows_to_commit() const {
     return !dropped && (created || loaded.root != 0 || !rows.empty() || !erased.empty());
   }
+  bool erases_all() const {
+    return !erased.empty() && erased.begin()->first.empty() && !erased.begin()->second;
+  }
   bool drops_committed_table() const { return dropped && !created; }
 
   Rows rows;

@@ -169,6 +169,46 @@ TEST_P(DroppedDamage, IsGoneWithItsTable) {
     EXPECT_EQ(read_file(file).find(std::string(100, 'x')), std::string::npos) << file;
 }
 
+TEST_P(DroppedDamage, IsGoneWhenItsTableIsErasedWhole) {
+  rows_ = numbered_rows(1500, 100);  // few enough for a small commit
+  create();
+  spoil([&] { return pages_to(hit_, key_of(100)).at(GetParam()); });
+  Transaction stale = db().begin();
+  const bool has_read = succeeds([&] { std::ignore = stale.get(hit_, key_of(1499)); });
+  stale.put(sound_, "saw", "the row");
+  EXPECT_THAT([&] { db().update([&](Transaction& other) { other.erase(hit_, Range{key_of(1)}); }); },
+              FailsWith(Errc::corrupt));
+  db().update([&](Transaction& transaction) {
+    transaction.erase(hit_, Range{});
+    transaction.put(hit_, "only", "row");
+  });
+  if (has_read) {
+    EXPECT_THAT([&] { stale.commit(); }, FailsWith(Errc::conflict));
+  }
+  stale.rollback();
+  EXPECT_EQ(layer_sets(), 0);
+  expect_whole_again();
+  EXPECT_EQ(rows_in(hit_), (Rows{{"only", "row"}}));
+}
+
+TEST_F(ContainedDamage, CheckNamesEveryDamagedTableAndSaysWhatItLeavesOut) {
+  rows_ = numbered_rows(1100, 1, 0);
+  for (auto& [key, value] : rows_) value = std::string(2000, 'x');
+  create();
+  compact(db(), {.pace = full_speed});
+  database_.reset();
+  std::string file = read_file(path_);
+  const std::string marker(600, 'x');
+  for (size_t at = file.find(marker); at != std::string::npos; at = file.find(marker, at + marker.size()))
+    file[at] = '#';
+  write_file(path_, file);
+  open();
+  const std::vector<Damage> damage = check(db()).damage;
+  ASSERT_EQ(damage.size(), 1001);
+  EXPECT_NE(damage[999].owner, damage[1000].owner);
+  for (const size_t last : {999, 1000}) EXPECT_THAT(damage[last].cause, testing::HasSubstr("not listed"));
+}
+
 TEST_F(ContainedDamage, SalvageGivesWhatADropHasLeakedToNoOtherTable) {
   create();
   put_rows(db(), "hit", numbered_rows(row_count + 1000, 100, 7));

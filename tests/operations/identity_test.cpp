@@ -376,6 +376,19 @@ TEST_F(Identity, AProgramThatClosesItsDescriptorsHarmsNeitherItsOwnFilesNorTheDa
   EXPECT_THAT(tables_of(file("other")), ElementsAre("other", "still open"));
 }
 
+TEST_F(Identity, NorDoesItsCheckCallTheDatabaseDamaged) {
+  commit(open(path_), "t", 300);
+  for (const bool midway : {false, true}) {
+    EXPECT_TRUE(Child([&] {
+                  Database database = open(path_);
+                  const auto close_all = [](const Progress& /*progress*/) { closefrom(STDERR_FILENO + 1); };
+                  if (!midway) close_all({});
+                  EXPECT_THAT([&] { check(database, {.bytes_per_second = 0, .on_progress = close_all}); },
+                              FailsWith(Errc::io, "descriptor"));
+                }).succeeds());
+  }
+}
+
 TEST_F(Identity, NorDoesItReadAnOlderCopyThatGotThoseNumbers) {
   commit(open(path_), "t", 300);
   fs::copy_file(path_, file("copy"));

@@ -19,9 +19,7 @@ constexpr uint32_t leaves_per_advance = 4096;
 
 // Whether the drain will merge these writes with rows that the table has.
 bool is_merged(const TableWrites& table) {
-  const auto first = table.erased.begin();
-  const bool erases_all = first != table.erased.end() && first->first.empty() && !first->second;
-  return table.has_rows_to_commit() && !table.created && !erases_all;
+  return table.has_rows_to_commit() && !table.created && !table.erases_all();
 }
 
 }  // namespace
