@@ -51,6 +51,7 @@ Source::Source(const File& main, uint32_t page_bytes, const std::optional<Header
                        "put that log back, or salvage the database"});
     return;
   }
+  if (!header) unproven_log_ = &log_->file();
   // Numbers may run ahead of the pages that exist, where some were reserved or cut off, but not without end.
   page_limit_ = std::clamp<uint64_t>(log_->page_limit(), page_limit_,
                                      4 * (page_limit_ + log_->changed_pages()) + unwritten_pages_max);

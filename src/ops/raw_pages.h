@@ -26,6 +26,8 @@ class RawPages {
   // Why the pages may lack commits, or be from different times. Reading may add one.
   const std::vector<std::string>& doubts() const { return doubts_; }
   const uint64_t& stale_reads() const { return stale_reads_; }
+  // The files whose rights bound who may see the rows, the main file last. With no header, the log may be anyone's.
+  const std::vector<const platform::File*>& sources() const { return sources_; }
 
  protected:
   RawPages(const platform::File& main, uint32_t page_bytes);
@@ -34,6 +36,7 @@ class RawPages {
   virtual void prefetch(PageId first, uint32_t count) = 0;
 
   const platform::File& main_;
+  std::vector<const platform::File*> sources_{&main_};
   PageId page_limit_ = 0;
   std::vector<std::string> doubts_;
   uint64_t stale_reads_ = 0;

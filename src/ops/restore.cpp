@@ -10,6 +10,7 @@
 #include "files/file_header.h"
 #include "files/file_match.h"
 #include "files/pending_file.h"
+#include "files/side_files.h"
 #include "format1/header.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
@@ -72,7 +73,7 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
 bool keeps_its_rights(const File& file, const BackupHeader& backup, bool by_planted_link) {
   const std::optional<Target> target = read_target(file);
   if (target && target->descends_from(backup.database_id)) return true;
-  return file.status().size != 0 && !by_planted_link && !platform::may_be_planted(file.path());
+  return file.status().size != 0 && !by_planted_link && !platform::may_be_planted(file);
 }
 
 // Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
@@ -87,12 +88,17 @@ LogPosition first_horizon(Position backup) {
 void remove_log_of(const File& replaced, const File& successor) {
   const platform::Path& path = replaced.path();
   const std::optional<FileHeader> header = read_file_header(replaced);
-  if (!header || !header->needs_log() || replaced.status().links != 0) return;
+  if (!header || replaced.status().links != 0) return;
   const std::optional<File> log = File::open(path + "-wal", Access::write);
   if (!log || !log->try_lock(0, INT64_MAX, platform::LockKind::exclusive) || !log->has_its_name()) return;
-  survey_own_log(*header, path, *log);  // which refuses any other
+  if (header->needs_log()) {
+    survey_own_log(*header, path, *log);  // which refuses any other
+  } else if (kind_of_log(*log, header) != LogKind::spent) {
+    return;
+  }
   reached("restore.removes_log");
-  if (platform::remove_file(log->path())) successor.sync_directory(path);
+  SideFiles::discard_log(*log);
+  if (!log->has_its_name()) successor.sync_directory(path);
 }
 
 class Restore {

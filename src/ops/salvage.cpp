@@ -332,17 +332,18 @@ void check_absent(const platform::Path& path) {
   }
 }
 
-SalvageReport copy_out(const Input& input, const File& source, const platform::Path& target,
+// The last of `sources` is the main file.
+SalvageReport copy_out(const Input& input, std::span<const File* const> sources, const platform::Path& target,
                        const OnProgress& on_progress) {
   check_absent(target);
-  PendingFile pending(target, &source);
+  PendingFile pending(target, sources);
   const platform::Path& path = pending.file().path();
   SideFiles::remove(path);  // which a salvage that was killed may have left
   const ScopeExit remove_side_files([&]() noexcept { SideFiles::remove(path); });
 
   Options options{.timeout = std::chrono::nanoseconds::max()};  // its close must finish
   options.geometry.page_bytes = input.pages.page_bytes();
-  Meter meter(source.path(), {0, on_progress});
+  Meter meter(sources.back()->path(), {0, on_progress});
   meter.begin("salvaging", uint64_t{input.page_limit} * options.geometry.page_bytes);
   SalvageReport report;
   {
@@ -377,7 +378,7 @@ SalvageReport salvage_files(const File& source, bool in_use, const platform::Pat
   const std::unique_ptr<RawPages> pages = RawPages::open(source);
   SalvageReport report = copy_out(
       {pages->reader(), pages->page_limit(), pages->stale_reads(), in_use || !pages->doubts().empty()},
-      source, target, on_progress);
+      pages->sources(), target, on_progress);
   for (const std::string& doubt : pages->doubts()) report.losses.push_back({{}, {}, doubt});
   if (in_use)
     report.losses.push_back({{}, {}, "it was read while in use, so rows may be from different times"});
@@ -393,7 +394,7 @@ SalvageReport salvage_in_use(const File& source, const platform::Path& target,
   LivePages pages(*lane, pager->log().region());
   PageId page_limit = source.status().size / lane->page_bytes();
   undamaged([&] { page_limit = tree::page_count(pages); });
-  return copy_out({pages, page_limit, 0, false}, source, target, on_progress);
+  return copy_out({pages, page_limit, 0, false}, std::array{&source}, target, on_progress);
 }
 
 // Nullopt unless the header shows a closed file. Nothing in one changes until it has been marked in use.

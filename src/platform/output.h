@@ -22,6 +22,6 @@ int open_output_stream(const std::string& path, const std::string& database);
 [[nodiscard]] bool rename_to_free_name(const Path& from, const Path& to);
 
 // Whether the file may be there only because its owner is one of several who can create files in its directory.
-bool may_be_planted(const Path& path);
+bool may_be_planted(const File& file);
 
 }  // namespace wharf::platform

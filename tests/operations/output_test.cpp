@@ -26,6 +26,19 @@ class Output : public TinyApi {
   int mode_of(const std::string& name) const {
     return static_cast<int>(fs::status(file(name)).permissions());
   }
+  uint32_t owner_of(const std::string& name) const {
+    return platform::File::open(file(name), platform::Access::read).value().status().owner;
+  }
+  // `meanwhile` runs before each read.
+  ReadBytes stream_of(
+      const std::string& name, const std::function<void()>& meanwhile = [] {}) const {
+    return [bytes = read_file(file(name)), meanwhile](std::span<char> into) mutable {
+      meanwhile();
+      const size_t count = bytes.copy(into.data(), into.size());
+      bytes.erase(0, count);
+      return count;
+    };
+  }
   void give(const std::string& name, int user) const { ASSERT_EQ(lchown(file(name).c_str(), user, user), 0); }
 
   // Stops `work` just before its rename, and runs `meanwhile`. The work must then be refused.
@@ -126,14 +139,55 @@ TEST_F(Output, ARestoreToANewNameGrantsNoMoreThanAnyOfItsBackups) {
     EXPECT_EQ(mode_of("target"), 0640) << shut;
     fs::remove(file("target"));
   }
-  std::string bytes = read_file(file("full"));
-  const ReadBytes stream = [&](std::span<char> into) {
-    const size_t count = bytes.copy(into.data(), into.size());
-    bytes.erase(0, count);
-    return count;
-  };
-  restore(stream, file("target"));
+  restore(stream_of("full"), file("target"));
   EXPECT_EQ(mode_of("target"), 0600);
+}
+
+TEST_F(Output, AnIncrementsOwnerGetsARestoreOnlyIfTheFullBackupIsOpenToThatUser) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  back_up("next", back_up("full").next_since);
+  give("next", bob);
+  for (const int mode : {0644, 0600}) {
+    fs::permissions(file("full"), static_cast<fs::perms>(mode));
+    fs::remove(file("target"));
+    restore({file("full"), file("next")}, file("target"));
+    EXPECT_EQ(owner_of("target"), mode == 0644 ? bob : 0);
+  }
+  EXPECT_EQ(mode_of("target") & 7, 0);
+  fs::permissions(file("."), fs::perms{0777});
+  restore({file("full"), file("next")}, file("next"), {.replace = true});
+  EXPECT_EQ(owner_of("next"), 0U);
+}
+
+TEST_F(Output, ARestoreJudgesTheFileWhoseRightsItWouldKeepAndNotItsName) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  back_up("full");
+  fs::permissions(file("."), fs::perms{0777});
+  for (const char* name : {"target", "roots"}) write_file(file(name), "x");
+  give("target", bob);
+  const auto swap = [&] {
+    if (fs::exists(file("roots"))) fs::rename(file("roots"), file("target"));
+  };
+  restore(stream_of("full", swap), file("target"), {.replace = true});
+  EXPECT_EQ(owner_of("target"), 0U);
+  EXPECT_EQ(mode_of("target"), 0600);
+}
+
+TEST_F(Output, ASalvageWithNoHeaderGrantsNoMoreThanTheLogDoes) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  make_theirs("source");
+  crash_after(file("source"), {}, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
+  overwrite(file("source"), 0, std::string(4096, 0));
+  give("source", bob);
+  fs::permissions(file("source-wal"), fs::perms{0600});
+  for (const int user : {bob, alice}) {
+    give("source-wal", user);
+    salvage(file("source"), file("target"));
+    EXPECT_EQ(owner_of("target"), user == bob ? bob : 0);
+    EXPECT_EQ(mode_of("target") & 7, 0);
+    EXPECT_TRUE(contents_of(file("target")).contains("t"));
+    fs::remove(file("target"));
+  }
 }
 
 TEST_F(Output, ARestoreKeepsADatabasesRightsButNotThoseOfAStrangersFile) {

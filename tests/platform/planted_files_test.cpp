@@ -37,6 +37,10 @@ class Planted : public testing::Test {
 
   Database open() const { return Database::open(path_, tiny_options()); }
   static void commit(const Database& database) { put_rows(database, "t", {{"key", "value"}}); }
+  BackupInfo back_up(const fs::path& file, Position since = 0) const {
+    Database database = open();
+    return backup(database, file, {.since = since});
+  }
   static void become(uid_t user) {
     ASSERT_EQ(setgroups(user == eve ? 0 : 1, &team), 0);
     ASSERT_EQ(setgid(user) + setuid(user), 0);
@@ -59,10 +63,14 @@ class Planted : public testing::Test {
   static void give(const std::string& path, uid_t owner, gid_t group, mode_t mode) {
     ASSERT_EQ(chown(path.c_str(), owner, group) + chmod(path.c_str(), mode), 0);
   }
-  // Adds an entry to a list that gives the owner everything, and others nothing.
-  static bool list_too(const std::string& path, uint16_t for_group, posix_acl_xattr_entry named) {
-    std::array<posix_acl_xattr_entry, 5> entries{
-        {{ACL_USER_OBJ, 7, 0}, named, {ACL_GROUP_OBJ, for_group, 0}, {ACL_MASK, 7, 0}, {ACL_OTHER, 0, 0}}};
+  // Adds an entry to a list that gives the owner everything.
+  static bool list_too(const std::string& path, uint16_t for_group, posix_acl_xattr_entry named,
+                       uint16_t for_others = 0) {
+    std::array<posix_acl_xattr_entry, 5> entries{{{ACL_USER_OBJ, 7, 0},
+                                                  named,
+                                                  {ACL_GROUP_OBJ, for_group, 0},
+                                                  {ACL_MASK, 7, 0},
+                                                  {ACL_OTHER, for_others, 0}}};
     std::ranges::sort(entries, {}, &posix_acl_xattr_entry::e_tag);
     const posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
     std::string list(bytes_of(header).begin(), bytes_of(header).end());
@@ -74,6 +82,17 @@ class Planted : public testing::Test {
     write_file(log_, "");
     give(log_, owner, group, S_ISVTX | mode);
     return File::open(log_, platform::Access::write).value();
+  }
+  // As any writer of "-shm" can.
+  void pass_off_as_log(const std::string& path) const {
+    fs::rename(path, log_);
+    const uint64_t identity = File::open(log_, platform::Access::read)->status().identity.digest();
+    overwrite(path_ + "-shm", offsetof(SessionHeader, log_file_identity),
+              std::string(bytes_of(identity).data(), sizeof identity));
+  }
+  void expect_not_joined() const {
+    EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
+                FailsWith(Errc::busy, "side files"));
   }
   void expect_refused_to_alice(const std::string& text) const {
     as(alice, [&] { EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, text)); });
@@ -129,8 +148,7 @@ TEST_F(Planted, ASessionThatAReaderFeignsIsNotJoined) {
       read_session_header(File::open(path_ + "-shm", platform::Access::read).value()).value();
   ASSERT_TRUE(
       main.try_lock(Region::lock_byte(Incarnation{header.session} << 32), 1, platform::LockKind::shared));
-  EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
-              FailsWith(Errc::busy, "side files"));
+  expect_not_joined();
   EXPECT_EQ(owner_of(log_), eve);
 }
 
@@ -198,14 +216,113 @@ TEST_F(Planted, AFileThatIsRenamedIntoALiveSessionKeepsItsRights) {
   const auto alices = holder(alice);
   write_file(dir_.file("private"), read_file(log_));
   give(dir_.file("private"), bob, bob, 01600);
-  fs::rename(dir_.file("private"), log_);
-  SessionHeader header{.log_file_identity =
-                           File::open(log_, platform::Access::read)->status().identity.digest()};
-  overwrite(path_ + "-shm", offsetof(SessionHeader, log_file_identity),
-            std::string(bytes_of(header.log_file_identity).data(), sizeof header.log_file_identity));
+  pass_off_as_log(dir_.file("private"));
   succeeds([&] { commit(open()); });
   EXPECT_EQ(owner_of(log_), bob);
   EXPECT_EQ(fs::status(log_).permissions(), fs::perms{01600});
+}
+
+TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAnotherOpenersLocks) {
+  give(dir_.path(), 0, 0, 0777);
+  give(path_, alice, team, 0666);
+  const auto alices = holder(alice);
+  crash_after(dir_.file("other"), tiny_options(), commit);
+  for (const std::string& bytes :
+       {std::string("a diary"), std::string(), read_file(dir_.file("other-wal"))}) {
+    write_file(dir_.file("private"), bytes);
+    give(dir_.file("private"), bob, bob, bytes.empty() ? 0600 : 01600);
+    pass_off_as_log(dir_.file("private"));
+    const auto roots = stop_child_at("open.holds_side_files", [&] { open(); });
+    expect_not_joined();
+    EXPECT_EQ(owner_of(log_), bob);
+    EXPECT_EQ(read_file(log_), bytes);
+  }
+}
+
+TEST_F(Planted, NorIsTheSessionOfAnotherDatabaseWhoseSideFilesWereTaken) {
+  give(dir_.path(), 0, 0, 0777);
+  crash_after(dir_.file("other"), tiny_options(), commit);
+  for (const std::string suffix : {"-wal", "-shm"}) {
+    fs::rename(dir_.file("other" + suffix), path_ + suffix);
+    give(path_ + suffix, bob, bob, 01600);
+  }
+  const File main = File::open(path_, platform::Access::read).value();
+  const SessionHeader header =
+      read_session_header(File::open(path_ + "-shm", platform::Access::read).value()).value();
+  ASSERT_TRUE(
+      main.try_lock(Region::lock_byte(Incarnation{header.session} << 32), 1, platform::LockKind::shared));
+  const auto roots = stop_child_at("open.holds_side_files", [&] { open(); });
+  expect_not_joined();
+  EXPECT_EQ(owner_of(log_), bob);
+}
+
+TEST_F(Planted, ASessionsOwnFilesAreJoinedThoughTheirRightsDiffer) {
+  for (const bool blank : {true, false}) {
+    const Database first = open();
+    if (!blank) put_rows(first, "t", {{"other", "value"}});
+    give(path_ + "-shm", alice, team, 01640);
+    give(log_, alice, team, 01600);
+    EXPECT_NO_THROW(open());
+    EXPECT_EQ(fs::status(log_).permissions(), fs::perms{01644});
+  }
+}
+
+// Such as what a killed restore leaves, which lacks only its header.
+TEST_F(Planted, RootsUnfinishedFileIsNotAdoptedAsSharedMemory) {
+  give(dir_.path(), 0, 0, 0777);
+  holder(alice)->kill();
+  const std::string shared = path_ + "-shm", bytes = std::string(4096, 0) + "rows";
+  fs::remove(shared);
+  write_file(shared, bytes);
+  give(shared, 0, 0, 01600);
+  const File unfinished = File::open(shared, platform::Access::read).value();
+  const auto roots = stop_child_at("open.first", [&] { open(); });
+  EXPECT_NE(unfinished.status().owner, alice);
+}
+
+TEST_F(Planted, ARestoreEmptiesATeammatesLogThatItCannotRemove) {
+  give(path_, alice, team, 0660);
+  as(alice, [&] { back_up(dir_.file("backup")); });
+  for (const char* step : {"close.left", "close.withdrawn"}) {  // with a log that is needed, and a spent one
+    stop_child_at(step, [&] {
+      become(bob);
+      put_rows(open(), "later", {{"key", "value"}});
+    })->kill();
+    as(alice, [&] {
+      restore({dir_.file("backup")}, path_, {.replace = true});
+      EXPECT_EQ(fs::file_size(log_), 0U) << step;
+      commit(open());
+      EXPECT_FALSE(contents_of(path_).contains("later"));
+    });
+  }
+}
+
+TEST_F(Planted, ALogThatCannotBeSetAsideIsKeptAndTheRefusalSaysWhoCanMoveIt) {
+  give(path_, alice, team, 0660);
+  commit(Database::open(dir_.file("other"), tiny_options()));
+  give(dir_.file("other"), alice, team, 0660);
+  holder(bob)->kill();
+  const std::string bytes = read_file(log_);
+  fs::rename(dir_.file("other"), path_);
+  expect_refused_to_alice("have its owner or root move it");
+  EXPECT_EQ(read_file(log_), bytes);
+}
+
+TEST_F(PlantedInTeamsDirectory, AnEntryForOneUserShutsOutNoOther) {
+  give(path_, 0, 0, 0666);
+  if (!list_too(path_, 6, {ACL_USER, 4, eve}, 6)) GTEST_SKIP() << "this file system has no access lists";
+  const auto bobs = holder(bob);
+  as(alice, [&] { commit(open()); });
+  as(eve, [&] { EXPECT_NE(access(log_.c_str(), W_OK), 0); });
+}
+
+TEST_F(Planted, AUserWhomAnEarlierBackupDeniesDoesNotReadARestoreByItsGroup) {
+  const std::string full = dir_.file("full"), next = dir_.file("next"), target = dir_.file("target");
+  back_up(next, back_up(full).next_since);
+  for (const std::string& name : {full, next}) give(name, 0, team, 0640);
+  if (!list_too(full, 4, {ACL_USER, 0, bob})) GTEST_SKIP() << "this file system has no access lists";
+  restore({full, next}, target);
+  as(bob, [&] { EXPECT_NE(access(target.c_str(), R_OK), 0); });
 }
 
 TEST_F(Planted, NoTeammateIsRefusedWhileRootTakesOverAGuestsFiles) {

@@ -206,10 +206,10 @@ bool rename_to_free_name(const Path& from, const Path& to) {
   return true;
 }
 
-bool may_be_planted(const Path& path) {
-  const At at(path);
-  const struct statx directory = owner_and_mode(at.directory, at.parent().c_str(), path);
-  return may_have_planted(owner_and_mode(at.directory, at.name, path).stx_uid, directory);
+bool may_be_planted(const File& file) {
+  const At at(file.path());
+  return may_have_planted(file.status().owner,
+                          owner_and_mode(at.directory, at.parent().c_str(), file.path()));
 }
 
 }  // namespace wharf::platform

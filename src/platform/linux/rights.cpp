@@ -80,6 +80,12 @@ uint16_t least_rights(const AccessList& list) {
   return rights;
 }
 
+// The same for those who have no entry of their own, which would come first.
+uint16_t least_rights_of_unnamed(AccessList list) {
+  std::erase_if(list, [](const auto& entry) { return entry.first.first == ACL_USER; });
+  return least_rights(list);
+}
+
 // Whoever loses their entry falls under a wider one, which must then give no more than they had.
 void drop_entry(AccessList& list, Who who) {
   const auto entry = list.extract(who);
@@ -116,7 +122,7 @@ AccessList list_for(const Rights& model, const Rights& file) {
   AccessList list = model.list;
   list[the_owner] = read_write;
   if (file.gid != model.gid) {
-    const uint16_t groups = std::exchange(list[the_group], least_rights(list));
+    const uint16_t groups = std::exchange(list[the_group], least_rights_of_unnamed(list));
     list[{ACL_GROUP, model.gid}] |= groups;
   }
   if (file.uid != model.uid) list[{ACL_USER, model.uid}] = model.list.at(the_owner) | ACL_READ;
@@ -130,6 +136,13 @@ std::vector<std::pair<uint32_t, uint16_t>> groups_of(const Rights& file) {
     if (who.first == ACL_GROUP) groups.emplace_back(who.second, rights);
   }
   return groups;
+}
+
+// Whatever groups that user is in.
+bool surely_may_read(const Rights& file, uint32_t uid) {
+  if (uid == 0 || uid == file.uid) return true;
+  const auto entry = file.list.find({ACL_USER, uid});
+  return ((entry != file.list.end() ? entry->second : least_rights_of_unnamed(file.list)) & ACL_READ) != 0;
 }
 
 // Only a member may give a file a group, so the file's group shows that its owner is one.
@@ -220,15 +233,17 @@ uint32_t current_umask() {
 }
 
 // The owner comes last, since root may lack the right to change the list of another's file.
-void take_rights(int model, int file, uint32_t umask, std::span<const int> limits) {
-  const Rights wanted = certain_rights_of(model);
+void take_rights(int model, const Rights& wanted, int file, uint32_t umask, std::span<const Rights> limits) {
   const auto list_of = [&](const Rights& copy) {
     AccessList list = list_for(wanted, copy);
     for (auto& [who, rights] : list) {
       if (who != the_owner) rights &= ~(who == others ? umask : umask >> 3);
     }
-    for (const int limit : limits) {
-      const AccessList most = list_for(certain_rights_of(limit), copy);
+    for (const Rights& limit : limits) {
+      AccessList most = list_for(limit, copy);
+      for (const auto& [who, rights] : AccessList(most)) {
+        if (!list.contains(who)) drop_entry(most, who);
+      }
       for (auto& [who, rights] : list)
         rights &= who != others && most.contains(who) ? most.at(who) : least_rights(most);
     }
@@ -257,11 +272,17 @@ void take_rights(int model, int file, uint32_t umask, std::span<const int> limit
 }  // namespace
 
 void copy_rights(int model, int file) {
-  take_rights(model, file, 0, {});
+  take_rights(model, certain_rights_of(model), file, 0, {});
 }
 
-void copy_rights_to_output(int model, int file, std::span<const int> limits) {
-  take_rights(model, file, current_umask(), limits);
+void copy_rights_to_output(std::span<const int> sources, int file, std::optional<int> replaced) {
+  Rights wanted = certain_rights_of(sources.back());
+  std::vector<Rights> limits;
+  for (const int source : sources.first(sources.size() - 1)) limits.push_back(certain_rights_of(source));
+  if (!std::ranges::all_of(limits, [&](const Rights& limit) { return surely_may_read(limit, wanted.uid); }))
+    wanted.uid = rights_of(file).uid;
+  if (replaced) limits.push_back(certain_rights_of(*replaced));
+  take_rights(sources.back(), wanted, file, current_umask(), limits);
 }
 
 bool grants_no_more(int model, int file) {

@@ -10,8 +10,9 @@ namespace wharf::platform {
 // Gives a file the owner, group and access list of `model`, as far as this user may. Nobody gains a right
 // that the model denies them, except that the file's owner can always read and write it.
 void copy_rights(int model, int file);
-// The same, less what the umask or any of `limits` denies.
-void copy_rights_to_output(int model, int file, std::span<const int> limits);
+// The same from the last of `sources`, less what the umask, another source or the `replaced` file denies. The file is
+// given away only to a user who may read every source.
+void copy_rights_to_output(std::span<const int> sources, int file, std::optional<int> replaced);
 
 // Whether nobody can read or write the file who cannot do so with the model, if its owner once could.
 bool grants_no_more(int model, int file);

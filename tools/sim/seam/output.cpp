@@ -15,7 +15,7 @@ bool follows_planted_link(const std::string& /*path*/, const Path& /*found*/) {
   return false;
 }
 
-bool may_be_planted(const Path& /*path*/) {
+bool may_be_planted(const File& /*file*/) {
   return false;
 }
 
