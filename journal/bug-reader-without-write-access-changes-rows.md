@@ -16,3 +16,18 @@ whatever `-shm` named.
 It costs an open a few system calls. In other directories, whoever can plant a side file can replace the main file too.
 
 **Tests.** `Planted.*`.
+
+## A joiner still took any file for the log
+
+**Found by** a tester (a model): a second `joiner-gives-away-a-renamed-file`. The members whose locks vouched for a renamed file could be root's own handles. Root then gave it away, and deleted it at the last close.
+
+**Cause.** A joiner believed `-shm`, which the other user writes, about which file is the log.
+
+**Fix.** `SideFiles::belong_to_main` comes before a joiner maps or changes anything. If the main file's users can use `-shm`, and its users the log, nobody gains by a swap, and nothing is read. Otherwise `-shm` must have the main
+file's id, and the log one of its segments, or be blank, flagged and held for no other database. Neither the flag nor the owner would do: `chmod` drops the one, and a main file of mode 666 makes any owner a writer.
+
+**Cost.** A joiner compares rights twice, in some thirty system calls. It is refused if the rights differ and the log is blank with no flag, or has lost every segment header.
+
+**Elsewhere.** Both side files of another database passed too. And a first opener took a flagged file that begins with zeros, as a killed restore's does, for `-shm`, and gave it away just before emptying it. That is now replaced.
+
+**Tests.** `Planted.NorIsItJoined...`, `Planted.NorIsTheSession...`, `Planted.ASessionsOwnFiles...`, `Planted.RootsUnfinishedFile...`.

@@ -12,3 +12,15 @@ Also `restore-gives-rows-to-a-stranger`, `restore-from-a-stream-is-world-readabl
 - **Not done:** narrowing a database that is replaced to its backups' rights. Backups are often more private than the database, and its
   users would be locked out.
 - **Tests:** `Output.*`.
+
+## Three more ways, found by a tester (a model)
+
+| script | cause | fix |
+|---|---|---|
+| `restore-judges-the-name-and-copies-the-file` | Whatever had the target's name was judged, and the rights came from the file that was opened earlier | The open file is judged |
+| `restore-gives-all-to-an-increments-owner` | Earlier backups narrowed the list, but not the choice of owner | The result is given away only to a user who may read every source |
+| `salvage-gives-anothers-log-away` | With no header any log is followed, and the result had the main file's rights | Such a log counts as a source, in both formats. Leaving it out would lose commits after a mere `chown` |
+
+- **Elsewhere:** an increment that was also the target escaped the earlier backups' limits, and a user whom one of them denied by name got in by the group.
+- **Cost:** a group is no proof here, so the result stays the caller's if the owner could read a source only as a member.
+- **Not done:** a planted target that has the backup's database id still keeps its rights, as does a file of root's that was renamed to the target beforehand. Neither can be told from a database that is meant to be replaced.
