@@ -16,7 +16,7 @@ bool follows_planted_link(const std::string& path, const Path& found);
 // A descriptor for reading a backup or for appending one, by the rules above. Output goes only to a descriptor that
 // `path` names, to a device, or to a pipe of root's, this user's or the owner's of `database`.
 int open_input_stream(const std::string& path);
-int open_output_stream(const std::string& path, const std::string& database);
+int open_output_stream(const std::string& path, const File& database);
 
 // Like rename_file, but false if a file has that name.
 [[nodiscard]] bool rename_to_free_name(const Path& from, const Path& to);

@@ -301,12 +301,18 @@ TEST_F(Output, AStreamGoesIntoNoStrangersPipe) {
   give("pipe", bob);
   fs::create_symlink(by_number, file("link"));
   give("link", bob);
+  const platform::File database = platform::File::open(path(), platform::Access::read).value();
   const auto opening = [&](const std::string& name) {
-    return [this, name] { close(platform::open_output_stream(name, path())); };
+    return [&database, name] { close(platform::open_output_stream(name, database)); };
   };
   EXPECT_THAT(opening(file("pipe")), FailsWith(Errc::invalid_argument, "would get the rows"));
   EXPECT_THAT(opening(file("link")), FailsWith(Errc::invalid_argument, "symbolic link"));
   EXPECT_NO_THROW(opening(by_number)());
+  fs::rename(path(), file("moved"));
+  write_file(path(), "");
+  ASSERT_EQ(chown(path().c_str(), bob, bob), 0);
+  EXPECT_THAT(opening(file("pipe")), FailsWith(Errc::invalid_argument, "would get the rows"));
+  fs::rename(file("moved"), path());
   ASSERT_EQ(chown(path().c_str(), bob, bob), 0);
   EXPECT_NO_THROW(opening(file("pipe"))());
   close(reader);

@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "api/state.h"
 #include "commands.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
@@ -36,7 +37,7 @@ bool is_stream(const std::string& name) {
 }
 
 // Output, which is of a `database`, is appended, since /dev/stdout may stand for a file that already holds something.
-Stream open_stream(const std::string& name, const std::string* database = nullptr) {
+Stream open_stream(const std::string& name, const platform::File* database = nullptr) {
   std::FILE* const standard = database != nullptr ? stdout : stdin;
   std::FILE* file = name == "-"           ? standard
                     : database != nullptr ? fdopen(platform::open_output_stream(name, *database), "ab")
@@ -83,7 +84,8 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   }
   if (given.file != "-") program.check_output(given.file);
   Database database = program.open(Use::read);
-  const Stream stream = is_stream(given.file) ? open_stream(given.file, &program.path()) : nullptr;
+  const platform::File& main = Database::State::engine_behind(database).pager().files().main();
+  const Stream stream = is_stream(given.file) ? open_stream(given.file, &main) : nullptr;
   const WriteBytes write = [&](Bytes bytes) { write_to(stream.get(), given.file, bytes); };
   const BackupInfo info =
       stream ? backup(database, write, options) : backup(database, fs::path(given.file), options);

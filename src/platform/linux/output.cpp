@@ -172,13 +172,12 @@ int open_input_stream(const std::string& path) {
 }
 
 // It is judged before the open, which waits for a pipe's reader, and again after, since the name may change hands.
-int open_output_stream(const std::string& path, const std::string& database) {
+int open_output_stream(const std::string& path, const File& database) {
   const Walk walk(path, Walk::To::descriptor);
   walk.refuse_strangers_links();
   if (walk.ends_at_descriptor()) return walk.open_end(O_WRONLY | O_APPEND);
   const struct statx seen = walk.end();
-  if (S_ISFIFO(seen.stx_mode) && !is_trusted(seen.stx_uid) &&
-      seen.stx_uid != Walk(database, Walk::To::name).end().stx_uid) {
+  if (S_ISFIFO(seen.stx_mode) && !is_trusted(seen.stx_uid) && seen.stx_uid != database.status().owner) {
     fail(
         Errc::invalid_argument, path, "belongs to user ", seen.stx_uid,
         ", who would get the rows, and was left untouched; if you mean that, redirect standard output to it");
