@@ -18,4 +18,4 @@ Found by a tester, which is a model.
 
 **Cost.** One comparison for each page that is not cached.
 
-**Tests.** `OtherUser.ReadsWhatIsKnownToBeDurable*` and `OtherUser.ReadsAroundAFlushThatIsInDoubt*`.
+**Tests.** `OtherUser.ReadsWhatIsKnownToBeDurable*` and `FlushInDoubt.*`.

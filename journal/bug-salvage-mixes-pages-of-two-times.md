@@ -12,3 +12,14 @@ A large value below a stale node may be made of another's pages, so it goes to `
 **Not tried.** Reading such pages through an earlier root, whose blocks are soon reused.
 
 **Tests.** `SalvageOfHalfACheckpoint.*`.
+
+## What a second tester found
+
+It is a model too.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A table got a dropped table's rows, with no range listed | The catalogue was newer than the roots that it named, and that doubt ended with the catalogue's own walk | A tree that a stale page names is stale as a whole | `SalvageOfHalfACheckpoint.PassesOffNo*` |
+| With both copies of the newest root lost, 0 of 10,000 sound rows were rescued | An older root was taken for the newest, with its pages and its count of them | A later loose copy wins, and is stale. Beside stale pages, the free list and the count hide no orphan | `Salvage.DoesNotTakeAnOlderRootsWord*` |
+
+So `lost+found` can then hold rows that had been erased.

@@ -17,3 +17,6 @@ A backup that cannot commit still replaces the base, in pages that no transactio
 The simulator's stand-in for a failed read (`txn.passes_layer`) now leaks roots too. A compaction that meets new leaks three times says so with `io`, in one run of 15,000, and the simulator accepts that message only after such a leak.
 
 The simulator also found a slip in this fix, once in 300,000 runs: a failed lock test in a chunk's wait was blamed on its layer, which was tried again with a new timeout. Only the steps' own errors now count against a layer.
+
+**Left** (`core/stale-commit-after-a-moved-root-comes-back`, from a second tester, once in 833 random runs). A compaction moves a damaged table's root beside an open transaction, and the table is then erased whole and gets that earlier root.
+Only the present root is leaked. No fix has been built. The next thing to try is to leak a root that the mover frees while an older snapshot is open.

@@ -103,7 +103,9 @@ class Salvage {
       if (!gap.table) continue;
       std::string cause = concat("page ", gap.page, " is damaged");
       if (gap.stale)
-        cause = "the newest changes to these rows are lost, so they may be out of date or missing";
+        cause =
+            "the newest changes to these rows are lost, so they may be out of date, missing or another "
+            "table's";
       if (gap.rows_found != 0) cause += concat("; ", gap.rows_found, " rows below it were found and copied");
       report_.losses.push_back({gap.table->name, gap.keys, std::move(cause)});
     }
@@ -155,7 +157,7 @@ class Salvage {
       if (loader != nullptr) return loader->append(key, *bytes);
       output_.take(key.size() + bytes->size()).put(to.table, key, *bytes);
     };
-    note_gaps(walk_.walk(root, keys, copy_row), to);
+    note_gaps(walk_.walk(root, keys, copy_row, named_by_stale_), to);
     return rows;
   }
 
@@ -171,15 +173,20 @@ class Salvage {
   }
 
   void copy_tables_listed_in(PageId root) {
-    std::vector<tree::TableRecord> records;
+    std::vector<std::pair<tree::TableRecord, bool>> records;  // and whether each is stale
     const auto parse = [&](const PageRef& leaf, const std::string& key, const tree::Value& value) {
-      const bool parsed = walk_.read_value(value) && undamaged([&] {
-                            records.push_back(tree::parse_table_row(pages_, leaf, key, value));
-                          });
+      const bool parsed =
+          walk_.read_value(value) && undamaged([&] {
+            records.emplace_back(tree::parse_table_row(pages_, leaf, key, value), walk_.is_below_stale());
+          });
       catalogue_whole_ = catalogue_whole_ && parsed;
     };
     if (!walk_.walk(root, {}, parse).empty()) catalogue_whole_ = false;
-    for (const tree::TableRecord& record : records) copy_table(record);
+    for (const auto& [record, is_stale] : records) {
+      named_by_stale_ = is_stale;
+      copy_table(record);
+    }
+    named_by_stale_ = false;
   }
 
   // Throws Errc::corrupt, after visiting what it can, unless the tree is whole.
@@ -195,7 +202,10 @@ class Salvage {
   }
 
   void apply_layer_sets() {
+    const uint64_t stale_before = stale_reads_;
     const txn::PublishedSets published = txn::PublishedSets::read(pages_);
+    named_by_stale_ = stale_reads_ != stale_before;
+    const ScopeExit afterwards([&]() noexcept { named_by_stale_ = false; });
     for (const txn::LayerSet& set : published.oldest_first()) {
       erased_copies_ = true;
       for_each_row(set.directory.root, [&](const std::string& key, Bytes value, bool /*flag*/) {
@@ -247,10 +257,11 @@ class Salvage {
       }
     });
     const auto mark = [&](tree::Run run) { walk_.mark_unused(run); };
-    const bool free_known = undamaged([&] {
-      mark({tree::page_count(pages_), page_limit_});
-      tree::walk_free_pages(pages_, mark, [&](PageId id) { mark({id, 1}); });
-    });
+    // Beside stale pages, what passes for free or unused may hold rows.
+    const bool free_known = stale_reads_ == 0 && undamaged([&] {
+                              mark({tree::page_count(pages_), page_limit_});
+                              tree::walk_free_pages(pages_, mark, [&](PageId id) { mark({id, 1}); });
+                            });
     return hidden_known && free_known && !tree::may_have_leaks(root);
   }
 
@@ -322,7 +333,8 @@ class Salvage {
   uint64_t strays_ = 0;
   bool catalogue_whole_ = true;
   bool layers_whole_ = true;
-  bool erased_copies_ = false;  // rows were copied that a large transaction may have erased or replaced
+  bool named_by_stale_ = false;  // of the trees that are being copied; see TolerantWalk::walk
+  bool erased_copies_ = false;   // rows were copied that a large transaction may have erased or replaced
 };
 
 void check_absent(const platform::Path& path) {

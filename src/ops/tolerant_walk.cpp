@@ -64,9 +64,16 @@ void TolerantWalk::walk_node(Gap place, const VisitRow& visit, std::vector<Gap>&
   }
 }
 
-std::vector<Gap> TolerantWalk::walk(PageId root, const Range& keys, const VisitRow& visit) {
+std::vector<Gap> TolerantWalk::walk(PageId root, const Range& keys, const VisitRow& visit,
+                                    bool named_by_stale) {
   std::vector<Gap> gaps;
-  if (root != 0) walk_node({root, tree::depth_max, keys}, visit, gaps);
+  if (root == 0) return gaps;
+  if (named_by_stale) note_stale({root, tree::depth_max, keys}, gaps);
+  const ScopeExit leave(
+      [this, above = std::exchange(stale_above_, stale_above_ || named_by_stale)]() noexcept {
+        stale_above_ = above;
+      });
+  walk_node({root, tree::depth_max, keys}, visit, gaps);
   return gaps;
 }
 

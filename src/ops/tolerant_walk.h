@@ -43,7 +43,8 @@ class TolerantWalk {
       : pages_(pages), stale_reads_(stale_reads), meter_(meter), taken_(page_limit), unused_(page_limit) {}
 
   // Visits the rows in ascending order, and returns what it had to leave out or could not trust.
-  std::vector<Gap> walk(PageId root, const Range& keys, const VisitRow& visit);
+  // If a stale page named `root`, that may be another tree's by now, and so all of it counts as stale.
+  std::vector<Gap> walk(PageId root, const Range& keys, const VisitRow& visit, bool named_by_stale = false);
   // Nullopt if it is damaged. Good until the next call.
   std::optional<Bytes> read_value(const tree::Value& value);
 

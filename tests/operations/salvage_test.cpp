@@ -164,20 +164,36 @@ class SalvageOfHalfACheckpoint : public Damaged, public testing::WithParamInterf
   }
   static std::string large_value(uint64_t row, uint64_t round) { return patterned(3000, row * 10 + round); }
 
-  void SetUp() override {
+  void SetUp() override {}
+
+  void kill_in_a_checkpoint(bool replaces_a_table = false) {
     expected_ = {{"first", numbered_rows(3000, 100)}};
     for (uint64_t row = 0; row < large_rows; ++row)
       expected_["first"][key_of(row * 50)] = large_value(row, 9);
     Options options{.geometry = {.page_bytes = page_bytes, .segment_bytes = 1 << 20}};
+    if (replaces_a_table) put_rows(Database::open(path_, options), "gives the catalogue low pages", {});
     put_rows(Database::open(path_, options), "first", expected_["first"]);
+    if (replaces_a_table) {
+      Database database = Database::open(path_, options);
+      put_rows(database, "uses up the free pages", {{"key", patterned(100'000, 1)}});
+      put_rows(database, "staff", {{"salary", "secret"}});
+    }
     Child writer([&] {
       Database database = Database::open(path_, options);
       put_rows(database, "first", {{"last", "kept"}});
       put_rows(database, "first", {{"lost", "the damage is here"}});
       for (uint64_t round = 0; round < 3; ++round) change(database, round);
+      if (replaces_a_table) {
+        database.update([](Transaction& transaction) {
+          transaction.drop_table(transaction.find_table("staff").value());
+        });
+        for (const char* name : {"public", "public too"}) put_rows(database, name, {{"notice", "welcome"}});
+      }
       static std::atomic<int> pieces;
-      instrumented::always_choose("sweep.small_piece");
+      // The catalogue's group comes first. If it is rewritten, it keeps no older version.
+      instrumented::always_choose(replaces_a_table ? "sweep.early_rewrite" : "sweep.small_piece");
       instrumented::on_step([](std::string_view step) {
+        if (step == "sweep.rewrites") instrumented::always_choose("sweep.small_piece");
         if (step == "piece.ordered" && ++pieces == GetParam()) raise(SIGKILL);
       });
       database.checkpoint();
@@ -206,11 +222,24 @@ class SalvageOfHalfACheckpoint : public Damaged, public testing::WithParamInterf
 INSTANTIATE_TEST_SUITE_P(, SalvageOfHalfACheckpoint, testing::Values(1, 3, 5, 7));
 
 TEST_P(SalvageOfHalfACheckpoint, WithNoLog) {
+  kill_in_a_checkpoint();
   fs::remove(path_ + "-wal");
   expect_no_row_made_up_or_dropped_in_silence();
 }
 
+TEST_P(SalvageOfHalfACheckpoint, PassesOffNoDroppedTablesRowsAsAnothers) {
+  kill_in_a_checkpoint(true);
+  fs::remove(path_ + "-wal");
+  const SalvageReport report = salvage(path_, target_);
+  for (const auto& [name, rows] : contents_of(target_)) {
+    const auto lists_it = [&table = name](const Loss& loss) { return loss.table == table && !loss.keys.end; };
+    EXPECT_TRUE(!name.starts_with("public") || !rows.contains("salary") ||
+                std::ranges::any_of(report.losses, lists_it));
+  }
+}
+
 TEST_P(SalvageOfHalfACheckpoint, WithADamagedLog) {
+  kill_in_a_checkpoint();
   const size_t offset = read_file(path_ + "-wal").find("damage is here");
   ASSERT_NE(offset, std::string::npos);
   overwrite(path_ + "-wal", offset, "!");
@@ -481,6 +510,33 @@ TEST_F(Salvage, TakesLoosePagesIfNoRootIsLeft) {
               testing::Contains(testing::Field(&Loss::cause, HasSubstr("root is damaged"))));
   expected_["first"].erase(key_of(7));  // a large value is not made up of pages that may be out of date
   EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(Salvage, DoesNotTakeAnOlderRootsWordForWhatThereIs) {
+  for (uint64_t session = 0; session < 3; ++session) {
+    Database database = Database::open(path_, tiny_options());
+    for (uint64_t first = 1000 * session; first < 1000 * (session + 1); first += 20) {
+      Rows rows;
+      for (uint64_t row = first; row < first + 20; ++row)
+        rows[key_of(row)] = "added later" + patterned(90, row);
+      put_rows(database, "added", rows);
+    }
+  }
+  const std::string sound = read_file(path_);
+  const RootRef newest = marked_root();
+  // Each older root in turn is the newest that is left, and in the end none is.
+  std::multimap<uint64_t, uint64_t, std::greater<>> roots;
+  for (uint64_t block = 1; block < sound.size() / page_bytes; ++block) {
+    if (const auto root = load<RootHeader>(&sound[block * page_bytes]);
+        root.magic == RootHeader::magic_number)
+      roots.emplace(root.serial, block);
+  }
+  ASSERT_LT(roots.rbegin()->first, newest.serial);
+  for (const auto& [serial, block] : roots) {
+    spoil_block(block);
+    fs::remove(target_);
+    EXPECT_GE(salvage(path_, target_).rows, 9000 * 95 / 100) << serial;
+  }
 }
 
 TEST_F(Salvage, WithoutTheLogKeepsWhatCheckpointsStored) {

@@ -60,7 +60,11 @@ TEST_F(OtherUser, ReadsWhatIsKnownToBeDurableWhereTheDiskWillNotSay) {
   read_after_a_crash(turn_read_only_and_refuse_direct_reads);
 }
 
-TEST_F(OtherUser, ReadsAroundAFlushThatIsInDoubtAndBacksItUp) {
+// By whether direct reads still work, which proves nothing there.
+class FlushInDoubt : public OtherUser, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, FlushInDoubt, testing::Bool());
+
+TEST_P(FlushInDoubt, IsReadAroundAndBackedUp) {
   in_child([&] {
     Database database = Database::open(path_);
     put_rows(database, "t", contents_.at("t"));
@@ -75,6 +79,7 @@ TEST_F(OtherUser, ReadsAroundAFlushThatIsInDoubtAndBacksItUp) {
   in_child([&] {
     become_user(alice);
     turn_read_only_and_refuse_direct_reads();
+    if (GetParam()) calls.direct_read_error = 0;
     Database database = Database::open(path_, {.read_only = true});
     Snapshot snapshot = database.snapshot();
     EXPECT_EQ(snapshot.get(snapshot.find_table("t").value(), "key"), "value");
