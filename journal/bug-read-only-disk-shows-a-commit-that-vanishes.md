@@ -8,4 +8,6 @@
 
 **Not Wharf's.** The tester saw the same error lose an acknowledged commit in 4 of 93 rounds, and a plain program's synced write in 6 of 127.
 
+**Left.** The script, which failed within 3 rounds, still failed in round 18 of its one run with the fix, so it stays on the list. That may be the kernel's kind, met by a commit whose flush succeeded but whose writer was not told. It was not traced.
+
 **Test.** `FlushInDoubt.*`.
