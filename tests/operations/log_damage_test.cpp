@@ -258,6 +258,28 @@ TEST_F(LogDamage, NorIsOneThatHidesTheNewestSegmentsHeader) {
   EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits"));
 }
 
+TEST_F(LogDamage, NorIsOneThatHidesAllOfASegmentThatTheMainFileNames) {
+  const auto expect_the_disk_blamed = [&](const std::string& value) {
+    ASSERT_LT(offset_of_text(value) - newest_segment_offset(), BadSector::bytes);
+    fs::remove(path_ + "-shm");
+    const BadSector bad(log_path_, newest_segment_offset());
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits")) << value;
+  };
+  crash_after(path_, options_, [](Database& database) {
+    put_rows(database, "t", {{"key", "value"}});
+    const uint64_t first = database.stats().generation;
+    for (uint64_t number = 0; database.stats().generation == first; ++number)
+      put_rows(database, "t", {{"key", patterned(400, number)}});
+    put_rows(database, "t", {{"last", "<in a later segment>"}});
+  });
+  expect_the_disk_blamed("<in a later segment>");
+  crash_after(path_, options_, [](Database& database) {
+    put_rows(database, "t", {{"next", "<in its first>"}});
+  });
+  expect_the_disk_blamed("<in its first>");
+  EXPECT_EQ(contents_of(path_)["t"].size(), 3U);
+}
+
 TEST_F(LogDamage, SalvageKeepsTheCommitsBeforeABadSector) {
   commit_and_crash();
   const BadSector bad(log_path_, offset_of_text(rows_.rbegin()->second.substr(380)));
