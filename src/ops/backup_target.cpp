@@ -34,9 +34,18 @@ std::vector<Neighbour> backups_beside(const Path& path, uint64_t database_id) {
   return others;
 }
 
-// Whether their headers say that they lead from a full backup up to `since`.
+// The directory may be closed to reading.
+std::vector<Neighbour> visible_backups_beside(const Path& path, uint64_t database_id) {
+  std::vector<Neighbour> others;
+  caught([&] { others = backups_beside(path, database_id); }, Errc::io);
+  return others;
+}
+
+// Whether their headers say that they lead from a full backup up to `since`. No chain goes back in time.
 bool seem_to_reach(std::vector<Neighbour> others, Position since) {
-  std::ranges::sort(others, {}, [](const Neighbour& other) { return other.header.since; });
+  std::ranges::sort(others, {}, [](const Neighbour& other) {
+    return std::pair(other.header.position, other.header.since);
+  });
   Position reach = 0;
   for (const Neighbour& other : others) {
     if (other.header.since <= reach) reach = std::max(reach, other.header.next_since);
@@ -103,6 +112,13 @@ void BackupTarget::fail_builds_on() const {
        "shows, so it was left untouched; back up to another name, or take a full backup");
 }
 
+BackupTarget::BackupTarget(Path path, uint64_t database_id, Position since)
+    : path_(std::move(path)), database_id_(database_id), since_(since) {
+  if (since_ == 0) return;
+  for (const Neighbour& other : visible_backups_beside(path_, database_id_))
+    earlier_.emplace_back(other.path, other.header.checksum);
+}
+
 void BackupTarget::check_early() const {
   const std::optional<File> file = File::open(path_, Access::read);
   if (file && may_build_on(*file) && !seem_to_reach(backups_beside(path_, database_id_), since_))
@@ -116,13 +132,20 @@ std::optional<File> BackupTarget::claim(const Path& made, Meter& meter) const {
     fail(Errc::invalid_argument, path_, "is in use, so it was left untouched; back up to another name");
   const bool may_be_needed = file && may_build_on(*file);
   if (since_ == 0) return file;
-  std::vector<Neighbour> others;
-  caught([&] { others = backups_beside(path_, database_id_); },
-         Errc::io);  // the directory may be closed to reading
-  const bool has_base =
-      std::ranges::any_of(others, [&](const Neighbour& other) { return other.header.next_since == since_; });
-  if (!may_be_needed && !(has_base && seem_to_reach(others, since_))) return file;
-  if (restores_on(BackupChain(), others, made, since_, meter)) return file;
+  // A backup that came meanwhile is not the base, though it may ask for the same changes. One that went is no damage.
+  const auto is_new = [&](const Neighbour& other) {
+    return std::ranges::count(earlier_, std::pair(other.path, other.header.checksum)) == 0;
+  };
+  const auto is_base = [&](const Neighbour& other) { return other.header.next_since == since_; };
+  for (size_t tried = SIZE_MAX;;) {
+    std::vector<Neighbour> others = visible_backups_beside(path_, database_id_), stayed = others;
+    std::erase_if(stayed, is_new);
+    if (!may_be_needed && !(std::ranges::any_of(stayed, is_base) && seem_to_reach(stayed, since_)))
+      return file;
+    if (stayed.size() >= tried) break;
+    tried = stayed.size();
+    if (restores_on(BackupChain(), others, made, since_, meter)) return file;
+  }
   if (may_be_needed) fail_builds_on();
   fail(Errc::invalid_argument, path_,
        "would not restore on top of the backups beside it, so it was not made: they ",

@@ -2,14 +2,17 @@
 // restored without. Any other is Errc::invalid_argument. So is an increment that does not fit the chain beside it.
 #pragma once
 
+#include <utility>
+#include <vector>
+
 #include "ops/backup_format.h"
 
 namespace wharf::ops {
 
 class BackupTarget {
  public:
-  BackupTarget(platform::Path path, uint64_t database_id, Position since)
-      : path_(std::move(path)), database_id_(database_id), since_(since) {}
+  // Before the backup takes its snapshot.
+  BackupTarget(platform::Path path, uint64_t database_id, Position since);
 
   const platform::Path& path() const { return path_; }
   // Refuses what the headers already show, before hours of work.
@@ -24,6 +27,8 @@ class BackupTarget {
   platform::Path path_;
   uint64_t database_id_;
   Position since_;
+  // The backups that were beside an increment at its start, each with its header's checksum.
+  std::vector<std::pair<platform::Path, uint64_t>> earlier_;
 };
 
 }  // namespace wharf::ops

@@ -220,6 +220,25 @@ TEST_F(BackupWithNoCommit, LacksATableThatIsHalfFreed) {
   expect_clean_backups();
 }
 
+TEST_F(BackupWithNoCommit, IsNotTakenForTheStartOfAChainThatIsOlder) {
+  const std::string full = chain_.back();
+  const std::string archived = path() + "-archive/full";
+  fs::create_directory(path() + "-archive");
+  fs::rename(full, archived);
+  chain_ = {archived};
+  next_since_ = 2;  // what such a backup asks for, which is every page
+  add_backup(db());
+  kill_at("txn.freed_chunk", drop);
+  {
+    Options hasty = options_;
+    hasty.timeout = 20ms;
+    const Transaction exclusive = another().begin_exclusive(Sees::durable);
+    Database database = Database::open(path(), hasty);
+    ASSERT_EQ(backup(database, full, {.pace = full_speed}).next_since, 2U);
+  }
+  add_backup(db());
+}
+
 TEST_F(BackupWithNoCommit, LacksATableThatALayerSetDrops) {
   kill_at("txn.published", [&](Transaction& transaction) {
     drop(transaction);

@@ -237,6 +237,35 @@ TEST_F(History, AnIncrementThatWouldNotRestoreOnTheChainBesideItIsRefused) {
   EXPECT_FALSE(fs::exists(file("tuesday")));
 }
 
+// All backups beside one bulk load ask for the same changes.
+TEST_F(History, AnIncrementDoesNotTakeABackupThatOvertookItForItsBase) {
+  BulkLoader loader = db().bulk_load(table_);
+  for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
+  const Position since = backup(db(), path() + "-full").next_since;
+  const auto overtake = [&](const Progress&) {
+    if (fs::exists(file("later"))) return;
+    put_rows(db(), "other", {{"a", "b"}});
+    EXPECT_EQ(backup(db(), file("later")).next_since, since);
+  };
+  backup(db(), file("next"), {.since = since, .pace = {0, overtake}});
+  EXPECT_TRUE(fs::exists(file("later")));
+  EXPECT_NO_THROW(verify_backups({path() + "-full", file("next")}));
+}
+
+TEST_F(History, AnIncrementIsMadeThoughItsChainIsMovedAwayWhileItIsTried) {
+  write("db", "first");
+  const Position first = back_up("db", "full").next_since;
+  write("db", "second");
+  const Position since = back_up("db", "monday", first).next_since;
+  const std::string archived = path() + "-monday";
+  const auto archive = [&](const Progress& progress) {
+    if (progress.phase == "verifying" && !fs::exists(archived)) fs::rename(file("monday"), archived);
+  };
+  Database database = Database::open(file("db"), options_);
+  backup(database, file("tuesday"), {.since = since, .pace = {0, archive}});
+  EXPECT_NO_THROW(verify_backups({file("full"), archived, file("tuesday")}));
+}
+
 TEST_F(History, AStandbyStaysOneWhenItIsBackedUp) {
   BulkLoader loader = db().bulk_load(table_);
   for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
