@@ -94,7 +94,8 @@ int mdb_env_create(MDB_env** env) {
 int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode) {
   PASS_ON_IF_REAL(mdb_env_open, env, path, flags, mode);
   return guarded([&] {
-    if (is_in_lmdbs_format(path, flags)) return open_with_real_lmdb(unopened(env), path, flags, mode);
+    if (is_in_lmdbs_format(path, flags, unopened(env).looked_at))
+      return open_with_real_lmdb(unopened(env), path, flags, mode);
     if ((flags & MDB_FIXEDMAP) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support MDB_FIXEDMAP");
     if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
     open(unopened(env), path, flags, mode);

@@ -58,7 +58,8 @@ struct MDB_env : wharf::lmdb::OwnHandle {
   std::optional<wharf::Database> scratch_database;
   std::atomic<bool> is_unused = false;  // it is new, and no transaction is known to have written to it
 
-  std::string path;  // as given
+  std::string path;                   // as given
+  wharf::lmdb::Descriptor looked_at;  // see is_in_lmdbs_format
   std::optional<wharf::lmdb::Files> files;
   unsigned flags = 0;
   std::atomic<size_t> map_bytes = 0;  // 0 until it is set or opened

@@ -48,9 +48,9 @@ fs::path data_file_of(const char* path, unsigned flags) {
   return (flags & MDB_NOSUBDIR) != 0 ? given : given / "data.mdb";
 }
 
-bool is_in_lmdbs_format(const char* path, unsigned flags) {
+bool is_in_lmdbs_format(const char* path, unsigned flags, Descriptor& data) {
   const fs::path data_path = data_file_of(path, flags);
-  const Descriptor data = Descriptor::try_open(data_path, O_RDONLY | O_NONBLOCK);
+  data = Descriptor::try_open(data_path, O_RDONLY | O_NONBLOCK);
   return data && is_lmdbs(start_of(data, data_path));
 }
 

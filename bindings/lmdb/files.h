@@ -12,7 +12,8 @@ namespace wharf::lmdb {
 
 std::filesystem::path data_file_of(const char* path, unsigned flags);
 
-bool is_in_lmdbs_format(const char* path, unsigned flags);
+// It leaves the file open in `data`, since closing any descriptor of it drops the program's own locks.
+bool is_in_lmdbs_format(const char* path, unsigned flags, Descriptor& data);
 
 class Files {
  public:

@@ -1,4 +1,6 @@
 // Environments in LMDB's own format, which the drop-in leaves to the real library. Each test has a child load that.
+#include <fcntl.h>
+
 #include "bindings/lmdb_fixture.h"
 #include "support/child.h"
 
@@ -28,6 +30,19 @@ TEST_F(DropInReal, AProgramUsesOneAndItKeepsItsFormat) {
                 mdb_env_close(env);
               }).succeeds());
   EXPECT_EQ(std::system(("mdb_dump -p -s named '" + real.path() + "' | grep -q second").c_str()), 0);
+}
+
+TEST_F(DropInReal, OpeningOneKeepsTheProgramsLockOnItsFile) {
+  EXPECT_TRUE(Child([&] {
+                const int file = ::open(real.file("data.mdb").c_str(), O_RDWR);
+                struct flock lock {};
+                lock.l_type = F_WRLCK;
+                ASSERT_EQ(fcntl(file, F_SETLK, &lock), 0);
+                ASSERT_EQ(open(real.path(), MDB_NOLOCK), 0);
+                ASSERT_EQ(fcntl(file, F_OFD_GETLK, &lock), 0);
+                EXPECT_EQ(lock.l_type, F_WRLCK);
+                mdb_env_close(env);
+              }).succeeds());
 }
 
 TEST_F(DropInReal, OneWorksBesideOneOfWharfs) {

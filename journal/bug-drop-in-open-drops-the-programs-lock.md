@@ -1,0 +1,18 @@
+# Opening an environment dropped the program's lock on its file
+
+**Found by** a tester, which is a model, before any release had it. Four workers with `MDB_NOLOCK` took an `fcntl` lock, opened an environment in LMDB's own format and added one. 800 commits left about 330.
+
+**Cause.** The drop-in opened the data file to see its format, and closed it, which drops all of a process's locks on it.
+
+**Fix.** That descriptor stays open until `mdb_env_close`. It costs one for each environment.
+
+**Test.** `DropInReal.OpeningOneKeepsTheProgramsLockOnItsFile`.
+
+## Two more from that tester
+
+Both are open, and no fix was tried.
+
+| script | cause | what to try |
+|---|---|---|
+| `drop-in/temporary-environment-leaves-its-first-log` | The database that a temporary environment moves away from has one commit of the drop-in's, so its log is kept | The move has just shown it to be new, deleted and unused, and could remove its side files |
+| `clients/rollback-keeps-memory-beside-a-cursor` | A cursor notes the write set's version at its move, and not its row's. A nested abort also ends its cursors too late | Note the row's version |
