@@ -513,8 +513,10 @@ TEST_F(Salvage, TakesLoosePagesIfNoRootIsLeft) {
 }
 
 TEST_F(Salvage, DoesNotTakeAnOlderRootsWordForWhatThereIs) {
+  // Only each close checkpoints. One in between would leave changes in bundles, which are lost with the root.
+  const Options options{.log_bytes_max = 64 << 20, .geometry = {.checkpoint_bytes = 16 << 20}};
   for (uint64_t session = 0; session < 3; ++session) {
-    Database database = Database::open(path_, tiny_options());
+    Database database = Database::open(path_, options);
     for (uint64_t first = 1000 * session; first < 1000 * (session + 1); first += 20) {
       Rows rows;
       for (uint64_t row = first; row < first + 20; ++row)
@@ -535,7 +537,7 @@ TEST_F(Salvage, DoesNotTakeAnOlderRootsWordForWhatThereIs) {
   for (const auto& [serial, block] : roots) {
     spoil_block(block);
     fs::remove(target_);
-    EXPECT_GE(salvage(path_, target_).rows, 9000 * 95 / 100) << serial;
+    EXPECT_GE(salvage(path_, target_).rows, 8999) << serial;  // all but the large value
   }
 }
 
