@@ -10,6 +10,10 @@ A tester, which is a model, made the script from a limit that the documents admi
 
 **What failed.** Linux cannot link a deleted file again. A checkpoint alone does not help, since the log names its root, and marking the file closed is not safe while it has users.
 
-**Left.** A crash within those seconds, or no room for the copy.
+**Read-only handles** started that thread only once they had been reading for a second, so an idle one let the log go (`admitted/idle-reader-lets-a-deleted-log-go`, which the author of the fix, a model, found). Now every handle that shares the side
+files starts it as it opens, which removes a special case. It costs each read-only handle a thread, and about ten system calls a second. That thread also passes on rights and settles a dead process's commit, which idle readers did not.
 
-**Tests.** `Idle.ADeletedLogIsPutBackBeforeACrash`, `Idle.AnUnfinishedCopyOfTheLogIsRefused`, `Idle.TheCopyOfADeletedLogGoesAtTheLastClose`.
+**Left.** A crash within those seconds (`admitted/log-deleted-just-before-a-crash`), or no room for the copy. No fix is possible for the first. Between the `unlink` and the crash no process need run at all, and once the last descriptor
+is closed the kernel frees the only copy. A second name for the log would be one more file for the same `rm` to take, and 0.2.0, which knows nothing of it, would leave erased rows under it for good. Opening is refused, so the loss is never silent.
+
+**Tests.** `Idle.ADeletedLogIsPutBackBeforeACrash`, `Idle.AlsoByAReadOnlyOne`, `Idle.AnUnfinishedCopyOfTheLogIsRefused`, `Idle.TheCopyOfADeletedLogGoesAtTheLastClose`.

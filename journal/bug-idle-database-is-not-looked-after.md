@@ -8,12 +8,14 @@ read the log; and a dead worker's commit took effect much later. A program that 
 
 **Cause.** Times, rights and the note of how far the log had got were kept up only by commits, the note only once a generation. Nothing flushed unless someone waited.
 
-**Fix.** `pager/tender.h`: a thread does those things once a second, from a handle's first write. A writer that closes while others stay writes the note. A commit follows a new access list at once, by the main file's time of change.
+**Fix.** `pager/tender.h`: a thread does those things once a second. A writer that closes while others stay writes the note. A commit follows a new access list at once, by the main file's time of change.
 Threads that stay for ever would keep a program alive, and threads that end when idle would miss a later `chmod`. So they end only if the main thread has.
 
-**Cost.** One more thread for each handle that writes, one sync of the main file after each burst of commits, and two `statx` calls in each commit. While a checkpoint writes, each commit also compares the access lists.
+**Cost.** One more thread for each handle, one sync of the main file after each burst of commits, and two `statx` calls in each commit. While a checkpoint writes, each commit also compares the access lists.
 
-**Left.** The last flush before a crash can still pass for a torn one for up to two seconds. Nothing is looked after while every handle is paused, or none has begun a transaction.
+**Left.** The last flush before a crash can still pass for a torn one for up to two seconds (`admitted/last-flush-damaged-just-before-a-crash`). Its rows cannot be kept, since they have one copy. Nor can one flush
+show that it was whole: a disk may store any of its sectors and not the rest, so whatever it writes as a witness can be there beside a torn record, and a sector that was lost later looks the same. Only a second flush before each
+acknowledgement would turn the silence into a refusal, and damage to that one would be silent in turn only if both were hit. That doubles the time of every commit and saves no row, so it was not built. Nothing is looked after while every handle is paused.
 A database that is only read, and whose file is marked closed, is not touched; reads renew its time of access as the mount allows.
 
 **Tests.** The suite `Idle`.

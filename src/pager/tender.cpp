@@ -22,11 +22,10 @@ Tender::Tender(const Log& log, const FileSet& files, Marks& marks)
       period_(sometimes("tend.often") ? short_period : usual_period) {}
 
 // A thread that could not start, or has ended, is called again once in each period.
-void Tender::before_transaction(bool writes) {
+void Tender::before_transaction() {
   const Nanos now = platform::now();
   marks_.staleness().check_quickly(now);
   if (now < static_cast<Nanos>(next_nudge_.get()) || worker_.has_started()) return;
-  if (!writes && (now - opened_at_ < period_ || region_->log.head.key() == region_.header().floor)) return;
   next_nudge_.set(now + period_);
   worker_.nudge();
 }

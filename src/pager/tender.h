@@ -21,10 +21,9 @@ class Tender {
  public:
   Tender(const Log& log, const FileSet& files, Marks& marks);
 
-  // For a handle that may write, as it opens, since others may leave their commits to it while it is idle.
+  // As a handle opens, since others may leave their commits to it while it is idle.
   void start() noexcept { worker_.nudge(); }
-  // Checks the shared state. A read-only handle starts the thread here, once it is a second old and there is a log.
-  void before_transaction(bool writes);
+  void before_transaction();                // checks the shared state
   void stop() noexcept { worker_.stop(); }  // for good
 
  private:
@@ -38,10 +37,9 @@ class Tender {
   const FileSet& files_;
   Marks& marks_;
   platform::Nanos period_;
-  platform::Nanos opened_at_ = platform::now();
   Counter next_nudge_{};
   // The thread's own.
-  platform::Nanos next_round_ = opened_at_ + period_;
+  platform::Nanos next_round_ = platform::now() + period_;
   LogPosition head_seen_{};
   LogPosition durable_seen_{};
   bool owes_sync_ = false;

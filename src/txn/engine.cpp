@@ -30,7 +30,7 @@ Engine::Engine(const Location& location, const Options& options)
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
       cleanup_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
       idle_(idle_workspaces_max) {
-  if (!options.read_only) pager_.start_tending();
+  pager_.start_tending();
 }
 
 Engine::~Engine() {
@@ -52,7 +52,7 @@ Engine::WorkspacePtr Engine::workspace() {
 }
 
 Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
-  pager_.before_transaction(mode != Mode::reading);
+  pager_.before_transaction();
   WorkspacePtr result = workspace();
   result->begin(mode, start);
   if (const LogPosition must_see = pager_.outcomes().must_see(); must_see > result->position()) {
@@ -81,7 +81,7 @@ Engine::WorkspacePtr Engine::begin_writing() {
 
 Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
   pager_.check_writable();
-  pager_.before_transaction(true);
+  pager_.before_transaction();
   WorkspacePtr result = workspace();
   const Deadline deadline = pager_.deadline();
   // It may write any key, and cannot give way later: nobody else can commit until it ends.

@@ -167,6 +167,17 @@ TEST_F(Idle, AlsoByAHandleThatHasDoneNothing) {
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
 
+TEST_F(Idle, AlsoByAReadOnlyOne) {
+  crash_after(path_, {}, [&](Database& writer) {
+    static std::optional<Database> holder;  // which is to outlast this call
+    holder = Database::open(path_, {.read_only = true});
+    put_rows(writer, "t", rows_);
+    writer.close();
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
+  });
+  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
+}
+
 TEST_F(Idle, AnUnfinishedCopyOfTheLogIsRefused) {
   crash_after(path_, {}, [&](Database& database) {
     put_each(database, rows_);

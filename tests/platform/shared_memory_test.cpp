@@ -155,7 +155,7 @@ TEST(OlderSharedMemory, IsRefusedByANewcomerBesideAnIdleHandle) {
   }
 }
 
-// However short the time since the last answer. A read-only handle has no thread that could take the report.
+// However short the time since the last answer.
 TEST(FailedWriteBack, EndsTheVeryNextSnapshotOrReadOfAPage) {
   const TempDir dir;
   put_rows(Database::open(dir.file()), "t", numbered_rows(1000, 100));
