@@ -18,5 +18,14 @@ The simulator's stand-in for a failed read (`txn.passes_layer`) now leaks roots 
 
 The simulator also found a slip in this fix, once in 300,000 runs: a failed lock test in a chunk's wait was blamed on its layer, which was tried again with a new timeout. Only the steps' own errors now count against a layer.
 
-**Left** (`core/stale-commit-after-a-moved-root-comes-back`, from a second tester, once in 833 random runs). A compaction moves a damaged table's root beside an open transaction, and the table is then erased whole and gets that earlier root.
-Only the present root is leaked. No fix has been built. The next thing to try is to leak a root that the mover frees while an older snapshot is open.
+## A moved root came back
+
+**Found by** a second tester, also a model, once in 833 random runs. A compaction moved a damaged table's root beside an open transaction. The table was then erased whole, and got that earlier root. Only the present root was leaked.
+
+**Fix.** Validation no longer goes by page numbers across a leak. The root record's version of the leaks rises with each one and never goes back, so if it has changed, every read is compared by value. It does not matter how a root comes back.
+
+**Cost.** Transactions that are open as pages are leaked or freed again compare their reads once. Only damage brings that about.
+
+**Test.** `EmptiedTable.EvenIfItsRootThenComesBack`, which commits the stale write without the fix.
+
+**Left** (`upgrade/older-transaction-commits-after-a-moved-root-comes-back`). Earlier releases validate by their own rule. Only a change to each leaf would tell them, and the leaves below a damaged branch cannot be found.

@@ -49,6 +49,7 @@ void Catalog::refresh(PageReader& pages) {
   const LogPosition stamp = pages.read(tree::root_page).stamp();
   if (stamp == stamp_ && shapes_.size() <= limits::tables_max) return;
   published_ = PublishedSets::read(pages);
+  leaks_version_ = tree::read_root_record(pages).leaks_version;
   shapes_.clear();
   recent_ = {};
   table_of_commit_count_.reset();

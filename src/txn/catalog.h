@@ -31,6 +31,7 @@ class Catalog {
  public:
   void refresh(PageReader& pages);
   LogPosition stamp() const { return stamp_; }  // of the root page
+  uint64_t leaks_version() const { return leaks_version_; }
   bool has_layer_sets() const { return published_.count != 0; }
 
   const Shape& shape(PageReader& pages, uint64_t table) {
@@ -54,6 +55,7 @@ class Catalog {
   const Shape& look_up(PageReader& pages, uint64_t table);
 
   LogPosition stamp_ = last_position;
+  uint64_t leaks_version_ = 0;
   PublishedSets published_;
   std::unordered_map<uint64_t, Shape> shapes_;
   std::array<Recent, 64> recent_;

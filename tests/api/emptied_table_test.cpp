@@ -1,5 +1,11 @@
 // A table that is erased whole and filled again must not pass for the one that a transaction read.
 #include "api/fixture.h"
+#include "api/state.h"
+#include "tree/node.h"
+#include "tree/remains.h"
+#include "tree/space.h"
+#include "tree/tables.h"
+#include "txn/large/chunks.h"
 #include "wharf/operations.h"
 
 namespace wharf::test {
@@ -8,6 +14,17 @@ namespace {
 class EmptiedTable : public Api {
  protected:
   ~EmptiedTable() override { instrumented::always_choose(nullptr); }
+
+  void fail_next_layer() {
+    at_step("txn.published", [] { instrumented::always_choose("txn.passes_layer"); });
+    at_step("txn.layer_failed", [] { instrumented::always_choose(nullptr); });
+  }
+
+  void edit(const std::function<void(PageEditor&, const tree::TableRecord&)>& change) {
+    Pager& pager = Database::State::engine_behind(db()).pager();
+    txn::Chunker(pager).commit(
+        *pager.lane(), [&](txn::Chunk& pages) { change(pages, tree::find_table(pages, table_.id).value()); });
+  }
 
   // Which pages the new rows get depends on the free list, hence the rounds.
   void expect_conflicts(const std::function<void()>& before_erasing) {
@@ -37,11 +54,32 @@ TEST_F(EmptiedTable, ConflictsWithEarlierReads) {
 }
 
 TEST_F(EmptiedTable, AlsoIfItCouldNotBeRead) {
-  expect_conflicts([&] {
-    at_step("txn.published", [] { instrumented::always_choose("txn.passes_layer"); });
-    at_step("txn.layer_failed", [] { instrumented::always_choose(nullptr); });
-  });
+  expect_conflicts([&] { fail_next_layer(); });
   EXPECT_EQ(times_reached("txn.leaked_root"), 8);
+  compact(db(), {.pace = {.bytes_per_second = 0}});
+}
+
+// A compaction and the free list can bring that about, if the sizes are just right.
+TEST_F(EmptiedTable, EvenIfItsRootThenComesBack) {
+  load(numbered_rows(2500, 900));
+  db().checkpoint();
+  PageId root = 0;
+  edit([&](PageEditor& /*pages*/, const tree::TableRecord& table) { root = table.root; });
+  Transaction stale = db().begin();
+  stale.put(table_, key_of(1248), std::string(stale.get(table_, key_of(1248)).value()) + ", changed");
+
+  fail_next_layer();
+  db().update([&](Transaction& transaction) { transaction.erase(table_, Range{}); });
+  db().checkpoint();
+  ASSERT_EQ(times_reached("txn.leaked_root"), 1);
+  edit([&](PageEditor& pages, const tree::TableRecord& table) {
+    const tree::HeldNode held = tree::read_node(pages, table.root);
+    tree::copy_without_remains(held.node, {pages.create(root), pages.body_bytes()});
+    tree::free_run(pages, {table.root, 1});
+    tree::update_table(pages, {table.id, root});
+  });
+  EXPECT_THAT([&] { stale.commit(); }, FailsWith(Errc::conflict));
+  EXPECT_EQ(rows(), Rows{});
   compact(db(), {.pace = {.bytes_per_second = 0}});
 }
 

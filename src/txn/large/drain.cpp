@@ -99,8 +99,9 @@ bool drain_layer(Chunk& pages, const Entry& entry, uint32_t rows_max) {
   return true;
 }
 
-// A discarded tree's leaves are freed unchanged, so reads of them would pass validation if their table ever had the same
-// root again. Hence this leaks that page, and returns a copy. A compaction frees it once older snapshots have ended.
+// A discarded tree's leaves are freed unchanged, so validation must not go by them, and after any leak it does not. Wharf
+// 0.2.0 goes by them while the table has the same root, so that is the page to leak. This returns a copy of it. A
+// compaction frees it once older snapshots have ended.
 PageId leak_root(PageEditor& pages, PageId root) {
   reached("txn.leaked_root");
   const PageId copy = tree::create_tree(pages);
