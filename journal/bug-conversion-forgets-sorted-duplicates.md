@@ -9,6 +9,8 @@ Found by testers, which are models.
 - **Fix:** `load` refuses `dupsort=1` from LMDB. `dump --as-stored` gives what 0.1.0 wants, and is the documented way back. The examples give both dumps.
 - **No full fix:** the output of `mdb_dump -a` is the same bytes whether or not the unnamed database has rows, and a refusal would stop every load of `mdb_dump -s`.
   So `load` warns when all of its input is named databases from `mdb_dump`. `drop-in/conversion-misses-the-unnamed-database` shows it.
+- **Tried:** a refusal in place of that warning. The script passed, and `command.peers`, `command.orders`, `lmdb/load-key-orders` and `lmdb/load-mixed-environment` failed.
+  The first and third load `mdb_dump -a` of an environment with no other rows, so no rule on the input can satisfy both them and the script.
 - **Also looked at:** Berkeley DB's `duplicates=1`, whose programs cannot run on the drop-in. A second value in the input is refused.
 - **Cost:** a database with `MDB_DUPSORT` needs that line taken out of its dump.
 - **Test:** the command's test of LMDB's environments, in `tools/cli/test.sh`.

@@ -8,7 +8,15 @@ Also `dump-to-a-file-is-not-durable` and `backup-to-standard-output-is-not-durab
 - **Fix:** a writer holds back the end of its last line until the next one or the end. Pieces go out in writes that a pipe takes whole. A
   last line that tells of failure was the other way, but a killed dump cannot write it, and an interrupted one may block on it. Both commands
   sync their output.
-- **Left:** something else, such as a full disk or `head`, can still cut JSON Lines at a line's end: `operator/cut-json-dump-loads-as-if-whole`.
-- **Tried:** a tab after every object but the last, which other readers of JSON ignore. `load` then refused a cut dump, but also `dump | grep | load` and `dump | sort -r | load`, which work today.
-  No mark can do better, since a filter that keeps the first rows gives the same bytes as a cut. LMDB's format, the default, has end marks for its tables.
 - **Test:** `command.stops`.
+
+## Cut by another program
+
+`operator/cut-json-dump-loads-as-if-whole`: `head`, or `tee` on a full disk, could still cut JSON Lines at a line's end, or LMDB's format between two tables.
+
+- **Fix:** the marks are blanks that other readers ignore, those of 0.2.0 too. In JSON Lines the first line ends in three and the last in one, and `load` refuses more firsts than lasts.
+  In LMDB's format a blank after `mapsize=` says that another table follows.
+- **Tried:** a tab after every object but the last. That also refused `dump | sort -r | load`, and nearly every `dump | grep | load`.
+- **Cost:** a filter that keeps the first line and drops the last is refused, since it can give the same bytes as a cut. The error names a `sed` that removes the mark.
+  Dumps of older releases have no marks, and a cut within the first line's three blanks removes its mark.
+- **Test:** `command.transfer` cuts both formats at every line.

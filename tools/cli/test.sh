@@ -205,8 +205,24 @@ test_transfer() {
   exits 2 "line $line: expected pairs" wharf load db <bad
   printf '{"table":"new","key":"%03000d","value":""}\n' 0 >bad
   exits 2 'line 1: ' wharf load db <bad
+  wharf dump db | sed 's/^database=/&new /' >in-sections
+  wharf dump db -f jsonl | sed 's/^{"table":"/&new /' >in-lines
+  for whole in in-sections in-lines; do
+    for ((line = 1; line < $(wc -l <$whole); ++line)); do
+      exits 2 'cut short' wharf load db < <(head -n $line $whole)
+    done
+  done
+  exits 2 'cut short' wharf load db --bulk < <(head -n 2 in-lines)
+  exits 2 'cut short' wharf load db < <(head -n 2 in-lines && cat expected)
   wharf dump db --format jsonl | cmp - expected
   exits 0 ok wharf check db
+
+  sort -r expected | wharf load sorted
+  wharf dump sorted --format jsonl | cmp - expected
+  grep Aurora expected | wharf load filtered
+  head -n 1 expected | sed 's/ *$//' | wharf load filtered
+  sed '/^DATA=END/q' in-sections | sed '/^mapsize=/s/ $//' | wharf load filtered
+  prints $'empty\nnew empty\nships' wharf tables filtered
 
   echo '{"key":"k","value":"v"}' >bare
   exits 2 'use --table' wharf load db <bare

@@ -116,8 +116,9 @@ Exit dump(const Program& program, const Arguments& given) {
   std::vector<std::string> names = given.as_stored ? snapshot.table_names() : names_to_dump(snapshot);
   if (given.table) names = {*given.table};
   const std::unique_ptr<DumpWriter> writer =
-      given.format == "jsonl" ? json_lines_writer(write)
-                              : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, names));
+      given.format == "jsonl"
+          ? json_lines_writer(write)
+          : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, names), names.size());
   try {
     for (const std::string& name : names) {
       const Table table = existing_table(program, snapshot, name);

@@ -29,7 +29,7 @@ class DumpWriter : public RowSink {
  public:
   explicit DumpWriter(WriteText write) : write_(std::move(write)) {}
 
-  void finish() { write_(held_); }
+  virtual void finish() { write_(held_); }
 
  protected:
   // Writes what was held back and then `text`, and holds back `rest`.
@@ -45,7 +45,7 @@ class DumpWriter : public RowSink {
 };
 
 // `map_bytes` is how large a map mdb_load will need.
-std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes);
+std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes, size_t tables);
 std::unique_ptr<DumpWriter> json_lines_writer(WriteText write);
 
 struct ReadOptions {

@@ -1,6 +1,8 @@
 // One object a line: {"table": ..., "key": ..., "value": ...}. Bytes that are not UTF-8 go under "table_hex",
 // "key_hex" or "value_hex" instead. An object with a table alone stands for that table, which may be empty.
 // Each object of a table that has one of LMDB's key orders names it, under "order".
+//
+// A dump of several lines marks its first and its last with blanks at their ends, which readers of JSON ignore.
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -13,6 +15,9 @@ namespace wharf::cli {
 namespace {
 
 using nlohmann::json;
+
+constexpr std::string_view first_ending = "}   ";
+constexpr std::string_view last_ending = "} ";
 
 std::string json_escape(std::string_view control) {
   return "\\u00" + to_hex(control.substr(control.size() - 1));
@@ -35,15 +40,29 @@ class Writer final : public DumpWriter {
   }
 
   void row(Bytes key, Bytes value) override {
-    write(fmt::format("{{{},{},{}", table_, member("key", key), member("value", value)), "}\n");
+    write_line(fmt::format("{},{},{}", table_, member("key", key), member("value", value)));
     empty_ = false;
   }
 
   void end_table() override {
-    if (empty_) write('{' + table_, "}\n");
+    if (empty_) write_line(table_);
+  }
+
+  void finish() override {
+    if (lines_ != 0) hold(fmt::format("{}\n", lines_ == 1 ? "}" : last_ending));
+    DumpWriter::finish();
   }
 
  private:
+  // A line is ended by what follows it.
+  void write_line(std::string_view members) {
+    if (lines_ != 0) hold(fmt::format("{}\n", lines_ == 1 ? first_ending : "}"));
+    hold("{");
+    write(members, "");
+    ++lines_;
+  }
+
+  uint64_t lines_ = 0;
   std::string table_;
   bool empty_ = true;
 };
@@ -117,8 +136,11 @@ std::unique_ptr<DumpWriter> json_lines_writer(WriteText write) {
 void read_json_lines(Lines& lines, const ReadOptions& options, RowSink& sink) {
   std::optional<std::string> current;
   unsigned current_order = 0;
+  int64_t unfinished_dumps = 0;  // in any order, since the lines may have been sorted
   do {
     json object = read_object(lines);
+    if (lines.text().ends_with(first_ending)) ++unfinished_dumps;
+    if (lines.text().ends_with(last_ending)) --unfinished_dumps;
     std::optional<std::string> table = take(object, "table");
     const unsigned order = take_order(object);
     const std::optional<std::string> key = take(object, "key");
@@ -139,6 +161,11 @@ void read_json_lines(Lines& lines, const ReadOptions& options, RowSink& sink) {
     }
     if (key && value) sink.row(*key, *value);
   } while (lines.advance() && lines.skip_blanks());
+  if (unfinished_dumps > 0) {
+    reject(
+        "the input has a dump's first line and not its last, so it was cut short. To load a part on purpose, "
+        "pipe it through `sed 's/ *$//'`");
+  }
   sink.end_table();
 }
 

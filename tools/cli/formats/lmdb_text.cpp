@@ -3,6 +3,9 @@
 //
 // Up to 0.9.24, mdb_load forgets the key order of its first section. So where that matters, a placeholder
 // comes first: a section with only a map size, and no rows.
+//
+// The format has no mark for its end. So a blank after a section's map size, which mdb_load ignores, says that
+// another section follows.
 #include <fmt/format.h>
 
 #include <array>
@@ -21,7 +24,8 @@ constexpr std::array<std::pair<const char*, unsigned>, 2> order_fields = {
 
 class Writer final : public DumpWriter {
  public:
-  Writer(WriteText output, uint64_t map_bytes) : DumpWriter(std::move(output)), map_bytes_(map_bytes) {}
+  Writer(WriteText output, uint64_t map_bytes, size_t tables)
+      : DumpWriter(std::move(output)), map_bytes_(map_bytes), tables_left_(tables) {}
 
   void begin_table(const std::string& name, unsigned order) override {
     if (name.find_first_of(std::string_view("\n\r\0", 3)) != std::string::npos) {
@@ -30,8 +34,9 @@ class Writer final : public DumpWriter {
     if (std::exchange(first_, false) && order != 0) {
       hold(fmt::format("VERSION=3\nmapsize={}\nHEADER=END\nDATA=END\n", map_bytes_));
     }
-    hold(fmt::format("VERSION=3\nformat=bytevalue\n{}type=btree\nmapsize={}\n",
-                     name.empty() ? "" : "database=" + name + '\n', map_bytes_));
+    hold(fmt::format("VERSION=3\nformat=bytevalue\n{}type=btree\nmapsize={}{}\n",
+                     name.empty() ? "" : "database=" + name + '\n', map_bytes_,
+                     --tables_left_ != 0 ? " " : ""));
     for (const auto& [field, flag] : order_fields) {
       if ((order & flag) != 0) hold(fmt::format("{}=1\n", field));
     }
@@ -47,6 +52,7 @@ class Writer final : public DumpWriter {
 
  private:
   uint64_t map_bytes_;
+  size_t tables_left_;
   bool first_ = true;
 };
 
@@ -55,6 +61,7 @@ struct Section {
   bool printable = false;
   bool backslashes_are_ambiguous = false;
   bool named_by_lmdb = false;  // and not by `wharf dump`
+  bool is_followed = false;
   unsigned order = 0;
 };
 
@@ -109,7 +116,8 @@ Section read_header(Lines& lines, const ReadOptions& options) {
   }
   // Up to 0.9.24, mdb_dump -p does not escape a backslash, and a dump does not say which version wrote it.
   Section section{.printable = format == "print",
-                  .backslashes_are_ambiguous = from_lmdb && !options.trust_backslashes};
+                  .backslashes_are_ambiguous = from_lmdb && !options.trust_backslashes,
+                  .is_followed = from_lmdb && fields["mapsize"].ends_with(' ')};
   for (const auto& [field, flag] : order_fields) section.order |= fields[field] == "1" ? flag : 0;
   if (fields.contains("database")) {
     // Berkeley DB escapes the name, and LMDB does not.
@@ -160,19 +168,27 @@ void read_rows(Lines& lines, const Section& section, RowSink& sink) {
 
 }  // namespace
 
-std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes) {
-  return std::make_unique<Writer>(std::move(write), map_bytes);
+std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes, size_t tables) {
+  return std::make_unique<Writer>(std::move(write), map_bytes, tables);
 }
 
 Coverage read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink) {
   Coverage coverage = Coverage::named_only;
+  bool awaits_table = false;
   do {
     const Section section = read_header(lines, options);
     if (!section.named_by_lmdb) coverage = Coverage::whole;
     sink.begin_table(section.table.value_or(options.table.value_or("")), section.order);
     read_rows(lines, section, sink);
     sink.end_table();
+    awaits_table = section.is_followed;
   } while (lines.advance() && lines.skip_blanks());
+  if (awaits_table) {
+    reject(
+        "the input ends before the dump's next table, so it was cut short. To load a part on purpose, pipe "
+        "it "
+        "through `sed '/^mapsize=/s/ $//'`");
+  }
   return coverage;
 }
 
