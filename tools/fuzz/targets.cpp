@@ -185,7 +185,8 @@ Samples::Samples(const std::string& folder) {
   {
     Database database = Database::open(path, small_options());
     write_rows(database, "second", 20, 1);
-    dump(database, *cli::lmdb_text_writer(append_to(lmdb_text), 1 << 20));
+    dump(database,
+         *cli::lmdb_text_writer(append_to(lmdb_text), 1 << 20, database.snapshot().table_names().size()));
     dump(database, *cli::json_lines_writer(append_to(json_lines)));
     write_rows(database, "dropped", 300, 1);
     write_rows(database, "first", 500, 3);
