@@ -9,6 +9,10 @@ The id is believed only if the holder noted the waiter's own PID namespace, and 
 
 **Cost.** One `stat` for each handle that takes the gate, and one read of `/proc` for each wake that finds the same holder.
 
-**Left.** A holder in another PID namespace, one hidden by `hidepid`, or one of an earlier release, is waited for until its dump ends. So is one whose main thread has ended, or that has thousands of groups, as a second tester showed (`core/dumping-holder-without-a-main-thread-blocks`); the status of the lifeline's thread would show the first. A sleeper on a futex would show the dump across namespaces, but a stop signal wakes it too, so a paused holder would lose its transaction.
+**Left.** A holder in another PID namespace, one hidden by `hidepid`, or one of an earlier release, is waited for until its dump ends. A sleeper on a futex would show the dump across namespaces, but a stop signal wakes it too, so a paused holder would lose its transaction.
 
-**Test.** `Exclusive.OthersProceedWhileItsHolderDumpsCore`. Without the fix it waits 41 s for the dump and fails.
+**Two more holders went unnoticed,** as a second tester showed. The status of a main thread that has ended has no such line, and thousands of groups pushed the line past the 16 KiB that were read.
+The waiter now reads the whole status of the lifeline's thread, whose id is in the lifeline's word, and the main thread's only if there is no such thread.
+
+**Tests.** `DumpingHolder.*`, each of which fails without its part of the fix. The first script allowed 0.5 s, and the first test as long as the dump lasted. Now a waiter with a timeout of 0, which gets one look,
+must get in, and `Exclusive.AWaiterLooksAtItsHolderMoreOftenThanEvery100Ms` bounds the time between looks.

@@ -85,7 +85,7 @@ bool ExclusiveGate::is_dead(uint64_t holder) const {
   if (!region_.alive(region_.incarnation() >> 32 << 32 | holder >> 32)) return true;
   const uint32_t its_namespace = slot.lifeline_namespace.load() ^ holder >> 32;
   return its_namespace != 0 && its_namespace == platform::process_namespace() &&
-         platform::is_dumping_core(static_cast<int>(slot.process_id.get()));
+         platform::is_dumping_core(static_cast<int>(slot.process_id.get()), slot.lifeline.load());
 }
 
 void ExclusiveGate::fail_taken_for_dead() const {

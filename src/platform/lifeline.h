@@ -30,6 +30,6 @@ class Lifeline {
 // While a process dumps core, which can take minutes, it keeps its lifeline and its locks. Its id means something only to
 // those whose namespace is the same.
 uint32_t process_namespace();  // 0 if unknown
-bool is_dumping_core(int process_id);
+bool is_dumping_core(int process_id, uint32_t lifeline_word);
 
 }  // namespace wharf::platform

@@ -77,11 +77,12 @@ uint32_t process_namespace() {
   return stat("/proc/self/ns/pid", &status) == 0 ? status.st_ino : 0;
 }
 
-// "/proc" may be another namespace's. The kernel escapes line ends in the program's name.
-bool is_dumping_core(int process_id) {
-  constexpr size_t status_bytes = 16 << 10;
-  const std::string status =
-      start_of_proc_file(concat("/proc/", process_id, "/status").c_str(), status_bytes);
+// "/proc" may be another namespace's. The kernel escapes line ends in the program's name. A main thread that has ended
+// says nothing of a dump, and the process's groups, which come first, may take most of a megabyte.
+bool is_dumping_core(int process_id, uint32_t lifeline_word) {
+  const uint32_t thread = lifeline_word & FUTEX_TID_MASK;
+  std::string status = whole_proc_file(concat("/proc/", process_id, "/task/", thread, "/status").c_str());
+  if (status.empty()) status = whole_proc_file(concat("/proc/", process_id, "/status").c_str());
   return status.find("\nCoreDumping:\t1") != std::string::npos &&
          start_of_proc_file("/proc/self/stat").starts_with(concat(getpid(), " "));
 }

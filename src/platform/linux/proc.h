@@ -21,6 +21,13 @@ inline std::string start_of_proc_file(const char* path, size_t size = 256) {
   return text;
 }
 
+// For one that the kernel hands over in a single read.
+inline std::string whole_proc_file(const char* path) {
+  for (size_t size = 16 << 10;; size *= 8) {
+    if (std::string text = start_of_proc_file(path, size); text.size() + 1 < size) return text;
+  }
+}
+
 // The number that follows `label` there.
 inline std::optional<uint64_t> number_in_proc(const char* path, std::string_view label, int base) {
   const std::string text = start_of_proc_file(path);

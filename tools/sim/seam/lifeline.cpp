@@ -28,7 +28,7 @@ uint32_t process_namespace() {
 }
 
 // To the gate that is a cut lifeline, which is simulated.
-bool is_dumping_core(int) {
+bool is_dumping_core(int, uint32_t) {
   return false;
 }
 
