@@ -10,6 +10,19 @@ start with the complement of their address, which tells the two apart. So it als
 
 **Cost.** Each call tests one more pointer. Such an environment gains nothing from Wharf, and only the system log says so.
 
-**Left.** With no real library to load, as after a `chroot`, there is neither an answer nor a safe error, and the program still ends: `drop-in/lmdb-file-ends-a-confined-program`.
-
 **Tests.** `DropInReal.*`, and the last part of `lmdb.answers_as_the_real_library_does`.
+
+## After a chroot, and beside another build's lock file
+
+Found by testers, which are models.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| `drop-in/lmdb-file-ends-a-confined-program` | The real library was loaded at its first use, by when it was out of reach | It is loaded with the drop-in |
+| A lock file in use by another build ended the program. So did a file that was cut short, which a program could then never rebuild | `MDB_INVALID` and `MDB_VERSION_MISMATCH` were taken to mean another format | They are passed on if the file starts as this machine's LMDB writes it |
+
+**Cost.** Every program on the drop-in maps the real library too.
+
+**Left.** `drop-in/foreign-lmdb-file-ends-the-program`: with no real library, or for another build's format, there is neither an answer nor an error that Baloo does not answer by deleting the file.
+
+**Tests.** `DropInReal.*`. The test with no real library now runs a program whose `dlopen` finds nothing, since `chroot` no longer hides it. `lmdb.postmap_works` checks the hint again.

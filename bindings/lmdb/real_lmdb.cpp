@@ -4,6 +4,8 @@
 #include <sysexits.h>
 #include <syslog.h>
 
+#include <array>
+
 #include "lmdb/environment.h"
 
 namespace wharf::lmdb {
@@ -35,6 +37,17 @@ void* load_real_library() {
   return nullptr;
 }
 
+// Before the program can confine itself, as with chroot.
+void* const loaded_at_start = load_real_library();
+
+// Whether the file starts as LMDB 0.9 writes it on this machine: a page's header, the magic number and version 1.
+bool has_native_format(const Descriptor& data) {
+  constexpr std::array<uint32_t, 2> expected = {0xBEEFC0DE, 1};
+  std::array<uint32_t, 2> found{};
+  return pread(data.number(), found.data(), sizeof found, sizeof(size_t) + 8) == sizeof found &&
+         found == expected;
+}
+
 std::string how_to_convert(const std::string& path, unsigned flags) {
   const bool one_file = (flags & MDB_NOSUBDIR) != 0;
   return std::string("To convert it, run with the real LMDB: ") + (one_file ? "mdb_dump -n " : "mdb_dump ") +
@@ -44,7 +57,7 @@ std::string how_to_convert(const std::string& path, unsigned flags) {
 
 void require_real_library(const std::string& path, unsigned flags) {
   if (real_library != nullptr) return;
-  void* const library = load_real_library();
+  void* const library = loaded_at_start != nullptr ? loaded_at_start : load_real_library();
   if (library == nullptr) {
     stop_program(
         EX_CONFIG,
@@ -92,8 +105,9 @@ int open_with_real_lmdb(MDB_env& env, const char* path, unsigned flags, mdb_mode
   } else {
     REAL(mdb_env_close)(real);
   }
-  // It may be the file of another build, such as one for 32 bits. On these errors programs delete it.
-  if (code == MDB_INVALID || code == MDB_VERSION_MISMATCH) {
+  // On these errors programs delete the file, which may be another build's, such as one for 32 bits. They are also
+  // LMDB's answers for a lock file that does not suit it, and for a file that was cut short.
+  if ((code == MDB_INVALID || code == MDB_VERSION_MISMATCH) && !has_native_format(env.looked_at)) {
     stop_program(
         EX_CONFIG,
         std::string(path) +

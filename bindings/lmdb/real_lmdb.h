@@ -47,7 +47,7 @@ MDB_env* real_handle(MDB_env* env);
 // The one that the program knows.
 MDB_env* own_environment(MDB_env* env);
 
-// Takes mdb_env_open's arguments, and gives its result. It ends the process if there is no real library.
+// Takes mdb_env_open's arguments, and gives its result. It ends the process if no real library reads that format.
 int open_with_real_lmdb(MDB_env& env, const char* path, unsigned flags, mdb_mode_t mode);
 
 void* real_symbol(const char* name);

@@ -55,6 +55,15 @@ before=$(cksum real.lmdb)
 [[ $(on_wharf -q user1@example.org lmdb:real) == box1 ]]
 [[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-wal ]]
 
-# The command in the system log works.
+# One in a format that the real library cannot read is refused, and the message says how to convert it.
+cp real.lmdb readable.lmdb
+printf '\2' | dd of=real.lmdb bs=1 seek=20 conv=notrunc status=none
+before=$(cksum real.lmdb)
+if on_wharf -q user1@example.org lmdb:real 2>refusal.txt; then exit 1; fi
+grep 'mdb_dump -n real.lmdb | wharf load' refusal.txt
+[[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-wal ]]
+mv readable.lmdb real.lmdb
+
+# The command in that message works.
 mdb_dump -n real.lmdb | "$3" load moved.lmdb
 cmp <(on_lmdb -s lmdb:real) <(on_wharf -s lmdb:moved)

@@ -1,5 +1,6 @@
 // Environments in LMDB's own format, which the drop-in leaves to the real library. Each test has a child load that.
 #include <fcntl.h>
+#include <syslog.h>
 
 #include "bindings/lmdb_fixture.h"
 #include "support/child.h"
@@ -66,12 +67,48 @@ TEST_F(DropInReal, OneWorksBesideOneOfWharfs) {
               }).succeeds());
 }
 
-TEST_F(DropInReal, WithoutThatLibraryAProgramNeverGetsTheChanceToDeleteOne) {
+TEST_F(DropInReal, TheSystemLogSaysHowToConvertOne) {
+  const auto open_and_exit = [&] {
+    openlog(nullptr, LOG_PERROR, LOG_USER);
+    _exit(open(real.file("data.mdb"), MDB_NOSUBDIR));
+  };
+  EXPECT_EXIT(open_and_exit(), testing::ExitedWithCode(0),
+              testing::HasSubstr("mdb_dump -n " + real.file("data.mdb") + " | wharf load"));
+}
+
+TEST_F(DropInReal, AConfinedProgramCanOpenOne) {
   if (geteuid() != 0) GTEST_SKIP() << "it needs root";
+  EXPECT_TRUE(Child([&] {
+                ASSERT_EQ(chroot(real.path().c_str()), 0);
+                ASSERT_EQ(open("/"), 0);
+                MDB_txn* reader = begin(MDB_RDONLY);
+                dbi = open_database(reader, nullptr);
+                EXPECT_EQ(get(reader, "k"), "v");
+                mdb_txn_abort(reader);
+                mdb_env_close(env);
+              }).succeeds());
+}
+
+// This process stands for a program with another build of LMDB, whose lock file has another format.
+TEST_F(DropInReal, AnotherBuildsLockFileGivesLmdbsError) {
+  const int file = ::open(real.file("lock.mdb").c_str(), O_RDWR);
+  struct flock lock {};
+  lock.l_type = F_RDLCK;
+  ASSERT_EQ(fcntl(file, F_SETLK, &lock), 0);
+  ASSERT_EQ(pwrite(file, "next", 4, 4), 4);
+  EXPECT_TRUE(Child([&] { EXPECT_EQ(open(real.path()), MDB_VERSION_MISMATCH); }).succeeds());
+  close(file);
+}
+
+TEST_F(DropInReal, OneThatWasCutShortGivesLmdbsError) {
+  std::filesystem::resize_file(real.file("data.mdb"), 1000);
+  EXPECT_TRUE(Child([&] { EXPECT_EQ(open(real.path()), MDB_INVALID); }).succeeds());
+}
+
+TEST_F(DropInReal, WithoutThatLibraryAProgramNeverGetsTheChanceToDeleteOne) {
   for (const unsigned flags : {0, MDB_RDONLY, MDB_FIXEDMAP}) {
     const auto open_or_delete = [&] {
-      ASSERT_EQ(chroot(real.path().c_str()), 0);
-      if (open("/", flags) != 0) std::filesystem::remove("/data.mdb");
+      execl(LMDB_ALONE, LMDB_ALONE, real.path().c_str(), std::to_string(flags).c_str(), nullptr);
     };
     EXPECT_EXIT(open_or_delete(), testing::ExitedWithCode(78), "wharf load");
     EXPECT_EQ(std::system(("mdb_dump -p '" + real.path() + "' | grep -qx ' v'").c_str()), 0);
