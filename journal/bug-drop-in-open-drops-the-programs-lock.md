@@ -8,11 +8,10 @@
 
 **Test.** `DropInReal.OpeningOneKeepsTheProgramsLockOnItsFile`.
 
-## Two more from that tester
+## One more from that tester
 
-Both are open, and no fix was tried.
+It is open, and no fix was tried.
 
 | script | cause | what to try |
 |---|---|---|
 | `drop-in/temporary-environment-leaves-its-first-log` | The database that a temporary environment moves away from has one commit of the drop-in's, so its log is kept | The move has just shown it to be new, deleted and unused, and could remove its side files |
-| `clients/rollback-keeps-memory-beside-a-cursor` | A cursor notes the write set's version at its move, and not its row's. A nested abort also ends its cursors too late | Note the row's version |

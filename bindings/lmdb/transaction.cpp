@@ -119,6 +119,7 @@ void abort_nested(MDB_txn& txn, MDB_txn& parent) {
   Family& family = txn.family;
   const bool was_doomed = std::exchange(parent.doomed, true);  // in case the writes are not undone
   for (auto& [cursor, place] : txn.inherited_places) cursor->reset(std::move(place));
+  end_cursors(txn);  // or the rollback would keep the rows that they rest on
   family.appended = {};
   family.ledger = std::move(txn.inherited_ledger);
   family.lent.abort_nested();

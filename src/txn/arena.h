@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <memory>
 #include <memory_resource>
@@ -31,6 +32,24 @@ class Arena final : std::pmr::memory_resource {
   std::pmr::memory_resource* memory() { return this; }
 
   Mark mark() const { return top_; }
+  // The lowest mark, from `mark` up, that has `piece` below it. Any bytes that are not the arena's are below all.
+  Mark mark_above(const Mark& mark, Bytes piece) const {
+    if (piece.empty()) return mark;
+    const auto lies_in = [&](const void* start, size_t bytes) {
+      return std::bit_cast<uintptr_t>(piece.data()) - std::bit_cast<uintptr_t>(start) < bytes;
+    };
+    const auto past_piece = [&](Mark from) {
+      const size_t bytes = piece.data() + piece.size() - static_cast<char*>(from.next);
+      return Mark{from.blocks, from.block_bytes, static_cast<char*>(from.next) + bytes, from.left - bytes};
+    };
+    if (lies_in(mark.next, mark.left)) return past_piece(mark);
+    for (size_t index = mark.blocks; index < blocks_.size(); ++index) {
+      const Block& block = blocks_[index];
+      if (lies_in(block.bytes.get(), block.size))
+        return past_piece({index + 1, block.size, block.bytes.get(), block.size});
+    }
+    return mark;
+  }
   // Takes back all that was handed out since. Later marks are void.
   void rewind(const Mark& mark) {
     blocks_.resize(mark.blocks);
@@ -41,13 +60,18 @@ class Arena final : std::pmr::memory_resource {
  private:
   static constexpr size_t kept_bytes = 16 << 10;
 
+  struct Block {
+    std::unique_ptr<char[]> bytes;
+    size_t size = 0;
+  };
+
   Mark bottom() const { return {0, kept_bytes, kept_.get(), kept_bytes}; }
 
   void* do_allocate(size_t bytes, size_t alignment) override {
     while (std::align(alignment, bytes, top_.next, top_.left) == nullptr) {
       const size_t size = std::max(bytes + alignment, top_.block_bytes + top_.block_bytes / 2);
-      blocks_.push_back(std::make_unique_for_overwrite<char[]>(size));
-      top_ = {blocks_.size(), size, blocks_.back().get(), size};
+      blocks_.push_back({std::make_unique_for_overwrite<char[]>(size), size});
+      top_ = {blocks_.size(), size, blocks_.back().bytes.get(), size};
     }
     top_.left -= bytes;
     return std::exchange(top_.next, static_cast<char*>(top_.next) + bytes);
@@ -56,7 +80,7 @@ class Arena final : std::pmr::memory_resource {
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
   std::unique_ptr<char[]> kept_ = std::make_unique_for_overwrite<char[]>(kept_bytes);
-  std::vector<std::unique_ptr<char[]>> blocks_;
+  std::vector<Block> blocks_;
   Mark top_ = bottom();
 };
 

@@ -95,7 +95,10 @@ bool WorkspaceCursor::start_at(std::optional<Bytes> key, Direction direction, bo
 
 // Stretches the read to the row reached, or to the edge of the range if there was none.
 bool WorkspaceCursor::arrive(bool on_row) {
-  if (writable_) *loan_ = on_row && merged_.buffered() != nullptr ? writes_version_ : 0;
+  if (writable_) {
+    const Write* write = on_row ? merged_.buffered() : nullptr;
+    *loan_ = write != nullptr ? WriteSet::Loan{merged_.key(), write->value} : WriteSet::Loan{};
+  }
   if (!notes_) return land(on_row);
   Read& covered = read();
   if (merged_.direction() == Direction::backward) {

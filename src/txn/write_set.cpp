@@ -135,7 +135,7 @@ void WriteSet::drop_table(uint64_t table, Bytes name) {
 }
 
 void WriteSet::savepoint(uint64_t id) {
-  marks_.push_back({id, undo_.size(), totals_, version_, arena_.mark()});
+  marks_.push_back({id, undo_.size(), totals_, arena_.mark()});
 }
 
 void WriteSet::undo_to(size_t undo_count) {
@@ -147,8 +147,9 @@ bool WriteSet::rollback_to(uint64_t id) {
   if (mark == marks_.end() || mark->id != id) return false;
   undo_to(mark->undo_count);
   totals_ = mark->totals;
-  if (std::ranges::all_of(loans_, [&](uint64_t version) { return version <= mark->version; }))
-    arena_.rewind(mark->memory);
+  Arena::Mark kept = mark->memory;
+  for (const Loan& loan : loans_) kept = arena_.mark_above(arena_.mark_above(kept, loan.key), loan.value);
+  arena_.rewind(kept);
   marks_.erase(mark + 1, marks_.end());
   ++revivals_;
   ++version_;

@@ -48,8 +48,12 @@ class WriteSet {
   using Tables = std::pmr::map<uint64_t, TableWrites>;
   using Names = std::pmr::map<Bytes, uint64_t>;  // to the table that now has the name, or to 0
 
-  // One for each cursor: the version whose bytes it shows, or 0 if it shows none.
-  using Loans = std::list<uint64_t>;
+  // One for each cursor: the bytes of the write that it shows, if any.
+  struct Loan {
+    Bytes key;
+    Bytes value;
+  };
+  using Loans = std::list<Loan>;
 
   struct Totals {
     uint64_t bytes = 0;  // of the keys and values given, overwritten ones included
@@ -88,7 +92,6 @@ class WriteSet {
     uint64_t id;
     size_t undo_count;
     Totals totals;
-    uint64_t version;
     Arena::Mark memory;
   };
 

@@ -1,29 +1,18 @@
 // A transaction's memory follows what it holds, and not how long it has run.
-#include <malloc.h>
-
 #include "api/fixture.h"
 #include "base/fail.h"
-
-// The sanitizers have allocators of their own.
-extern "C" [[gnu::weak]] size_t __sanitizer_get_current_allocated_bytes();  // NOLINT
+#include "support/heap.h"
 
 namespace wharf::test {
 namespace {
 
-int64_t heap_bytes() {
-  const auto usual = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
-  const auto sanitized = &__sanitizer_get_current_allocated_bytes;
-  return static_cast<int64_t>(sanitized != nullptr ? sanitized() : usual());
-}
-
 class Memory : public Api {
  protected:
-  static constexpr uint64_t rounds = 100'000;
   static constexpr int64_t growth_max = 4 << 20;
 
   Memory() { load(before_); }
 
-  static int64_t growth(const std::function<void(uint64_t)>& round) {
+  static int64_t growth(const std::function<void(uint64_t)>& round, uint64_t rounds = 100'000) {
     const int64_t start = heap_bytes();
     for (uint64_t number = 0; number < rounds; ++number) round(number);
     return heap_bytes() - start;
@@ -93,6 +82,38 @@ TEST_F(Memory, ARollbackFreesWhatItUndoes) {
   Snapshot snapshot = db().snapshot();
   EXPECT_EQ(rows_of(snapshot, other), later);
   EXPECT_EQ(snapshot.find_table("created"), created);
+}
+
+TEST_F(Memory, AlsoIfACursorHasMovedToAnOlderWriteSince) {
+  Transaction transaction = db().begin();
+  transaction.put(table_, "a kept", "its value");
+  Cursor cursor = transaction.scan(table_);
+  const auto write_move_and_undo = [&](uint64_t /*number*/) {
+    const Savepoint savepoint = transaction.savepoint();
+    transaction.put(table_, "b undone", std::string(1000, 'x'));
+    cursor.seek("a kept");
+    transaction.rollback_to(savepoint);
+  };
+  EXPECT_LT(growth(write_move_and_undo, 10'000), growth_max);
+  EXPECT_EQ(cursor.value(), "its value");
+}
+
+TEST_F(Memory, ACursorKeepsTheValueThatItShowsAndNoLaterOne) {
+  for (const size_t bytes : {10, 100'000}) {  // in the savepoint's block of memory, and in a later one
+    Transaction transaction = db().begin();
+    transaction.put(table_, "a kept key", "old");
+    const Savepoint savepoint = transaction.savepoint();
+    transaction.put(table_, "a kept key", std::string(bytes, 'v'));
+    Cursor cursor = transaction.scan(table_);
+    ASSERT_TRUE(cursor.seek("a kept key"));
+    const Bytes value = cursor.value();
+    const auto undo_and_write = [&](uint64_t /*number*/) {
+      transaction.rollback_to(savepoint);
+      transaction.put(table_, "b undone", std::string(1000, 'x'));
+    };
+    EXPECT_LT(growth(undo_and_write, 10'000), growth_max);
+    EXPECT_EQ(value, std::string(bytes, 'v'));
+  }
 }
 
 TEST_F(Memory, ACursorsRowOutlastsTheRollbackThatUndoesIt) {

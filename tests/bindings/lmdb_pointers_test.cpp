@@ -10,6 +10,7 @@
 #include "bindings/lmdb_fixture.h"
 #include "platform/calls.h"
 #include "support/child.h"
+#include "support/heap.h"
 
 namespace {
 long memory_bytes = 0;  // the machine's, or 0 for the truth
@@ -65,6 +66,22 @@ TEST_F(DropInPointers, AnEditInANestedTransactionIsStoredOnlyIfAllItsParentsComm
       }
     }
   }
+}
+
+TEST_F(DropInPointers, AnAbortFreesANestedTransactionsRowsThoughItsCursorIsOpen) {
+  MDB_txn* outer = begin();
+  const int64_t before = heap_bytes();
+  for (int round = 0; round < 50; ++round) {
+    MDB_txn* inner = begin_in(outer);
+    put(inner, "k", std::string(1 << 20, 'x'));
+    MDB_cursor* cursor = nullptr;
+    ASSERT_EQ(mdb_cursor_open(inner, dbi, &cursor), 0);
+    MDB_val key{};
+    ASSERT_EQ(mdb_cursor_get(cursor, &key, nullptr, MDB_FIRST), 0);
+    mdb_txn_abort(inner);
+  }
+  EXPECT_LT(heap_bytes() - before, 10 << 20);
+  mdb_txn_abort(outer);
 }
 
 TEST_F(DropInPointers, AReservationCanBeFilledWhileOrAfterANestedTransactionReadsIt) {
