@@ -32,7 +32,7 @@ gap between two sessions may hide a lost history. With the 149 that fit, a job t
 
 **Left.**
 
-- A closed database that is rolled back within one boot on a disk that stays attached. Its files and all that the kernel says about them are then as if it had been idle: `operator/rolled-back-disk-confirms-a-ticket`.
+- A closed database that is rolled back within one boot, [on some file systems](bug-skips-do-not-always-keep-histories-apart.md).
 - Tickets in a session that 0.2.0 began on a copy that was put back. Two commits then have the same position.
 - Skips after a crash come in steps of half a second, so one crashed copy that is put back twice within that time gets the same positions. Random skips can meet by chance.
 

@@ -1,11 +1,24 @@
-# Three ways round the skips that keep histories apart, and one needless skip
+# Four ways round the skips that keep histories apart
 
-**Found by** two testers, which are models, in trying to break [that fix](bug-put-back-database-confirms-absent-commit.md) and the shedding of free pages. All four are open. The first three were wrong before it too. No fix was built; the last column is from reading.
+**Found by** two testers, which are models, in trying to break [that fix](bug-put-back-database-confirms-absent-commit.md). In each a ticket of a lost history was confirmed, or an increment succeeded and never restored.
 
-| script | cause | what stands in the way, or what to try |
-|---|---|---|
-| `operator/crash-loop-outruns-the-skip` | Each recovery rounds its skip up to a lap of 0.51 s, so a worker that crashes more often runs ahead of the clock. A copy that is put back before the clock has caught up lands on the lost history's positions | Rounding down leaves no skip for a copy that is put back at once. A random lap meets the lost one once in 512 times. Try a skip that goes by the time since a fixed origin |
-| `upgrade/older-releases-last-commit-confirms-a-ticket` | "Nothing is known" is stored as a run from the log's end to the log's end, which still holds that one position | Leaving it out would make the ticket of a transaction that wrote nothing unknown, in the first session after every upgrade. Such tickets need a position of their own first |
-| `operator/increment-behind-its-base-never-restores` | A base that overlapped a bulk load names the load's start, not its own position. So a copy at that start is not seen to be behind it, and a restore refuses the order | The API gets only that one number. The command has the base's header, and could refuse. A restore that took it would also take increments in the wrong order |
-| no script | The same happens if 0.2.0 writes and closes, 0.2.1 opens, and this release joins it. Also, a lost ticket beyond the log's head gives `invalid_argument`, and not `outcome_unknown` | |
-| `operator/refused-open-on-a-full-disk-forgets-tickets` | Shedding changes the closed file and writes no new closing note, so it passes for a copy | Write the note again if a valid one was found |
+| script | cause | fix | test |
+|---|---|---|---|
+| `crash-loop-outruns-the-skip` | Each recovery rounded its skip up to a lap of 0.51 s, so a worker that crashed more often ran ahead of the clock. A copy that was put back landed among its positions | A recovery rounds down if the session that crashed had itself begun with a skip | `History.CrashesInARowDoNotOutrunTheClock` |
+| `older-releases-last-commit-confirms-a-ticket` | "Nothing is known" is stored as a run from the log's end to the log's end, which still held that one position | A handle confirms that position only if it gave it out itself, for a transaction that wrote nothing | `History.NorOfTheLastCommitBeforeItsCrash` |
+| `increment-behind-its-base-never-restores` | A base that overlapped a bulk load names the load's start, not its own position. So a copy from that start was not seen to be behind it | Such an increment is refused between a break and the next commit, which is what takes the position past the skip | `History.ACopyFromBeforeABulkLoad*` |
+| `rolled-back-disk-confirms-a-ticket` | Within one boot, a disk that stays attached has the same tag | The tag takes in the inode number of the file system's folder in `/sys/fs`. The kernel makes that anew when it reads the file system from its disk, and not for a container's further mount | `Remounted.ADiskHasAnotherTag` |
+
+**Cost.** Three more system calls at a first open and a last close. Unmounting a disk now ends the run of tickets, as a restart does. So does a change between this release and 0.2.2, whose tags differ.
+A sound increment on a base that overlapped a load is refused after a restart, until something commits.
+
+**What failed.** Telling crashes in a row by a log that holds several sessions: a recovery often empties the log. A far, random skip after each crash was only worked out: two of them meet once in 512 times, and a program that
+never closes would use up the positions within a day. A restore that took an increment from behind its base would also take increments in the wrong order.
+
+**Left.**
+
+- `operator/crashed-copy-put-back-at-once-confirms-a-ticket`. Skips go in laps, so two recoveries of one state within the same lap get the same positions. Smaller steps would need another table of segments in `-shm`.
+- `operator/rolled-back-btrfs-confirms-a-ticket`. The devices of btrfs and ZFS have no name in `/sys/dev`, and both can be rolled back while they are mounted.
+- A ticket past the head gives `invalid_argument`, since nothing tells a lost history's from another database's. The message now names both.
+
+`operator/refused-open-on-a-full-disk-forgets-tickets` is a needless skip: shedding changes the closed file and writes no new closing note, so it passes for a copy.

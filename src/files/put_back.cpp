@@ -101,6 +101,11 @@ Generation skip_after_close(const File& file, const FileHeader& header) {
   return far_skip();
 }
 
+// Whether the last session that committed had itself skipped.
+bool began_with_a_skip(const InUseMark& mark) {
+  return mark.unbroken_from >= mark.floor && mark.unbroken_from > start_of(1);
+}
+
 }  // namespace
 
 // The note's own write moves that time.
@@ -117,7 +122,8 @@ void note_closing_time(const File& file, const ClosedMark& mark) {
 }
 
 // A recovered log shares the table of segments with the generations that follow it, so those skip whole laps of it.
-// They skip one more, since a ticket may name the generation after the last that reached the disk.
+// They skip one more, since a ticket may name the generation after the last that reached the disk. Only the first of
+// several crashes in a row rounds up, or they would outrun the clock, and a copy would land among them.
 Generation generations_to_skip(const File& file, const FileHeader& header, const LogSurvey& survey) {
   const Generation least = header.needs_log() ? 1 : 0;
   if (survey.highest_generation > last_to_skip) return least;
@@ -130,7 +136,9 @@ Generation generations_to_skip(const File& file, const FileHeader& header, const
   } else {
     skip = skip_after_close(file, header);
   }
-  return header.needs_log() ? round_up(skip, segments_max) + least : skip;
+  if (!header.needs_log()) return skip;
+  return (began_with_a_skip(header.in_use) ? skip - skip % segments_max : round_up(skip, segments_max)) +
+         least;
 }
 
 uint32_t session_number_for(HistoryTag tag) {

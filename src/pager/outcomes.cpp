@@ -14,6 +14,9 @@ Outcomes::Outcomes(const Log& log, Marks* marks)
       out_of_memory_(*caught([&] { fail_outcome_unknown(region_.path(), "memory ran out before its flush"); },
                              Errc::outcome_unknown)),
       background_(log) {
+  // A recovery that can vouch for nothing inherits a run that has only the log's end.
+  if (inherited_from_ == inherited_to_ && inherited_to_ != region_.header().floor)
+    doubtful_end_.store(inherited_to_);
   doubts_seen_.store(platform::process_counter().load());
   ordered_at_open_ = region_->log.head.key();
   region_.check_quickly();
@@ -58,7 +61,7 @@ void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
 }
 
 bool Outcomes::is_durable(LogPosition ticket) {
-  if (ticket != no_position && ticket < inherited_from_) {
+  if (ticket != no_position && (ticket < inherited_from_ || ticket == doubtful_end_.load())) {
     fail(Errc::outcome_unknown, region_.path(), "the ticket ", ticket,
          " is from before a crash, a restore or a copying of the file, ",
          "and whether its commit was kept is no longer known; read the data to find out");
@@ -80,7 +83,7 @@ bool Outcomes::is_durable(LogPosition ticket) {
   region_.check_quickly();
   if (ticket > head) {
     fail(Errc::invalid_argument, region_.path(), "no commit has position ", ticket,
-         "; use a ticket that this database gave out");
+         "; the ticket is another database's, or an older copy of this one was put back");
   }
   return false;
 }
@@ -107,6 +110,7 @@ bool Outcomes::defer(LogPosition position) {
     }
     background_.flush(position);
   }
+  if (position == inherited_to_) doubtful_end_.store(no_position);  // it is now this handle's own ticket
   last_deferred_.raise(position);
   return true;
 }

@@ -55,6 +55,7 @@ class Outcomes {
   LogPosition ordered_at_open_{};
 
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
+  Atomic<LogPosition> doubtful_end_{};
   Atomic<LogPosition> must_see_{};
   Atomic<LogPosition> last_deferred_{};
 

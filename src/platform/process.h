@@ -51,7 +51,8 @@ int futex_wake(const Atomic<uint32_t>& word, int waiters = all_waiters, uint32_t
 
 uint64_t random_u64();  // unpredictable, and different in a forked child
 
-// Of a device that holds files. It changes with each boot, and when a disk is attached anew, as far as the system shows.
+// Of a device that holds files. It changes with each boot, and when a disk is attached or mounted anew, as far as the
+// system shows.
 uint64_t disk_tag(uint64_t device);
 
 // For reports and hints only: a process id proves nothing across namespaces.

@@ -159,6 +159,36 @@ TEST_F(History, ACopyFromDuringABulkLoadContinuesALaterBackupFromDuringIt) {
   EXPECT_NO_THROW(verify_backups({file("lost"), file("next")}));
 }
 
+TEST_F(History, ACopyFromBeforeABulkLoadContinuesABackupFromDuringItOnlyOnceItHasCommitted) {
+  put_rows(db(), "rows", {{"a", "b"}});
+  db().checkpoint();  // so that nothing is being written during the copy
+  copy_database(path(), file("copy"));
+  BulkLoader loader = db().bulk_load(table_);
+  for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
+  const Position since = backup(db(), file("lost")).next_since;
+  Database copy = Database::open(file("copy"), options_);
+  EXPECT_THAT([&] { backup(copy, [](Bytes /*bytes*/) {}, {.since = since}); },
+              FailsWith(Errc::invalid_argument, "older copy"));
+  put_rows(copy, "later", {{"a", "b"}});
+  backup(copy, file("next"), {.since = since});
+  EXPECT_NO_THROW(verify_backups({file("lost"), file("next")}));
+}
+
+// Or a copy that is put back, and skips by the clock, would land among the positions of those crashes.
+TEST_F(History, CrashesInARowDoNotOutrunTheClock) {
+  const auto crash = [&] {
+    crash_after(file("db"), {}, [](Database& database) {
+      database.update([](Transaction& change) { change.add(change.create_table("t"), "crashes", 1); });
+    });
+  };
+  const platform::Nanos began = platform::now();
+  constexpr int crashes = 10;
+  for (int round = 0; round < crashes; ++round) crash();
+  const uint64_t generation = Database::open(file("db")).stats().generation;
+  const uint64_t by_the_clock = (platform::now() - began) / (250 * platform::microsecond);
+  EXPECT_LT(generation, by_the_clock + 2 * segments_max);
+}
+
 TEST_F(History, AFileThatWasClosedOnAnotherDiskSkipsGenerations) {
   write("db", "first");
   const FileHeader header =
@@ -182,6 +212,15 @@ TEST_F(History, NothingIsKnownOfWhatAnOlderReleaseWrote) {
   write("db", "later");
   EXPECT_GE(back_up("db", "after", full.next_since).pages, full.pages);
   EXPECT_EQ(back_up("db", "last", back_up("db", "again").next_since).pages, 0U);
+}
+
+TEST_F(History, NorOfTheLastCommitBeforeItsCrash) {
+  crash_after(file("db"), options_, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
+  overwrite(file("db"), 288, std::string(32, '\0'));
+  Database database = Database::open(file("db"), options_);
+  const Ticket last{database.snapshot().position()};
+  EXPECT_THAT([&] { database.wait(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
+  EXPECT_NO_THROW(database.wait(database.update_deferred([](Transaction& /*writes nothing*/) {})));
 }
 
 TEST_F(History, CrashesAndCopyingLeaveIncrementsAndTheBacklogSmall) {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A crashed database is copied with its log. A worker then crashes 40 times in a row, and the copy is put back 2 s later.
-# Right: as jobs use the copy, no ticket of the lost history is confirmed. With CONTROL=1 the worker closes the database each time.
+# A crashed database is copied with its log. One more job uses it, and the copy is put back within half a second of the crash.
+# Right: as jobs use the copy, no ticket of the lost history is confirmed. With CONTROL=1 it is put back 2 s later.
 # shellcheck source=/dev/null
 source "$(dirname "$0")/../lib.sh"
 timeout 200 python3 - <<'PY'
@@ -22,11 +22,11 @@ def worker(key, crashes):
 os.mkdir("live")
 worker(b"first", True)
 shutil.copytree("live", "copy")
-lost = {key: worker(key, os.environ.get("CONTROL") != "1") for key in (b"invoice%d" % n for n in range(40))}
-time.sleep(2)
+lost = {b"invoice": worker(b"invoice", False)}
+if os.environ.get("CONTROL") == "1": time.sleep(2)
 shutil.rmtree("live")
 shutil.copytree("copy", "live")
-for job in range(1, 101):
+for job in range(1, 4):
     worker(b"job%d" % job, False)
     with wharf.open("live/db") as db:
         table = db.table("t")
