@@ -7,11 +7,3 @@
 **Fix.** That descriptor stays open until `mdb_env_close`. It costs one for each environment.
 
 **Test.** `DropInReal.OpeningOneKeepsTheProgramsLockOnItsFile`.
-
-## One more from that tester
-
-It is open, and no fix was tried.
-
-| script | cause | what to try |
-|---|---|---|
-| `drop-in/temporary-environment-leaves-its-first-log` | The database that a temporary environment moves away from has one commit of the drop-in's, so its log is kept | The move has just shown it to be new, deleted and unused, and could remove its side files |

@@ -26,6 +26,16 @@ reports that they have their names. The engine above `platform` is unchanged, an
 
 **Tests.** `DropInEndings.*LeavesNothing*` and `DropInEndings.ATemporaryEnvironmentLastsAsLongAsAnyForkedProcess`.
 
+After that change, the test of named folders made them itself. `DropInEndings.*RemovesThose*` and `*RemovesTheFolders*` now pause and kill real programs again, and fail if the lock or either mark is left out.
+
+## A temporary environment's first log
+
+`drop-in/temporary-environment-leaves-its-first-log`, found by a tester (a model): a program that unlinked only LMDB's two files left 20 MiB each time. The engine keeps the log of a deleted file, since that may have been moved to another disk.
+The drop-in now removes the side files at the move, or at a close that comes first, once it has seen the file deleted, no other handle, and then no rows. It does so under the lock on their names, since a new database may want them.
+A program that is killed before either still leaves them.
+
+**Tests.** `DropInEndings.DeletingLmdbsTwoFiles*`, and the two after it, which keep logs that may be needed.
+
 ## Still open
 
 ### `drop-in/real-lmdb-calls-a-wharf-file-invalid`

@@ -110,7 +110,7 @@ void mdb_env_close(MDB_env* env) {
     if (env != nullptr && env->real != nullptr) return REAL(mdb_env_close)(env->real);
     if (env == nullptr || !env->named_database) return;
     untrack(*env);
-    if (env->files->is_deleted()) return;
+    if (env->files->is_deleted()) return discard_if_temporary(*env);
     try {
       env->named_database->close();
     } catch (const Error& error) {

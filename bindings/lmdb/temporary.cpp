@@ -11,12 +11,34 @@ bool is_as_new(Snapshot& snapshot) {
   return last_transaction_id(snapshot) == 0 && holds_nothing(snapshot);
 }
 
+// The rows are looked at last, when nobody can add any.
+bool is_temporary(MDB_env& env) {
+  if (!env.files->is_deleted() || env.opened().attachments().size() != 1) return false;
+  Snapshot snapshot = env.opened().snapshot();
+  return is_as_new(snapshot);
+}
+
+// The engine keeps the log of a deleted file, which may have been moved to another disk. This one holds no row.
+// A new database may want these names, so they go under the lock that files/side_files.h asks of a remover.
+void remove_side_files(const Database& database) {
+  succeeds([&] {
+    const SideFiles& side = Database::State::engine_behind(database).pager().files().side();
+    for (const platform::File* file : {&side.log(), &side.shared()}) {
+      if (!file->try_lock(0, 1, platform::LockKind::exclusive)) return;
+      succeeds([&] {
+        if (file->has_its_name()) platform::remove_file(file->path());
+      });
+      file->unlock(0, 1);
+    }
+  });
+}
+
 void move_to_scratch(MDB_env& env) {
   const Location location = env.scratch_folder.emplace(std::filesystem::temp_directory_path()).hide();
   Database& database = env.scratch_database.emplace(
       Database::State::open(location, {.timeout = std::chrono::nanoseconds::max()}));
   prepare(database.begin_exclusive(), env.map_bytes);
-  env.database = &database;
+  remove_side_files(*env.database.exchange(&database));
 }
 
 }  // namespace
@@ -28,10 +50,14 @@ void move_if_temporary(MDB_env& env) {
   Snapshot snapshot = env.opened().snapshot();
   if (!is_as_new(snapshot)) {
     env.is_unused = false;
-  } else if (env.files->is_deleted() && env.opened().attachments().size() == 1) {
+  } else if (is_temporary(env)) {
     move_to_scratch(env);
     env.is_unused = false;
   }
+}
+
+void discard_if_temporary(MDB_env& env) {
+  if (env.is_unused && is_temporary(env)) remove_side_files(env.opened());
 }
 
 // It began with no rows, so all that it sees is what it wrote.

@@ -8,6 +8,8 @@
 namespace wharf::lmdb {
 
 void move_if_temporary(MDB_env& env);
+// For one that is closed before it has moved.
+void discard_if_temporary(MDB_env& env);
 // For a transaction that began before the move.
 void commit_after_move(MDB_env& env, Transaction& transaction);
 

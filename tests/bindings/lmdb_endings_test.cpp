@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bindings/lmdb_fixture.h"
+#include "platform/calls.h"
 #include "support/child.h"
 #include "wharf/limits.h"
 
@@ -143,6 +144,89 @@ TEST_F(DropInEndings, AKilledProgramLeavesNothingOfATemporaryEnvironment) {
                 raise(SIGKILL);
               }).is_killed());
   EXPECT_EQ(scratch_folders(), 0);
+}
+
+TEST_F(DropInEndings, DeletingLmdbsTwoFilesLeavesNothingOfATemporaryEnvironment) {
+  for (const bool stores : {false, true}) {
+    Child program = with_new_environment([&] {
+      for (const char* name : {"/data.mdb", "/lock.mdb"}) fs::remove(doomed + name);
+      if (!stores) return;
+      store("key", "value");
+      if (look_up("key") == "value") raise(SIGKILL);
+    });
+    ASSERT_TRUE(stores ? program.is_killed() : program.succeeds());
+    EXPECT_TRUE(fs::is_empty(doomed));
+  }
+}
+
+TEST_F(DropInEndings, ADeletedEnvironmentThatHasRowsKeepsItsLog) {
+  ASSERT_TRUE(with_new_environment([&] {
+                store("key", "value");
+                fs::remove(doomed + "/data.mdb");
+              }).succeeds());
+  EXPECT_TRUE(fs::exists(doomed + "/data.mdb-wal"));
+}
+
+TEST_F(DropInEndings, ATemporaryEnvironmentLeavesTheLogOfItsSuccessor) {
+  const auto use_successor = [&] {
+    ASSERT_EQ(open(doomed), 0);
+    store("key", "value");
+    fs::remove(doomed + "/data.mdb");
+    mdb_env_close(env);
+  };
+  ASSERT_TRUE(with_new_environment([&] {
+                fs::remove(doomed + "/data.mdb");
+                MDB_env* const first = std::exchange(env, nullptr);
+                use_successor();
+                env = first;
+                store("key", "value");
+              }).succeeds());
+  EXPECT_TRUE(fs::exists(doomed + "/data.mdb-wal"));
+}
+
+TEST_F(DropInEndings, WithoutProcATemporaryEnvironmentRemovesThoseOfKilledProgramsOnly) {
+  if (geteuid() != 0) GTEST_SKIP() << "it needs root";
+  const auto use_and_raise = [&](int signal) {
+    return with_new_environment([&] {
+      fs::remove_all(doomed);
+      ASSERT_EQ(chroot(temporary.path().c_str()), 0);
+      setenv("TMPDIR", "/", 1);
+      store("key", "value");
+      raise(signal);
+      store("key", "later");
+    });
+  };
+  fs::create_directory(temporary.file("wharf-scratch-unmarked"));
+  Child paused = use_and_raise(SIGSTOP);
+  ASSERT_TRUE(paused.stops());
+  for (int round = 0; round < 3; ++round) ASSERT_TRUE(use_and_raise(SIGKILL).is_killed());
+  EXPECT_EQ(scratch_folders(), 3);
+  paused.resume();
+  EXPECT_TRUE(paused.succeeds());
+}
+
+TEST_F(DropInEndings, ACopyRemovesTheFoldersOfKilledProgramsOnly) {
+  store("key", "value");
+  const auto copy_and_raise = [&](int signal) {
+    return Child([&] {
+      EXPECT_EQ(look_up("key"), "value");
+      std::atomic<bool> is_due = true;
+      calls.on_sync = [&](int descriptor) {
+        const fs::path file = fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+        if (file.string().find("wharf-scratch-") != std::string::npos && is_due.exchange(false))
+          raise(signal);
+      };
+      EXPECT_EQ(mdb_env_copy(env, temporary.path().c_str()), 0);
+      mdb_env_close(env);
+    });
+  };
+  fs::create_directory(temporary.file("wharf-scratch-unmarked"));
+  Child paused = copy_and_raise(SIGSTOP);
+  ASSERT_TRUE(paused.stops());
+  for (int round = 0; round < 3; ++round) ASSERT_TRUE(copy_and_raise(SIGKILL).is_killed());
+  EXPECT_EQ(scratch_folders(), 3);
+  paused.resume();
+  EXPECT_TRUE(paused.succeeds());
 }
 
 TEST_F(DropInEndings, AProgramThatIsKilledAsItSendsACopyLeavesNothing) {
