@@ -20,6 +20,9 @@ constexpr uint64_t first_own_byte = uint64_t{1} << 62;
 
 // Our readers lock the next byte along with it, which tells them from an older release's.
 constexpr uint64_t own_reader_bytes = 2;
+// One more shows that the lock was taken during this upgrade, and so hides none that matters.
+constexpr uint64_t stepped_back_bytes = 3;
+constexpr platform::Nanos reader_period = 50 * platform::millisecond;
 
 // The kernel may drop a killed process's locks a little after its death.
 constexpr int sightings_to_refuse = 200;
@@ -39,15 +42,15 @@ struct SessionHeader {
   uint64_t through_overlay;
 };
 
-// One that works alone locks its own byte only at the end of its open. A query names just one of the locks on a byte,
-// so until then one of our readers can hide it.
-bool has_older_reader(const File& main) {
+// The length of the oldest reader's lock, or 0.
+uint64_t first_reader_bytes(const File& main) {
   const std::optional<platform::ByteRange> lock = main.find_lock(frozen_byte, 1);
-  return lock && lock->offset == frozen_byte && lock->size == 1;
+  return lock && lock->offset == frozen_byte ? lock->size : 0;
 }
 
+// One that works alone locks its own byte only at the end of its open.
 bool has_older_handle(const File& main) {
-  return has_older_reader(main) || main.locked_by_another(first_own_byte, INT64_MAX - first_own_byte);
+  return first_reader_bytes(main) == 1 || main.locked_by_another(first_own_byte, INT64_MAX - first_own_byte);
 }
 
 // Such a lock may hide an older handle's, and is no sign of one.
@@ -104,7 +107,38 @@ bool lock_out_older_releases(const File& main, Purpose purpose, const Deadline& 
   return true;
 }
 
+std::optional<platform::Nanos> ReaderLock::step() {
+  const bool upgrading = main_.locked_by_another(presence_byte, 1);
+  if (upgrading && !has_stepped_back_) step_back();
+  if (!upgrading && has_stepped_back_) {
+    main_.unlock(frozen_byte + own_reader_bytes, stepped_back_bytes - own_reader_bytes);
+    has_stepped_back_ = false;
+  }
+  return platform::main_thread_has_ended() ? std::nullopt : std::optional(reader_period);
+}
+
+// The upgrade may fail at any moment, so the file is never without a lock of ours.
+void ReaderLock::step_back() {
+  if (!spare_) {
+    std::optional<File> file = File::open(main_.path(), Access::read);
+    if (!file || file->status().identity != main_.status().identity ||
+        !file->try_lock(frozen_byte, own_reader_bytes, LockKind::shared))
+      return;
+    spare_ = std::move(file);
+  }
+  main_.unlock(frozen_byte, stepped_back_bytes);
+  has_stepped_back_ = main_.try_lock(frozen_byte, stepped_back_bytes, LockKind::shared);
+  if (!has_stepped_back_) return;
+  spare_.reset();
+  reached("upgrade.reader_stepped_back");
+}
+
+// A reader of ours that is paused never steps back, and must not hold up the upgrade.
 void refuse_if_open_in_older_release(const File& main) {
+  for (int looks = 0; looks < sightings_to_refuse && first_reader_bytes(main) == own_reader_bytes; ++looks) {
+    reached("upgrade.waits_for_readers");
+    platform::sleep_for(nap);
+  }
   if (has_older_handle(main)) fail_open_in_older_release(main);
 }
 

@@ -3,7 +3,6 @@
 #include "base/hooks.h"
 #include "files/file_header.h"
 #include "files/file_set.h"
-#include "format1/older_release.h"
 #include "store/whole_file.h"
 
 namespace wharf::format1 {
@@ -23,7 +22,8 @@ std::unique_ptr<const View> View::open(const File& main, const Deadline& deadlin
   return nullptr;
 }
 
-View::View(const File& main, const Header& header) : main_(main), header_(header), source_(main, header) {
+View::View(const File& main, const Header& header)
+    : main_(main), lock_(main), header_(header), source_(main, header) {
   if (!header.finished) fail_missing(main.path());
   source_.refuse_doubts();
   if (const std::optional<Log>& log = source_.log())

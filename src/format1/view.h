@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "format1/older_release.h"
 #include "format1/source.h"
 #include "shared/deadline.h"
 
@@ -24,6 +25,7 @@ class View {
 
  private:
   const platform::File& main_;
+  ReaderLock lock_;
   Header header_;
   Source source_;
 };
