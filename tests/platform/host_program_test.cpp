@@ -94,6 +94,20 @@ TEST_F(HostProgram, MayBlockEverySignalAroundACallWhileTheSharedMemoryIsCut) {
   }
 }
 
+TEST_F(HostProgram, MayBeginToBlockThemAfterManyCalls) {
+  in_child([&] {
+    Database database = Database::open(dir_.file());
+    put_rows(database, "rows", numbered_rows(1, 10));
+    for (int calls = 0; calls < 50'000; ++calls) std::ignore = database.snapshot();
+    fs::resize_file(dir_.file() + "-shm", 0);
+    platform::expect_faults();
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
+  });
+}
+
 TEST_F(HostProgram, MayFakeItsClock) {
   in_child([] {
     calls.clock_shift = 1'000'000;
