@@ -6,7 +6,7 @@
 
 **Fix.** It writes the note while it is still a user, so a late one makes it the last closer. That costs a last close one more small write.
 
-**Left.** A last closer that is paused in each of its eight tries to note the time has the same effect. The tester's script delays every write, so it stays as `core/often-paused-closer-makes-tickets-unknown`. With one pause it passes.
-More slack would let a real copy pass, which gives a wrong answer in place of an unknown one.
+**A closer that is paused in each of its eight tries** to note the time still makes the file pass for a copy. More slack would let a real copy pass, which gives a wrong answer.
+That [no longer costs any tickets](bug-restart-makes-tickets-unknown.md).
 
 **Test.** `History.AClosersLateNoteDoesNotMakeTheFilePassForACopy`.

@@ -23,7 +23,7 @@ A tester (a model) showed the first. The others were known from reading, and a f
 
 A segment whose header cannot be read may be an orphan with any skip, so recovery now goes past the longest.
 
-**Cost.** Tickets from before a restart are unknown once the file has been written and closed. After an older release has written, its tickets are unknown and increments store every page,
+**Cost.** Tickets from before a restart were unknown once the file had been written and closed, [until 0.2.3](bug-restart-makes-tickets-unknown.md). After an older release has written, its tickets are unknown and increments store every page,
 until one builds on a backup from after this release's first commit. An older release that joins after a crash sees a huge backlog, and checkpoints at once.
 A first open and a last close read three small files of the kernel's.
 

@@ -35,6 +35,8 @@ struct SessionNote {
 struct Run {
   uint64_t checksum;
   LogPosition from, to;
+
+  bool holds(LogPosition position) const { return from <= position && position <= to; }
 };
 
 uint64_t disk_of(const File& file) {
@@ -181,15 +183,19 @@ void note_ended_run(const Region& region, const File& file) noexcept {
   });
 }
 
+bool is_in_ended_run(const Region& region, const File& file, LogPosition position) {
+  return std::ranges::any_of(read_runs(file, region.header()),
+                             [&](const Run& run) { return run.holds(position); });
+}
+
 Whose whose_position(const Region& region, const File& file, LogPosition position) {
   const SessionHeader& session = region.header();
-  const auto holds = [&](const Run& run) { return run.from <= position && position <= run.to; };
   const Run inherited{0, region->inherited.from.load(), region->inherited.to.load()};
   const std::optional<LogPosition> skipped = last_skip(file, session.database_id, parent_tag(session.salt));
   const bool is_current = position >= start_of(session.first_generation);
-  if (is_current || holds(inherited))
+  if (is_current || inherited.holds(position))
     return is_ours(session) && (is_current || skipped) ? Whose::own : Whose::unknown;
-  if (std::ranges::any_of(read_runs(file, session), holds)) return Whose::own;
+  if (is_in_ended_run(region, file, position)) return Whose::own;
   const Generation floor = generation_of(skipped.value_or(no_position));
   const bool was_skipped =
       skipped && position > start_of(floor) && position < start_of(floor + offset_of(*skipped));

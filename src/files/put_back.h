@@ -28,6 +28,9 @@ void note_session(const Region& region, const platform::File& file);
 // Remembers the run that the session inherited, if it has ended it. It does not sync.
 void note_ended_run(const Region& region, const platform::File& file) noexcept;
 
+// Whether one of those holds it. Every commit that was ordered in such a run is in the database.
+bool is_in_ended_run(const Region& region, const platform::File& file, LogPosition position);
+
 enum class Whose { own, anothers, unknown };
 // Which history a position that the session has passed was used by.
 Whose whose_position(const Region& region, const platform::File& file, LogPosition position);

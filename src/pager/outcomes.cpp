@@ -1,13 +1,15 @@
 #include "pager/outcomes.h"
 
 #include "base/hooks.h"
+#include "files/put_back.h"
 
 namespace wharf {
 
 // A dead process's locks may outlast its reaping, so nothing tells which commits still have someone waiting.
-Outcomes::Outcomes(const Log& log, Marks* marks)
+Outcomes::Outcomes(const Log& log, const platform::File& main, Marks* marks)
     : log_(log),
       region_(log.region()),
+      main_(main),
       marks_(marks),
       inherited_from_(region_->inherited.from.load()),
       inherited_to_(region_->inherited.to.load()),
@@ -60,8 +62,13 @@ void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
   if (const std::optional<Error> damage = log_.find_damage()) fail_behind_damage(region_.path(), *damage);
 }
 
+bool Outcomes::is_forgotten(LogPosition ticket) const {
+  if (ticket == no_position || (ticket >= inherited_from_ && ticket != doubtful_end_.load())) return false;
+  return !is_in_ended_run(region_, main_, ticket);
+}
+
 bool Outcomes::is_durable(LogPosition ticket) {
-  if (ticket != no_position && (ticket < inherited_from_ || ticket == doubtful_end_.load())) {
+  if (is_forgotten(ticket)) {
     fail(Errc::outcome_unknown, region_.path(), "the ticket ", ticket,
          " is from before a crash, a restore or a copying of the file, ",
          "and whether its commit was kept is no longer known; read the data to find out");

@@ -2,7 +2,8 @@
 //
 // A ticket is a position, and names one commit because no later session uses it again. Each starts two generations
 // above the durable log of one that crashed, and no ticket is given out further ahead than one. A session knows which
-// stretch of earlier positions it inherited whole (InheritedState), and confirms no other.
+// stretch of earlier positions it inherited whole (InheritedState), and the main file lists some before that
+// (files/put_back.h). It confirms no other.
 //
 // A commit is orphaned when its caller is told outcome_unknown, or dies. The next flush would make it appear,
 // perhaps after someone had looked for it and done its work again. So those who may be looking must see it: the
@@ -18,7 +19,7 @@ namespace wharf {
 // One for each handle. Thread-safe.
 class Outcomes {
  public:
-  Outcomes(const Log& log, Marks* marks);
+  Outcomes(const Log& log, const platform::File& main, Marks* marks);
 
   // Has `position` made durable with nobody waiting. False if it cannot serve as a ticket: wait for it instead.
   [[nodiscard]] bool defer(LogPosition position);
@@ -43,12 +44,14 @@ class Outcomes {
   LogPosition ordered_at_open() const { return ordered_at_open_; }
 
  private:
+  bool is_forgotten(LogPosition ticket) const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
   void refuse_reader_behind_damage(LogPosition position) const;
 
   const Log& log_;
   const Region& region_;
+  const platform::File& main_;
   Marks* marks_;
   LogPosition inherited_from_;
   LogPosition inherited_to_;

@@ -102,6 +102,24 @@ TEST_F(History, ACopyThatIsPutBackConfirmsNoTicketOfWhatFollowedIt) {
   }
 }
 
+// A restart, a change of rights and a closer that is paused at each write all look like this.
+TEST_F(History, TicketsOutliveWhatOnlyLooksLikeACopyAndAnyCrashThatKeptThem) {
+  std::vector<Ticket> kept, lost;
+  for (int round = 0; round < 3; ++round) {
+    kept.push_back(take_ticket("db"));
+    fs::copy_file(file("db"), file("copy"), fs::copy_options::overwrite_existing);
+    lost.push_back(take_ticket("db"));
+    put_back("copy", "db");
+    kept.push_back(take_ticket("db"));
+    crash_after(file("db"), options_, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
+  }
+  write("db", "later");
+  Database database = Database::open(file("db"), {.read_only = true});
+  for (const Ticket ticket : kept) EXPECT_TRUE(database.poll(ticket));
+  for (const Ticket ticket : lost)
+    EXPECT_THAT([&] { database.wait(ticket); }, FailsWith(Errc::outcome_unknown));
+}
+
 TEST_F(History, ACopyThatIsPutBackContinuesOnlyTheBackupsFromBeforeIt) {
   write("db", "first");
   const Position before = back_up("db", "before").next_since;
