@@ -1,5 +1,7 @@
 // The mdb_env_copy functions. A copy is one snapshot, bulk loaded into a new database, so it is always
 // compact.
+#include <csignal>
+
 #include "api/state.h"
 #include "lmdb/environment.h"
 
@@ -36,6 +38,31 @@ void copy_to_new_file(MDB_env& env, const Location& file, unsigned flags) {
   load_new_file(env.opened().snapshot(), file);
 }
 
+// As try_write_all, but a pipe with no reader only gives EPIPE. A signal that was pending before stays so.
+bool try_write_without_signal(int descriptor, Bytes bytes) {
+  sigset_t broken_pipe, mask, pending;
+  sigemptyset(&broken_pipe);
+  sigaddset(&broken_pipe, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &broken_pipe, &mask);
+  sigpending(&pending);
+  const int code = try_write_all(descriptor, bytes) ? 0 : errno;
+  constexpr timespec at_once{};
+  if (code != 0 && sigismember(&pending, SIGPIPE) == 0) sigtimedwait(&broken_pipe, nullptr, &at_once);
+  pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+  errno = code;
+  return code == 0;
+}
+
+// LMDB holds back SIGPIPE only for a compacting copy. The descriptor may have O_DIRECT.
+void send(const platform::File& copy, int descriptor, unsigned flags) {
+  struct alignas(4096) Buffer : std::array<char, 1 << 20> {};
+  const auto buffer = std::make_unique<Buffer>();
+  const auto try_write = (flags & MDB_CP_COMPACT) != 0 ? try_write_without_signal : try_write_all;
+  for (uint64_t offset = 0; const size_t bytes = copy.read(offset, *buffer); offset += bytes) {
+    if (!try_write(descriptor, {buffer->data(), bytes})) refuse(errno, "cannot write the copy");
+  }
+}
+
 }  // namespace
 
 int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
@@ -46,8 +73,8 @@ int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
     if (fs::exists(fs::symlink_status(file))) refuse(EEXIST, file.c_str());
     const ScratchFolder scratch(file.parent_path());
     copy_to_new_file(*env, scratch.file().string(), flags);
-    fs::permissions(scratch.file(),
-                    fs::status(scratch.file()).permissions() & fs::perms{env->files->permissions()});
+    fs::permissions(scratch.file(), fs::status(scratch.file()).permissions() &
+                                        (fs::perms{env->files->permissions()} | fs::perms::owner_all));
     if (!try_publish(AT_FDCWD, scratch.file().c_str(), file.c_str())) refuse(errno, file.c_str());
     if (fsync(Descriptor::open(file.parent_path(), O_RDONLY).number()) != 0) refuse(errno, file.c_str());
   });
@@ -56,15 +83,13 @@ int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
 int mdb_env_copyfd2(MDB_env* env, mdb_filehandle_t fd, unsigned flags) {
   PASS_ON_IF_REAL(mdb_env_copyfd2, env, fd, flags);
   return guarded([&] {
-    ScratchFolder scratch(fs::temp_directory_path());
+    required(env).opened();
+    ScratchFolder scratch(temporary_folder_or(env->files->folder()));
     const Location copy = scratch.hide();
-    copy_to_new_file(required(env), copy, flags);
+    copy_to_new_file(*env, copy, flags);
     const std::optional<platform::File> input = platform::File::open(copy.path, platform::Access::read);
     if (!input) refuse(EIO, "cannot read the copy back");
-    std::string buffer(1 << 20, '\0');
-    for (uint64_t offset = 0; const size_t bytes = input->read(offset, buffer); offset += bytes) {
-      if (!try_write_all(fd, Bytes(buffer).substr(0, bytes))) refuse(errno, "cannot write the copy");
-    }
+    send(*input, fd, flags);
   });
 }
 

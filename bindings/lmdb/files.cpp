@@ -6,6 +6,8 @@
 #include <random>
 #include <tuple>
 
+#include "ops/loose_blocks.h"
+
 namespace wharf::lmdb {
 namespace {
 
@@ -14,7 +16,7 @@ namespace fs = std::filesystem;
 constexpr int64_t second_ns = 1'000'000'000;
 
 std::string start_of(const Descriptor& file, const fs::path& path) {
-  std::string start(20, '\0');
+  std::string start(28, '\0');  // up to the end of the magic number in version 2 of LMDB's format
   const ssize_t bytes = pread(file.number(), start.data(), start.size(), 0);
   if (bytes < 0) refuse(errno, path.c_str());
   start.resize(bytes);
@@ -25,10 +27,16 @@ bool is_wharfs(const std::string& start) {
   return start.empty() || start.starts_with("\x89Wharf");
 }
 
-// By its magic number, whose offset and byte order depend on the machine that wrote it.
+// By its magic number, whose offset and byte order depend on the build that wrote it.
 bool is_lmdbs(const std::string& start) {
   return !is_wharfs(start) &&
          (start.find("\xDE\xC0\xEF\xBE") != Bytes::npos || start.find("\xBE\xEF\xC0\xDE") != Bytes::npos);
+}
+
+// As `wharf salvage` tells a database that has lost its header.
+bool holds_wharfs_pages(const fs::path& path) {
+  const std::optional<platform::File> file = platform::File::open(path.string(), platform::Access::read);
+  return file && ops::find_page_bytes(*file);
 }
 
 fs::path behind_links(fs::path path) {
@@ -82,7 +90,12 @@ Database Files::open_database() {
     }
     return database;
   } catch (const Error& error) {
-    if (!wharfs && error.code() == Errc::incompatible) refuse(MDB_INVALID, error.what());
+    if (!wharfs && error.code() == Errc::incompatible) {
+      if (!has_entry(real_name_ + "-wal") && !holds_wharfs_pages(data_path_))
+        refuse(MDB_INVALID, error.what());
+      refuse(MDB_CORRUPTED,
+             data_path_.string() + " has lost its header; run `wharf salvage`, or restore a backup");
+    }
     if (error.code() == Errc::read_only && (flags_ & MDB_RDONLY) == 0 && !may_write(".")) {
       refuse(EACCES,
              "Wharf keeps its log beside the data file, so a writer needs write access to that folder: " +

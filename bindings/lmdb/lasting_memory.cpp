@@ -15,7 +15,10 @@
 namespace wharf::lmdb {
 namespace {
 
-constexpr size_t heap_bytes_max = 32 << 20;
+constexpr size_t heap_copy_bytes = 32 << 20;
+// With room for the gaps before large copies.
+constexpr size_t heap_bytes_max =
+    heap_copy_bytes + heap_copy_bytes / LastingMemory::large_bytes_min * LastingMemory::alignment;
 constexpr size_t heap_block_bytes_min = 1 << 10;  // enough for most transactions
 constexpr size_t lingering_bytes_max = 256 << 10;
 constexpr size_t huge_page_bytes = 2 << 20;

@@ -28,6 +28,9 @@ using Block = std::unique_ptr<char, FreeBlock>;
 class LastingMemory {
  public:
   static constexpr size_t alignment = 8;
+  // In LMDB a large value starts 16 bytes into a page, and programs use it in place.
+  static constexpr size_t large_bytes_min = 1024;
+  static constexpr size_t large_alignment = 16;
 
   // The files go in `folder` if it can, since a temporary folder may itself be memory.
   LastingMemory(const std::filesystem::path& folder, bool is_writable)
@@ -38,6 +41,8 @@ class LastingMemory {
 
   char* allocate(size_t bytes) {
     bytes = (bytes + alignment - 1) & ~(alignment - 1);
+    if (bytes >= large_bytes_min && !free_.empty())
+      free_ = free_.subspan(reinterpret_cast<uintptr_t>(free_.data()) % large_alignment);
     if (bytes > free_.size() || free_.data() == nullptr) start_block(bytes);
     return std::exchange(free_, free_.subspan(bytes)).data();
   }

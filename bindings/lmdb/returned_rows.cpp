@@ -14,6 +14,11 @@ uint64_t hash_of(uint64_t table, Bytes key) {
   return std::hash<Bytes>()(key) ^ table;
 }
 
+// As in LMDB, a key that may be of 16-bit words has an even address.
+size_t key_offset(size_t value_bytes, size_t key_bytes) {
+  return value_bytes + (key_bytes % 2 == 0 ? value_bytes % 2 : 0);
+}
+
 }  // namespace
 
 std::optional<Row> ReturnedRows::look_up(uint64_t table, Bytes key) const {
@@ -23,7 +28,8 @@ std::optional<Row> ReturnedRows::look_up(uint64_t table, Bytes key) const {
     if (header == nullptr) return std::nullopt;
     if (found_hash != hash || header->table != table) continue;
     const char* value = reinterpret_cast<const char*>(header + 1);
-    const Row row{{value + header->value_bytes, header->key_bytes}, {value, header->value_bytes}};
+    const Row row{{value + key_offset(header->value_bytes, header->key_bytes), header->key_bytes},
+                  {value, header->value_bytes}};
     if (row.key == key) return row;
   }
 }
@@ -46,8 +52,10 @@ bool ReturnedRows::make_room() {
 }
 
 Row ReturnedRows::add(uint64_t table, Bytes key, size_t value_bytes) {
+  static_assert(sizeof(Header) % LastingMemory::large_alignment == 0);
   const bool remember = unchanging_ && memory_.outgrew_heap() && make_room();
-  char* value = memory_.allocate((remember ? sizeof(Header) : 0) + value_bytes + key.size());
+  char* value =
+      memory_.allocate((remember ? sizeof(Header) : 0) + key_offset(value_bytes, key.size()) + key.size());
   if (remember) {
     const auto* header =
         new (value) Header{table, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value_bytes)};
@@ -55,8 +63,9 @@ Row ReturnedRows::add(uint64_t table, Bytes key, size_t value_bytes) {
     insert({hash_of(table, key), header});
     ++remembered_;
   }
-  key.copy(value + value_bytes, key.size());
-  return {{value + value_bytes, key.size()}, {value, value_bytes}};
+  char* const key_copy = value + key_offset(value_bytes, key.size());
+  key.copy(key_copy, key.size());
+  return {{key_copy, key.size()}, {value, value_bytes}};
 }
 
 // It is remembered under another number than the table's, so that it is never taken for a whole row.

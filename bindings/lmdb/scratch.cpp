@@ -33,6 +33,12 @@ void remove_abandoned(const fs::path& parent) {
 
 }  // namespace
 
+fs::path temporary_folder_or(const fs::path& other) {
+  std::error_code missing;
+  const fs::path temporary = fs::temp_directory_path(missing);
+  return missing ? other : temporary;
+}
+
 ScratchFolder::ScratchFolder(const fs::path& parent) : path_((parent / prefix).string() + "XXXXXX") {
   remove_abandoned(parent);
   if (mkdtemp(path_.data()) == nullptr) refuse(errno, path_.c_str());

@@ -7,6 +7,9 @@
 
 namespace wharf::lmdb {
 
+// A service may have no temporary folder, as after a chroot.
+std::filesystem::path temporary_folder_or(const std::filesystem::path& other);
+
 // A private folder for one database and its side files. It is locked while it is in use, and a new one first
 // removes those that killed programs have left in the same place.
 class ScratchFolder {

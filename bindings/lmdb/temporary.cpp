@@ -34,7 +34,7 @@ void remove_side_files(const Database& database) {
 }
 
 void move_to_scratch(MDB_env& env) {
-  const Location location = env.scratch_folder.emplace(std::filesystem::temp_directory_path()).hide();
+  const Location location = env.scratch_folder.emplace(temporary_folder_or(env.files->folder())).hide();
   Database& database = env.scratch_database.emplace(
       Database::State::open(location, {.timeout = std::chrono::nanoseconds::max()}));
   prepare(database.begin_exclusive(), env.map_bytes);

@@ -159,6 +159,15 @@ TEST_F(DropInEndings, DeletingLmdbsTwoFilesLeavesNothingOfATemporaryEnvironment)
   }
 }
 
+TEST_F(DropInEndings, ATemporaryEnvironmentNeedsNoTemporaryFolder) {
+  EXPECT_TRUE(with_new_environment([&] {
+                setenv("TMPDIR", temporary.file("missing").c_str(), 1);
+                fs::remove(doomed + "/data.mdb");
+                store("key", "value");
+                EXPECT_EQ(look_up("key"), "value");
+              }).succeeds());
+}
+
 TEST_F(DropInEndings, ADeletedEnvironmentThatHasRowsKeepsItsLog) {
   ASSERT_TRUE(with_new_environment([&] {
                 store("key", "value");

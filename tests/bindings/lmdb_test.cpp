@@ -94,6 +94,24 @@ TEST_F(DropIn, ALimitOnFileSizesDoesNotStopAScan) {
   }
 }
 
+TEST_F(DropIn, ValuesAndKeysAreAlignedAsInLmdb) {
+  const auto misses = [](const MDB_val& bytes, size_t unit) {
+    return reinterpret_cast<uintptr_t>(bytes.mv_data) % unit;
+  };
+  MDB_txn* txn = begin();
+  for (size_t row = 0; row < 32; ++row) {
+    const std::string text = key_of(row);
+    MDB_val key = to_lmdb(text);
+    MDB_val value{4096 + row, nullptr};
+    ASSERT_EQ(mdb_put(txn, dbi, &key, &value, MDB_RESERVE), 0);
+    EXPECT_EQ(misses(value, 16), 0);
+  }
+  ASSERT_EQ(mdb_txn_commit(txn), 0);
+  txn = begin(MDB_RDONLY);
+  for (const auto& [key, value] : scan(txn)) EXPECT_EQ(misses(key, 2) + misses(value, 16), 0);
+  mdb_txn_abort(txn);
+}
+
 TEST_F(DropIn, ALongTransactionDoesNotCopyTheSameRowsForever) {
   load(3000);
   MDB_txn* reader = begin(MDB_RDONLY);
@@ -267,7 +285,7 @@ TEST_F(DropIn, AFullMapTakesRowsAgainAfterDeletesAndAnotherProcessLearnsOfItsGro
 TEST_F(DropIn, AProgramNeverGetsTheChanceToDeleteAFileInLmdbsFormat) {
   mdb_env_close(std::exchange(env, nullptr));
   const std::string path = folder.file("other");
-  for (const size_t offset : {12, 16}) {
+  for (const size_t offset : {12, 16, 24}) {
     const std::string contents = std::string(offset, '\0') + "\xDE\xC0\xEF\xBE" + std::string(8192, 'x');
     std::ofstream(path) << contents;
     for (const unsigned flags : {0, MDB_RDONLY, MDB_FIXEDMAP}) {
@@ -292,6 +310,21 @@ TEST_F(DropIn, OnlyAFileThatIsNobodysDatabaseIsCalledInvalid) {
   mdb_env_close(std::exchange(env, nullptr));
   EXPECT_EQ(open_with(contents_of(folder.file("data.mdb")).substr(0, 8) + "a later version"), ENOTSUP);
   EXPECT_EQ(open_with("text"), MDB_INVALID);
+}
+
+TEST_F(DropIn, AFileThatHasLostItsHeaderIsNotCalledInvalid) {
+  const TempDir crashed;
+  store("k", "v");
+  for (const char* name : {"data.mdb", "data.mdb-wal"})
+    std::filesystem::copy(folder.file(name), crashed.file(name));
+  mdb_env_close(std::exchange(env, nullptr));
+  for (const std::string& place : {folder.path(), crashed.path()}) {
+    std::fstream(place + "/data.mdb") << std::string(512, '\0');
+    const std::string contents = contents_of(place + "/data.mdb");
+    EXPECT_EQ(open(place), MDB_CORRUPTED);
+    EXPECT_THAT(mdb_strerror(MDB_CORRUPTED), HasSubstr("salvage"));
+    EXPECT_EQ(contents_of(place + "/data.mdb"), contents);
+  }
 }
 
 TEST_F(DropIn, TheDescriptorShowsEachCommitsTimeAndCanBeLockedUnderNoLock) {
