@@ -8,6 +8,7 @@ set(package ${PROJECT_BINARY_DIR}/python/wharf)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 Python3_add_library(wharf_python MODULE WITH_SOABI ${sources})
 embed_engine(wharf_python)
+target_link_options(wharf_python PRIVATE LINKER:--wrap=pread) # see disk_waits.h
 target_compile_definitions(wharf_python PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
 set_target_properties(wharf_python PROPERTIES OUTPUT_NAME _wharf LIBRARY_OUTPUT_DIRECTORY ${package}
                                               CXX_VISIBILITY_PRESET hidden)

@@ -16,13 +16,13 @@ Ref moved(CursorObject& self, bool on_row) {
 
 template <bool (Cursor::*move)()>
 Ref move_by(CursorObject& self) {
-  return moved(self, (self.open().*move)());
+  return moved(self, self.read([](Cursor& cursor) { return (cursor.*move)(); }));
 }
 
 template <bool (Cursor::*seek)(Bytes)>
 Ref move_to(CursorObject& self, const Arguments& arguments) {
   const BytesArgument key(arguments.match({"key"})[0]);
-  return moved(self, (self.open().*seek)(key));
+  return moved(self, self.read([&](Cursor& cursor) { return (cursor.*seek)(key); }));
 }
 
 Ref key(CursorObject& self) {
@@ -31,7 +31,7 @@ Ref key(CursorObject& self) {
 
 Ref value(CursorObject& self) {
   NewBytes bytes;
-  self.open().value_into(bytes);
+  self.read([&](Cursor& cursor) { cursor.value_into(bytes); });
   return bytes.take();
 }
 
@@ -40,8 +40,7 @@ Ref only_keys(PyObject& object) {
   return share(&object);
 }
 
-bool advance(CursorObject& self) {
-  Cursor& cursor = self.open();
+bool advance(const CursorObject& self, Cursor& cursor) {
   if (self.next == Next::start) return self.reverse ? cursor.last() : cursor.first();
   if (self.next == Next::current && cursor.valid()) return true;
   return self.reverse ? cursor.previous() : cursor.next();
@@ -67,7 +66,7 @@ Ref pair(CursorObject& self, Ref first, Ref second) {
 PyObject* next_row(PyObject* object) {
   return guarded([&] {
     CursorObject& self = Holder::of(object);
-    const bool on_row = advance(self);
+    const bool on_row = self.read([&](Cursor& cursor) { return advance(self, cursor); });
     self.next = Next::current;  // so a row whose value fails to read is not passed over
     if (!on_row) return Ref();
     Ref row = self.keys_only ? key(self) : pair(self, key(self), value(self));
@@ -79,7 +78,13 @@ PyObject* next_row(PyObject* object) {
 }  // namespace
 
 CursorObject::~CursorObject() {
-  if (owner) Object<TransactionObject>::of(owner.get()).cursors.erase(place);
+  if (!owner) return;
+  if (transaction().turn.await()) {
+    cursor.reset();
+  } else {
+    std::construct_at(&cursor);  // abandons it
+  }
+  transaction().cursors.erase(place);
 }
 
 Ref open_cursor(PyObject& transaction, const Arguments& arguments) {
@@ -90,7 +95,8 @@ Ref open_cursor(PyObject& transaction, const Arguments& arguments) {
   CursorObject& self = Holder::of(object.get());
   self.reverse = is_true(reverse);
   TransactionObject& owner = Object<TransactionObject>::of(&transaction);
-  self.cursor.emplace(owner.reading().scan(table_of(table), std::move(range)));
+  const Table from = table_of(table);
+  self.cursor.emplace(owner.read([&](Snapshot& reader) { return reader.scan(from, std::move(range)); }));
   self.place = owner.cursors.insert(owner.cursors.end(), &self);
   self.owner = share(&transaction);
   return object;

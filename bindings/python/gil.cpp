@@ -17,11 +17,6 @@ thread_local Released* released = nullptr;  // null while this thread holds the 
 std::atomic<uint64_t> forks;
 [[maybe_unused]] const int fork_handler = pthread_atfork(nullptr, nullptr, [] { ++forks; });
 
-[[gnu::noinline]] void restore_thread(PyThreadState* state) {
-  const ExitGuard guard;
-  PyEval_RestoreThread(state);
-}
-
 // 0 in a program that has not imported the module.
 uint64_t running_greenlet() {
   static PyObject* const module_name = own(PyUnicode_InternFromString("greenlet")).release();
@@ -47,6 +42,11 @@ bool is_lazy(PyObject* result) {
 }
 
 }  // namespace
+
+[[gnu::noinline]] void restore_thread(PyThreadState* state) {
+  const ExitGuard guard;
+  PyEval_RestoreThread(state);
+}
 
 Released::Released(const std::atomic<bool>* closed)
     : closed_(closed),

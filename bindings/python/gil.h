@@ -84,6 +84,14 @@ void with_gil(const auto& call) {
 // Unlike without_gil, it runs no signal handlers, which would have nowhere to raise. `call` must not throw.
 void deaf_without_gil(const std::function<void()>& call) noexcept;
 
+// PyEval_RestoreThread, but a thread that an exiting interpreter would end sleeps for good.
+void restore_thread(PyThreadState* state);
+
+// From then on no other thread gets the GIL.
+inline bool is_exiting() {
+  return Py_IsInitialized() == 0;
+}
+
 uint64_t fork_count();  // it rises in each child
 
 // Calls Python code from inside with_gil. TypeError if it only returns something that would do the work

@@ -45,11 +45,6 @@ std::optional<Error> close_without_signals(Database& copy) noexcept {
   }
 }
 
-// From then on no other thread gets the GIL.
-bool is_exiting() {
-  return Py_IsInitialized() == 0;
-}
-
 // Python lists its threads from the newest to the oldest.
 bool is_main_thread() {
   return PyThreadState_Next(PyThreadState_Get()) == nullptr;

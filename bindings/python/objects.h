@@ -1,11 +1,13 @@
 // The C++ halves of the Python classes.
 //
 // The engine lets one thread at a time use a transaction and its cursors. The GIL sees to that, because
-// a transaction is taken out of Python's reach, and its cursors are closed, before the GIL is released.
+// a transaction is taken out of Python's reach, and its cursors are closed, before the GIL is released. Only a
+// read that waits for the disk does otherwise, and that holds the transaction's Turn.
 #pragma once
 
 #include <list>
 
+#include "python/disk_waits.h"
 #include "python/handle.h"
 
 namespace wharf::python {
@@ -14,19 +16,32 @@ struct CursorObject;
 
 // A Snapshot or a Transaction.
 struct TransactionObject {
-  ~TransactionObject() { end(); }
+  ~TransactionObject();
 
-  Snapshot& reading() const {
+  void await_turn() {
+    if (!turn.await()) fail_ended();
+  }
+  // Run no Python code between these and the use of their results.
+  Snapshot& reading() {
+    await_turn();
     if (reader == nullptr) fail_ended();
     return *reader;
   }
-  Transaction& writing() const {
+  Transaction& writing() {
+    await_turn();
     if (writer == nullptr) fail_ended();
     return *writer;
+  }
+  // Returns `call(reading())`, which may release the GIL.
+  auto read(const auto& call) {
+    Snapshot& from = reading();
+    const Reading under_way(turn);
+    return call(from);
   }
   void end() noexcept;
   [[noreturn]] static void fail_ended();
 
+  Turn turn;
   Snapshot* reader = nullptr;
   Transaction* writer = nullptr;
   bool in_update = false;
@@ -40,9 +55,17 @@ struct CursorObject {
   enum class Next { start, current, step };  // what iteration does before it yields
 
   ~CursorObject();
+  TransactionObject& transaction() const { return Object<TransactionObject>::of(owner.get()); }
   Cursor& open() {
+    transaction().await_turn();
     if (!cursor) TransactionObject::fail_ended();
     return *cursor;
+  }
+  // Returns `call(open())`, which may release the GIL.
+  auto read(const auto& call) {
+    Cursor& from = open();
+    const Reading under_way(transaction().turn);
+    return call(from);
   }
 
   Ref owner;  // so that `for row in db.snapshot().scan(table)` works

@@ -77,19 +77,6 @@ inline Ref to_bytes(Bytes bytes) {
   return own(PyBytes_FromStringAndSize(bytes.data(), std::ssize(bytes)));
 }
 
-// Receives a value from the engine straight into a new bytes object.
-class NewBytes final : public ValueSink {
- public:
-  char* allocate(size_t bytes) override {
-    object_ = own(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(bytes)));
-    return PyBytes_AS_STRING(object_.get());
-  }
-  Ref take() { return std::move(object_); }
-
- private:
-  Ref object_;
-};
-
 // Names are any bytes to the engine, so those that are not UTF-8 get surrogate escapes, as paths do.
 Ref to_str(std::string_view text);
 std::string text_of(PyObject* object);

@@ -13,18 +13,20 @@ PyTypeObject* transaction_type;
 Ref get(TransactionObject& self, const Arguments& arguments) {
   const auto [table, key, fallback] = arguments.match({"table", "key", "default"}, 2);
   const BytesArgument key_bytes(key);
+  const Table from = table_of(table);
   NewBytes value;
-  return self.reading().get_into(table_of(table), key_bytes, value) ? value.take() : share(fallback);
+  const bool found = self.read([&](Snapshot& reader) { return reader.get_into(from, key_bytes, value); });
+  return found ? value.take() : share(fallback);
 }
 
 Ref find_table(TransactionObject& self, const Arguments& arguments) {
   const std::string name = text_of(arguments.match({"name"})[0]);
-  const std::optional<Table> table = self.reading().find_table(name);
+  const std::optional<Table> table = self.read([&](Snapshot& reader) { return reader.find_table(name); });
   return table ? to_int(table->id) : none();
 }
 
 Ref table_names(TransactionObject& self) {
-  return to_python(self.reading().table_names());
+  return to_python(self.read([](Snapshot& reader) { return reader.table_names(); }));
 }
 
 Ref position(TransactionObject& self) {
@@ -32,7 +34,7 @@ Ref position(TransactionObject& self) {
 }
 
 Ref close(TransactionObject& self) {
-  if (self.writer != nullptr) self.writer->rollback();
+  if (self.turn.await() && self.writer != nullptr) self.writer->rollback();
   self.end();
   return none();
 }
@@ -109,13 +111,22 @@ Ref commit_deferred(TransactionObject& self) {
 
 Ref exit_transaction(TransactionObject& self, const Arguments& arguments) {
   const bool raised = arguments.match({"type", "value", "traceback"})[0] != Py_None;
+  std::ignore = self.turn.await();  // meanwhile another thread may end it
   if (!raised && self.writer != nullptr) commit(self);
   return close(self);
 }
 
 }  // namespace
 
+// Whatever has not ended is abandoned.
+TransactionObject::~TransactionObject() {
+  end();
+  std::construct_at(&snapshot);
+  std::construct_at(&transaction);
+}
+
 void TransactionObject::end() noexcept {
+  if (!turn.await()) return;
   for (CursorObject* cursor : cursors) cursor->cursor.reset();
   reader = writer = nullptr;
   snapshot.reset();

@@ -1,0 +1,81 @@
+#include "python/disk_waits.h"
+
+#include <sys/uio.h>
+
+#include <thread>
+
+// The linker's --wrap gives these their meaning.
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" ssize_t __real_pread(int descriptor, void* into, size_t bytes, off_t offset);
+extern "C" ssize_t __wrap_pread(int descriptor, void* into, size_t bytes, off_t offset) {
+  return wharf::python::Reading::read(descriptor, into, bytes, offset);
+}
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
+
+namespace wharf::python {
+namespace {
+
+constexpr auto turn_check_interval = std::chrono::microseconds(200);
+
+thread_local Reading* under_way = nullptr;
+
+bool has_other_threads() {
+  PyThreadState* const own = PyThreadState_Get();
+  return PyThreadState_Next(own) != nullptr ||
+         PyInterpreterState_ThreadHead(PyThreadState_GetInterpreter(own)) != own;
+}
+
+}  // namespace
+
+bool Turn::wait_until_free() noexcept {
+  ++waiters_;
+  while (is_taken_ && forks_ == fork_count() && !is_exiting())
+    deaf_without_gil([] { std::this_thread::sleep_for(turn_check_interval); });
+  --waiters_;
+  return !is_taken_;
+}
+
+Reading::Reading(Turn& turn) : turn_(turn) {
+  under_way = this;
+}
+
+Reading::~Reading() {
+  under_way = nullptr;
+  if (saved_ == nullptr) return;
+  restore_thread(saved_);
+  turn_.is_taken_ = false;
+}
+
+bool Reading::has_released_gil() {
+  return under_way != nullptr && under_way->saved_ != nullptr;
+}
+
+// A waiter would starve if it got the GIL only while the turn was taken again.
+bool Reading::may_release_gil() const {
+  return saved_ == nullptr && turn_.waiters_ == 0 && has_other_threads();
+}
+
+void Reading::release_gil() {
+  turn_.is_taken_ = true;
+  turn_.forks_ = fork_count();
+  saved_ = PyEval_SaveThread();
+}
+
+// Where the file system cannot say whether a read would wait, the GIL is kept.
+ssize_t Reading::read(int descriptor, void* into, size_t bytes, off_t offset) {
+  if (under_way != nullptr && under_way->may_release_gil()) {
+    const iovec buffer{into, bytes};
+    const ssize_t cached = preadv2(descriptor, &buffer, 1, offset, RWF_NOWAIT);
+    if (cached == static_cast<ssize_t>(bytes)) return cached;
+    if (cached >= 0 || errno == EAGAIN) under_way->release_gil();
+  }
+  return __real_pread(descriptor, into, bytes, offset);
+}
+
+char* NewBytes::allocate(size_t bytes) {
+  if (Reading::has_released_gil()) return copy_.emplace(bytes, '\0').data();
+  object_ = own(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(bytes)));
+  return PyBytes_AS_STRING(object_.get());
+}
+
+}  // namespace wharf::python

@@ -1,0 +1,181 @@
+"""Reads that wait for the disk, beside other threads."""
+import os
+import random
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import wharf
+
+ROWS = 4000
+PATIENCE = 60
+
+
+def key_of(row):
+    return b"%08d" % row
+
+
+def value_of(row):
+    return key_of(row) * (100 if row % 10 else 2000)
+
+
+class ColdReads(unittest.TestCase):
+    def setUp(self):
+        # In the build's folder, since the temporary one may be memory.
+        folder = tempfile.TemporaryDirectory(dir=Path(wharf.__file__).parents[2])
+        self.addCleanup(folder.cleanup)
+        self.path = Path(folder.name) / "test.db"
+        with wharf.open(self.path) as db:
+            db.bulk_load(db.table("t"), ((key_of(row), value_of(row)) for row in range(ROWS)))
+        self.file = os.open(self.path, os.O_RDONLY)
+        self.addCleanup(os.close, self.file)
+        if not any(self.would_wait() for _ in range(100)):
+            self.skipTest("this file system does not say when a read would wait")
+        self.db = wharf.open(self.path)
+        self.addCleanup(self.db.close)
+        self.table = self.db.table("t")
+
+    def evict(self):
+        os.posix_fadvise(self.file, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def would_wait(self):
+        self.evict()
+        try:
+            os.preadv(self.file, [bytearray(1)], 1 << 20, os.RWF_NOWAIT)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+        return False
+
+    def repeat_in_background(self, step):
+        done = threading.Event()
+
+        def repeat():
+            while not done.wait(0.0001):
+                step()
+
+        thread = threading.Thread(target=repeat)
+        thread.start()
+        self.addCleanup(thread.join)
+        self.addCleanup(done.set)
+
+    def count_ticks(self):
+        """Another thread adds to the list, but only when this one releases the GIL."""
+        self.addCleanup(sys.setswitchinterval, sys.getswitchinterval())
+        sys.setswitchinterval(1000)
+        ticks: list[None] = []
+        self.repeat_in_background(lambda: ticks.append(None))
+        return ticks
+
+    def test_other_threads_run_during_them(self):
+        ticks = self.count_ticks()
+        for read in (
+            lambda snapshot, key: snapshot.get(self.table, key),
+            lambda snapshot, key: snapshot.scan(self.table).seek(key),
+            lambda snapshot, key: next(snapshot.scan(self.table, begin=key)),
+        ):
+            deadline = time.monotonic() + PATIENCE
+            while True:
+                with wharf.open(self.path) as db, db.snapshot() as snapshot:
+                    self.evict()
+                    before = len(ticks)
+                    for row in range(0, ROWS, 100):
+                        self.assertTrue(read(snapshot, key_of(row)))
+                    if len(ticks) > before:
+                        break
+                self.assertLess(time.monotonic(), deadline)
+
+    def test_threads_that_share_a_snapshot_get_the_right_rows(self):
+        self.repeat_in_background(self.evict)
+        snapshot = self.db.snapshot()
+        shared = snapshot.scan(self.table)
+
+        def work(seed):
+            rows = []
+            for key, value in shared:
+                self.assertEqual(value, value_of(int(key)))
+                rows.append(int(key))
+                row = random.randrange(ROWS)
+                if seed % 2:
+                    self.assertEqual(snapshot.get(self.table, key_of(row)), value_of(row))
+                else:
+                    self.assertEqual(next(snapshot.scan(self.table, key_of(row)))[1], value_of(row))
+            return rows
+
+        with ThreadPoolExecutor(4) as pool:
+            self.assertEqual(sorted(sum(pool.map(work, range(4)), [])), list(range(ROWS)))
+
+    def read_until_ended(self, reader, started):
+        with self.assertRaises(wharf.InvalidArgumentError):
+            while True:
+                row = random.randrange(ROWS)
+                self.evict()
+                started.set()
+                self.assertEqual(reader.get(self.table, key_of(row)), value_of(row))
+
+    def test_another_thread_may_end_the_transaction(self):
+        with ThreadPoolExecutor(1) as pool:
+            readers = []
+
+            def share(reader):
+                started = threading.Event()
+                readers.append(pool.submit(self.read_until_ended, reader, started))
+                self.assertTrue(started.wait(PATIENCE))
+
+            for _ in range(20):
+                self.db.update(share)
+                for begin in (self.db.snapshot, self.db.begin):
+                    with begin() as reader:
+                        share(reader)
+            for reader in readers:
+                reader.result()
+
+    def test_a_forked_child_does_not_wait_for_a_read_of_its_parents(self):
+        snapshot = self.db.snapshot()
+        started = threading.Event()
+        with ThreadPoolExecutor(1) as pool, snapshot:
+            reader = pool.submit(self.read_until_ended, snapshot, started)
+            for _ in range(20):
+                started.clear()
+                self.assertTrue(started.wait(PATIENCE))
+                if (child := os.fork()) == 0:
+                    try:
+                        snapshot.close()
+                        snapshot.get(self.table, key_of(0))
+                    except wharf.InvalidArgumentError:
+                        os._exit(0)
+                    finally:
+                        os._exit(1)
+                self.assertEqual(os.waitpid(child, 0)[1], 0)
+        reader.result()
+
+    def test_the_interpreter_may_exit_during_one(self):
+        program = f"""
+import os, random, sys, threading, wharf
+db = wharf.open(sys.argv[1])
+snapshot, table, file = db.snapshot(), db.table("t"), os.open(sys.argv[1], os.O_RDONLY)
+class Closer:
+    def __init__(self): self.snapshot, self.cursor = snapshot, snapshot.scan(table)
+    def __del__(self): del self.cursor; self.snapshot.close()
+sys.closer = Closer()
+started = threading.Event()
+def read():
+    while True:
+        os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+        started.set()
+        for _ in range(100): snapshot.get(table, b"%08d" % random.randrange({ROWS}))
+threading.Thread(target=read, daemon=True).start()
+started.wait()
+"""
+        command = [sys.executable, "-c", program, str(self.path)]
+        for _ in range(10):
+            ended = subprocess.run(command, capture_output=True, timeout=PATIENCE)
+            self.assertEqual((ended.returncode, ended.stderr), (0, b""))
+
+
+if __name__ == "__main__":
+    unittest.main()
