@@ -197,6 +197,31 @@ TEST_F(Compact, BesideAnotherHandleGivesTheSpaceBackAndLeavesTheTruncateToTheLas
   expect_intact();
 }
 
+// Such as another closer, which is a user while it checkpoints.
+TEST_F(Compact, TheLastCloserShortensTheFileOnceAPassingUserHasGone) {
+  EXPECT_TRUE(Child([&] { run(); }).succeeds());
+  Child visitor([&] {
+    raise(SIGSTOP);
+    const Database database = Database::open(path(), options_);
+    raise(SIGSTOP);
+    raise(SIGKILL);
+  });
+  ASSERT_TRUE(visitor.stops());
+  int moves = 0;
+  instrumented::on_step([&](std::string_view step) {
+    if (moves == 2 || !step.starts_with(moves == 0 ? "compact.looks_for_others" : "close.")) return;
+    visitor.resume();
+    EXPECT_TRUE(++moves == 1 ? visitor.stops() : visitor.is_killed());
+  });
+  db().close();
+  instrumented::on_step(nullptr);
+  EXPECT_EQ(moves, 2);
+  EXPECT_LT(fs::file_size(path()), size_before_ / 2);
+  EXPECT_FALSE(fs::exists(path() + "-wal"));
+  reopen();
+  expect_intact();
+}
+
 TEST_F(Compact, ANewcomersCommitsGoOnWhileItIsPausedBeforeTheTruncateAndOutlastThat) {
   const auto compactor = stop_lone_compactor_at("compact.before_truncate");
   bulk_load("meanwhile", 20);
