@@ -13,17 +13,6 @@ struct Ending {
   platform::Atomic<uint32_t> is_over{};
 };
 
-std::unique_ptr<txn::Engine> open_engine(const Location& location, const Options& options) {
-  std::unique_ptr<txn::Engine> engine;
-  const auto open = [&] { engine = std::make_unique<txn::Engine>(location, options); };
-  if (const std::optional<Error> error = caught(open, Errc::no_space)) {
-    bool has_shed = false;
-    if (!options.read_only) succeeds([&] { has_shed = txn::shed_free_pages(location, options); });
-    has_shed ? open() : throw Error(*error);
-  }
-  return engine;
-}
-
 std::unique_ptr<txn::Engine> open_in_child(const Location& home, const Options& options) {
   try {
     return std::make_unique<txn::Engine>(home, options);
@@ -87,7 +76,7 @@ struct Database::State::Attached {
 
 Database::State::State(const Location& location, const Options& options)
     : home_(location), reopen_options_(options) {
-  auto engine = open_engine(location, options);
+  auto engine = txn::open_making_room(location, options);
   home_ = Location(engine->pager().files().main());
   home_.path = platform::keep_across_forks(home_.path);
   reopen_options_.create = false;

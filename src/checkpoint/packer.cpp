@@ -16,7 +16,6 @@ constexpr int rounds_max = 7;      // of moving. Sweeps may undo some of each
 constexpr int sliding_rounds = 4;  // the first. What slides may go up past the end, and come down in the next
 constexpr uint32_t slack_share = 32;  // of the blocks in use: so many may stay free below the end
 constexpr uint32_t slack_images = 2;
-constexpr uint32_t side_segments = 8;  // of the log and the staging space, with two to spare
 constexpr uint32_t sheets_per_piece_min = 512;
 constexpr uint32_t segment_bytes_per_root = 1024;  // far more than its record takes
 
@@ -268,17 +267,19 @@ void Packer::move_rounds(std::optional<uint32_t> goal) {
 }
 
 void Packer::shed(std::vector<uint32_t> groups) {
-  tools_.alone = true;
   const SessionHeader& header = region_.header();
-  const uint32_t wanted =
+  uint32_t wanted =
       grid().blocks_for(Region::fixed_bytes(header) + uint64_t{side_segments} * header.segment_bytes);
   uint32_t goal = 0;
   with_piece([&](Piece& piece) {
+    const uint64_t kept = blocks_to_keep(region_, piece.root());
+    wanted += kept - std::min<uint64_t>(kept, file_blocks());  // a restored file lacks its reserve
     goal = piece.root().end - std::min(piece.root().end, wanted);
     std::erase_if(groups, [&](uint32_t group) {
       return group >= groups_of(piece) || piece.map().line(group).image.page_count() != grid().group_pages;
     });
   });
+  std::ranges::reverse(groups);  // a compaction will move rows into the low ones
   groups.resize(std::min<size_t>(groups.size(), wanted / grid().group_pages + 1));
   change_groups(Change::drop, groups);
   reached("open.shed_groups");

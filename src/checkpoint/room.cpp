@@ -210,6 +210,11 @@ bool should_empty(const Log& log) {
   return spans.size() * segment_bytes - used > std::max(used, unused_segments_max * segment_bytes);
 }
 
+void require_side_room(const Log& log) {
+  if (log.file().disk_room() >= uint64_t{side_segments} * log.region().header().segment_bytes) return;
+  if (log.segments().can_open_for_commits()) log.region().allocate_staging(0);
+}
+
 // A commit may have gone by the words as they were. After the fence it is either in the page count, or starts
 // again.
 void lower_room(const Region& region, const Root& root, const std::function<PageId()>& page_count) {

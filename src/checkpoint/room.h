@@ -32,6 +32,9 @@
 
 namespace wharf {
 
+// What the side files need beside the fixed part of "-shm": the log and the staging space, with two to spare.
+inline constexpr uint32_t side_segments = 8;
+
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
 // Again, if it is still alone, has no log, and has made pieces.
@@ -40,6 +43,8 @@ void recover_room_alone(const Region& region, const platform::File& file, const 
 // the opener should checkpoint alone: they lack it, or the log is mostly the unused ends of segments, as when one
 // session after another commits a little and dies.
 bool should_empty(const Log& log);
+// For the first opener of a closed file. If the disk is nearly full, allocates that room or throws Errc::no_space.
+void require_side_room(const Log& log);
 // For a compaction that holds the fence, and has that root: asks only for what it and the pages below the page
 // count need. `page_count` gives that after every commit that has been ordered.
 void lower_room(const Region& region, const Root& root, const std::function<PageId()>& page_count);

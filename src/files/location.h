@@ -22,7 +22,12 @@ struct Location {
 
   platform::Path path;
   std::optional<Fingerprint> only;
-  bool to_shed = false;  // see txn/shedding.h
+  // See txn/shedding.h.
+  enum class Way {
+    usual,
+    with_room,  // a first opener of a closed file gives Errc::no_space unless a commit would have room too
+    in_memory,  // alone with a closed file, which it may change, and with no side files on the disk
+  } way = Way::usual;
 };
 
 }  // namespace wharf

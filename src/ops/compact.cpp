@@ -12,6 +12,8 @@
 //  7. Wait for writers that are late with old bytes. Then punch out the end of the file, and fill the other
 //     free blocks with zeros.
 //  8. Shorten the file. Nobody can go around the end of a file, so beside other handles that is left to the last close.
+#include "ops/compact.h"
+
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
@@ -73,6 +75,7 @@ class Compaction {
     }
 
     meter_.begin("packing", 0);
+    if (pager_.files().is_in_memory()) pager_.checkpoint(pager_.deadline());  // its close makes none
     packer_.lower_room();
     packer_.rewrite_groups();
     packer_.move_down();
@@ -354,6 +357,14 @@ CompactReport compact_database(Database& database, const CompactOptions& options
 }
 
 }  // namespace
+
+CompactReport compact_in_memory(Location location, Options open_options, const CompactOptions& options) {
+  location.way = Location::Way::in_memory;
+  open_options.create = open_options.read_only = false;
+  txn::Engine engine(location, open_options);
+  return Compaction(engine, options).run();
+}
+
 }  // namespace ops
 
 CompactReport compact(Database& database, const CompactOptions& options) {

@@ -4,8 +4,10 @@
 
 #include <deque>
 #include <fstream>
+#include <thread>
 
 #include "operations/fixture.h"
+#include "ops/compact.h"
 #include "pager/pager.h"
 
 namespace wharf::test {
@@ -406,11 +408,11 @@ TEST_F(SmallDisk, ThatIsFullKeepsAReadersSnapshotBesideACompaction) {
 // A closed file that is mostly free pages, with rows at its end.
 class SmallDiskThatIsFull : public SmallDisk {
  protected:
-  void on_full_disk(const std::function<void()>& body) {
+  void on_full_disk(const std::function<void()>& body, uint64_t old_rows = 800) {
     on_disk("size=24m", [&] {
       {
         Database database = open();
-        for (uint64_t row = 0; row < 800; ++row)
+        for (uint64_t row = 0; row < old_rows; ++row)
           put_rows(database, "old", {{key_of(row), patterned(9000, row)}});
         put_rows(database, "above", numbered_rows(1000, 100));
         database.update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
@@ -428,6 +430,14 @@ class SmallDiskThatIsFull : public SmallDisk {
     EXPECT_LT(compact(database, {.pace = full_speed}).file_bytes_after, size_before_ / 2);
     EXPECT_TRUE(contents_of(database.snapshot()) == before_);
     overwrite(database, 0);
+  }
+
+  void free_some(uint64_t bytes) const {
+    fs::resize_file(dir_.file("other"), fs::file_size(dir_.file("other")) - bytes);
+  }
+
+  void expect_rows_as_before() const {
+    EXPECT_TRUE(contents_of(path_, {.read_only = true, .read_alone_if_full = true}) == before_);
   }
 
   Contents before_;
@@ -452,6 +462,91 @@ TEST_F(SmallDiskThatIsFull, KeepsItsRowsWhereverOpenersDieInMakingThatRoom) {
     }
     expect_compaction();
   });
+}
+
+TEST_F(SmallDiskThatIsFull, GetsRoomForTheLogTooIfTheIndexFits) {
+  on_full_disk([&] {
+    const SessionHeader header{.page_bytes = options_.geometry.page_bytes,
+                               .segment_bytes = options_.geometry.segment_bytes,
+                               .index_buckets = options_.geometry.index_buckets};
+    free_some(Region::fixed_bytes(header) + header.segment_bytes);
+    expect_compaction();
+  });
+}
+
+TEST_F(SmallDiskThatIsFull, GetsThatRoomFromARestoredFile) {
+  on_full_disk([&] {
+    fs::remove(dir_.file("other"));
+    Database database = open();
+    backup(database, dir_.file("backup"), {.pace = full_speed});
+    database.close();
+    restore({dir_.file("backup")}, path_, {.replace = true});
+    fill_disk();
+    expect_compaction();
+  });
+}
+
+TEST_F(SmallDiskThatIsFull, LetsAnOpenerWaitForAnotherWhoIsMakingRoom) {
+  on_full_disk([&] {
+    Child late([&] {
+      instrumented::on_step([stops = 0](std::string_view step) mutable {
+        if (stops < 2 && step == (stops == 0 ? "close.withdrawn" : "open.waits_for_room"))
+          ++stops, raise(SIGSTOP);
+      });
+      overwrite(open(), 0);
+    });
+    ASSERT_TRUE(late.stops());  // it has found no room
+    const auto early = stop_child_at("open.shed_groups", [&] { open(); });
+    late.resume();
+    ASSERT_TRUE(late.stops());
+    early->resume();
+    late.resume();
+    EXPECT_TRUE(late.succeeds());
+    EXPECT_TRUE(early->succeeds());
+  });
+}
+
+TEST_F(SmallDiskThatIsFull, KeepsTheTicketsOfADatabaseThatMadeRoom) {
+  on_full_disk([&] {
+    fs::remove(dir_.file("other"));
+    const Ticket ticket = open().update_deferred([](Transaction& txn) { txn.create_table("new"); });
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));  // so that the file's time of change moves
+    fill_disk();
+    overwrite(open(), 0);
+    EXPECT_TRUE(open().poll(ticket));
+  });
+}
+
+// Its free pages are fewer than the side files need. Each process but the last dies on the way.
+TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
+  const auto body = [&] {
+    const auto has_erased_bytes = [&] {
+      const std::string file = read_file(path_);
+      for (uint64_t row = 0; row < 50; ++row) {
+        if (file.find(patterned(9000, row).substr(8900, 24)) != std::string::npos) return true;
+      }
+      return false;
+    };
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::no_space));
+    EXPECT_TRUE(has_erased_bytes());
+    const auto run = [&] { return ops::compact_in_memory(path_, options_, {.pace = full_speed}); };
+    for (int steps = 1; steps < 2000; steps += 1 + steps / 4) {
+      ASSERT_TRUE(Child([&] {
+                    instrumented::on_step([left = steps](std::string_view) mutable {
+                      if (--left == 0) raise(SIGKILL);
+                    });
+                    run();
+                    raise(SIGKILL);
+                  }).is_killed());
+      expect_rows_as_before();
+    }
+    EXPECT_LT(run().file_bytes_after, size_before_ - (400 << 10));
+    EXPECT_FALSE(fs::exists(path_ + "-wal"));
+    EXPECT_FALSE(has_erased_bytes());
+    expect_rows_as_before();
+    fs::remove(dir_.file("other"));
+  };
+  on_full_disk(body, 50);
 }
 
 // The stored ones are single pages, so the gap fits best.

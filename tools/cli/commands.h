@@ -33,7 +33,9 @@ class Program {
                 std::function<Exit()> run, bool with_database = true);
 
   const std::string& path() const { return path_; }
+  Options options(Use use) const;
   Database open(Use use) const;
+  void let_go() const { opened_.clear(); }           // closes what that gave, and reports no failure
   void check_output(const std::string& name) const;  // refuses a file of the database
 
   int run(int argument_count, char** arguments);

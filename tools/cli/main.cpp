@@ -114,14 +114,17 @@ std::optional<Program::FileId> Program::file_at_path() const {
   return FileId(status.st_dev, status.st_ino);
 }
 
+Options Program::options(Use use) const {
+  return {.create = use == Use::create,
+          .read_only = use == Use::read || use == Use::follow,
+          .timeout = duration_of(timeout_seconds_),
+          .interrupted = stop_requested,
+          .read_alone_if_full = use != Use::follow};
+}
+
 Database Program::open(Use use) const {
-  const bool writes = use != Use::read && use != Use::follow;
-  opened_to_write_ |= writes;
-  opened_.emplace_back(Database::open(path_, {.create = use == Use::create,
-                                              .read_only = !writes,
-                                              .timeout = duration_of(timeout_seconds_),
-                                              .interrupted = stop_requested,
-                                              .read_alone_if_full = use != Use::follow}));
+  opened_to_write_ |= !options(use).read_only;
+  opened_.emplace_back(Database::open(path_, options(use)));
   if (opened_.size() == 1) opened_file_ = file_at_path();
   return opened_.back();
 }

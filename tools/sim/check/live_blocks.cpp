@@ -50,17 +50,19 @@ std::optional<std::string> LiveBlocks::owner(const StoredFile& main_file, const 
   const uint64_t page_bytes = peek<Identity>(main_file, 0).page_bytes;
   const auto closed = peek<Mark>(main_file, ClosedMark::offset);
   const auto in_use = peek<Mark>(main_file, InUseMark::offset);
-  if (closed.number == 0 || shared_file == nullptr || offset + size <= page_bytes) return std::nullopt;
+  if (closed.number == 0 || offset + size <= page_bytes) return std::nullopt;
   const auto hits = [&](const Reach& reach) {
     const auto block = reach.blocks.lower_bound(offset / page_bytes);
     return block != reach.blocks.end() && *block * page_bytes < offset + size;
   };
 
   constexpr uint64_t state = offsetof(SharedState, reset.root);
-  const auto newest = peek<Pair<>>(*shared_file, state + offsetof(RootState, newest));
+  const auto newest =
+      shared_file == nullptr ? Pair<>{} : peek<Pair<>>(*shared_file, state + offsetof(RootState, newest));
   const RootRef marked = closed.number >= in_use.number ? closed.root : in_use.root;
   if ((closed.number >= in_use.number || marked.serial > newest.key) && hits(reach_of(main_file, marked)))
     return concat("root ", marked.serial, ", which the header names");
+  if (shared_file == nullptr) return std::nullopt;
   // A first opener that failed has left that state, and another has shed pages since.
   if (closed.number >= in_use.number && marked.serial > newest.key &&
       peek<SessionHeader>(*shared_file, 0).session == 0)
