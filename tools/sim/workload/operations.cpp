@@ -49,8 +49,16 @@ void Operations::back_up() {
   if (chain.length == chain_length_max) chain = {};
   world_.trace("backs up since ", position_text(chain.next_since));
   const Position floor = world_.history.durable();
-  const BackupInfo info = backup(database_, [&](Bytes bytes) { chain.bytes += bytes; },
-                                 {.since = chain.next_since, .pace = pace});
+  BackupInfo info;
+  if (!unless(Errc::invalid_argument, "which overlapped a bulk load", [&] {
+        info = backup(database_, [&](Bytes bytes) { chain.bytes += bytes; },
+                      {.since = chain.next_since, .pace = pace});
+      })) {
+    if (chain.epoch == world_.history.epoch())
+      world_.violate("an increment was refused in its base's session");
+    return;
+  }
+  chain.epoch = world_.history.epoch();
   world_.backups.records.emplace(info.position, &note_durable_snapshot(info.position, floor));
   world_.count("", chain.length == 0 ? "full_backups" : "increments");
   chain.next_since = info.next_since;
