@@ -16,6 +16,8 @@
 // round-N/client-C-LIFE    one client, from a start of its process to its death
 //   call TIME KIND, and then: return TIME | fail TIME CODE MESSAGE
 //   handle OPENED TIMEOUT        the handle that later calls use
+//   holds TIME | keeps           the call sets pages aside; it could not let go of them
+//   awaits TIME                  a compaction begins to wait for such pages
 //   attempt ID POSITION          a snapshot, or one run of a transaction's body
 //   read FIRST LAST (KEY VALUE)* every row from FIRST to LAST, both included
 //   put KEY VALUE BEFORE | clear FIRST LAST | add KEY AMOUNT
@@ -39,6 +41,8 @@ using Nanos = int64_t;
 
 inline constexpr Nanos millisecond = 1'000'000;
 inline constexpr Nanos second = 1000 * millisecond;
+
+inline constexpr Nanos compaction_wait = 100 * millisecond;
 
 inline constexpr Value absent = 0;  // a put of this erases
 inline constexpr Value unread = 1;  // BEFORE of a blind write

@@ -27,7 +27,11 @@ void HoldUps::at_step(std::string_view step) {
   } else if (step == "checkpoint.waits_for_truncate" || step == "commit.waits_for_truncate") {
     truncate_awaited_at_ = world_.now();
   } else if (step == "txn.leaked_root") {
-    leaked_at_ = world_.now();
+    building_leak_.insert(self);
+  } else if (step == "commit.before_order") {
+    if (building_leak_.erase(self) != 0) ordering_leak_.insert(self);
+  } else if (step == "commit.after_order" || step == "log.displaced") {
+    if (ordering_leak_.erase(self) != 0 && step != "log.displaced") leaked_at_.push_back(world_.now());
   }
 }
 
@@ -36,6 +40,12 @@ void HoldUps::end_action() {
   holders_.erase(self);
   met_holder_.erase(self);
   cannot_punch_.erase(self);
+  building_leak_.erase(self);
+}
+
+// One that is paused or was killed at its swap may have made it.
+size_t HoldUps::leaks_since(Nanos time) const {
+  return ordering_leak_.size() + std::ranges::count_if(leaked_at_, [&](Nanos at) { return at >= time; });
 }
 
 bool HoldUps::met_held_pages() const {

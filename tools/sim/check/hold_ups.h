@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "machine/scheduler.h"
 
@@ -26,8 +27,8 @@ class HoldUps {
   // For a process that has announced a truncate: it holds up only handles that came after this time.
   std::optional<Nanos> alone_at(const Process& process) const;
   bool truncate_was_awaited_since(Nanos time) const { return truncate_awaited_at_ >= time; }
-  // By a table that could not be read, which the choice txn.passes_layer stands for.
-  bool pages_were_leaked_since(Nanos time) const { return leaked_at_ && *leaked_at_ >= time; }
+  // Commits that raised leaks_version for a table that could not be read, which the choice txn.passes_layer stands for.
+  size_t leaks_since(Nanos time) const;
 
  private:
   World& world_;
@@ -37,7 +38,8 @@ class HoldUps {
   std::set<const Thread*> cannot_punch_;
   std::map<const Process*, Nanos> alone_at_;
   Nanos truncate_awaited_at_ = 0;
-  std::optional<Nanos> leaked_at_;
+  std::set<const Thread*> building_leak_, ordering_leak_;
+  std::vector<Nanos> leaked_at_;
 };
 
 }  // namespace wharf::sim

@@ -27,9 +27,10 @@ bool held_up_by_truncate(const World& world, const Attempt& attempt) {
          world.injector.truncate_paused_since(attempt.start, world.scheduler.process().attached_at);
 }
 
+// It gives up after three rounds, each of which must have met a new leak.
 bool compaction_met_leaks(const World& world, const Error& error, const Attempt& attempt) {
   return std::string_view(error.what()).find("pages keep being lost") != std::string_view::npos &&
-         world.hold_ups.pages_were_leaked_since(attempt.start);
+         world.hold_ups.leaks_since(attempt.start) >= 3;
 }
 
 bool excused(const World& world, const Error& error, const Attempt& attempt) {

@@ -108,6 +108,12 @@ class ClientReader {
       call.time.end = seen(fields.time());
       call.error = fields.word();
       call.message = fields.rest();
+    } else if (event == "holds") {
+      if (Nanos& from = history_.calls.back().holds_from; from == 0) from = fields.time();
+    } else if (event == "keeps") {
+      history_.calls.back().keeps_pages = true;
+    } else if (event == "awaits") {
+      history_.calls.back().awaits_from = fields.time();
     } else if (event == "attempt") {
       if (attempt_ != nullptr) attempt_->rerun = true;
       const uint64_t id = fields.number();

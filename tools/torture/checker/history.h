@@ -28,7 +28,9 @@ struct Call {
   std::string message;
   Nanos handle_opened = 0;
   Nanos timeout = 0;
-  bool beside_deferred = false;  // its handle may have had a deferred commit pending
+  Nanos holds_from = 0, awaits_from = 0;  // pages set aside; 0 if it never does
+  bool keeps_pages = false;               // after its end
+  bool beside_deferred = false;           // its handle may have had a deferred commit pending
 
   uint32_t process() const { return client / clients_per_process; }
   bool succeeded() const { return came_back && error.empty(); }

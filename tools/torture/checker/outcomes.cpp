@@ -149,11 +149,22 @@ void check_echoes(const History& history, const Attempt& attempt, Verdict& verdi
   }
 }
 
-bool has_cause(const Call& call) {
+// Another call must have had pages aside while the compaction waited. A killed process's locks outlast it a little.
+bool met_held_pages(const History& history, const Call& compaction) {
+  return compaction.awaits_from != 0 && compaction.awaits_from + compaction_wait <= compaction.time.end &&
+         std::ranges::any_of(history.calls, [&](const Call& other) {
+           return &other != &compaction && other.holds_from != 0 && other.holds_from <= compaction.time.end &&
+                  (other.keeps_pages ||
+                   other.time.end >= compaction.awaits_from - (other.came_back ? 0 : second));
+         });
+}
+
+bool has_cause(const History& history, const Call& call) {
+  if (call.error == "busy" && call.message.find("but for the pages held") != std::string::npos)
+    return met_held_pages(history, call);
   if (call.error == "conflict") return call.kind == "begin";
   const bool timed_out = call.time.end - call.time.begin >= call.timeout;
-  if (call.error == "outcome_unknown")
-    return timed_out && (call.commits() || call.compacts() || call.kind == "wait");
+  if (call.error == "outcome_unknown") return timed_out && (call.commits() || call.kind == "wait");
   return call.error.empty() || (call.error == "busy" && timed_out);
 }
 
@@ -162,10 +173,12 @@ void check_errors(const History& history, Verdict& verdict) {
     if (call.succeeded() && call.kind == "backup") ++verdict.totals["backups"];
     if (call.succeeded() && call.compacts()) ++verdict.totals["compactions"];
     if (!call.error.empty()) ++verdict.totals[call.error];
-    verdict.expect(call.kind == "reread" ? promise::long_reader : promise::errors, has_cause(call), [&] {
-      return fmt::format("client {}'s {} at {} failed after {} us with {}: {}", call.client, call.kind,
-                         call.time.begin, (call.time.end - call.time.begin) / 1000, call.error, call.message);
-    });
+    verdict.expect(call.kind == "reread" ? promise::long_reader : promise::errors, has_cause(history, call),
+                   [&] {
+                     return fmt::format("client {}'s {} at {} failed after {} us with {}: {}", call.client,
+                                        call.kind, call.time.begin, (call.time.end - call.time.begin) / 1000,
+                                        call.error, call.message);
+                   });
   }
   for (const std::string& crash : history.crashes) {
     verdict.expect(promise::errors, false,

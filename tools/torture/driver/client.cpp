@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/scope_exit.h"
 #include "driver/workload.h"
 #include "platform/instrumented/hooks.h"
 #include "wharf/operations.h"
@@ -24,6 +25,8 @@ constexpr uint64_t file_bytes_to_stop_operating = 128 << 20;
 
 struct ChangeOfMind {};
 
+thread_local Recorder* calling = nullptr;  // while this thread is in a call
+
 class Client {
  public:
   Client(const Settings& settings, Identity identity)
@@ -39,6 +42,8 @@ class Client {
   template <typename Body>
   bool call(std::string_view kind, const Body& body) {
     recorder_.write("call", now(), kind);
+    calling = &recorder_;
+    const wharf::ScopeExit end([]() noexcept { calling = nullptr; });
     try {
       body();
       recorder_.write("return", now());
@@ -196,9 +201,11 @@ class Client {
 
   static void compact(wharf::Database& database, bool shorten) {
     try {
-      wharf::compact(database, {.snapshot_wait = 100ms, .shorten_file = shorten, .pace = {0}});
-    } catch (const wharf::Error& error) {  // a long reader or a load may outlast that wait
-      if (std::string_view(error.what()).find("or allow a longer wait") == std::string_view::npos) throw;
+      wharf::compact(
+          database,
+          {.snapshot_wait = std::chrono::nanoseconds(compaction_wait), .shorten_file = shorten, .pace = {0}});
+    } catch (const wharf::Error& error) {  // a long reader may outlast that wait
+      if (std::string_view(error.what()).find("no space was given back") == std::string_view::npos) throw;
     }
   }
 
@@ -276,6 +283,13 @@ void run_clients(const Settings& settings, uint32_t round, uint32_t process, uin
     }
     main.call("close", [&] { database.reset(); });
   }
+}
+
+void record_step(std::string_view step) {
+  if (calling == nullptr) return;
+  if (step == "tree.hides_pages") calling->write("holds", now());
+  if (step == "txn.disowns_later") calling->write("keeps");
+  if (step == "compact.awaits_others") calling->write("awaits", now());
 }
 
 }  // namespace torture

@@ -77,7 +77,10 @@ class Supervisor {
     const uint32_t life = ++seats_[index].life;
     seats_[index].process.emplace([&] {
       std::signal(SIGHUP, SIG_IGN);  // stopped processes get one when the shell that started us exits
-      wharf::instrumented::on_step([&](std::string_view step) { traps_.on_step(index, step); });
+      wharf::instrumented::on_step([&](std::string_view step) {
+        record_step(step);
+        traps_.on_step(index, step);
+      });
       run_clients(settings_, round_, index, life);
     });
   }
