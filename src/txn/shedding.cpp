@@ -58,7 +58,7 @@ std::unique_ptr<Engine> open_making_room(const Location& location, const Options
     if (!is_taken || deadline.passed()) return std::make_unique<Engine>(location, options);
     reached("open.waits_for_room");
     deadline.check_interrupted(location.path, "room");
-    platform::sleep_for(deadline.nap(platform::random_u64() % nap_max));
+    platform::sleep_for(deadline.nap(static_cast<platform::Nanos>(platform::random_u64() % nap_max)));
   }
 }
 

@@ -107,7 +107,7 @@ case $2 in
     doctor 'only-overlap-conflicts' 'round-0/client-*' '$1 == "return" { $1 = "fail"; $3 = "conflict" } 1'
     doctor exclusive-runs-alone 'round-0/client-*' '$3 == "begin" { $3 = "exclusive" } 1'
     doctor errors-have-a-cause 'round-0/client-*' '$1 == "return" { $1 = "fail"; $3 = "busy" } 1'
-    doctor errors-have-a-cause 'round-0/client-0-1' '1; $1 == "return" && !done++ { at = $2
+    doctor errors-have-a-cause 'round-0/client-*' '$1 != "keeps"; $1 == "return" && !done++ { at = $2
       print "call", at, "compact"; print "awaits", at "0"; print "fail", at "00", "busy but for the pages held" }'
     doctor log-stays-under 'round-0/client-*' '1; END { print "log 2 1 0 0" }'
     # One more call that never comes back, in a round that goes on for a long time after it.
