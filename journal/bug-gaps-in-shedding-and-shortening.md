@@ -6,10 +6,8 @@
 |---|---|---|---|
 | A restored file with 90 MiB of free pages could not be written or compacted | It had no block for the first root | A restore or an upgrade allocates room for one. A shed also frees as much as the missing reserve will take | `SmallDiskThatIsFull.GetsThatRoomFromARestoredFile` |
 | Of eight workers, two to four got `no_space` while one made room | An opener that could not shed gave up | It waits, within its timeout, and opens again | `SmallDiskThatIsFull.LetsAnOpenerWaitForAnotherWhoIsMakingRoom` |
-| A refused open made older tickets `outcome_unknown` | The shed moved the file's time of change, so it passed for a copy | It writes the closing note again, if that was valid when it began | `SmallDiskThatIsFull.KeepsTheTicketsOfADatabaseThatMadeRoom` |
 | Workers that closed together left a compacted file long | Each closer took the other for a user | Only the holder of the header's turn shortens. If a user put it off and has gone, it tries again | `Compact.TheLastCloserShortensTheFileOnceAPassingUserHasGone` |
 | With room for the index but not the log, the open shed nothing and commits failed | The log was allocated by the first commit | With under 32 MiB left, a first opener allocates it. That costs each such opener one `statfs` | `SmallDiskThatIsFull.GetsRoomForTheLogTooIfTheIndexFits` |
 | After a shed, a compaction left 45 MiB for 5 MiB of rows | The lowest groups went, which are those that rows move into | The highest go | `SmallDiskThatIsFull.GetsThatRoomFromARestoredFile` |
 
 A file that an earlier release restored still lacks that room until its first commit, and so needs some free space on the disk. It could write over a group of free pages instead, but a crash then would leave a root that leads to wrong bytes.
-A process that is killed in a shed leaves no closing note.

@@ -4,7 +4,6 @@
 
 #include <deque>
 #include <fstream>
-#include <thread>
 
 #include "operations/fixture.h"
 #include "ops/compact.h"
@@ -506,12 +505,12 @@ TEST_F(SmallDiskThatIsFull, LetsAnOpenerWaitForAnotherWhoIsMakingRoom) {
   });
 }
 
-TEST_F(SmallDiskThatIsFull, KeepsTheTicketsOfADatabaseThatMadeRoom) {
+TEST_F(SmallDiskThatIsFull, KeepsItsTicketsThroughACompactionInMemory) {
   on_full_disk([&] {
     fs::remove(dir_.file("other"));
     const Ticket ticket = open().update_deferred([](Transaction& txn) { txn.create_table("new"); });
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));  // so that the file's time of change moves
     fill_disk();
+    ops::compact_in_memory(path_, options_, {.pace = full_speed});
     overwrite(open(), 0);
     EXPECT_TRUE(open().poll(ticket));
   });
