@@ -16,9 +16,10 @@ Outcomes::Outcomes(const Log& log, const platform::File& main, Marks* marks)
       out_of_memory_(*caught([&] { fail_outcome_unknown(region_.path(), "memory ran out before its flush"); },
                              Errc::outcome_unknown)),
       background_(log) {
-  // A recovery that can vouch for nothing inherits a run that has only the log's end.
-  if (inherited_from_ == inherited_to_ && inherited_to_ != region_.header().floor)
-    doubtful_end_.store(inherited_to_);
+  // The session may be an older release's, which trusts whatever it found. No commit ends at the floor.
+  const SessionHeader& session = region_.header();
+  if (!kept_clear(main, session.database_id, parent_tag(session.salt)))
+    inherited_from_ = inherited_to_ == session.floor ? inherited_to_ : inherited_to_ + 1;
   doubts_seen_.store(platform::process_counter().load());
   ordered_at_open_ = region_->log.head.key();
   region_.check_quickly();
@@ -63,7 +64,7 @@ void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
 }
 
 bool Outcomes::is_forgotten(LogPosition ticket) const {
-  if (ticket == no_position || (ticket >= inherited_from_ && ticket != doubtful_end_.load())) return false;
+  if (ticket == no_position || ticket >= inherited_from_) return false;
   return !is_in_ended_run(region_, main_, ticket);
 }
 
@@ -117,7 +118,6 @@ bool Outcomes::defer(LogPosition position) {
     }
     background_.flush(position);
   }
-  if (position == inherited_to_) doubtful_end_.store(no_position);  // it is now this handle's own ticket
   last_deferred_.raise(position);
   return true;
 }

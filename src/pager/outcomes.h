@@ -27,6 +27,8 @@ class Outcomes {
   // Flushes what was deferred, and stops the background thread for good.
   void finish() { background_.finish(); }
 
+  // Whether it is from so early that another history may have used it.
+  bool is_forgotten(LogPosition ticket) const;
   // Each throws Errc::outcome_unknown for a ticket that may have been lost. `poll` also does if its flush has
   // failed, and otherwise sees to it that someone is flushing.
   bool is_durable(LogPosition ticket);
@@ -44,7 +46,6 @@ class Outcomes {
   LogPosition ordered_at_open() const { return ordered_at_open_; }
 
  private:
-  bool is_forgotten(LogPosition ticket) const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
   void refuse_reader_behind_damage(LogPosition position) const;
@@ -58,7 +59,6 @@ class Outcomes {
   LogPosition ordered_at_open_{};
 
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
-  Atomic<LogPosition> doubtful_end_{};
   Atomic<LogPosition> must_see_{};
   Atomic<LogPosition> last_deferred_{};
 

@@ -238,7 +238,21 @@ TEST_F(History, NorOfTheLastCommitBeforeItsCrash) {
   Database database = Database::open(file("db"), options_);
   const Ticket last{database.snapshot().position()};
   EXPECT_THAT([&] { database.wait(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
-  EXPECT_NO_THROW(database.wait(database.update_deferred([](Transaction& /*writes nothing*/) {})));
+  const Ticket empty = database.update_deferred([](Transaction& /*writes nothing*/) {});
+  EXPECT_NO_THROW(database.wait(empty));
+  EXPECT_NO_THROW(Database::open(file("db")).wait(empty));
+  EXPECT_THAT([&] { database.wait(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
+}
+
+// An older release that opens the file first takes all that it finds for its own.
+TEST_F(History, NorByOneWhoJoinsASessionThatTrustsIt) {
+  const Ticket ticket = take_ticket("db");
+  Database first = Database::open(file("db"), options_);
+  overwrite(file("db"), 288, std::string(32, '\0'));
+  ASSERT_TRUE(first.poll(ticket));
+  Database joiner = Database::open(file("db"), options_);
+  EXPECT_THAT([&] { joiner.wait(ticket); }, FailsWith(Errc::outcome_unknown, "no longer known"));
+  EXPECT_NO_THROW(joiner.wait(joiner.update_deferred([](Transaction& /*writes nothing*/) {})));
 }
 
 TEST_F(History, CrashesAndCopyingLeaveIncrementsAndTheBacklogSmall) {
