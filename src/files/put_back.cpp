@@ -40,7 +40,7 @@ struct Run {
 };
 
 uint64_t disk_of(const File& file) {
-  return platform::disk_tag(file.status().identity.device) & disk_bits;
+  return platform::disk_tag(file.path(), file.status().identity.device) & disk_bits;
 }
 
 uint32_t checksum_for(HistoryTag tag, uint64_t database_id, LogPosition skipped) {

@@ -5,17 +5,13 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/random.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <ctime>
-#include <filesystem>
 #include <system_error>
 
-#include "base/checksum.h"
 #include "base/fail.h"
 #include "platform/linux/affinity.h"
 #include "platform/linux/clock.h"
@@ -94,21 +90,6 @@ uint64_t random_u64() {
     fail(Errc::io, "getentropy", std::generic_category().message(errno));
   }
   return value;
-}
-
-// A file system gets a new folder in /sys each time that it is read from its disk, but not for a further mount.
-uint64_t disk_tag(uint64_t device) {
-  const std::string folder = concat("/sys/dev/block/", major(device), ":", minor(device));
-  std::error_code absent;
-  const std::string name = std::filesystem::read_symlink(folder, absent).filename();
-  for (const char* kind : {"/sys/fs/ext4/", "/sys/fs/xfs/"}) {
-    if (struct stat mounted{}; !absent && stat((kind + name).c_str(), &mounted) == 0)
-      device = checksum(bytes_of(mounted.st_ino), device);
-  }
-  return checksum(start_of_proc_file("/proc/sys/kernel/random/boot_id") +
-                      start_of_proc_file((folder + "/diskseq").c_str()) +
-                      start_of_proc_file((folder + "/../diskseq").c_str()),
-                  device);
 }
 
 int process_id() {

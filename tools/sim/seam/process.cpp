@@ -182,7 +182,7 @@ uint64_t random_u64() {
   return World::current().random.next();
 }
 
-uint64_t disk_tag(uint64_t /*device*/) {
+uint64_t disk_tag(const Path& /*path*/, uint64_t /*device*/) {
   return 0;
 }
 
