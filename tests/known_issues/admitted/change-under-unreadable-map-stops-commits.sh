@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# One old row is changed. Before the next checkpoint, both copies of its leaf of the map turn unreadable (EIO).
+# Some old rows are changed. Before the next checkpoint, both copies of a leaf of the map that has some of them turn unreadable (EIO).
 # Right: another table goes on taking commits. CONTROL=1 spoils one copy.
-# The leaf is found by trial. Its blocks are in use, so nothing writes to them.
+# The leaf is found by trial, and may be that of a branch above the row that was tried. So rows are changed all over the table.
+# Its blocks are in use, so nothing writes to them.
 source "$(dirname "$0")/../lib.sh"
 source "$here/common.bash"
 
@@ -51,7 +52,7 @@ spoil(-4096)
 done = 0
 try:
     with wharf.open("db", timeout=3, log_bytes_max=32 << 20) as db:
-        db.update(lambda txn: txn.put(old, b"025000", b"!" * 400))
+        db.update(lambda txn: [txn.put(old, b"%06d" % n, b"!" * 400) for n in range(0, 50000, 250)])
         spoil(*pair[:1 if os.environ["CONTROL"] == "1" else 2])
         for done in range(1, 801): fill(db, done)
 except wharf.Error as error:
