@@ -24,8 +24,7 @@ bool may_be_published(PageReader& pages, uint64_t hidden_id) {
 void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter) {
   if (std::ranges::any_of(
           earlier, [&](const tree::HiddenTree& hidden) { return may_be_published(*this, hidden.id); })) {
-    while (make_room() &&
-           do_step([](txn::Chunk& pages) { txn::Drain().take_steps(pages, txn::Chunk::rows_max); })) {
+    while (make_room() && do_step([](txn::Chunk& pages) { txn::Drain().take_private_steps(pages); })) {
       reached("backup.drained_privately");
       meter.check_interrupted();
     }

@@ -1,3 +1,4 @@
+#include <atomic>
 #include <filesystem>
 #include <random>
 #include <thread>
@@ -100,6 +101,22 @@ TEST_F(Large, DrainingIsNoConflict) {
   reader.put(table_, "count", std::to_string(rows_of(reader, table_).size()));
   db().checkpoint();
   EXPECT_NO_THROW(reader.commit());
+}
+
+TEST_F(Large, ALogThatFailsADrainsCommitIsNotBlamedOnTheLayer) {
+  stopped_at("txn.published", [&] { commit_change(); })->kill();
+  const auto fail = [] { throw Error(Errc::io, "the log failed"); };
+  std::atomic<bool> fails_next_wait = false;
+  Options options = options_;
+  options.interrupted = [&] { return fails_next_wait.exchange(false) && (fail(), false); };
+  const std::function<void()> before_its_steps = [&] { fails_next_wait = true; };
+  const std::function<void()> after_its_steps = [&] { at_step("txn.chunk_ordered", fail); };
+  for (const auto& arm : {before_its_steps, after_its_steps}) {
+    Database drainer = Database::open(path(), options);
+    at_step("txn.drained_chunk", arm);
+    EXPECT_THAT([&] { drainer.checkpoint(); }, FailsWith(Errc::io, "the log failed"));
+  }
+  EXPECT_EQ(times_reached("txn.layer_failed"), 0);
 }
 
 TEST_F(Large, AConflictFoundAfterStagingCommitsNothing) {

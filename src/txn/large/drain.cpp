@@ -195,15 +195,15 @@ struct Drain::Step {
 };
 
 // Creating or dropping a table reads only the catalogue, so no such entry is ever passed.
-std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSets& published) {
+std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSets& published, Edits edits) {
   passed_.clear();
   sets_passed_ = 0;
   std::string buffer;
   for (const LayerSet& set : published.oldest_first()) {
-    at_layer_ = 0;
+    blame_ = {};
     tree::Cursor directory(pages, set.directory.root);
     const bool has_entries = directory.first();
-    for (; directory.valid(); at_layer_ = 0, directory.next()) {
+    for (; directory.valid(); blame_ = {}, directory.next()) {
       Entry entry{DirectoryKey::parse(pages, directory.key()),
                   std::string(tree::read_value(pages, directory.value(), buffer))};
       const uint64_t table = entry.key.table();
@@ -215,9 +215,11 @@ std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSe
           passed_.emplace(table, failure->second);
           continue;
         }
-        if (layer.created == 0) at_layer_ = layer.rows.id;
+        if (layer.created == 0) blame_.layer = layer.rows.id;
         replaces_table = erases_everything(pages, layer.erased.root);
-        replaces_base = replaces_table && (!is_committing_ || failed_once_.contains(layer.rows.id));
+        replaces_base =
+            replaces_table && (edits == Edits::kept_private || unread_bases_.contains(layer.rows.id));
+        blame_.can_replace_base = replaces_table && !replaces_base;
       }
       if (!replaces_table && passed_.contains(table)) continue;
       passed_.erase(table);
@@ -229,10 +231,10 @@ std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSe
   return std::nullopt;
 }
 
-void Drain::take_steps(Chunk& pages, uint32_t rows_max) {
+void Drain::take_steps(Chunk& pages, uint32_t rows_max, Edits edits) {
   for (uint32_t done = 0; done < tables_per_chunk_max && (done == 0 || pages.pages_left() > 0); ++done) {
     PublishedSets published = PublishedSets::read(pages);
-    const std::optional<Step> step = next_step(pages, published);
+    const std::optional<Step> step = next_step(pages, published, edits);
     if (!step) return;
     if (!step->entry) return retire(pages, published, step->set);
 
@@ -244,7 +246,7 @@ void Drain::take_steps(Chunk& pages, uint32_t rows_max) {
     if (entry.key.kind() == DirectoryKey::Kind::dropped) {
       tree::discard_tree(pages, tree::drop_table(pages, entry.key.table()).root);
     } else if (step->replaces_base) {
-      return replace_base(pages, entry, is_committing_);
+      return replace_base(pages, entry, edits == Edits::committed);
     } else if (!drain_layer(pages, entry, done == 0 ? rows_max : 1)) {
       return;
     }
@@ -262,28 +264,27 @@ void Drain::check_a_place_is_left() const {
 }
 
 bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets) {
-  is_committing_ = true;
   for (;;) {
     bool found = false;
     bool in_the_commit = false;  // and not in the steps that it is built from
     const auto work = [&] {
-      at_layer_ = 0;
+      blame_ = {};
       lane.pin(Start::ordered);
       const PublishedSets published = PublishedSets::read(lane);
-      const std::optional<Step> step = next_step(lane, published);
+      const std::optional<Step> step = next_step(lane, published, Edits::committed);
       found = step && (only_sets == nullptr || !step->entry ||
                        std::ranges::count(*only_sets, published.sets[step->set].directory.id) != 0);
       if (!found) return;
-      if (!must_finish_ && at_layer_ != 0 && sometimes("txn.passes_layer"))
+      if (!must_finish_ && blame_.layer != 0 && sometimes("txn.passes_layer"))
         fail(Errc::io, lane.path(), "a test has this layer pass for stuck");
       if (beats_ != nullptr) beats_->add();
-      const bool moves_rows = at_layer_ != 0 && !step->replaces_base;
+      const bool moves_rows = blame_.layer != 0 && !step->replaces_base;
       const uint32_t rows = moves_rows ? warm_layer(lane, *step->entry, chunker.budget_pages()) : 1;
       lane.unpin();
       in_the_commit = true;
       chunker.commit(lane, [&](Chunk& pages) {
         in_the_commit = false;
-        take_steps(pages, rows);
+        take_steps(pages, rows, Edits::committed);
         in_the_commit = true;
       });
       reached("txn.drained_chunk");
@@ -291,11 +292,14 @@ bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* onl
     const std::optional<Error> error = caught(work, Errc::corrupt, Errc::io, Errc::limit_exceeded);
     if (!error) return found;
     const bool is_the_logs = in_the_commit && error->code() != Errc::limit_exceeded;
-    if (at_layer_ == 0 || is_the_logs) throw Error(*error);
+    if (blame_.layer == 0 || is_the_logs) throw Error(*error);
     reached("txn.layer_failed");
-    if (failed_once_.insert(at_layer_).second) continue;
+    if (blame_.can_replace_base) {
+      unread_bases_.insert(blame_.layer);
+      continue;
+    }
     reached("txn.layer_stuck");
-    failed_.emplace(at_layer_, *error);
+    failed_.emplace(blame_.layer, *error);
   }
 }
 

@@ -28,8 +28,8 @@ class Drain {
   // Commits one chunk, unless there is nothing to do but in stuck layers, or in those of sets that are not `only_sets`.
   // The lane loses its snapshot.
   bool chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets = nullptr);
-  // The edits of one chunk, which moves at most `rows_max` rows of its first table.
-  void take_steps(Chunk& pages, uint32_t rows_max);
+  // The edits of one chunk, on pages that no transaction will ever see.
+  void take_private_steps(Chunk& pages) { take_steps(pages, Chunk::rows_max, Edits::kept_private); }
 
   // These two go by what the last chunk went past.
   const Stuck& stuck() const { return passed_; }
@@ -37,17 +37,25 @@ class Drain {
 
  private:
   struct Step;
+  enum class Edits { committed, kept_private };
 
-  std::optional<Step> next_step(PageReader& pages, const PublishedSets& published);
+  // The layer that a failure would be blamed on.
+  struct Blame {
+    uint64_t layer = 0;             // the hidden id of its rows, or 0 for none
+    bool can_replace_base = false;  // it erases all of its table, so far leaf by leaf
+  };
+
+  std::optional<Step> next_step(PageReader& pages, const PublishedSets& published, Edits edits);
+  // It moves at most `rows_max` rows of its first table.
+  void take_steps(Chunk& pages, uint32_t rows_max, Edits edits);
 
   platform::Counter* beats_;
   bool must_finish_;
-  bool is_committing_ = false;        // or else no transaction ever sees its edits
   std::map<uint64_t, Error> failed_;  // by the hidden id of a layer's rows
-  std::set<uint64_t> failed_once_;
+  std::set<uint64_t> unread_bases_;   // the same ids, of layers whose erase of all has failed leaf by leaf
   Stuck passed_;
   uint32_t sets_passed_ = 0;
-  uint64_t at_layer_ = 0;  // the same id, of the layer that a failure would be blamed on
+  Blame blame_;
 };
 
 }  // namespace wharf::txn
