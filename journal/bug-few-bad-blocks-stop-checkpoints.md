@@ -38,3 +38,26 @@ a checkpoint had written and synced both copies of a new leaf there. A disk mend
 
 **Bundles.** Two sound bundles between damaged ones were not joined, since the search began at the oldest and ended at the first damage (`ContainedDamage.SoundBundlesBetween*`).
 Three damaged bundles still stop checkpoints if the sound one lies between them, as do four. Moving its versions above a damaged bundle is wrong for each page that both have.
+
+## Four damaged bundles
+
+**Found by** a tester (a model): `admitted/four-damaged-bundles-stop-commits`. A change to any page of such a group stopped all checkpoints.
+
+**Fix, in part.** Only the order of one page's own versions matters. So with no level to be freed, changes go *below* the damaged bundles that lack their pages: into the newest sound bundle, or the image.
+No byte is given up, and 0.2.0 reads and checks the result. It costs a rewrite of that part in each sweep that changes the group.
+
+**Tests.** `FourDamagedBundles.*`, the simulator's `sweep.adds_below`, and the planted bug `change_below_its_pages_bundle`.
+
+**Left.** A page that a damaged bundle also has. The script now changes such a page. Its versions there cannot be taken out, since a page's bit in the line also says where the other pages' offsets are, and copying the bundle would make a passing error permanent.
+
+## Still open: `change-under-unreadable-map-stops-commits`
+
+No fix was built, for this or for the page above.
+
+| way | why not |
+|---|---|
+| write a new leaf, and keep one unreadable copy beside it for the other lines | The changed line's other parts are named only in what cannot be read |
+| log the change again past the target, so that the horizon can pass it | A snapshot between the two positions would get the stored page with no error. The log could never be removed, and the checkpointer would become a committer |
+| mark the lines as lost | It gives up to 1,216 pages away for an error that may pass |
+
+The script passed in 2 of 8 runs. It finds the leaf by a read that fails, and that could be a branch's leaf, with the changed row elsewhere. It now changes rows all over the table, and failed in 24 of 24.

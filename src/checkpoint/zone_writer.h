@@ -1,7 +1,8 @@
 // Changes some of one zone's groups within a piece, and then sets their lines in the map.
 //
 // It never drops what it cannot read. A damaged part stays in its line with all that is older, and what is
-// newer goes in one bundle above it. That lasts until a read succeeds, or its bad pages are written whole.
+// newer goes in one bundle above it, or below it if it lacks those pages. That lasts until a read succeeds, or its bad
+// pages are written whole.
 //
 // Lines that cannot be read stay too. Their bundles may share a block with any other of the zone's, so those
 // stay as if they were damaged, and new ones get blocks of their own.
@@ -49,7 +50,8 @@ class ZoneWriter {
   uint64_t mean_added(uint32_t group, const GroupVersions& versions);
   uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
   uint32_t read_bundles(uint32_t group, uint32_t level, GroupVersions& versions);
-  uint32_t free_a_level(uint32_t group);
+  std::optional<uint32_t> free_a_level(uint32_t group);
+  bool add_below(uint32_t group, uint32_t level_limit, GroupVersions& versions);
   bool write_image(uint32_t group, const GroupVersions& versions);
   Part write_past(uint32_t group, const GroupVersions& past);
   void add_bundle(uint32_t group, uint32_t level, GroupVersions& versions);

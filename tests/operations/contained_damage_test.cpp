@@ -544,6 +544,64 @@ TEST_F(ContainedDamage, SoundBundlesBetweenTwoDamagedOnesAreJoined) {
   EXPECT_THAT(check(db()).damage, IsEmpty());
 }
 
+// Each of four checkpoints changes another page of one group, and its bundle then goes bad.
+class FourDamagedBundles : public ContainedDamage {
+ protected:
+  FourDamagedBundles() {
+    create();
+    compact(db(), {.pace = full_speed});
+    keys_ = keys_of_one_group(5);
+    for (const char filler : {'A', 'B', 'C', 'D'}) {
+      change_and_checkpoint(keys_[offsets_.size()], filler);
+      offsets_.push_back(read_file(path_).find(std::string(16, filler)));
+      flip(offsets_.back());
+    }
+  }
+
+  void change_beside_snapshots(const std::string& key) {
+    std::vector<std::pair<Snapshot, std::string>> seen;
+    for (char filler = 'm'; filler < 'q'; ++filler) {
+      seen.emplace_back(db().snapshot(), rows_[key]);
+      change_and_checkpoint(key, filler);
+    }
+    for (auto& [snapshot, value] : seen) EXPECT_EQ(snapshot.get(hit_, key), value);
+  }
+
+  void mend_and_expect_all_rows() {
+    for (const uint64_t offset : offsets_) flip(offset);
+    EXPECT_TRUE(rows_in(hit_) == rows_);
+    compact(db(), {.pace = full_speed});
+    EXPECT_TRUE(rows_in(hit_) == rows_);
+    EXPECT_THAT(check(db()).damage, IsEmpty());
+  }
+
+  std::vector<std::string> keys_;
+  std::vector<uint64_t> offsets_;
+};
+
+TEST_F(FourDamagedBundles, StopNoCheckpointOfAnotherPage) {
+  change_beside_snapshots(keys_[4]);
+  for (const int level : {0, 1, 2, 3})
+    EXPECT_THAT([&] { std::ignore = db().snapshot().get(hit_, keys_[level]); }, FailsWith(Errc::corrupt));
+  mend_and_expect_all_rows();
+}
+
+TEST_F(FourDamagedBundles, OneThatComesRightBetweenTheOthersTakesItsPagesChanges) {
+  flip(offsets_[1]);
+  offsets_.erase(offsets_.begin() + 1);
+  change_beside_snapshots(keys_[1]);
+  change_beside_snapshots(keys_[4]);
+  mend_and_expect_all_rows();
+}
+
+TEST_F(FourDamagedBundles, AChangeNeverGoesBelowOneThatHasItsPage) {
+  flip(offsets_[3]);
+  put(hit_, keys_[3], rows_[keys_[3]].replace(0, 24, 24, 'n'));
+  overwrite(path_, offsets_[3], std::string(1, static_cast<char>(~'D')));
+  EXPECT_THAT([&] { db().checkpoint(); }, FailsWith(Errc::io, "in several places"));
+  mend_and_expect_all_rows();
+}
+
 // Both copies of a leaf of the map that has only the pages of `hit`, which is the last table in the file.
 class UnreadableMap : public ContainedDamage {
  protected:

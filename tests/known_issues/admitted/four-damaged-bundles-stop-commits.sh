@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Four checkpoints each store a small change to one group of 64 pages, and a byte of each goes bad. A fifth page there is then changed.
+# Four checkpoints each store a small change to one group of 64 pages, and a byte of each goes bad. Each also stores a change
+# to a fifth page there, which stays readable and is then changed again.
 # Right: another table goes on taking commits. CONTROL=1 leaves the damage out.
 source "$(dirname "$0")/../lib.sh"
 source "$here/common.bash"
@@ -12,7 +13,7 @@ with wharf.open("db") as db:
     busy, old = db.table("busy"), db.table("old")
     db.bulk_load(old, ((b"%06d" % n, b"." * 400) for n in range(20000)))
 for row, mark in zip(range(10000, 10080, 20), (b"A", b"B", b"C", b"D")):
-    with wharf.open("db") as db: change(db, row, mark)
+    with wharf.open("db") as db: change(db, row, mark), change(db, 10080, mark.lower())
     with open("db", "r+b") as file:
         if os.environ["CONTROL"] != "1": os.pwrite(file.fileno(), b"#", file.read().index(mark * 16))
 done = 0
