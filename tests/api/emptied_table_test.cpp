@@ -26,6 +26,11 @@ class EmptiedTable : public Api {
         *pager.lane(), [&](txn::Chunk& pages) { change(pages, tree::find_table(pages, table_.id).value()); });
   }
 
+  // A matcher that fails would commit again, and report that call's error.
+  static bool conflicts(Transaction& transaction) {
+    return caught([&] { transaction.commit(); }, Errc::conflict).has_value();
+  }
+
   // Which pages the new rows get depends on the free list, hence the rounds.
   void expect_conflicts(const std::function<void()>& before_erasing) {
     const Table other = db().table("other");
@@ -43,7 +48,7 @@ class EmptiedTable : public Api {
       BulkLoader loader = second.bulk_load(table_);
       loader.append(key_of(0), "reloaded");
       loader.commit();
-      EXPECT_THAT([&] { stale.commit(); }, FailsWith(Errc::conflict)) << round;
+      EXPECT_TRUE(conflicts(stale)) << round;
     }
   }
 };
@@ -78,7 +83,7 @@ TEST_F(EmptiedTable, EvenIfItsRootThenComesBack) {
     tree::free_run(pages, {table.root, 1});
     tree::update_table(pages, {table.id, root});
   });
-  EXPECT_THAT([&] { stale.commit(); }, FailsWith(Errc::conflict));
+  EXPECT_TRUE(conflicts(stale));
   EXPECT_EQ(rows(), Rows{});
   compact(db(), {.pace = {.bytes_per_second = 0}});
 }
