@@ -41,9 +41,10 @@ lengthen `db-shm` at every opening.
 Giving a new file the room of a whole group of pages from its first commit was built. The script then passes, but with 1,000 commits the wait comes in the 229th, where it came in the 9th, and a database of one row
 takes 1,984 KiB, not 268. Any headroom is outrun by a burst, so that was not kept. To order the commit first and sync later puts data at risk: the commit's own flush, which any process may make,
 could then come before the sync, and such a flush is what wiped the file.
+A shared word could make each flusher sync the main file first. That was not built: a running 0.2.1 or 0.2.2 would flush without it, and every writer would wait for a checkpoint's dirty pages where now only the grower does.
 
 ## Left open
 
 | script | why |
 |---|---|
-| `staging-space-stays` | A buffer belongs to its slot, and the next owner takes it to have disk space. If it were punched out, a process of 0.2.0 that took the slot would die of SIGBUS on a full disk. Passing buffers between a handle's lanes might work, but two slots with one buffer would overwrite ordered records. It was not tried |
+| `staging-space-stays` | A buffer belongs to its slot, and the next owner takes it to have disk space. It could be taken off a free slot and then punched out. But flushers and readers copy staged records unannounced and check afterwards, so one that was paused would touch the hole, and on a full tmpfs that is a SIGBUS. Passing buffers between a handle's lanes might work, but two slots with one buffer would overwrite ordered records. Neither was built |

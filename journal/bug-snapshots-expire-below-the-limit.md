@@ -25,3 +25,5 @@ Over 2,000 snapshots that each see other contents of the same 64 pages give one 
 That was built: the script's 2,300 snapshots then pass, and 4,500 expire at 1,859 of 16,384 MiB. It also doubles the memory that a checkpoint may need, so it was not kept.
 To spare the oldest, some younger ones must lose their versions. But a root can only say that all below a position have expired, so those readers, and any of 0.2.0, would be given an older row with no error.
 Either cure needs a new format.
+
+Leaving versions in bundles once the past is full was considered too. A line has five parts that can hold them, each under 1 GiB, so no group of format 2 can keep the default 16 GiB.
