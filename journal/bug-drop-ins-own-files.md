@@ -52,6 +52,8 @@ LMDB wants a flag at offset 10 and its magic number at 16, where format 2 has it
 | `data.mdb` is a folder that holds the data | `EISDIR` | `EISDIR` | `EISDIR` | `cp db/*` fails, and 0.2.0 cannot open it |
 
 Each one that stops LMDB also stops the way back in the same folder. A link to `/dev/null` would let `chmod db/*` change that device, and a second name for the data would bring back what a program deletes on purpose; neither was tried.
+A link to `/proc/self/comm` was then built into the drop-in, since `cp` can read that and LMDB cannot map it. The script passed, but two of python3-lmdb's own tests failed, which check the lock file's mode.
+It would also stop the way back, and would not cover `MDB_NOLOCK`, a folder that has a lock file already, or a copy. It was not kept.
 Baloo deletes its index after any error, so none would help it. Within format 2 there is no full fix. A later format can put LMDB's magic number there with another version, for `MDB_VERSION_MISMATCH`.
 
 ### `admitted/drop-in-file-lock-hangs`

@@ -7,7 +7,7 @@ Found by a tester, which is a model. While one thread read a row from a throttle
 **Tried:** `get` releases the GIL. The script then passes, but answers are wrong. Four threads that shared a snapshot made 400,000 reads, three times: two runs gave 249 and 329 wrong values, and a false `CorruptError`
 300 and 439 times; the third crashed. As it is, none is wrong. A cached `get` beside one busy thread also went from 0.7 µs to 18 or more. It was not kept.
 
-**Fix.** The module is linked with its own `pread`. During a read in a program that has other threads, that first asks with `RWF_NOWAIT`. If the bytes are not cached, it marks the transaction as in use and
+**Fix.** The module is linked with its own `pread`. During a call that begins or uses a transaction, in a program that has other threads, that first asks with `RWF_NOWAIT`. If the bytes are not cached, it marks the transaction as in use and
 releases the GIL for the rest of the call. Every way to a transaction or cursor, destructors too, waits for that mark, which is set and cleared with the GIL. The engine is unchanged.
 
 - A value that arrives after the release goes through a buffer, so the engine's frames never wait for the GIL.
@@ -16,7 +16,7 @@ releases the GIL for the rest of the call. Every way to a transaction or cursor,
 
 **Cost.** Cached reads were the same within the noise: the fastest `get` took 743 ns before and 710 after, and a row of a scan 138 and 121. Beside a busy thread, a read from the disk may wait 5 ms for the GIL, as `os.read` does.
 
-**Left.** Nothing says that a mapped page is about to be fetched. That concerns the log, and those parts of the main file that a thread has read often at over 50,000 reads a second, once they have been evicted.
-Beginning a transaction and its writes also keep the GIL, as do reads on a file system without `RWF_NOWAIT`.
+**Left.** `admitted/python-mapped-read-freezes-other-threads`: nothing says that a mapped page is about to be fetched. That concerns the log, and those parts of the main file that a thread has read often at over 50,000 reads a second, once they have been evicted.
+Reads on a file system without `RWF_NOWAIT` also keep the GIL.
 
 **Test.** `python.disk`. With the wait for the mark left out, its tests of shared transactions give errors or crash.

@@ -60,12 +60,22 @@ Ref table(DatabaseObject& self, const Arguments& arguments) {
   return to_int(waiting(self, [&](Database& database) { return database.table(name).id; }));
 }
 
+// A new transaction may have to read the root.
+template <class Begun>
+Begun begin_by(DatabaseObject& self, Begun (Database::*begin)()) {
+  Database& database = self.handle();
+  const DatabaseObject::Call call(self);
+  Turn unshared;
+  const Reading under_way(unshared);
+  return (database.*begin)();
+}
+
 Ref snapshot(DatabaseObject& self) {
-  return wrap_snapshot(self.handle().snapshot());
+  return wrap_snapshot(begin_by(self, &Database::snapshot));
 }
 
 Ref begin(DatabaseObject& self) {
-  return wrap_transaction(self.handle().begin());
+  return wrap_transaction(begin_by(self, &Database::begin));
 }
 
 Ref begin_exclusive(DatabaseObject& self) {

@@ -38,6 +38,12 @@ struct TransactionObject {
     const Reading under_way(turn);
     return call(from);
   }
+  // The same for a write, which may have to read first.
+  auto write(const auto& call) {
+    Transaction& to = writing();
+    const Reading under_way(turn);
+    return call(to);
+  }
   void end() noexcept;
   [[noreturn]] static void fail_ended();
 

@@ -47,21 +47,24 @@ Ref put(TransactionObject& self, const Arguments& arguments) {
   const auto [table, key, value] = arguments.match({"table", "key", "value"});
   const BytesArgument key_bytes(key);
   const BytesArgument value_bytes(value);
-  self.writing().put(table_of(table), key_bytes, value_bytes);
+  const Table target = table_of(table);
+  self.write([&](Transaction& writer) { writer.put(target, key_bytes, value_bytes); });
   return none();
 }
 
 Ref erase(TransactionObject& self, const Arguments& arguments) {
   const auto [table, key] = arguments.match({"table", "key"});
   const BytesArgument key_bytes(key);
-  self.writing().erase(table_of(table), key_bytes);
+  const Table target = table_of(table);
+  self.write([&](Transaction& writer) { writer.erase(target, key_bytes); });
   return none();
 }
 
 Ref erase_range(TransactionObject& self, const Arguments& arguments) {
   const auto [table, begin, end, prefix] = arguments.match({"table", "begin", "end", "prefix"}, 1);
   const Range range = range_of(begin, end, prefix);
-  self.writing().erase(table_of(table), range);
+  const Table target = table_of(table);
+  self.write([&](Transaction& writer) { writer.erase(target, range); });
   return none();
 }
 
@@ -70,17 +73,19 @@ Ref add(TransactionObject& self, const Arguments& arguments) {
   const BytesArgument key_bytes(key);
   const int64_t amount = PyLong_AsLong(amount_object);
   check_raised();
-  self.writing().add(table_of(table), key_bytes, amount);
+  const Table target = table_of(table);
+  self.write([&](Transaction& writer) { writer.add(target, key_bytes, amount); });
   return none();
 }
 
 Ref create_table(TransactionObject& self, const Arguments& arguments) {
   const std::string name = text_of(arguments.match({"name"})[0]);
-  return to_int(self.writing().create_table(name).id);
+  return to_int(self.write([&](Transaction& writer) { return writer.create_table(name).id; }));
 }
 
 Ref drop_table(TransactionObject& self, const Arguments& arguments) {
-  self.writing().drop_table(table_of(arguments.match({"table"})[0]));
+  const Table target = table_of(arguments.match({"table"})[0]);
+  self.write([&](Transaction& writer) { writer.drop_table(target); });
   return none();
 }
 

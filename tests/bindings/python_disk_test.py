@@ -71,23 +71,44 @@ class ColdReads(unittest.TestCase):
         self.repeat_in_background(lambda: ticks.append(None))
         return ticks
 
-    def test_other_threads_run_during_them(self):
+    def assert_others_run(self, prepare, call):
+        """The other thread may miss its chance, so it gets several."""
         ticks = self.count_ticks()
+        deadline = time.monotonic() + PATIENCE
+        while time.monotonic() < deadline:
+            with wharf.open(self.path) as db:
+                prepared = prepare(db)
+                self.evict()
+                before = len(ticks)
+                call(prepared)
+                if len(ticks) > before:
+                    return
+        self.fail("the GIL was never released")
+
+    def test_other_threads_run_during_them(self):
+        keys = [key_of(row) for row in range(0, ROWS, 100)]
         for read in (
-            lambda snapshot, key: snapshot.get(self.table, key),
-            lambda snapshot, key: snapshot.scan(self.table).seek(key),
-            lambda snapshot, key: next(snapshot.scan(self.table, begin=key)),
+            lambda snapshot: [snapshot.get(self.table, key) for key in keys],
+            lambda snapshot: list(map(snapshot.scan(self.table).seek, keys)),
+            lambda snapshot: list(snapshot.scan(self.table)),
         ):
-            deadline = time.monotonic() + PATIENCE
-            while True:
-                with wharf.open(self.path) as db, db.snapshot() as snapshot:
-                    self.evict()
-                    before = len(ticks)
-                    for row in range(0, ROWS, 100):
-                        self.assertTrue(read(snapshot, key_of(row)))
-                    if len(ticks) > before:
-                        break
-                self.assertLess(time.monotonic(), deadline)
+            self.assert_others_run(lambda db: db.snapshot(), read)
+
+    def test_and_while_a_transaction_begins_or_writes(self):
+        self.assert_others_run(lambda db: db, lambda db: db.snapshot())
+        self.assert_others_run(lambda db: db, lambda db: db.begin())
+        self.assert_others_run(lambda db: db.begin(), lambda txn: txn.put(self.table, b"k", b"v"))
+
+    def test_threads_that_share_a_transaction_lose_no_write(self):
+        self.repeat_in_background(self.evict)
+        with self.db.begin() as txn, ThreadPoolExecutor(4) as pool:
+
+            def shorten(row):
+                txn.put(self.table, key_of(row), txn.get(self.table, key_of(row))[:8])
+
+            list(pool.map(shorten, random.sample(range(ROWS), ROWS)))
+        rows = list(self.db.snapshot().scan(self.table))
+        self.assertEqual(rows, [(key_of(row), key_of(row)) for row in range(ROWS)])
 
     def test_threads_that_share_a_snapshot_get_the_right_rows(self):
         self.repeat_in_background(self.evict)
