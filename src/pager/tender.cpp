@@ -75,9 +75,12 @@ bool Tender::save_the_log(const FileHeader& header) {
   const bool quiet = std::exchange(durable_seen_, durable) == durable;
   const bool copies = log_copy_.is_wanted(durable);
   owes_sync_ |= marks_.note_progress(header.log_reached, copies);
-  if (!quiet) return owes_sync_ || copies;
+  // A closer and a generation's first commit write the note too, and leave the sync to us.
+  owes_sync_ |= quiet && header.log_reached > region_->marks.note_synced.load();
+  if (!quiet) return true;
   if (std::exchange(owes_sync_, false) || copies) {
     marks_.sync_note();
+    region_->marks.note_synced.raise(std::max(durable, header.log_reached));
     reached("tend.synced_note");
   }
   if (copies) log_copy_.make(durable);

@@ -67,6 +67,12 @@ TEST_F(Idle, AWriterThatLeavesNotesItsCommitsForThoseWhoStay) {
   EXPECT_EQ(number_of(note()), bystander.stats().durable);
 }
 
+TEST_F(Idle, TheNoteOfAWriterThatHasLeftIsSynced) {
+  instrumented::always_choose(nullptr);  // or the bystander might be the first to write it
+  const Database bystander = Database::open(path_);
+  EXPECT_TRUE(comes_to("tend.synced_note", [&] { put_rows(Database::open(path_), "t", rows_); }));
+}
+
 TEST_F(Idle, AReaderKeepsTheTimesOfAFileInUseFresh) {
   crash_after(path_, {}, [&](Database& database) { put_each(database, rows_); });
   Database reader = Database::open(path_, {.read_only = true});
