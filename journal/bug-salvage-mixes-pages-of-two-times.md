@@ -23,3 +23,15 @@ It is a model too.
 | With both copies of the newest root lost, 0 of 10,000 sound rows were rescued | An older root was taken for the newest, with its pages and its count of them | A later loose copy wins, and is stale. Beside stale pages, the free list and the count hide no orphan | `Salvage.DoesNotTakeAnOlderRootsWord*` |
 
 So `lost+found` can then hold rows that had been erased.
+
+## What a third tester found
+
+It is a model too, and compared salvage with a model of the rows under random damage.
+
+| script | how it showed | cause | fix | test |
+|---|---|---|---|---|
+| `salvage-lists-no-keys-under-an-older-root` | With both copies of the newest root lost, rows were missing or out of date, and no range was listed | Only a page with a later whole copy was doubted. Small changes lie in bundles, which only a map leads to | If there are signs of a later checkpoint that the log does not make up for, every table is listed whole. Pages of any other time than that root's are stale | `Salvage.ListsEveryKeyUnderAnOlderRoot` |
+| `salvage-rebuilds-an-old-page-from-a-damaged-log` | A table got another's rows, and 5,100 sound rows were dropped | The log's checksum proved a page, but as of the log's damaged end, which lay before the last checkpoint | Such a page is stale | `Salvage.DoubtsAPageThatADamagedLog*` |
+| `salvage-lets-a-stale-leaf-claim-sound-pages` | None of a sound table's rows were rescued | A stale leaf's value claimed pages that had become that table's nodes | A stale value claims nothing, and a sound page can take what a stale one took | `Salvage.LetsNoStaleLeaf*` |
+
+Counting every page under an older root as stale would have lost all large values, which that root still has whole. The fixes cost only longer lists.

@@ -47,6 +47,7 @@ void LooseBlocks::note(uint32_t block, ByteSpan bytes, std::optional<uint64_t> d
     Copy& newest = pages_.try_emplace(header.id, copy).first->second;
     if (copy.stamp > newest.stamp) newest = copy;
     page_limit_ = std::max(page_limit_, header.id + 1);
+    newest_stamp_ = std::max(newest_stamp_, header.stamp);
   }
 }
 

@@ -18,6 +18,7 @@ class LooseBlocks {
 
   const std::vector<RootRef>& roots() const { return roots_; }  // newest first
   PageId page_limit() const { return page_limit_; }
+  LogPosition newest_stamp() const { return newest_stamp_; }  // of any page
   // The copy of the page with the highest stamp, unsealed. False if there is none.
   bool read_page(PageId id, MutableBytes page) const;
 
@@ -33,6 +34,7 @@ class LooseBlocks {
   std::vector<RootRef> roots_;
   std::unordered_map<PageId, Copy> pages_;
   PageId page_limit_ = 0;
+  LogPosition newest_stamp_{};
 };
 
 // Nullopt if the file holds no page of any size.

@@ -3,7 +3,8 @@
 // Nothing here is refused: what is wrong is noted as a doubt. A page is built as a read would build it, through
 // either copy of the root and of its map, and then from the log as far as that is sound. Where the root or the
 // map gives no answer, the newest copy of the page in any block takes its place, and is *stale*: it may lack
-// changes. A page is stale too if it has later ones than the others, from a checkpoint that was under way.
+// changes. A page is stale too if it is of another time than the others: of a checkpoint that was under way, or of a
+// log that does not meet the root.
 #pragma once
 
 #include <memory>
@@ -26,6 +27,8 @@ class RawPages {
   // Why the pages may lack commits, or be from different times. Reading may add one.
   const std::vector<std::string>& doubts() const { return doubts_; }
   const uint64_t& stale_reads() const { return stale_reads_; }
+  // Whether checkpoints are lost that the log does not make up for. Then any page may be out of date.
+  bool lacks_checkpoints() const { return lacks_checkpoints_; }
   // The files whose rights bound who may see the rows, the main file last. With no header, the log may be anyone's.
   const std::vector<const platform::File*>& sources() const { return sources_; }
 
@@ -40,6 +43,7 @@ class RawPages {
   PageId page_limit_ = 0;
   std::vector<std::string> doubts_;
   uint64_t stale_reads_ = 0;
+  bool lacks_checkpoints_ = false;
 
  private:
   PlainReader reader_;

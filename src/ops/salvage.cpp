@@ -71,6 +71,7 @@ struct Input {
   PageId page_limit;
   const uint64_t& stale_reads;  // see RawPages
   bool doubtful;
+  bool lacks_checkpoints = false;
 };
 
 class Salvage {
@@ -79,12 +80,14 @@ class Salvage {
       : pages_(input.pages),
         page_limit_(input.page_limit),
         stale_reads_(input.stale_reads),
+        lacks_checkpoints_(input.lacks_checkpoints),
         walk_(pages_, page_limit_, stale_reads_, meter),
         output_(target) {}
 
   SalvageReport run(bool pages_are_doubtful) {
     tree::RootRecord root{};
-    catalogue_whole_ = undamaged([&] { root = tree::read_root_record(pages_); }) && stale_reads_ == 0;
+    catalogue_whole_ =
+        undamaged([&] { root = tree::read_root_record(pages_); }) && stale_reads_ == 0 && !lacks_checkpoints_;
     copy_tables_listed_in(root.tables_root);
     if ((!undamaged([&] { apply_layer_sets(); }) || !layers_whole_) && catalogue_whole_) {
       report_.losses.push_back({{}, {}, "a large transaction is damaged, and may be there only in part"});
@@ -99,6 +102,7 @@ class Salvage {
     const bool cut_off =
         std::ranges::any_of(gaps_, [](const TableGap& gap) { return gap.table && gap.level > 0; });
     if (cut_off || !catalogue_whole_ || (pages_are_doubtful && !gaps_.empty())) place_orphans(owners_known);
+    if (lacks_checkpoints_) doubt_every_table();
     for (const TableGap& gap : gaps_) {
       if (!gap.table) continue;
       std::string cause = concat("page ", gap.page, " is damaged");
@@ -122,6 +126,11 @@ class Salvage {
 
   void note_gaps(const std::vector<Gap>& gaps, const std::optional<Destination>& table) {
     for (const Gap& gap : gaps) gaps_.push_back({gap, table});
+  }
+
+  void doubt_every_table() {
+    std::erase_if(gaps_, [](const TableGap& gap) { return gap.stale; });
+    for (const auto& [id, table] : tables_) gaps_.push_back({{.stale = true}, table});
   }
 
   Destination create(const std::string& name) {
@@ -323,6 +332,7 @@ class Salvage {
   PageReader& pages_;
   PageId page_limit_;
   const uint64_t& stale_reads_;
+  bool lacks_checkpoints_;
   TolerantWalk walk_;
   Output output_;
   SalvageReport report_;
@@ -388,9 +398,9 @@ std::unique_ptr<Pager> try_to_join(const File& source) {
 SalvageReport salvage_files(const File& source, bool in_use, const platform::Path& target,
                             const OnProgress& on_progress) {
   const std::unique_ptr<RawPages> pages = RawPages::open(source);
-  SalvageReport report = copy_out(
-      {pages->reader(), pages->page_limit(), pages->stale_reads(), in_use || !pages->doubts().empty()},
-      pages->sources(), target, on_progress);
+  SalvageReport report = copy_out({pages->reader(), pages->page_limit(), pages->stale_reads(),
+                                   in_use || !pages->doubts().empty(), pages->lacks_checkpoints()},
+                                  pages->sources(), target, on_progress);
   for (const std::string& doubt : pages->doubts()) report.losses.push_back({{}, {}, doubt});
   if (in_use)
     report.losses.push_back({{}, {}, "it was read while in use, so rows may be from different times"});

@@ -25,7 +25,7 @@ void note_stale(Gap place, std::vector<Gap>& gaps) {
 }  // namespace
 
 std::optional<TolerantWalk::SoundNode> TolerantWalk::read_sound(PageId id, const Range& keys) {
-  if (is_taken(id)) return std::nullopt;
+  if (id >= taken_.size() || (stale_above_ ? taken_ : owned_)[id]) return std::nullopt;
   if (id % read_ahead_pages == 0) pages_.prefetch(id, 2 * read_ahead_pages);
   SoundNode sound;
   const bool is_sound = undamaged([&] {
@@ -46,6 +46,7 @@ void TolerantWalk::walk_node(Gap place, const VisitRow& visit, std::vector<Gap>&
     return gaps.push_back(std::move(place));
   }
   taken_[place.page] = true;
+  if (!stale_above_) owned_[place.page] = true;
   const bool stale = stale_reads_ != stale_before;
   if (stale) note_stale(place, gaps);
   const ScopeExit leave([this, above = std::exchange(stale_above_, stale_above_ || stale)]() noexcept {
@@ -90,7 +91,12 @@ void TolerantWalk::for_each_run(const tree::Value& value, const std::function<vo
 std::optional<Bytes> TolerantWalk::read_value(const tree::Value& value) {
   if (!value.is_large()) return value.local;
   const bool is_sound = undamaged([&] {
-    for_each_run(value, [&](tree::Run run) { std::fill_n(taken_.begin() + run.first, run.count, true); });
+    // Pages that are taken are no orphans, and a stale value's may be nodes by now.
+    for_each_run(value, [&, stale_before = stale_reads_](tree::Run run) {
+      if (stale_above_ || stale_reads_ != stale_before) return;
+      for (std::vector<bool>* pages : {&taken_, &owned_})
+        std::fill_n(pages->begin() + run.first, run.count, true);
+    });
     tree::read_value(pages_, value, value_);
   });
   meter_.add(value.paged_bytes);

@@ -1,4 +1,6 @@
-// Walks trees around their damage. No page is used twice, so a walk ends whatever the pages say.
+// Walks trees around their damage. No page is used more than twice, so a walk ends whatever the pages say.
+//
+// A stale page may name pages that are another's by now. So what it takes can be taken once more, by a sound page.
 #pragma once
 
 #include "ops/meter.h"
@@ -40,7 +42,12 @@ class TolerantWalk {
 
   // `stale_reads` rises whenever `pages` gives one that may be out of date.
   TolerantWalk(PageReader& pages, PageId page_limit, const uint64_t& stale_reads, Meter& meter)
-      : pages_(pages), stale_reads_(stale_reads), meter_(meter), taken_(page_limit), unused_(page_limit) {}
+      : pages_(pages),
+        stale_reads_(stale_reads),
+        meter_(meter),
+        taken_(page_limit),
+        owned_(page_limit),
+        unused_(page_limit) {}
 
   // Visits the rows in ascending order, and returns what it had to leave out or could not trust.
   // If a stale page named `root`, that may be another tree's by now, and so all of it counts as stale.
@@ -78,6 +85,7 @@ class TolerantWalk {
   const uint64_t& stale_reads_;
   Meter& meter_;
   std::vector<bool> taken_;
+  std::vector<bool> owned_;  // those of them that a sound page named
   std::vector<bool> unused_;
   std::string value_;
   bool stale_above_ = false;

@@ -2,6 +2,8 @@
 #include "log/scanner.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
+#include "ops/raw_pages.h"
+#include "ops/tolerant_walk.h"
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
 #include "store/root.h"
@@ -539,6 +541,66 @@ TEST_F(Salvage, DoesNotTakeAnOlderRootsWordForWhatThereIs) {
     fs::remove(target_);
     EXPECT_GE(salvage(path_, target_).rows, 8999) << serial;  // all but the large value
   }
+}
+
+// A small change is stored in a bundle, which only a map leads to.
+TEST_F(Salvage, ListsEveryKeyUnderAnOlderRoot) {
+  put_rows(Database::open(path_), "second", {{key_of(1500), "changed"}});
+  spoil(marked_root().copies);
+  const SalvageReport report = salvage(path_, target_);
+  EXPECT_TRUE(contents_of(target_) == expected_);
+  EXPECT_TRUE(std::ranges::any_of(report.losses, [](const Loss& loss) {
+    return loss.table == "second" && loss.keys.begin.empty() && !loss.keys.end;
+  }));
+}
+
+TEST_F(Salvage, DoubtsAPageThatADamagedLogRebuildsAsItWasBeforeTheLastCheckpoint) {
+  path_ = dir_.file("other.db");
+  const Options options{.geometry = {.page_bytes = page_bytes, .segment_bytes = 1 << 20}};
+  crash_after(path_, options, [](Database& database) {
+    put_rows(database, "t", {{"first", "kept"}});
+    put_rows(database, "marks", {{"mark", "the damage is here"}});
+    put_rows(database, "t", {{"second", "is in the checkpoint"}});
+    database.checkpoint();
+  });
+  spoil_block(read_file(path_).find("is in the checkpoint") / page_bytes);
+  overwrite(path_ + "-wal", read_file(path_ + "-wal").find("damage is here"), "!");
+  const SalvageReport report = salvage(path_, target_);
+  EXPECT_EQ(contents_of(target_)["t"], (Rows{{"first", "kept"}}));
+  EXPECT_THAT(report.losses, testing::Contains(testing::Field(&Loss::table, "t")));
+}
+
+TEST_F(Salvage, LetsNoStaleLeafTakeThePagesOfASoundTable) {
+  path_ = dir_.file("other.db");
+  put_rows(Database::open(path_, tiny_options()), "files", {{"file", patterned(20'000, 1)}});
+  const PageId leaf = pages_to("files", "file").front();
+  flatten();
+  const std::string old_leaf = read_file(path_).substr(block_of(leaf) * page_bytes, page_bytes);
+  put_rows(Database::open(path_), "files", {{"file", "gone"}});
+  for (const auto& row : numbered_rows(100, 100)) put_rows(Database::open(path_), "sound", {row});
+  const PageId sound = pages_to("sound", key_of(0)).front();
+
+  const platform::File file = open_file(path_);
+  const std::unique_ptr<ops::RawPages> current = ops::RawPages::open(file);
+  uint64_t stale_reads = 0;
+  PlainReader pages(
+      page_bytes, path_,
+      [&](PageId id, MutableBytes page) {
+        const PageRef held = current->reader().read(id);
+        std::memcpy(page.data(), id == leaf ? old_leaf.data() : held.body() - sizeof(PageHeader), page_bytes);
+        stale_reads += id == leaf;
+      },
+      [](PageId /*first*/, uint32_t /*count*/) {});
+  ops::Meter meter(path_, full_speed);
+  ops::TolerantWalk walk(pages, current->page_limit(), stale_reads, meter);
+  uint64_t rows = 0;
+  const auto visit = [&](const PageRef& /*leaf*/, const std::string& /*key*/, const tree::Value& value) {
+    walk.read_value(value);
+    ++rows;
+  };
+  walk.walk(leaf, {}, visit);
+  EXPECT_TRUE(walk.walk(sound, {}, visit).empty());
+  EXPECT_EQ(rows, 101U);
 }
 
 TEST_F(Salvage, WithoutTheLogKeepsWhatCheckpointsStored) {
