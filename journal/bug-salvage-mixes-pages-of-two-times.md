@@ -35,3 +35,8 @@ It is a model too, and compared salvage with a model of the rows under random da
 | `salvage-lets-a-stale-leaf-claim-sound-pages` | None of a sound table's rows were rescued | A stale leaf's value claimed pages that had become that table's nodes | A stale value claims nothing, and a sound page can take what a stale one took | `Salvage.LetsNoStaleLeaf*` |
 
 Counting every page under an older root as stale would have lost all large values, which that root still has whole. The fixes cost only longer lists.
+
+`salvage-takes-a-root-that-never-counted`, from the same tester: with no header, salvage took the root with the highest serial. That had been written by a checkpoint that was killed, and the next had reused its blocks, so sound rows were lost.
+It now takes the root that the log names, unless the file has one from the log's end or later. The test is `Salvage.WithNoHeaderTakesTheRoot*`.
+
+**Left.** In about 1 of 1,000 random cases, each with three or more faults, a key outside the listed ranges still had an older value or another's. The report then has only its general warning.

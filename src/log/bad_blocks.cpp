@@ -29,4 +29,16 @@ BadBlocks read_around_bad_blocks(const platform::File& file, uint64_t offset, Mu
   return try_read(file, offset, into) ? BadBlocks() : read_by_blocks(file, offset, into);
 }
 
+size_t read_what_was_stored(const platform::File& file, uint64_t offset, MutableBytes into) {
+  size_t count = 0;
+  const std::optional<Error> error = caught([&] { count = file.read(offset, into); }, Errc::io);
+  if (!error) return count;
+  const uint64_t first_block = offset / cache_page_bytes * cache_page_bytes;
+  bool has_cause = false;  // a failure that passes is still an error
+  for (uint64_t at = first_block; at < offset + into.size(); at += cache_page_bytes)
+    has_cause = has_cause || file.was_never_stored(at, cache_page_bytes);
+  if (!has_cause || !read_by_blocks(file, offset, into).empty()) throw Error(*error);
+  return std::clamp(file.status().size, offset, offset + into.size()) - offset;
+}
+
 }  // namespace wharf

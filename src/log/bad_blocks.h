@@ -21,4 +21,7 @@ BadBlocks read_by_blocks(const platform::File& file, uint64_t offset, MutableByt
 // The first, and if that fails the second.
 BadBlocks read_around_bad_blocks(const platform::File& file, uint64_t offset, MutableBytes into);
 
+// File::read, but a block that is known to hide nothing is zeros, and no error.
+size_t read_what_was_stored(const platform::File& file, uint64_t offset, MutableBytes into);
+
 }  // namespace wharf

@@ -2,6 +2,7 @@
 #include "log/scanner.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
+#include "ops/loose_blocks.h"
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
 #include "pager/pager.h"
@@ -568,6 +569,38 @@ TEST_F(Salvage, DoubtsAPageThatADamagedLogRebuildsAsItWasBeforeTheLastCheckpoint
   const SalvageReport report = salvage(path_, target_);
   EXPECT_EQ(contents_of(target_)["t"], (Rows{{"first", "kept"}}));
   EXPECT_THAT(report.losses, testing::Contains(testing::Field(&Loss::table, "t")));
+}
+
+TEST_F(Salvage, WithNoHeaderTakesTheRootThatTheLogNamesOverOneThatNeverCounted) {
+  const PageId leaf = pages_to("second", key_of(1500)).back();
+  const auto change = [&](Database& database, const std::string& value) {
+    put_rows(database, "second", {{key_of(1500), value}});
+  };
+  crash_after(path_, {}, [&](Database& database) {
+    change(database, "stored");
+    database.checkpoint();
+    change(database, "<never counted>");
+    instrumented::on_step([](std::string_view step) {
+      if (step == "checkpoint.before_reset") _exit(0);
+    });
+    database.checkpoint();
+  });
+  crash_after(path_, {}, [&](Database& database) {
+    instrumented::on_step([](std::string_view step) {  // or the background might write another root
+      if (step == "piece.before_announce") sleep_forever();
+    });
+    change(database, "only in the log");
+  });
+  expected_["second"][key_of(1500)] = "only in the log";
+  const platform::File file = open_file(path_);
+  const Root uncounted =
+      read_root(file, grid, ops::LooseBlocks(file, page_bytes, {}).roots().front()).value();
+  spoil(MapReader(file, grid)
+            .locate(uncounted.map, grid.group_of(leaf))
+            .leaf.copies);  // as the next checkpoint may
+  spoil_block(0);
+  EXPECT_TRUE(salvage_honestly().losses.empty());
+  EXPECT_TRUE(rescued_ == expected_);
 }
 
 TEST_F(Salvage, LetsNoStaleLeafTakeThePagesOfASoundTable) {

@@ -50,7 +50,7 @@ void Operations::back_up() {
   world_.trace("backs up since ", position_text(chain.next_since));
   const Position floor = world_.history.durable();
   BackupInfo info;
-  if (!unless(Errc::invalid_argument, "which overlapped a bulk load", [&] {
+  if (!unless(Errc::invalid_argument, "which overlapped unfinished work", [&] {
         info = backup(database_, [&](Bytes bytes) { chain.bytes += bytes; },
                       {.since = chain.next_since, .pace = pace});
       })) {
@@ -105,10 +105,12 @@ void Operations::use_standby(bool write) {
   world_.trace("reads the standby, at ", position_text(origin.position));
   Snapshot snapshot = standby->snapshot();
   Reader(world_, keys_, snapshot, *found->second).read_everything(visits_table);
-  for (const Damage& damage : check(*standby).damage) {
-    if (damage.cause.find("simulated failure of ") != std::string::npos) throw Error(Errc::io, damage.cause);
-    world_.violate("in the standby: ", damage.cause);
+  const CheckReport report = check(*standby);
+  for (const Damage& damage : report.damage) {
+    if (damage.cause.find("simulated failure of ") == std::string::npos)
+      world_.violate("in the standby: ", damage.cause);
   }
+  if (!report.damage.empty()) throw Error(Errc::io, report.damage.front().cause);
   // Apart from the modelled tables, so that a death now leaves the next restore a log to deal with.
   if (write)
     standby->update([](Transaction& change) { change.add(change.create_table(visits_table), "", 1); });
