@@ -36,6 +36,9 @@ struct Target {
 
   bool is_standby() const { return origin && !ever_used; }
   bool descends_from(uint64_t id) const { return database_id == id || (origin && origin->database_id == id); }
+  bool is_standby_of(const BackupHeader& backup) const {
+    return is_standby() && descends_from(backup.database_id);
+  }
 };
 
 // Nullopt for anything but a database with a sound header.
@@ -54,13 +57,18 @@ std::optional<Target> read_target(const File& file) {
   return target;
 }
 
+bool is_standby_of(const File& file, const BackupHeader& backup) {
+  const std::optional<Target> target = read_target(file);
+  return target && target->is_standby_of(backup);
+}
+
 // Why the file must not be replaced by that backup unasked, or null. A copy that is put back uses its
 // positions again, so a lower one does not show that the backup has the target's commits.
 const char* objection_to_replacing(const File& file, const BackupHeader& backup) {
   if (file.status().size == 0) return nullptr;
   const std::optional<Target> target = read_target(file);
   if (!target) return "is damaged, or is not a Wharf database";
-  if (target->is_standby() && target->descends_from(backup.database_id))
+  if (target->is_standby_of(backup))
     return target->origin->position > backup.position ? "holds newer data than the backup" : nullptr;
   if (target->database_id != backup.database_id) return "is another database than the backup's";
   if (target->horizon > LogPosition{backup.position}) return "holds newer data than the backup";
@@ -169,6 +177,8 @@ class Restore {
     chain_.check_next(reader);
     last_ = reader.header();
     if (!new_) {
+      // Before the target's users get any rows. Only a standby's objection can be met by a later increment.
+      if (old_ && !is_standby_of(*old_, last_)) check_replaceable(*old_);
       if (old_ && keeps_its_rights(*old_, last_, by_planted_link_)) sources_ = {&*old_};
       new_.emplace(path_, sources_);
       new_->give_way();

@@ -121,6 +121,16 @@ TEST_F(Output, ARestoreCanBeStoppedOnceItsFileIsWhole) {
   EXPECT_EQ(contents_of(file("target")), theirs_);
 }
 
+TEST_F(Output, ARestoreThatIsRefusedWritesNoRows) {
+  back_up("full");
+  make_theirs("target");
+  const auto look = [&] { EXPECT_FALSE(fs::exists(file("target.wharf-partial"))); };
+  const auto restoring = [&] { restore(stream_of("full", look), file("target")); };
+  EXPECT_THAT(restoring, FailsWith(Errc::invalid_argument, "another database"));
+  write_file(file("target"), "x");
+  EXPECT_THAT(restoring, FailsWith(Errc::invalid_argument, "not a Wharf database"));
+}
+
 TEST_F(Output, AnUnreadableTargetIsReplacedOnlyOnRequest) {
   back_up("full");
   make_theirs("target");
