@@ -448,7 +448,7 @@ SalvageReport salvage_file(const std::filesystem::path& source, const std::files
                            const OnProgress& on_progress) {
   const platform::Path target_path = platform::resolve_output(target);
   const std::optional<platform::File> file =
-      platform::File::open(platform::resolve_path(source.string()), platform::Access::read);
+      platform::File::open(platform::resolve_source(source.string()), platform::Access::read);
   if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");
 
   const Membership membership(*file);

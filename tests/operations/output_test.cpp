@@ -290,6 +290,41 @@ TEST_F(Output, ARestoreReadsThroughAUsersLinkOnlyWhatIsThatUsers) {
   EXPECT_NO_THROW(writers_.at("restore")());
 }
 
+TEST_F(Output, ATeammatesLinkLeadsToASharedDirectoryButNotToAPrivateOne) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  back_up("full");
+  fs::permissions(file("."), fs::perms{0755});
+  fs::create_directories(file("hers/below"));
+  fs::create_directory_symlink("hers", file("way"));
+  give("way", bob);
+  for (const char* name : {"hers", "hers/below"}) give(name, alice);
+  fs::permissions(file("hers/below"), fs::perms{0775});
+  const auto restores = [&](int mode, const std::string& target) {
+    fs::permissions(file("hers"), static_cast<fs::perms>(mode));
+    const auto work = [&] { restore({file("full")}, file(target)); };
+    EXPECT_TRUE(Child([&] { become_user(alice), caught(work, Errc::invalid_argument); }).succeeds());
+    return fs::remove(file(target));
+  };
+  EXPECT_TRUE(restores(0775, "way/db"));
+  EXPECT_TRUE(restores(0755, "way/below/db"));
+  EXPECT_FALSE(restores(0755, "way/db"));
+  EXPECT_FALSE(restores(0700, "way/below/db"));
+}
+
+TEST_F(Output, ASalvageFollowsAUsersLinkOnlyWhereThatUserCanGo) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  fs::permissions(file("."), fs::perms{0700});  // which is around the link too
+  fs::create_directory(file("private"));
+  make_theirs("private/db");
+  fs::create_symlink("private/db", file("link"));
+  give("link", bob);
+  const auto work = [&] { salvage(file("link"), file("target")); };
+  fs::permissions(file("private"), fs::perms{0700});
+  EXPECT_THAT(work, FailsWith(Errc::invalid_argument, "closed to that user"));
+  fs::permissions(file("private"), fs::perms{0770});
+  EXPECT_NO_THROW(work());
+}
+
 TEST_F(Output, AFileThatAStrangerHasLinkedToDoesNotChooseWhoReadsARestore) {
   if (!may_change_user()) GTEST_SKIP() << "needs root";
   fs::permissions(path(), fs::perms{0600});

@@ -35,6 +35,10 @@ bool may_have_planted(uint32_t user, const struct statx& directory) {
   return (directory.stx_mode & (S_IWGRP | S_IWOTH)) != 0 && !is_trusted(user) && user != directory.stx_uid;
 }
 
+bool only_we_may_write(const struct statx& directory) {
+  return directory.stx_uid == geteuid() && (directory.stx_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
 // Follows a path as the kernel does, but a name at a time, and so sees who owns each link.
 class Walk {
  public:
@@ -60,15 +64,25 @@ class Walk {
 
   // Those of `harmless` may lead anywhere. A user's directory in /proc holds other users' files.
   void refuse_strangers_links(uint32_t harmless = 0) const {
-    const uint32_t host = owner_and_mode(directory_->descriptor(), "", path_).stx_uid;
+    const struct statx host = here();
     for (const Link& link : links_) {
-      // Only root gives files away. Others can be harmed only by the choice of the file's own name.
-      const bool matters = link.is_last || geteuid() == 0;
+      // Only root gives files away. Others may take a teammate's link to a place that they share.
+      const bool matters = link.is_last || geteuid() == 0 || passes_barrier(link) ||
+                           (link.leads_to_ours && only_we_may_write(host));
       if (is_trusted(link.owner) ||
-          (!ends_at_descriptor() && (!matters || link.owner == host || link.owner == harmless)))
+          (!ends_at_descriptor() && (!matters || link.owner == host.stx_uid || link.owner == harmless)))
         continue;
       fail(Errc::invalid_argument, path_, "goes through a symbolic link of user ", link.owner,
            " to a directory that is not that user's, and was left untouched; give the path that it leads to");
+    }
+  }
+
+  void refuse_links_to_closed_places() const {
+    for (const Link& link : links_) {
+      if ((geteuid() != 0 && !link.may_be_planted) || !passes_barrier(link)) continue;
+      fail(Errc::invalid_argument, path_, "goes through a symbolic link of user ", link.owner,
+           " to a directory that is closed to that user, and was left untouched; give the path that it leads "
+           "to");
     }
   }
 
@@ -84,7 +98,35 @@ class Walk {
     uint32_t owner;
     bool is_last;
     bool may_be_planted;
+    std::optional<FileIdentity> barrier;
+    bool leads_to_ours = false;  // a directory that nobody else may write
   };
+
+  struct statx here() const {
+    return owner_and_mode(directory_->descriptor(), "", path_);
+  }
+
+  // The nearest directory, here or above, that only another user can enter. A user's groups are not known.
+  std::optional<FileIdentity> barrier_for(uint32_t user) const {
+    if (is_trusted(user)) return std::nullopt;
+    std::unique_ptr<Description> above;
+    for (const Description* directory = directory_.get();; directory = above.get()) {
+      const struct statx status = owner_and_mode(directory->descriptor(), "", path_);
+      if (status.stx_uid != user && (status.stx_mode & (S_IXGRP | S_IXOTH)) == 0)
+        return directory->identity();
+      std::unique_ptr<Description> parent;
+      if (caught([&] { parent = open(directory->descriptor(), "..", 0); }, Errc::io) ||
+          parent->identity() == directory->identity())
+        return std::nullopt;
+      above = std::move(parent);
+    }
+  }
+
+  // One that the link lies behind too does not count, as around a container's volume.
+  bool passes_barrier(const Link& link) const {
+    const std::optional<FileIdentity> barrier = barrier_for(link.owner);
+    return barrier && barrier != link.barrier;
+  }
 
   std::unique_ptr<Description> open(int from, const char* name, int flags) const {
     auto opened = std::make_unique<Description>();
@@ -97,8 +139,8 @@ class Walk {
   std::optional<fs::path> text_of_link(const Description& entry, bool is_last) {
     const struct statx status = owner_and_mode(entry.descriptor(), "", path_);
     if (!S_ISLNK(status.stx_mode)) return std::nullopt;
-    const struct statx around = owner_and_mode(directory_->descriptor(), "", path_);
-    links_.push_back({status.stx_uid, is_last, may_have_planted(status.stx_uid, around)});
+    links_.push_back(
+        {status.stx_uid, is_last, may_have_planted(status.stx_uid, here()), barrier_for(status.stx_uid)});
     std::string text(PATH_MAX, 0);
     const ssize_t size = readlinkat(entry.descriptor(), "", text.data(), text.size());
     if (size < 0 || links_.size() > links_max) fail_with(size < 0 ? errno : ELOOP, path_, "resolve");
@@ -126,7 +168,9 @@ class Walk {
       if (is_last) return link ? follow(*link, true) : *name;
       if (!entry) fail_with(ENOENT, path_, "resolve");
       if (link) {
+        const size_t index = links_.size() - 1;
         follow(*link, false);
+        links_[index].leads_to_ours = only_we_may_write(here());
       } else {
         directory_ = std::move(entry);
       }
@@ -158,6 +202,12 @@ Path resolve_input(const std::string& path) {
     fail(Errc::not_found, path, "there is no such backup; check the path");
   const Walk walk(path, found);
   walk.refuse_strangers_links(walk.end().stx_uid);
+  return found;
+}
+
+Path resolve_source(const std::string& path) {
+  Path found = resolve_path(path);
+  if (At(found).directory != AT_FDCWD) Walk(path, found).refuse_links_to_closed_places();
   return found;
 }
 

@@ -11,6 +11,10 @@ Path resolve_input(const std::string& path) {
   return path;
 }
 
+Path resolve_source(const std::string& path) {
+  return path;
+}
+
 bool follows_planted_link(const std::string& /*path*/, const Path& /*found*/) {
   return false;
 }
