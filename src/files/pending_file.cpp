@@ -9,6 +9,7 @@ namespace {
 
 using platform::Access;
 using platform::File;
+using platform::LockKind;
 using platform::Path;
 
 constexpr const char* suffix = ".wharf-partial";
@@ -24,18 +25,22 @@ File open_again(const File& file) {
   return std::move(*again);
 }
 
-void lock(const File& file) {
+// Of two who take a shared lock, at least one sees the other.
+void lock(const File& file, LockKind kind = LockKind::exclusive) {
   // The last holder of the lock may have published the file, or removed it.
-  if (!file.try_lock(pending_byte, 1, platform::LockKind::exclusive) || !file.has_its_name())
+  if (!file.try_lock(pending_byte, 1, kind) || (kind == LockKind::shared && PendingFile::is_held(file)) ||
+      !file.has_its_name())
     fail_taken(file.path());
 }
 
 // A file that is there already is never written to, since anyone may have made it and have it open.
 void remove_leftover(const Path& path) {
-  const std::optional<File> leftover = File::open(path, Access::write);
+  std::optional<File> leftover;
+  const bool writable = !caught([&] { leftover = File::open(path, Access::write); }, Errc::read_only);
+  if (!writable) leftover = File::open(path, Access::read);  // as the umask leaves a teammate's
   if (!leftover) return;
   reached("pending_file.leftover");
-  lock(*leftover);
+  lock(*leftover, writable ? LockKind::exclusive : LockKind::shared);
   if (!leftover->is_flagged())
     fail(Errc::invalid_argument, path,
          "is not a file that Wharf made, and was left untouched; move it, or choose another name");

@@ -192,6 +192,38 @@ TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsUsed) {
   EXPECT_EQ(owner_of(log_), bob);
 }
 
+TEST_F(PlantedInTeamsDirectory, SoItIsIfASecondGroupMayCreateFiles) {
+  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0 ||
+      !list_too(dir_.path(), 7, {ACL_GROUP, 7, eve}, 5))
+    GTEST_SKIP() << "this file system has no attributes";
+  holder(bob)->kill();
+  as(alice, [&] { commit(open()); });
+}
+
+TEST_F(Planted, AGroupThatIsDeniedDoesNotMakeStrangersOfAllOthers) {
+  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
+    GTEST_SKIP() << "this file system has no attributes";
+  give(path_, alice, team, 0646);
+  for (const mode_t mode : {0777, 01777}) {
+    give(dir_.path(), 0, 0, mode);
+    holder(eve)->kill();
+    as(alice, [&] { commit(open()); });
+  }
+  holder(eve)->kill();
+  give(log_, bob, bob, 0666);
+  as(alice, [&] { EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "forged")); });
+}
+
+TEST_F(Planted, ATeammatesUnfinishedBackupIsRemovedOnceItsWriterIsDead) {
+  give(dir_.path(), 0, team, 02775);
+  give(path_, alice, team, 0660);
+  const auto work = [&] { back_up(dir_.file("nightly")); };
+  const auto bobs = stop_child_at("backup.before_end", [&] { become(bob), umask(022), work(); });
+  as(alice, [&] { EXPECT_THAT(work, FailsWith(Errc::busy, "being written")); });
+  bobs->kill();
+  as(alice, work);
+}
+
 TEST_F(PlantedInTeamsDirectory, SoIsWhatAMemberByTheGroupDatabaseLeaves) {
   const passwd* member = getpwnam("daemon");
   if (member == nullptr) GTEST_SKIP() << "there is no such user";

@@ -39,6 +39,7 @@ constexpr Who the_owner{ACL_USER_OBJ, no_id}, the_group{ACL_GROUP_OBJ, no_id}, o
 struct Rights {
   uint32_t uid, gid, mode, links;
   AccessList list;
+  int descriptor = -1;
 };
 
 Rights rights_of(int file) {
@@ -58,7 +59,7 @@ Rights rights_of(int file) {
   list.try_emplace(the_group, group_bits);
   list[the_owner] = status.stx_mode >> 6 & read_write;
   list[others] = status.stx_mode & read_write;
-  return {status.stx_uid, status.stx_gid, status.stx_mode, status.stx_nlink, std::move(list)};
+  return {status.stx_uid, status.stx_gid, status.stx_mode, status.stx_nlink, std::move(list), file};
 }
 
 // A list that names nobody becomes a plain mode, and replaces any that the file inherited.
@@ -145,17 +146,43 @@ bool surely_may_read(const Rights& file, uint32_t uid) {
   return ((entry != file.list.end() ? entry->second : least_rights_of_unnamed(file.list)) & ACL_READ) != 0;
 }
 
+// Attributes of the model, which only its writers can set.
+constexpr std::string_view note_prefix = "user.wharf.", member = "member.", nonmember = "nonmember.";
+
+// An id means another user in each namespace, so the name says which that is.
+std::string note(std::string_view kind, uint32_t uid, uint32_t gid) {
+  const char* const map_path = "/proc/self/uid_map";
+  const uint64_t space =
+      maps_every_id(map_path) ? 0 : checksum(std::string_view(start_of_proc_file(map_path)));
+  return concat(note_prefix, kind, uid, ".", gid, ".", std::hex, space);
+}
+
+bool has_note(const Rights& model, const std::string& name) {
+  return fgetxattr(model.descriptor, name.c_str(), nullptr, 0) >= 0;
+}
+
+void set_note(int model, const char* name) {
+  fsetxattr(model, name, "", 0, XATTR_CREATE);
+}
+
+bool is_our_group(uint32_t gid) {
+  return gid == getegid() || group_member(gid) != 0;
+}
+
+bool group_may_write(const Rights& model, uint32_t gid) {
+  return std::ranges::count(groups_of(model), std::pair(gid, read_write)) != 0;
+}
+
 // Only a member may give a file a group, so the file's group shows that its owner is one.
 bool owner_may_write(const Rights& model, const Rights& file, bool group_is_evidence) {
   if (file.uid == 0 || file.uid == model.uid || file.uid == geteuid()) return true;
   if (const auto entry = model.list.find({ACL_USER, file.uid}); entry != model.list.end())
     return entry->second == read_write;
-  const auto lets_in = [&](const auto& entry) { return entry.second == read_write; };
-  const auto groups = groups_of(model);
-  return (model.list.at(others) == read_write && std::ranges::all_of(groups, lets_in)) ||
-         (group_is_evidence && std::ranges::any_of(groups, [&](const auto& entry) {
-            return entry.first == file.gid && lets_in(entry);
-          }));
+  const auto is_no_bar = [&](const auto& entry) {
+    return entry.second == read_write || has_note(model, note(nonmember, file.uid, entry.first));
+  };
+  return (group_is_evidence && group_may_write(model, file.gid)) ||
+         (model.list.at(others) == read_write && std::ranges::all_of(groups_of(model), is_no_bar));
 }
 
 // Whether a file's owner may have got its group from the directory, and have no right to the model by another.
@@ -167,18 +194,8 @@ bool gives_group_to_outsiders(int directory, const Rights& model, const Rights& 
       (around.list[others] & ACL_WRITE) != 0)
     return true;
   return std::ranges::any_of(groups_of(around), [&](const auto& entry) {
-    Rights member = file;
-    member.gid = entry.first;
-    return (entry.second & ACL_WRITE) != 0 && !owner_may_write(model, member, true);
+    return (entry.second & ACL_WRITE) != 0 && !group_may_write(model, entry.first);
   });
-}
-
-// An attribute of the model. An id means another user in each namespace, so the name says which that is.
-std::string membership_note(uint32_t uid, uint32_t gid) {
-  const char* const map_path = "/proc/self/uid_map";
-  const uint64_t space =
-      maps_every_id(map_path) ? 0 : checksum(std::string_view(start_of_proc_file(map_path)));
-  return concat("user.wharf.member.", uid, ".", gid, ".", std::hex, space);
 }
 
 bool is_in_group_database(uint32_t uid, uint32_t gid) {
@@ -192,14 +209,13 @@ bool is_in_group_database(uint32_t uid, uint32_t gid) {
          std::count(groups.begin(), groups.begin() + count, gid) != 0;
 }
 
-bool is_known_member(int model, const Rights& file) {
-  return fgetxattr(model, membership_note(file.uid, file.gid).c_str(), nullptr, 0) >= 0 ||
-         is_in_group_database(file.uid, file.gid);
+bool is_known_member(const Rights& model, const Rights& file) {
+  return has_note(model, note(member, file.uid, file.gid)) || is_in_group_database(file.uid, file.gid);
 }
 
 // A filter may end a process for this call, so one that has a filter does not make it in vain.
 bool change_owner(int file, uint32_t uid, uint32_t gid) {
-  const bool in_vain = geteuid() != 0 && (uid != no_id || (gid != getegid() && group_member(gid) == 0));
+  const bool in_vain = geteuid() != 0 && (uid != no_id || !is_our_group(gid));
   return !(in_vain && has_call_filter()) && fchown(file, uid, gid) == 0;
 }
 
@@ -304,17 +320,22 @@ Owner judge_owner(int model, int file, int directory) {
   if (own.uid == wanted.uid || own.uid == 0) return Owner::same;
   if (owner_may_write(wanted, own, false)) return Owner::writer;
   if (!owner_may_write(wanted, own, true)) return Owner::stranger;
-  const bool in_doubt = gives_group_to_outsiders(directory, wanted, own) && !is_known_member(model, own);
+  const bool in_doubt = gives_group_to_outsiders(directory, wanted, own) && !is_known_member(wanted, own);
   return in_doubt ? Owner::maybe_writer : Owner::writer;
 }
 
 void note_membership(int model, int directory) {
   const Rights around = rights_of(directory), own{geteuid(), around.gid, 0, 0, {}};
-  if ((around.mode & S_ISVTX) == 0 || own.uid == 0 || (own.gid != getegid() && group_member(own.gid) == 0))
-    return;
   const Rights wanted = certain_rights_of(model);
-  if (own.uid != wanted.uid && gives_group_to_outsiders(directory, wanted, own))
-    fsetxattr(model, membership_note(own.uid, own.gid).c_str(), "", 0, XATTR_CREATE);
+  if (own.uid == 0 || own.uid == wanted.uid) return;
+  if ((around.mode & S_ISVTX) != 0 && is_our_group(own.gid) &&
+      gives_group_to_outsiders(directory, wanted, own))
+    set_note(model, note(member, own.uid, own.gid).c_str());
+  if (wanted.list.at(others) != read_write) return;
+  for (const auto& [gid, rights] : groups_of(wanted)) {
+    if (rights != read_write && gid != no_id && !is_our_group(gid))
+      set_note(model, note(nonmember, own.uid, gid).c_str());
+  }
 }
 
 }  // namespace wharf::platform

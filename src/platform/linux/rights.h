@@ -20,7 +20,8 @@ bool grants_no_more(int model, int file);
 // By the owners and lists, and by the file's group. Where an outsider can get that from `directory`, the owner must
 // have noted its membership, or be a member by the group database.
 Owner judge_owner(int model, int file, int directory);
-// For one who is about to create a file there that it alone could remove. Only a writer of the model can.
+// For one who is about to create a file there, if its rights would not show that its owner may write the model.
+// Only a writer of the model can.
 void note_membership(int model, int directory);
 
 }  // namespace wharf::platform
