@@ -16,6 +16,8 @@ constexpr uint32_t runs_end_max = 4096;
 
 // Faster than any history goes, so a copy that is put back twice also passes its own first attempt.
 constexpr FileTime time_per_generation = 250 * platform::microsecond;
+constexpr FileTime time_per_lap = segments_max * time_per_generation;
+constexpr FileTime lead_max = 2 * time_per_lap;
 constexpr Generation last_to_skip = Generation{1} << 40;  // the rest are kept for commits
 
 constexpr uint64_t disk_bits = 0xFFFF;
@@ -103,9 +105,16 @@ Generation skip_after_close(const File& file, const FileHeader& header) {
   return far_skip();
 }
 
-// Whether the last session that committed had itself skipped.
-bool began_with_a_skip(const InUseMark& mark) {
-  return mark.unbroken_from >= mark.floor && mark.unbroken_from > start_of(1);
+FileTime last_opened(const LogSurvey& survey) {
+  return as_file_time(survey.headers.rbegin()->second.record.time());
+}
+
+// The file that it was copied from may have been recovered within this very lap, so a copy goes one further.
+Generation skip_after_crash(const File& file, const LogSurvey& survey) {
+  const FileTime elapsed = platform::file_time_now() - last_opened(survey);
+  if (elapsed < 0 && elapsed >= -lead_max) return 0;
+  const bool is_copy = file.provenance().born > last_opened(survey) + platform::millisecond;
+  return skip_for(elapsed + (is_copy ? time_per_lap : 0));
 }
 
 }  // namespace
@@ -124,8 +133,7 @@ void note_closing_time(const File& file, const ClosedMark& mark) {
 }
 
 // A recovered log shares the table of segments with the generations that follow it, so those skip whole laps of it.
-// They skip one more, since a ticket may name the generation after the last that reached the disk. Only the first of
-// several crashes in a row rounds up, or they would outrun the clock, and a copy would land among them.
+// They skip one more, since a ticket may name the generation after the last that reached the disk.
 Generation generations_to_skip(const File& file, const FileHeader& header, const LogSurvey& survey) {
   const Generation least = header.needs_log() ? 1 : 0;
   if (survey.highest_generation > last_to_skip) return least;
@@ -134,13 +142,18 @@ Generation generations_to_skip(const File& file, const FileHeader& header, const
       !kept_clear(file, header.identity.database_id, header.in_use.tag)) {
     skip = far_skip();
   } else if (header.needs_log()) {
-    skip = skip_for(platform::file_time_now() - as_file_time(survey.headers.rbegin()->second.record.time()));
+    skip = skip_after_crash(file, survey);
   } else {
     skip = skip_after_close(file, header);
   }
-  if (!header.needs_log()) return skip;
-  return (began_with_a_skip(header.in_use) ? skip - skip % segments_max : round_up(skip, segments_max)) +
-         least;
+  return header.needs_log() ? round_up(skip, segments_max) + least : skip;
+}
+
+RecordTime time_skipped_to(const LogSurvey& survey, Generation first) {
+  if (survey.headers.empty()) return 0;
+  const auto laps = static_cast<FileTime>((first - survey.highest_generation) / segments_max);
+  const FileTime time = last_opened(survey) + laps * time_per_lap;
+  return time <= platform::file_time_now() + lead_max ? time / platform::millisecond : 0;
 }
 
 uint32_t session_number_for(HistoryTag tag) {

@@ -17,6 +17,9 @@ namespace wharf {
 void note_closing_time(const platform::File& file, const ClosedMark& mark);
 // How many more than usual a session on this file must skip.
 Generation generations_to_skip(const platform::File& file, const FileHeader& header, const LogSurvey& survey);
+// A recovery rounds its skip up, to a time that is still to come. Its records must bear that time, so that a crash
+// before then skips no more. Otherwise crashes would outrun the clock, and a copy would land among their positions.
+RecordTime time_skipped_to(const LogSurvey& survey, Generation first);
 
 // Sessions that an older release begins may use another history's positions. Ours show in their number, and in a note
 // that goes with their in-use mark.

@@ -207,6 +207,28 @@ TEST_F(History, CrashesInARowDoNotOutrunTheClock) {
   EXPECT_LT(generation, by_the_clock + 2 * segments_max);
 }
 
+TEST_F(History, NorDoCrashesThatAlternateWithCloses) {
+  const platform::Nanos began = platform::now();
+  for (int round = 0; round < 10; ++round) {
+    crash_after(file("db"), options_, [&](Database& database) {
+      put_rows(database, "t", {{"a", std::to_string(round)}});
+    });
+    write("db", std::to_string(round));
+  }
+  const uint64_t generation = Database::open(file("db")).stats().generation;
+  const uint64_t by_the_clock = (platform::now() - began) / (250 * platform::microsecond);
+  EXPECT_LT(generation, by_the_clock + 2 * segments_max);
+}
+
+TEST_F(History, ACopyOfACrashedDatabaseKeepsClearOfItAtOnce) {
+  crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
+  if (platform::File::open(file("db"), platform::Access::read)->provenance().born == 0)
+    GTEST_SKIP() << "this file system has no times of birth";
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // those go by a coarse clock
+  copy_database(file("db"), file("copy"));
+  expect_never_confirmed("copy", take_ticket("db"));
+}
+
 TEST_F(History, AFileThatWasClosedOnAnotherDiskSkipsGenerations) {
   write("db", "first");
   const FileHeader header =
