@@ -4,7 +4,7 @@
 
 | script | cause | fix | test |
 |---|---|---|---|
-| `crash-loop-outruns-the-skip` | Each recovery rounded its skip up to a lap of 0.51 s, so a worker that crashed more often ran ahead of the clock. A copy that was put back landed among its positions | A recovery rounds down if the session that crashed had itself begun with a skip | `History.CrashesInARowDoNotOutrunTheClock` |
+| `crash-loop-outruns-the-skip` | Each recovery rounded its skip up to a lap of 0.51 s, so a worker that crashed more often ran ahead of the clock. A copy that was put back landed among its positions | A recovery dates its records at the time that it has skipped to, so a crash before then skips no more | `History.CrashesInARowDoNotOutrunTheClock` |
 | `older-releases-last-commit-confirms-a-ticket` | "Nothing is known" is stored as a run from the log's end to the log's end, which still held that one position | Nobody confirms that position. A deferred transaction that read there and wrote nothing opens the session's first generation, and gets a ticket in that | `History.NorOfTheLastCommitBeforeItsCrash` |
 | `increment-behind-its-base-never-restores` | A base that overlapped a bulk load names the load's start, not its own position. So a copy from that start was not seen to be behind it | Such an increment is refused between a break and the next commit, which is what takes the position past the skip | `History.ACopyFromBeforeABulkLoad*` |
 | `rolled-back-disk-confirms-a-ticket` | Within one boot, a disk that stays attached has the same tag | The tag takes in the inode number of the file system's folder in `/sys/fs`. The kernel makes that anew when it reads the file system from its disk, and not for a container's further mount | `Remounted.ADiskHasAnotherTag` |
@@ -15,16 +15,20 @@ A sound increment on a base that overlapped a load is refused after a restart, u
 **What failed.** Telling crashes in a row by a log that holds several sessions: a recovery often empties the log. A far, random skip after each crash was only worked out: two of them meet once in 512 times, and a program that
 never closes would use up the positions within a day. A restore that took an increment from behind its base would also take increments in the wrong order.
 
-A fixer (a model) then broke these fixes in three ways:
+A fixer (a model) then broke these fixes in five ways:
 
 | way | cause | fix | test |
 |---|---|---|---|
 | A transaction that wrote nothing got the older release's last position for its ticket, and its handle then confirmed the lost commit | One number named both | As in the table. That one transaction waits for the syncs of a session's first commit | `History.NorOfTheLastCommitBeforeItsCrash` |
 | A handle joined a session that an older release had begun, and trusted all that it had inherited. This one is from reading | Only a first opener looked at the note | Each handle reads it when it opens | `History.NorByOneWhoJoins*` |
+| Crashes that alternated with clean closes still outran the clock | The first fix rounded down only if the crashed session had begun with a skip | As in the table. Records' times can be a second ahead, and decide nothing else | `History.NorDoCrashesThatAlternateWithCloses` |
+| A crashed copy took the files' place within half a second | It and its original skipped the same lap | A main file that was born after the newest opening skips one more | `History.ACopyOfACrashedDatabaseKeepsClearOfItAtOnce` |
 | `rolled-back-btrfs-confirms-a-ticket` | Its devices have no name in `/sys/dev` | The tag takes in the folder that the file system's UUID names, and the subvolume's id. Who may not list the database's directory gets another tag, which costs a skip. F2FS is treated as ext4 is, untested | `RolledBackBtrfs.*` |
 
 **Left.**
 
-- `operator/crashed-copy-put-back-at-once-confirms-a-ticket`. Skips go in laps, so two recoveries of one state within the same lap get the same positions. Smaller steps would need another table of segments in `-shm`.
+- `operator/crashed-copy-put-back-at-once-confirms-a-ticket`. The script now writes the copy over the files, which keeps their times of birth. Two recoveries of one state within the same lap then get the same positions, as do two copies. Smaller steps would need another table of segments in `-shm`, and waiting for the next lap would cost every recovery a quarter of a second.
+- `operator/long-crash-loop-fills-the-random-skips`. After 262 s a skip is random, and crashes that last longer fill its range. A later job then runs into one of them: the 534th, in the first try.
+  No fix was built. A skip that always went by the clock would cure it, but would take positions past 2^53, where JSON's readers round them, in a week. It would also lift the bound by which a recovery passes an unreadable segment.
 - A rollback under a mounted ZFS, or of a machine with its memory. Neither could be tried here, and nothing that the kernel shows is known to change.
 - A ticket past the head gives `invalid_argument`, since nothing tells a lost history's from another database's. The message now names both.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A crashed database is copied with its log. One more job uses it, and the copy is put back within half a second of the crash.
+# A crashed database is copied with its log. One more job uses it, and the copy is written over the files within half a second of the crash.
 # Right: as jobs use the copy, no ticket of the lost history is confirmed. With CONTROL=1 it is put back 2 s later.
 # shellcheck source=/dev/null
 source "$(dirname "$0")/../lib.sh"
@@ -24,8 +24,7 @@ worker(b"first", True)
 shutil.copytree("live", "copy")
 lost = {b"invoice": worker(b"invoice", False)}
 if os.environ.get("CONTROL") == "1": time.sleep(2)
-shutil.rmtree("live")
-shutil.copytree("copy", "live")
+for name in os.listdir("copy"): shutil.copyfile(f"copy/{name}", f"live/{name}")
 for job in range(1, 4):
     worker(b"job%d" % job, False)
     with wharf.open("live/db") as db:
