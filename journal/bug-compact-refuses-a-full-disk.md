@@ -18,14 +18,18 @@ No row changes, so a commit that is lost costs nothing. The file must only never
 - One write of the header's sector names the root, and sets both marks as a whole session would have.
 - After a failure of that write no piece follows. The simulator found that the first attempt went on, and wrote over the root that the header might name (`piece_after_failed_mark`).
 
+`wharf del` and `drop` work in the same way, so that a file with no free pages can get some. Their commit is acknowledged once the header names its root (`acknowledge_from_memory`).
+`put` and `load` do not, or they could fill the room that the next session needs.
+
 It costs two syncs for each commit, and others cannot open the database meanwhile. It gives `no_space` if one commit's groups fit neither the disk nor the reserve.
 
 | not built | why not |
 |---|---|
 | A smaller index for that session | The log and the staging space alone need 20 MiB |
 | Keep the side files' room after the last close | It would add 44 MiB to every closed database, and a copy would lack it |
-| Any commit with side files in memory | The handle would keep all others out until it closed, even once there was room. And a snapshot could see a commit whose piece then found no room |
+| A program's own handle with side files in memory | The handle would keep all others out until it closed, even once there was room. And a snapshot could see a commit whose piece then found no room |
 
-**Left:** `operator/closed-database-cannot-erase-on-a-full-disk`. With too few free pages, no row can be changed until 44 MiB are free. The way out is to free that, or to `backup` to another disk and `restore`.
+**Left:** `operator/closed-database-cannot-erase-on-a-full-disk`. With too few free pages, a program cannot commit until 44 MiB are free, which those commands can bring about.
+On a full btrfs `compact` still gave `no_space`.
 
-**Tests.** `SmallDiskThatIsFull.*`, two of which kill processes all along the way. The simulator has the focus `in-memory`.
+**Tests.** `SmallDiskThatIsFull.*`, two of which kill processes all along the way, and `command.full`. The simulator has the focus `in-memory`.

@@ -11,3 +11,6 @@
 | After a shed, a compaction left 45 MiB for 5 MiB of rows | The lowest groups went, which are those that rows move into | The highest go | `SmallDiskThatIsFull.GetsThatRoomFromARestoredFile` |
 
 A file that an earlier release restored still lacks that room until its first commit, and so needs some free space on the disk. It could write over a group of free pages instead, but a crash then would leave a root that leads to wrong bytes.
+
+A tester also saw `compact` give `outcome_unknown` twice on a full XFS. It changes no row, but on a nearly full disk it waits for a flush of its own, and passed on that wait's error. It now gives `io` or `busy`
+(`SmallDisk.DoesNotHaveACompactionCallItsOutcomeUnknown`). Why that wait failed is not known: six runs on a full XFS did not show it again.

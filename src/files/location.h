@@ -12,6 +12,12 @@ struct Location {
   // That file and no other, found through its directory wherever that has gone.
   explicit Location(const platform::File& file) : path(file.path()), only(fingerprint(file)) {}
 
+  static Location in_memory(const std::string& text) {
+    Location location(text);
+    location.way = Way::in_memory;
+    return location;
+  }
+
   bool admits(const platform::File& file) const { return !only || only == fingerprint(file); }
 
   // The birthmark tells it from a later file that got its number.

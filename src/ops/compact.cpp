@@ -12,8 +12,6 @@
 //  7. Wait for writers that are late with old bytes. Then punch out the end of the file, and fill the other
 //     free blocks with zeros.
 //  8. Shorten the file. Nobody can go around the end of a file, so beside other handles that is left to the last close.
-#include "ops/compact.h"
-
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
@@ -357,14 +355,6 @@ CompactReport compact_database(Database& database, const CompactOptions& options
 }
 
 }  // namespace
-
-CompactReport compact_in_memory(Location location, Options open_options, const CompactOptions& options) {
-  location.way = Location::Way::in_memory;
-  open_options.create = open_options.read_only = false;
-  txn::Engine engine(location, open_options);
-  return Compaction(engine, options).run();
-}
-
 }  // namespace ops
 
 CompactReport compact(Database& database, const CompactOptions& options) {

@@ -46,7 +46,8 @@ void shed_free_pages(Location location, Options options) {
 // Whoever has the file may be making room, or may only be failing as we did. If there is still too little for a
 // commit, the handle can at least read.
 std::unique_ptr<Engine> open_making_room(const Location& location, const Options& options) {
-  if (options.read_only) return std::make_unique<Engine>(location, options);
+  if (options.read_only || location.way != Location::Way::usual)
+    return std::make_unique<Engine>(location, options);
   Location with_room = location;
   with_room.way = Location::Way::with_room;
   const Deadline deadline(options.timeout.count(), &options.interrupted);

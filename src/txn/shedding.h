@@ -1,8 +1,9 @@
 // A session's side files need room. So on a full disk, a closed file first gives up groups of free pages with no
 // commit, no log and nobody else attached. They become gaps (checkpoint/room.h).
 //
-// If that is too little, a compaction can go on in the same way, with its log in memory. Its commits change no row, so
-// they may be lost. Each reaches the file by one piece, whose root the closed mark then names.
+// If that is too little, the command can erase and compact in the same way, with its log in memory. Each commit reaches
+// the file by one piece, whose root the closed mark then names, and only then is it acknowledged. Such a handle is for
+// one thread and one call: it keeps all others out, and a later call could see a commit that failed to reach the file.
 #pragma once
 
 #include "txn/engine.h"

@@ -5,8 +5,8 @@
 #include <deque>
 #include <fstream>
 
+#include "api/state.h"
 #include "operations/fixture.h"
-#include "ops/compact.h"
 #include "pager/pager.h"
 
 namespace wharf::test {
@@ -431,6 +431,12 @@ class SmallDiskThatIsFull : public SmallDisk {
     overwrite(database, 0);
   }
 
+  Database open_in_memory() const { return Database::State::open(Location::in_memory(path_), options_); }
+  CompactReport compact_in_memory() const {
+    Database database = open_in_memory();
+    return compact(database, {.pace = full_speed});
+  }
+
   void free_some(uint64_t bytes) const {
     fs::resize_file(dir_.file("other"), fs::file_size(dir_.file("other")) - bytes);
   }
@@ -510,7 +516,7 @@ TEST_F(SmallDiskThatIsFull, KeepsItsTicketsThroughACompactionInMemory) {
     fs::remove(dir_.file("other"));
     const Ticket ticket = open().update_deferred([](Transaction& txn) { txn.create_table("new"); });
     fill_disk();
-    ops::compact_in_memory(path_, options_, {.pace = full_speed});
+    compact_in_memory();
     overwrite(open(), 0);
     EXPECT_TRUE(open().poll(ticket));
   });
@@ -528,7 +534,7 @@ TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
     };
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::no_space));
     EXPECT_TRUE(has_erased_bytes());
-    const auto run = [&] { return ops::compact_in_memory(path_, options_, {.pace = full_speed}); };
+    const auto run = [&] { return compact_in_memory(); };
     for (int steps = 1; steps < 2000; steps += 1 + steps / 4) {
       ASSERT_TRUE(Child([&] {
                     instrumented::on_step([left = steps](std::string_view) mutable {
@@ -546,6 +552,36 @@ TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
     fs::remove(dir_.file("other"));
   };
   on_full_disk(body, 50);
+}
+
+TEST_F(SmallDiskThatIsFull, StoresAnEraseFromMemoryBeforeItIsAcknowledged) {
+  const auto body = [&] {
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::no_space));
+    EXPECT_TRUE(Child([&] {
+                  Database database = open_in_memory();
+                  database.update([](Transaction& txn) { txn.erase(txn.create_table("t"), key_of(7)); });
+                  raise(SIGKILL);
+                }).is_killed());
+    before_["t"].erase(key_of(7));
+    expect_rows_as_before();
+    fs::remove(dir_.file("other"));
+  };
+  on_full_disk(body, 0);
+}
+
+TEST_F(SmallDisk, DoesNotHaveACompactionCallItsOutcomeUnknown) {
+  on_disk("size=24m", [&] {
+    Database database = open();
+    overwrite(database, 0);
+    const Snapshot older = database.snapshot();
+    fill_disk();
+    instrumented::on_step([](std::string_view step) {
+      if (step == "flush.before_sync") throw Error(Errc::no_space, "a flush has no room");
+    });
+    EXPECT_THAT([&] { compact(database); }, FailsWith(Errc::io, "a flush has no room"));
+    instrumented::on_step(nullptr);
+    fs::remove(dir_.file("other"));
+  });
 }
 
 // The stored ones are single pages, so the gap fits best.

@@ -33,9 +33,9 @@ class Program {
                 std::function<Exit()> run, bool with_database = true);
 
   const std::string& path() const { return path_; }
-  Options options(Use use) const;
   Database open(Use use) const;
-  void let_go() const { opened_.clear(); }           // closes what that gave, and reports no failure
+  // For work that gives space back. If a closed database has no room for side files, it runs again with those in memory.
+  void even_if_full(const std::function<void(Database&)>& work) const;
   void check_output(const std::string& name) const;  // refuses a file of the database
 
   int run(int argument_count, char** arguments);
@@ -43,6 +43,7 @@ class Program {
  private:
   using FileId = std::pair<uint64_t, uint64_t>;
 
+  Options options(Use use) const;
   std::optional<FileId> file_at_path() const;
   int run_command(int argument_count, char** arguments);
   bool finish_closing() const;

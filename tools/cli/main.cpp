@@ -1,6 +1,7 @@
 // The `wharf` command.
 #include <sys/stat.h>
 
+#include "api/state.h"
 #include "commands.h"
 #include "formats/bytes.h"
 
@@ -127,6 +128,20 @@ Database Program::open(Use use) const {
   opened_.emplace_back(Database::open(path_, options(use)));
   if (opened_.size() == 1) opened_file_ = file_at_path();
   return opened_.back();
+}
+
+void Program::even_if_full(const std::function<void(Database&)>& work) const {
+  std::optional<Database> database;
+  const std::optional<Error> error =
+      caught([&] { work(database.emplace(open(Use::change))); }, Errc::no_space);
+  if (!error) return;
+  database.reset();
+  opened_.clear();
+  const auto open_alone = [&] {
+    database = Database::State::open(Location::in_memory(path_), options(Use::change));
+  };
+  if (caught(open_alone, Errc::busy, Errc::no_space)) throw Error(*error);
+  work(*database);
 }
 
 // A last close ends at the timeout, however well it is getting on. With nobody else attached there is nobody to wait

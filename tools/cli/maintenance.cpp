@@ -7,7 +7,6 @@
 #include "commands.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
-#include "ops/compact.h"
 #include "platform/output.h"
 
 namespace wharf::cli {
@@ -170,29 +169,16 @@ void mention_files_set_aside(const std::string& database) {
   }
 }
 
-CompactReport compact_even_if_full(const Program& program, const CompactOptions& options) {
-  std::error_code ignored;
-  const uint64_t length = std::filesystem::file_size(program.path(), ignored);  // opening may shorten it
-  CompactReport report;
-  const auto shared = [&] {
-    Database database = program.open(Use::change);
-    report = compact(database, options);
-  };
-  if (const std::optional<Error> error = caught(shared, Errc::no_space)) {
-    program.let_go();
-    const auto alone = [&] {
-      report = ops::compact_in_memory(program.path(), program.options(Use::change), options);
-    };
-    if (caught(alone, Errc::busy, Errc::no_space)) throw Error(*error);
-    report.released_bytes += length - std::min(length, report.file_bytes_before);
-    report.file_bytes_before = length;
-  }
-  return report;
-}
-
 Exit compact_file(const Program& program, const Arguments& given, ProgressBar& bar) {
-  const CompactReport report = compact_even_if_full(
-      program, {duration_of(given.wait_seconds), !given.keep_length, {given.move_rate, bar.callback()}});
+  std::error_code unknown;
+  const uint64_t length = fs::file_size(program.path(), unknown);
+  CompactReport report;
+  program.even_if_full([&](Database& database) {
+    report = compact(
+        database, {duration_of(given.wait_seconds), !given.keep_length, {given.move_rate, bar.callback()}});
+  });
+  if (!unknown && length > report.file_bytes_before)  // opening it on a full disk has shortened it
+    report.released_bytes += length - std::exchange(report.file_bytes_before, length);
   bar.wipe();
   const auto size = [](uint64_t bytes) { return size_text(static_cast<double>(bytes)); };
   print("moved {} pages and gave back {}; the file's length was {} and is {}\n", report.moved_pages,

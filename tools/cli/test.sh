@@ -51,6 +51,27 @@ awkward_database() {
   head -c 100000 /dev/urandom | wharf put "$1" ships photo --stdin
 }
 
+# The database is closed, and has neither free pages nor room for its side files.
+test_full() {
+  mkdir disk
+  unshare --map-root-user --mount mount -t tmpfs none disk || exit 77
+  numbered_rows old 40000 >rows
+  # shellcheck disable=SC2016
+  unshare --map-root-user --mount sh -ec '
+    mount -t tmpfs -o size=80m none disk
+    "$0" load disk/db <rows
+    "$0" put disk/db ships Aurora "berth 4"
+    "$0" put disk/db ships Borealis "berth 5"
+    cat /dev/zero >disk/other || cp disk/db before
+    "$0" del disk/db ships Aurora
+    "$0" drop disk/db old
+    "$0" compact disk/db --rate 0
+    cp disk/db after' "$command_path"
+  (($(stat -c %s after) < $(stat -c %s before) / 2)) || fail "the file is still long"
+  prints Borealis wharf scan after ships --keys
+  exits 1 'old' wharf scan after old
+}
+
 test_rows() {
   for reader in 'tables db' 'get db t k' 'scan db t' 'dump db' 'stat db' 'check db' 'watch db' 'backup db b'; do
     # shellcheck disable=SC2086

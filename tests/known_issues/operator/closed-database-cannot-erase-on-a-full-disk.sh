@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A disk is full and the service is stopped. Its database has no free pages. Right: a table can be dropped, so that `wharf compact` can give its space back.
+# A disk is full and the service is stopped. Its database has no free pages. Right: the service can open it and drop a table, as `wharf drop` can.
 # With CONTROL=1 a process still has the database open.
 source "$(dirname "$0")/../lib.sh"
 source "$support/disks.bash"
@@ -14,5 +14,9 @@ if [[ ${CONTROL:-} == 1 ]]; then
   "$wharf" put disk/port.db ships Aurora "berth 4"
 fi
 cat /dev/zero >disk/other-file 2>/dev/null
-said=$("$wharf" drop disk/port.db events 2>&1) && right "the table was dropped"
-wrong "$said"
+said=$(python3 -c '
+import wharf
+with wharf.open("disk/port.db") as db:
+    events = db.table("events")
+    db.update(lambda txn: txn.drop_table(events))' 2>&1) && right "the table was dropped"
+wrong "${said##*$'\n'}"
