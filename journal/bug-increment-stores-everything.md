@@ -7,6 +7,15 @@ Found by a tester, which is a model: `operator/increment-stores-everything`.
 - **Fix:** the id of such work is now at least the position at which it began, and the backup asks for the changes since then. An id of 0.2.0's is lower, which only asks for more.
   A restore lets the digests decide about an increment that starts before the last backup's own position.
 - **A trap:** that start may be in the past of a copy that is put back, though the backup is not. So a low bit marks it, and it is trusted only if no session has skipped since.
-- **Left:** a backup that had to leave out a large transaction's finished trees, or leaks, has pages that the database never had. The next increment stores every page.
+- **Left:** a backup that had to finish a drop or a committed transaction by itself, or to leave out leaks, has pages that the database never had. The next increment stores every page.
 - **Also:** with leaks, the walk that finds them was neither paced nor interruptible in a backup, and `check` made it twice.
 - **Tests:** `Backup.ABulkLoadAtItsBaseCostsAnIncrementOnly*`, `History.ACopyFromDuringABulkLoad*`, and the planted bug `increment_misses_bulk_load`.
+
+## Beside a large transaction's finished trees
+
+The README admitted it, and a fixer, which is a model, reproduced it: an increment of 68 MB after a transaction of 4 MB.
+
+- **Cause:** a backup frees uncommitted trees in its own copy of the pages. Nothing said how old the pages were that it thus lacked, so it asked for everything.
+- **Fix:** it reads the stamps of the pages in use that it has freed or changed, and asks for the changes since the lowest. A tree's id would not do: the free list's pages may be older. That increment has 5 MB.
+- **Cost:** such a backup reads those trees, with their large values, once more. It does not do so for a dropped table's or a merged layer's, which are as old as the table.
+- **Tests:** `Backup.NorDoesALargeTransaction*`, and the planted bug `increment_builds_on_private_pages`.

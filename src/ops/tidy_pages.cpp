@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/page_image.h"
+#include "ops/metered_pages.h"
 #include "ops/page_runs.h"
 #include "txn/large/drain.h"
 
@@ -26,16 +27,38 @@ void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& 
           earlier, [&](const tree::HiddenTree& hidden) { return may_be_published(*this, hidden.id); })) {
     while (make_room() && do_step([](txn::Chunk& pages) { txn::Drain().take_private_steps(pages); })) {
       reached("backup.drained_privately");
+      has_touched_tables_ = true;
       meter.check_interrupted();
     }
   }
   for (const uint64_t id : hidden_trees_with_rows(*this)) {
     if (may_be_published(*this, id)) continue;
+    has_touched_tables_ |=
+        tree::find_hidden(*this, id).value_or(tree::HiddenTree{}).owner == tree::HiddenTree::garbage;
     while (do_step([&](txn::Chunk& pages) { tree::free_hidden_chunk(pages, id); })) {
       reached("backup.freed_privately");
       meter.check_interrupted();
     }
   }
+}
+
+LogPosition TidyPages::oldest_left_out(Meter& meter) {
+  if (has_touched_tables_) return no_position;
+  LogPosition oldest = last_position;
+  if (!differs()) return oldest;
+  const std::vector<tree::Run> kept = tree::runs_in_use(*this);
+  auto next_kept = kept.begin();
+  meter.begin("checking", 0);
+  MeteredPages metered(snapshot_, meter);
+  for (const tree::Run& run : tree::runs_in_use(snapshot_)) {
+    for (PageId id = run.first; id < run.end(); ++id) {
+      while (next_kept != kept.end() && next_kept->end() <= id) ++next_kept;
+      const bool is_freed = next_kept == kept.end() || id < next_kept->first;
+      if (is_freed || copies_.contains(id) || spilled_.has(id))
+        oldest = std::min(oldest, metered.read(id).stamp());
+    }
+  }
+  return oldest;
 }
 
 // Returns whether it changed anything. A page that it cannot read would fail the copying too, unless the error

@@ -26,6 +26,9 @@ class TidyPages final : public PageEditor {
   // any of the `earlier` ones, it drains them first, as far as it has room.
   void tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter);
   bool differs() const { return !copies_.empty() || !spilled_.empty(); }
+  // The lowest stamp among the snapshot's pages in use that it has changed or freed, which the database may go on using.
+  // It is no_position if those may be of any age, as a table's are. The snapshot must have no leaks.
+  LogPosition oldest_left_out(Meter& meter);
 
   PageRef read(PageId id) override;
   void read_into(PageId id, MutableBytes body) override;
@@ -49,9 +52,10 @@ class TidyPages final : public PageEditor {
   PageReader& snapshot_;
   LogPosition stamp_;
   SpilledPages spilled_;
-  Copies reloaded_;  // of those, lately
-  Copies copies_;    // which are newer than any that was spilled
-  Copies drafts_;    // of the step under way, which may still hold the versions from before it
+  bool has_touched_tables_ = false;  // or what is left of them, and not just uncommitted work
+  Copies reloaded_;                  // of those, lately
+  Copies copies_;                    // which are newer than any that was spilled
+  Copies drafts_;  // of the step under way, which may still hold the versions from before it
 };
 
 }  // namespace wharf::ops

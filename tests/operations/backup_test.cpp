@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/fail.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -102,6 +103,28 @@ TEST_F(Backup, ABulkLoadAtItsBaseCostsAnIncrementOnlyWhatChangedSinceThatBegan) 
   loader.commit();
   for (const Position since : {base.next_since, earlier.next_since}) {
     EXPECT_LT(backup(db(), file("next"), {.since = since}).pages, earlier.pages / 2);
+    restore_to("copy", {"full"}, true);
+    restore_to("copy", {"next"});
+    expect_holds("copy", now());
+  }
+}
+
+TEST_F(Backup, NorDoesALargeTransactionThatWasAboutToCommitCostItTheOlderPages) {
+  put_rows(db(), "other", numbered_rows(20'000, 100));
+  const uint64_t all_pages = back_up("earlier").pages;
+  for (const bool commits : {true, false}) {
+    Transaction large = db().begin();
+    std::ignore = large.get(table_, "flag");
+    put_all(large, table_, numbered_rows(500, 100, commits ? 1 : 2));
+    large.put(table_, "long", patterned(20'000, 1));
+    BackupInfo base;
+    at_step("txn.before_publish", [&] {
+      if (!commits) put("flag", "set");
+      base = back_up("full");
+    });
+    ASSERT_EQ(!caught([&] { large.commit(); }, Errc::conflict), commits);
+    ASSERT_NE(base.next_since, 0);
+    EXPECT_LT(back_up("next", base.next_since).pages, all_pages / 2);
     restore_to("copy", {"full"}, true);
     restore_to("copy", {"next"});
     expect_holds("copy", now());
