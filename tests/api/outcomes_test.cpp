@@ -282,6 +282,7 @@ TEST_F(Outcome, ADeadExclusiveHolderIsNoticedBeforeItsFileLocksGo) {
   Database database = open();
   Shared<std::atomic<bool>> done;
   Child holder([&] {
+    instrumented::always_choose("open.keeps_locks_in_descriptor");
     Database own = open();
     std::optional<Transaction> transaction;
     std::thread([&] { transaction = own.begin_exclusive(); }).join();

@@ -39,6 +39,7 @@ class LastClose : public testing::Test {
   // A copy of a descriptor keeps its locks, as a mapping does until a dead process's memory is freed.
   void reap_a_worker_whose_locks_stay() {
     ASSERT_TRUE(Child([&] {
+                  instrumented::always_choose("open.keeps_locks_in_descriptor");
                   const Database database = Database::open(path_);
                   put_rows(database, "t", rows_);
                   if (syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0) {

@@ -55,6 +55,9 @@ class Description {
   bool is_lost() const;  // the application has closed its descriptor
   FileIdentity identity() const { return identity_; }
   int descriptor() const { return descriptor_; }
+  void spare_locks() {
+    spares_locks_ = true;
+  }  // so that they end with the last reference, and not with this one
 
   // A daemon may close every descriptor, and its next files then get the same numbers. These throw Errc::io
   // if that has happened to this one.
@@ -76,6 +79,7 @@ class Description {
 
   int descriptor_ = -1;
   int flags_ = 0;
+  bool spares_locks_ = false;
   FileIdentity identity_;
   const InChild in_child_ = InChild::closed;
   std::atomic<bool> number_reused_ = false;

@@ -14,6 +14,7 @@ namespace wharf::platform {
 namespace {
 
 constexpr uint32_t btrfs = 0x9123683E, xfs = 0x58465342, overlay = 0x794C7630;
+constexpr uint32_t ext4 = 0xEF53, f2fs = 0xF2F52010, tmpfs = 0x01021994, zfs = 0x2FC12FC1;
 // Other machines may use these too: network and cluster file systems, a host's shared folders, and FUSE.
 constexpr auto network_types = std::to_array<uint32_t>({
     0x61636673,  // ACFS
@@ -68,6 +69,12 @@ FileSystemKind File::file_system() const {
   if (type == btrfs) return FileSystemKind::stores_wait;
   if (type == xfs) return FileSystemKind::reads_wait;
   return type == overlay ? FileSystemKind::overlay : FileSystemKind::local;
+}
+
+// One that is stacked on another may map the file beneath.
+bool File::mappings_keep_locks() const {
+  const auto type = static_cast<uint32_t>(file_system_of(descriptor_, path_).f_type);
+  return std::ranges::count(std::array{ext4, xfs, btrfs, f2fs, tmpfs, zfs}, type) != 0;
 }
 
 bool File::is_mounted_alone() const {

@@ -1,0 +1,73 @@
+// A child of _Fork or clone runs no fork handlers, and so keeps copies of its parent's descriptors.
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include "operations/fixture.h"
+#include "platform/file.h"
+
+namespace wharf::test {
+namespace {
+
+class RawFork : public testing::Test {
+ protected:
+  void SetUp() override {
+    put_rows(Database::open(path_), "t", rows_);
+    if (!platform::File::open(path_, platform::Access::read)->mappings_keep_locks())
+      GTEST_SKIP() << "on this file system only a descriptor keeps a lock";
+  }
+  ~RawFork() override { *may_go_ = true; }
+
+  // It has a snapshot open, and a child that outlives it.
+  void run_parent() {
+    instrumented::take_unusual_paths(0);
+    Database database = Database::open(path_);
+    put_rows(database, "later", rows_);
+    const Snapshot snapshot = database.snapshot();
+    if (syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0)
+      _exit(eventually([&] { return may_go_->load(); }) ? 0 : 1);
+    raise(SIGSTOP);
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  Rows rows_ = numbered_rows(20, 100);
+  Shared<std::atomic<bool>> may_go_;
+};
+
+TEST_F(RawFork, AParentIsAttachedUntilItDiesAndNoLonger) {
+  Database database = Database::open(path_);
+  Child parent([&] { run_parent(); });
+  ASSERT_TRUE(parent.stops());
+  EXPECT_EQ(database.attachments().size(), 2);
+  parent.kill();
+  EXPECT_TRUE(eventually([&] { return database.attachments().size() == 1; }));
+  ASSERT_FALSE(may_go_->load());
+
+  database.close();
+  fs::copy_file(path_, dir_.file("copy"));
+  EXPECT_EQ(contents_of(dir_.file("copy")), (Contents{{"t", rows_}, {"later", rows_}}));
+}
+
+TEST_F(RawFork, ADeadParentsCommitsAreRecoveredBesideItsChild) {
+  Child parent([&] { run_parent(); });
+  ASSERT_TRUE(parent.stops());
+  parent.kill();
+  put_rows(Database::open(path_), "last", rows_);
+  fs::copy_file(path_, dir_.file("copy"));
+  EXPECT_EQ(contents_of(dir_.file("copy")), (Contents{{"t", rows_}, {"later", rows_}, {"last", rows_}}));
+}
+
+TEST_F(RawFork, GuardingAgainstOneCostsTheProgramNoLockOfItsOwn) {
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  lock.l_len = 1;
+  const int descriptor = open(path_.c_str(), O_RDWR | O_CLOEXEC);
+  ASSERT_EQ(fcntl(descriptor, F_SETLK, &lock), 0);
+  const Database database = Database::open(path_);
+  ASSERT_EQ(fcntl(descriptor, F_OFD_GETLK, &lock), 0);
+  EXPECT_EQ(lock.l_type, F_WRLCK);
+  close(descriptor);
+}
+
+}  // namespace
+}  // namespace wharf::test
