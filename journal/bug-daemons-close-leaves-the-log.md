@@ -11,4 +11,7 @@ If it cannot attach, `close` says that the log stays. The destructor does the sa
 The parent's id only spares ordinary workers: to attach in each would cost time, and fail in those that have given up their rights. While the parent lives, the child's close is not
 the last one, even if the parent goes on to end without closing. A grandchild always attaches, and gets an error from `close` if it may not.
 
+**Left, with no fix possible:** a child that closes while its parent lives, which then leaves by `_exit` (`everyday/child-closes-before-its-parent-exits`). Until that close returns, all is exactly as for any worker's, which must succeed.
+Nor may it mark the file closed, since the parent may be in a commit. Having used the handle changes nothing. It is the parent that ends without a close, as in a crash, and the next open recovers.
+
 **Tests.** `DaemonsClose.*`, and `LastClose.IsLeftToTheParentByAChildThatNeverUsedTheHandle`, which passed before too.

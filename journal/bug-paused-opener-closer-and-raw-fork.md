@@ -1,11 +1,47 @@
 # A paused first opener, a paused last closer, and a dead parent's raw child hold others up
 
-**Found by** a tester, which is a model, from the exceptions that the documents admit. All three stay open. Others get `busy` at their timeout, and nothing is lost.
+**Found by** a tester, which is a model, from the exceptions that the documents admit. Others get `busy` at their timeout, and nothing is lost.
 
-| script | cause | why each fix puts data at risk |
-|---|---|---|
-| `paused-closer-stops-all-opens` | The closer locks a side file, checks its name and unlinks it | An opener that went around it would make a new log under the same name, which the woken closer unlinks, commits and all. An unlink can be fenced by a trash directory. That was built, and taken out for the holes that it made ([side-files.md](side-files.md)). It cannot come back beside 0.2.0, whose openers call off no trash and rely on the lock, so the lock would stay and still hold everyone. Never removing the log lost data in 0.1.0 ([open-and-close.md](open-and-close.md)) |
-| `paused-first-opener-stops-all-opens` | It holds the presence lock while it empties `-shm`, rewrites the marks and adopts the log | A write cannot be fenced. One that wakes late would truncate the live `-shm`, or put older marks over newer ones. Building `-shm` aside removes only the first of those. 0.2.0 takes that same lock as its proof that nobody is attached, so going around it also needs a new layout |
-| `raw-fork-child-keeps-dead-parent-alive` | `_Fork` runs no handlers, so the child keeps the descriptions that hold the parent's locks | The child holds the lock as truly as the parent did. A lifeline is cut while other threads still write, so it may not free a slot or let a restore in. Locks that belong to the process are not inherited, but any `close` of the file in the program drops them while it still writes |
+## A dead parent's raw child: fixed, but for overlays
 
-Nothing was built for these. The parent's lifeline does open the exclusive gate, so writers go on; only `compact` and `restore` wait for it.
+**Cause.** `_Fork` and `clone` run no handlers, so the child keeps the description that holds the parent's locks. The dead parent stayed attached, its snapshots held up `compact`, no close was the last, and `restore` was refused.
+
+**Fix.** A mapping keeps a description's locks, and no child inherits Wharf's mappings. So once a handle is open it takes its three locks again in a second description, maps that, closes its descriptor, and drops the first three.
+It takes them back, in the same order, before it leaves or asks for other users. The locks are never absent, they still prove life, and 0.2.0 sees the same bytes locked.
+All three move together: with only the incarnation gone, a newcomer could neither join nor be first.
+
+| it does not move them | because |
+|---|---|
+| unless the file system is ext4, XFS, btrfs, F2FS, tmpfs or ZFS, and the lock is then seen to have outlived the descriptor | an overlay maps the file beneath, and a handle with no locks would lose commits |
+| if anyone has a lock on the file's own bytes | closing a descriptor would drop the program's `fcntl` locks |
+| for a handle that works alone | it has no such three |
+
+**Cost.** One more mapping for each handle, and about 30 system calls in an open and a close.
+
+**Left.** Overlays (`admitted/raw-fork-child-on-an-overlay-keeps-dead-parent-alive`). A parent that dies in its open or close, or after it has run `compact`. On btrfs, the snapshots that it had open.
+The child also keeps the locks on the side files, which therefore stay after the last close until it has ended. Those locks must go with the descriptors, since they tell a closer that a process is dying.
+A raw child that another thread makes during the move keeps the second description, so the parent's close reports `busy` while that child lives.
+
+**Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.
+
+## The last closer: narrowed
+
+It locks a side file, checks its name and unlinks it. Nearly all of that time went to emptying `-shm`: 14 ms of 15 after one commit, and 0.4 ms after a read. A stop signal takes effect as a call returns, so most pauses fell there.
+Now it erases only the session's number and salt, which is what a handle that has lost its locks looks at, and empties the file once that has no name (`LastClose.HoldsUpNobodyWhileItEmptiesTheSharedMemory`).
+
+The rest cannot be closed beside 0.2.0 (`admitted/paused-closer-stops-all-opens`). A newcomer's log must have the one name that every release recovers from, and the closer's next call removes whatever has that name.
+Linux has no unlink that depends on which file that is. A rename into a directory can be called off, and was built, and taken out for the holes that it made ([side-files.md](side-files.md)).
+But 0.2.0 calls off nothing, so the closer must still hold the lock. A newcomer could then not hold the old file, and would have to take its name away itself: the same late unlink.
+Never removing the log lost data in 0.1.0 ([open-and-close.md](open-and-close.md)).
+
+## The first opener: open
+
+For a closed file it holds the presence lock through about 200 short calls, of which none stands out. Most check the side files, and mean nothing outside the lock (`admitted/paused-first-opener-stops-all-opens`).
+
+No newcomer can safely go around it:
+
+- After a crash it rewrites the marks and the log's tail. Those writes have fixed places and cannot be fenced, so a late one would put older bytes over a newer session's.
+- For a closed file it could build `-shm` with no name, outside any lock. But some one call must then make that joinable, by a link or a write, and no such call can depend on the main file being unchanged.
+  If others may go on meanwhile, a whole session can come and go before that call, and its last closer may be of 0.2.0, which frees the name. The late call then offers an old root, which a joiner of 0.2.0 takes, and commits are lost.
+
+So a lock must cover that call. Building aside would pass the script, which pauses at the allocation, and leave the same stop one call later.

@@ -11,3 +11,6 @@ That breaks promise 6, and was not kept.
 **Not built:** taking shared locks and then looking for other holders, in place of the first opener's exclusive lock, and opening the file for writing only when there is something to write. That replaces the exclusion that recovery rests on, and must hold
 against running processes of 0.2.0. The header's turn, snapshots on btrfs and the proof of write access in a sticky directory need exclusive locks too, so one handle's locks would lie on two descriptions, and no longer end together. A slip there lets two processes recover or close
 one file at once, which loses commits, where the bug costs a reload.
+
+**Opening late would also break a promise.** A process may give up its rights after it has opened, and still checkpoints and closes the file. So does a read-only handle that is left last.
+Only a description that can write keeps that right. Of the three access modes that can be used without writing, just `O_RDWR` allowed an exclusive lock, and just its close raised the event.
