@@ -174,6 +174,25 @@ TEST_F(LastClose, IsLeftToTheParentByAChildThatNeverUsedTheHandle) {
               }).succeeds());
 }
 
+TEST_F(LastClose, HoldsUpNobodyWhileItEmptiesTheSharedMemory) {
+  Child closer([&] {
+    Database database = Database::open(path_);
+    put_rows(database, "t", numbered_rows(1, 100));
+    instrumented::on_step([](std::string_view step) {
+      if (step == "close.empties_side_file") raise(SIGSTOP);
+    });
+    database.close();
+  });
+  ASSERT_TRUE(closer.stops());
+  Database database = Database::open(path_);
+  put_rows(database, "t", rows_);
+  closer.resume();
+  EXPECT_TRUE(closer.succeeds());
+  put_rows(database, "t", rows_);
+  database.close();
+  expect_main_file_is_whole();
+}
+
 using AnotherProgramsLock = LastClose;
 
 TEST_F(AnotherProgramsLock, VouchesForNoSession) {
