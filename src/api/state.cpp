@@ -1,6 +1,8 @@
 // Opening and closing a handle's engine, in each process that uses it.
 #include "api/state.h"
 
+#include "base/hooks.h"
+#include "platform/lifeline.h"
 #include "platform/shared_memory.h"
 #include "txn/shedding.h"
 
@@ -32,6 +34,26 @@ Pager::CloseFailure flush_deferred(txn::Engine& engine) {
     };
     if (last > pager.durable()) await(Deadline(Deadline::forever));
     if (pager.log().reset().is_behind_damage(last)) await(pager.deadline());
+    return {};
+  } catch (const std::exception&) {
+    return {std::current_exception(), false};
+  }
+}
+
+// The locks of a process outlast its ties to its children, and a close would take them for a live user's.
+void await_death(const Pager& pager, Incarnation opener) {
+  for (const Deadline grace(platform::second); pager.alive(opener) && !grace.passed();) {
+    reached("close.waits_for_the_opener");
+    platform::sleep_for(5 * platform::millisecond);
+  }
+}
+
+// As Database::wait does.
+Pager::CloseFailure settle(Pager& pager, LogPosition deferred) {
+  try {
+    Outcomes& outcomes = pager.outcomes();
+    if (deferred != no_position && !outcomes.is_durable(deferred))
+      outcomes.await(pager.lane()->committer(), deferred, pager.deadline());
     return {};
   } catch (const std::exception&) {
     return {std::current_exception(), false};
@@ -72,6 +94,8 @@ struct Database::State::Attached {
   std::shared_ptr<Ending> ending = std::make_shared<Ending>();
   EnginePtr engine;
   int process = platform::process_id();
+  uint32_t process_namespace = platform::process_namespace();
+  const Attached* forked_from = nullptr;
 };
 
 Database::State::State(const Location& location, const Options& options)
@@ -89,13 +113,29 @@ Database::State::~State() {
 }
 
 // A process that has ended, as in daemon(3), has left its close to the child. That takes an engine, whose close finds
-// out who is last. A parent that lives closes for itself, so a worker's close costs nothing and cannot fail.
-void Database::State::adopt_if_orphaned() {
-  const Attached& current = *attached_.load();
-  if (!current.engine->inherited() || std::exchange(is_ending_, true)) return;
-  if (platform::parent_process_id() == current.process) return;
-  const platform::Path log = platform::sibling_path(platform::resolve_path(home_.path), "-wal");
-  if (platform::File::open(log, platform::Access::read)) engine();
+// out who is last. A parent that lives closes for itself, so a worker's close costs nothing and cannot fail. Of an
+// earlier ancestor there is only a hint, which decides nothing but waiting and reporting.
+Pager::CloseFailure Database::State::adopt_if_orphaned() {
+  const Attached* opener = attached_.load();
+  const bool is_unused = opener->engine->inherited();
+  if (!is_unused) opener = opener->forked_from;
+  if (opener == nullptr || std::exchange(is_ending_, true) ||
+      platform::parent_process_id() == opener->process)
+    return {};
+  const bool has_ended =
+      opener->process_namespace == platform::process_namespace() && !platform::is_running(opener->process);
+  const LogPosition deferred = has_ended ? opener->engine->last_deferred() : no_position;
+  try {
+    const platform::Path log = platform::sibling_path(platform::resolve_path(home_.path), "-wal");
+    if (is_unused && deferred == no_position && !platform::File::open(log, platform::Access::read)) return {};
+    Pager& pager = engine()->pager();
+    if (has_ended) await_death(pager, opener->engine->pager().incarnation());
+    return settle(pager, deferred);
+  } catch (const Error& error) {
+    // A reader with no write access never closes the file.
+    if (!has_ended || !is_unused || (error.code() == Errc::read_only && reopen_options_.read_only)) return {};
+    return {std::current_exception(), deferred == no_position};
+  }
 }
 
 // It takes no lock, since one might have been held by another thread at the fork. Another may still be looking
@@ -105,6 +145,7 @@ const EnginePtr& Database::State::engine() {
   Attached* current = attached_.load();
   if (!current->engine->inherited()) return current->engine;
   auto fresh = std::make_unique<Attached>(open_in_child(home_, reopen_options_));
+  fresh->forked_from = current;
   return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())->engine;
 }
 
@@ -112,20 +153,16 @@ const EnginePtr& Database::State::engine() {
 void Database::State::close(std::shared_ptr<State> state) {
   if (!state) return;
   const std::string path = state->home_.path;
-  try {
-    if (state.use_count() == 1) state->adopt_if_orphaned();
-  } catch (const Error& error) {
-    // A reader with no write access never closes the file.
-    if (error.code() != Errc::read_only || !state->reopen_options_.read_only)
-      report(path, {std::current_exception(), true});
-  }
+  const Pager::CloseFailure adoption =
+      state.use_count() == 1 ? state->adopt_if_orphaned() : Pager::CloseFailure{};
   Attached attached = *state->attached_.load();
-  if (attached.engine->inherited()) return;
+  if (attached.engine->inherited()) return report(path, adoption);
   platform::expect_faults();
   state.reset();
   const Pager::CloseFailure flush =
       attached.engine.use_count() == 1 ? Pager::CloseFailure{} : flush_deferred(*attached.engine);
   attached.engine.reset();
+  report(path, adoption);
   report(path, attached.ending->is_over.load() != 0 ? attached.ending->failure : flush);
 }
 

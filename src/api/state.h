@@ -31,7 +31,7 @@ struct [[gnu::visibility("hidden")]] Database::State {
  private:
   struct Attached;
 
-  void adopt_if_orphaned();  // for the last copy, once
+  Pager::CloseFailure adopt_if_orphaned();  // for the last copy, once
 
   platform::Atomic<Attached*> attached_{};
   Location home_;  // for a forked child

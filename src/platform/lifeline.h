@@ -31,5 +31,7 @@ class Lifeline {
 // those whose namespace is the same.
 uint32_t process_namespace();  // 0 if unknown
 bool is_dumping_core(int process_id, uint32_t lifeline_word);
+// Only a hint. False once it has begun to end, or where "/proc" hides it, once it has been reaped.
+bool is_running(int process_id);
 
 }  // namespace wharf::platform

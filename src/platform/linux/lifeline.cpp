@@ -9,7 +9,9 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <mutex>
+#include <sstream>
 
 #include "base/fail.h"
 #include "platform/linux/proc.h"
@@ -85,6 +87,17 @@ bool is_dumping_core(int process_id, uint32_t lifeline_word) {
   if (status.empty()) status = whole_proc_file(concat("/proc/", process_id, "/status").c_str());
   return status.find("\nCoreDumping:\t1") != std::string::npos &&
          start_of_proc_file("/proc/self/stat").starts_with(concat(getpid(), " "));
+}
+
+// The flags are the seventh field after the program's name, which may hold anything.
+bool is_running(int process_id) {
+  constexpr uint64_t exiting = 4;
+  const std::string status = start_of_proc_file(concat("/proc/", process_id, "/stat").c_str());
+  if (status.empty()) return kill(process_id, 0) == 0 || errno == EPERM;
+  std::istringstream fields(status.substr(status.rfind(')') + 1));
+  std::string flags;
+  for (int field = 0; field < 7; ++field) fields >> flags;
+  return (std::strtoull(flags.c_str(), nullptr, 10) & exiting) == 0;
 }
 
 }  // namespace wharf::platform

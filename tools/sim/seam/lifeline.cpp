@@ -32,4 +32,8 @@ bool is_dumping_core(int, uint32_t) {
   return false;
 }
 
+bool is_running(int) {
+  return false;
+}
+
 }  // namespace wharf::platform
