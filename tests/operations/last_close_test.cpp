@@ -4,8 +4,11 @@
 
 #include <atomic>
 
+#include "attach/membership.h"
 #include "base/fail.h"
+#include "base/scope_exit.h"
 #include "operations/fixture.h"
+#include "shared/region.h"
 
 namespace wharf::test {
 namespace {
@@ -57,7 +60,7 @@ class LastClose : public testing::Test {
   }
 
   struct Board {
-    std::atomic<bool> lingers, may_go;
+    std::atomic<bool> lingers, may_go, has_waited;
   };
 
   TempDir dir_;
@@ -132,11 +135,14 @@ TEST_F(LastClose, IgnoresAnInterruptionFromBeforeItBegan) {
 // The opener forks and ends without closing, as in daemon(3).
 class DaemonsClose : public LastClose {
  protected:
-  void run_daemon(const std::function<void(Database)>& body) {
+  void run_daemon(
+      const std::function<void(Database)>& body,
+      const std::function<void(Database&)>& before_fork = [](Database&) {}) {
     const Shared<std::atomic<int>> ending;
     ASSERT_TRUE(Child([&] {
                   Database database = Database::open(path_);
                   put_rows(database, "t", rows_);
+                  before_fork(database);
                   if (fork() != 0) _exit(0);
                   if (!eventually([&] { return board_->may_go.load(); })) _exit(1);
                   const bool ran = succeeds([&] { body(std::move(database)); });
@@ -191,6 +197,109 @@ TEST_F(LastClose, HoldsUpNobodyWhileItEmptiesTheSharedMemory) {
   put_rows(database, "t", rows_);
   database.close();
   expect_main_file_is_whole();
+}
+
+// Its locks on the log have gone, and those on the two files that it had mapped have not.
+class DyingHandle : public LastClose {
+ protected:
+  void SetUp() override {
+    database_ = Database::open(path_);
+    put_rows(*database_, "t", rows_);
+    main_ = platform::File::open(path_, platform::Access::read);
+    shared_ = platform::File::open(path_ + "-shm", platform::Access::read);
+    const SessionHeader header = read_session_header(*shared_).value();
+    for (const uint64_t byte :
+         {uint64_t{1} << 61, Region::lock_byte(Incarnation{header.session} << 32 | 1000)})
+      ASSERT_TRUE(main_->try_lock(byte, 1, platform::LockKind::shared));
+    ASSERT_TRUE(shared_->try_lock(shared_->find_lock(0, 1ULL << 60)->offset, 1, platform::LockKind::shared));
+  }
+
+  void end_at(std::string_view wanted) {
+    instrumented::on_step([this, wanted](std::string_view step) {
+      if (step != wanted) return;
+      main_.reset();
+      shared_.reset();
+    });
+  }
+
+  std::optional<Database> database_;
+  std::optional<platform::File> main_, shared_;
+};
+
+TEST_F(DyingHandle, IsWaitedForSoThatBothSideFilesGo) {
+  end_at("close.waits_for_the_dead");
+  database_->close();
+  expect_main_file_is_whole();
+  EXPECT_FALSE(fs::exists(path_ + "-shm"));
+}
+
+TEST_F(DyingHandle, ThatOutlastsTheWaitLeavesASessionThatHasItsLog) {
+  database_->close();
+  EXPECT_TRUE(fs::exists(path_ + "-wal"));
+  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
+}
+
+// An earlier release removes the log then, and the next one may get its inode number.
+TEST_F(DyingHandle, LetsNobodyJoinASessionWhoseLogIsNew) {
+  const std::optional<platform::File> log = platform::File::open(path_ + "-wal", platform::Access::write);
+  fs::create_hard_link(path_ + "-wal", dir_.file("inode"));
+  database_->close();
+  log->truncate(0);
+  fs::remove(path_ + "-wal");
+  fs::rename(dir_.file("inode"), path_ + "-wal");
+  end_at("open.session_lost_its_log");
+  const Database database = Database::open(path_);
+  EXPECT_FALSE(main_) << "it joined";
+}
+
+TEST_F(DaemonsClose, WaitsForTheLocksOfAParentThatIsStillDying) {
+  instrumented::always_choose("open.keeps_locks_in_descriptor");
+  const ScopeExit as_usual([]() noexcept { instrumented::always_choose(nullptr); });
+  run_daemon(
+      [&](Database database) {
+        instrumented::on_step([&](std::string_view step) {
+          if (step == "close.waits_for_the_opener") board_->has_waited = true;
+        });
+        database.close();
+      },
+      [&](Database&) {
+        if (syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0)
+          _exit(eventually([&] { return board_->has_waited.load(); }) ? 0 : 1);
+      });
+  EXPECT_TRUE(board_->has_waited.exchange(true));
+}
+
+TEST_F(DaemonsClose, ReportsDeferredCommitsThatTheParentTookWithIt) {
+  for (const bool is_used : {false, true}) {
+    board_->may_go = false;
+    run_daemon(
+        [&](Database database) {
+          // Or we would join its session, and flush them.
+          EXPECT_TRUE(eventually([&] {
+            return !platform::File::open(path_, platform::Access::read)->locked_by_another(0, INT64_MAX);
+          }));
+          if (is_used) std::ignore = database.snapshot();
+          EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::outcome_unknown, "deferred commits"));
+        },
+        [&](Database& database) {
+          const Table table = database.table("t");
+          instrumented::on_step([parent = getpid()](std::string_view step) {
+            if (step == "flush.before_write" && getpid() == parent) sleep_forever();
+          });
+          std::ignore = database.update_deferred(
+              [&](Transaction& transaction) { transaction.put(table, "lost", "row"); });
+        });
+    expect_main_file_is_whole();
+    fs::remove(dir_.file("copy"));
+  }
+}
+
+TEST_F(LastClose, IsLeftToTheOpenerByAGrandchildThatCannotAttach) {
+  Database database = Database::open(path_);
+  put_rows(database, "t", rows_);
+  fs::rename(path_, dir_.file("moved"));
+  EXPECT_TRUE(Child([&] { EXPECT_TRUE(Child([&] { database.close(); }).succeeds()); }).succeeds());
+  fs::rename(dir_.file("moved"), path_);
 }
 
 using AnotherProgramsLock = LastClose;
