@@ -9,7 +9,17 @@ and the main file alone was refused.
 If it cannot attach, `close` says that the log stays. The destructor does the same, in silence.
 
 The parent's id only spares ordinary workers: to attach in each would cost time, and fail in those that have given up their rights. While the parent lives, the child's close is not
-the last one, even if the parent goes on to end without closing. A grandchild always attaches, and gets an error from `close` if it may not.
+the last one, even if the parent goes on to end without closing.
+
+**Three more, from another tester:**
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| The close was silent and left the log, just after `getppid` had changed | Linux gives a child away before the parent's locks go, so the parent passed for a user | The close waits up to a second for the opener's own lock to go | `DaemonsClose.WaitsForTheLocksOfAParentThatIsStillDying` |
+| The close succeeded, and up to all of 300 deferred commits were gone | The child's engine knew nothing of them | It asks about the opener's last one as `wait` does, whether or not the child has used the handle | `DaemonsClose.ReportsDeferredCommitsThatTheParentTookWithIt` |
+| A grandchild's close failed beside a live opener | Any other parent was taken for the opener's end | It still attaches if it can, and reports no failure while the opener runs | `LastClose.IsLeftToTheOpenerByAGrandchildThatCannotAttach` |
+
+Whether the opener runs is judged by its id. If that has been used again, or is of another namespace, the close still attaches, but neither waits nor reports.
 
 **Left, with no fix possible:** a child that closes while its parent lives, which then leaves by `_exit` (`everyday/child-closes-before-its-parent-exits`). Until that close returns, all is exactly as for any worker's, which must succeed.
 Nor may it mark the file closed, since the parent may be in a commit. Having used the handle changes nothing. It is the parent that ends without a close, as in a crash, and the next open recovers.
