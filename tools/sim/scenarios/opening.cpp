@@ -152,7 +152,7 @@ void header_changes_mid_read(Plan& plan) {
 void failed_unlock(Plan& plan) {
   cast(plan, {2, 1, 40}, {{read, 1}, {reopen, 2}});
   plan.script = {{.step = "close.withdraws", .fault = Fault::fail_call},
-                 {.step = "close.before_removal", .fault = Fault::pause, .delay_max = 12},
+                 {.step = "close.before_removal", .fault = Fault::pause, .delay_max = 24},
                  {.step = "open.first", .fault = Fault::wake}};
 }
 
