@@ -13,6 +13,7 @@
 #include <unistd.h>
 
 #include "attach/membership.h"
+#include "files/file_header.h"
 #include "operations/fixture.h"
 #include "platform/calls.h"
 #include "shared/region.h"
@@ -150,6 +151,32 @@ TEST_F(Planted, ASessionThatAReaderFeignsIsNotJoined) {
       main.try_lock(Region::lock_byte(Incarnation{header.session} << 32), 1, platform::LockKind::shared));
   expect_not_joined();
   EXPECT_EQ(owner_of(log_), eve);
+}
+
+// Bob's copy, marked as in use, beside the private log of a later session of Alice's.
+class PlantedOldCopy : public Planted {
+ protected:
+  void SetUp() override {
+    Planted::SetUp();
+    if (IsSkipped()) return;
+    give(dir_.path(), 0, 0, 0777);
+    fs::copy_file(path_, dir_.file("hers"));
+    crash_after(dir_.file("hers"), tiny_options(), commit);
+    fs::rename(dir_.file("hers-wal"), log_);
+    give(log_, alice, alice, 01600);
+    give(path_, bob, bob, 0666);
+    const File main = File::open(path_, platform::Access::write).value();
+    const FileHeader header = read_file_header(main).value();
+    InUseMark mark{header.closed, header.in_use.tag};
+    ++mark.number;
+    write_in_use_mark(main, header.identity.database_id, mark);
+  }
+};
+
+TEST_F(PlantedOldCopy, ASalvageGrantsNoMoreThanTheLogDoes) {
+  salvage(path_, dir_.file("rescued"));
+  EXPECT_EQ(owner_of(dir_.file("rescued")), 0U);
+  as(bob, [&] { EXPECT_NE(access(dir_.file("rescued").c_str(), R_OK), 0); });
 }
 
 // The database and a directory that gives the team's group to anyone's files.

@@ -1,0 +1,10 @@
+# An old copy let a user who was shut out take a later log
+
+**Found by** a tester (a model): `old-copy-gets-anothers-log-from-salvage` and `old-copy-lets-a-shut-out-user-take-the-log`. Bob kept a copy of Alice's database, which she then made
+private. In a shared folder that is not sticky he renamed her log beside his copy, and root's salvage, open or join gave him its rows.
+
+**Cause.** The database's id, or the parent's tag in a segment, counted as proof that a log's rows may go to a main file's users. Every older copy has both.
+
+**Fix.** Only the tag that the log's own session drew counts (`shows_tag`). Without it, a salvage grants no more than the log does.
+
+**Test.** `PlantedOldCopy.ASalvageGrantsNoMoreThanTheLogDoes`.
