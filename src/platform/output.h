@@ -13,6 +13,7 @@ Path resolve_input(const std::string& path);
 // The same for a database that a command works on. It refuses only a link to a place that is closed to the link's
 // owner, and only for root or if the link may be planted.
 Path resolve_source(const std::string& path);
+void check_way_to_source(const std::string& path, const Path& found);
 // Whether `path` leads to `found` by a link that may be there only as may_be_planted says.
 bool follows_planted_link(const std::string& path, const Path& found);
 

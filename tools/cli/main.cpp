@@ -4,6 +4,7 @@
 #include "api/state.h"
 #include "commands.h"
 #include "formats/bytes.h"
+#include "platform/output.h"
 
 namespace wharf::cli {
 namespace {
@@ -125,7 +126,12 @@ Options Program::options(Use use) const {
 
 Database Program::open(Use use) const {
   opened_to_write_ |= !options(use).read_only;
-  opened_.emplace_back(Database::open(path_, options(use)));
+  platform::resolve_source(path_);
+  Database database = Database::open(path_, options(use));
+  // The links may have changed meanwhile.
+  platform::check_way_to_source(path_,
+                                Database::State::engine_behind(database).pager().files().main().path());
+  opened_.emplace_back(std::move(database));
   if (opened_.size() == 1) opened_file_ = file_at_path();
   return opened_.back();
 }

@@ -529,6 +529,16 @@ test_neighbours() {
   prints 'Dear all' head -n 1 letter
   wharf backup db full
   wharf backup db "$(mktemp -p .)"
+
+  mkdir -m 700 private
+  wharf put private/db t k v
+  ln -s private/db planted
+  if ((EUID == 0)) && chown -h 4002 planted; then
+    exits 2 'closed to that user' wharf backup planted copy
+    exits 2 'closed to that user' wharf put planted t k changed
+    chmod 770 private
+    prints v wharf get planted t k
+  fi
 }
 
 "test_$2"

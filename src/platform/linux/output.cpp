@@ -207,8 +207,12 @@ Path resolve_input(const std::string& path) {
 
 Path resolve_source(const std::string& path) {
   Path found = resolve_path(path);
-  if (At(found).directory != AT_FDCWD) Walk(path, found).refuse_links_to_closed_places();
+  if (At(found).directory != AT_FDCWD) check_way_to_source(path, found);
   return found;
+}
+
+void check_way_to_source(const std::string& path, const Path& found) {
+  Walk(path, found).refuse_links_to_closed_places();
 }
 
 bool follows_planted_link(const std::string& path, const Path& found) {
