@@ -33,6 +33,8 @@ void set_map(MDB_env& env, Snapshot& snapshot, size_t bytes) {
 }
 
 void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
+  if ((flags & MDB_FIXEDMAP) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support MDB_FIXEDMAP");
+  if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
   Database database = env.files.emplace(path, flags, mode).open_database();
   // Only if need be, since opening must not wait for a writer.
   if ((flags & MDB_RDONLY) == 0 && !is_prepared(database.snapshot())) {
@@ -94,12 +96,12 @@ int mdb_env_create(MDB_env** env) {
 int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode) {
   PASS_ON_IF_REAL(mdb_env_open, env, path, flags, mode);
   return guarded([&] {
-    if (is_in_lmdbs_format(path, flags, unopened(env).looked_at))
-      return open_with_real_lmdb(unopened(env), path, flags, mode);
-    if ((flags & MDB_FIXEDMAP) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support MDB_FIXEDMAP");
-    if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
-    open(unopened(env), path, flags, mode);
-    return MDB_SUCCESS;
+    const auto is_lmdbs = [&] { return is_in_lmdbs_format(path, flags, unopened(env).looked_at); };
+    if (!is_lmdbs()) {
+      const int code = guarded([&] { open(*env, path, flags, mode); });
+      if (code != ENOTSUP || env->database || !is_lmdbs()) return code;  // one may have arrived meanwhile
+    }
+    return open_with_real_lmdb(*env, path, flags, mode);
   });
 }
 

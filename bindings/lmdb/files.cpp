@@ -78,7 +78,7 @@ Descriptor Files::open_data(mode_t mode) const {
 // Programs delete a file that gives MDB_INVALID, so that is only for one that is nobody's database.
 Database Files::open_database() {
   const bool one_file = (flags_ & MDB_NOSUBDIR) != 0;
-  const bool wharfs = is_wharfs(start_of(data_, data_path_));
+  const std::string start = start_of(data_, data_path_);
   try {
     Database database = Database::open(
         data_path_, {.read_only = (flags_ & MDB_RDONLY) != 0, .timeout = std::chrono::nanoseconds::max()});
@@ -90,7 +90,7 @@ Database Files::open_database() {
     }
     return database;
   } catch (const Error& error) {
-    if (!wharfs && error.code() == Errc::incompatible) {
+    if (!is_wharfs(start) && !is_lmdbs(start) && error.code() == Errc::incompatible) {
       if (!has_entry(real_name_ + "-wal") && !holds_wharfs_pages(data_path_))
         refuse(MDB_INVALID, error.what());
       refuse(MDB_CORRUPTED,

@@ -100,6 +100,21 @@ TEST_F(DropInReal, AnotherBuildsLockFileGivesLmdbsError) {
   close(file);
 }
 
+// A lease hides it from the first look, which does not wait.
+TEST_F(DropInReal, OneThatArrivesDuringTheOpenIsPassedOnToo) {
+  const int file = ::open(real.file("data.mdb").c_str(), O_RDWR);
+  ASSERT_EQ(fcntl(file, F_SETSIG, SIGURG), 0);  // which is ignored
+  if (fcntl(file, F_SETLEASE, F_WRLCK) != 0) GTEST_SKIP() << "it needs leases";
+  Child opener([&] {
+    EXPECT_EQ(open(real.path()), 0);
+    mdb_env_close(env);
+  });
+  EXPECT_TRUE(eventually([&] { return fcntl(file, F_GETLEASE) != F_WRLCK; }));
+  EXPECT_EQ(fcntl(file, F_SETLEASE, F_UNLCK), 0);
+  EXPECT_TRUE(opener.succeeds());
+  close(file);
+}
+
 TEST_F(DropInReal, OneThatWasCutShortGivesLmdbsError) {
   std::filesystem::resize_file(real.file("data.mdb"), 1000);
   EXPECT_TRUE(Child([&] { EXPECT_EQ(open(real.path()), MDB_INVALID); }).succeeds());
