@@ -179,6 +179,13 @@ TEST_F(PlantedOldCopy, ASalvageGrantsNoMoreThanTheLogDoes) {
   as(bob, [&] { EXPECT_NE(access(dir_.file("rescued").c_str(), R_OK), 0); });
 }
 
+TEST_F(PlantedOldCopy, AnOpenerLeavesTheLogAlone) {
+  EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "another copy"));
+  EXPECT_EQ(owner_of(log_), alice);
+  give(log_, bob, bob, 01600);
+  EXPECT_NO_THROW(open());
+}
+
 // The database and a directory that gives the team's group to anyone's files.
 class PlantedInTeamsDirectory : public Planted {
  protected:
@@ -217,6 +224,17 @@ TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsUsed) {
   holder(bob)->kill();
   for (int round = 0; round < 2; ++round) as(alice, [&] { commit(open()); });
   EXPECT_EQ(owner_of(log_), bob);
+}
+
+TEST_F(PlantedInTeamsDirectory, SoItIsAfterARestore) {
+  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
+    GTEST_SKIP() << "this file system has no attributes";
+  back_up(dir_.file("full"));
+  holder(bob)->kill();
+  as(alice, [&] {
+    restore({dir_.file("full")}, path_, {.replace = true});
+    commit(open());
+  });
 }
 
 TEST_F(PlantedInTeamsDirectory, SoItIsIfASecondGroupMayCreateFiles) {
@@ -296,6 +314,18 @@ TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAnotherOpenersLocks) {
     EXPECT_EQ(owner_of(log_), bob);
     EXPECT_EQ(read_file(log_), bytes);
   }
+}
+
+TEST_F(Planted, NorIsItJoinedWithTheLogOfAnotherCopy) {
+  give(dir_.path(), 0, 0, 0777);
+  fs::copy_file(path_, dir_.file("other"));
+  const auto alices = holder(alice);
+  crash_after(dir_.file("other"), tiny_options(), commit);
+  give(dir_.file("other-wal"), bob, bob, 01600);
+  pass_off_as_log(dir_.file("other-wal"));
+  const auto roots = stop_child_at("open.holds_side_files", [&] { open(); });
+  expect_not_joined();
+  EXPECT_EQ(owner_of(log_), bob);
 }
 
 TEST_F(Planted, NorIsTheSessionOfAnotherDatabaseWhoseSideFilesWereTaken) {

@@ -338,4 +338,15 @@ void note_membership(int model, int directory) {
   }
 }
 
+void copy_membership_notes(int model, int file) {
+  std::vector<char> names(XATTR_LIST_MAX);
+  const ssize_t size = flistxattr(model, names.data(), names.size());
+  for (ssize_t at = 0; at < size; at += std::ssize(std::string_view(&names[at])) + 1) {
+    const auto is_a = [&](std::string_view kind) {
+      return std::string_view(&names[at]).starts_with(concat(note_prefix, kind));
+    };
+    if (is_a(member) || is_a(nonmember)) set_note(file, &names[at]);
+  }
+}
+
 }  // namespace wharf::platform

@@ -23,5 +23,7 @@ Owner judge_owner(int model, int file, int directory);
 // For one who is about to create a file there, if its rights would not show that its owner may write the model.
 // Only a writer of the model can.
 void note_membership(int model, int directory);
+// For a file that takes the model's place.
+void copy_membership_notes(int model, int file);
 
 }  // namespace wharf::platform
