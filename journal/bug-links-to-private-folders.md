@@ -11,6 +11,6 @@ every caller, and also a link to a folder that only the caller may write, if the
 or if several users can write the link's folder.
 
 **Not done.** The rule that root's outputs have would refuse a team that reaches its folder through a teammate's link. `Database::open` still follows links, as documented, so a program
-that opens a database and backs it up is not covered. Nor is a folder that is open to a group, since the groups of a link's owner cannot be known in a container.
+that opens a database and backs it up is not covered. Nor is a folder that is open to a group, since the groups of a link's owner cannot be known in a container (`roots-backup-follows-a-link-to-a-groups-folder`).
 
 **Tests.** `Output.ATeammatesLinkLeadsToASharedDirectoryButNotToAPrivateOne`, `Output.ASalvageFollowsAUsersLinkOnlyWhereThatUserCanGo`, and `test_neighbours` in `tools/cli/test.sh`.
