@@ -34,7 +34,13 @@ It is a model too, and compared salvage with a model of the rows under random da
 | `salvage-rebuilds-an-old-page-from-a-damaged-log` | A table got another's rows, and 5,100 sound rows were dropped | The log's checksum proved a page, but as of the log's damaged end, which lay before the last checkpoint | Such a page is stale | `Salvage.DoubtsAPageThatADamagedLog*` |
 | `salvage-lets-a-stale-leaf-claim-sound-pages` | None of a sound table's rows were rescued | A stale leaf's value claimed pages that had become that table's nodes | A stale value claims nothing, and a sound page can take what a stale one took | `Salvage.LetsNoStaleLeaf*` |
 
-Counting every page under an older root as stale would have lost all large values, which that root still has whole. The fixes cost only longer lists.
+Counting every page under an older root as stale would have lost all large values, which that root still has whole. The fixes cost longer lists.
+
+A fourth tester, also a model, broke the first of them twice:
+
+- `salvage-lists-no-keys-under-an-older-root-after-a-crash`. Reading a root raises its horizon to the header's floor, so an older one seemed to meet a later session's log. Its serial now decides (`Salvage.AlsoIfALaterSessionHasCrashed`).
+- `salvage-drops-large-values-that-the-log-proves`, **which the fix had caused.** The pages of a checkpoint that never ended passed for signs of a lost root, and every large value in the log was dropped. Such pages now count only with
+  no header and no log, and a value with stale pages goes to `lost+found`, where it was dropped before (`Salvage.KeepsTheLargeValues*`).
 
 `salvage-takes-a-root-that-never-counted`, from the same tester: with no header, salvage took the root with the highest serial. That had been written by a checkpoint that was killed, and the next had reused its blocks, so sound rows were lost.
 It now takes the root that the log names, unless the file has one from the log's end or later. The test is `Salvage.WithNoHeaderTakesTheRoot*`.

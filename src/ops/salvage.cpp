@@ -138,26 +138,24 @@ class Salvage {
             output_.take(name.size()).create_table(name.substr(0, tree::key_bytes_max(pages_.body_bytes())))};
   }
 
-  // Stale pages could make up a value that was never written, so they count as damaged.
-  std::optional<Bytes> read_current_value(const tree::Value& value) {
-    const uint64_t stale_before = stale_reads_;
-    const std::optional<Bytes> bytes = walk_.read_value(value);
-    return stale_reads_ == stale_before ? bytes : std::nullopt;
-  }
-
   // Returns the number of rows.
   uint64_t copy_tree(PageId root, const Range& keys, const Destination& to, BulkLoader* loader = nullptr) {
     uint64_t rows = 0;
     std::optional<Destination> strays;
     const auto copy_row = [&](const PageRef& /*leaf*/, const std::string& key, const tree::Value& value) {
-      const std::optional<Bytes> bytes = read_current_value(value);
-      if (!bytes)
-        return report_.losses.push_back({to.name, {key, key + '\0'}, "a page of its value is damaged"});
+      const uint64_t stale_before = stale_reads_;
+      const std::optional<Bytes> bytes = walk_.read_value(value);
+      const bool is_stale =
+          stale_reads_ != stale_before;  // such pages may make up a value that was never written
+      if (!bytes || is_stale)
+        report_.losses.push_back({to.name, {key, key + '\0'}, "a page of its value is damaged"});
+      if (!bytes) return;
       if (value.flag) {  // a layer's tombstone
         if (loader == nullptr) output_.take(key.size()).erase(to.table, key);
         return;
       }
-      if (value.is_large() && walk_.is_below_stale()) {  // its pages may have gone to another value
+      if (is_stale ||
+          (value.is_large() && walk_.is_below_stale())) {  // its pages may have gone to another value
         if (!strays) strays = create(next_stray_name());
         ++report_.stray_rows;
         return output_.take(key.size() + bytes->size()).put(strays->table, key, *bytes);

@@ -511,7 +511,8 @@ TEST_F(Salvage, TakesLoosePagesIfNoRootIsLeft) {
   spoil(marked_root().copies);
   EXPECT_THAT(salvage_honestly().losses,
               testing::Contains(testing::Field(&Loss::cause, HasSubstr("root is damaged"))));
-  expected_["first"].erase(key_of(7));  // a large value is not made up of pages that may be out of date
+  // A large value whose pages may be out of date is kept, but not passed off as its table's.
+  expected_["lost+found.0"].insert(expected_["first"].extract(key_of(7)));
   EXPECT_TRUE(rescued_ == expected_);
 }
 
@@ -553,6 +554,34 @@ TEST_F(Salvage, ListsEveryKeyUnderAnOlderRoot) {
   EXPECT_TRUE(std::ranges::any_of(report.losses, [](const Loss& loss) {
     return loss.table == "second" && loss.keys.begin.empty() && !loss.keys.end;
   }));
+}
+
+TEST_F(Salvage, AlsoIfALaterSessionHasCrashed) {
+  put_rows(Database::open(path_), "second", {{key_of(1500), "changed"}});
+  commit_and_crash(1);
+  spoil(marked_root().copies);
+  EXPECT_THAT(salvage(path_, target_).losses, testing::Contains(testing::Field(&Loss::table, "second")));
+}
+
+TEST_F(Salvage, KeepsTheLargeValuesOfADamagedLogBesideACheckpointThatNeverEnded) {
+  const Options options{.geometry = {.page_bytes = page_bytes, .segment_bytes = 1 << 20}};
+  path_ = dir_.file("other.db");
+  expected_ = {{"files", {{"kept", patterned(5000, 1)}}}};
+  stop_child_at("checkpoint.before_reset", [&] {
+    Database database = Database::open(path_, options);
+    put_rows(database, "files", expected_["files"]);
+    put_rows(database, "files", {{"lost", "the damage is here"}});
+    put_rows(database, "files", {{"later", patterned(5000, 2)}});
+    database.checkpoint();
+  })->kill();
+  const std::string main = read_file(path_);
+  for (size_t block = 1; block < main.size() / page_bytes; ++block) {  // as if it had not got to its root
+    const auto root = load<RootHeader>(&main[block * page_bytes]);
+    if (root.magic == RootHeader::magic_number && root.serial > marked_root().serial) spoil_block(block);
+  }
+  overwrite(path_ + "-wal", read_file(path_ + "-wal").find("damage is here"), "!");
+  EXPECT_EQ(salvage_honestly().losses.size(), 1U);
+  EXPECT_TRUE(rescued_ == expected_);
 }
 
 TEST_F(Salvage, DoubtsAPageThatADamagedLogRebuildsAsItWasBeforeTheLastCheckpoint) {

@@ -34,7 +34,6 @@ struct Backups {
     std::string bytes;  // a full backup and its increments
     size_t length = 0;
     Position next_since = 0;
-    size_t epoch = 0;  // of the last
   };
 
   Chain chain;

@@ -49,16 +49,18 @@ void Operations::back_up() {
   if (chain.length == chain_length_max) chain = {};
   world_.trace("backs up since ", position_text(chain.next_since));
   const Position floor = world_.history.durable();
+  const bool has_committed = std::ranges::any_of(world_.history.records(), [&](const Record& each) {
+    return each.epoch == world_.history.epoch() && each.outcome == Record::ordered &&
+           each.position <= floor && each.position > std::max(each.snapshot.value_or(0), each.position_floor);
+  });
   BackupInfo info;
   if (!unless(Errc::invalid_argument, "which overlapped unfinished work", [&] {
         info = backup(database_, [&](Bytes bytes) { chain.bytes += bytes; },
                       {.since = chain.next_since, .pace = pace});
       })) {
-    if (chain.epoch == world_.history.epoch())
-      world_.violate("an increment was refused in its base's session");
+    if (has_committed) world_.violate("an increment was refused after a commit of its own session");
     return;
   }
-  chain.epoch = world_.history.epoch();
   world_.backups.records.emplace(info.position, &note_durable_snapshot(info.position, floor));
   world_.count("", chain.length == 0 ? "full_backups" : "increments");
   chain.next_since = info.next_since;
