@@ -16,3 +16,6 @@ No checkpoint failed in a run whose first pages were sound. Under 0.2.0, 22 of 2
 **Fix.** `check` names the table that such a layer belongs to. Dropping that discards the layer unread.
 
 **Test.** `ContainedDamage.InALayerIsBlamedOnItsTable`.
+
+**Left** (`operator/backup-fails-beside-a-damaged-table`). A backup fails at a damaged page of any table. One that left the page out would pass for whole, and would replace the last good backup. Version 1 of the format
+has no way to mark a page as lost. `salvage` copies the rest, and says what is missing.
