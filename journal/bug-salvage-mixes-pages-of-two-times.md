@@ -45,4 +45,4 @@ A fourth tester, also a model, broke the first of them twice:
 `salvage-takes-a-root-that-never-counted`, from the same tester: with no header, salvage took the root with the highest serial. That had been written by a checkpoint that was killed, and the next had reused its blocks, so sound rows were lost.
 It now takes the root that the log names, unless the file has one from the log's end or later. The test is `Salvage.WithNoHeaderTakesTheRoot*`.
 
-**Left.** In about 1 of 1,000 random cases, each with three or more faults, a key outside the listed ranges still had an older value or another's. The report then has only its general warning.
+**Left.** In 1 to 5 of 1,000 random cases, each with both copies of the root or of a map lost, and the header or the log damaged too, a key outside the listed ranges still had an older value or another's. The report then has only its general warning.

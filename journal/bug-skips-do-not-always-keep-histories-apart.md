@@ -30,5 +30,7 @@ A fixer (a model) then broke these fixes in five ways:
 - `operator/crashed-copy-put-back-at-once-confirms-a-ticket`. The script now writes the copy over the files, which keeps their times of birth. Two recoveries of one state within the same lap then get the same positions, as do two copies. Smaller steps would need another table of segments in `-shm`, and waiting for the next lap would cost every recovery a quarter of a second.
 - `operator/long-crash-loop-fills-the-random-skips`. After 262 s a skip is random, and crashes that last longer fill its range. A later job then runs into one of them: the 534th, in the first try.
   No fix was built. A skip that always went by the clock would cure it, but would take positions past 2^53, where JSON's readers round them, in a week. It would also lift the bound by which a recovery passes an unreadable segment.
+- `operator/two-snapshots-put-back-at-the-same-age-confirm-a-ticket`, from a further tester, also a model. A skip counts from the copy's own generation, and a history that never crashes falls behind the clock. So two copies that are put back at the same age
+  land in the same lap. No fix was built. A few random laps more would make that rare, but would let a crash loop outrun the clock again.
 - A rollback under a mounted ZFS, or of a machine with its memory. Neither could be tried here, and nothing that the kernel shows is known to change.
 - A ticket past the head gives `invalid_argument`, since nothing tells a lost history's from another database's. The message now names both.

@@ -1,5 +1,6 @@
 // Damage to the main file costs only what it hit.
 
+#include "base/scope_exit.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
 #include "pager/pager.h"
@@ -599,6 +600,18 @@ TEST_F(FourDamagedBundles, AChangeNeverGoesBelowOneThatHasItsPage) {
   put(hit_, keys_[3], rows_[keys_[3]].replace(0, 24, 24, 'n'));
   overwrite(path_, offsets_[3], std::string(1, static_cast<char>(~'D')));
   EXPECT_THAT([&] { db().checkpoint(); }, FailsWith(Errc::io, "in several places"));
+  mend_and_expect_all_rows();
+}
+
+TEST_F(FourDamagedBundles, KeepNoOpenerOutThatWouldEmptyTheLog) {
+  flip(offsets_[3]);
+  put(hit_, keys_[3], rows_[keys_[3]].replace(0, 24, 24, 'n'));
+  overwrite(path_, offsets_[3], std::string(1, static_cast<char>(~'D')));
+  database_.reset();
+  instrumented::always_choose("open.without_reserve");
+  const ScopeExit afterwards([]() noexcept { instrumented::always_choose(nullptr); });
+  open();
+  EXPECT_EQ(db().snapshot().get(hit_, keys_[4]), rows_[keys_[4]]);
   mend_and_expect_all_rows();
 }
 

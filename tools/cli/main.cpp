@@ -146,7 +146,7 @@ void Program::even_if_full(const std::function<void(Database&)>& work) const {
   const auto open_alone = [&] {
     database = Database::State::open(Location::in_memory(path_), options(Use::change));
   };
-  if (caught(open_alone, Errc::busy, Errc::no_space)) throw Error(*error);
+  if (caught(open_alone, Errc::busy, Errc::no_space, Errc::incompatible)) throw Error(*error);
   work(*database);
 }
 

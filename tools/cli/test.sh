@@ -3,6 +3,7 @@
 set -euo pipefail
 command_path=$(realpath "$1")
 faults=$(realpath "$3")
+fixtures=$(realpath "$(dirname "$0")/../../tests/fixtures")
 scratch=$(mktemp -d)
 trap 'jobs -p | xargs --no-run-if-empty kill; rm -rf "$scratch"' EXIT
 cd "$scratch"
@@ -70,6 +71,28 @@ test_full() {
   (($(stat -c %s after) < $(stat -c %s before) / 2)) || fail "the file is still long"
   prints Borealis wharf scan after ships --keys
   exits 1 'old' wharf scan after old
+}
+
+# Neither a log in memory nor a file of format 1 may hide that the disk is full.
+test_still_full() {
+  mkdir disk
+  unshare --map-root-user --mount mount -t tmpfs none disk || exit 77
+  for row in {0..9}; do printf '{"table":"t","key":"%06d","value":"%300000s"}\n' "$row" .; done >rows
+  # shellcheck disable=SC2016
+  unshare --map-root-user --mount sh -ec '
+    mount -t tmpfs -o size=120m none disk
+    tar -xf "$1" -C disk --no-same-owner
+    "$0" load disk/db --bulk <rows
+    "$0" del disk/db t 000000
+    "$0" del disk/db t 000005
+    "$0" compact disk/db --rate 0
+    cat /dev/zero >disk/other || "$0" del disk/db t --from 000001 --to 000003
+    cat /dev/zero >>disk/other || timeout 100 "$0" compact disk/db --rate 0 --timeout 1000
+    cp disk/db after
+    cat /dev/zero >>disk/other || "$0" compact disk/format-1-small/closed.db || echo $? >status' \
+    "$command_path" "$fixtures/format-1-small.tar.xz"
+  prints 5 cat status
+  prints 000003 wharf scan after t --keys --limit 1
 }
 
 test_rows() {
