@@ -9,4 +9,6 @@
 
 They cost nothing. The test of both is `command.still_full`. Without the first fix it hangs, and without the second the tester's script fails.
 
-**Left** (`operator/compact-on-a-full-disk-loses-to-failing-openers`). The second try needs the file to itself, and asks once. No fix was built. It should wait as `open_making_room` does, but only if the first try could not open at all.
+**The third** was `compact-on-a-full-disk-loses-to-failing-openers`: 8 of 20 compactions gave `no_space` beside four workers that kept failing to open the database. The second try needs the file to itself, and asked once.
+Now, if the first try could not open and the second finds the file taken, the command naps and makes both again, until its timeout. The first is repeated since the other may have made room. If the first try did open,
+its error comes at once: whoever else has the file can then stay for good. `del` and `drop` share that code, and nothing else opens in memory but the shed, which already waited. The test is `command.failing_openers`.

@@ -57,10 +57,14 @@ std::unique_ptr<Engine> open_making_room(const Location& location, const Options
     bool is_taken = false;
     succeeds([&] { is_taken = caught([&] { shed_free_pages(location, options); }, Errc::busy).has_value(); });
     if (!is_taken || deadline.passed()) return std::make_unique<Engine>(location, options);
-    reached("open.waits_for_room");
-    deadline.check_interrupted(location.path, "room");
-    platform::sleep_for(deadline.nap(static_cast<platform::Nanos>(platform::random_u64() % nap_max)));
+    pause_for_room(deadline, location.path);
   }
+}
+
+void pause_for_room(const Deadline& deadline, std::string_view path) {
+  reached("open.waits_for_room");
+  deadline.check_interrupted(path, "room");
+  platform::sleep_for(deadline.nap(static_cast<platform::Nanos>(platform::random_u64() % nap_max)));
 }
 
 }  // namespace wharf::txn

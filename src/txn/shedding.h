@@ -11,5 +11,7 @@
 namespace wharf::txn {
 
 std::unique_ptr<Engine> open_making_room(const Location& location, const Options& options);
+// Between tries, while another has the file. Its length is random, so that rivals fall out of step.
+void pause_for_room(const Deadline& deadline, std::string_view path);
 
 }  // namespace wharf::txn

@@ -5,6 +5,7 @@
 #include "commands.h"
 #include "formats/bytes.h"
 #include "platform/output.h"
+#include "txn/shedding.h"
 
 namespace wharf::cli {
 namespace {
@@ -136,18 +137,22 @@ Database Program::open(Use use) const {
   return opened_.back();
 }
 
+// If it could not even open the database, whoever has that now is probably failing too, and will soon be gone.
 void Program::even_if_full(const std::function<void(Database&)>& work) const {
-  std::optional<Database> database;
-  const std::optional<Error> error =
-      caught([&] { work(database.emplace(open(Use::change))); }, Errc::no_space);
-  if (!error) return;
-  database.reset();
-  opened_.clear();
-  const auto open_alone = [&] {
-    database = Database::State::open(Location::in_memory(path_), options(Use::change));
-  };
-  if (caught(open_alone, Errc::busy, Errc::no_space, Errc::incompatible)) throw Error(*error);
-  work(*database);
+  const Options to_change = options(Use::change);
+  const Deadline deadline(to_change.timeout.count(), &to_change.interrupted);
+  for (std::optional<Database> database;; txn::pause_for_room(deadline, path_)) {
+    const std::optional<Error> error =
+        caught([&] { work(database.emplace(open(Use::change))); }, Errc::no_space);
+    if (!error) return;
+    const bool could_open = std::exchange(database, std::nullopt).has_value();
+    opened_.clear();
+    const std::optional<Error> refusal =
+        caught([&] { database = Database::State::open(Location::in_memory(path_), to_change); }, Errc::busy,
+               Errc::no_space, Errc::incompatible);
+    if (!refusal) return work(*database);
+    if (could_open || refusal->code() != Errc::busy || deadline.passed()) throw Error(*error);
+  }
 }
 
 // A last close ends at the timeout, however well it is getting on. With nobody else attached there is nobody to wait

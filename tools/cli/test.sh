@@ -95,6 +95,26 @@ test_still_full() {
   prints 000003 wharf scan after t --keys --limit 1
 }
 
+# As under a supervisor that keeps restarting them.
+test_failing_openers() {
+  mkdir disk
+  unshare --map-root-user --mount mount -t tmpfs none disk || exit 77
+  numbered_rows t 2000 >rows
+  # shellcheck disable=SC2016
+  unshare --map-root-user --mount sh -ec '
+    mount -t tmpfs -o size=80m none disk
+    "$0" load disk/db <rows
+    cat /dev/zero >disk/other || touch running
+    trap "rm running; wait" EXIT
+    for _ in 1 2 3 4; do
+      while [ -e running ]; do "$0" put disk/db t key value 2>/dev/null || :; done &
+    done
+    for row in $(seq -f %06g 30); do "$0" del disk/db t "$row" --timeout 200; done
+    "$0" compact disk/db --rate 0 --timeout 200
+    cp disk/db after' "$command_path"
+  prints 1970 wharf scan after t --count
+}
+
 test_rows() {
   for reader in 'tables db' 'get db t k' 'scan db t' 'dump db' 'stat db' 'check db' 'watch db' 'backup db b'; do
     # shellcheck disable=SC2086
