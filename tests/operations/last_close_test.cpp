@@ -199,6 +199,21 @@ TEST_F(LastClose, HoldsUpNobodyWhileItEmptiesTheSharedMemory) {
   expect_main_file_is_whole();
 }
 
+// It holds the log and not "-shm", which it found locked. So it leaves the log to the closer.
+TEST_F(LastClose, RemovesTheLogOfAnOpenerThatGivesUpMeanwhile) {
+  Database database = Database::open(path_);
+  put_rows(database, "t", rows_);
+  std::optional<platform::File> log = platform::File::open(path_ + "-wal", platform::Access::read);
+  ASSERT_TRUE(log->try_lock(log->find_lock(0, 1ULL << 60)->offset, 1, platform::LockKind::shared));
+  instrumented::on_step([&](std::string_view step) {
+    if (step == "close.locked_side_files") log.reset();
+  });
+  database.close();
+  EXPECT_FALSE(log);
+  expect_main_file_is_whole();
+  EXPECT_FALSE(fs::exists(path_ + "-shm"));
+}
+
 // Its locks on the log have gone, and those on the two files that it had mapped have not.
 class DyingHandle : public LastClose {
  protected:
