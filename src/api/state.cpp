@@ -3,6 +3,7 @@
 
 #include "base/hooks.h"
 #include "platform/lifeline.h"
+#include "platform/output.h"
 #include "platform/shared_memory.h"
 #include "txn/shedding.h"
 
@@ -105,6 +106,21 @@ Database::State::State(const Location& location, const Options& options)
   home_.path = platform::keep_across_forks(home_.path);
   reopen_options_.create = false;
   attached_.store(new Attached(std::move(engine)));
+}
+
+Database Database::State::open_by_name(const std::string& path, const Options& options) {
+  const auto state = std::make_shared<State>(path, options);
+  try {
+    platform::check_way_to_source(path, state->home_.path);
+  } catch (const Error& error) {
+    state->doubt_about_links_ = error;
+  }
+  return Database(state);
+}
+
+void Database::State::check_may_be_backed_up(const Database& database) {
+  if (const std::optional<Error>& doubt = database.state_->doubt_about_links_)
+    throw Error(doubt->code(), concat(doubt->what(), " (for a backup, open the database again)"));
 }
 
 Database::State::~State() {

@@ -23,6 +23,10 @@ struct [[gnu::visibility("hidden")]] Database::State {
   static Database open(const Location& location, const Options& options) {
     return Database(std::make_shared<State>(location, options));
   }
+  // Any link is followed, but another user's may have led to rows that only their directory keeps from that user. Then
+  // no backup is made. The links are judged now, since they may change.
+  static Database open_by_name(const std::string& path, const Options& options);
+  static void check_may_be_backed_up(const Database& database);
   // This process's engine. The first call after a fork opens it.
   const EnginePtr& engine();
   static void close(std::shared_ptr<State> state);  // see Database::close
@@ -36,6 +40,7 @@ struct [[gnu::visibility("hidden")]] Database::State {
   platform::Atomic<Attached*> attached_{};
   Location home_;  // for a forked child
   Options reopen_options_;
+  std::optional<Error> doubt_about_links_;
   bool is_ending_ = false;
 };
 

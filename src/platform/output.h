@@ -10,8 +10,8 @@ namespace wharf::platform {
 Path resolve_output(const std::string& path);
 // The same for a backup, whose rows may be given to that user. A link may also lead to a file of its owner's.
 Path resolve_input(const std::string& path);
-// The same for a database that a command works on. It refuses only a link to a place that is closed to the link's
-// owner, and only for root or if the link may be planted.
+// The same for a database that a command works on. It refuses only a link to a place that may be closed to the
+// link's owner, and only for root or if the link may be planted.
 Path resolve_source(const std::string& path);
 void check_way_to_source(const std::string& path, const Path& found);
 // Whether `path` leads to `found` by a link that may be there only as may_be_planted says.

@@ -322,7 +322,44 @@ TEST_F(Output, ASalvageFollowsAUsersLinkOnlyWhereThatUserCanGo) {
   fs::permissions(file("private"), fs::perms{0700});
   EXPECT_THAT(work, FailsWith(Errc::invalid_argument, "closed to that user"));
   fs::permissions(file("private"), fs::perms{0770});
+  EXPECT_THAT(work, FailsWith(Errc::invalid_argument, "closed to that user"));
+  ASSERT_EQ(chown(file("private").c_str(), 0, bob), 0);
   EXPECT_NO_THROW(work());
+}
+
+TEST_F(Output, ALinkShowsItsOwnerToBeInAGroupOnlyIfOutsidersCouldNotHaveMadeIt) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  constexpr int team = 4000;
+  for (const char* name : {"teams", "links"}) {
+    fs::create_directory(file(name));
+    ASSERT_EQ(chown(file(name).c_str(), 0, team), 0);
+  }
+  fs::permissions(file("teams"), fs::perms{0770});
+  fs::create_symlink("../teams/db", file("links/db"));
+  const auto is_followed = [&](int directory_mode, int links_group) {
+    fs::permissions(file("links"), static_cast<fs::perms>(directory_mode));
+    EXPECT_EQ(lchown(file("links/db").c_str(), bob, links_group), 0);
+    return !caught([&] { platform::resolve_source(file("links/db")); }, Errc::invalid_argument);
+  };
+  EXPECT_TRUE(is_followed(0775, bob));
+  EXPECT_TRUE(is_followed(0777, team));
+  EXPECT_FALSE(is_followed(0777, bob));
+  EXPECT_FALSE(is_followed(02777, team));
+}
+
+TEST_F(Output, AProgramMakesNoBackupOfWhatAUsersLinkLedItToInAPrivateDirectory) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  fs::create_directory(file("private"));
+  fs::permissions(file("private"), fs::perms{0750});
+  make_theirs("private/db");
+  fs::create_symlink("private/db", file("link"));
+  give("link", bob);
+  Database linked = Database::open(file("link")), direct = Database::open(file("private/db"));
+  fs::remove(file("link"));
+  const auto refused = FailsWith(Errc::invalid_argument, "closed to that user");
+  EXPECT_THAT([&] { backup(linked, file("target")); }, refused);
+  EXPECT_THAT([&] { backup(linked, [](Bytes /*bytes*/) {}); }, refused);
+  EXPECT_NO_THROW(backup(direct, file("target")));
 }
 
 TEST_F(Output, AFileThatAStrangerHasLinkedToDoesNotChooseWhoReadsARestore) {

@@ -10,6 +10,7 @@
 #include <cstdio>
 
 #include "platform/linux/at.h"
+#include "platform/linux/rights.h"
 #include "platform/linux/system_error.h"
 
 namespace wharf::platform {
@@ -81,8 +82,8 @@ class Walk {
     for (const Link& link : links_) {
       if ((geteuid() != 0 && !link.may_be_planted) || !passes_barrier(link)) continue;
       fail(Errc::invalid_argument, path_, "goes through a symbolic link of user ", link.owner,
-           " to a directory that is closed to that user, and was left untouched; give the path that it leads "
-           "to");
+           " to a directory that may be closed to that user, and was left untouched; give the path that it "
+           "leads to");
     }
   }
 
@@ -98,7 +99,7 @@ class Walk {
     uint32_t owner;
     bool is_last;
     bool may_be_planted;
-    std::optional<FileIdentity> barrier;
+    std::shared_ptr<Description> entry, directory;
     bool leads_to_ours = false;  // a directory that nobody else may write
   };
 
@@ -106,43 +107,50 @@ class Walk {
     return owner_and_mode(directory_->descriptor(), "", path_);
   }
 
-  // The nearest directory, here or above, that only another user can enter. A user's groups are not known.
-  std::optional<FileIdentity> barrier_for(uint32_t user) const {
-    if (is_trusted(user)) return std::nullopt;
-    std::unique_ptr<Description> above;
-    for (const Description* directory = directory_.get();; directory = above.get()) {
-      const struct statx status = owner_and_mode(directory->descriptor(), "", path_);
-      if (status.stx_uid != user && (status.stx_mode & (S_IXGRP | S_IXOTH)) == 0)
-        return directory->identity();
-      std::unique_ptr<Description> parent;
-      if (caught([&] { parent = open(directory->descriptor(), "..", 0); }, Errc::io) ||
-          parent->identity() == directory->identity())
-        return std::nullopt;
-      above = std::move(parent);
-    }
+  // Null at the top, or if we cannot go on.
+  std::shared_ptr<Description> parent_of(const Description& directory) const {
+    std::shared_ptr<Description> parent;
+    caught([&] { parent = open(directory.descriptor(), "..", 0); }, Errc::io);
+    return parent && parent->identity() != directory.identity() ? parent : nullptr;
   }
 
-  // One that the link lies behind too does not count, as around a container's volume.
+  // Whether we are behind a directory that may be closed to the link's owner. One that the link lies behind too does
+  // not count, as around a container's volume.
   bool passes_barrier(const Link& link) const {
-    const std::optional<FileIdentity> barrier = barrier_for(link.owner);
-    return barrier && barrier != link.barrier;
+    if (is_trusted(link.owner)) return false;
+    std::vector<FileIdentity> around_link;
+    for (auto place = link.directory; place; place = parent_of(*place))
+      around_link.push_back(place->identity());
+    const auto host = with_its_list(link.directory);
+    for (auto place = directory_; place && std::ranges::count(around_link, place->identity()) == 0;
+         place = parent_of(*place)) {
+      if (!owner_may_enter(with_its_list(place)->descriptor(), link.entry->descriptor(), host->descriptor()))
+        return true;
+    }
+    return false;
   }
 
-  std::unique_ptr<Description> open(int from, const char* name, int flags) const {
-    auto opened = std::make_unique<Description>();
+  // An access list shows only through a descriptor that can read.
+  static std::shared_ptr<Description> with_its_list(const std::shared_ptr<Description>& directory) {
+    const auto opened = std::make_shared<Description>();
+    const auto open = [&] { return openat(directory->descriptor(), ".", O_RDONLY | O_CLOEXEC); };
+    return opened->open(open) ? opened : directory;
+  }
+
+  std::shared_ptr<Description> open(int from, const char* name, int flags) const {
+    auto opened = std::make_shared<Description>();
     if (opened->open([&] { return openat(from, name, O_PATH | O_CLOEXEC | flags); })) return opened;
     if (errno != ENOENT || flags != O_NOFOLLOW) fail_with(errno, path_, "resolve");
     return nullptr;
   }
 
   // Nullopt unless `entry` is a link.
-  std::optional<fs::path> text_of_link(const Description& entry, bool is_last) {
-    const struct statx status = owner_and_mode(entry.descriptor(), "", path_);
+  std::optional<fs::path> text_of_link(const std::shared_ptr<Description>& entry, bool is_last) {
+    const struct statx status = owner_and_mode(entry->descriptor(), "", path_);
     if (!S_ISLNK(status.stx_mode)) return std::nullopt;
-    links_.push_back(
-        {status.stx_uid, is_last, may_have_planted(status.stx_uid, here()), barrier_for(status.stx_uid)});
+    links_.push_back({status.stx_uid, is_last, may_have_planted(status.stx_uid, here()), entry, directory_});
     std::string text(PATH_MAX, 0);
-    const ssize_t size = readlinkat(entry.descriptor(), "", text.data(), text.size());
+    const ssize_t size = readlinkat(entry->descriptor(), "", text.data(), text.size());
     if (size < 0 || links_.size() > links_max) fail_with(size < 0 ? errno : ELOOP, path_, "resolve");
     return text.substr(0, size);
   }
@@ -163,8 +171,8 @@ class Walk {
         directory_ = open(from, name->c_str(), 0);
         continue;
       }
-      std::unique_ptr<Description> entry = open(from, name->c_str(), O_NOFOLLOW);
-      const std::optional<fs::path> link = entry ? text_of_link(*entry, is_last) : std::nullopt;
+      std::shared_ptr<Description> entry = open(from, name->c_str(), O_NOFOLLOW);
+      const std::optional<fs::path> link = entry ? text_of_link(entry, is_last) : std::nullopt;
       if (is_last) return link ? follow(*link, true) : *name;
       if (!entry) fail_with(ENOENT, path_, "resolve");
       if (link) {
@@ -180,7 +188,7 @@ class Walk {
 
   const std::string& path_;
   To to_;
-  std::unique_ptr<Description> directory_;
+  std::shared_ptr<Description> directory_;
   fs::path name_;
   std::vector<Link> links_;
 };

@@ -42,23 +42,29 @@ struct Rights {
   int descriptor = -1;
 };
 
-Rights rights_of(int file) {
+// For a directory, the right to enter it can stand for both the others.
+enum class To { use, enter };
+
+Rights rights_of(int file, To to = To::use) {
+  const auto of = [&](uint32_t bits) -> uint16_t {
+    return to == To::use ? bits & read_write : (bits & ACL_EXECUTE) * read_write;
+  };
   struct statx status {};
   statx(file, "", AT_EMPTY_PATH, STATX_UID | STATX_GID | STATX_MODE | STATX_NLINK, &status);
   std::vector<char> bytes(std::max<ssize_t>(0, fgetxattr(file, list_attribute, nullptr, 0)));
   if (!bytes.empty())
     bytes.resize(std::max<ssize_t>(0, fgetxattr(file, list_attribute, bytes.data(), bytes.size())));
   // Where there is a list, the group's bits of the mode are its mask.
-  const uint16_t group_bits = status.stx_mode >> 3 & read_write;
+  const uint16_t group_bits = of(status.stx_mode >> 3);
   AccessList list;
   for (size_t at = sizeof(posix_acl_xattr_header); at < bytes.size(); at += sizeof(posix_acl_xattr_entry)) {
     const auto entry = load<posix_acl_xattr_entry>(&bytes[at]);
     if ((entry.e_tag & (ACL_USER | ACL_GROUP_OBJ | ACL_GROUP)) != 0)
-      list.try_emplace({entry.e_tag, entry.e_id}, group_bits).first->second &= entry.e_perm;
+      list.try_emplace({entry.e_tag, entry.e_id}, group_bits).first->second &= of(entry.e_perm);
   }
   list.try_emplace(the_group, group_bits);
-  list[the_owner] = status.stx_mode >> 6 & read_write;
-  list[others] = status.stx_mode & read_write;
+  list[the_owner] = of(status.stx_mode >> 6);
+  list[others] = of(status.stx_mode);
   return {status.stx_uid, status.stx_gid, status.stx_mode, status.stx_nlink, std::move(list), file};
 }
 
@@ -213,6 +219,29 @@ bool is_known_member(const Rights& model, const Rights& file) {
   return has_note(model, note(member, file.uid, file.gid)) || is_in_group_database(file.uid, file.gid);
 }
 
+// By the group of a file of that user's, unless its directory gives that to outsiders too, or by its being in a directory
+// where only members can create files.
+bool owner_is_in(uint32_t gid, const Rights& file, int directory) {
+  Rights around = rights_of(directory);
+  const bool admits_outsiders =
+      ((around.list[{ACL_USER, file.uid}] | around.list[others]) & ACL_WRITE) != 0 ||
+      std::ranges::any_of(groups_of(around), [&](const auto& entry) {
+        return entry.first != gid && (entry.second & ACL_WRITE) != 0;
+      });
+  if (gid == file.gid && !(admits_outsiders && (around.mode & S_ISGID) != 0 && around.gid == gid))
+    return true;
+  return (!admits_outsiders && around.uid != file.uid && group_may_write(around, gid)) ||
+         is_in_group_database(file.uid, gid);
+}
+
+bool lets_owner_read(const Rights& model, const Rights& file, int directory) {
+  if (surely_may_read(model, file.uid)) return true;
+  return !model.list.contains({ACL_USER, file.uid}) &&
+         std::ranges::any_of(groups_of(model), [&](const auto& entry) {
+           return (entry.second & ACL_READ) != 0 && owner_is_in(entry.first, file, directory);
+         });
+}
+
 // A filter may end a process for this call, so one that has a filter does not make it in vain.
 bool change_owner(int file, uint32_t uid, uint32_t gid) {
   const bool in_vain = geteuid() != 0 && (uid != no_id || !is_our_group(gid));
@@ -313,6 +342,10 @@ bool grants_no_more(int model, int file) {
            const auto limit = allowed.find(entry.first);
            return (entry.second & ~(limit == allowed.end() ? least_rights(allowed) : limit->second)) == 0;
          });
+}
+
+bool owner_may_enter(int place, int link, int directory) {
+  return lets_owner_read(rights_of(place, To::enter), rights_of(link), directory);
 }
 
 Owner judge_owner(int model, int file, int directory) {

@@ -17,6 +17,9 @@ void copy_rights_to_output(std::span<const int> sources, int file, std::optional
 // Whether nobody can read or write the file who cannot do so with the model, if its owner once could.
 bool grants_no_more(int model, int file);
 
+// Whether the owner of a link in `directory` is known to be able to enter the directory `place`.
+bool owner_may_enter(int place, int link, int directory);
+
 // By the owners and lists, and by the file's group. Where an outsider can get that from `directory`, the owner must
 // have noted its membership, or be a member by the group database.
 Owner judge_owner(int model, int file, int directory);

@@ -15,6 +15,8 @@ Path resolve_source(const std::string& path) {
   return path;
 }
 
+void check_way_to_source(const std::string& /*path*/, const Path& /*found*/) {}
+
 bool follows_planted_link(const std::string& /*path*/, const Path& /*found*/) {
   return false;
 }
