@@ -27,8 +27,11 @@ LogPosition peek_position(const Word& word) {
 uint64_t bytes_between(const SharedState& state, LogPosition begin, LogPosition end) {
   if (end <= begin) return 0;
   uint64_t bytes = offset_of(end);
-  for (Generation generation = generation_of(begin); generation < generation_of(end); ++generation) {
-    if (peek(state.segments.of_generation[generation % segments_max]) == generation)
+  // A recovery may skip far more generations than the table has entries.
+  const uint64_t first = generation_of(begin), last = generation_of(end);
+  for (uint64_t index = first; index < std::min(last, first + segments_max); ++index) {
+    const uint64_t generation = peek(state.segments.of_generation[index % segments_max]);
+    if (generation >= first && generation < last && generation % segments_max == index % segments_max)
       bytes += state.header.segment_bytes;
   }
   return bytes - std::min<uint64_t>(bytes, offset_of(begin));
