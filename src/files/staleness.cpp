@@ -1,20 +1,17 @@
 #include "files/staleness.h"
 
 namespace wharf {
-namespace {
 
-constexpr platform::Nanos reading_interval = 50 * platform::millisecond;
-
-}  // namespace
-
-void StalenessCheck::check_quickly(platform::Nanos now) {
-  if (now - static_cast<platform::Nanos>(checked_at_.get()) >= reading_interval) return check_exactly();
+// The next record lies at the head, unless it began a generation. A commit notes that before it returns.
+void StalenessCheck::check_quickly() {
+  const LogPosition head = region_->log.head.key();
+  if (log_.seems_to_have_record_at(head) && region_->log.head.key() <= head) return check_exactly();
+  note_durable(glance_at_log_note(files_.main(), region_.header().database_id));
   require_durable(durable_seen_.load());
 }
 
 // A file that cannot be read proves nothing. Whoever needs those bytes reports that.
 void StalenessCheck::check_exactly() {
-  const platform::Nanos began = platform::now();
   const LogPosition durable = region_->flush.durable.load();
   const LogPosition head = region_->log.head.key();
   region_.check_quickly();
@@ -28,7 +25,6 @@ void StalenessCheck::check_exactly() {
       note_durable(header->log_reached);
   });
   require_durable(durable_seen_.load());
-  checked_at_.set(began);
 }
 
 void StalenessCheck::require_durable(LogPosition position) const {

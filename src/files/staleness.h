@@ -2,7 +2,8 @@
 // serve old rows and put new records on top of acknowledged ones.
 //
 // Durable never goes back, so a handle remembers the highest that it has seen. A copy from after that is found by asking
-// the files: the log goes on past its head, or the main file's note lies past its durable position.
+// the files: the log goes on past its head, or the main file's note lies past its durable position. That leaves a
+// copy which lacks only the end of a flush. It is the very state that a paused flusher leaves, and is flushed like that.
 #pragma once
 
 #include "files/file_set.h"
@@ -15,9 +16,9 @@ class StalenessCheck {
  public:
   StalenessCheck(const Log& log, const FileSet& files) : log_(log), region_(log.region()), files_(files) {}
 
-  void check_exactly();  // reads both files
-  // Seldom does, so it misses a copy that was both made and put back since this handle last did, if that was recently.
-  void check_quickly(platform::Nanos now);
+  void check_exactly();
+  // The same in two system calls at most, as a rule. It misses a copy if its one look at a file fails.
+  void check_quickly();
   void note_durable(LogPosition position) { durable_seen_.raise(position); }
 
  private:
@@ -28,7 +29,6 @@ class StalenessCheck {
   const Region& region_;
   const FileSet& files_;
   Atomic<LogPosition> durable_seen_{};
-  Counter checked_at_{};
 };
 
 }  // namespace wharf

@@ -24,7 +24,6 @@ Tender::Tender(const Log& log, const FileSet& files, Marks& marks)
 // A thread that could not start, or has ended, is called again once in each period.
 void Tender::before_transaction() {
   const Nanos now = platform::now();
-  marks_.staleness().check_quickly(now);
   if (now < static_cast<Nanos>(next_nudge_.get()) || worker_.has_started()) return;
   next_nudge_.set(now + period_);
   worker_.nudge();

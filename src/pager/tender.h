@@ -23,7 +23,7 @@ class Tender {
 
   // As a handle opens, since others may leave their commits to it while it is idle.
   void start() noexcept { worker_.nudge(); }
-  void before_transaction();                // checks the shared state
+  void before_transaction();
   void stop() noexcept { worker_.stop(); }  // for good
 
  private:

@@ -252,6 +252,47 @@ TEST_F(Idle, AHandleThatHasSeenNewerSharedStateNoticesAtOnce) {
   EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
 }
 
+// The parameter is whether the commit that the copy lacks is in a new generation.
+class JustPutBack : public Idle, public testing::WithParamInterface<bool> {
+ protected:
+  JustPutBack() { instrumented::always_choose(nullptr); }
+
+  void commit_and_copy(Database& writer) {
+    put_rows(writer, "t", {{"key", "old"}});
+    older_ = read_file(shared_);
+  }
+  static void commit_again(Database& writer) {
+    if (GetParam()) instrumented::always_choose("log.early_generation");
+    put_rows(writer, "t", {{"key", "new"}});
+    instrumented::always_choose(nullptr);
+  }
+
+  std::string older_;
+};
+
+TEST_P(JustPutBack, TheVeryNextSnapshotFails) {
+  Database writer = Database::open(path_);
+  Database reader = Database::open(path_, {.read_only = true});
+  commit_and_copy(writer);
+  (void)reader.snapshot();
+  commit_again(writer);
+  overwrite(shared_, 0, older_);
+  EXPECT_THAT([&] { return reader.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
+}
+
+TEST_P(JustPutBack, AnOpenSnapshotGivesNoOlderRow) {
+  Database writer = Database::open(path_);
+  Database reader = Database::open(path_, {.read_only = true});
+  commit_and_copy(writer);
+  const Table table = reader.table("t");
+  commit_again(writer);
+  Snapshot snapshot = reader.snapshot();
+  overwrite(shared_, 0, older_);
+  EXPECT_THAT([&] { return snapshot.get(table, "key"); }, FailsWith(Errc::io, "can no longer be trusted"));
+}
+
+INSTANTIATE_TEST_SUITE_P(InANewGeneration, JustPutBack, testing::Bool());
+
 // The copy is put back after the commit has looked for one.
 TEST_F(Idle, AFlushOverwritesNoCommitThatAnOlderSharedFileLacks) {
   instrumented::always_choose(nullptr);
