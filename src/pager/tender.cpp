@@ -77,8 +77,9 @@ bool Tender::save_the_log(const FileHeader& header) {
   // A closer and a generation's first commit write the note too, and leave the sync to us.
   owes_sync_ |= quiet && header.log_reached > region_->marks.note_synced.load();
   if (!quiet) return true;
-  if (std::exchange(owes_sync_, false) || copies) {
-    marks_.sync_note();
+  if (owes_sync_ || copies) {
+    marks_.store_note(header.log_reached, copies);
+    owes_sync_ = false;
     region_->marks.note_synced.raise(std::max(durable, header.log_reached));
     reached("tend.synced_note");
   }

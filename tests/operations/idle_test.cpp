@@ -73,6 +73,14 @@ TEST_F(Idle, TheNoteOfAWriterThatHasLeftIsSynced) {
   EXPECT_TRUE(comes_to("tend.synced_note", [&] { put_rows(Database::open(path_), "t", rows_); }));
 }
 
+TEST_F(Idle, CommitsThatARecoveryFoundAreNoted) {
+  instrumented::always_choose(nullptr);
+  crash_after(path_, {}, [&](Database& database) { put_each(database, rows_); });
+  instrumented::always_choose("tend.often");
+  Database reader = Database::open(path_, {.read_only = true});
+  EXPECT_TRUE(comes_to_note_everything(reader));
+}
+
 TEST_F(Idle, AReaderKeepsTheTimesOfAFileInUseFresh) {
   crash_after(path_, {}, [&](Database& database) { put_each(database, rows_); });
   Database reader = Database::open(path_, {.read_only = true});
