@@ -51,7 +51,6 @@ Source::Source(const File& main, uint32_t page_bytes, const std::optional<Header
                        "put that log back, or salvage the database"});
     return;
   }
-  if (!header) unproven_log_ = &log_->file();
   // Numbers may run ahead of the pages that exist, where some were reserved or cut off, but not without end.
   page_limit_ = std::clamp<uint64_t>(log_->page_limit(), page_limit_,
                                      4 * (page_limit_ + log_->changed_pages()) + unwritten_pages_max);
@@ -109,6 +108,7 @@ bool Source::shared_memory_saw_more(const Header& header) const {
 
 void Source::refuse_doubts() const {
   if (!doubts_.empty()) fail(doubts_[0].code, main_.path(), doubts_[0].cause, "; ", doubts_[0].remedy);
+  if (followed_) refuse_log_closed_to_owner(log_.value().file(), main_);
 }
 
 void Source::read_base(PageId id, MutableBytes page) const {

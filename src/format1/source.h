@@ -34,10 +34,12 @@ class Source {
   const std::optional<Log>& log() const {
     return log_;
   }  // whatever has that name, also if it is not followed
-  const platform::File* unproven_log() const { return unproven_log_; }  // if it is followed with no header
-  PageId page_limit() const { return page_limit_; }                     // no page from here on can be read
-  LogPosition horizon() const { return horizon_; }                      // no commit came after this
-  LogPosition floor() const { return floor_; }                          // above every position that was used
+  const platform::File* unproven_log() const {
+    return followed_ ? &log_.value().file() : nullptr;
+  }                                                  // it may be a copy's
+  PageId page_limit() const { return page_limit_; }  // no page from here on can be read
+  LogPosition horizon() const { return horizon_; }   // no commit came after this
+  LogPosition floor() const { return floor_; }       // above every position that was used
 
   // These are thread-safe.
   Found try_read(PageId id, MutableBytes page) const;
@@ -56,7 +58,6 @@ class Source {
   uint32_t page_bytes_;
   std::optional<Log> log_;
   bool followed_ = false;
-  const platform::File* unproven_log_ = nullptr;
   PageId page_limit_;
   LogPosition stamps_below_ = last_position;
   LogPosition horizon_{};

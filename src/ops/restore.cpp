@@ -76,12 +76,27 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   return is_blank ? nullptr : "has been written, and may hold newer data than the backup";
 }
 
-// A database keeps its rights. But neither an empty file nor one that a stranger may have put there, or linked to, chooses who
-// reads the rows.
-bool keeps_its_rights(const File& file, const BackupHeader& backup, bool by_planted_link) {
+// A database keeps its rights. But neither an empty file nor one that a stranger may have put there, or linked to,
+// chooses who reads the rows. Where that may as well be the database itself, other rights would shut its users out.
+bool keeps_its_rights(const File& file, const BackupHeader& backup, std::span<const File* const> sources,
+                      bool by_planted_link) {
+  const auto holds_for_sources = [&](auto test) {
+    return !sources.empty() &&
+           std::ranges::all_of(sources, [&](const File* source) { return (file.*test)(*source); });
+  };
+  const bool is_planted = by_planted_link || platform::may_be_planted(file);
   const std::optional<Target> target = read_target(file);
-  if (target && target->descends_from(backup.database_id)) return true;
-  return file.status().size != 0 && !by_planted_link && !platform::may_be_planted(file);
+  if (!target || !target->descends_from(backup.database_id)) {
+    return file.status().size != 0 && !is_planted &&
+           (!platform::may_have_been_moved(file) || holds_for_sources(&File::has_no_more_readers_than));
+  }
+  if (is_planted && !holds_for_sources(&File::owner_may_read)) {
+    fail(Errc::invalid_argument, file.path(), "belongs to user ", file.status().owner,
+         ", who may have put an old copy there and is not known to be able to read the backup, so it was "
+         "left ",
+         "untouched; restore as that user, from files that they may read, or to another name");
+  }
+  return true;
 }
 
 // Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
@@ -179,7 +194,7 @@ class Restore {
     if (!new_) {
       // Before the target's users get any rows. Only a standby's objection can be met by a later increment.
       if (old_ && !is_standby_of(*old_, last_)) check_replaceable(*old_);
-      if (old_ && keeps_its_rights(*old_, last_, by_planted_link_)) sources_ = {&*old_};
+      if (old_ && keeps_its_rights(*old_, last_, sources_, by_planted_link_)) sources_ = {&*old_};
       new_.emplace(path_, sources_);
       new_->give_way();
       whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),

@@ -216,6 +216,38 @@ TEST_F(Output, ARestoreKeepsADatabasesRightsButNotThoseOfAStrangersFile) {
   EXPECT_EQ(mode_after(01777), 0600);
 }
 
+TEST_F(Output, ARestoreFillsAUsersCopyInASharedDirectoryOnlyIfThatUserMayReadTheBackup) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  fs::permissions(path(), fs::perms{0600});
+  back_up("full");
+  writers_.at("restore")();
+  give("target", bob);
+  fs::permissions(file("target"), fs::perms{0660});
+  fs::permissions(file("."), fs::perms{01777});
+  const auto refused = FailsWith(Errc::invalid_argument, "old copy");
+  EXPECT_THAT(writers_.at("restore"), refused);
+  EXPECT_THAT([&] { restore(stream_of("full"), file("target"), {.replace = true}); }, refused);
+  give("full", bob);
+  writers_.at("restore")();
+  EXPECT_EQ(owner_of("target"), bob);
+  EXPECT_EQ(mode_of("target"), 0660);
+}
+
+TEST_F(Output, AFileThatOthersMayHaveMovedThereGivesARestoreNoMoreReaders) {
+  back_up("full");
+  const auto mode_after = [&](int directory_mode, int backup_mode) {
+    fs::permissions(file("."), static_cast<fs::perms>(directory_mode));
+    fs::permissions(file("full"), static_cast<fs::perms>(backup_mode));
+    write_file(file("target"), "damaged");
+    fs::permissions(file("target"), fs::perms{0660});
+    restore({file("full")}, file("target"), {.replace = true});
+    return mode_of("target");
+  };
+  EXPECT_EQ(mode_after(0755, 0600), 0660);
+  EXPECT_EQ(mode_after(0775, 0640), 0660);
+  EXPECT_EQ(mode_after(0775, 0600), 0600);
+}
+
 TEST_F(Output, AUsersLinkLeadsOnlyToThatUsersDirectory) {
   if (!may_change_user()) GTEST_SKIP() << "needs root";
   back_up("full");

@@ -186,6 +186,32 @@ TEST_F(PlantedOldCopy, AnOpenerLeavesTheLogAlone) {
   EXPECT_NO_THROW(open());
 }
 
+TEST_F(PlantedOldCopy, NorDoesAReaderServeIt) {
+  EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "another copy"));
+}
+
+TEST_F(Planted, ALogThatTheMainFilesOwnerCannotReadIsNotRecoveredFromThoughItHasTheTag) {
+  give(dir_.path(), 0, 0, 0777);
+  holder(alice)->kill();
+  give(path_, bob, team, 0666);
+  give(log_, alice, team, 01600);
+  const auto refused = FailsWith(Errc::read_only, "another copy");
+  EXPECT_THAT([&] { open(); }, refused);
+  EXPECT_THAT([&] { contents_of(path_); }, refused);
+  expect_refused_to_alice("another copy");
+  give(log_, alice, team, 01660);
+  EXPECT_NO_THROW(open());
+}
+
+TEST_F(Planted, NorIsItsSessionJoined) {
+  give(dir_.path(), 0, 0, 0777);
+  give(path_, alice, team, 0600);
+  const auto alices = holder(alice);
+  give(path_, bob, bob, 0600);
+  expect_not_joined();
+  EXPECT_EQ(owner_of(log_), alice);
+}
+
 // The database and a directory that gives the team's group to anyone's files.
 class PlantedInTeamsDirectory : public Planted {
  protected:

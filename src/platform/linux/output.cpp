@@ -28,16 +28,25 @@ struct statx owner_and_mode(int directory, const char* name, const std::string& 
   return status;
 }
 
+struct statx directory_of(const File& file) {
+  const At at(file.path());
+  return owner_and_mode(at.directory, at.parent().c_str(), file.path());
+}
+
+bool is_shared(const struct statx& directory) {
+  return (directory.stx_mode & (S_IWGRP | S_IWOTH)) != 0;
+}
+
 bool is_trusted(uint32_t user) {
   return user == 0 || user == geteuid();
 }
 
 bool may_have_planted(uint32_t user, const struct statx& directory) {
-  return (directory.stx_mode & (S_IWGRP | S_IWOTH)) != 0 && !is_trusted(user) && user != directory.stx_uid;
+  return is_shared(directory) && !is_trusted(user) && user != directory.stx_uid;
 }
 
 bool only_we_may_write(const struct statx& directory) {
-  return directory.stx_uid == geteuid() && (directory.stx_mode & (S_IWGRP | S_IWOTH)) == 0;
+  return directory.stx_uid == geteuid() && !is_shared(directory);
 }
 
 // Follows a path as the kernel does, but a name at a time, and so sees who owns each link.
@@ -268,9 +277,12 @@ bool rename_to_free_name(const Path& from, const Path& to) {
 }
 
 bool may_be_planted(const File& file) {
-  const At at(file.path());
-  return may_have_planted(file.status().owner,
-                          owner_and_mode(at.directory, at.parent().c_str(), file.path()));
+  return may_have_planted(file.status().owner, directory_of(file));
+}
+
+bool may_have_been_moved(const File& file) {
+  const struct statx directory = directory_of(file);
+  return is_shared(directory) || !(is_trusted(directory.stx_uid) || directory.stx_uid == file.status().owner);
 }
 
 }  // namespace wharf::platform

@@ -242,6 +242,20 @@ bool lets_owner_read(const Rights& model, const Rights& file, int directory) {
          });
 }
 
+// What someone other than its owner may do with the file, and not with the model.
+uint16_t rights_beyond(const Rights& model, const Rights& file) {
+  AccessList allowed = list_for(model, file);
+  allowed[{ACL_USER, model.uid}] = read_write;
+  AccessList granted = file.list;
+  for (const auto& [who, rights] : allowed) {
+    granted.try_emplace(who, file.list.at(others) | (who.first == ACL_USER ? file.list.at(the_group) : 0));
+  }
+  uint16_t beyond = 0;
+  for (const auto& [who, rights] : granted)
+    beyond |= rights & ~(allowed.contains(who) ? allowed.at(who) : least_rights(allowed));
+  return beyond;
+}
+
 // A filter may end a process for this call, so one that has a filter does not make it in vain.
 bool change_owner(int file, uint32_t uid, uint32_t gid) {
   const bool in_vain = geteuid() != 0 && (uid != no_id || !is_our_group(gid));
@@ -332,16 +346,16 @@ void copy_rights_to_output(std::span<const int> sources, int file, std::optional
 
 bool grants_no_more(int model, int file) {
   const Rights wanted = rights_of(model), own = rights_of(file);
-  AccessList allowed = list_for(wanted, own);
-  allowed[{ACL_USER, wanted.uid}] = read_write;
-  AccessList granted = own.list;
-  for (const auto& [who, rights] : allowed) {
-    granted.try_emplace(who, own.list.at(others) | (who.first == ACL_USER ? own.list.at(the_group) : 0));
-  }
-  return owner_may_write(wanted, own, true) && std::ranges::all_of(granted, [&](const auto& entry) {
-           const auto limit = allowed.find(entry.first);
-           return (entry.second & ~(limit == allowed.end() ? least_rights(allowed) : limit->second)) == 0;
-         });
+  return owner_may_write(wanted, own, true) && rights_beyond(wanted, own) == 0;
+}
+
+bool has_no_more_readers(int model, int file) {
+  return (rights_beyond(rights_of(model), rights_of(file)) & ACL_READ) == 0;
+}
+
+bool owner_may_read(int model, int file, int directory) {
+  const Rights own = certain_rights_of(file);
+  return own.uid == no_id || lets_owner_read(rights_of(model), own, directory);
 }
 
 bool owner_may_enter(int place, int link, int directory) {

@@ -21,6 +21,10 @@ bool follows_planted_link(const std::string& /*path*/, const Path& /*found*/) {
   return false;
 }
 
+bool may_have_been_moved(const File& /*file*/) {
+  return false;
+}
+
 bool may_be_planted(const File& /*file*/) {
   return false;
 }
