@@ -156,6 +156,12 @@ RecordTime time_skipped_to(const LogSurvey& survey, Generation first) {
   return time <= platform::file_time_now() + lead_max ? time / platform::millisecond : 0;
 }
 
+// A longer one comes from a clock that was set back.
+platform::Nanos lead_over_clock(const Region& region) {
+  const FileTime lead = as_file_time(region->log.time.load()) - platform::file_time_now();
+  return lead > 0 && lead <= lead_max ? lead : 0;
+}
+
 uint32_t session_number_for(HistoryTag tag) {
   return checksum(bytes_of(tag)) >> 35;
 }

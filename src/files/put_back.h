@@ -20,6 +20,8 @@ Generation generations_to_skip(const platform::File& file, const FileHeader& hea
 // A recovery rounds its skip up, to a time that is still to come. Its records must bear that time, so that a crash
 // before then skips no more. Otherwise crashes would outrun the clock, and a copy would land among their positions.
 RecordTime time_skipped_to(const LogSurvey& survey, Generation first);
+// How long until the clock has reached that time. A copy that is put back before then may get the same positions.
+platform::Nanos lead_over_clock(const Region& region);
 
 // Sessions that an older release begins may use another history's positions. Ours show in their number, and in a note
 // that goes with their in-use mark.

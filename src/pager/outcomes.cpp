@@ -16,10 +16,11 @@ Outcomes::Outcomes(const Log& log, const platform::File& main, Marks* marks)
       out_of_memory_(*caught([&] { fail_outcome_unknown(region_.path(), "memory ran out before its flush"); },
                              Errc::outcome_unknown)),
       background_(log) {
-  // The session may be an older release's, which trusts whatever it found. No commit ends at the floor.
+  // The session may be an older release's, which trusts whatever it found. Two copies that it wrote may even have one
+  // floor, which is the position of a transaction that writes nothing.
   const SessionHeader& session = region_.header();
-  if (!kept_clear(main, session.database_id, parent_tag(session.salt)))
-    inherited_from_ = inherited_to_ == session.floor ? inherited_to_ : inherited_to_ + 1;
+  if (!kept_clear(main, session.database_id, parent_tag(session.salt))) inherited_from_ = inherited_to_ + 1;
+  if (const platform::Nanos lead = lead_over_clock(region_)) clock_is_due_at_ = platform::now() + lead;
   doubts_seen_.store(platform::process_counter().load());
   ordered_at_open_ = region_->log.head.key();
   region_.check_quickly();
@@ -105,6 +106,14 @@ bool Outcomes::poll(LogPosition ticket) {
   }
   background_.flush(ticket);  // it may be a dead process's
   return false;
+}
+
+void Outcomes::await_clock(const Deadline& deadline) const {
+  if (clock_is_due_at_ == 0) return;
+  for (platform::Nanos left = 0; (left = deadline.nap(clock_is_due_at_ - platform::now())) > 0;) {
+    reached("outcome.awaits_clock");
+    platform::sleep_for(left);
+  }
 }
 
 // A transaction that wrote nothing can get here before the session has left any trace on the disk.

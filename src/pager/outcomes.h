@@ -27,6 +27,10 @@ class Outcomes {
   // Flushes what was deferred, and stops the background thread for good.
   void finish() { background_.finish(); }
 
+  // Call it before a position is given out as a ticket or a backup's. It sleeps while a copy that was put back could
+  // still get the same one, which is for under a second after a recovery, and at most until the deadline.
+  void await_clock(const Deadline& deadline) const;
+
   // Whether it is from so early that another history may have used it.
   bool is_forgotten(LogPosition ticket) const;
   // Each throws Errc::outcome_unknown for a ticket that may have been lost. `poll` also does if its flush has
@@ -57,6 +61,7 @@ class Outcomes {
   LogPosition inherited_from_;
   LogPosition inherited_to_;
   LogPosition ordered_at_open_{};
+  platform::Nanos clock_is_due_at_ = 0;  // 0 if the log was not ahead of it
 
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
   Atomic<LogPosition> must_see_{};

@@ -30,6 +30,17 @@ class History : public TinyApi {
     write_file(file(name), read_file(file(copy)));
   }
 
+  // In place too, and at once.
+  void put_back_with_log(const std::string& copy, const std::string& name) {
+    for (const std::string suffix : {"", "-wal"})
+      write_file(file(name + suffix), read_file(file(copy + suffix)));
+  }
+
+  // Such a release vouches for none of its sessions.
+  void pass_off_as_older_releases(const std::string& name) {
+    overwrite(file(name), 288, std::string(32, '\0'));
+  }
+
   // Writes on until the position that the ticket had is passed, if that is near.
   void expect_never_confirmed(const std::string& name, Ticket ticket) {
     for (int session = 0; session < 8; ++session) {
@@ -155,8 +166,7 @@ TEST_F(History, ACrashedDatabaseThatIsPutBackKnowsNothingOfWhatFollowedIt) {
   const Ticket ticket = take_ticket("db");
   const Position since = back_up("db", "lost").next_since;
   std::this_thread::sleep_for(std::chrono::milliseconds(1100));  // two laps of the table of segments
-  for (const std::string suffix : {"", "-wal"})
-    write_file(file("db" + suffix), read_file(file("copy" + suffix)));
+  put_back_with_log("copy", "db");
   Database database = Database::open(file("db"), options_);
   for (const char* table : {"a", "b", "c"}) put_rows(database, table, numbered_rows(100, 100));
   EXPECT_THAT([&] { database.wait(ticket); }, FailsWith(Errc::outcome_unknown, "put back"));
@@ -177,19 +187,61 @@ TEST_F(History, ACopyFromDuringABulkLoadContinuesALaterBackupFromDuringIt) {
   EXPECT_NO_THROW(verify_backups({file("lost"), file("next")}));
 }
 
-TEST_F(History, ACopyFromBeforeABulkLoadContinuesABackupFromDuringItOnlyOnceItHasCommitted) {
+TEST_F(History, ACopyFromBeforeABulkLoadGoesPastABackupFromDuringItToContinueIt) {
   put_rows(db(), "rows", {{"a", "b"}});
   db().checkpoint();  // so that nothing is being written during the copy
   copy_database(path(), file("copy"));
   BulkLoader loader = db().bulk_load(table_);
   for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
+  put_rows(db(), "rows", {{"a", "lost"}});
   const Position since = backup(db(), file("lost")).next_since;
-  Database copy = Database::open(file("copy"), options_);
-  EXPECT_THAT([&] { backup(copy, [](Bytes /*bytes*/) {}, {.since = since}); },
+  back_up("copy", "next", since);
+  restore({file("lost"), file("next")}, file("restored"));
+  EXPECT_EQ(contents_of(file("restored")), contents_of(file("copy")));
+}
+
+TEST_F(History, AReaderContinuesABackupFromDuringABulkLoadAfterABreak) {
+  Position since = 0;
+  {
+    Database database = Database::open(file("db"), options_);
+    BulkLoader loader = database.bulk_load(database.table("loaded"));
+    for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
+    since = backup(database, file("full")).next_since;
+    loader.commit();
+  }
+  put_back("db", "db");
+  Database reader = Database::open(file("db"), {.read_only = true});
+  backup(reader, file("next"), {.since = since});
+  restore({file("full"), file("next")}, file("restored"));
+  EXPECT_EQ(contents_of(file("restored")), contents_of(reader.snapshot()));
+}
+
+// Such a base may lie past any skip, so an empty commit would prove nothing.
+TEST_F(History, ABaseThatNamesNoPositionIsRefusedFromABreakToTheNextCommit) {
+  constexpr Position names_none = 2;
+  write("db", "first");
+  const uint64_t pages = back_up("db", "full").pages;
+  put_back("db", "db");
+  const std::string closed = read_file(file("db"));
+  EXPECT_THAT([&] { back_up("db", "next", names_none); },
+              FailsWith(Errc::invalid_argument, "commit something first"));
+  EXPECT_EQ(read_file(file("db")), closed);
+  write("db", "second");
+  EXPECT_GE(back_up("db", "next", names_none).pages, pages);
+  EXPECT_NO_THROW(verify_backups({file("full"), file("next")}));
+}
+
+TEST_F(History, ACrashedCopyThatIsPutBackAtOnceKnowsNothingOfALostBackup) {
+  crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
+  copy_database(file("db"), file("copy"));
+  write("db", "lost");
+  const Position since = back_up("db", "lost").next_since;
+  put_back_with_log("copy", "db");
+  Database database = Database::open(file("db"), options_);
+  for (int table = 0; table < 50 && database.stats().durable < since; ++table)
+    put_rows(database, std::to_string(table), numbered_rows(100, 100));
+  EXPECT_THAT([&] { backup(database, [](Bytes /*bytes*/) {}, {.since = since}); },
               FailsWith(Errc::invalid_argument, "older copy"));
-  put_rows(copy, "later", {{"a", "b"}});
-  backup(copy, file("next"), {.since = since});
-  EXPECT_NO_THROW(verify_backups({file("lost"), file("next")}));
 }
 
 // Or a copy that is put back, and skips by the clock, would land among the positions of those crashes.
@@ -229,6 +281,17 @@ TEST_F(History, ACopyOfACrashedDatabaseKeepsClearOfItAtOnce) {
   expect_never_confirmed("copy", take_ticket("db"));
 }
 
+TEST_F(History, ACrashedCopyThatIsPutBackAtOnceAgainAndAgainConfirmsNoLostTicket) {
+  crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
+  copy_database(file("db"), file("copy"));
+  std::vector<Ticket> lost;
+  for (int round = 0; round < 3; ++round) {
+    lost.push_back(take_ticket("db"));
+    put_back_with_log("copy", "db");
+  }
+  for (const Ticket ticket : lost) expect_never_confirmed("db", ticket);
+}
+
 TEST_F(History, AFileThatWasClosedOnAnotherDiskSkipsGenerations) {
   write("db", "first");
   const FileHeader header =
@@ -245,7 +308,7 @@ TEST_F(History, NothingIsKnownOfWhatAnOlderReleaseWrote) {
   put_rows(Database::open(file("db"), options_), "rows", numbered_rows(100, 100));
   const Ticket ticket = take_ticket("db");
   const BackupInfo full = back_up("db", "full");
-  overwrite(file("db"), 288, std::string(32, '\0'));
+  pass_off_as_older_releases("db");
   EXPECT_THAT([&] { Database::open(file("db")).wait(ticket); },
               FailsWith(Errc::outcome_unknown, "no longer known"));
   EXPECT_EQ(back_up("db", "next", full.next_since).pages, full.pages);
@@ -256,7 +319,7 @@ TEST_F(History, NothingIsKnownOfWhatAnOlderReleaseWrote) {
 
 TEST_F(History, NorOfTheLastCommitBeforeItsCrash) {
   crash_after(file("db"), options_, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
-  overwrite(file("db"), 288, std::string(32, '\0'));
+  pass_off_as_older_releases("db");
   Database database = Database::open(file("db"), options_);
   const Ticket last{database.snapshot().position()};
   EXPECT_THAT([&] { database.wait(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
@@ -266,11 +329,21 @@ TEST_F(History, NorOfTheLastCommitBeforeItsCrash) {
   EXPECT_THAT([&] { database.wait(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
 }
 
+TEST_F(History, NorOfWhatATransactionThatWroteNothingReadInAnotherCopy) {
+  write("db", "first");
+  pass_off_as_older_releases("db");
+  fs::copy_file(file("db"), file("twin"));
+  const Ticket empty =
+      Database::open(file("db"), options_).update_deferred([](Transaction& /*writes nothing*/) {});
+  EXPECT_NO_THROW(Database::open(file("db"), options_).wait(empty));
+  EXPECT_THROW(Database::open(file("twin"), options_).wait(empty), Error);
+}
+
 // An older release that opens the file first takes all that it finds for its own.
 TEST_F(History, NorByOneWhoJoinsASessionThatTrustsIt) {
   const Ticket ticket = take_ticket("db");
   Database first = Database::open(file("db"), options_);
-  overwrite(file("db"), 288, std::string(32, '\0'));
+  pass_off_as_older_releases("db");
   ASSERT_TRUE(first.poll(ticket));
   Database joiner = Database::open(file("db"), options_);
   EXPECT_THAT([&] { joiner.wait(ticket); }, FailsWith(Errc::outcome_unknown, "no longer known"));

@@ -77,13 +77,18 @@ std::string describe(const BackupInfo& info) {
 
 Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   BackupOptions options{.since = given.since, .pace = {given.read_rate, bar.callback()}};
+  const BackupInfo earlier = given.since_file ? describe_backup(*given.since_file) : BackupInfo{};
   if (given.since_file) {
-    const BackupInfo earlier = describe_backup(*given.since_file);
     options.since = earlier.next_since;
     options.database_id = earlier.database_id;
   }
   if (given.file != "-") program.check_output(given.file);
   Database database = program.open(Use::read);
+  // The library is told only next_since.
+  if (earlier.next_since < earlier.position && database.stats().durable < earlier.position) {
+    reject(fmt::format("{} is an older copy than the backup {}, or another database; take a full backup",
+                       program.path(), *given.since_file));
+  }
   const platform::File& main = Database::State::engine_behind(database).pager().files().main();
   const Stream stream = is_stream(given.file) ? open_stream(given.file, &main) : nullptr;
   const WriteBytes write = [&](Bytes bytes) { write_to(stream.get(), given.file, bytes); };

@@ -4,6 +4,7 @@
 
 #include "ops/backup_format.h"
 #include "platform/file.h"
+#include "shared/generation.h"
 #include "wharf/operations.h"
 
 namespace wharf::sim {
@@ -59,6 +60,9 @@ void Operations::back_up() {
                       {.since = chain.next_since, .pace = pace});
       })) {
     if (has_committed) world_.violate("an increment was refused after a commit of its own session");
+    if (chain.next_since >= number_of(start_of(1)) && !may_fail_to_commit(world_, attempt_))
+      world_.violate("an increment was refused though its base names a position and it could commit");
+    world_.count("", "increments_refused");
     return;
   }
   world_.backups.records.emplace(info.position, &note_durable_snapshot(info.position, floor));
