@@ -12,8 +12,8 @@ Path resolve_output(const std::string& path);
 Path resolve_input(const std::string& path);
 // The same for a database that a command works on. It refuses only a link to a place that may be closed to the
 // link's owner, and only for root or if the link may be planted.
-Path resolve_source(const std::string& path);
-void check_way_to_source(const std::string& path, const Path& found);
+Path resolve_source(const std::string& path, Access access = Access::read);
+void check_way_to_source(const std::string& path, const Path& found, Access access = Access::read);
 // Whether `path` leads to `found` by a link that may be there only as may_be_planted says.
 bool follows_planted_link(const std::string& path, const Path& found);
 

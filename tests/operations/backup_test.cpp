@@ -261,6 +261,7 @@ TEST_F(Backup, GrantsNoMoreThanTheDatabaseTheUmaskOrTheFileThatItReplaces) {
     umask(before);
     return static_cast<int>(fs::status(file(name)).permissions());
   };
+  fs::permissions(fs::path(path()).parent_path(), fs::perms{0755});
   fs::permissions(path(), fs::perms{0664});
   EXPECT_EQ(mode_under(0, "open"), 0664);
   EXPECT_EQ(mode_under(027, "open"), 0640);

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
 #include "ops/backup_chain.h"
@@ -325,6 +327,7 @@ TEST_F(Output, ARestoreReadsThroughAUsersLinkOnlyWhatIsThatUsers) {
 TEST_F(Output, ATeammatesLinkLeadsToASharedDirectoryButNotToAPrivateOne) {
   if (!may_change_user()) GTEST_SKIP() << "needs root";
   back_up("full");
+  fs::permissions(file("full"), fs::perms{0644});
   fs::permissions(file("."), fs::perms{0755});
   fs::create_directories(file("hers/below"));
   fs::create_directory_symlink("hers", file("way"));
@@ -337,10 +340,74 @@ TEST_F(Output, ATeammatesLinkLeadsToASharedDirectoryButNotToAPrivateOne) {
     EXPECT_TRUE(Child([&] { become_user(alice), caught(work, Errc::invalid_argument); }).succeeds());
     return fs::remove(file(target));
   };
+  EXPECT_FALSE(restores(0775, "way/db"));
+  for (const char* name : {"hers", "hers/below"}) ASSERT_EQ(chown(file(name).c_str(), alice, bob), 0);
   EXPECT_TRUE(restores(0775, "way/db"));
   EXPECT_TRUE(restores(0755, "way/below/db"));
   EXPECT_FALSE(restores(0755, "way/db"));
   EXPECT_FALSE(restores(0700, "way/below/db"));
+  fs::permissions(file("hers/below"), fs::perms{0700});
+  give("hers", bob);
+  EXPECT_TRUE(restores(0755, "way/below/db"));
+}
+
+TEST_F(Output, ASandboxWithOneUserFollowsAnUnmappedUsersLinkUnlessItMayBePlanted) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  fs::create_directory(file("private"));
+  fs::permissions(file("private"), fs::perms{0700});
+  fs::create_directory_symlink("private", file("home"));
+  give("home", bob);
+  const auto enter = [] {
+    if (unshare(CLONE_NEWUSER) != 0 || !(std::ofstream("/proc/self/uid_map") << "0 0 1" << std::flush))
+      _exit(1);
+  };
+  if (!Child(enter).succeeds()) GTEST_SKIP() << "user namespaces are not permitted here";
+  Child sandbox([&] {
+    enter();
+    const auto resolving = [&] { platform::resolve_source(file("home/db")); };
+    EXPECT_NO_THROW(resolving());
+    EXPECT_NO_THROW(platform::open_input_stream(concat("/dev/fd/", open("/dev/null", O_RDONLY))));
+    fs::permissions(file("."), fs::perms{0777});
+    EXPECT_THAT(resolving, FailsWith(Errc::invalid_argument, "symbolic link"));
+  });
+  EXPECT_TRUE(sandbox.succeeds());
+}
+
+TEST_F(Output, ACopyIsClosedToThoseWhomOnlyADirectoryKeptFromItsSource) {
+  fs::create_directories(file("private/below"));
+  make_theirs("private/below/db");
+  Database database = Database::open(file("private/below/db"));
+  backup(database, file("private/below/full"));
+  for (const auto& [directory_mode, mode] : {std::pair(0700, 0600), {0750, 0640}, {0711, 0644}}) {
+    fs::permissions(file("private"), static_cast<fs::perms>(directory_mode));
+    backup(database, file("a"));
+    salvage(file("private/below/db"), file("b"));
+    restore({file("private/below/full")}, file("c"));
+    backup(database, file("private/d"));
+    for (const std::string name : {"a", "b", "c", "private/d"}) {
+      EXPECT_EQ(mode_of(name), name == "private/d" ? 0644 : mode) << name;
+      fs::remove(file(name));
+    }
+  }
+}
+
+TEST_F(Output, AUsersLinkLeadsACommandOnlyToAFileThatThisUserMayUseLikewise) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
+  using platform::Access;
+  fs::permissions(file("."), fs::perms{0777});
+  fs::create_directory(file("hers"));
+  fs::create_symlink("hers/db", file("link"));
+  give("link", bob);
+  const auto is_followed = [&](Access access) {
+    return !caught([&] { platform::resolve_source(file("link"), access); }, Errc::invalid_argument);
+  };
+  EXPECT_FALSE(is_followed(Access::write));
+  make_theirs("hers/db");
+  for (const int mode : {0600, 0644, 0666}) {
+    fs::permissions(file("hers/db"), static_cast<fs::perms>(mode));
+    EXPECT_EQ(is_followed(Access::read), mode != 0600);
+    EXPECT_EQ(is_followed(Access::write), mode == 0666);
+  }
 }
 
 TEST_F(Output, ASalvageFollowsAUsersLinkOnlyWhereThatUserCanGo) {

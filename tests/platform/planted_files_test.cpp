@@ -271,6 +271,12 @@ TEST_F(PlantedInTeamsDirectory, SoItIsIfASecondGroupMayCreateFiles) {
   as(alice, [&] { commit(open()); });
 }
 
+TEST_F(PlantedInTeamsDirectory, SoItIsIfOnlyASecondGroupMayWrite) {
+  if (!list_too(path_, 4, {ACL_GROUP, 6, eve})) GTEST_SKIP() << "this file system has no access lists";
+  holder(eve)->kill();
+  as(alice, [&] { commit(open()); });
+}
+
 TEST_F(Planted, AGroupThatIsDeniedDoesNotMakeStrangersOfAllOthers) {
   if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
     GTEST_SKIP() << "this file system has no attributes";

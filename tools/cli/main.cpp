@@ -127,11 +127,12 @@ Options Program::options(Use use) const {
 
 Database Program::open(Use use) const {
   opened_to_write_ |= !options(use).read_only;
-  platform::resolve_source(path_);
+  const platform::Access access = options(use).read_only ? platform::Access::read : platform::Access::write;
+  platform::resolve_source(path_, access);
   Database database = Database::open(path_, options(use));
   // The links may have changed meanwhile.
-  platform::check_way_to_source(path_,
-                                Database::State::engine_behind(database).pager().files().main().path());
+  platform::check_way_to_source(path_, Database::State::engine_behind(database).pager().files().main().path(),
+                                access);
   opened_.emplace_back(std::move(database));
   if (opened_.size() == 1) opened_file_ = file_at_path();
   return opened_.back();

@@ -6,10 +6,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <cstdio>
 
+#include "platform/linux/ancestors.h"
 #include "platform/linux/at.h"
+#include "platform/linux/proc.h"
 #include "platform/linux/rights.h"
 #include "platform/linux/system_error.h"
 
@@ -41,12 +44,23 @@ bool is_trusted(uint32_t user) {
   return user == 0 || user == geteuid();
 }
 
+// Root does, unless its user namespace has no other user.
+bool acts_for_others() {
+  if (geteuid() != 0) return false;
+  const std::string map = start_of_proc_file("/proc/self/uid_map");
+  return !map.ends_with(" 1\n") || std::ranges::count(map, '\n') != 1;
+}
+
 bool may_have_planted(uint32_t user, const struct statx& directory) {
   return is_shared(directory) && !is_trusted(user) && user != directory.stx_uid;
 }
 
-bool only_we_may_write(const struct statx& directory) {
-  return directory.stx_uid == geteuid() && !is_shared(directory);
+// In a user namespace root's links, such as /home or /dev/fd, may have the owner that stands for all who are not mapped.
+bool is_the_systems(const Description& directory, const struct statx& status, uint32_t links_owner) {
+  return !is_shared(status) && status.stx_uid == links_owner &&
+         std::ranges::any_of(std::array{"/", "/dev"}, [&](const char* name) {
+           return status_of(AT_FDCWD, name).value_or(FileStatus{}).identity == directory.identity();
+         });
 }
 
 // Follows a path as the kernel does, but a name at a time, and so sees who owns each link.
@@ -76,23 +90,21 @@ class Walk {
   void refuse_strangers_links(uint32_t harmless = 0) const {
     const struct statx host = here();
     for (const Link& link : links_) {
-      // Only root gives files away. Others may take a teammate's link to a place that they share.
-      const bool matters = link.is_last || geteuid() == 0 || passes_barrier(link) ||
-                           (link.leads_to_ours && only_we_may_write(host));
-      if (is_trusted(link.owner) ||
-          (!ends_at_descriptor() && (!matters || link.owner == host.stx_uid || link.owner == harmless)))
+      if (is_trusted(link.owner) || (!ends_at_descriptor() && (link.owner == host.stx_uid ||
+                                                               link.owner == harmless || !may_mislead(link))))
         continue;
       fail(Errc::invalid_argument, path_, "goes through a symbolic link of user ", link.owner,
            " to a directory that is not that user's, and was left untouched; give the path that it leads to");
     }
   }
 
-  void refuse_links_to_closed_places() const {
+  void refuse_links_to_closed_places(Access access) const {
     for (const Link& link : links_) {
-      if ((geteuid() != 0 && !link.may_be_planted) || !passes_barrier(link)) continue;
+      if (is_trusted(link.owner) || (!link.may_be_planted && !acts_for_others())) continue;
+      if (!passes_barrier(link, *directory_) && !leads_to_closed_file(link, access)) continue;
       fail(Errc::invalid_argument, path_, "goes through a symbolic link of user ", link.owner,
-           " to a directory that may be closed to that user, and was left untouched; give the path that it "
-           "leads to");
+           " to a place that may be closed to that user, and was left untouched; give the path that it leads "
+           "to");
     }
   }
 
@@ -109,41 +121,45 @@ class Walk {
     bool is_last;
     bool may_be_planted;
     std::shared_ptr<Description> entry, directory;
-    bool leads_to_ours = false;  // a directory that nobody else may write
+    std::shared_ptr<Description> end{};  // where it leads, unless it is the last
   };
 
   struct statx here() const {
     return owner_and_mode(directory_->descriptor(), "", path_);
   }
 
-  // Null at the top, or if we cannot go on.
-  std::shared_ptr<Description> parent_of(const Description& directory) const {
-    std::shared_ptr<Description> parent;
-    caught([&] { parent = open(directory.descriptor(), "..", 0); }, Errc::io);
-    return parent && parent->identity() != directory.identity() ? parent : nullptr;
+  static bool has_right(const Link& link, Right right, const Description& place) {
+    return owner_has(right, place.descriptor(), link.entry->descriptor(), link.directory->descriptor());
   }
 
-  // Whether we are behind a directory that may be closed to the link's owner. One that the link lies behind too does
+  // Whether `place` is behind a directory that may be closed to the link's owner. One that the link lies behind too does
   // not count, as around a container's volume.
-  bool passes_barrier(const Link& link) const {
-    if (is_trusted(link.owner)) return false;
-    std::vector<FileIdentity> around_link;
-    for (auto place = link.directory; place; place = parent_of(*place))
-      around_link.push_back(place->identity());
-    const auto host = with_its_list(link.directory);
-    for (auto place = directory_; place && std::ranges::count(around_link, place->identity()) == 0;
-         place = parent_of(*place)) {
-      if (!owner_may_enter(with_its_list(place)->descriptor(), link.entry->descriptor(), host->descriptor()))
-        return true;
-    }
-    return false;
+  static bool passes_barrier(const Link& link, const Description& place) {
+    return std::ranges::any_of(directories_only_around(place.descriptor(), link.directory->descriptor()),
+                               [&](const auto& above) { return !has_right(link, Right::enter, *above); });
   }
 
-  // An access list shows only through a descriptor that can read.
-  static std::shared_ptr<Description> with_its_list(const std::shared_ptr<Description>& directory) {
-    const auto opened = std::make_shared<Description>();
-    const auto open = [&] { return openat(directory->descriptor(), ".", O_RDONLY | O_CLOEXEC); };
-    return opened->open(open) ? opened : directory;
+  bool is_ours_alone(const Link& link, const Description& place) const {
+    return place.status(path_).owner == geteuid() && !has_right(link, Right::write, place);
+  }
+
+  // Only root gives files away. Others may take a teammate's link to a directory that they share.
+  bool may_mislead(const Link& link) const {
+    return link.is_last || acts_for_others() ||
+           passes_barrier(link, link.may_be_planted ? *directory_ : *link.end) ||
+           (is_ours_alone(link, *link.end) && is_ours_alone(link, *directory_));
+  }
+
+  // One who may rename the file needs no link to it.
+  bool leads_to_closed_file(const Link& link, Access access) const {
+    const bool writes = access != Access::read;
+    if (!link.may_be_planted && !(writes && link.is_last)) return false;
+    const struct statx host = here();
+    if (host.stx_uid == link.owner ||
+        ((host.stx_mode & S_ISVTX) == 0 && has_right(link, Right::write, *directory_)))
+      return false;
+    const std::shared_ptr<Description> file = open(directory_->descriptor(), name_.c_str(), O_NOFOLLOW);
+    return file ? !has_right(link, writes ? Right::write : Right::read, *file) : writes;
   }
 
   std::shared_ptr<Description> open(int from, const char* name, int flags) const {
@@ -157,7 +173,11 @@ class Walk {
   std::optional<fs::path> text_of_link(const std::shared_ptr<Description>& entry, bool is_last) {
     const struct statx status = owner_and_mode(entry->descriptor(), "", path_);
     if (!S_ISLNK(status.stx_mode)) return std::nullopt;
-    links_.push_back({status.stx_uid, is_last, may_have_planted(status.stx_uid, here()), entry, directory_});
+    const struct statx around = here();
+    const uint32_t owner = is_the_systems(*directory_, around, status.stx_uid) ? 0 : status.stx_uid;
+    const bool may_be_planted =
+        may_have_planted(owner, around) || (owner == overflow_id && is_shared(around));
+    links_.push_back({owner, is_last, may_be_planted, entry, directory_});
     std::string text(PATH_MAX, 0);
     const ssize_t size = readlinkat(entry->descriptor(), "", text.data(), text.size());
     if (size < 0 || links_.size() > links_max) fail_with(size < 0 ? errno : ELOOP, path_, "resolve");
@@ -187,7 +207,7 @@ class Walk {
       if (link) {
         const size_t index = links_.size() - 1;
         follow(*link, false);
-        links_[index].leads_to_ours = only_we_may_write(here());
+        links_[index].end = directory_;
       } else {
         directory_ = std::move(entry);
       }
@@ -222,14 +242,14 @@ Path resolve_input(const std::string& path) {
   return found;
 }
 
-Path resolve_source(const std::string& path) {
+Path resolve_source(const std::string& path, Access access) {
   Path found = resolve_path(path);
-  if (At(found).directory != AT_FDCWD) check_way_to_source(path, found);
+  if (At(found).directory != AT_FDCWD) check_way_to_source(path, found, access);
   return found;
 }
 
-void check_way_to_source(const std::string& path, const Path& found) {
-  Walk(path, found).refuse_links_to_closed_places();
+void check_way_to_source(const std::string& path, const Path& found, Access access) {
+  Walk(path, found).refuse_links_to_closed_places(access);
 }
 
 bool follows_planted_link(const std::string& path, const Path& found) {

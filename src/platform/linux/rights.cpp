@@ -27,9 +27,7 @@ namespace {
 
 constexpr const char* list_attribute = "system.posix_acl_access";
 constexpr uint16_t read_write = ACL_READ | ACL_WRITE;
-// The kernel shows an id that our user namespace does not map as the first in a list, and as the second
-// elsewhere.
-constexpr uint32_t no_id = ACL_UNDEFINED_ID, overflow_id = 65534;
+constexpr uint32_t no_id = ACL_UNDEFINED_ID;  // which stands for overflow_id in a list
 
 // What each class of user may do, by tag and id, which is the order that the kernel wants. It has no mask.
 using Who = std::pair<uint16_t, uint32_t>;
@@ -42,18 +40,23 @@ struct Rights {
   int descriptor = -1;
 };
 
-// For a directory, the right to enter it can stand for both the others.
-enum class To { use, enter };
+// One that was opened with O_PATH shows it only through /proc.
+ssize_t read_list(int file, std::span<char> into) {
+  const ssize_t size = fgetxattr(file, list_attribute, into.data(), into.size());
+  if (size >= 0 || errno != EBADF) return size;
+  return getxattr(concat("/proc/self/fd/", file).c_str(), list_attribute, into.data(), into.size());
+}
 
-Rights rights_of(int file, To to = To::use) {
+// If `only` is given, that right stands for both reading and writing.
+Rights rights_of(int file, std::optional<Right> only = std::nullopt) {
   const auto of = [&](uint32_t bits) -> uint16_t {
-    return to == To::use ? bits & read_write : (bits & ACL_EXECUTE) * read_write;
+    if (!only) return bits & read_write;
+    return (bits & static_cast<uint32_t>(*only)) != 0 ? read_write : 0;
   };
   struct statx status {};
-  statx(file, "", AT_EMPTY_PATH, STATX_UID | STATX_GID | STATX_MODE | STATX_NLINK, &status);
-  std::vector<char> bytes(std::max<ssize_t>(0, fgetxattr(file, list_attribute, nullptr, 0)));
-  if (!bytes.empty())
-    bytes.resize(std::max<ssize_t>(0, fgetxattr(file, list_attribute, bytes.data(), bytes.size())));
+  statx(file, "", AT_EMPTY_PATH, STATX_UID | STATX_GID | STATX_TYPE | STATX_MODE | STATX_NLINK, &status);
+  std::vector<char> bytes(S_ISLNK(status.stx_mode) ? 0 : std::max<ssize_t>(0, read_list(file, {})));
+  if (!bytes.empty()) bytes.resize(std::max<ssize_t>(0, read_list(file, bytes)));
   // Where there is a list, the group's bits of the mode are its mask.
   const uint16_t group_bits = of(status.stx_mode >> 3);
   AccessList list;
@@ -116,8 +119,8 @@ uint32_t certain(uint32_t id, const char* map_path) {
   return id != overflow_id || maps_every_id(map_path) ? id : no_id;
 }
 
-Rights certain_rights_of(int file) {
-  Rights rights = rights_of(file);
+Rights certain_rights_of(int file, std::optional<Right> only = std::nullopt) {
+  Rights rights = rights_of(file, only);
   rights.uid = certain(rights.uid, "/proc/self/uid_map");
   rights.gid = certain(rights.gid, "/proc/self/gid_map");
   drop_unmapped(rights.list);
@@ -180,8 +183,8 @@ bool group_may_write(const Rights& model, uint32_t gid) {
 }
 
 // Only a member may give a file a group, so the file's group shows that its owner is one.
-bool owner_may_write(const Rights& model, const Rights& file, bool group_is_evidence) {
-  if (file.uid == 0 || file.uid == model.uid || file.uid == geteuid()) return true;
+bool shows_owner_may_write(const Rights& model, const Rights& file, bool group_is_evidence) {
+  if (file.uid == 0 || file.uid == model.uid) return true;
   if (const auto entry = model.list.find({ACL_USER, file.uid}); entry != model.list.end())
     return entry->second == read_write;
   const auto is_no_bar = [&](const auto& entry) {
@@ -189,6 +192,10 @@ bool owner_may_write(const Rights& model, const Rights& file, bool group_is_evid
   };
   return (group_is_evidence && group_may_write(model, file.gid)) ||
          (model.list.at(others) == read_write && std::ranges::all_of(groups_of(model), is_no_bar));
+}
+
+bool owner_may_write(const Rights& model, const Rights& file, bool group_is_evidence) {
+  return file.uid == geteuid() || shows_owner_may_write(model, file, group_is_evidence);
 }
 
 // Whether a file's owner may have got its group from the directory, and have no right to the model by another.
@@ -318,7 +325,7 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask, std:
     change_owner(file, wanted.uid, wanted.gid);
     own = rights_of(file);
   }
-  if (own.gid != wanted.gid || !owner_may_write(wanted, own, true)) {
+  if (own.gid != wanted.gid || !shows_owner_may_write(wanted, own, true)) {
     take_group(wanted, file);
     own = rights_of(file);
   }
@@ -334,12 +341,17 @@ void copy_rights(int model, int file) {
   take_rights(model, certain_rights_of(model), file, 0, {});
 }
 
-void copy_rights_to_output(std::span<const int> sources, int file, std::optional<int> replaced) {
+void copy_rights_to_output(std::span<const int> sources, std::span<const int> directories, int file,
+                           std::optional<int> replaced) {
   Rights wanted = certain_rights_of(sources.back());
   std::vector<Rights> limits;
   for (const int source : sources.first(sources.size() - 1)) limits.push_back(certain_rights_of(source));
   if (!std::ranges::all_of(limits, [&](const Rights& limit) { return surely_may_read(limit, wanted.uid); }))
     wanted.uid = rights_of(file).uid;
+  for (const int directory : directories) {
+    Rights& limit = limits.emplace_back(certain_rights_of(directory, Right::enter));
+    if (wanted.uid != no_id) limit.list[{ACL_USER, wanted.uid}] = read_write;  // it is that user's file
+  }
   if (replaced) limits.push_back(certain_rights_of(*replaced));
   take_rights(sources.back(), wanted, file, current_umask(), limits);
 }
@@ -358,8 +370,8 @@ bool owner_may_read(int model, int file, int directory) {
   return own.uid == no_id || lets_owner_read(rights_of(model), own, directory);
 }
 
-bool owner_may_enter(int place, int link, int directory) {
-  return lets_owner_read(rights_of(place, To::enter), rights_of(link), directory);
+bool owner_has(Right right, int place, int link, int directory) {
+  return lets_owner_read(rights_of(place, right), rights_of(link), directory);
 }
 
 Owner judge_owner(int model, int file, int directory) {

@@ -7,12 +7,18 @@
 
 namespace wharf::platform {
 
+// How the kernel shows an id that our user namespace does not map.
+inline constexpr uint32_t overflow_id = 65534;
+
+enum class Right { enter = 1, write = 2, read = 4 };
+
 // Gives a file the owner, group and access list of `model`, as far as this user may. Nobody gains a right
 // that the model denies them, except that the file's owner can always read and write it.
 void copy_rights(int model, int file);
-// The same from the last of `sources`, less what the umask, another source or the `replaced` file denies. The file is
-// given away only to a user who may read every source.
-void copy_rights_to_output(std::span<const int> sources, int file, std::optional<int> replaced);
+// The same from the last of `sources`, less what the umask, another source or the `replaced` file denies. Nor do those
+// get any who cannot enter all the `directories`. The file is given away only to a user who may read every source.
+void copy_rights_to_output(std::span<const int> sources, std::span<const int> directories, int file,
+                           std::optional<int> replaced);
 
 // Whether nobody can read or write the file who cannot do so with the model, if its owner once could.
 bool grants_no_more(int model, int file);
@@ -23,8 +29,8 @@ bool has_no_more_readers(int model, int file);
 // Whether the owner of a file in `directory` is known to be able to read the model. One whom our user namespace does
 // not map passes, since no list that is made here can name that user.
 bool owner_may_read(int model, int file, int directory);
-// Whether the owner of a link in `directory` is known to be able to enter the directory `place`.
-bool owner_may_enter(int place, int link, int directory);
+// Whether the owner of a link in `directory` is known to have that right to `place`.
+bool owner_has(Right right, int place, int link, int directory);
 
 // By the owners and lists, and by the file's group. Where an outsider can get that from `directory`, the owner must
 // have noted its membership, or be a member by the group database.

@@ -11,11 +11,11 @@ Path resolve_input(const std::string& path) {
   return path;
 }
 
-Path resolve_source(const std::string& path) {
+Path resolve_source(const std::string& path, Access /*access*/) {
   return path;
 }
 
-void check_way_to_source(const std::string& /*path*/, const Path& /*found*/) {}
+void check_way_to_source(const std::string& /*path*/, const Path& /*found*/, Access /*access*/) {}
 
 bool follows_planted_link(const std::string& /*path*/, const Path& /*found*/) {
   return false;
