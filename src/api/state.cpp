@@ -97,6 +97,13 @@ struct Database::State::Attached {
   int process = platform::process_id();
   uint32_t process_namespace = platform::process_namespace();
   const Attached* forked_from = nullptr;
+
+  // Only a hint. With no "/proc", a new namespace shows only in its first process, which sees no parent.
+  bool has_ended() const {
+    const uint32_t ours = platform::process_namespace();
+    const bool sees_it = ours == process_namespace || (ours == 0 && platform::parent_process_id() != 0);
+    return sees_it && !platform::is_running(process);
+  }
 };
 
 Database::State::State(const Location& location, const Options& options)
@@ -138,19 +145,25 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
   if (opener == nullptr || std::exchange(is_ending_, true) ||
       platform::parent_process_id() == opener->process)
     return {};
-  const bool has_ended =
-      opener->process_namespace == platform::process_namespace() && !platform::is_running(opener->process);
-  const LogPosition deferred = has_ended ? opener->engine->last_deferred() : no_position;
+  std::vector<txn::Engine*> ended;
+  for (; opener != nullptr && opener->has_ended(); opener = opener->forked_from)
+    ended.push_back(opener->engine.get());
+  const bool has_deferred =
+      std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_deferred() != no_position; });
   try {
     const platform::Path log = platform::sibling_path(platform::resolve_path(home_.path), "-wal");
-    if (is_unused && deferred == no_position && !platform::File::open(log, platform::Access::read)) return {};
+    if (is_unused && !has_deferred && !platform::File::open(log, platform::Access::read)) return {};
     Pager& pager = engine()->pager();
-    if (has_ended) await_death(pager, opener->engine->pager().incarnation());
-    return settle(pager, deferred);
+    for (txn::Engine* left : ended) await_death(pager, left->pager().incarnation());
+    for (txn::Engine* left : ended) {
+      if (Pager::CloseFailure failure = settle(pager, left->last_deferred()); failure.cause) return failure;
+    }
+    return {};
   } catch (const Error& error) {
     // A reader with no write access never closes the file.
-    if (!has_ended || !is_unused || (error.code() == Errc::read_only && reopen_options_.read_only)) return {};
-    return {std::current_exception(), deferred == no_position};
+    if (ended.empty() || !is_unused || (error.code() == Errc::read_only && reopen_options_.read_only))
+      return {};
+    return {std::current_exception(), !has_deferred};
   }
 }
 

@@ -254,6 +254,14 @@ TEST_F(DyingHandle, ThatOutlastsTheWaitLeavesASessionThatHasItsLog) {
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
 
+// So it is with a raw child that was made while its parent was parking its locks.
+TEST_F(DyingHandle, ThatKeepsOnlyTheMainFilesLocksLeavesASessionToJoin) {
+  shared_.reset();
+  database_->close();
+  ASSERT_TRUE(fs::exists(path_ + "-shm"));
+  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
+}
+
 // An earlier release removes the log then, and the next one may get its inode number.
 TEST_F(DyingHandle, LetsNobodyJoinASessionWhoseLogIsNew) {
   const std::optional<platform::File> log = platform::File::open(path_ + "-wal", platform::Access::write);
@@ -284,16 +292,17 @@ TEST_F(DaemonsClose, WaitsForTheLocksOfAParentThatIsStillDying) {
   EXPECT_TRUE(board_->has_waited.exchange(true));
 }
 
-TEST_F(DaemonsClose, ReportsDeferredCommitsThatTheParentTookWithIt) {
-  for (const bool is_used : {false, true}) {
-    board_->may_go = false;
+// The parent ends before its last commit has been flushed.
+class DaemonsLostCommit : public DaemonsClose {
+ protected:
+  void expect_report_after(const std::function<void(Database&)>& prelude) {
     run_daemon(
         [&](Database database) {
           // Or we would join its session, and flush them.
           EXPECT_TRUE(eventually([&] {
             return !platform::File::open(path_, platform::Access::read)->locked_by_another(0, INT64_MAX);
           }));
-          if (is_used) std::ignore = database.snapshot();
+          prelude(database);
           EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::outcome_unknown, "deferred commits"));
         },
         [&](Database& database) {
@@ -305,8 +314,30 @@ TEST_F(DaemonsClose, ReportsDeferredCommitsThatTheParentTookWithIt) {
               [&](Transaction& transaction) { transaction.put(table, "lost", "row"); });
         });
     expect_main_file_is_whole();
-    fs::remove(dir_.file("copy"));
   }
+};
+
+TEST_F(DaemonsLostCommit, IsReportedByItsClose) {
+  expect_report_after([](Database&) {});
+}
+
+TEST_F(DaemonsLostCommit, AlsoAfterItHasUsedTheHandle) {
+  expect_report_after([](Database& database) { std::ignore = database.snapshot(); });
+}
+
+TEST_F(DaemonsLostCommit, AlsoByTheChildOfOneThatHasUsedIt) {
+  expect_report_after([](Database& database) {
+    std::ignore = database.snapshot();
+    const pid_t parent = getpid();
+    if (fork() != 0) _exit(0);
+    EXPECT_TRUE(eventually([&] { return getppid() != parent; }));
+  });
+}
+
+TEST_F(DaemonsLostCommit, AlsoInAChrootThatHasNoProc) {
+  if (!Child([&] { _exit(chroot(dir_.path().c_str()) == 0 ? 0 : 1); }).succeeds())
+    GTEST_SKIP() << "chroot is not permitted here";
+  expect_report_after([&](Database&) { ASSERT_EQ(chroot(dir_.path().c_str()), 0); });
 }
 
 TEST_F(LastClose, IsLeftToTheOpenerByAGrandchildThatCannotAttach) {
