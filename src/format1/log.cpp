@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/page_image.h"
+#include "log/bad_blocks.h"
 #include "log/delta.h"
 #include "log/record.h"
 #include "wharf/limits.h"
@@ -14,8 +15,10 @@ constexpr uint64_t log_segments_max = 2048;
 
 }  // namespace
 
-Log::Log(platform::File file, uint32_t page_bytes, const std::optional<Header>& header)
+Log::Log(platform::File file, uint32_t page_bytes, const std::optional<Header>& header,
+         IfUnreadable if_unreadable)
     : file_(std::move(file)),
+      if_unreadable_(if_unreadable),
       segment_bytes_(header ? header->segment_bytes : find_segment_bytes(page_bytes)) {
   const uint64_t bytes = std::min(file_.status().size, log_segments_max * segment_bytes_);
   for (uint64_t offset = 0; offset < bytes; offset += segment_bytes_) {
@@ -39,9 +42,14 @@ std::optional<Log::Record> Log::parse_record(ByteSpan bytes, LogPosition positio
   return intact ? std::optional(record) : std::nullopt;
 }
 
-std::optional<Log::Segment> Log::read_opening(uint64_t offset) const {
+void Log::read_or_note(uint64_t offset, MutableBytes into) {
+  if (if_unreadable_ == IfUnreadable::fail) return void(file_.read(offset, into));
+  if (!read_around_bad_blocks(file_, offset, into).empty()) has_bad_blocks_ = true;
+}
+
+std::optional<Log::Segment> Log::read_opening(uint64_t offset) {
   Opening opening{};
-  file_.read(offset, mutable_bytes_of(opening));
+  read_or_note(offset, mutable_bytes_of(opening));
   const bool intact = opening.kind == Record::opening && opening.bytes == sizeof opening &&
                       offset_of(opening.position) == 0 && opening.previous_end < opening.position &&
                       is_sealed(bytes_of(opening), opening.salt());
@@ -50,7 +58,7 @@ std::optional<Log::Segment> Log::read_opening(uint64_t offset) const {
 
 // Every opening lies at a multiple of the true size, so this is one too. If it is larger, no opening lies in
 // between, and records that are read past a segment's end are of another generation.
-uint64_t Log::find_segment_bytes(uint32_t page_bytes) const {
+uint64_t Log::find_segment_bytes(uint32_t page_bytes) {
   uint64_t bytes = uint64_t{1} << offset_bits;
   for (uint64_t offset = 0; offset < file_.status().size;
        offset += uint64_t{segment_pages_min} * page_bytes) {
@@ -59,9 +67,9 @@ uint64_t Log::find_segment_bytes(uint32_t page_bytes) const {
   return bytes;
 }
 
-std::vector<char> Log::read_segment(uint64_t offset) const {
+std::vector<char> Log::read_segment(uint64_t offset) {
   std::vector<char> bytes(segment_bytes_);
-  file_.read(offset, bytes);
+  read_or_note(offset, bytes);
   return bytes;
 }
 
@@ -70,7 +78,8 @@ bool Log::may_hold_more_than(const Header& header) const {
   if (has_foreign_segments_ || (!segments_.empty() && !segments_.rbegin()->second.is_of(header.tag)))
     return true;
   for (auto at = segments_.lower_bound(generation_of(header.floor)); at != segments_.end(); ++at) {
-    const std::vector<char> bytes = read_segment(at->second.offset);
+    std::vector<char> bytes(segment_bytes_);
+    file_.read(at->second.offset, bytes);
     LogPosition position = at->second.position;
     while (const std::optional<Record> record =
                parse_record(ByteSpan(bytes).subspan(offset_of(position)), position, at->second.salt())) {
@@ -162,7 +171,7 @@ void Log::index_carried() {
 }
 
 // Looks for an intact record anywhere in the segment, since the sizes before it may be lost.
-bool Log::shows_more_was_durable(uint64_t offset, uint64_t salt) const {
+bool Log::shows_more_was_durable(uint64_t offset, uint64_t salt) {
   const std::vector<char> bytes = read_segment(offset);
   for (size_t at = 0; at + sizeof(Record) <= bytes.size(); at += 8) {
     const auto position = load<LogPosition>(&bytes[at + offsetof(Record, position)]);

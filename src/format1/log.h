@@ -12,14 +12,18 @@
 
 namespace wharf::format1 {
 
+enum class IfUnreadable { fail, pass_over };  // a block that is passed over reads as zeros
+
 class Log {
  public:
   // Reads the segments' openings. With no `header`, every segment counts as the database's own.
-  Log(platform::File file, uint32_t page_bytes, const std::optional<Header>& header);
+  Log(platform::File file, uint32_t page_bytes, const std::optional<Header>& header,
+      IfUnreadable if_unreadable = IfUnreadable::fail);
 
   const platform::File& file() const { return file_; }
   bool has_own_segments() const { return !segments_.empty(); }
   bool has_foreign_segments() const { return has_foreign_segments_; }
+  bool has_bad_blocks() const { return has_bad_blocks_; }  // among those read so far
   Generation highest_generation() const { return highest_generation_; }
   // For a closed main file: whether this log may hold commits that it lacks.
   bool may_hold_more_than(const Header& header) const;
@@ -81,17 +85,20 @@ class Log {
   };
 
   static std::optional<Record> parse_record(ByteSpan bytes, LogPosition position, uint64_t salt);
-  std::optional<Segment> read_opening(uint64_t offset) const;
-  uint64_t find_segment_bytes(uint32_t page_bytes) const;
-  std::vector<char> read_segment(uint64_t offset) const;
+  void read_or_note(uint64_t offset, MutableBytes into);
+  std::optional<Segment> read_opening(uint64_t offset);
+  uint64_t find_segment_bytes(uint32_t page_bytes);
+  std::vector<char> read_segment(uint64_t offset);
   Entry read_entry(LogPosition position, Buffer& delta) const;
 
   void follow_segment(const Segment& segment, LogPosition stop);
   void index_commit(const Record& record, ByteSpan bytes);
   void index_carried();
-  bool shows_more_was_durable(uint64_t offset, uint64_t salt) const;
+  bool shows_more_was_durable(uint64_t offset, uint64_t salt);
 
   platform::File file_;
+  IfUnreadable if_unreadable_;
+  bool has_bad_blocks_ = false;  // before the next, whose search may set it
   uint64_t segment_bytes_;
   std::map<Generation, Segment> segments_;
   std::vector<uint64_t> without_opening_;  // the offsets of the other segments

@@ -3,6 +3,7 @@
 #include "base/fail.h"
 #include "base/page_image.h"
 #include "files/side_files.h"
+#include "log/bad_blocks.h"
 #include "wharf/limits.h"
 
 namespace wharf::format1 {
@@ -22,7 +23,20 @@ Source::Source(const File& main, uint32_t page_bytes, const std::optional<Header
       page_bytes_(page_bytes),
       page_limit_(std::min(main.status().size / page_bytes, limits::pages_max)) {
   if (std::optional<File> file = File::open(main.path() + "-log", Access::read))
-    log_.emplace(std::move(*file), page_bytes, header);
+    log_.emplace(std::move(*file), page_bytes, header, IfUnreadable::pass_over);
+  find_last_commit(header);
+  if (log_ && log_->has_bad_blocks()) note_bad_block(log_->file());
+}
+
+// It comes first, since it may be the cause of the others.
+void Source::note_bad_block(const File& file) {
+  doubts_.insert(
+      doubts_.begin(),
+      {Errc::io, concat("the disk cannot read part of ", file.path(), ", so the latest commits may be lost"),
+       "try again, or salvage the database"});
+}
+
+void Source::find_last_commit(const std::optional<Header>& header) {
   const Generation in_log = log_ ? log_->highest_generation() : 0;
 
   if (header && !header->needs_log) {
@@ -33,17 +47,17 @@ Source::Source(const File& main, uint32_t page_bytes, const std::optional<Header
     return;
   }
 
-  if (log_ && may_be_forged(log_->file(), main)) {
+  if (log_ && may_be_forged(log_->file(), main_)) {
     doubts_.push_back(
         {Errc::read_only,
-         concat("its log ", main.path(), "-log was left out, since its owner could have forged it"),
+         concat("its log ", main_.path(), "-log was left out, since its owner could have forged it"),
          to_trust_a_log});
     return;
   }
   followed_ = log_ && log_->follow(header ? header->floor : no_position, header ? header->tag : 0);
   if (!followed_) {
     doubts_.push_back({Errc::incompatible,
-                       header ? concat("it was not closed cleanly, and its log ", main.path(),
+                       header ? concat("it was not closed cleanly, and its log ", main_.path(),
                                        "-log is missing or is not the one that it was using, so the latest "
                                        "commits are lost, and some may be there in part")
                               : "the header is damaged and there is no log; unless the database was closed "
@@ -63,7 +77,7 @@ Source::Source(const File& main, uint32_t page_bytes, const std::optional<Header
 void Source::check_same_time(const Header& header) {
   const Log& log = log_.value();
   std::vector<char> page(page_bytes_);
-  read_base(checkpoint_page, page);
+  if (caught([&] { read_base(checkpoint_page, page, IfUnreadable::fail); }, Errc::io)) note_bad_block(main_);
   const bool dated = is_intact(page, checkpoint_page) && header.needs_log;
   const Generation last = generation_of(log.end());
   // Where there is a tag, a segment had its whole length before its first record was written.
@@ -92,10 +106,10 @@ void Source::check_same_time(const Header& header) {
 
 // "-shm" had the durable position, followed by a checksum that said of which log. Releases differ in where
 // they put the two, and in whether that covers the tag.
-bool Source::shared_memory_saw_more(const Header& header) const {
+bool Source::shared_memory_saw_more(const Header& header) {
   const std::optional<File> file = File::open(platform::sibling_path(main_.path(), "-shm"), Access::read);
   std::vector<char> bytes(4096);
-  if (file) file->read(0, bytes);
+  if (file && !read_around_bad_blocks(*file, 0, bytes).empty()) note_bad_block(*file);
   for (size_t at = 0; at < bytes.size(); at += 128) {
     for (const uint64_t seed : {header.database_id, header.database_id + header.tag}) {
       if (header.needs_log && load<uint64_t>(&bytes[at + 8]) == checksum(bytes_of(header.floor), seed) &&
@@ -111,22 +125,28 @@ void Source::refuse_doubts() const {
   if (followed_) refuse_log_closed_to_owner(log_.value().file(), main_);
 }
 
-void Source::read_base(PageId id, MutableBytes page) const {
+void Source::read_base(PageId id, MutableBytes page, IfUnreadable if_unreadable) const {
   if (followed_ && log_.value().read_carried(id, page)) return;
+  if (if_unreadable == IfUnreadable::pass_over)
+    return void(read_around_bad_blocks(main_, uint64_t{id} * page_bytes_, page));
   std::ranges::fill(page.subspan(main_.read(uint64_t{id} * page_bytes_, page)), '\0');
 }
 
 Source::Found Source::try_read(PageId id, MutableBytes page) const {
-  read_base(id, page);
+  return find(id, page, IfUnreadable::pass_over);
+}
+
+Source::Found Source::find(PageId id, MutableBytes page, IfUnreadable if_unreadable) const {
+  read_base(id, page, if_unreadable);
   if (followed_) log_.value().apply_changes(id, page);
   if (is_intact(page, id)) return header_of(page).stamp < stamps_below_ ? Found::sound : Found::too_new;
-  read_base(id, page);
+  read_base(id, page, if_unreadable);
   if (!is_intact(page, id)) return Found::damage;
   return header_of(page).stamp < stamps_below_ ? Found::stale : Found::too_new;
 }
 
 void Source::read(PageId id, MutableBytes page) const {
-  const Found found = try_read(id, page);
+  const Found found = find(id, page, IfUnreadable::fail);
   if (found == Found::too_new) {
     fail(Errc::corrupt, main_.path(), "page ", id,
          " is newer than the rest: the database was copied while in ",
@@ -154,7 +174,7 @@ std::optional<uint32_t> find_page_bytes(const File& main) {
     for (uint32_t size = page_bytes_min; size <= page_bytes_max; size *= 2) {
       const uint64_t id = 1 + sample * (1 + main.status().size / size / samples);
       std::vector<char> page(size);
-      if (main.read(id * size, page) == size && is_intact(page, id)) return size;
+      if (try_read(main, id * size, page) && is_intact(page, id)) return size;
     }
   }
   return std::nullopt;

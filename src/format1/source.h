@@ -42,17 +42,20 @@ class Source {
   LogPosition floor() const { return floor_; }       // above every position that was used
 
   // These are thread-safe.
-  Found try_read(PageId id, MutableBytes page) const;
-  void read(PageId id, MutableBytes page) const;  // throws unless it is sound
+  Found try_read(PageId id, MutableBytes page) const;  // a bad block is damage
+  void read(PageId id, MutableBytes page) const;       // throws unless it is sound
   void prefetch(PageId first, uint32_t count) const;
   PlainReader reader() const;
 
  private:
   Source(const platform::File& main, uint32_t page_bytes, const std::optional<Header>& header);
 
-  void read_base(PageId id, MutableBytes page) const;
+  void read_base(PageId id, MutableBytes page, IfUnreadable if_unreadable) const;
+  Found find(PageId id, MutableBytes page, IfUnreadable if_unreadable) const;
+  void find_last_commit(const std::optional<Header>& header);
+  void note_bad_block(const platform::File& file);
   void check_same_time(const Header& header);
-  bool shared_memory_saw_more(const Header& header) const;
+  bool shared_memory_saw_more(const Header& header);
 
   const platform::File& main_;
   uint32_t page_bytes_;
