@@ -25,3 +25,13 @@ Whether the opener runs is judged by its id. If that has been used again, or is 
 Nor may it mark the file closed, since the parent may be in a commit. Having used the handle changes nothing. It is the parent that ends without a close, as in a crash, and the next open recovers.
 
 **Tests.** `DaemonsClose.*`, and `LastClose.IsLeftToTheParentByAChildThatNeverUsedTheHandle`, which passed before too.
+
+## In a chroot, and after a second fork
+
+**Found by** a tester, which is a model. The close succeeded over lost deferred commits in 19 of 20 tries, and was silent about a log that it could not reach.
+
+**Cause.** With no `/proc`, the unknown process namespace was taken for another one, so the parent never counted as ended. And only the nearest ancestor that had used the handle was asked for its deferred commits.
+
+**Fix.** An unknown namespace counts as the same, unless the process sees no parent. Every ancestor is asked, up to the first that lives. It costs a forked child's close one more look at `/proc` for each.
+
+**Tests.** `DaemonsLostCommit.*`.

@@ -20,7 +20,16 @@ All three move together: with only the incarnation gone, a newcomer could neithe
 
 **Left.** Overlays (`admitted/raw-fork-child-on-an-overlay-keeps-dead-parent-alive`). A parent that dies in its open or close, or after it has run `compact`. On btrfs, the snapshots that it had open.
 The child also keeps the locks on the side files, which therefore stay after the last close until it has ended. Those locks must go with the descriptors, since they tell a closer that a process is dying.
-A raw child that another thread makes during the move keeps the second description, so the parent's close reports `busy` while that child lives.
+
+### A raw child made during the move: narrowed
+
+**Found by** a tester, which is a model. Such a child keeps the second description, which the parent can no longer unlock. If the session had made no commit, the close removed the side files, and nobody could join or be first while the child lived.
+
+**Fix.** A closer that has waited out its second for an attached process now leaves both side files, so that the session can be joined (`DyingHandle.ThatKeepsOnlyTheMainFilesLocksLeavesASessionToJoin`). It costs nothing otherwise.
+
+**Left.** The handle looks paused, so last closes report `busy` while the child lives (`everyday/raw-child-made-during-an-open-looks-like-a-user`).
+A thread with a descriptor table of its own would hide the descriptor, but a child made between `mmap` and `MADV_DONTFORK` gets the description through the mapping, and Linux cannot do those two at once. That was not built.
+The move stays, since the bug that it cures needs no race.
 
 **Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.
 
