@@ -33,25 +33,34 @@ void lock(const File& file, LockKind kind = LockKind::exclusive) {
     fail_taken(file.path());
 }
 
-// A file that is there already is never written to, since anyone may have made it and have it open.
-void remove_leftover(const Path& path) {
+// A file that is there already is never written to, since anyone may have made it and have it open. False if it is
+// another user's to remove. One that cannot be opened may have a live writer, since only a lock would tell.
+bool try_remove_leftover(const Path& path) {
+  if (platform::is_anothers_and_closed(path)) return false;
   std::optional<File> leftover;
   const bool writable = !caught([&] { leftover = File::open(path, Access::write); }, Errc::read_only);
   if (!writable) leftover = File::open(path, Access::read);  // as the umask leaves a teammate's
-  if (!leftover) return;
+  if (!leftover) return true;
   reached("pending_file.leftover");
   lock(*leftover, writable ? LockKind::exclusive : LockKind::shared);
   if (!leftover->is_flagged())
     fail(Errc::invalid_argument, path,
          "is not a file that Wharf made, and was left untouched; move it, or choose another name");
-  if (!platform::remove_if_permitted(path))
-    fail(Errc::io, path,
-         "is in the way, and cannot be removed; have its owner remove it, or choose another name");
+  return platform::remove_if_permitted(path);
+}
+
+Path choose_free_name(const Path& target) {
+  Path usual = platform::sibling_path(target, suffix);
+  const std::optional<Path> own = platform::sibling_for_this_user(target, suffix);
+  const bool own_is_free = own && try_remove_leftover(*own);
+  if (try_remove_leftover(usual)) return usual;
+  if (own_is_free) return *own;
+  fail(Errc::io, usual,
+       "is in the way, and cannot be removed; have its owner remove it, or choose another name");
 }
 
 std::unique_ptr<PacedWriter> create_locked(const Path& target, std::span<const File* const> sources) {
-  const Path path = platform::sibling_path(target, suffix);
-  remove_leftover(path);
+  const Path path = choose_free_name(target);
   std::optional<File> file = File::create_for(target, path, sources);
   if (!file) fail_taken(path);
   lock(*file);

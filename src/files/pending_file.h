@@ -1,7 +1,7 @@
 // A file that gets its name only once it is whole and durable.
 //
 // Until then it is called that name plus ".wharf-partial", and is locked. One that a killed process left
-// behind is removed by the next attempt.
+// behind is removed by the next attempt. A user who may not do that takes a name with that user's id in it.
 #pragma once
 
 #include <functional>

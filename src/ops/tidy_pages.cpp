@@ -25,7 +25,8 @@ bool may_be_published(PageReader& pages, uint64_t hidden_id) {
 void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter) {
   if (std::ranges::any_of(
           earlier, [&](const tree::HiddenTree& hidden) { return may_be_published(*this, hidden.id); })) {
-    while (make_room() && do_step([](txn::Chunk& pages) { txn::Drain().take_private_steps(pages); })) {
+    for (make_room(); do_step([](txn::Chunk& pages) { txn::Drain().take_private_steps(pages); });
+         make_room()) {
       reached("backup.drained_privately");
       has_touched_tables_ = true;
       meter.check_interrupted();
@@ -73,16 +74,19 @@ bool TidyPages::do_step(const std::function<void(txn::Chunk&)>& work) {
   return !std::exchange(drafts_, {}).empty();
 }
 
-// Between steps. A backup is needed most when disks are full, so it goes on without.
-bool TidyPages::make_room() {
-  const auto is_full = [&] { return copies_.size() * page_bytes() >= copied_bytes_max; };
-  if (!is_full() && !sometimes("backup.spills")) return true;
+// Between steps.
+void TidyPages::make_room() {
+  if (copies_.size() * page_bytes() < copied_bytes_max && !sometimes("backup.spills")) return;
   reloaded_.clear();
-  succeeds([&] {
+  try {
     for (auto copy = copies_.begin(); copy != copies_.end(); copy = copies_.erase(copy))
       spilled_.put({copy->second->bytes.data(), page_bytes()});
-  });
-  return !is_full();
+  } catch (const Error& error) {
+    fail(error.code(), path(),
+         "was not backed up, since leaving out the rows that an unfinished transaction replaced ",
+         "takes room beside the backup, or for a stream in TMPDIR (", error.what(),
+         "); choose another place, or run a checkpoint first");
+  }
 }
 
 TidyPages::Copy* TidyPages::find(PageId id) {

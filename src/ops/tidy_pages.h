@@ -23,7 +23,7 @@ class TidyPages final : public PageEditor {
         spilled_(std::move(spilled)) {}
 
   // Frees the hidden trees that no layer set needs: in a restored file their owners are dead. If the layer sets keep
-  // any of the `earlier` ones, it drains them first, as far as it has room.
+  // any of the `earlier` ones, it drains them first.
   void tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter);
   bool differs() const { return !copies_.empty() || !spilled_.empty(); }
   // The lowest stamp among the snapshot's pages in use that it has changed or freed, which the database may go on using.
@@ -45,7 +45,7 @@ class TidyPages final : public PageEditor {
   using Copies = std::unordered_map<PageId, std::unique_ptr<Copy>>;
 
   bool do_step(const std::function<void(txn::Chunk&)>& work);
-  bool make_room();
+  void make_room();
   Copy* find(PageId id);
   std::unique_ptr<Copy> new_copy() const;
 

@@ -22,6 +22,11 @@ bool follows_planted_link(const std::string& path, const Path& found);
 int open_input_stream(const std::string& path);
 int open_output_stream(const std::string& path, const File& database);
 
+// Like sibling_path, with this user's id before the suffix. Nullopt for root, whom no file keeps from a name.
+std::optional<Path> sibling_for_this_user(const Path& path, const std::string& suffix);
+// Whether another user's file has that name, and this user may not read it.
+bool is_anothers_and_closed(const Path& path);
+
 // Like rename_file, but false if a file has that name.
 [[nodiscard]] bool rename_to_free_name(const Path& from, const Path& to);
 

@@ -273,6 +273,24 @@ TEST_F(BackupWithNoCommit, LacksReplacedRowsThoughItsCopiesOutgrowItsMemory) {
   EXPECT_GT(reloads, 0);
 }
 
+TEST_F(BackupWithNoCommit, FailsIfThoseCopiesHaveNowhereToGo) {
+  kill_at("txn.published", [&](Transaction& transaction) {
+    put_all(transaction, transaction.create_table("secrets"), numbered_rows(1500, 300));
+    put_all(transaction, table_, numbered_rows(3000, 50, 1));
+  });
+  const Transaction exclusive = another().begin_exclusive(Sees::durable);
+  Child backer([&] {
+    setenv("TMPDIR", (path() + "-missing").c_str(), 1);
+    instrumented::always_choose("backup.spills");
+    Options hasty = options_;
+    hasty.timeout = 20ms;
+    Database database = Database::open(path(), hasty);
+    const WriteBytes output = [](Bytes /*bytes*/) { ADD_FAILURE() << "it has begun"; };
+    EXPECT_THAT([&] { backup(database, output, {.pace = full_speed}); }, FailsWith(Errc::io, "TMPDIR"));
+  });
+  EXPECT_TRUE(backer.succeeds());
+}
+
 TEST_F(BackupWithNoCommit, LacksATransactionThatALiveProcessHasNotPublished) {
   db().update(drop);
   const auto writer = stopped_at("txn.before_publish", [&] { load(secret_rows(3000)); });

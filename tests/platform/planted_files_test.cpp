@@ -301,6 +301,36 @@ TEST_F(Planted, ATeammatesUnfinishedBackupIsRemovedOnceItsWriterIsDead) {
   as(alice, work);
 }
 
+TEST_F(Planted, OneThatCannotBeReadOrRemovedIsLeftAloneAndBlocksNobody) {
+  give(path_, alice, team, 0660);
+  const auto work = [&] { back_up(dir_.file("nightly")); };
+  for (const mode_t mask : {077, 022}) {
+    give(dir_.path(), 0, team, mask == 077 ? 02775 : 01777);
+    for (const uid_t user : {bob, alice})
+      stop_child_at("backup.before_end", [&] { become(user), umask(mask), work(); })->kill();
+    EXPECT_TRUE(fs::exists(dir_.file("nightly.user-4001.wharf-partial")));
+    as(alice, work);
+    EXPECT_FALSE(fs::exists(dir_.file("nightly.user-4001.wharf-partial")));
+    EXPECT_TRUE(fs::remove(dir_.file("nightly")) && fs::remove(dir_.file("nightly.wharf-partial")));
+  }
+}
+
+TEST_F(Planted, AReaderWhoTookABackupCannotWriteWhatOthersRestoreFromIt) {
+  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
+    GTEST_SKIP() << "this file system has no attributes";
+  const std::string full = dir_.file("full"), target = dir_.file("target");
+  as(eve, [&] {
+    Database database = Database::open(path_, {.read_only = true});
+    umask(0);
+    backup(database, full);
+  });
+  for (const uid_t user : {0U, alice}) {
+    as(user, [&] { umask(0), restore({full}, target); });
+    as(eve, [&] { EXPECT_NE(access(target.c_str(), W_OK), 0); });
+    fs::remove(target);
+  }
+}
+
 TEST_F(PlantedInTeamsDirectory, SoIsWhatAMemberByTheGroupDatabaseLeaves) {
   const passwd* member = getpwnam("daemon");
   if (member == nullptr) GTEST_SKIP() << "there is no such user";

@@ -282,6 +282,20 @@ int open_output_stream(const std::string& path, const File& database) {
   fail(Errc::busy, path, "was replaced meanwhile; try again");
 }
 
+std::optional<Path> sibling_for_this_user(const Path& path, const std::string& suffix) {
+  if (acts_for_others()) return std::nullopt;
+  return sibling_path(path, concat(".user-", geteuid(), suffix));
+}
+
+bool is_anothers_and_closed(const Path& path) {
+  const At at(path);
+  const std::optional<FileStatus> status = status_of(at.directory, at.name);
+  if (!status || !status->regular || status->owner == geteuid()) return false;
+  Description file;
+  return !file.open([&] { return at.open(O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK); }) &&
+         errno == EACCES;
+}
+
 // Some file systems have no flags for a rename, and some no links either.
 bool rename_to_free_name(const Path& from, const Path& to) {
   const At source(from), target(to);

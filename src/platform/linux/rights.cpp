@@ -156,7 +156,8 @@ bool surely_may_read(const Rights& file, uint32_t uid) {
 }
 
 // Attributes of the model, which only its writers can set.
-constexpr std::string_view note_prefix = "user.wharf.", member = "member.", nonmember = "nonmember.";
+constexpr std::string_view note_prefix = "user.wharf.", member = "member.", nonmember = "nonmember.",
+                           reader = "reader.";
 
 // An id means another user in each namespace, so the name says which that is.
 std::string note(std::string_view kind, uint32_t uid, uint32_t gid) {
@@ -346,7 +347,8 @@ void copy_rights_to_output(std::span<const int> sources, std::span<const int> di
   Rights wanted = certain_rights_of(sources.back());
   std::vector<Rights> limits;
   for (const int source : sources.first(sources.size() - 1)) limits.push_back(certain_rights_of(source));
-  if (!std::ranges::all_of(limits, [&](const Rights& limit) { return surely_may_read(limit, wanted.uid); }))
+  if (has_note(wanted, note(reader, wanted.uid, 0)) ||
+      !std::ranges::all_of(limits, [&](const Rights& limit) { return surely_may_read(limit, wanted.uid); }))
     wanted.uid = rights_of(file).uid;
   for (const int directory : directories) {
     Rights& limit = limits.emplace_back(certain_rights_of(directory, Right::enter));
@@ -395,6 +397,10 @@ void note_membership(int model, int directory) {
     if (rights != read_write && gid != no_id && !is_our_group(gid))
       set_note(model, note(nonmember, own.uid, gid).c_str());
   }
+}
+
+void note_reader(int backup) {
+  set_note(backup, note(reader, geteuid(), 0).c_str());
 }
 
 void copy_membership_notes(int model, int file) {

@@ -38,6 +38,8 @@ Owner judge_owner(int model, int file, int directory);
 // For one who is about to create a file there, if its rights would not show that its owner may write the model.
 // Only a writer of the model can.
 void note_membership(int model, int directory);
+// See File::note_taken_by_reader.
+void note_reader(int backup);
 // For a file that takes the model's place.
 void copy_membership_notes(int model, int file);
 

@@ -21,6 +21,14 @@ bool follows_planted_link(const std::string& /*path*/, const Path& /*found*/) {
   return false;
 }
 
+std::optional<Path> sibling_for_this_user(const Path& /*path*/, const std::string& /*suffix*/) {
+  return std::nullopt;
+}
+
+bool is_anothers_and_closed(const Path& /*path*/) {
+  return false;
+}
+
 bool may_have_been_moved(const File& /*file*/) {
   return false;
 }
