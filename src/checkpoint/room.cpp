@@ -6,6 +6,7 @@
 
 #include "base/hooks.h"
 #include "checkpoint/load.h"
+#include "files/file_header.h"
 #include "store/root_writer.h"
 
 namespace wharf {
@@ -66,21 +67,24 @@ bool is_announced(const Region& region, Extent blocks) {
   return region.count_live(&Slot::pages, [&](uint64_t announced) { return announced == blocks.pack(); }) != 0;
 }
 
-// An image is counted only after the end that covers it, so reading them in this order cannot ask for too
-// little. A group's share of its map is less than a block.
-uint64_t blocks_needed(const Region& region) {
-  const Grid grid = grid_of(region);
-  const RoomState& room = region->checkpoint.room;
-  const uint32_t full_images = room.full_images.load();
-  const uint64_t end = room.end.load();
-  const uint32_t groups = room.groups_wanted.load();
-  const PageId page_limit = room.pages_wanted.load();
+// A group's share of its map is less than a block.
+uint64_t blocks_needed(const Grid& grid, uint32_t full_images, uint64_t end, uint32_t groups,
+                       PageId page_limit) {
   const uint64_t image = std::min(page_limit, grid.group_pages);
   const uint32_t tight = tight_groups(grid, groups);
   const uint64_t stored = end + (groups - std::min(groups, full_images)) * (image + 1);
   const uint64_t sheets = sheet_blocks_max(grid, groups_below(grid, page_limit), stored, tight);
   // Sheets may split one hole that an image needed.
   return stored + (tight + 1) * image + sheets + paused_writers * std::max(image, sheets);
+}
+
+// An image is counted only after the end that covers it, so reading them in this order cannot ask for too little.
+uint64_t blocks_needed(const Region& region) {
+  const RoomState& room = region->checkpoint.room;
+  const uint32_t full_images = room.full_images.load();
+  const uint64_t end = room.end.load();
+  const uint32_t groups = room.groups_wanted.load();
+  return blocks_needed(grid_of(region), full_images, end, groups, room.pages_wanted.load());
 }
 
 // The doubt is read after what is wanted, and a compaction does the reverse. Going around it may waste an image's room.
@@ -170,6 +174,18 @@ void fill_holes(const Region& region, const platform::File& file) {
 }
 
 }  // namespace
+
+// A call that fails may keep what it got, and so leave no room for the file's name.
+void allocate_first_reserve(const platform::File& file) {
+  succeeds([&] {
+    const FileHeader header = read_file_header(file).value();
+    const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
+    const Root root = read_root(file, grid, header.closed.root).value();
+    const uint64_t bytes = grid.offset_of_block(
+        blocks_needed(grid, root.full_images, root.end, root.used_groups, root.page_limit) - root.end);
+    if (file.disk_room() / 2 >= bytes) file.allocate(grid.offset_of_block(root.end), bytes);
+  });
+}
 
 // Nothing past the root's end is taken for allocated; see restore_reserve.
 void recover_room(const Region& region, const platform::File& file, const Root& root) {

@@ -35,6 +35,8 @@ namespace wharf {
 // What the side files need beside the fixed part of "-shm": the log and the staging space, with two to spare.
 inline constexpr uint32_t side_segments = 8;
 
+// For a restored or upgraded file that is whole, and that nobody can open yet. Only if the disk can easily spare it.
+void allocate_first_reserve(const platform::File& file);
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
 // Again, if it is still alone, has no log, and has made pieces.
@@ -65,7 +67,7 @@ uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& h
 
 // These throw Errc::no_space, or Errc::busy if the room would lie past a truncate that is to come. The main file is open for writing.
 
-// For a handle's first commit. A file that was restored or copied has no reserve, and may have holes.
+// For a handle's first commit. A file that was restored or copied may lack its reserve, and have holes.
 void restore_reserve(const Region& region, const FileSet& files);
 // Call before ordering a commit that creates these pages.
 void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,

@@ -1,6 +1,7 @@
 #include "format1/upgrade.h"
 
 #include "base/hooks.h"
+#include "checkpoint/room.h"
 #include "files/file_header.h"
 #include "files/file_set.h"
 #include "files/pending_file.h"
@@ -65,6 +66,7 @@ void write_copy(const File& main, const Header& header, const Source& source, Pe
     main.read(origin_offset, origin);
     file.write(origin_offset, origin);
   }
+  allocate_first_reserve(file);
   file.sync();
 }
 

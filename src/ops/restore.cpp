@@ -7,6 +7,7 @@
 
 #include "attach/membership.h"
 #include "base/hooks.h"
+#include "checkpoint/room.h"
 #include "files/file_header.h"
 #include "files/file_match.h"
 #include "files/pending_file.h"
@@ -159,6 +160,7 @@ class Restore {
     Origin origin = origin_of(last_);
     seal(mutable_bytes_of(origin), database_id);
     file.write(Origin::offset, bytes_of(origin));
+    allocate_first_reserve(file);
     new_->publish([&] { return claim_target(); });
     if (old_) succeeds([&] { remove_log_of(*old_, file); });  // or else the first opener sets it aside
     return info_;

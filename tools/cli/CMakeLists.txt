@@ -24,7 +24,7 @@ if(WHARF_BUILD_TESTS)
   target_link_options(wharf-command-faults PRIVATE -fno-sanitize=all)
   set_target_properties(wharf-command-faults PROPERTIES CXX_VISIBILITY_PRESET default)
   foreach(part rows words stops transfer endless orders peers status maintenance neighbours full still_full
-               failing_openers)
+               restored_and_full failing_openers)
     add_test(NAME command.${part} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/test.sh $<TARGET_FILE:wharf-command> ${part}
                                           $<TARGET_FILE:wharf-command-faults>)
     set_tests_properties(command.${part} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)

@@ -95,6 +95,24 @@ test_still_full() {
   prints 000003 wharf scan after t --keys --limit 1
 }
 
+# It has had no commit, and has no free page.
+test_restored_and_full() {
+  mkdir disk
+  unshare --map-root-user --mount mount -t tmpfs none disk || exit 77
+  { numbered_rows old 5000 && numbered_rows t 5000; } | wharf load source --bulk
+  wharf backup source backup
+  # shellcheck disable=SC2016
+  unshare --map-root-user --mount sh -ec '
+    mount -t tmpfs -o size=80m none disk
+    "$0" restore disk/db backup
+    cat /dev/zero >disk/other || "$0" del disk/db t 000001
+    cat /dev/zero >>disk/other || "$0" drop disk/db old
+    cat /dev/zero >>disk/other || "$0" compact disk/db --rate 0
+    cp disk/db after' "$command_path"
+  prints t wharf tables after
+  prints 4999 wharf scan after t --count
+}
+
 # As under a supervisor that keeps restarting them.
 test_failing_openers() {
   mkdir disk
