@@ -102,7 +102,9 @@ uint64_t growth_step(const Region& region, uint64_t blocks) {
   const uint64_t grown = blocks - std::min(blocks, region->checkpoint.room.blocks_at_start.get());
   const uint64_t zone = grid.first_page(grid.zone_groups);
   if (region->checkpoint.room.growth_is_slow.get() != 0) return zone;
-  return std::min(std::max(blocks / growth_share, grown / recent_growth_share), zone);
+  // Commits get no further ahead of their checkpoints than about this.
+  const uint64_t window = grid.blocks_for(region.header().checkpoint_bytes);
+  return std::min(std::max(blocks / growth_share, std::min(grown / recent_growth_share, window)), zone);
 }
 
 // False if it was no higher.
