@@ -21,7 +21,7 @@ No row changes, so a commit that is lost costs nothing. The file must only never
 `wharf del` and `drop` work in the same way, so that a file with no free pages can get some. Their commit is acknowledged once the header names its root (`acknowledge_from_memory`).
 `put` and `load` do not, or they could fill the room that the next session needs.
 
-It costs two syncs for each commit, and others cannot open the database meanwhile. It gives `no_space` if one commit's groups fit neither the disk nor the reserve.
+It costs two syncs for each commit, and others cannot open the database meanwhile. It gives `no_space` if [one commit's changes](bug-compacted-database-cannot-compact-on-a-full-disk.md) fit neither the disk nor the reserve.
 
 | not built | why not |
 |---|---|

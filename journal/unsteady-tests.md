@@ -27,3 +27,7 @@ with another message. The test now asks for three refusals, and for the message 
 **A child that was forked under TSan** hung about once in 65 runs of the suite. That has [its own entry](bug-forked-child-hangs-under-tsan.md).
 
 Killing a test while its loop disk is failing leaves that disk failing, and Linux 7.3 then never finishes unmounting it, nor any `sync`. Setting the loop device's size limit back to 0 ends that.
+
+**`Store.FreedBlocksAreUsedAgain`** failed in 6 of 480 runs under load. It bounds the file at 1,162 blocks. Timing decides where pieces end, so the highest block that they took varied: 883 on average, with a deviation of 17.
+The reserve added 103. And the file was allocated up to 128 blocks ahead of need, a quarter of what it had grown by in the session, even once it had all but stopped growing. That step is now at most `checkpoint_bytes`,
+or a 64th of the file. The test is unchanged, and passed 1,008 of 1,008. With default sizes a step was already less than that. With a small log, a load syncs its allocations more often.

@@ -31,6 +31,8 @@ class ZoneWriter {
 
   // Joins them with its bundles of that level and above into one, or rewrites it if the policy says so.
   void merge(uint32_t group, uint32_t level, GroupVersions& versions);
+  // Adds them as one more bundle, which takes the least room for now, and frees none.
+  void add_above(uint32_t group, GroupVersions& versions);
   // Writes a new image with each page's newest state, and a new past if snapshots see older ones. No other
   // part remains. False if damage prevents that, and the versions were stored as a bundle.
   bool rewrite(uint32_t group, GroupVersions& versions);

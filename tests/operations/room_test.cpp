@@ -569,6 +569,43 @@ TEST_F(SmallDiskThatIsFull, StoresAnEraseFromMemoryBeforeItIsAcknowledged) {
   on_full_disk(body, 0);
 }
 
+// It has no hole and only its reserve, and the tables' pages alternate. Each compaction but the last dies on the way.
+TEST_F(SmallDiskThatIsFull, StoresCommitsFromMemoryThatChangeMoreGroupsThanTheReserveHolds) {
+  on_disk("size=24m", [&] {
+    {
+      Database database = open();
+      database.update([](Transaction& txn) { txn.drop_table(txn.create_table("t")); });
+      for (uint64_t row = 0; row < 600; ++row) {
+        for (const char* table : {"kept", "old"})
+          put_rows(database, table, {{key_of(row * 337 % 600), patterned(200, row)}});
+      }
+      compact(database, {.pace = full_speed});
+      before_ = contents_of(database.snapshot());
+    }
+    size_before_ = fs::file_size(path_);
+    fill_disk();
+    open_in_memory().update([](Transaction& txn) {
+      for (uint64_t row = 0; row < 600; row += 30) txn.erase(txn.create_table("kept"), key_of(row));
+    });
+    for (uint64_t row = 0; row < 600; row += 30) before_["kept"].erase(key_of(row));
+    open_in_memory().update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+    before_.erase("old");
+    for (int steps = 1; steps < 2000; steps += 1 + steps / 2) {
+      ASSERT_TRUE(Child([&] {
+                    instrumented::on_step([left = steps](std::string_view) mutable {
+                      if (--left == 0) raise(SIGKILL);
+                    });
+                    compact_in_memory();
+                    raise(SIGKILL);
+                  }).is_killed());
+      expect_rows_as_before();
+    }
+    EXPECT_LT(compact_in_memory().file_bytes_after, size_before_ * 3 / 4);
+    expect_rows_as_before();
+    fs::remove(dir_.file("other"));
+  });
+}
+
 TEST_F(SmallDisk, DoesNotHaveACompactionCallItsOutcomeUnknown) {
   on_disk("size=24m", [&] {
     Database database = open();
