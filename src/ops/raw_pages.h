@@ -24,8 +24,10 @@ class RawPages {
 
   PageReader& reader() { return reader_; }
   PageId page_limit() const { return page_limit_; }  // no page from here on can be read
-  // Why the pages may lack commits, or be from different times. Reading may add one.
+  // Why the pages may lack commits, or be from different times. With one, no row is known to be the latest.
+  // Reading may add one.
   const std::vector<std::string>& doubts() const { return doubts_; }
+  void add_doubt(std::string doubt) { doubts_.push_back(std::move(doubt)); }
   const uint64_t& stale_reads() const { return stale_reads_; }
   // Whether checkpoints are lost that the log does not make up for. Then any page may be out of date.
   bool lacks_checkpoints() const { return lacks_checkpoints_; }

@@ -70,7 +70,7 @@ struct Input {
   PageReader& pages;
   PageId page_limit;
   const uint64_t& stale_reads;  // see RawPages
-  bool doubtful;
+  const std::vector<std::string>& doubts;
   bool lacks_checkpoints = false;
 };
 
@@ -80,20 +80,22 @@ class Salvage {
       : pages_(input.pages),
         page_limit_(input.page_limit),
         stale_reads_(input.stale_reads),
+        doubts_(input.doubts),
         lacks_checkpoints_(input.lacks_checkpoints),
         walk_(pages_, page_limit_, stale_reads_, meter),
         output_(target) {}
 
-  SalvageReport run(bool pages_are_doubtful) {
+  SalvageReport run() {
     tree::RootRecord root{};
     catalogue_whole_ =
         undamaged([&] { root = tree::read_root_record(pages_); }) && stale_reads_ == 0 && !lacks_checkpoints_;
     copy_tables_listed_in(root.tables_root);
-    if ((!undamaged([&] { apply_layer_sets(); }) || !layers_whole_) && catalogue_whole_) {
+    const bool layers_known = undamaged([&] { apply_layer_sets(); });
+    if ((!layers_known || !layers_whole_) && catalogue_whole_) {
       report_.losses.push_back({{}, {}, "a large transaction is damaged, and may be there only in part"});
     }
     const bool others_known = account_for_other_pages(root);
-    pages_are_doubtful = pages_are_doubtful || stale_reads_ != 0;
+    const bool pages_are_doubtful = !doubts_.empty() || stale_reads_ != 0;
     const bool owners_known = others_known && catalogue_whole_ && !pages_are_doubtful;
     if (!catalogue_whole_) {
       report_.losses.push_back({{}, {}, "the catalogue is damaged, so tables may be missing or unnamed"});
@@ -113,6 +115,9 @@ class Salvage {
       if (gap.rows_found != 0) cause += concat("; ", gap.rows_found, " rows below it were found and copied");
       report_.losses.push_back({gap.table->name, gap.keys, std::move(cause)});
     }
+    for (const std::string& doubt : doubts_) report_.losses.push_back({{}, {}, doubt});
+    // A lost commit or layer may have changed any row, and a lost table's record may come from a free page.
+    if (!doubts_.empty() || !layers_known || !(catalogue_whole_ || others_known)) list_every_table();
     if (erased_copies_) compact(output_.flush(), {.pace = {.bytes_per_second = 0}});
     count_rows();
     return std::move(report_);
@@ -131,6 +136,17 @@ class Salvage {
   void doubt_every_table() {
     std::erase_if(gaps_, [](const TableGap& gap) { return gap.stale; });
     for (const auto& [id, table] : tables_) gaps_.push_back({{.stale = true}, table});
+  }
+
+  // For damage that does not say which rows it concerns.
+  void list_every_table() {
+    std::set<std::string> unlisted = names_;
+    for (const TableGap& gap : gaps_) {
+      if (gap.table && gap.stale && gap.keys.begin.empty() && !gap.keys.end) unlisted.erase(gap.table->name);
+    }
+    for (const std::string& name : unlisted)
+      report_.losses.push_back(
+          {name, {}, "nothing vouches for these rows, so they may be out of date, missing or wrong"});
   }
 
   Destination create(const std::string& name) {
@@ -330,6 +346,7 @@ class Salvage {
   PageReader& pages_;
   PageId page_limit_;
   const uint64_t& stale_reads_;
+  const std::vector<std::string>& doubts_;
   bool lacks_checkpoints_;
   TolerantWalk walk_;
   Output output_;
@@ -369,7 +386,7 @@ SalvageReport copy_out(const Input& input, std::span<const File* const> sources,
   {
     reached("salvage.opens_result");
     Database database = Database::State::open(Location(pending.file()), options);
-    report = Salvage(input, database, meter).run(input.doubtful);
+    report = Salvage(input, database, meter).run();
   }
   meter.report();
   if (const std::optional<FileHeader> header = read_file_header(pending.file());
@@ -396,13 +413,10 @@ std::unique_ptr<Pager> try_to_join(const File& source) {
 SalvageReport salvage_files(const File& source, bool in_use, const platform::Path& target,
                             const OnProgress& on_progress) {
   const std::unique_ptr<RawPages> pages = RawPages::open(source);
-  SalvageReport report = copy_out({pages->reader(), pages->page_limit(), pages->stale_reads(),
-                                   in_use || !pages->doubts().empty(), pages->lacks_checkpoints()},
-                                  pages->sources(), target, on_progress);
-  for (const std::string& doubt : pages->doubts()) report.losses.push_back({{}, {}, doubt});
-  if (in_use)
-    report.losses.push_back({{}, {}, "it was read while in use, so rows may be from different times"});
-  return report;
+  if (in_use) pages->add_doubt("it was read while in use, so rows may be from different times");
+  return copy_out({pages->reader(), pages->page_limit(), pages->stale_reads(), pages->doubts(),
+                   pages->lacks_checkpoints()},
+                  pages->sources(), target, on_progress);
 }
 
 SalvageReport salvage_in_use(const File& source, const platform::Path& target,
@@ -414,7 +428,7 @@ SalvageReport salvage_in_use(const File& source, const platform::Path& target,
   LivePages pages(*lane, pager->log().region());
   PageId page_limit = source.status().size / lane->page_bytes();
   undamaged([&] { page_limit = tree::page_count(pages); });
-  return copy_out({pages, page_limit, 0, false}, std::array{&source}, target, on_progress);
+  return copy_out({pages, page_limit, 0, {}}, std::array{&source}, target, on_progress);
 }
 
 // Nullopt unless the header shows a closed file. Nothing in one changes until it has been marked in use.

@@ -20,6 +20,21 @@ constexpr uint64_t page_bytes = Geometry::tiny().page_bytes;
 constexpr uint32_t segment_bytes = Geometry::tiny().segment_bytes;
 const Grid grid(page_bytes, segment_bytes);
 
+// Whether a page was found to be of another time. Such a range is narrower than a doubt of every table.
+bool is_stale(const Loss& loss) {
+  return loss.cause.starts_with("the newest changes");
+}
+
+bool is_unvouched(const Loss& loss) {
+  return loss.cause.starts_with("nothing vouches");
+}
+
+auto lists_all_of(const std::string& table, bool (*as)(const Loss&)) {
+  return testing::Contains(testing::Truly([=](const Loss& loss) {
+    return loss.table == table && loss.keys.begin.empty() && !loss.keys.end && as(loss);
+  }));
+}
+
 class Damaged : public testing::Test {
  protected:
   // Two deep tables with the same keys, and the free pages of a third that was dropped.
@@ -74,6 +89,13 @@ class Damaged : public testing::Test {
   void spoil(PageId page) { spoil_block(block_of(page)); }
   void spoil(Copies copies) {
     for (const uint32_t block : {copies.first, copies.second}) spoil_block(block);
+  }
+
+  void spoil_newest_root() {
+    const std::vector<RootRef> roots = ops::LooseBlocks(open_file(path_), page_bytes, {}).roots();
+    for (const RootRef& root : roots) {
+      if (root.serial == roots.front().serial) spoil(root.copies);
+    }
   }
 
   // Leaves every page whole in an image, and no other copy of any.
@@ -208,7 +230,8 @@ class SalvageOfHalfACheckpoint : public Damaged, public testing::WithParamInterf
     const SalvageReport report = salvage(path_, target_);
     const auto is_in_a_range = [&](const std::string& key) {
       return std::ranges::any_of(report.losses, [&](const Loss& loss) {
-        return loss.table && key >= loss.keys.begin && (!loss.keys.end || key < *loss.keys.end);
+        return loss.table && !is_unvouched(loss) && key >= loss.keys.begin &&
+               (!loss.keys.end || key < *loss.keys.end);
       });
     };
     Rows rescued = contents_of(target_).at("first");
@@ -235,9 +258,8 @@ TEST_P(SalvageOfHalfACheckpoint, PassesOffNoDroppedTablesRowsAsAnothers) {
   fs::remove(path_ + "-wal");
   const SalvageReport report = salvage(path_, target_);
   for (const auto& [name, rows] : contents_of(target_)) {
-    const auto lists_it = [&table = name](const Loss& loss) { return loss.table == table && !loss.keys.end; };
-    EXPECT_TRUE(!name.starts_with("public") || !rows.contains("salary") ||
-                std::ranges::any_of(report.losses, lists_it));
+    if (!name.starts_with("public") || !rows.contains("salary")) continue;
+    EXPECT_THAT(report.losses, lists_all_of(name, is_stale));
   }
 }
 
@@ -551,16 +573,43 @@ TEST_F(Salvage, ListsEveryKeyUnderAnOlderRoot) {
   spoil(marked_root().copies);
   const SalvageReport report = salvage(path_, target_);
   EXPECT_TRUE(contents_of(target_) == expected_);
-  EXPECT_TRUE(std::ranges::any_of(report.losses, [](const Loss& loss) {
-    return loss.table == "second" && loss.keys.begin.empty() && !loss.keys.end;
-  }));
+  EXPECT_THAT(report.losses, lists_all_of("second", is_stale));
 }
 
 TEST_F(Salvage, AlsoIfALaterSessionHasCrashed) {
   put_rows(Database::open(path_), "second", {{key_of(1500), "changed"}});
   commit_and_crash(1);
   spoil(marked_root().copies);
-  EXPECT_THAT(salvage(path_, target_).losses, testing::Contains(testing::Field(&Loss::table, "second")));
+  EXPECT_THAT(salvage(path_, target_).losses, lists_all_of("second", is_stale));
+}
+
+// What is left looks like a crash before that checkpoint.
+TEST_F(Salvage, ListsEveryKeyIfTheLogIsLostWithTheRootThatItNamed) {
+  crash_after(path_, {}, [&](Database& database) {
+    put_rows(database, "second", {{key_of(1500), "changed"}});
+    database.checkpoint();
+  });
+  spoil_newest_root();
+  fs::remove(path_ + "-wal");
+  const SalvageReport report = salvage(path_, target_);
+  EXPECT_TRUE(contents_of(target_) == expected_);
+  EXPECT_THAT(report.losses, lists_all_of("second", is_unvouched));
+}
+
+// Both of a session's roots are of the generation before the next one's log.
+TEST_F(Salvage, ListsEveryKeyIfTheHeaderIsLostWithTheRootThatItNamed) {
+  {
+    Database database = Database::open(path_);
+    put_rows(database, "second", {{key_of(1500), "older"}});
+    database.checkpoint();
+    put_rows(database, "second", {{key_of(1500), "newer"}});
+  }
+  commit_and_crash(1);
+  spoil(marked_root().copies);
+  spoil_block(0);
+  const SalvageReport report = salvage(path_, target_);
+  EXPECT_EQ(contents_of(target_)["second"][key_of(1500)], "older");
+  EXPECT_THAT(report.losses, lists_all_of("second", is_unvouched));
 }
 
 TEST_F(Salvage, KeepsTheLargeValuesOfADamagedLogBesideACheckpointThatNeverEnded) {
@@ -580,7 +629,8 @@ TEST_F(Salvage, KeepsTheLargeValuesOfADamagedLogBesideACheckpointThatNeverEnded)
     if (root.magic == RootHeader::magic_number && root.serial > marked_root().serial) spoil_block(block);
   }
   overwrite(path_ + "-wal", read_file(path_ + "-wal").find("damage is here"), "!");
-  EXPECT_EQ(salvage_honestly().losses.size(), 1U);
+  EXPECT_THAT(salvage_honestly().losses,
+              testing::ElementsAre(testing::Field(&Loss::table, std::nullopt), testing::Truly(is_unvouched)));
   EXPECT_TRUE(rescued_ == expected_);
 }
 
@@ -597,38 +647,54 @@ TEST_F(Salvage, DoubtsAPageThatADamagedLogRebuildsAsItWasBeforeTheLastCheckpoint
   overwrite(path_ + "-wal", read_file(path_ + "-wal").find("damage is here"), "!");
   const SalvageReport report = salvage(path_, target_);
   EXPECT_EQ(contents_of(target_)["t"], (Rows{{"first", "kept"}}));
-  EXPECT_THAT(report.losses, testing::Contains(testing::Field(&Loss::table, "t")));
+  EXPECT_THAT(report.losses, lists_all_of("t", is_stale));
 }
 
-TEST_F(Salvage, WithNoHeaderTakesTheRootThatTheLogNamesOverOneThatNeverCounted) {
-  const PageId leaf = pages_to("second", key_of(1500)).back();
-  const auto change = [&](Database& database, const std::string& value) {
+class SalvageWithNoHeader : public Damaged {
+ protected:
+  static void change(Database& database, const std::string& value) {
     put_rows(database, "second", {{key_of(1500), value}});
-  };
-  crash_after(path_, {}, [&](Database& database) {
-    change(database, "stored");
-    database.checkpoint();
-    change(database, "<never counted>");
-    instrumented::on_step([](std::string_view step) {
-      if (step == "checkpoint.before_reset") _exit(0);
+  }
+
+  void leave_a_root_that_never_counted(bool after_a_checkpoint) {
+    const PageId leaf = pages_to("second", key_of(1500)).back();
+    crash_after(path_, {}, [&](Database& database) {
+      change(database, "stored");
+      if (after_a_checkpoint) database.checkpoint();
+      change(database, "<never counted>");
+      instrumented::on_step([](std::string_view step) {
+        if (step == "checkpoint.before_reset") _exit(0);
+      });
+      database.checkpoint();
     });
-    database.checkpoint();
-  });
-  crash_after(path_, {}, [&](Database& database) {
-    instrumented::on_step([](std::string_view step) {  // or the background might write another root
-      if (step == "piece.before_announce") sleep_forever();
+    crash_after(path_, {}, [&](Database& database) {
+      instrumented::on_step([](std::string_view step) {  // or the background might write another root
+        if (step == "piece.before_announce") sleep_forever();
+      });
+      change(database, "only in the log");
     });
-    change(database, "only in the log");
-  });
-  expected_["second"][key_of(1500)] = "only in the log";
-  const platform::File file = open_file(path_);
-  const Root uncounted =
-      read_root(file, grid, ops::LooseBlocks(file, page_bytes, {}).roots().front()).value();
-  spoil(MapReader(file, grid)
-            .locate(uncounted.map, grid.group_of(leaf))
-            .leaf.copies);  // as the next checkpoint may
-  spoil_block(0);
+    expected_["second"][key_of(1500)] = "only in the log";
+    const platform::File file = open_file(path_);
+    const Root uncounted =
+        read_root(file, grid, ops::LooseBlocks(file, page_bytes, {}).roots().front()).value();
+    spoil(MapReader(file, grid)
+              .locate(uncounted.map, grid.group_of(leaf))
+              .leaf.copies);  // as the next checkpoint may
+    spoil_block(0);
+  }
+};
+
+TEST_F(SalvageWithNoHeader, TakesTheRootThatTheLogNamesOverOneThatNeverCounted) {
+  leave_a_root_that_never_counted(true);
   EXPECT_TRUE(salvage_honestly().losses.empty());
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
+TEST_F(SalvageWithNoHeader, OrElseTheOneThatTheLogBeganWith) {
+  put_rows(Database::open(path_), "second",
+           {{key_of(1510), expected_["second"][key_of(1510)] = "in a bundle"}});
+  leave_a_root_that_never_counted(false);
+  EXPECT_THAT(salvage_honestly().losses, testing::Not(testing::Contains(testing::Truly(is_stale))));
   EXPECT_TRUE(rescued_ == expected_);
 }
 
@@ -715,6 +781,18 @@ TEST_F(Salvage, SaysSoWhenOlderRowsShowThroughADamagedLargeTransaction) {
   spoil_block(read_file(path_).find(changed.at(key_of(250))) / page_bytes);
   EXPECT_THAT(salvage(path_, target_).losses,
               testing::Contains(testing::Field(&Loss::cause, HasSubstr("may be there only in part"))));
+}
+
+TEST_F(Salvage, ListsEveryKeyIfItCannotTellWhetherALargeTransactionLiesOverThem) {
+  const Contents older = expected_;
+  leave_unmerged([](Transaction& transaction, Table first) {
+    put_all(transaction, first, numbered_rows(500, 200, 77));
+  });
+  Database::open(path_, {.read_only = true});  // whose close stores it
+  spoil(tree::root_page);
+  const SalvageReport report = salvage(path_, target_);
+  EXPECT_TRUE(contents_of(target_)["first"] == older.at("first"));
+  EXPECT_THAT(report.losses, lists_all_of("first", is_unvouched));
 }
 
 }  // namespace
