@@ -497,6 +497,16 @@ TEST_F(Salvage, SaysSoWhenNothingIsLeftToShowThatTheLogIsWhole) {
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("nothing shows"));
 }
 
+TEST_F(Salvage, SaysSoWhenTheLogWasCutShortAndOnlyTheHeadersNoteIsDamaged) {
+  constexpr uint64_t note_offset = 144;
+  commit_and_crash(50);
+  fs::remove(path_ + "-shm");
+  fs::resize_file(path_ + "-wal",
+                  read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)));
+  overwrite(path_, note_offset, "XXXX");
+  EXPECT_THAT(salvage_honestly().losses, lists_all_of("late", is_unvouched));
+}
+
 TEST_F(Salvage, SaysSoWhenOnlyTheNoteOfACheckpointShowsThatTheLogWasCutShort) {
   const std::string last = patterned(100, 77'777);
   expected_["late"] = {{"first", "kept"}, {"last", last}};
