@@ -2,13 +2,13 @@
 
 #include "base/fail.h"
 #include "base/page_image.h"
+#include "log/bad_blocks.h"
 #include "wharf/limits.h"
 
 namespace wharf::ops {
 namespace {
 
 constexpr uint32_t read_ahead_blocks = 256;
-constexpr uint64_t samples = 1024;
 
 // An image's seal leaves the high half of a page's checksum as it was.
 bool is_sealed_page(ByteSpan block) {
@@ -41,6 +41,7 @@ void LooseBlocks::note(uint32_t block, ByteSpan bytes, std::optional<uint64_t> d
   if (const auto root = load<RootHeader>(bytes.data());
       root.magic == RootHeader::magic_number && root.database_id == database_id.value_or(root.database_id)) {
     roots_.push_back({root.serial, {block, block}, checksum(bytes)});
+    ++roots_of_[root.database_id];
   } else if (is_sealed_page(bytes)) {
     const PageHeader header = header_of(bytes);
     const Copy copy{header.stamp, block};
@@ -60,14 +61,21 @@ bool LooseBlocks::read_page(PageId id, MutableBytes page) const {
   return true;
 }
 
-// A page passes its checksum only at its own size.
+// A root has no checksum of its own, so its id may be what is damaged.
+std::optional<uint64_t> LooseBlocks::database_id() const {
+  if (roots_of_.empty()) return std::nullopt;
+  return std::ranges::max_element(roots_of_, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+// A page passes its checksum only at its own size. Larger sizes come first, since a value may hold a smaller page.
 std::optional<uint32_t> find_page_bytes(const platform::File& file) {
-  for (uint64_t sample = 0; sample < samples; ++sample) {
-    for (uint32_t size = page_bytes_min; size <= page_bytes_max; size *= 2) {
-      std::vector<char> page(size);
-      if (read_block(file, 1 + sample * (1 + file.status().size / size / samples), page) &&
-          is_sealed_page(page))
-        return size;
+  std::vector<char> bytes(read_ahead_blocks * page_bytes_min);
+  for (uint64_t offset = 0, end = file.status().size; offset < end; offset += bytes.size()) {
+    read_around_bad_blocks(file, offset, bytes);
+    for (uint32_t size = page_bytes_max; size >= page_bytes_min; size /= 2) {
+      for (size_t at = 0; at < bytes.size(); at += size) {
+        if (is_sealed_page(ByteSpan(bytes).subspan(at, size))) return size;
+      }
     }
   }
   return std::nullopt;

@@ -4,6 +4,7 @@
 // that was never ordered.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <unordered_map>
 
@@ -17,6 +18,7 @@ class LooseBlocks {
   LooseBlocks(const platform::File& file, uint32_t page_bytes, std::optional<uint64_t> database_id);
 
   const std::vector<RootRef>& roots() const { return roots_; }  // newest first
+  std::optional<uint64_t> database_id() const;                  // that most of the roots have
   PageId page_limit() const { return page_limit_; }
   LogPosition newest_stamp() const { return newest_stamp_; }  // of any page
   // The copy of the page with the highest stamp, unsealed. False if there is none.
@@ -32,12 +34,13 @@ class LooseBlocks {
 
   const platform::File& file_;
   std::vector<RootRef> roots_;
+  std::map<uint64_t, uint32_t> roots_of_;  // how many have each database id
   std::unordered_map<PageId, Copy> pages_;
   PageId page_limit_ = 0;
   LogPosition newest_stamp_{};
 };
 
-// Nullopt if the file holds no page of any size.
+// Nullopt if the file holds no page of any size. It may read all of it.
 std::optional<uint32_t> find_page_bytes(const platform::File& file);
 
 }  // namespace wharf::ops

@@ -18,7 +18,7 @@ namespace wharf::ops {
 
 class RawPages {
  public:
-  // For either format. Errc::incompatible if the file holds no page of any size.
+  // For either format. Errc::incompatible if neither the file nor its log holds a page of any size.
   static std::unique_ptr<RawPages> open(const platform::File& main);
   virtual ~RawPages() = default;
 
@@ -31,7 +31,7 @@ class RawPages {
   const uint64_t& stale_reads() const { return stale_reads_; }
   // Whether checkpoints are lost that the log does not make up for. Then any page may be out of date.
   bool lacks_checkpoints() const { return lacks_checkpoints_; }
-  // The files whose rights bound who may see the rows, the main file last. With no header, the log may be anyone's.
+  // The files whose rights bound who may see the rows, the main file last.
   const std::vector<const platform::File*>& sources() const { return sources_; }
 
  protected:

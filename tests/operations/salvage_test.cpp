@@ -447,6 +447,39 @@ TEST_F(Salvage, ReadsTheLogEvenWithoutTheHeader) {
   EXPECT_TRUE(rescued_ == expected_);
 }
 
+TEST_F(Salvage, WithNoHeaderTakesNoOtherDatabasesLog) {
+  const std::string other = dir_.file("other.db");
+  crash_after(other, tiny_options(), [](Database& database) { put_rows(database, "foreign", {{"a", "b"}}); });
+  path_ = dir_.file("new.db");
+  Database::open(path_, tiny_options());  // whose root is older than that log
+  for (const char* side : {"-wal", "-shm"}) fs::rename(other + side, path_ + side);
+  spoil_block(0);
+  EXPECT_THAT(salvage(path_, target_).losses.at(0).cause, HasSubstr("has no log"));
+  EXPECT_TRUE(contents_of(target_).empty());
+}
+
+TEST_F(Salvage, WithNoHeaderFindsAFewPagesInALongFile) {
+  path_ = dir_.file("other.db");
+  expected_ = {{"few", numbered_rows(10, 100)}};
+  put_rows(Database::open(path_, tiny_options()), "few", expected_["few"]);
+  flatten();
+  spoil_block(0);
+  spoil_block(1);
+  fs::resize_file(path_, 64 << 20);
+  salvage_honestly();
+  EXPECT_EQ(rescued_["few"], expected_["few"]);
+}
+
+TEST_F(Salvage, FindsThePagesThatOnlyTheLogHas) {
+  path_ = dir_.file("other.db");
+  const Options options{.geometry = {.page_bytes = 2 * page_bytes, .segment_bytes = 1 << 20}};
+  expected_ = {{"few", numbered_rows(100, 100)}};
+  crash_after(path_, options, [&](Database& database) { put_rows(database, "few", expected_["few"]); });
+  overwrite(path_, 0, std::string(64 << 10, 'X'));
+  salvage_honestly();
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
 TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
   commit_and_crash(50);
   fs::remove(path_ + "-wal");
@@ -537,6 +570,39 @@ TEST_F(Salvage, TakesLoosePagesForALostMapAndSaysWhichRowsMayBeOutOfDate) {
   EXPECT_TRUE(is_listed(report, "second", key_of(1500)));
   EXPECT_THAT(report.losses.at(0).cause, HasSubstr("out of date"));
   EXPECT_FALSE(is_listed(report, "second", key_of(0)) || is_listed(report, "first", key_of(1500)));
+}
+
+class SalvageOfBadSectors : public Damaged {
+ protected:
+  static constexpr uint32_t sector_bytes = BadSector::bytes;
+
+  void SetUp() override { expected_ = {{"t", numbered_rows(300, 100)}}; }
+
+  const Options options_{.geometry = {.page_bytes = sector_bytes, .segment_bytes = 1 << 20}};
+};
+
+TEST_F(SalvageOfBadSectors, TakesLoosePagesForAMapThatCannotBeRead) {
+  put_rows(Database::open(path_, options_), "t", expected_["t"]);
+  flatten();
+  const Grid sectors(sector_bytes, options_.geometry.segment_bytes);
+  const Copies map = read_root(open_file(path_), sectors, marked_root()).value().map.sheet.copies;
+  const BadSector first(path_, sectors.offset_of_block(map.first));
+  const BadSector second(path_, sectors.offset_of_block(map.second));
+  EXPECT_THAT(salvage(path_, target_).losses, lists_all_of("t", is_stale));
+  EXPECT_TRUE(contents_of(target_) == expected_);
+}
+
+TEST_F(SalvageOfBadSectors, TakesFromTheLogAPageWhoseImageCannotBeRead) {
+  expected_["t"][key_of(150)] = "the damage is here";
+  crash_after(path_, options_, [&](Database& database) {
+    put_rows(database, "t", expected_["t"]);
+    database.checkpoint();
+    database.update([](Transaction& transaction) { transaction.drop_table(transaction.create_table("t")); });
+    put_rows(database, "t", numbered_rows(300, 100, 7));
+  });
+  const BadSector bad(path_, read_file(path_).find("the damage is here"));
+  EXPECT_TRUE(salvage(path_, target_).losses.empty());
+  EXPECT_TRUE(contents_of(target_)["t"] == numbered_rows(300, 100, 7));
 }
 
 TEST_F(Salvage, TakesLoosePagesIfNoRootIsLeft) {
