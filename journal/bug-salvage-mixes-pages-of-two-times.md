@@ -45,4 +45,39 @@ A fourth tester, also a model, broke the first of them twice:
 `salvage-takes-a-root-that-never-counted`, from the same tester: with no header, salvage took the root with the highest serial. That had been written by a checkpoint that was killed, and the next had reused its blocks, so sound rows were lost.
 It now takes the root that the log names, unless the file has one from the log's end or later. The test is `Salvage.WithNoHeaderTakesTheRoot*`.
 
-**Left.** In 1 to 5 of 1,000 random cases, each with both copies of the root or of a map lost, and the header or the log damaged too, a key outside the listed ranges still had an older value or another's. The report then has only its general warning.
+## A guess passed for the newest root
+
+The same tester's random damage still gave older values, or left out rows, outside the listed ranges: 1 to 5 cases in 1,000, and about 4 in 100 once the damage was aimed.
+
+| damage | cause | test |
+|---|---|---|
+| The log, and both copies of the newest root | Salvage took the newest root that was left, and listed keys only on signs of a later one. A small checkpoint leaves none | `Salvage.ListsEveryKeyIfTheLogIsLost*` |
+| The header, and both copies of the newest root or of its map. **No loss at all was reported** | A root of the generation before the log's passed for the one that the log began with. A session can have several of those | `Salvage.ListsEveryKeyIfTheHeaderIsLost*` |
+| The log cut short, `-shm` gone, and the header's note damaged. **No loss was reported**, and a commit of 40 rows was gone | With no note, a cut looks like a power cut's | `Salvage.SaysSoWhenTheLogWasCutShortAndOnly*` |
+| The root page, while a large transaction was being merged | Older rows showed through, and the report named only the catalogue | `Salvage.ListsEveryKeyIfItCannotTell*` |
+
+**Fix.** One rule: a root that neither a closed header nor a whole log names always comes with a doubt, and any doubt lists every table whole. So do layers that cannot be read. The rows are the same as before, and the narrower ranges stay.
+
+A search for better signs, such as loose sheets of the map, cannot be enough. A checkpoint writes its sheets side by side, so one bad stretch takes them all, and the file is then what a crash before that checkpoint leaves.
+The header's note does not help either, since a checkpoint does not write it.
+
+**Cost.** The report has a line for each table whenever the log is damaged or missing. With a damaged header and a log that names no root, a complete salvage now exits 3.
+
+**Removed.** A page counted as stale if it was later than a guessed root. Digests tie every page to its root, so no later one can be read through it. In 1,700 random cases the test fired only for a new file's first root, whose
+position is 0, like its page's. Two of the four flags about the root went with it. The choice of the root that a log began with now has a test, `SalvageWithNoHeader.OrElse*`.
+
+**Tests that changed.** Those that ask for a listed range now also ask for its cause, or the new lines would satisfy them. `Salvage.KeepsTheLargeValues*` expects the new line.
+
+**Left.** An *open* still accepts the log of the third row (`admitted/cut-log-with-a-damaged-note-opens`). It has to accept the same log after a power cut that took the note and the file's length.
+
+## What a fifth tester found
+
+It is a model too.
+
+| script | how it showed | cause | fix | test |
+|---|---|---|---|---|
+| `salvage-without-a-header-takes-another-databases-log` | The result had another database's rows and none of its own, with no loss | Only the header's id was compared with the log's | With no header, the roots give the id | `Salvage.WithNoHeaderTakesNoOther*` |
+| `salvage-drops-the-rows-under-an-unreadable-map` | 0 of 50,000 sound rows were rescued | An error in reading ended the page, before loose copies or the log were tried | It counts as a block of zeros | `SalvageOfBadSectors.*` |
+| `salvage-sees-no-database-without-its-header` | A file that was mostly a hole "held no page" | The size of a page came from 1,024 samples | The whole file is searched, and then each size is tried on the log | `Salvage.WithNoHeaderFindsAFew*`, `Salvage.FindsThePagesThatOnly*` |
+
+With neither a header nor any root, nothing tells whose the log is. It is used, and every table is listed.

@@ -113,7 +113,7 @@ WHARF_API CheckReport check(Database& database, const Pace& pace = {});
 
 struct Loss {
   std::optional<std::string> table;  // none if the loss is not confined to one
-  Range keys;                        // rows may be missing only here
+  Range keys;                        // rows may be missing or wrong only here
   std::string cause;
 };
 

@@ -454,7 +454,8 @@ TEST_F(Salvage, WithNoHeaderTakesNoOtherDatabasesLog) {
   Database::open(path_, tiny_options());  // whose root is older than that log
   for (const char* side : {"-wal", "-shm"}) fs::rename(other + side, path_ + side);
   spoil_block(0);
-  EXPECT_THAT(salvage(path_, target_).losses.at(0).cause, HasSubstr("has no log"));
+  EXPECT_THAT(salvage(path_, target_).losses,
+              testing::Contains(testing::Field(&Loss::cause, HasSubstr("has no log"))));
   EXPECT_TRUE(contents_of(target_).empty());
 }
 
