@@ -474,11 +474,15 @@ TEST_F(Salvage, WithNoHeaderFindsAFewPagesInALongFile) {
 TEST_F(Salvage, FindsThePagesThatOnlyTheLogHas) {
   path_ = dir_.file("other.db");
   const Options options{.geometry = {.page_bytes = 2 * page_bytes, .segment_bytes = 1 << 20}};
-  expected_ = {{"few", numbered_rows(100, 100)}};
-  crash_after(path_, options, [&](Database& database) { put_rows(database, "few", expected_["few"]); });
+  expected_ = {{"few", numbered_rows(3, 10)}};
+  crash_after(path_, options, [&](Database& database) {
+    put_rows(database, "few", expected_["few"]);
+    put_rows(database, "large", numbered_rows(40, 1500));  // to leave a long list of free pages
+    for (uint64_t row = 0; row < 40; row += 2) put_rows(database, "large", {{key_of(row), "small"}});
+  });
   overwrite(path_, 0, std::string(64 << 10, 'X'));
   salvage_honestly();
-  EXPECT_TRUE(rescued_ == expected_);
+  EXPECT_EQ(rescued_["few"], expected_["few"]);
 }
 
 TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
