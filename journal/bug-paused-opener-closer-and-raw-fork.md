@@ -29,6 +29,7 @@ The child also keeps the locks on the side files, which therefore stay after the
 
 **Left.** The handle looks paused, so last closes report `busy` while the child lives (`everyday/raw-child-made-during-an-open-looks-like-a-user`).
 A thread with a descriptor table of its own would hide the descriptor, but a child made between `mmap` and `MADV_DONTFORK` gets the description through the mapping, and Linux cannot do those two at once. That was not built.
+A child of a plain `fork` does the same for as long as it is paused before its fork handlers have run.
 The move stays, since the bug that it cures needs no race.
 
 **Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.

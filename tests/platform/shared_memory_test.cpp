@@ -92,6 +92,22 @@ class SharedMemory : public testing::TestWithParam<Mishap> {
     }
   }
 
+  void recover_with_mishap_at(uint64_t fatal_step, const char* choice, const std::string& older_copy) const {
+    std::atomic<bool> counting = false;
+    instrumented::always_choose(choice);
+    instrumented::on_step([&](std::string_view step) {
+      if (counting && progress_->steps++ == fatal_step) befall(older_copy);
+      if (step == "open.first") counting = true;
+    });
+    try {
+      Database database = Database::open(path_, tiny_options());
+      counting = false;
+      EXPECT_TRUE(contents_of(database.snapshot())["t"] == rows_of_round(1));
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), Errc::io) << error.what();
+    }
+  }
+
   void expect_what_was_committed() const {
     const Database database = Database::open(path_, tiny_options());
     const Rows rows = contents_of(Database(database).snapshot())["t"];
@@ -121,6 +137,29 @@ TEST_P(SharedMemory, AtAnyStepGivesAnErrorAndLosesNothing) {
     if (GetParam() == Mishap::zeros || GetParam() == Mishap::garbage) fs::remove(path_ + "-shm");
     expect_what_was_committed();
     if (progress_->steps <= step) return;  // it ended before that step
+  }
+}
+
+TEST_P(SharedMemory, AtAnyStepOfARecoveryGivesAnErrorAndLosesNothing) {
+  const TempDir crashed;
+  crash_after(crashed.file(), tiny_options(), [&](Database& database) {
+    put_rows(database, "t", rows_of_round(0));
+    fs::copy_file(crashed.file() + "-shm", crashed.file("older"));
+    put_rows(database, "t", rows_of_round(1));
+  });
+  const std::string older_copy = read_file(crashed.file("older"));
+  for (const char* choice : {"", "open.without_reserve"}) {
+    for (uint64_t step = 0; !HasFailure(); ++step) {
+      SCOPED_TRACE(testing::Message() << "at step " << step << " " << choice);
+      const TempDir dir;
+      path_ = dir.file();
+      copy_database(crashed.file(), path_);
+      new (&*progress_) Progress{.committed = 1};
+      ASSERT_TRUE(Child([&] { recover_with_mishap_at(step, choice, older_copy); }).succeeds());
+      fs::remove(path_ + "-shm");
+      expect_what_was_committed();
+      if (progress_->steps <= step) break;
+    }
   }
 }
 
