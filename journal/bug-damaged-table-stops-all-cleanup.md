@@ -19,3 +19,13 @@
 **Left.** Six tables with a stuck layer each take all places. Damage to the catalogue, the root page, the space page or a layer set's directory concerns every table, and needs `salvage`.
 
 **Tests.** `DroppedDamage.*`, `StuckLayer.*`, `DamagedFreeList.*` and `ContainedDamage.*`. The simulator has layers pass for stuck (`txn.passes_layer`).
+
+## 0.2.0 keeps the leaked rows
+
+This is open, as `upgrade/old-release-keeps-leaked-rows`. 0.2.0 takes a leak for a page in use, so its backup copies it, and its compaction leaves it.
+
+**Built, and taken out.** A commit whose cleanup had leaked pages went on to find them, and wrote each as zeros. Unlike freeing them, that need not wait for older snapshots. The script passed, with none of 2,000 rows left.
+But only a check of the whole database finds leaks. Beside a table of 2 GB, with a cold cache on a busy machine, the drop of a small damaged table took 64 s in place of 0.02 s, under a timeout of 1 s.
+Held to its timeout, it would leave the rows in any large database. So would a kill during the check.
+
+**Not built.** A garbage entry that 0.2.0 cannot read would make its `backup` and `compact` fail, which the script allows. That is the stop that this page's fix removed, and 0.2.0's cleanup would fail at it for good.

@@ -19,3 +19,11 @@ No checkpoint failed in a run whose first pages were sound. Under 0.2.0, 22 of 2
 
 **Left** (`operator/backup-fails-beside-a-damaged-table`). A backup fails at a damaged page of any table. One that left the page out would pass for whole, and would replace the last good backup. Version 1 of the format
 has no way to mark a page as lost. `salvage` copies the rest, and says what is missing.
+
+Three stand-ins for the page were weighed later, and none was built:
+
+| stand-in | why not |
+|---|---|
+| the bad bytes | Every release's `restore` refuses a page that fails its checksum |
+| an empty leaf, or no table | Rows turn from `corrupt` to absent |
+| an intact page of zeros | A page of a value has no header, so the restored value would be wrong in silence. A node would be readable and yet no node, which a drop does not go around |

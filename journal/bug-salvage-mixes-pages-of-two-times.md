@@ -80,4 +80,6 @@ It is a model too.
 | `salvage-drops-the-rows-under-an-unreadable-map` | 0 of 50,000 sound rows were rescued | An error in reading ended the page, before loose copies or the log were tried | It counts as a block of zeros | `SalvageOfBadSectors.*` |
 | `salvage-sees-no-database-without-its-header` | A file that was mostly a hole "held no page" | The size of a page came from 1,024 samples | The whole file is searched, and then each size is tried on the log | `Salvage.WithNoHeaderFindsAFew*`, `Salvage.FindsThePagesThatOnly*` |
 
+A fourth find, `salvage-gives-up-on-an-unreadable-header`, was an unguarded read in the search for pages of format 1, and went with the fix for bad sectors in such files.
+
 With neither a header nor any root, nothing tells whose the log is. It is used, and every table is listed.
