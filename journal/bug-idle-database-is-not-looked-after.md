@@ -13,9 +13,7 @@ Threads that stay for ever would keep a program alive, and threads that end when
 
 **Cost.** One more thread for each handle, one sync of the main file after each burst of commits, and two `statx` calls in each commit. While a checkpoint writes, each commit also compares the access lists.
 
-**Left.** The last flush before a crash can still pass for a torn one for up to two seconds (`admitted/last-flush-damaged-just-before-a-crash`). Its rows cannot be kept, since they have one copy. Nor can one flush
-show that it was whole: a disk may store any of its sectors and not the rest, so whatever it writes as a witness can be there beside a torn record, and a sector that was lost later looks the same. Only a second flush before each
-acknowledgement would turn the silence into a refusal, and damage to that one would be silent in turn only if both were hit. That doubles the time of every commit and saves no row, so it was not built. Nothing is looked after while every handle is paused.
+**Left.** The note is up to two seconds late, so the last flush has [a trailer](bug-damaged-last-flush-passes-for-torn.md) too. Nothing is looked after while every handle is paused.
 A database that is only read, and whose file is marked closed, is not touched; reads renew its time of access as the mount allows.
 
 **Tests.** The suite `Idle`.

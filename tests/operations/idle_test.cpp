@@ -54,7 +54,11 @@ TEST_F(Idle, DamageToTheLastCommitIsReportedWithoutTheSharedFile) {
     EXPECT_TRUE(comes_to_note_everything(database));
   });
   fs::remove(shared_);
-  overwrite(log_, read_file(log_).rfind("last payment"), "L");
+  const size_t last = read_file(log_).rfind("last payment");
+  overwrite(log_, last, "L");
+  // Its trailer too, which leaves only the note to tell.
+  overwrite(log_, round_up(last, Geometry().segment_bytes) - sizeof(Trailer),
+            std::string(sizeof(Trailer), 0));
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "its log"));
 }
 
@@ -265,38 +269,37 @@ class JustPutBack : public Idle, public testing::WithParamInterface<bool> {
  protected:
   JustPutBack() { instrumented::always_choose(nullptr); }
 
-  void commit_and_copy(Database& writer) {
-    put_rows(writer, "t", {{"key", "old"}});
-    older_ = read_file(shared_);
-  }
-  static void commit_again(Database& writer) {
-    if (GetParam()) instrumented::always_choose("log.early_generation");
-    put_rows(writer, "t", {{"key", "new"}});
-    instrumented::always_choose(nullptr);
+  // Returns a copy from before the last commit, which `reader` has not seen.
+  std::string commit_past_a_copy(Database& reader) {
+    Database& writer = writer_.emplace(Database::open(path_));
+    put_rows(writer, "t", rows_);
+    for (uint64_t round = 1;; ++round) {
+      const uint64_t generation = writer.stats().generation;
+      std::string older = read_file(shared_);
+      (void)reader.snapshot();
+      put_rows(writer, "t", numbered_rows(20, 1000, round));
+      if (!GetParam() || writer.stats().generation != generation) return older;
+    }
   }
 
-  std::string older_;
+  Options options_{.geometry = {.segment_bytes = 256 << 10}};
+  std::optional<Database> writer_;  // stays open, since a close would write the note
 };
 
 TEST_P(JustPutBack, TheVeryNextSnapshotFails) {
-  Database writer = Database::open(path_);
-  Database reader = Database::open(path_, {.read_only = true});
-  commit_and_copy(writer);
-  (void)reader.snapshot();
-  commit_again(writer);
-  overwrite(shared_, 0, older_);
+  Database reader = Database::open(path_, options_);
+  overwrite(shared_, 0, commit_past_a_copy(reader));
   EXPECT_THAT([&] { return reader.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
 }
 
 TEST_P(JustPutBack, AnOpenSnapshotGivesNoOlderRow) {
-  Database writer = Database::open(path_);
-  Database reader = Database::open(path_, {.read_only = true});
-  commit_and_copy(writer);
+  Database reader = Database::open(path_, options_);
   const Table table = reader.table("t");
-  commit_again(writer);
+  const std::string older = commit_past_a_copy(reader);
   Snapshot snapshot = reader.snapshot();
-  overwrite(shared_, 0, older_);
-  EXPECT_THAT([&] { return snapshot.get(table, "key"); }, FailsWith(Errc::io, "can no longer be trusted"));
+  overwrite(shared_, 0, older);
+  EXPECT_THAT([&] { return snapshot.get(table, key_of(0)); },
+              FailsWith(Errc::io, "can no longer be trusted"));
 }
 
 INSTANTIATE_TEST_SUITE_P(InANewGeneration, JustPutBack, testing::Bool());

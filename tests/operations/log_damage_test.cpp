@@ -54,6 +54,45 @@ class LogDamage : public testing::Test {
   Rows rows_ = numbered_rows(25, 400);
 };
 
+TEST_F(LogDamage, ToTheLastFlushIsRefusedAtOnceWithoutTheSharedFile) {
+  crash_after(path_, options_, [&](Database& database) {
+    put_rows(database, "t", rows_);
+    put_rows(database, "t", {{"key", marker}});
+  });
+  fs::remove(path_ + "-shm");
+  spoil_marker();
+  EXPECT_THAT([&] { return open(); }, FailsWith(Errc::corrupt, "before commits that were durable"));
+}
+
+TEST_F(LogDamage, AFlushWithNoTrailerCountsAsTorn) {
+  crash_after(path_, options_, [&](Database& database) {
+    put_rows(database, "t", rows_);
+    const Table table = database.table("t");
+    instrumented::on_step([](std::string_view step) {
+      if (step == "flush.before_trailer") _exit(0);
+    });
+    database.update([&](Transaction& change) { change.put(table, "key", marker); });
+  });
+  spoil_marker();
+  EXPECT_TRUE(contents_of(path_) == (Contents{{"t", rows_}}));
+}
+
+TEST_F(LogDamage, ATrailerHidesNoCut) {
+  Database database = open();
+  const Table table = database.table("t");
+  put_rows(database, "lost", rows_);
+  const uint64_t cut = newest_segment_offset() + disk_sector_bytes;
+  instrumented::on_step(
+      [cut, path = log_path_, done = std::make_shared<std::atomic<bool>>()](std::string_view step) {
+        if (step == "flush.before_trailer" && !done->exchange(true)) fs::resize_file(path, cut);
+      });
+  const std::optional<Error> error =
+      caught([&] { database.update([&](Transaction& change) { change.put(table, "later", "value"); }); },
+             Errc::outcome_unknown);
+  instrumented::on_step(nullptr);
+  EXPECT_TRUE(error.has_value());
+}
+
 TEST_F(LogDamage, CheckReportsARecordThatOnlyARecoveryWouldRead) {
   Database database = open();
   bury_marker(database);

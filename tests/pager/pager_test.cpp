@@ -253,6 +253,11 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
   const uint64_t database_id = read_segment_header(open_log(), 0, segment_bytes).value().opening.database_id;
   const SegmentHeader last =
       LogSurvey(open_log(), segment_bytes, database_id, no_position).headers.rbegin()->second;
+  // So does the segment's trailer, even without the header. A flush that failed would have written none.
+  open_log().write(uint64_t{last.segment} * segment_bytes, bytes_of(RecordHeader{}));
+  EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::corrupt);
+  open_log().write(uint64_t{last.segment} * segment_bytes, bytes_of(last.record));
+  open_log().write(uint64_t{last.segment + 1} * segment_bytes - sizeof(Trailer), bytes_of(Trailer{}));
 
   EXPECT_TRUE(test::Child([&] {
                 instrumented::on_step([&](std::string_view step) {

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The machine stops just after a commit, which loses db-shm, and one byte of that commit goes bad.
+# The machine stops just after a commit, which loses db-shm, and one byte of that commit goes bad. So does the trailer of its segment.
 # Right: the row is kept, or opening is refused. CONTROL=1 waits 4 s before the stop.
 source "$(dirname "$0")/../lib.sh"
 source "$here/common.bash"
@@ -8,7 +8,9 @@ source "$here/log_loss.bash"
 crash_after '
 for n in range(20): commit("%02d" % n)
 if not triggered: time.sleep(4)
-spoil("19")'
+spoil("19")
+with open("db-wal", "r+b") as log:
+    for end in range(4 << 20, os.path.getsize("db-wal") + 1, 4 << 20): os.pwrite(log.fileno(), bytes(8), end - 8)'
 rm db-shm
 "$wharf" scan db t >/dev/null 2>&1 || right "opening is refused"
 (($(kept_by db) == 20)) && right "every row is kept"
