@@ -31,3 +31,5 @@ Killing a test while its loop disk is failing leaves that disk failing, and Linu
 **`Store.FreedBlocksAreUsedAgain`** failed in 6 of 480 runs under load. It bounds the file at 1,162 blocks. Timing decides where pieces end, so the highest block that they took varied: 883 on average, with a deviation of 17.
 The reserve added 103. And the file was allocated up to 128 blocks ahead of need, a quarter of what it had grown by in the session, even once it had all but stopped growing. That step is now at most `checkpoint_bytes`,
 or a 64th of the file. The test is unchanged, and passed 1,008 of 1,008. With default sizes a step was already less than that. With a small log, a load syncs its allocations more often.
+
+**`SmallDiskThatIsFull.GetsRoomForSideFilesFromFreePages`** had found [a race in the engine](bug-a-trim-hollows-the-logs-reserve.md). Random sleeps did not show it in 1,650 runs. Starving it of cores did, with a note of each step and each `fallocate`.

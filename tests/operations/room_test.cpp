@@ -606,6 +606,23 @@ TEST_F(SmallDiskThatIsFull, StoresCommitsFromMemoryThatChangeMoreGroupsThanTheRe
   });
 }
 
+// Each new segment is punched out as by a trim that comes between its allocation and the note of that.
+TEST_F(SmallDisk, HasTheLogsReserveThoughATrimOvertakesItsAllocation) {
+  on_disk("size=24m", [&] {
+    const Database database = open();
+    const platform::File log = platform::File::open(path_ + "-wal", platform::Access::write).value();
+    const uint64_t segment_bytes = options_.geometry.segment_bytes;
+    instrumented::on_step([&, known = log.status().size](std::string_view step) mutable {
+      if (step != "segments.allocated" || log.status().size == known) return;
+      known = log.status().size;
+      log.discard(known - segment_bytes, segment_bytes);
+    });
+    put_rows(database, "t", {{"k", "v"}});
+    instrumented::on_step(nullptr);
+    EXPECT_GE(log.status().allocated, commit_segments_min * segment_bytes);
+  });
+}
+
 TEST_F(SmallDisk, DoesNotHaveACompactionCallItsOutcomeUnknown) {
   on_disk("size=24m", [&] {
     Database database = open();
