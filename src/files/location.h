@@ -12,8 +12,14 @@ struct Location {
   // That file and no other, found through its directory wherever that has gone.
   explicit Location(const platform::File& file) : path(file.path()), only(fingerprint(file)) {}
 
-  static Location in_memory(const std::string& text) {
-    Location location(text);
+  // Whatever has that name in that directory, which was found by links that have been judged. No other is followed.
+  static Location judged(const platform::Path& resolved) {
+    Location location(resolved.text());
+    location.path = resolved;
+    location.is_judged = true;
+    return location;
+  }
+  static Location in_memory(Location location) {
     location.way = Way::in_memory;
     return location;
   }
@@ -28,6 +34,7 @@ struct Location {
 
   platform::Path path;
   std::optional<Fingerprint> only;
+  bool is_judged = false;
   // See txn/shedding.h.
   enum class Way {
     usual,

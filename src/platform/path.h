@@ -30,6 +30,7 @@ class Path {
   friend std::ostream& operator<<(std::ostream& out, const Path& path) { return out << path.text_; }
   friend bool operator==(const Path& a, const Path& b) { return a.text_ == b.text_; }
 
+  bool holds_directory() const { return directory_ != nullptr; }
   std::string_view name() const { return std::string_view(text_).substr(text_.rfind('/') + 1); }
   // Other names in the same directory.
   Path with_name(std::string_view other) const {

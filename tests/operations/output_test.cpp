@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "api/state.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
 #include "ops/backup_chain.h"
@@ -371,6 +372,16 @@ TEST_F(Output, ASandboxWithOneUserFollowsAnUnmappedUsersLinkUnlessItMayBePlanted
     EXPECT_THAT(resolving, FailsWith(Errc::invalid_argument, "symbolic link"));
   });
   EXPECT_TRUE(sandbox.succeeds());
+}
+
+TEST_F(Output, ALinkThatComesAfterAPathWasJudgedIsNotFollowed) {
+  fs::create_directory(file("private"));
+  for (const auto& [name, link, to] : {std::tuple("db", "db", "private/db"), {"way/db", "way", "private"}}) {
+    const Location location = Location::judged(platform::resolve_source(file(name), platform::Access::write));
+    fs::create_symlink(to, file(link));
+    EXPECT_THROW(Database::State::open(location, {}), Error);
+    EXPECT_TRUE(fs::is_empty(file("private")));
+  }
 }
 
 TEST_F(Output, ACopyIsClosedToThoseWhomOnlyADirectoryKeptFromItsSource) {
