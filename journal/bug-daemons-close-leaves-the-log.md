@@ -35,3 +35,11 @@ Nor may it mark the file closed, since the parent may be in a commit. Having use
 **Fix.** An unknown namespace counts as the same, unless the process sees no parent. Every ancestor is asked, up to the first that lives. It costs a forked child's close one more look at `/proc` for each.
 
 **Tests.** `DaemonsLostCommit.*`.
+
+## A confirmed commit was doubted
+
+**Found by** the same tester. An orphan that could not attach gave `outcome_unknown` for a deferred commit that `wait` had confirmed before the fork, since the child cannot see how far the log is durable.
+
+**Fix.** `wait` and `poll` keep the highest ticket that they have confirmed in the handle's own memory, at the cost of one atomic store (`DaemonsClose.DoubtsNoCommitThatItsParentHadConfirmed`).
+
+**Left.** A daemon that is out of descriptors at its close, and whose parent has ended but has not been reaped, takes that parent for running, and is silent. That falls under `everyday/child-closes-before-its-parent-exits`.

@@ -34,6 +34,11 @@ The move stays, since the bug that it cures needs no race.
 
 **Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.
 
+### A lock that the program takes during the move: open
+
+**Found by** the same tester. The move looks for the program's own `fcntl` locks, and closes its second descriptor some ten calls later, which drops one that another thread was granted in between (`everyday/open-drops-a-lock-that-another-thread-takes`).
+Any close of a handle drops such locks too. No fix was built: only a thread with a descriptor table of its own could close the descriptor harmlessly.
+
 ## The last closer: narrowed
 
 It locks a side file, checks its name and unlinks it. Nearly all of that time went to emptying `-shm`: 14 ms of 15 after one commit, and 0.4 ms after a read. A stop signal takes effect as a call returns, so most pauses fell there.

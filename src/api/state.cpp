@@ -149,14 +149,15 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
   for (; opener != nullptr && opener->has_ended(); opener = opener->forked_from)
     ended.push_back(opener->engine.get());
   const bool has_deferred =
-      std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_deferred() != no_position; });
+      std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_unconfirmed() != no_position; });
   try {
     const platform::Path log = platform::sibling_path(platform::resolve_path(home_.path), "-wal");
     if (is_unused && !has_deferred && !platform::File::open(log, platform::Access::read)) return {};
     Pager& pager = engine()->pager();
     for (txn::Engine* left : ended) await_death(pager, left->pager().incarnation());
     for (txn::Engine* left : ended) {
-      if (Pager::CloseFailure failure = settle(pager, left->last_deferred()); failure.cause) return failure;
+      if (Pager::CloseFailure failure = settle(pager, left->last_unconfirmed()); failure.cause)
+        return failure;
     }
     return {};
   } catch (const Error& error) {

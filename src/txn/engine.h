@@ -32,6 +32,11 @@ class Engine {
   // if the caller must wait for it after all.
   [[nodiscard]] bool defer(LogPosition position) { return pager_.outcomes().defer(position); }
   LogPosition last_deferred() { return pager_.outcomes().last_deferred(); }
+  // For a forked child, which cannot see the shared state: the same, unless the application has been told that it is durable.
+  LogPosition last_unconfirmed() {
+    return last_deferred() > confirmed_.load() ? last_deferred() : no_position;
+  }
+  void note_confirmed(LogPosition ticket) { confirmed_.raise(ticket); }
   // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
   void await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline);
   void await_read_durable(Lane& lane, LogPosition position) {
@@ -54,6 +59,7 @@ class Engine {
   platform::FileIdentity file_identity_;
   Claims claims_;
   Cleanup cleanup_;
+  platform::Atomic<LogPosition> confirmed_{};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without a lock
   IdlePool<Workspace> idle_;
 };

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "operations/bad_sector.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -100,6 +101,16 @@ TEST_F(Users, OneWhoMayOnlyReadDoesSoWhileNobodyWritesAndLeavesNothingInTheWay) 
   const Database writer = open();
   as_user(bob,
           [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "open for writing")); });
+}
+
+TEST_F(Users, OneWhoMayOnlyReadNeedsNoReadableSharedMemoryAfterACrash) {
+  expected_["late"] = numbered_rows(3, 10);
+  crash_after(path_, tiny_options(),
+              [&](Database& database) { put_rows(database, "late", expected_["late"]); });
+  as_user(bob, [&] {
+    const BadSector bad(path_ + "-shm", 0);
+    EXPECT_TRUE(contents_of(path_) == expected_);
+  });
 }
 
 class Mounts : public Access {

@@ -292,6 +292,19 @@ TEST_F(DaemonsClose, WaitsForTheLocksOfAParentThatIsStillDying) {
   EXPECT_TRUE(board_->has_waited.exchange(true));
 }
 
+TEST_F(DaemonsClose, DoubtsNoCommitThatItsParentHadConfirmed) {
+  run_daemon(
+      [&](Database database) {
+        fs::rename(path_, dir_.file("moved"));
+        EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::not_found, "still needs its log"));
+      },
+      [&](Database& database) {
+        const Table table = database.table("t");
+        database.wait(
+            database.update_deferred([&](Transaction& change) { change.put(table, "kept", "row"); }));
+      });
+}
+
 // The parent ends before its last commit has been flushed.
 class DaemonsLostCommit : public DaemonsClose {
  protected:
