@@ -18,3 +18,6 @@ by the code that a compaction uses, which gives the room back. No row changes in
 
 **Tests.** `SmallDiskThatIsFull.StoresCommitsFromMemoryThatChangeMoreGroupsThanTheReserveHolds`, which kills compactions along the way. The simulator takes that path at will (`sweep.borrows_early`).
 Of 40 random runs of `del`, `drop` and killed compactions on files of 1 to 59 MiB, none had a wrong row or damage, and 39 met no refusal. In the other a `drop` gave `no_space` in a file of less than one group.
+
+**That drop** needed a new page, and so small a file has room only for the pages that it has. With the log in memory, a page of the same group may now come out of the reserve.
+The test is `SmallDisk.ThatIsFullLetsAFileOfLessThanOneGroupDropATableFromMemory`.

@@ -317,7 +317,8 @@ uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& h
   return grid_of(region).group_pages - grid_of(region).index_of(id);
 }
 
-// A group got room for a whole image with its first page, unless the database was smaller than that.
+// A group got room for a whole image with its first page, unless the database was smaller than that. Then the page or two
+// that an erase from memory needs may come out of the reserve, since no paused writer can hold any of it.
 void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,
                          const HasGroupOf& has_group_of) {
   const Grid grid = grid_of(region);
@@ -329,7 +330,8 @@ void make_room_for_pages(const Region& region, const FileSet& files, std::span<c
   for (const PageId page : created) groups.insert(grid.group_of(page));
   std::erase_if(groups, [&](uint32_t group) { return has_group_of(grid.first_page(group)); });
   const PageId covered = pages_covered(room);
-  if (groups.empty() && (last < covered || (is_short(room) && covered >= grid.group_pages)))
+  const bool has_room_in_group = covered >= grid.group_pages || files.is_in_memory();
+  if (groups.empty() && (last < covered || (is_short(room) && has_room_in_group)))
     return void(room.pages_wanted.raise(last + 1));
 
   if (is_short(room)) allocate_needed(region, files);  // or each refusal would add to what is wanted

@@ -623,6 +623,27 @@ TEST_F(SmallDisk, HasTheLogsReserveThoughATrimOvertakesItsAllocation) {
   });
 }
 
+TEST_F(SmallDisk, ThatIsFullLetsAFileOfLessThanOneGroupDropATableFromMemory) {
+  on_disk("size=80m", [&] {
+    const std::string path = dir_.file("small");
+    const Rows rows = numbered_rows(2000, 20);
+    {
+      Database database = Database::open(path);
+      for (const auto& row : rows) {
+        for (const char* table : {"kept", "old"}) put_rows(database, table, {row});
+      }
+      compact(database, {.pace = full_speed});
+      ASSERT_EQ(check(database).free_pages, 0);
+    }
+    fill_disk();
+    Database::State::open(Location::in_memory(path), {}).update([](Transaction& txn) {
+      txn.drop_table(txn.create_table("old"));
+    });
+    fs::remove(dir_.file("other"));
+    EXPECT_TRUE(contents_of(path, {}) == (Contents{{"kept", rows}}));
+  });
+}
+
 TEST_F(SmallDisk, DoesNotHaveACompactionCallItsOutcomeUnknown) {
   on_disk("size=24m", [&] {
     Database database = open();
