@@ -8,7 +8,7 @@ here=$(cd "$(dirname "$0")" && pwd)
 support=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 wharf=$project/build/bin/wharf
 drop_in=$project/build/lmdb # for LD_LIBRARY_PATH
-export PYTHONPATH=$project/build/python PYTHONDONTWRITEBYTECODE=1
+export PYTHONPATH=$project/build/python:$support PYTHONDONTWRITEBYTECODE=1
 
 right() { echo "$*"; exit 0; }
 wrong() { echo "$*"; exit 1; }

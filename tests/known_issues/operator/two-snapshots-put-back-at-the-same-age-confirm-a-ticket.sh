@@ -3,7 +3,8 @@
 # Right: the second history confirms no ticket of the first, whose commits it lacks. With CONTROL=1 the second copy is put back 2 s later.
 source "$(dirname "$0")/../lib.sh"
 timeout 120 python3 - <<'PY'
-import os, shutil, subprocess, sys, time, wharf
+import os, shutil, subprocess, time, wharf
+from histories import CONTROL, judge
 os.mkdir("live")
 with wharf.open("live/db") as db: table = db.table("t")
 def write(db, key): return db.update_deferred(lambda txn: txn.put(table, key, b""))[1]
@@ -27,13 +28,6 @@ def put_back_and_write(name, moment):
             tickets[key] = write(db, key)
     return tickets
 lost = put_back_and_write("first", taken[0] + 7.4)
-put_back_and_write("second", taken[1] + 7.4 + (2 if os.environ.get("CONTROL") == "1" else 0))
-wrong = []
-with wharf.open("live/db") as db, db.snapshot() as snap:
-    for key, ticket in lost.items():
-        try: db.wait(ticket)
-        except wharf.Error: continue
-        if snap.get(table, key) is None: wrong.append(hex(ticket))
-print("tickets confirmed though their commits are gone:", wrong)
-sys.exit(bool(wrong))
+put_back_and_write("second", taken[1] + 7.4 + (2 if CONTROL else 0))
+judge(lost.values())
 PY
