@@ -27,10 +27,31 @@ A fixer (a model) then broke these fixes in five ways:
 
 **Left.**
 
-- `operator/crashed-copy-put-back-at-once-confirms-a-ticket`. The script now writes the copy over the files, which keeps their times of birth. Two recoveries of one state within the same lap then get the same positions, as do two copies. Smaller steps would need another table of segments in `-shm`, and waiting for the next lap would cost every recovery a quarter of a second.
+- A crashed copy that was written over the files within half a second. That has [a fix of its own](bug-crashed-copy-put-back-at-once-confirms-a-ticket.md).
 - `operator/long-crash-loop-fills-the-random-skips`. After 262 s a skip is random, and crashes that last longer fill its range. A later job then runs into one of them: the 534th, in the first try.
-  No fix was built. A skip that always went by the clock would cure it, but would take positions past 2^53, where JSON's readers round them, in a week. It would also lift the bound by which a recovery passes an unreadable segment.
 - `operator/two-snapshots-put-back-at-the-same-age-confirm-a-ticket`, from a further tester, also a model. A skip counts from the copy's own generation, and a history that never crashes falls behind the clock. So two copies that are put back at the same age
-  land in the same lap. No fix was built. A few random laps more would make that rare, but would let a crash loop outrun the clock again.
+  land in the same lap.
+- `upgrade/older-release-on-a-copy-that-was-put-back-confirms-a-ticket`. 0.2.0 skips nothing, and its first write hides from a joiner that the file was a copy. No fix was built: a joiner would have to disown every ticket of a session that 0.2.0 began.
 - A rollback under a mounted ZFS, or of a machine with its memory. Neither could be tried here, and nothing that the kernel shows is known to change.
 - A ticket past the head gives `invalid_argument`, since nothing tells a lost history's from another database's. The message now names both.
+
+## One clock for all copies: built, and taken out
+
+The crash loop and the two snapshots have one cause: a skip counts from the copy's own state, and is bounded. A ticket is only a position, and copies share nothing but the clock. So to pass all that any other copy has used,
+a skip must end at a function of the time alone, which grows faster than any history does.
+
+A fixer (a model) built that: each skip went to 4,000 generations for each second since 2027 began. Both scripts passed. It was taken out for what it does to plain use:
+
+| what breaks | seen |
+|---|---|
+| 0.2.0 can no longer share a database. Its `stats`, which its drop-in calls too, loops over each skipped generation | `wharf stat` took 15 s on a busy machine, after a skip of a week. A year's would take 50 times as long |
+| One crash or restart takes positions past 2^53, where JSON's readers round them | jq 1.6 and Node.js both rounded a next `since` of a year's size. That gives wrong increments and tickets with no copy involved |
+| Positions run out | The skips' share lasts under nine years, and one start with the clock years ahead spends it for good. This is arithmetic, and was not run |
+
+These were only worked out:
+
+- A clock slow enough for 2^53 to last ten years gives 7 generations a second. Four sessions a second outrun it, and one recovery needs 2,048.
+- Bounded skips that land on the clock's phase part the two snapshots. But each crash then spends up to 2^20 generations, so a few ordinary crashes reach the range of a copy from last week, which is safe today.
+- Skipping only up to the files' last change spares a crash loop, but misses a copy whose folder is renamed into place.
+
+So neither bug has a fix while a ticket is a bare position and 0.2.0 shares the files. Tickets and backups that carry their session's tag would cure both, in a new format.

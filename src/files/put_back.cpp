@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "format1/header.h"
 #include "platform/process.h"
 
 namespace wharf {
@@ -168,6 +169,16 @@ uint32_t session_number_for(HistoryTag tag) {
 
 bool kept_clear(const File& file, uint64_t database_id, HistoryTag tag) {
   return last_skip(file, database_id, tag).has_value();
+}
+
+// A file with no tag is new, or restored to a random position, or else upgraded.
+bool inherits_a_shared_position(const Region& region, const File& file) {
+  const SessionHeader& session = region.header();
+  const HistoryTag tag = parent_tag(session.salt);
+  if (tag != HistoryTag::none) return !kept_clear(file, session.database_id, tag);
+  uint64_t origin = 0;
+  file.read(format1::origin_offset, mutable_bytes_of(origin));
+  return session.floor > start_of(1) && origin == 0;
 }
 
 // Each who writes it in one session writes the same, so a late write does no harm.

@@ -27,6 +27,8 @@ platform::Nanos lead_over_clock(const Region& region);
 // that goes with their in-use mark.
 uint32_t session_number_for(HistoryTag tag);
 bool kept_clear(const platform::File& file, uint64_t database_id, HistoryTag tag);
+// Whether another copy may have the session's last inherited position for other rows, since an older release wrote both.
+bool inherits_a_shared_position(const Region& region, const platform::File& file);
 
 // Call it before the session's in-use mark is written. It does not sync.
 void note_session(const Region& region, const platform::File& file);

@@ -18,8 +18,7 @@ Outcomes::Outcomes(const Log& log, const platform::File& main, Marks* marks)
       background_(log) {
   // The session may be an older release's, which trusts whatever it found. Two copies that it wrote may even have one
   // floor, which is the position of a transaction that writes nothing.
-  const SessionHeader& session = region_.header();
-  if (!kept_clear(main, session.database_id, parent_tag(session.salt))) inherited_from_ = inherited_to_ + 1;
+  if (inherits_a_shared_position(region_, main)) inherited_from_ = inherited_to_ + 1;
   if (const platform::Nanos lead = lead_over_clock(region_)) clock_is_due_at_ = platform::now() + lead;
   doubts_seen_.store(platform::process_counter().load());
   ordered_at_open_ = region_->log.head.key();
@@ -65,7 +64,7 @@ void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
 }
 
 bool Outcomes::is_forgotten(LogPosition ticket) const {
-  if (ticket == no_position || ticket >= inherited_from_) return false;
+  if (!precedes_the_run(ticket)) return false;
   return !is_in_ended_run(region_, main_, ticket);
 }
 

@@ -32,7 +32,9 @@ class Outcomes {
   void await_clock(const Deadline& deadline) const;
 
   // Whether it is from so early that another history may have used it.
-  bool is_forgotten(LogPosition ticket) const;
+  bool precedes_the_run(LogPosition position) const {
+    return position != no_position && position < inherited_from_;
+  }
   // Each throws Errc::outcome_unknown for a ticket that may have been lost. `poll` also does if its flush has
   // failed, and otherwise sees to it that someone is flushing.
   bool is_durable(LogPosition ticket);
@@ -50,6 +52,7 @@ class Outcomes {
   LogPosition ordered_at_open() const { return ordered_at_open_; }
 
  private:
+  bool is_forgotten(LogPosition ticket) const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
   void refuse_reader_behind_damage(LogPosition position) const;
