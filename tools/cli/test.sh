@@ -543,6 +543,20 @@ test_maintenance() {
   exits 3 incomplete wharf restore other full - </dev/null
   exits 2 'left untouched' wharf backup db copy
 
+  # A backup beside a bulk load names a position before its own. Only the command knows both.
+  wharf put loading t k v
+  cp loading behind
+  mkfifo bulk
+  wharf load loading --bulk <bulk &
+  exec 7>bulk
+  numbered_rows c 20000 >&7
+  wharf put loading t k lost
+  wharf backup loading overlapping >/dev/null
+  exec 7>&-
+  wait $!
+  exits 2 'older copy than the backup' wharf backup behind - --since overlapping
+  exits 0 'increment' wharf backup loading following --since overlapping
+
   # The rate makes it long work. Only a terminal gets a bar.
   exits 0 'copying [' script --quiet --return --command "'$command_path' backup db slow --rate 1MB" /dev/null
   prints '' sh -c "'$command_path' backup db slow --rate 1MB 2>&1 >/dev/null"
