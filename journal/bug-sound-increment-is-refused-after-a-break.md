@@ -16,5 +16,5 @@ To keep that true, a backup that overlaps a bulk load from an earlier run now na
 - A real commit does just that, which a fixer (a model) found here and reproduced: `operator/increment-by-number-on-a-lost-backup-never-restores`. `wharf backup --since FILE` now compares the base's own position, and refuses.
   The library is told only the number. To put the position in that was not built: older releases would build on it, and leave out pages that the base lacks.
 
-**Tests.** `History.ACopyFromBeforeABulkLoadGoesPast*` replaces a test that wanted the refusal, and also compares the restored rows. `History.AReaderContinues*` and `History.ABaseThatNamesNoPosition*` are new. `cli.maintenance` tests the command.
+**Tests.** `History.ACopyFromBeforeABulkLoadGoesPast*` replaces a test that wanted the refusal, and also compares the restored rows. `History.AReaderContinues*` and `History.ABaseThatNamesNoPosition*` are new. `command.maintenance` tests the command.
 The simulator now excuses the refusal only if the base names no position, or a fault may have kept the backup from writing.
