@@ -10,7 +10,27 @@ that he could read, and root's `load` changed it.
 every caller, and also a link to a folder that only the caller may write, if the file lies in such a folder. `resolve_source` refuses the first kind on the way to a database, for root
 or if several users can write the link's folder.
 
-**Not done.** The rule that root's outputs have would refuse a team that reaches its folder through a teammate's link. `Database::open` still follows links, as documented, so a program
-that opens a database and backs it up is not covered. Nor is a folder that is open to a group, since the groups of a link's owner cannot be known in a container (`roots-backup-follows-a-link-to-a-groups-folder`).
+**Cost.** A command walks its path a name at a time, with about six system calls for each. Each link of another user's adds about ten for each folder above its two ends. Such a link into a private
+folder is refused, and the caller must give the real path.
+
+**Not done.** The rule that root's outputs have would refuse a team that reaches its folder through a teammate's link.
 
 **Tests.** `Output.ATeammatesLinkLeadsToASharedDirectoryButNotToAPrivateOne`, `Output.ASalvageFollowsAUsersLinkOnlyWhereThatUserCanGo`, and `test_neighbours` in `tools/cli/test.sh`.
+
+## What that left, found by testers (models)
+
+| script | cause | fix |
+|---|---|---|
+| `roots-backup-follows-a-renamed-link` | A copy's rights ignored the folders above its source, and a link's owner need not be who named it | A backup, a salvage's result and a restored file are closed to those who cannot enter each folder that is around the source and not around the copy |
+| `roots-backup-follows-a-link-to-a-groups-folder`, `owners-restore-follows-a-link-to-her-own-groups-folder` | Any group's right counted as the link owner's | Only a known member's does: by the link's group, by a folder that only members can write, or by the group database |
+| a program's own `backup` | Only the command judged links | `Database::open` still follows them, but judges them, and a handle that came by a doubtful one makes no backup |
+| `roots-load-follows-a-link-to-a-private-file` | Only folders were asked about | A link that may be planted must lead to a file that its owner may read. For a command that writes, that owner must be able to write it, also for any last link that root follows |
+| `swapped-link-lets-root-create-in-a-private-folder` | The command judged a path, and opened its text again | It opens what it judged (`Location::judged`) |
+| `roots-links-are-refused-in-a-user-namespace` | The real root's links looked like a stranger's, and a sandbox's root got root's rules | Links in `/` and `/dev` are the system's. A root with no other user in its namespace counts as any user |
+
+**Cost.** `Database::open` makes that walk too, and reads and commits make none. A copy takes about ten calls for each folder above it and its source. One that leaves a private folder needs a `chmod` before others
+can read it. That goes for a restore to a new name from a private folder of backups too. A teammate's link is refused if nothing shows that its owner is in the folder's group.
+
+**Left.** A stream or a dump goes where its caller sends it. Root's `put` still follows a link that a stranger has renamed, if its owner may write the database. The drop-in's `mdb_env_copy` follows links and ignores folders, as LMDB's does.
+
+**Tests.** `Output.ACopyIsClosedToThose...`, `Output.ALinkShowsItsOwner...`, `Output.AProgramMakesNoBackup...`, `Output.AUsersLinkLeadsACommand...`, `Output.ALinkThatComesAfter...`, `Output.ASandboxWithOneUser...`.

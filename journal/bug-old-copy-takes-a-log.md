@@ -8,7 +8,28 @@ private. In a shared folder that is not sticky he renamed her log beside his cop
 **Fix.** Only the tag that the log's own session drew counts (`shows_tag`). Without it, a salvage grants no more than the log does. A first opener refuses such a log if it is another user's and is
 closed to some of the main file's users; a `chown` of the log ends that. A joiner that cannot trust the log by its rights wants the main file's tag in it, or the session's.
 
-**Still open** (`copy-from-the-same-session-takes-the-log`). A copy made during that same session has the tag. The files then are just what a crashed database is after root has given its main file
-to another user, so refusing one refuses the other. No fix was built. The session's number, which a lock shows, is derived from the tag too.
+**Cost.** A first opener after a crash makes two more calls, and about eight if the owners differ. It then refuses a log as above, until a `chown` or `chmod`.
 
 **Tests.** `PlantedOldCopy.*`, `Planted.NorIsItJoinedWithTheLogOfAnotherCopy`.
+
+## The tag was no proof either
+
+Testers (models) got past it in five ways.
+
+| script | how |
+|---|---|
+| `copy-from-the-same-session-takes-the-log`, `copy-of-a-crashed-database-takes-a-later-log` | Such a copy has a tag that the log shows |
+| `roots-backup-takes-the-log-that-an-open-refuses` | A reader that was refused went on alone, without the check |
+| `old-copy-joins-anothers-session` | With both side files taken, the joiner asked for no tag |
+| `old-copy-of-format-1-takes-a-later-log` | Format 1 had no check |
+
+**Fix.** One rule, which needs no tag: a log is used only if the main file's owner is known to be able to read it (`refuse_log_closed_to_owner`). First openers, lone readers, joiners and format 1 all
+apply it. A salvage always grants no more than the log does. Side files name the main file's owner in their lists, so a team's logs pass.
+
+**Cost.** Two calls where the owners are the same, and about twelve otherwise; the usual joiner makes none. If root gives away a crashed private database and not its log, it is refused until the log follows.
+So it is on a file system without lists, if a teammate's log is open to the owner only by a group that the owner is not known to be in. An owner whom the user namespace does not map is not judged.
+
+**Still open** (`owners-own-copy-takes-the-log`). If the owner left a more open copy in a shared folder, another user can rename it beside her log. By their rights the two are just what a crashed
+database is after a `chmod`. Telling them apart needs a note on the log of which file it serves, which was not built.
+
+**Tests.** `Planted.ALogThatTheMainFilesOwnerCannotRead...`, `Planted.NorIsItsSessionJoined`, `PlantedOldCopy.NorDoesAReaderServeIt`, `Upgrade.GivesNobodyTheRows...`.

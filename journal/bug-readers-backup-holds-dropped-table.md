@@ -16,7 +16,7 @@ is not published yet, which may never be. No second piece of code decides which 
 
 **Cost.** The next increment stores every page, since this backup has pages that the database never had. So the commit is still tried first. Freeing takes little memory, but draining copies each
 leaf that it changes. It used to stop at 1 GiB, and the rows under what was left of that layer set were in the backup. Such copies now go to a file with no name, which takes room beside the backup.
-Only a stream whose `TMPDIR` is full still stops there. With no limit on memory, the system might kill the backup.
+If there is none, the backup fails before its first byte and names the cause. That denies nobody a backup, since a stream can be given another `TMPDIR`. With no limit on memory, the system might kill the backup.
 
 A read error in that work fails the backup. If it were passed over, one that had gone by the time of the copying would leave erased rows in it, as a tester (a model) showed.
 

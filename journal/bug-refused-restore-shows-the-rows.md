@@ -9,4 +9,6 @@
 database. That one is still judged at the end, so its users can see an older backup of their own database. A backup and a salvage judge their targets first, and never take
 rights from them.
 
+**Cost.** A few more reads of the target's header. Nothing is refused that was not before: it only happens sooner.
+
 **Test.** `Output.ARestoreThatIsRefusedWritesNoRows`.

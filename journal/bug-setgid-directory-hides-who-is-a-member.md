@@ -14,3 +14,9 @@ The set-group-id bit of the side file was no use as evidence: an outsider can cr
 **Left.** A teammate on 0.2.0 who is a member only by its process's groups leaves no evidence. Others are refused, with the cause, until that user has opened and closed the database alone.
 
 **Tests.** `PlantedInTeamsDirectory.*`.
+
+## Still open: a group shows only who once had it
+
+A tester (a model) found two ways, both in a sticky directory: `former-member-keeps-reading-the-log` and `outsider-brings-a-groups-file-from-another-folder`. No fix was built. Wanting the attribute in every sticky
+directory would stop the second. But no earlier release sets it there, so a teammate's leftovers would shut the owner out wherever the group database does not list the team, as in containers.
+The first needs proof that a user has left, and a process can have a group that no database lists.

@@ -199,6 +199,8 @@ TEST_F(Planted, ALogThatTheMainFilesOwnerCannotReadIsNotRecoveredFromThoughItHas
   EXPECT_THAT([&] { open(); }, refused);
   EXPECT_THAT([&] { contents_of(path_); }, refused);
   expect_refused_to_alice("another copy");
+  salvage(path_, dir_.file("rescued"));
+  as(bob, [&] { EXPECT_NE(access(dir_.file("rescued").c_str(), R_OK), 0); });
   give(log_, alice, team, 01660);
   EXPECT_NO_THROW(open());
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Bob copies Alice's database while she writes to it. She makes it private, writes on in the same session, and crashes. In their team's folder
-# he renames her log to go with his copy, which root salvages. Right: Bob cannot read her new row. CONTROL=1 has her reopen it in between.
+# Alice leaves a plain copy of her open database in the team's folder. She makes the database private, writes on, and crashes. Bob renames her
+# copy and her log to go together, and root checkpoints that. Right: Bob cannot read her new row. CONTROL=1 has her make the copy private too.
 # shellcheck disable=SC2015,SC2034,SC2154
 source "${PROJECT:-$PWD}/tests/known_issues/lib.sh"
 ((EUID == 0)) || cannot "run as root, to have other users"
@@ -19,11 +19,10 @@ db.table("t")
 shutil.copy("team/hers", "team/as-it-was")
 os.chmod("team/hers", 0o600)
 if sys.argv[1] == "1":
-    db.close()
-    db = wharf.open("team/hers")
+    os.chmod("team/as-it-was", 0o600)
 db.update(lambda txn: txn.put(txn.create_table("t"), b"k", b"ALICES-SECRET"))
-os._exit(0)' "${CONTROL:-}" && as_user $bob sh -c 'cp team/as-it-was team/db && mv team/hers-wal team/db-wal' || cannot "the set-up failed"
+os._exit(0)' "${CONTROL:-}" && as_user $bob sh -c 'mv team/as-it-was team/db && mv team/hers-wal team/db-wal' || cannot "the set-up failed"
 as_user $bob cat team/db-wal >/dev/null 2>&1 && cannot "Bob reads the log anyway"
-"$wharf" salvage team/db team/rescued
-as_user $bob grep -sqa ALICES-SECRET team/rescued && wrong "Bob reads a row that she wrote after shutting him out"
+"$wharf" checkpoint team/db
+as_user $bob grep -sqa ALICES-SECRET team/db && wrong "Bob reads a row that she wrote after shutting him out"
 right "Bob cannot read her row"
