@@ -10,7 +10,7 @@ that he could read, and root's `load` changed it.
 every caller, and also a link to a folder that only the caller may write, if the file lies in such a folder. `resolve_source` refuses the first kind on the way to a database, for root
 or if several users can write the link's folder.
 
-**Cost.** A command walks its path a name at a time, with about six system calls for each. Each link of another user's adds about ten for each folder above its two ends. Such a link into a private
+**Cost.** A command walks its path a name at a time, with about ten system calls for each. Each link of another user's adds about ten for each folder above its two ends. Such a link into a private
 folder is refused, and the caller must give the real path.
 
 **Not done.** The rule that root's outputs have would refuse a team that reaches its folder through a teammate's link.
