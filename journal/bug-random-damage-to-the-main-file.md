@@ -11,6 +11,15 @@ After each run it demanded an open, commits, a checkpoint and a reopening, and a
 
 No checkpoint failed in a run whose first pages were sound. Under 0.2.0, 22 of 28 runs of the first load ended with one failing.
 
+For 0.2.4 both loads were run again, on tmpfs, ext4 and XFS, for 10 or 12 s each. Every run then had to drop the tables that `check` named, and pass a backup, a compaction and a clean `check`.
+
+| fault | runs | clean | the others |
+|---|---|---|---|
+| disks that fill, with kills and pauses, and power cuts under the second load | 140 | 140 | |
+| random damage | 100 | 99 | The checker stopped at a `compact` that gave `io` for a damaged page, as it should. It now allows that, as the first load's does |
+
+None of those hits happened to damage the catalogue, which would still stop every table. The filler was deleted before the demands, so these runs say nothing of a disk that stays full.
+
 **How it showed.** A page of a large transaction went bad before it was merged. `check` named "hidden tree 639", and backups failed after every table that it named had been dropped.
 
 **Fix.** `check` names the table that such a layer belongs to. Dropping that discards the layer unread.

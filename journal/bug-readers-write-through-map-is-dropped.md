@@ -9,5 +9,7 @@ Storing the change would need the write lock, which the same thread may hold, an
 
 **Left.** `drop-in/write-through-a-readers-pointer-ends-the-program`. On LMDB 0.9.24 every reader sees the store at once, before any further call, so programs can count under a lock of their own. Copies cannot do that:
 stored at the transaction's end, one of two such increments would be lost in silence.
+Storing it only if the row is unchanged, and else ending the program, was not built either. Other readers would still see the old value until then, a kill would lose it,
+and `mdb_txn_abort` would wait for the write lock, which the same thread may hold.
 
 **Test.** `DropInEndings.AWriteThroughAReadersPointerStopsTheProgram`.
