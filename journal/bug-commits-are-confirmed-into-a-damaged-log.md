@@ -19,7 +19,9 @@ soon: recovery starts from the newest header, which still names the old horizon,
 **Cost.** Two system calls in each flush. After any failed read of the log, the next commit waits for a checkpoint.
 
 **What is left.** Damage that nobody has met yet stops nothing (`admitted/unread-log-damage-loses-later-commits`). Reading the log again in the background would not close that: the same byte can go bad just after the later commits
-are confirmed, with the same loss, and a read that the cache serves does not see the disk. Only a second copy of the log would, since each later record holds changes to pages as the damaged one left them. Opening is refused, so the loss is not silent. Commits between a needed entry's damage and its discovery are saved only by a salvage while the
+are confirmed, with the same loss, and a read that the cache serves does not see the disk. Only a second copy of the log would, since each later record holds changes to pages as the damaged one left them. A second look, by another model, bore that out: with the byte spoiled just after the later commits
+and just before the kill, when no process can act, 0 of 21 rows were kept. So rereading would turn the script right and leave the loss. A mirror of the log would be a new side file that no earlier release keeps up, and was not built.
+Opening is refused, so the loss is not silent. Commits between a needed entry's damage and its discovery are saved only by a salvage while the
 database is still open. A process of 0.2.0 neither notes damage nor heeds the note.
 
 **Tests.** `LogDamage.*` and `LostLog.*` in `tests/operations/log_damage_test.cpp`. The simulator raises false notes (`log.seems_damaged`).

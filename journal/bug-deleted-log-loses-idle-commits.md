@@ -14,6 +14,8 @@ A tester, which is a model, made the script from a limit that the documents admi
 files starts it as it opens, which removes a special case. It costs each read-only handle a thread, and about ten system calls a second. That thread also passes on rights and settles a dead process's commit, which idle readers did not.
 
 **Left.** A crash within those seconds (`admitted/log-deleted-just-before-a-crash`), or no room for the copy. No fix is possible for the first. Between the `unlink` and the crash no process need run at all, and once the last descriptor
-is closed the kernel frees the only copy. A second name for the log would be one more file for the same `rm` to take, and 0.2.0, which knows nothing of it, would leave erased rows under it for good. Opening is refused, so the loss is never silent.
+is closed the kernel frees the only copy. A second name for the log would be one more file for the same `rm` to take, and 0.2.0, which knows nothing of it, would leave erased rows under it for good. The first objection fails for a hidden name, so that was tried by hand, with `ln`. Both 0.2.0 and this release then
+acknowledged commits after `db-wal` was deleted, since they know a deleted log by its count of links, and both left an erased value under the second name after the last close. This release could be taught otherwise, but a running 0.2.0 cannot,
+and whoever deleted a crashed database's three files would leave its rows behind. Opening is refused, so the loss is never silent.
 
 **Tests.** `Idle.ADeletedLogIsPutBackBeforeACrash`, `Idle.AlsoByAReadOnlyOne`, `Idle.AnUnfinishedCopyOfTheLogIsRefused`, `Idle.TheCopyOfADeletedLogGoesAtTheLastClose`.

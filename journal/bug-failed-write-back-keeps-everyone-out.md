@@ -25,3 +25,6 @@ A fourth was then built, as a prototype, and not kept:
 
   It also takes an `fstat` at each check, to follow the file's growth. And it cures only the script's case: one page evicted at any time since the open, even an unused one, leaves the same stop.
   Evictions are what makes a failed write-back harmful, and the unused pages that it brings in are the first to go.
+
+A second look, by another model, found no small cure. The check that a joiner makes of the index against the log (`log/index_check.h`) cannot stand in for that proof: slots, announcements and staged records have no other copy to be compared with.
+The script is `admitted/one-failed-write-back-keeps-everyone-out`.
