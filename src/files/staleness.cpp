@@ -14,7 +14,7 @@ void StalenessCheck::check_quickly() {
 void StalenessCheck::check_exactly() {
   const LogPosition durable = region_->flush.durable.load();
   const LogPosition head = region_->log.head.key();
-  region_.check_quickly();
+  region_.check_exactly();
   note_durable(durable);
   bool suspect = false;
   succeeds([&] { suspect = may_have_record_at(head); });

@@ -3,6 +3,7 @@
 #include "base/fail.h"
 #include "base/page_image.h"
 #include "log/bad_blocks.h"
+#include "ops/meter.h"
 #include "wharf/limits.h"
 
 namespace wharf::ops {
@@ -68,7 +69,9 @@ std::optional<uint64_t> LooseBlocks::database_id() const {
 }
 
 // A page passes its checksum only at its own size. Larger sizes come first, since a value may hold a smaller page.
-std::optional<uint32_t> find_page_bytes(const platform::File& file) {
+std::optional<uint32_t> find_page_bytes(const platform::File& file, const OnProgress& on_progress) {
+  Meter meter(file.path(), {.bytes_per_second = 0, .on_progress = on_progress});
+  meter.begin("searching", file.status().size);
   std::vector<char> bytes(read_ahead_blocks * page_bytes_min);
   for (uint64_t offset = 0, end = file.status().size; offset < end; offset += bytes.size()) {
     read_around_bad_blocks(file, offset, bytes);
@@ -77,6 +80,7 @@ std::optional<uint32_t> find_page_bytes(const platform::File& file) {
         if (is_sealed_page(ByteSpan(bytes).subspan(at, size))) return size;
       }
     }
+    meter.add(std::min<uint64_t>(bytes.size(), end - offset));
   }
   return std::nullopt;
 }

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "store/root.h"
+#include "wharf/operations.h"
 
 namespace wharf::ops {
 
@@ -41,6 +42,6 @@ class LooseBlocks {
 };
 
 // Nullopt if the file holds no page of any size. It may read all of it.
-std::optional<uint32_t> find_page_bytes(const platform::File& file);
+std::optional<uint32_t> find_page_bytes(const platform::File& file, const OnProgress& on_progress = {});
 
 }  // namespace wharf::ops

@@ -13,13 +13,14 @@
 
 #include "base/plain_reader.h"
 #include "platform/file.h"
+#include "wharf/operations.h"
 
 namespace wharf::ops {
 
 class RawPages {
  public:
   // For either format. Errc::incompatible if neither the file nor its log holds a page of any size.
-  static std::unique_ptr<RawPages> open(const platform::File& main);
+  static std::unique_ptr<RawPages> open(const platform::File& main, const OnProgress& on_progress = {});
   virtual ~RawPages() = default;
 
   PageReader& reader() { return reader_; }

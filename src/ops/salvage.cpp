@@ -412,7 +412,7 @@ std::unique_ptr<Pager> try_to_join(const File& source) {
 
 SalvageReport salvage_files(const File& source, bool in_use, const platform::Path& target,
                             const OnProgress& on_progress) {
-  const std::unique_ptr<RawPages> pages = RawPages::open(source);
+  const std::unique_ptr<RawPages> pages = RawPages::open(source, on_progress);
   if (in_use) pages->add_doubt("it was read while in use, so rows may be from different times");
   return copy_out({pages->reader(), pages->page_limit(), pages->stale_reads(), pages->doubts(),
                    pages->lacks_checkpoints()},

@@ -22,7 +22,7 @@ Outcomes::Outcomes(const Log& log, const platform::File& main, Marks* marks)
   if (const platform::Nanos lead = lead_over_clock(region_)) clock_is_due_at_ = platform::now() + lead;
   doubts_seen_.store(platform::process_counter().load());
   ordered_at_open_ = region_->log.head.key();
-  region_.check_quickly();
+  region_.check_exactly();
   must_see_.store(ordered_at_open_);
 }
 
@@ -30,7 +30,7 @@ Outcomes::Outcomes(const Log& log, const platform::File& main, Marks* marks)
 void Outcomes::adopt_orphans(uint64_t doubts) {
   const LogPosition orphaned = region_->flush.orphaned.load();
   const LogPosition head = region_->log.head.key();
-  region_.check_quickly();
+  region_.check_exactly();
   must_see_.raise(std::min(orphaned, head));
   doubts_seen_.store(doubts);
 }
@@ -88,7 +88,7 @@ bool Outcomes::is_durable(LogPosition ticket) {
     return true;
   }
   const LogPosition head = region_->log.head.key();
-  region_.check_quickly();
+  region_.check_exactly();
   if (ticket > head) {
     fail(Errc::invalid_argument, region_.path(), "no commit has position ", ticket,
          "; the ticket is another database's, or an older copy of this one was put back");

@@ -21,7 +21,7 @@ uint32_t channel_of(PageId page) {
 bool are_unchanged(const Region& region, std::span<const PageId> pages, LogPosition since) {
   const bool unchanged =
       std::ranges::all_of(pages, [&](PageId id) { return region.bucket(id).key() < since; });
-  region.check_quickly();
+  region.check_exactly();
   return unchanged;
 }
 

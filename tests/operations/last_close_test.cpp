@@ -293,16 +293,21 @@ TEST_F(DaemonsClose, WaitsForTheLocksOfAParentThatIsStillDying) {
 }
 
 TEST_F(DaemonsClose, DoubtsNoCommitThatItsParentHadConfirmed) {
-  run_daemon(
-      [&](Database database) {
-        fs::rename(path_, dir_.file("moved"));
-        EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::not_found, "still needs its log"));
-      },
-      [&](Database& database) {
-        const Table table = database.table("t");
-        database.wait(
-            database.update_deferred([&](Transaction& change) { change.put(table, "kept", "row"); }));
-      });
+  for (const bool waits : {true, false}) {
+    board_->may_go = false;
+    path_ = dir_.file(waits ? "waits" : "commits");
+    run_daemon(
+        [&](Database database) {
+          fs::rename(path_, dir_.file("moved"));
+          EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::not_found, "still needs its log"));
+        },
+        [&](Database& database) {
+          const Table table = database.table("t");
+          const auto put = [&](Transaction& change) { change.put(table, "kept", "row"); };
+          const Ticket ticket = database.update_deferred(put);
+          waits ? database.wait(ticket) : database.update(put);
+        });
+  }
 }
 
 // The parent ends before its last commit has been flushed.

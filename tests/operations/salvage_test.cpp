@@ -426,6 +426,15 @@ TEST_F(Salvage, NeedsNeitherTheHeaderNorTheRootPageNorTheFreeList) {
   for (const auto& [name, rows] : expected_) EXPECT_TRUE(rescued_.at(name) == rows) << name;
 }
 
+TEST_F(Salvage, OfALargeFileThatIsNoDatabaseCanBeAbandoned) {
+  const std::string other = target_ + "-source";
+  write_file(other, patterned(4 << 20, 1));
+  const OnProgress give_up = [](const Progress& progress) {
+    if (progress.done_bytes != 0) throw Error(Errc::interrupted, "enough");
+  };
+  EXPECT_THAT([&] { salvage(other, target_, give_up); }, FailsWith(Errc::interrupted, "enough"));
+}
+
 TEST_F(Salvage, RefusesALaterReleasesFileButNotOneWhoseVersionIsDamaged) {
   const Identity sound = read_file_header(open_file(path_)).value().identity;
   for (const auto field : {&Identity::version, &Identity::features}) {

@@ -17,10 +17,6 @@ bool SharedMemory::write_back_failed() const {
   return failed_;
 }
 
-bool SharedMemory::may_have_gone_back() const {
-  return failed_;
-}
-
 bool SharedMemory::write_back_failed_lately() const {
   return failed_;
 }
