@@ -40,6 +40,6 @@ Nor may it mark the file closed, since the parent may be in a commit. Having use
 
 **Found by** the same tester. An orphan that could not attach gave `outcome_unknown` for a deferred commit that `wait` had confirmed before the fork, since the child cannot see how far the log is durable.
 
-**Fix.** `wait` and `poll` keep the highest ticket that they have confirmed in the handle's own memory, at the cost of one atomic store (`DaemonsClose.DoubtsNoCommitThatItsParentHadConfirmed`).
+**Fix.** `wait`, `poll` and, as the next tester found to be needed, a plain commit keep the highest position that they have confirmed in the handle's own memory, at the cost of one atomic store (`DaemonsClose.DoubtsNoCommitThatItsParentHadConfirmed`).
 
 **Left.** A daemon that is out of descriptors at its close, and whose parent has ended but has not been reaped, takes that parent for running, and is silent. That falls under `everyday/child-closes-before-its-parent-exits`.

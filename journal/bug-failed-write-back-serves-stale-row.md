@@ -26,13 +26,13 @@ A sum over the index would be cheaper for a joiner, but a kill between the two u
 
 Threads that share a handle take turns at the system call. That, and reads on an overlay, were not timed.
 
-**What is left.** On an overlay, another thread's page fault is counted an instant after its page is readable (`admitted/uncounted-fault-serves-a-stale-row-on-an-overlay`, which has a parent make the fault, to hold that instant).
+**Overlays.** There a read asked the kernel only after a page fault, and another thread's is counted an instant after its page is readable. A script had a parent make the fault, to hold that instant, and got a stale row.
 The failure, the eviction and that fault must all come within 10 ms, with no other fault in the process. And the index must go back alone, since a snapshot now checks that the head has not.
 
-A one-line cure was built: `may_have_gone_back` always asks. The script then passed. But each question is a flush of the disk's cache, and every snapshot and every read of a page that the lane has not checked asks one. On a busy machine a cached snapshot and get
-took 146 to 263 µs in place of 5 to 6, and 5 to 7 ms at p99 (three runs each). Every read in a container's own layer would wait for the disk, so it was not kept. No cheaper call that reaches the file beneath is known.
+The cure removes the counting of faults, so that every answer asks. The script then passed, and `UnseenWriters.OnAnOverlayTheVeryNextSnapshotHearsOfAFailedWriteBack` took its place. But each question is a flush of the disk's cache, and every snapshot and every read of a page that the lane has not checked asks one. On a busy machine a cached snapshot and get
+took 146 to 263 µs in place of 5 to 6, and 5 to 7 ms at p99 (three runs each). Every read in a container's own layer now waits for the disk. It was kept, since speed is no reason for a wrong answer. No cheaper call that reaches the file beneath is known.
 
-A newcomer cannot check the other pages of the state, such as a paused member's announcement;
+**What is left.** A newcomer cannot check the other pages of the state, such as a paused member's announcement;
 that member fails at its next check.
 
 **Tests.** `FailedWriteBack.EndsTheVeryNextSnapshotOrReadOfAPage` and `OfTheIndexAloneIsFoundByANewcomer`. The first replaces `SoundSharedMemory.ReadsAskTheKernelAboutItOnceATickAtMost`, which demanded the window.
