@@ -8,3 +8,8 @@
 It costs nothing unless a read fails.
 
 **Tests.** `Format1.ABadSector*`.
+
+## With no header, any log was trusted
+
+**Found by** the next tester, which is a model too. Beside a log that was cut short, or was another database's, salvage listed no loss, and gave 79 of 200 rows, or the other's rows.
+Format 1 keeps its database's id and its log's end only in the header, so nothing is left to tell by. Salvage now says so, and lists every table, also where the log was right (`Format1.WithNoHeaderNothingVouchesForALogThatSalvageFollows`).

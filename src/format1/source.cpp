@@ -72,6 +72,11 @@ void Source::find_last_commit(const std::optional<Header>& header) {
   floor_ = start_of(std::max(in_log, generation_of(horizon_)) + 1);
   if (header) stamps_below_ = horizon_;
   check_same_time(header.value_or(Header{}));
+  if (!header) {
+    doubts_.push_back({Errc::corrupt,
+                       "the header is damaged, so nothing shows that the log is whole, or is this file's own",
+                       put_back_or_salvage});
+  }
 }
 
 void Source::check_same_time(const Header& header) {
