@@ -81,17 +81,11 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
 // chooses who reads the rows. Where that may as well be the database itself, other rights would shut its users out.
 bool keeps_its_rights(const File& file, const BackupHeader& backup, std::span<const File* const> sources,
                       bool by_planted_link) {
-  const auto holds_for_sources = [&](auto test) {
-    return !sources.empty() &&
-           std::ranges::all_of(sources, [&](const File* source) { return (file.*test)(*source); });
-  };
   const bool is_planted = by_planted_link || platform::may_be_planted(file);
   const std::optional<Target> target = read_target(file);
-  if (!target || !target->descends_from(backup.database_id)) {
-    return file.status().size != 0 && !is_planted &&
-           (!platform::may_have_been_moved(file) || holds_for_sources(&File::has_no_more_readers_than));
-  }
-  if (is_planted && !holds_for_sources(&File::owner_may_read)) {
+  if (!target || !target->descends_from(backup.database_id)) return file.status().size != 0 && !is_planted;
+  const auto is_open_to_owner = [&](const File* source) { return file.owner_may_read(*source); };
+  if (is_planted && (sources.empty() || !std::ranges::all_of(sources, is_open_to_owner))) {
     fail(Errc::invalid_argument, file.path(), "belongs to user ", file.status().owner,
          ", who may have put an old copy there and is not known to be able to read the backup, so it was "
          "left ",

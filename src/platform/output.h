@@ -32,7 +32,5 @@ bool is_anothers_and_closed(const Path& path);
 
 // Whether the file may be there only because its owner is one of several who can create files in its directory.
 bool may_be_planted(const File& file);
-// Whether someone other than its owner may have given it its name. A sticky bit does not keep a file from being moved in.
-bool may_have_been_moved(const File& file);
 
 }  // namespace wharf::platform

@@ -236,19 +236,16 @@ TEST_F(Output, ARestoreFillsAUsersCopyInASharedDirectoryOnlyIfThatUserMayReadThe
   EXPECT_EQ(mode_of("target"), 0660);
 }
 
-TEST_F(Output, AFileThatOthersMayHaveMovedThereGivesARestoreNoMoreReaders) {
+TEST_F(Output, ADamagedDatabaseOfASharedDirectorysOwnerKeepsItsRights) {
+  if (!may_change_user()) GTEST_SKIP() << "needs root";
   back_up("full");
-  const auto mode_after = [&](int directory_mode, int backup_mode) {
-    fs::permissions(file("."), static_cast<fs::perms>(directory_mode));
-    fs::permissions(file("full"), static_cast<fs::perms>(backup_mode));
-    write_file(file("target"), "damaged");
-    fs::permissions(file("target"), fs::perms{0660});
-    restore({file("full")}, file("target"), {.replace = true});
-    return mode_of("target");
-  };
-  EXPECT_EQ(mode_after(0755, 0600), 0660);
-  EXPECT_EQ(mode_after(0775, 0640), 0660);
-  EXPECT_EQ(mode_after(0775, 0600), 0600);
+  write_file(file("target"), "damaged");
+  for (const char* name : {".", "target"}) give(name, alice);
+  fs::permissions(file("."), fs::perms{0770});
+  fs::permissions(file("target"), fs::perms{0664});
+  restore(stream_of("full"), file("target"), {.replace = true});
+  EXPECT_EQ(owner_of("target"), alice);
+  EXPECT_EQ(mode_of("target"), 0664);
 }
 
 TEST_F(Output, AUsersLinkLeadsOnlyToThatUsersDirectory) {

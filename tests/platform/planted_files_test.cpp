@@ -12,6 +12,8 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "attach/membership.h"
 #include "files/file_header.h"
 #include "operations/fixture.h"
@@ -212,6 +214,28 @@ TEST_F(Planted, NorIsItsSessionJoined) {
   give(path_, bob, bob, 0600);
   expect_not_joined();
   EXPECT_EQ(owner_of(log_), alice);
+}
+
+TEST_F(Planted, ALogFromANamespaceThatCouldNotNameTheOwnerIsUsedOutside) {
+  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
+    GTEST_SKIP() << "this file system has no attributes";
+  give(dir_.path(), 0, team, 02770);
+  give(path_, alice, team, 0660);
+  Child container([&] {
+    become(bob);
+    if (unshare(CLONE_NEWUSER) != 0) return;
+    raise(SIGSTOP);
+    const Database database = open();
+    put_rows(database, "his", {{"key", "value"}});
+    raise(SIGSTOP);
+  });
+  if (!container.stops()) GTEST_SKIP() << "user namespaces are not permitted here";
+  for (const char* map : {"/uid_map", "/gid_map"})
+    std::ofstream(concat("/proc/", container.id(), map)) << "0 " << bob << " 1\n";
+  container.resume();
+  ASSERT_TRUE(container.stops());
+  container.kill();
+  EXPECT_TRUE(contents_of(path_).contains("his"));
 }
 
 // The database and a directory that gives the team's group to anyone's files.

@@ -314,9 +314,4 @@ bool may_be_planted(const File& file) {
   return may_have_planted(file.status().owner, directory_of(file));
 }
 
-bool may_have_been_moved(const File& file) {
-  const struct statx directory = directory_of(file);
-  return is_shared(directory) || !(is_trusted(directory.stx_uid) || directory.stx_uid == file.status().owner);
-}
-
 }  // namespace wharf::platform

@@ -167,6 +167,9 @@ std::string note(std::string_view kind, uint32_t uid, uint32_t gid) {
   return concat(note_prefix, kind, uid, ".", gid, ".", std::hex, space);
 }
 
+// On a side file whose maker could not name the main file's owner in its list.
+constexpr const char* owner_unmapped = "user.wharf.owner-unmapped";
+
 bool has_note(const Rights& model, const std::string& name) {
   return fgetxattr(model.descriptor, name.c_str(), nullptr, 0) >= 0;
 }
@@ -339,7 +342,9 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask, std:
 }  // namespace
 
 void copy_rights(int model, int file) {
-  take_rights(model, certain_rights_of(model), file, 0, {});
+  const Rights wanted = certain_rights_of(model);
+  if (wanted.uid == no_id) set_note(file, owner_unmapped);
+  take_rights(model, wanted, file, 0, {});
 }
 
 void copy_rights_to_output(std::span<const int> sources, std::span<const int> directories, int file,
@@ -363,13 +368,9 @@ bool grants_no_more(int model, int file) {
   return owner_may_write(wanted, own, true) && rights_beyond(wanted, own) == 0;
 }
 
-bool has_no_more_readers(int model, int file) {
-  return (rights_beyond(rights_of(model), rights_of(file)) & ACL_READ) == 0;
-}
-
 bool owner_may_read(int model, int file, int directory) {
-  const Rights own = certain_rights_of(file);
-  return own.uid == no_id || lets_owner_read(rights_of(model), own, directory);
+  const Rights wanted = rights_of(model), own = certain_rights_of(file);
+  return own.uid == no_id || lets_owner_read(wanted, own, directory) || has_note(wanted, owner_unmapped);
 }
 
 bool owner_has(Right right, int place, int link, int directory) {

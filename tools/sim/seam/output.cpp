@@ -29,10 +29,6 @@ bool is_anothers_and_closed(const Path& /*path*/) {
   return false;
 }
 
-bool may_have_been_moved(const File& /*file*/) {
-  return false;
-}
-
 bool may_be_planted(const File& /*file*/) {
   return false;
 }
