@@ -6,6 +6,7 @@
 #include <linux/posix_acl_xattr.h>
 #include <linux/seccomp.h>
 #include <pwd.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -214,6 +215,31 @@ TEST_F(Planted, NorIsItsSessionJoined) {
   give(path_, bob, bob, 0600);
   expect_not_joined();
   EXPECT_EQ(owner_of(log_), alice);
+}
+
+TEST_F(Planted, TheOwnerRecoversFromALogThatOnlyHerGroupOpensToHer) {
+  holder(alice)->kill();
+  give(dir_.path(), 0, team, 02777);
+  give(path_, alice, team, 0660);
+  give(log_, bob, team, 01660);
+  as(alice, [&] { commit(open()); });
+}
+
+TEST_F(Planted, WithNoAccessListsALogNeedNotNameTheOwner) {
+  const auto mount_own = [&] {
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("ramfs", dir_.path().c_str(), "ramfs", 0, nullptr) != 0)
+      _exit(1);
+  };
+  if (!Child(mount_own).succeeds()) GTEST_SKIP() << "mounting is not permitted here";
+  Child mounted([&] {
+    mount_own();
+    crash_after(path_, tiny_options(), commit);
+    give(path_, alice, alice, 0600);
+    give(log_, 0, 0, 01600);
+    EXPECT_NO_THROW(open());
+  });
+  EXPECT_TRUE(mounted.succeeds());
 }
 
 TEST_F(Planted, ALogFromANamespaceThatCouldNotNameTheOwnerIsUsedOutside) {

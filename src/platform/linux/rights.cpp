@@ -370,7 +370,9 @@ bool grants_no_more(int model, int file) {
 
 bool owner_may_read(int model, int file, int directory) {
   const Rights wanted = rights_of(model), own = certain_rights_of(file);
-  return own.uid == no_id || lets_owner_read(wanted, own, directory) || has_note(wanted, owner_unmapped);
+  if (own.uid == geteuid() || lets_owner_read(wanted, own, directory)) return true;
+  return own.uid == no_id || has_note(wanted, owner_unmapped) ||
+         (read_list(file, {}) < 0 && errno == ENOTSUP);
 }
 
 bool owner_has(Right right, int place, int link, int directory) {

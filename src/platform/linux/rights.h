@@ -23,8 +23,8 @@ void copy_rights_to_output(std::span<const int> sources, std::span<const int> di
 // Whether nobody can read or write the file who cannot do so with the model, if its owner once could.
 bool grants_no_more(int model, int file);
 
-// Whether the owner of a file in `directory` is known to be able to read the model. One whom our user namespace does
-// not map passes, since no list that is made here can name that user. So does any if the model was made in such a namespace.
+// Whether the owner of a file in `directory` is known to be able to read the model, which we have open. One whom no
+// list could name passes: the file system has none, or that user is not mapped here, or where the model was made.
 bool owner_may_read(int model, int file, int directory);
 // Whether the owner of a link in `directory` is known to have that right to `place`.
 bool owner_has(Right right, int place, int link, int directory);
