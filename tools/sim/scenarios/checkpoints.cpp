@@ -53,6 +53,18 @@ void log_on_full_disk(Plan& plan) {
   plan.script.insert(plan.script.end(), 1000, {.step = "commit.before_order", .fault = Fault::fill_disk});
 }
 
+// The same with more rows and many short pieces, whose roots open generations from the reserve in mid-sweep.
+void roots_on_full_disk(Plan& plan) {
+  log_on_full_disk(plan);
+  cast(plan, {1, 1, 600}, {{blind_write, 100}, {checkpoint, 1}});
+  plan.keys = 2000;
+  plan.value_bytes_max = 200;
+  plan.operations_max = 2;
+  plan.script.front().one_in = 100;
+  plan.unusual_one_in = 1;
+  plan.choices = {"sweep.small_piece"};
+}
+
 // One process sleeps as it grows the main file, while others grow it further and checkpoint.
 void late_growth(Plan& plan) {
   cast(plan, {3, 1, 100}, {{update, 4}, {checkpoint, 2}});
@@ -147,6 +159,7 @@ Scenarios checkpoints_scenarios() {
       {"checkpoints-on-full-disk", checkpoints_on_full_disk},
       {"sleeper-on-full-disk", sleeper_on_full_disk},
       {"log-on-full-disk", log_on_full_disk},
+      {"roots-on-full-disk", roots_on_full_disk},
       {"late-growth", late_growth},
       {"roots-in-full-log", roots_in_full_log},
       {"snapshots-on-full-disk", snapshots_on_full_disk},
