@@ -31,6 +31,10 @@ folder is refused, and the caller must give the real path.
 **Cost.** `Database::open` makes that walk too, and reads and commits make none. A copy takes about ten calls for each folder above it and its source. One that leaves a private folder needs a `chmod` before others
 can read it. That goes for a restore to a new name from a private folder of backups too. A teammate's link is refused if nothing shows that its owner is in the folder's group.
 
-**Left.** A stream or a dump goes where its caller sends it. Root's `put` still follows a link that a stranger has renamed, if its owner may write the database. The drop-in's `mdb_env_copy` follows links and ignores folders, as LMDB's does.
+That rule at first gave an empty entry to each user whom the source names and the folder does not, which overrode that user's group (`backup-is-closed-to-a-named-teammate`, from a tester). Such an entry is now dropped,
+unless it holds its user back (`Planted.ABackupThatLeavesATeamsDirectory...`).
+
+**Left.** Root follows a folder link in a user's own folder to a private file, and reads through a last one (`roots-drop-follows-a-folder-link-in-a-users-own-folder`). That is just how a deploy user's link leads to a service's database.
+A stream or a dump goes where its caller sends it. Root's `put` still follows a link that a stranger has renamed, if its owner may write the database. The drop-in's `mdb_env_copy` follows links and ignores folders, as LMDB's does.
 
 **Tests.** `Output.ACopyIsClosedToThose...`, `Output.ALinkShowsItsOwner...`, `Output.AProgramMakesNoBackup...`, `Output.AUsersLinkLeadsACommand...`, `Output.ALinkThatComesAfter...`, `Output.ASandboxWithOneUser...`.

@@ -29,11 +29,12 @@ Also `restore-gives-rows-to-a-stranger`, `restore-from-a-stream-is-world-readabl
 | script | cause | fix |
 |---|---|---|
 | `restore-keeps-a-planted-files-rights`, `plain-restore-fills-a-planted-standby` | The database's id, which every copy has, let a planted file keep its rights | Its owner must be known to be able to read every backup. Otherwise the restore is refused, since other rights would shut a real database's users out |
-| a file of root's that was renamed to the target | Only its owner was judged | Where others can write the directory, a file that is not that database keeps its rights only if it has no more readers than the backups |
 | a backup that a reader took | It is the reader's file, so root's restore gave the reader the database | It carries the attribute `user.wharf.reader.*`, and a restore from it stays the caller's |
 
 - **Cost:** about twelve calls for each backup. In a shared directory, another user's database cannot be restored over from a stream. The attribute guards against a mistake only: the reader can remove it,
   just as the reader can forge rows, and a stream has none.
 - **Still open** (`restore-keeps-a-moved-copys-rights`): an old copy of a rightful reader's that someone else has renamed to the target. It is just what a database is whose backups are more private than itself,
   so refusing it would refuse every team whose backups are taken under umask 077.
-- **Tests:** `Output.ARestoreFillsAUsersCopy...`, `Output.AFileThatOthersMayHaveMoved...`, `Planted.AReaderWhoTookABackup...`.
+- **Built and taken out:** in a shared directory, any other file kept its rights only if it had no more readers than the backups. That stopped a renamed file of root's. But a database with a damaged header is such a file too,
+  and its service or team was shut out in silence (`restore-takes-a-services-database-from-it` and `restore-of-a-damaged-database-takes-the-teams-write`, from a tester).
+- **Tests:** `Output.ARestoreFillsAUsersCopy...`, `Output.ADamagedDatabaseOfAShared...`, `Planted.AReaderWhoTookABackup...`.

@@ -528,6 +528,20 @@ TEST_F(Planted, AUserWhomAnEarlierBackupDeniesDoesNotReadARestoreByItsGroup) {
   as(bob, [&] { EXPECT_NE(access(target.c_str(), R_OK), 0); });
 }
 
+TEST_F(Planted, ABackupThatLeavesATeamsDirectoryIsOpenToANamedUserOnlyAsAMember) {
+  const TempDir elsewhere;
+  const std::string full = elsewhere.file("full");
+  give(elsewhere.path(), 0, 0, 0755);
+  give(dir_.path(), 0, team, 02770);
+  for (const auto& [user, rights] : {std::pair<uid_t, uint16_t>(bob, 6), {bob, 0}, {eve, 6}}) {
+    if (!list_too(path_, 6, {ACL_USER, rights, user})) GTEST_SKIP() << "this file system has no access lists";
+    back_up(full);
+    const bool may_read = user == bob && rights != 0;
+    as(user, [&] { EXPECT_EQ(access(full.c_str(), R_OK) == 0, may_read); });
+    fs::remove(full);
+  }
+}
+
 TEST_F(Planted, NoTeammateIsRefusedWhileRootTakesOverAGuestsFiles) {
   give(path_, alice, alice, 0600);
   if (!list_too(path_, 0, {ACL_GROUP, 6, team})) GTEST_SKIP() << "this file system has no access lists";

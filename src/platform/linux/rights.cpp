@@ -302,6 +302,17 @@ uint32_t current_umask() {
   return number_in_proc("/proc/thread-self/status", "\nUmask:", 8).value_or(0777);
 }
 
+// A named user may enter a directory by a group, and an entry with no rights would override that group. So the entry
+// goes, unless it holds that user back.
+void leave_to_groups(AccessList& list, const AccessList& directory) {
+  uint16_t widest = 0;
+  for (const auto& [who, rights] : list) widest |= who.first > ACL_USER ? rights : 0;
+  std::erase_if(list, [&](const auto& entry) {
+    return entry.first.first == ACL_USER && !directory.contains(entry.first) &&
+           least_rights(directory) == 0 && (widest & ~entry.second) == 0;
+  });
+}
+
 // The owner comes last, since root may lack the right to change the list of another's file.
 void take_rights(int model, const Rights& wanted, int file, uint32_t umask, std::span<const Rights> limits) {
   const auto list_of = [&](const Rights& copy) {
@@ -311,6 +322,7 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask, std:
     }
     for (const Rights& limit : limits) {
       AccessList most = list_for(limit, copy);
+      if (S_ISDIR(limit.mode)) leave_to_groups(list, most);
       for (const auto& [who, rights] : AccessList(most)) {
         if (!list.contains(who)) drop_entry(most, who);
       }

@@ -11,7 +11,7 @@ alice=61001 bob=61002 team=61000
 # as_user USER GROUP COMMAND...
 as_user() { setpriv --reuid "$1" --regid "$1" --groups "$2" env PATH=/usr/bin:/bin PYTHONPATH="$work/python" "${@:3}"; }
 as_user $bob $bob test -x "$work" || cannot "another user cannot enter $work"
-cp -r "$PYTHONPATH" python && cp "$wharf" . && chmod -R a+rX python wharf
+cp -r "$project/build/python" python && cp "$wharf" . && chmod -R a+rX python wharf
 mkdir -m 1777 tmp
 as_user $alice $team sh -c "./wharf put tmp/db t k old && chgrp $team tmp/db && chmod 660 tmp/db" && as_user $bob $team python3 -c '
 import os, sys, wharf

@@ -11,7 +11,7 @@ as_user() { setpriv --reuid "$1" --regid "$1" --groups 61000 env PATH=/usr/bin:/
 alice=61001 bob=61002
 as_user $bob test -x "$work" || cannot "another user cannot enter $work"
 mkdir -m 775 team && chgrp 61000 team
-cp -r "$PYTHONPATH" python && chmod -R a+rX python
+cp -r "$project/build/python" python && chmod -R a+rX python
 as_user $alice python3 -c '
 import os, shutil, sys, wharf
 db = wharf.open("team/hers")
