@@ -29,8 +29,8 @@ apply it. A salvage always grants no more than the log does. Side files name the
 **Cost.** Two calls where the owners are the same, and about twelve otherwise; the usual joiner makes none. If root gives away a crashed private database and not its log, it is refused until the log follows.
 
 The rule at first stopped honest crashes, as a tester (a model) showed: `rootless-containers-crash-is-not-recovered-outside` and `teammates-crash-is-not-recovered-without-access-lists`. So it does not apply where no list
-could name the owner: on a file system without lists, or if the owner is not mapped, here or where the log was made. A log says the last by the attribute `user.wharf.owner-unmapped`. There only the tag is asked, as before.
-An earlier release sets no such attribute, so its container's log is refused outside until a `chown`, and its session is not joined. Tests: `Planted.ALogFromANamespace...`, `Planted.WithNoAccessLists...`, `Planted.TheOwnerRecoversFromALog...`.
+could name the owner: on a file system without lists, to a log of root's or of the main file's group, or if the owner is not mapped, here or where the log was made. A log says the last by the attribute `user.wharf.owner-unmapped`. There only the tag is asked, as before.
+An earlier release sets no such attribute, so its container's log is refused outside until a `chown`, and its session is not joined (`older-rootless-container-shuts-out-root`, still open: by its rights that log is just a private one). Tests: `Planted.ALogFromANamespace...`, `Planted.WithNoAccessLists...`, `Planted.TheOwnerRecoversFromALog...`.
 
 **Still open** (`owners-own-copy-takes-the-log`). If the owner left a more open copy in a shared folder, another user can rename it beside her log. By their rights the two are just what a crashed
 database is after a `chmod`. Telling them apart needs a note on the log of which file it serves, which was not built.

@@ -225,7 +225,7 @@ TEST_F(Planted, TheOwnerRecoversFromALogThatOnlyHerGroupOpensToHer) {
   as(alice, [&] { commit(open()); });
 }
 
-TEST_F(Planted, WithNoAccessListsALogNeedNotNameTheOwner) {
+TEST_F(Planted, WithNoAccessListsOnlyRootsLogMayBeClosedToTheOwner) {
   const auto mount_own = [&] {
     if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
         mount("ramfs", dir_.path().c_str(), "ramfs", 0, nullptr) != 0)
@@ -236,6 +236,8 @@ TEST_F(Planted, WithNoAccessListsALogNeedNotNameTheOwner) {
     mount_own();
     crash_after(path_, tiny_options(), commit);
     give(path_, alice, alice, 0600);
+    give(log_, bob, bob, 01600);
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "another copy"));
     give(log_, 0, 0, 01600);
     EXPECT_NO_THROW(open());
   });

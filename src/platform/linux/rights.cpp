@@ -383,8 +383,11 @@ bool grants_no_more(int model, int file) {
 bool owner_may_read(int model, int file, int directory) {
   const Rights wanted = rights_of(model), own = certain_rights_of(file);
   if (own.uid == geteuid() || lets_owner_read(wanted, own, directory)) return true;
-  return own.uid == no_id || has_note(wanted, owner_unmapped) ||
-         (read_list(file, {}) < 0 && errno == ENOTSUP);
+  if (own.uid == no_id || has_note(wanted, owner_unmapped)) return true;
+  // With no lists a teammate can grant only the group, and a root that may not give files away grants nothing.
+  const bool has_its_group = wanted.gid == own.gid && (wanted.list.at(the_group) & ACL_READ) != 0;
+  const bool is_roots_side_file = wanted.uid == 0 && (wanted.mode & S_ISVTX) != 0;
+  return (has_its_group || is_roots_side_file) && read_list(file, {}) < 0 && errno == ENOTSUP;
 }
 
 bool owner_has(Right right, int place, int link, int directory) {
