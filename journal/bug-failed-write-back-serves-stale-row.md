@@ -36,3 +36,16 @@ took 146 to 263 µs in place of 5 to 6, and 5 to 7 ms at p99 (three runs each). 
 that member fails at its next check.
 
 **Tests.** `FailedWriteBack.EndsTheVeryNextSnapshotOrReadOfAPage` and `OfTheIndexAloneIsFoundByANewcomer`. The first replaces `SoundSharedMemory.ReadsAskTheKernelAboutItOnceATickAtMost`, which demanded the window.
+
+## A copy put back behind a reader's `wait`
+
+**Found by** a tester, which is a model. A deferred commit began a generation, a read-only handle confirmed its ticket, and an earlier `-shm` was put back. An idle handle read the old row, and the writer's close spun for ever.
+Once, the commit was gone after reopening. Twice, a copy that was put back in the middle of a call aborted the process.
+
+| cause | fix | test |
+|---|---|---|
+| Only the header's note shows a new generation, and only handles that write made it before they confirmed | any handle does, at the cost of one write for each generation | `JustPutBack.HidesNoCommitThatAReadOnlyHandleHasConfirmed` |
+| A wait for a position past the head kept flushing nothing | it ends the session | `PagerTest.AWaitForAPositionPastTheHeadEndsTheSession` |
+| A broken invariant of the shared state was taken for our own bug, if the salt was right | it ends the session, but in the simulator | `PagerTest.SoDoesAHorizonThatHasGoneBack` |
+
+A deferred commit that begins a generation, and that a reader has seen but nobody has confirmed, is still noted only within two seconds.

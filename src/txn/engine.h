@@ -36,7 +36,10 @@ class Engine {
   LogPosition last_unconfirmed() {
     return last_deferred() > confirmed_.load() ? last_deferred() : no_position;
   }
-  void note_confirmed(LogPosition ticket) { confirmed_.raise(ticket); }
+  void note_confirmed(LogPosition ticket) {
+    pager_.before_confirming();
+    confirmed_.raise(ticket);
+  }
   // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
   void await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline);
   void await_read_durable(Lane& lane, LogPosition position) {

@@ -302,6 +302,24 @@ TEST_P(JustPutBack, AnOpenSnapshotGivesNoOlderRow) {
               FailsWith(Errc::io, "can no longer be trusted"));
 }
 
+TEST_P(JustPutBack, HidesNoCommitThatAReadOnlyHandleHasConfirmed) {
+  Database idle = Database::open(path_, options_);
+  Database reader = Database::open(path_, {.read_only = true});
+  Database writer = Database::open(path_);
+  put_rows(writer, "t", rows_);
+  const Table table = writer.table("t");
+  std::string older;
+  for (uint64_t round = 1, generation = 0;
+       generation == 0 || (GetParam() && writer.stats().generation == generation); ++round) {
+    generation = writer.stats().generation;
+    older = read_file(shared_);
+    reader.wait(writer.update_deferred(
+        [&](Transaction& change) { put_all(change, table, numbered_rows(20, 1000, round)); }));
+  }
+  overwrite(shared_, 0, older);
+  EXPECT_THAT([&] { return idle.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
+}
+
 INSTANTIATE_TEST_SUITE_P(InANewGeneration, JustPutBack, testing::Bool());
 
 // The copy is put back after the commit has looked for one.

@@ -238,6 +238,19 @@ TEST_F(PagerTest, ALaneWhoseSlotWasTakenStoresNothingMoreInIt) {
   EXPECT_EQ(slot.snapshot.load(), position);
 }
 
+// Only an older copy of the shared state gives these.
+TEST_F(PagerTest, AWaitForAPositionPastTheHeadEndsTheSession) {
+  Pager pager(path_, tiny_options());
+  const OwnSlot slot(pager.log().region());
+  const Deadline limit(5 * platform::second);
+  EXPECT_EQ(error_of([&] { Flusher(pager.log(), slot).await(pager.ordered() + 8, limit); }), Errc::io);
+}
+
+TEST_F(PagerTest, SoDoesAHorizonThatHasGoneBack) {
+  Pager pager(path_, tiny_options());
+  EXPECT_EQ(error_of([&] { pager.log().reset().note_durable(last_position); }), Errc::io);
+}
+
 TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItReads) {
   ASSERT_TRUE(test::Child([&] {
                 Pager pager(path_, tiny_options());
