@@ -45,7 +45,9 @@ Once, the commit was gone after reopening. Twice, a copy that was put back in th
 | cause | fix | test |
 |---|---|---|
 | Only the header's note shows a new generation, and only handles that write made it before they confirmed | any handle does, at the cost of one write for each generation | `JustPutBack.HidesNoCommitThatAReadOnlyHandleHasConfirmed` |
+| A background thread opened a generation on the older state, which took *durable* past the note, and recovery past the commits | a flusher writes no opening whose previous end has a record, at one more read for each generation | `PagerTest.SoDoesANewGenerationThatWouldPassOverCommits` |
 | A wait for a position past the head kept flushing nothing | it ends the session | `PagerTest.AWaitForAPositionPastTheHeadEndsTheSession` |
 | A broken invariant of the shared state was taken for our own bug, if the salt was right | it ends the session, but in the simulator | `PagerTest.SoDoesAHorizonThatHasGoneBack` |
 
+The tester's fuzzer lost a confirmed commit in 7 of 1,057 tries before the second fix, and in none of 1,162 after it. In 3 of those the database was then refused as newer than its log, which was not traced: the copy had gone in while a checkpoint was at work.
 A deferred commit that begins a generation, and that a reader has seen but nobody has confirmed, is still noted only within two seconds.

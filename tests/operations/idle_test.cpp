@@ -308,14 +308,11 @@ TEST_P(JustPutBack, HidesNoCommitThatAReadOnlyHandleHasConfirmed) {
   Database writer = Database::open(path_);
   put_rows(writer, "t", rows_);
   const Table table = writer.table("t");
-  std::string older;
-  for (uint64_t round = 1, generation = 0;
-       generation == 0 || (GetParam() && writer.stats().generation == generation); ++round) {
-    generation = writer.stats().generation;
-    older = read_file(shared_);
-    reader.wait(writer.update_deferred(
-        [&](Transaction& change) { put_all(change, table, numbered_rows(20, 1000, round)); }));
-  }
+  const std::string older = read_file(shared_);
+  if (GetParam()) instrumented::always_choose("log.early_generation");
+  const Ticket ticket = writer.update_deferred([&](Transaction& change) { change.put(table, "key", "new"); });
+  instrumented::always_choose(nullptr);
+  reader.wait(ticket);
   overwrite(shared_, 0, older);
   EXPECT_THAT([&] { return idle.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
 }
