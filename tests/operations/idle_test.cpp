@@ -308,11 +308,16 @@ TEST_P(JustPutBack, HidesNoCommitThatAReadOnlyHandleHasConfirmed) {
   Database writer = Database::open(path_);
   put_rows(writer, "t", rows_);
   const Table table = writer.table("t");
-  const std::string older = read_file(shared_);
-  if (GetParam()) instrumented::always_choose("log.early_generation");
-  const Ticket ticket = writer.update_deferred([&](Transaction& change) { change.put(table, "key", "new"); });
-  instrumented::always_choose(nullptr);
-  reader.wait(ticket);
+  std::string older;
+  for (uint64_t round = 1;; ++round) {
+    const LogPosition before{writer.stats().durable};
+    older = read_file(shared_);
+    const LogPosition after{reader.wait(writer.update_deferred(
+        [&](Transaction& change) { put_all(change, table, numbered_rows(3, 1000, round)); }))};
+    // A checkpoint may begin a generation too, wherever the last has got to.
+    const bool was_full = offset_of(before) > options_.geometry.segment_bytes - (8 << 10);
+    if (!GetParam() || (was_full && generation_of(after) != generation_of(before))) break;
+  }
   overwrite(shared_, 0, older);
   EXPECT_THAT([&] { return idle.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
 }
