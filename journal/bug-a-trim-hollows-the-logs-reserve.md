@@ -12,3 +12,5 @@ A process that dies between the note and that call, after such a trim, still lea
 The main file's allocations already go by such a count (`may_be_undone`).
 
 **Test.** `SmallDisk.HasTheLogsReserveThoughATrimOvertakesItsAllocation`. The test that showed it is unchanged.
+
+What is left has no script, and is marked † in the README. It needs one thread held between two instructions while another trims, and then a kill between two more. The race alone showed in 3 of 10,000 starved runs, and no program of the release can aim at it.

@@ -29,3 +29,5 @@ But only a check of the whole database finds leaks. Beside a table of 2 GB, with
 Held to its timeout, it would leave the rows in any large database. So would a kill during the check.
 
 **Not built.** A garbage entry that 0.2.0 cannot read would make its `backup` and `compact` fail, which the script allows. That is the stop that this page's fix removed, and 0.2.0's cleanup would fail at it for good.
+
+The catalogue's case is `admitted/damaged-catalogue-stops-every-table`. No fix was built: every table is found through the catalogue, and the format holds one copy of it.

@@ -14,3 +14,5 @@ The second copy confirmed its ticket, though it lacked that row.
 **Left.** A standby that 0.1.0 restored keeps its floor for a ticket, since a write would end it as a standby.
 
 **Tests.** `History.NorOfWhatATransactionThatWroteNothingReadInAnotherCopy` and `Upgrade.AnotherCopyDoesNotConfirmATransactionThatWroteNothing`.
+
+The standby's case is `upgrade/old-standbys-share-an-empty-ticket`. No other fix was built for it.

@@ -19,3 +19,5 @@ The README admitted it, and a fixer, which is a model, reproduced it: an increme
 - **Fix:** it reads the stamps of the pages in use that it has freed or changed, and asks for the changes since the lowest. A tree's id would not do: the free list's pages may be older. That increment has 5 MB.
 - **Cost:** such a backup reads those trees, with their large values, once more. It does not do so for a dropped table's or a merged layer's, which are as old as the table.
 - **Tests:** `Backup.NorDoesALargeTransaction*`, and the planted bug `increment_builds_on_private_pages`.
+
+**Script** of what is open: `operator/increment-after-a-killed-drop-stores-everything`.

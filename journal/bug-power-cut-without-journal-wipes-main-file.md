@@ -20,3 +20,5 @@ So SQLite was run under the same cuts: a new database each time, four writers of
 In that one, the log was gone after `e2fsck`, 61 commits in, and the open was refused. Three of SQLite's opened with commits missing.
 
 **Tests.** `Growth.IsSyncedBeforeTheCommitThatNeedsItIsOrdered` and `Growth.IsSyncedBeforeACheckpointRests`.
+
+That one cut has no script, and is marked † in the README: it takes hundreds of cuts to show once.

@@ -14,3 +14,5 @@ one file at once, which loses commits, where the bug costs a reload.
 
 **Opening late would also break a promise.** A process may give up its rights after it has opened, and still checkpoints and closes the file. So does a read-only handle that is left last.
 Only a description that can write keeps that right. Of the three access modes that can be used without writing, just `O_RDWR` allowed an exclusive lock, and just its close raised the event.
+
+**Script** of what is open: `everyday/read-looks-like-a-write`.

@@ -11,3 +11,5 @@
 **Left.** The script, which failed within 3 rounds, still failed in round 18 of its one run with the fix, so it stays on the list. That may be the kernel's kind, met by a commit whose flush succeeded but whose writer was not told. It was not traced.
 
 **Test.** `FlushInDoubt.*`.
+
+**Script** of what is open: `core/read-only-disk-shows-a-commit-that-vanishes`.

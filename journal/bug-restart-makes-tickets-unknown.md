@@ -17,3 +17,5 @@ A false suspicion now costs one of the list's places and no answer, whatever rai
 - A run is listed by the session that ends it. An older release lists none, nor does an opener that lifts a closed file's floor after a process died inside its first commit.
 
 **Test.** `History.TicketsOutliveWhatOnlyLooksLikeACopyAndAnyCrashThatKeptThem`, and the simulator's `confirm_forgotten_ticket`. Both scripts passed before they were removed.
+
+**Scripts** of what is open: `upgrade/older-release-makes-tickets-unknown` and `operator/many-restarts-make-tickets-unknown`.

@@ -13,3 +13,8 @@ It costs nothing unless a read fails.
 
 **Found by** the next tester, which is a model too. Beside a log that was cut short, or was another database's, salvage listed no loss, and gave 79 of 200 rows, or the other's rows.
 Format 1 keeps its database's id and its log's end only in the header, so nothing is left to tell by. Salvage now says so, and lists every table, also where the log was right (`Format1.WithNoHeaderNothingVouchesForALogThatSalvageFollows`).
+
+**Still open,** both found by a tester (a model). No fix was tried for either, for lack of time.
+
+- `upgrade/cut-format-1-log-loses-commits-in-silence`: with a sound header, no `-shm` and a log that is cut short, salvage and a read-only handle give the earlier rows and report nothing. That format may hold nothing to tell by.
+- `upgrade/salvage-of-a-young-format-1-file-finds-no-page`: the trial of page sizes in `RawPages::open` looks only for `-wal`, and not for the log of format 1.

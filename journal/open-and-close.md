@@ -124,3 +124,5 @@ holds a stale page beside a header and page 1 that are current:
 One more is detectable only by reading the whole file at every recovery, which would take reopening 40 GB from 0.3 s to half a minute: a torn
 copy written in place over the main file, log and `-shm` of a *crashed* database. Such files change all the time, so their times prove nothing.
 All five need references that carry their target's checksum, which is a new format.
+
+A torn copy of a file of format 1 can still pass the upgrade (`upgrade/torn-format-1-copy-passes-the-upgrade`). That format has [kinds of torn copy that nothing can detect](checkpoints-out-of-place.md).
