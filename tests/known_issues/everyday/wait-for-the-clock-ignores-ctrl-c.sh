@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Just after a recovery, a deferred commit waits for the clock. A signal whose handler raises comes 50 ms into the call.
-# Right: the call ends within 0.2 s of that, in each of ten rounds. CONTROL=1 closes the database in place of the crash.
+# Right: the call ends within 0.2 s of that, in each of 100 rounds. CONTROL=1 closes the database in place of the crash.
 source "$(dirname "$0")/../lib.sh"
 worst=0
-for _ in {1..10}; do
+for round in {1..100}; do
+  sleep "0.$((round % 10))" # so that the recoveries do not keep step with the clock
   rm -f db*
   python3 -c '
 import os, wharf
@@ -26,6 +27,7 @@ except KeyboardInterrupt:
     print(round((time.time() - began - 0.05) * 1000), flush=True)
 os._exit(0)') || cannot "the program failed"
   ((late > worst)) && worst=$late
+  ((worst > 200)) && break
 done
 ((worst <= 200)) && right "the handler ran at most $worst ms late"
 wrong "the handler ran $worst ms late"
