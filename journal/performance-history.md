@@ -434,3 +434,36 @@ On 2 GB, in turn, each on a fresh load:
 
 **What the gains cost, against the switch.** With 48 saturated, a commit takes 4% to 12% more CPU, or 29% in the run with the most steal. At 25,000/s it writes about 5% more to the device.
 A load takes 7% longer. On 8 cores p50 was a sixth higher, in one run each. The ranges of the lone writer, the readers, the scans and open-commit-close overlap, though the last has a median 0.8 ms higher.
+
+## What the fixes of 0.2.1 to 0.2.3 cost
+
+Commit 386f9cf (0.2.0) and commit 8118018 ran in turn, three times each, on a 32-core guest with nothing else running. Each run had a new file. These are short bursts.
+
+| `wharf-bench` | 0.2.0 | 0.2.1 |
+|---|---|---|
+| `gateway --gb 1 --rate 25000 --faults --seconds 12`, p99 | 1.10, 1.15, 1.29 | 1.10, 1.21, 1.18 |
+| the same, p99.9 | 4.5, 3.3, 5.8 | 6.4, 4.5, 4.5 |
+| `gateway --gb 1 --seconds 6`, thousands of commits/s | 99, 99, 80 | 96, 97, 92 |
+| the same, CPU a commit in µs | 127, 128, 155 | 140, 140, 146 |
+| `reads --gb 1 --seconds 3`, thousands of gets/s | 667, 640, 675 | 448, 422, 439 |
+| `load --gb 0.1 --random`, thousands of rows/s | 113, 107, 103 | 94, 97, 96 |
+
+At commit 3bb7f64, gets that are all cached take 2.2 times as long as in 0.2.0, and joining an idle database takes about 0.25 ms for each MB of its log.
+
+The fixes of 0.2.2 were timed in the same way, commit 423fec9 in turn with 0.2.1:
+
+| `wharf-bench` | 0.2.1 | 0.2.2 |
+|---|---|---|
+| `gateway --gb 1 --seconds 6`, thousands of commits/s | 97, 96, 98 | 91, 84, 84 |
+| the same, p99 | 1.16, 1.18, 1.15 | 1.38, 1.57, 1.56 |
+| `reads --gb 1 --seconds 3`, thousands of gets/s | 453, 452, 436 | 437, 460, 433 |
+
+So were those of 0.2.3, commit ed2c195 in turn with 0.2.2. Each get there has a snapshot of its own, which now unblocks `SIGBUS` at both ends.
+
+| `wharf-bench` | 0.2.2 | 0.2.3 |
+|---|---|---|
+| `gateway --gb 1 --seconds 6`, thousands of commits/s | 73, 90, 83 | 83, 95, 90 |
+| the same, p99 | 2.03, 1.39, 1.64 | 1.69, 1.15, 1.34 |
+| `reads --gb 1 --seconds 3`, thousands of gets/s | 424, 405, 390 | 294, 298, 311 |
+
+The trailer of 0.2.4 alone, commit 478773f in turn with 8dc70d3: `gateway --gb 1 --seconds 6` made 52, 60 and 47 thousand commits/s against 97, 92 and 94. At 25,000/s with faults, p99 was 2.5, 2.8 and 3.3 ms against 1.25, 1.20 and 1.18.
