@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
-#include "format1/header.h"
+#include "legacy/format1/header.h"
 #include "platform/process.h"
 
 namespace wharf {

@@ -12,7 +12,7 @@
 #include "files/file_match.h"
 #include "files/pending_file.h"
 #include "files/side_files.h"
-#include "format1/header.h"
+#include "legacy/format1/header.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/fork_guard.h"

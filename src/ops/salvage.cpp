@@ -13,7 +13,7 @@
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "files/side_files.h"
-#include "format1/older_release.h"
+#include "legacy/format1/older_release.h"
 #include "ops/fork_guard.h"
 #include "ops/live_pages.h"
 #include "ops/raw_pages.h"

@@ -1,4 +1,4 @@
-#include "format1/header.h"
+#include "legacy/format1/header.h"
 
 #include <vector>
 

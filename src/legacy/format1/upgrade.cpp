@@ -1,12 +1,12 @@
-#include "format1/upgrade.h"
+#include "legacy/format1/upgrade.h"
 
 #include "base/hooks.h"
 #include "checkpoint/room.h"
 #include "files/file_header.h"
 #include "files/file_set.h"
 #include "files/pending_file.h"
-#include "format1/older_release.h"
-#include "format1/source.h"
+#include "legacy/format1/older_release.h"
+#include "legacy/format1/source.h"
 #include "store/whole_file.h"
 #include "tree/page_use.h"
 

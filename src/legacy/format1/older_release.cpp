@@ -1,4 +1,4 @@
-#include "format1/older_release.h"
+#include "legacy/format1/older_release.h"
 
 #include "base/buffer.h"
 #include "base/hooks.h"

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/plain_reader.h"
-#include "format1/log.h"
+#include "legacy/format1/log.h"
 #include "wharf/error.h"
 
 namespace wharf::format1 {

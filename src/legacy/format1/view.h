@@ -6,8 +6,8 @@
 
 #include <memory>
 
-#include "format1/older_release.h"
-#include "format1/source.h"
+#include "legacy/format1/older_release.h"
+#include "legacy/format1/source.h"
 #include "shared/deadline.h"
 
 namespace wharf::format1 {

@@ -7,7 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/page.h"
-#include "format1/header.h"
+#include "legacy/format1/header.h"
 #include "shared/generation.h"
 
 namespace wharf::format1 {

@@ -1,4 +1,4 @@
-#include "format1/log.h"
+#include "legacy/format1/log.h"
 
 #include <numeric>
 

@@ -1,4 +1,4 @@
-#include "format1/view.h"
+#include "legacy/format1/view.h"
 
 #include "base/hooks.h"
 #include "files/file_header.h"

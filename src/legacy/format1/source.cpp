@@ -1,4 +1,4 @@
-#include "format1/source.h"
+#include "legacy/format1/source.h"
 
 #include "base/fail.h"
 #include "base/page_image.h"

@@ -1,0 +1,54 @@
+// The shared state of src/checkpoint. See shared/layout.h.
+#pragma once
+
+#include "shared/state/words.h"
+
+namespace wharf {
+
+// checkpoint/room.h. Each only grows, but for a compaction. A death between two of them leaves too much asked
+// for, or costs a second call.
+struct RoomState {
+  Atomic<uint32_t> pages_wanted;   // above every page that a commit has set out to create
+  Atomic<uint32_t> groups_wanted;  // at least as many as then have pages
+  Atomic<uint32_t> pages_covered;  // those two, once room was allocated for them
+  Atomic<uint32_t> groups_covered;
+  Atomic<uint32_t> end;          // above every block that a piece has set out to take
+  Atomic<uint32_t> full_images;  // of a durable root
+  Atomic<uint64_t> blocks_allocated;
+  // Hints.
+  Counter blocks_at_start;  // what the file had and needed when the session began
+  Counter growth_wanted;
+  Counter growth_is_slow;  // the sync after the last allocation was
+};
+
+// checkpoint/.
+struct SweepState {
+  Atomic<uint64_t> fence;       // raised by whoever takes the checkpoint turn; see checkpoint/fence.h
+  Atomic<LogPosition> awaited;  // someone wants the horizon there. If it dies, one sweep hurries for nothing
+  // From holders who were displaced: the serial of the root that they built on times 8, plus the doublings of patience
+  // to ask for until there is another.
+  Atomic<uint64_t> setbacks;
+  Atomic<uint64_t> queued_in;  // a hint: the last period of the clock in which someone set out to take over
+  Atomic<uint64_t> thread_started_in;  // likewise, in which a committer started a thread for a sweep
+  Counter window_max;  // a hint: lowered by whoever finds the disk full, and raised by sweeps. 0 for none
+  // Hints, from the holder of the fence.
+  Counter swept;
+  Counter kept_bytes;
+};
+
+// checkpoint/.
+struct alignas(128) CheckpointState {
+  AtomicPair<> turn_sighted;
+  LeaseWord turn;
+  SweepState sweep;
+  RoomState room;
+  Counter
+      purge_mark;  // a hint, from the holder of the fence; see checkpoint/retention.h. Wharf 0.2.0 leaves it alone
+  // Likewise these. The first is a count of its changes, and the blocks that are doubtful; see checkpoint/room.h. A
+  // compaction sets it, and anyone clears it.
+  AtomicPair<> doubt;
+  Counter shortening_wanted;  // a hint, from a compaction to the last closer
+};
+static_assert(sizeof(CheckpointState) == 256);
+
+}  // namespace wharf

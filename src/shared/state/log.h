@@ -1,0 +1,41 @@
+// The shared state of the log's records and resets. See shared/layout.h.
+#pragma once
+
+#include "shared/state/words.h"
+
+namespace wharf {
+
+// log/appender.h.
+struct alignas(128) LogState {
+  // The end of the log, which names its generation. Anyone orders a record by the compare-and-swap that moves
+  // it. The value's low half is where the last record is staged; its high half is bumped to make every
+  // committer that read the head before fail.
+  AtomicPair<LogPosition> head;
+  // Every record before this is in the index. Only the last record can be missing from it, and whoever
+  // builds on that record or flushes it installs it first.
+  Atomic<LogPosition> indexed;
+  Counter records;  // ordered so far, roughly: each orderer adds its own, unless it dies first
+  // No ordered record has a later time. Whoever stages a record raises it first, so a death leaves it ahead.
+  Atomic<uint64_t> time;
+  Atomic<uint64_t> recovered_salt;  // of the last generation that recovery adopted, or 0
+};
+
+// log/root_ref.h. Raised in this order by whoever installs the root's record; if it stops, the next one does.
+struct RootState {
+  std::array<AtomicPair<>, 2> checksums;  // by the parity of the serial, which is the key
+  Atomic<LogPosition> logged_to;          // the end of that record
+  AtomicPair<> newest;                    // the serial, and the blocks
+};
+
+// log/reset.h, which names the stage that raises each.
+struct alignas(128) ResetState {
+  Atomic<LogPosition> horizon;
+  Atomic<LogPosition> target;  // no page in the main file is newer, and no new snapshot starts below it
+  Atomic<Generation> reusable_below;
+  RootState root;
+  // The log may be damaged in this generation or an earlier one; see log/damage.h. Anyone raises it. Wharf 0.2.0
+  // neither raises nor heeds it.
+  Atomic<Generation> damaged;
+};
+
+}  // namespace wharf

@@ -1,0 +1,23 @@
+// The shared state of the main file's marks. See shared/layout.h.
+#pragma once
+
+#include "shared/state/words.h"
+
+namespace wharf {
+
+// files/marks.h.
+struct alignas(128) MarkState {
+  Atomic<uint64_t> closing;  // the number of the newest closed mark, which may be yet to be written
+  // The newest of those that a durable in-use mark overrides. If its writer stops, another writes it too.
+  Atomic<uint64_t> reopened;
+  LeaseWord turn;  // to write that mark
+  // Raised before that generation is noted in the header. A death leaves the note behind by one. A recovery raises it
+  // to an end that may be noted.
+  Atomic<Generation> noted_generation;
+  // The last period of the clock in which the files' rights were found right. A death leaves their times a period old.
+  Atomic<uint64_t> tended_in;
+  // Raised once a note of the log that goes so far has been synced. A death costs a second sync.
+  Atomic<LogPosition> note_synced;
+};
+
+}  // namespace wharf
