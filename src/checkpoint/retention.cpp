@@ -10,8 +10,8 @@ namespace {
 // The purge mark is the least that the versions have taken since the last purge began.
 constexpr uint64_t purging_expired = UINT64_MAX;  // instead, during a purge for which snapshots have expired
 // Shares of the cap.
-constexpr uint64_t margin_share = 8;   // for what is added before a purge has freed anything
-constexpr uint64_t growth_share = 16;  // between purges, which are dear
+constexpr uint64_t margin_share = 8;        // for what is added before a purge has freed anything
+constexpr uint64_t kept_growth_share = 16;  // between purges, which are dear
 
 void begin_purge(Root& root) {
   root.purging = root.cursor == 0 ? 1 : 2;
@@ -43,7 +43,7 @@ bool expire_snapshots(const Log& log, Root& root, uint64_t& purge_mark, const Sn
 
   const uint64_t after_piece = kept_bytes + std::min(piece_bytes, log.distance(root.horizon, root.target));
   const bool can_wait = kept_bytes <= cap && after_piece - cap / margin_share <= cap;
-  if (root.purging == 0 && can_wait && kept_bytes - purge_mark > cap / growth_share) {
+  if (root.purging == 0 && can_wait && kept_bytes - purge_mark > cap / kept_growth_share) {
     reached("sweep.purges_first");
     begin_purge(root);
     purge_mark = kept_bytes;

@@ -14,7 +14,7 @@ using platform::microsecond;
 using platform::millisecond;
 using platform::Nanos;
 
-constexpr Nanos spin_max = 30 * microsecond;
+constexpr Nanos gate_spin_max = 30 * microsecond;
 constexpr Nanos probe_interval = 10 * millisecond;
 constexpr Nanos heir_after = 2 * millisecond;
 constexpr Nanos heir_patience = 500 * microsecond;
@@ -105,7 +105,7 @@ void ExclusiveGate::wait_until_open(const Deadline& deadline) {
     if (now - waiting_since_ > heir_after) become_heir();
     return 0;  // a new holder is no progress for us
   };
-  wait_behind(look, spin_max, [&] { sleep_while_held(holder, deadline); });
+  wait_behind(look, gate_spin_max, [&] { sleep_while_held(holder, deadline); });
 }
 
 void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) {

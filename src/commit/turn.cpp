@@ -9,7 +9,7 @@ namespace wharf {
 
 // On a busy machine a yield can cost milliseconds, so a waiter spins as long as commits keep coming. If none has
 // for this long, the holder's is a large one, and a crowd of spinners would take its processor.
-constexpr platform::Nanos spin_max = 2 * Turn::patience;
+constexpr platform::Nanos turn_spin_max = 2 * Turn::patience;
 // Anyone may have to wait this long in a crowd, so no timeout cuts it short.
 constexpr platform::Nanos wait_min = 2 * platform::millisecond;
 
@@ -38,7 +38,7 @@ bool Turn::take_asking(uint32_t doublings, const Deadline& deadline, LogPosition
       deadline.check(region_.path(), what);
     return number_of(indexed);
   };
-  wait_behind(look, spin_max, platform::yield);
+  wait_behind(look, turn_spin_max, platform::yield);
   return held();
 }
 

@@ -12,7 +12,7 @@ namespace wharf::ops {
 namespace {
 
 constexpr int sweeps_max = 16;
-constexpr uint32_t nodes_per_snapshot = 64;
+constexpr uint32_t nodes_scrubbed_per_snapshot = 64;
 constexpr size_t paths_per_commit = 8;  // other committers wait while a commit is built
 
 // Adds the path's nodes to `cleared`.
@@ -123,7 +123,7 @@ void Scrubber::survey(const tree::Node& node, const std::string& lower_bound, St
   for (uint32_t index = first; index <= node.count() && !stretch.end; ++index) {
     if (node.level() == 1 && stretch.leaves == Leaves::pending && !is_pending(node.child(index))) continue;
     const std::string bound = index == 0 ? lower_bound : node.key(index - 1);
-    if (stretch.nodes_read >= nodes_per_snapshot && bound > stretch.begin) {
+    if (stretch.nodes_read >= nodes_scrubbed_per_snapshot && bound > stretch.begin) {
       stretch.end = bound;
     } else if (!omissions_.spare(
                    [&] { survey(tree::read_child(lane_, node, index).node, bound, stretch); })) {

@@ -9,7 +9,7 @@
 namespace wharf::ops {
 namespace {
 
-constexpr uint32_t read_ahead_pages = 256;
+constexpr uint32_t walk_ahead_pages = 256;
 
 // Nodes come in the order of their keys, and a parent before its children. So one gap serves for neighbours.
 void note_stale(Gap place, std::vector<Gap>& gaps) {
@@ -26,7 +26,7 @@ void note_stale(Gap place, std::vector<Gap>& gaps) {
 
 std::optional<TolerantWalk::SoundNode> TolerantWalk::read_sound(PageId id, const Range& keys) {
   if (id >= taken_.size() || (stale_above_ ? taken_ : owned_)[id]) return std::nullopt;
-  if (id % read_ahead_pages == 0) pages_.prefetch(id, 2 * read_ahead_pages);
+  if (id % walk_ahead_pages == 0) pages_.prefetch(id, 2 * walk_ahead_pages);
   SoundNode sound;
   const bool is_sound = undamaged([&] {
     sound = {tree::read_node(pages_, id)};

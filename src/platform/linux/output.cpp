@@ -21,7 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t links_max = 40;
+constexpr size_t judged_links_max = 40;
 
 struct statx owner_and_mode(int directory, const char* name, const std::string& path) {
   struct statx status {};
@@ -180,7 +180,7 @@ class Walk {
     links_.push_back({owner, is_last, may_be_planted, entry, directory_});
     std::string text(PATH_MAX, 0);
     const ssize_t size = readlinkat(entry->descriptor(), "", text.data(), text.size());
-    if (size < 0 || links_.size() > links_max) fail_with(size < 0 ? errno : ELOOP, path_, "resolve");
+    if (size < 0 || links_.size() > judged_links_max) fail_with(size < 0 ? errno : ELOOP, path_, "resolve");
     return text.substr(0, size);
   }
 

@@ -39,7 +39,7 @@ std::atomic<uint64_t>& word_cleared_by_fork() {
   }();
   return *word;
 }
-[[maybe_unused]] const uint64_t set_up_before_any_fork = fork_count();
+[[maybe_unused]] const uint64_t counted_before_any_fork = fork_count();
 
 }  // namespace
 
