@@ -67,7 +67,7 @@ void ScratchFolder::mark() const {
 ScratchFolder::~ScratchFolder() {
   if (is_removed_) return;
   std::error_code ignored;
-  if (!is_shared_ || !fs::exists(path_ + "/data.mdb-wal", ignored)) fs::remove_all(path_, ignored);
+  if (!is_shared_ || !fs::exists(path_ + "/data.mdb-commits", ignored)) fs::remove_all(path_, ignored);
 }
 
 }  // namespace wharf::lmdb

@@ -75,7 +75,7 @@ void report(const std::string& path, const Pager::CloseFailure& failure) {
     const bool ran_out_of_time =
         ours->code() == Errc::interrupted || dynamic_cast<const TimedOut*>(ours) != nullptr;
     fail(ours->code(), path, "was closed, but still needs its log; keep ", path,
-         "-wal with it until it has been opened and closed again (",
+         "-commits with it until it has been opened and closed again (",
          ran_out_of_time ? "the last checkpoint timed out or was interrupted" : error.what(), ")");
   }
 }
@@ -151,7 +151,7 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
   const bool has_deferred =
       std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_unconfirmed() != no_position; });
   try {
-    const platform::Path log = platform::sibling_path(platform::resolve_path(home_.path), "-wal");
+    const platform::Path log = platform::sibling_path(platform::resolve_path(home_.path), "-commits");
     if (is_unused && !has_deferred && !platform::File::open(log, platform::Access::read)) return {};
     Pager& pager = engine()->pager();
     for (txn::Engine* left : ended) await_death(pager, left->pager().incarnation());

@@ -363,7 +363,7 @@ class Salvage {
 };
 
 void check_absent(const platform::Path& path) {
-  for (const char* suffix : {"", "-wal"}) {
+  for (const char* suffix : {"", "-commits"}) {
     if (!File::open(path + suffix, Access::read)) continue;
     fail(Errc::invalid_argument, path + suffix, "exists already; salvage to a new name");
   }

@@ -51,7 +51,7 @@ TEST_F(Handles, AnInheritedSnapshotDoesNotKeepAChildsHandleOpen) {
   database.close();
   child.resume();
   ASSERT_TRUE(child.succeeds());
-  EXPECT_FALSE(std::filesystem::exists(dir_.file() + "-wal"));
+  EXPECT_FALSE(std::filesystem::exists(dir_.file() + "-commits"));
 }
 
 TEST_F(Handles, ATableThatADeferredCommitDroppedIsMadeAnew) {

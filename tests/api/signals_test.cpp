@@ -28,7 +28,7 @@ TEST_F(Signals, AHandleReadsTheLogAgainAfterABusError) {
   instrumented::always_choose("log.map");
   put("key", "value");
   Database reader = Database::open(path(), {.read_only = true});
-  const std::string log_path = path() + "-wal";
+  const std::string log_path = path() + "-commits";
   std::ifstream original(log_path);
   const std::string log(std::istreambuf_iterator<char>(original), {});
   std::filesystem::resize_file(log_path, 0);

@@ -36,7 +36,7 @@ TEST_F(DropInEndings, ACloseEndsAReaderAndLeavesNoLog) {
   store("k", "v");
   MDB_txn* reader = begin(MDB_RDONLY);
   mdb_env_close(std::exchange(env, nullptr));
-  EXPECT_FALSE(fs::exists(folder.file("data.mdb-wal")));
+  EXPECT_FALSE(fs::exists(folder.file("data.mdb-commits")));
   mdb_txn_abort(reader);
 }
 
@@ -44,7 +44,7 @@ TEST_F(DropInEndings, ACloseEndsAWriter) {
   MDB_txn* writer = begin();
   open_database(begin_in(writer), "named", MDB_CREATE);
   mdb_env_close(std::exchange(env, nullptr));
-  ASSERT_FALSE(fs::exists(folder.file("data.mdb-wal")));
+  ASSERT_FALSE(fs::exists(folder.file("data.mdb-commits")));
   ASSERT_EQ(open(folder.path()), 0);
   store("k", "v");
   EXPECT_EQ(mdb_txn_commit(writer), MDB_BAD_TXN);
@@ -173,7 +173,7 @@ TEST_F(DropInEndings, ADeletedEnvironmentThatHasRowsKeepsItsLog) {
                 store("key", "value");
                 fs::remove(doomed + "/data.mdb");
               }).succeeds());
-  EXPECT_TRUE(fs::exists(doomed + "/data.mdb-wal"));
+  EXPECT_TRUE(fs::exists(doomed + "/data.mdb-commits"));
 }
 
 TEST_F(DropInEndings, ATemporaryEnvironmentLeavesTheLogOfItsSuccessor) {
@@ -190,7 +190,7 @@ TEST_F(DropInEndings, ATemporaryEnvironmentLeavesTheLogOfItsSuccessor) {
                 env = first;
                 store("key", "value");
               }).succeeds());
-  EXPECT_TRUE(fs::exists(doomed + "/data.mdb-wal"));
+  EXPECT_TRUE(fs::exists(doomed + "/data.mdb-commits"));
 }
 
 TEST_F(DropInEndings, WithoutProcATemporaryEnvironmentRemovesThoseOfKilledProgramsOnly) {

@@ -53,7 +53,7 @@ head -c 8 wharf.lmdb | grep -q Wharf
 
 before=$(cksum real.lmdb)
 [[ $(on_wharf -q user1@example.org lmdb:real) == box1 ]]
-[[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-wal ]]
+[[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-commits ]]
 
 # One in a format that the real library cannot read is refused, and the message says how to convert it.
 cp real.lmdb readable.lmdb
@@ -61,7 +61,7 @@ printf '\2' | dd of=real.lmdb bs=1 seek=20 conv=notrunc status=none
 before=$(cksum real.lmdb)
 if on_wharf -q user1@example.org lmdb:real 2>refusal.txt; then exit 1; fi
 grep 'mdb_dump -n real.lmdb | wharf load' refusal.txt
-[[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-wal ]]
+[[ $(cksum real.lmdb) == "$before" && ! -e real.lmdb-commits ]]
 mv readable.lmdb real.lmdb
 
 # The command in that message works.

@@ -58,7 +58,7 @@ TEST_F(DropInReal, OneWorksBesideOneOfWharfs) {
                   EXPECT_EQ(scan(own).size(), 3);
                   EXPECT_EQ(scan(reader).size(), 1);
                   mdb_txn_abort(own);
-                  EXPECT_TRUE(std::filesystem::exists(folder.file("data.mdb-wal")));
+                  EXPECT_TRUE(std::filesystem::exists(folder.file("data.mdb-commits")));
                 });
                 EXPECT_EQ(mdb_txn_env(reader), env);
                 EXPECT_EQ(mdb_env_get_userctx(mdb_txn_env(reader)), &context);

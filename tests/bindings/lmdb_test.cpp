@@ -315,7 +315,7 @@ TEST_F(DropIn, OnlyAFileThatIsNobodysDatabaseIsCalledInvalid) {
 TEST_F(DropIn, AFileThatHasLostItsHeaderIsNotCalledInvalid) {
   const TempDir crashed;
   store("k", "v");
-  for (const char* name : {"data.mdb", "data.mdb-wal"})
+  for (const char* name : {"data.mdb", "data.mdb-commits"})
     std::filesystem::copy(folder.file(name), crashed.file(name));
   mdb_env_close(std::exchange(env, nullptr));
   for (const std::string& place : {folder.path(), crashed.path()}) {

@@ -116,7 +116,7 @@ class Closing(DatabaseTest):
                 program = [sys.executable, "-c", ENDS_WHILE_CLOSING, str(path), beside]
                 ended = subprocess.run(program, capture_output=True, timeout=60, check=True)
                 self.assertEqual(ended.stdout, b"closed", ended.stderr)
-                has_log = f"{beside}-wal" in self.files()
+                has_log = f"{beside}-commits" in self.files()
                 self.assertEqual(has_log, b"needs its log" in ended.stderr, ended.stderr)
                 with wharf.open(path) as db:
                     self.assertEqual(len(list(db.snapshot().scan(db.table("t")).only_keys())), 200)

@@ -23,7 +23,7 @@ log_suffix() {
 import os, tempfile, wharf
 with tempfile.TemporaryDirectory(dir=".") as folder, wharf.open(folder + "/x") as db:
     db.table("t")
-    print(next(suffix for suffix in ("-wal", "-log") if os.path.exists(folder + "/x" + suffix)))'
+    print(next(suffix for suffix in ("-commits", "-log") if os.path.exists(folder + "/x" + suffix)))'
 }
 
 [[ -x $wharf ]] || cannot "build the project first"

@@ -49,7 +49,7 @@ class Users : public Access {
   }
 
   void expect_side_files(uid_t owner, mode_t mode) const {
-    for (const char* suffix : {"-wal", "-shm"}) {
+    for (const char* suffix : {"-commits", "-shm"}) {
       struct stat status {};
       ASSERT_EQ(stat((path_ + suffix).c_str(), &status), 0);
       EXPECT_EQ(status.st_uid, owner) << suffix;
@@ -97,7 +97,7 @@ TEST_F(Users, OneWhoMayOnlyReadDoesSoWhileNobodyWritesAndLeavesNothingInTheWay) 
     EXPECT_TRUE(contents_of(path_) == expected_);
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "open the database read-only"));
   });
-  EXPECT_FALSE(fs::exists(path_ + "-wal"));
+  EXPECT_FALSE(fs::exists(path_ + "-commits"));
   const Database writer = open();
   as_user(bob,
           [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "open for writing")); });
@@ -204,7 +204,7 @@ class NoRoom : public Access {
     expect_sound(*database);
     database.reset();
     EXPECT_TRUE(contents_of(path_, options)["t"] == acknowledged);
-    for (const char* suffix : {"", "-wal", "-shm"}) fs::remove(path_ + suffix);
+    for (const char* suffix : {"", "-commits", "-shm"}) fs::remove(path_ + suffix);
   }
 
   // Each amount has a child of its own, so that no wait is for more than a moment's work.

@@ -192,7 +192,7 @@ TEST_F(Compact, BesideAnotherHandleGivesTheSpaceBackAndLeavesTheTruncateToTheLas
   put(key_of(599), expected_["main"][key_of(599)] = "changed");
   db().close();
   EXPECT_LT(fs::file_size(path()), size_before_ / 2);
-  EXPECT_FALSE(fs::exists(path() + "-wal"));
+  EXPECT_FALSE(fs::exists(path() + "-commits"));
   reopen();
   expect_intact();
 }
@@ -217,7 +217,7 @@ TEST_F(Compact, TheLastCloserShortensTheFileOnceAPassingUserHasGone) {
   instrumented::on_step(nullptr);
   EXPECT_EQ(moves, 2);
   EXPECT_LT(fs::file_size(path()), size_before_ / 2);
-  EXPECT_FALSE(fs::exists(path() + "-wal"));
+  EXPECT_FALSE(fs::exists(path() + "-commits"));
   reopen();
   expect_intact();
 }

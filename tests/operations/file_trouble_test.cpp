@@ -65,7 +65,7 @@ TEST_F(Files, SymbolicLinksLeadToTheSameDatabase) {
   add_and_crash();
   add(open(file("folder/link")));
   EXPECT_TRUE(contents_of(Database(linked).snapshot()) == expected_);
-  EXPECT_FALSE(fs::exists(file("link-wal")));
+  EXPECT_FALSE(fs::exists(file("link-commits")));
 }
 
 TEST_F(Files, ABindMountOfTheDirectoryLeadsToTheSameDatabaseAndOneOfTheFileAloneIsRefused) {
@@ -131,7 +131,7 @@ TEST_F(Files, RenamedAfterACrashItNeedsItsLog) {
   add_and_crash();
   fs::rename(path_, file("moved"));
   expect_refused(file("moved"), Errc::incompatible, "put that log back");
-  fs::rename(path_ + "-wal", file("moved-wal"));
+  fs::rename(path_ + "-commits", file("moved-commits"));
   expect_whole(file("moved"));
 }
 
@@ -148,7 +148,7 @@ TEST_P(SideFile, DeletedOrReplacedWhileInUseItCostsNoCommit) {
       fs::copy_file(side_, file("copy"), fs::copy_options::overwrite_existing);
       replace ? fs::rename(file("copy"), side_) : void(fs::remove(side_));
       expect_refused(path_, Errc::incompatible, "deleted or replaced");
-      if (GetParam() == "wal") {
+      if (GetParam() == "commits") {
         EXPECT_THAT([&] { put_rows(database, "late", {}); }, FailsWith(Errc::incompatible, "deleted"));
       } else {
         add(database, 300);
@@ -163,7 +163,7 @@ TEST_P(SideFile, DeletedOrOverwrittenAfterACrashOnlyTheLogMatters) {
     add_and_crash();
     fs::rename(side_, file("saved"));
     if (overwritten) write_file(side_, patterned(300'000, 1));
-    if (GetParam() == "wal") {
+    if (GetParam() == "commits") {
       expect_refused(path_, Errc::incompatible, "put that log back");
       fs::rename(file("saved"), side_);
     } else if (overwritten) {
@@ -174,18 +174,18 @@ TEST_P(SideFile, DeletedOrOverwrittenAfterACrashOnlyTheLogMatters) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, SideFile, testing::Values("wal", "shm"),
+INSTANTIATE_TEST_SUITE_P(Each, SideFile, testing::Values("commits", "shm"),
                          [](const auto& side) { return side.param; });
 
 TEST_F(Files, AnOlderCopyOfTheLogIsRefusedAfterACrash) {
   add(open(path_));
   add_and_crash(3, {});
-  fs::copy_file(path_ + "-wal", file("older"));
+  fs::copy_file(path_ + "-commits", file("older"));
   add_and_crash(3, {});
-  fs::rename(path_ + "-wal", file("current"));
-  fs::rename(file("older"), path_ + "-wal");
+  fs::rename(path_ + "-commits", file("current"));
+  fs::rename(file("older"), path_ + "-commits");
   expect_refused(path_, Errc::incompatible, "not the log that it was using");
-  fs::rename(file("current"), path_ + "-wal");
+  fs::rename(file("current"), path_ + "-commits");
   expect_whole(path_);
 }
 
@@ -193,10 +193,10 @@ TEST_F(Files, SoIsOneFromEarlierInTheSameGeneration) {
   add(open(path_));
   crash_after(path_, {}, [&](Database& database) {
     put_rows(database, "early", {});
-    fs::copy_file(path_ + "-wal", file("older"));
+    fs::copy_file(path_ + "-commits", file("older"));
     put_rows(database, "late", {});
   });
-  fs::rename(file("older"), path_ + "-wal");
+  fs::rename(file("older"), path_ + "-commits");
   expect_refused(path_, Errc::corrupt, "older copy");
 }
 
@@ -305,7 +305,7 @@ TEST_F(Damages, FlippedBytesAndCutsInTheFilesOfACrashedDatabaseAreNeverServed) {
   for (int round = 0; round < 200; ++round) {
     SCOPED_TRACE(round);
     copy_database(path_, file("copy"));
-    const std::string victim = file(round % 2 == 0 ? "copy" : "copy-wal");
+    const std::string victim = file(round % 2 == 0 ? "copy" : "copy-commits");
     const std::string bytes = read_file(victim);
     const uint64_t offset = 1 + random() % bytes.find_last_not_of('\0');
     if (round % 4 < 2) {
@@ -320,7 +320,7 @@ TEST_F(Damages, FlippedBytesAndCutsInTheFilesOfACrashedDatabaseAreNeverServed) {
 
 TEST_F(Damages, FilesCutShortWhileInUseRaiseNoSignal) {
   checkpoint_only_when_asked();
-  for (const char* suffix : {"", "-wal"}) {
+  for (const char* suffix : {"", "-commits"}) {
     expected_.clear();
     const std::string path = file(std::string("db") + suffix + "-cut");
     Database database = open(path);

@@ -62,7 +62,7 @@ void overwrite(const std::string& path, uint64_t offset, const std::string& byte
 }
 
 void copy_database(const std::string& from, const std::string& to) {
-  for (const char* suffix : {"-shm", "", "-wal"}) {  // so that no file knows of more than the log holds
+  for (const char* suffix : {"-shm", "", "-commits"}) {  // so that no file knows of more than the log holds
     fs::remove(to + suffix);
     if (fs::exists(from + suffix)) write_file(to + suffix, read_file(from + suffix));
   }

@@ -32,7 +32,7 @@ class History : public TinyApi {
 
   // In place too, and at once.
   void put_back_with_log(const std::string& copy, const std::string& name) {
-    for (const std::string suffix : {"", "-wal"})
+    for (const std::string suffix : {"", "-commits"})
       write_file(file(name + suffix), read_file(file(copy + suffix)));
   }
 
@@ -450,7 +450,7 @@ TEST_F(History, ARestoreRemovesTheLogOfWhatItReplacesUnlessThatHasAnotherName) {
     crash_after(file("db"), options_, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
     if (kept) fs::create_hard_link(file("db"), file("kept"));
     restore({file("full")}, file("db"), {.replace = true});
-    EXPECT_EQ(fs::exists(file("db-wal")), kept);
+    EXPECT_EQ(fs::exists(file("db-commits")), kept);
   }
 }
 

@@ -43,8 +43,8 @@ class Identity : public testing::Test {
   }
   std::string log_set_aside() const {
     const std::set<std::string> all = names();
-    const auto found = all.lower_bound("db-wal-aside-");
-    return found == all.end() || !found->starts_with("db-wal-aside-") ? "" : file(*found);
+    const auto found = all.lower_bound("db-commits-aside-");
+    return found == all.end() || !found->starts_with("db-commits-aside-") ? "" : file(*found);
   }
 
   TempDir dir_;
@@ -65,7 +65,7 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
   commit(open(file("other")), "t");
   for (const bool exists : {false, true}) {
     if (exists) commit(open(path_), "t");
-    for (const char* suffix : {"-wal", "-shm"}) {
+    for (const char* suffix : {"-commits", "-shm"}) {
       for (const std::string& bytes :
            {std::string(5000, 0) + "x", std::string("x"), patterned(100'000, 1), read_file(file("other"))}) {
         write_file(path_ + suffix, bytes);
@@ -82,7 +82,7 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
 
 TEST_F(Identity, AnotherDatabasesEmptyLogIsNotMadeADatabase) {
   const Database database = open(path_);
-  EXPECT_THAT([&] { open(path_ + "-wal"); }, FailsWith(Errc::incompatible, "side file"));
+  EXPECT_THAT([&] { open(path_ + "-commits"); }, FailsWith(Errc::incompatible, "side file"));
   commit(database, "t");
 }
 
@@ -104,10 +104,10 @@ TEST_F(Identity, ANameMayBeAsLongAsLeavesRoomForTheLog) {
 
 TEST_F(Identity, ACrashedCopyPutBackWithItsLogHasItsOwnRows) {
   commit_and_crash(path_, "early");
-  const std::string main = read_file(path_), log = read_file(path_ + "-wal");
+  const std::string main = read_file(path_), log = read_file(path_ + "-commits");
   commit_and_crash(path_, "late");
   write_file(path_, main);
-  write_file(path_ + "-wal", log);
+  write_file(path_ + "-commits", log);
   EXPECT_THAT(tables_of(path_), ElementsAre("early"));
 }
 
@@ -122,23 +122,23 @@ TEST_F(Identity, ALateOpenerSetsAsideNoLogButTheOneThatItSaw) {
   EXPECT_TRUE(late->succeeds());
   commit_and_crash(path_, "newer");
   EXPECT_THAT(tables_of(path_), ElementsAre("new", "newer"));
-  fs::rename(log_set_aside(), file("saved-wal"));
+  fs::rename(log_set_aside(), file("saved-commits"));
   EXPECT_THAT(tables_of(file("saved")), ElementsAre("first"));
 }
 
 TEST_F(Identity, BackupsRestoresAndSalvagesLeaveTheirNeighboursAlone) {
   commit(open(path_), "t");
-  const std::array neighbours = {"out-old", "out-partial", "out-partial-wal", "out-shm", "db-old"};
+  const std::array neighbours = {"out-old", "out-partial", "out-partial-commits", "out-shm", "db-old"};
   for (const char* name : neighbours) write_file(file(name), name);
   salvage(path_, file("out"));
   fs::remove(file("out"));
   Database database = open(path_);
   backup(database, file("out"));
   backup(database, file("saved"));
-  write_file(file("out-wal"), "mine");
+  write_file(file("out-commits"), "mine");
   restore({file("saved")}, file("out"), {.replace = true});
   for (const char* name : neighbours) EXPECT_EQ(read_file(file(name)), name);
-  EXPECT_EQ(read_file(file("out-wal")), "mine");
+  EXPECT_EQ(read_file(file("out-commits")), "mine");
 }
 
 TEST_F(Identity, ALogWithCommitsOutlivesWhateverTakesItsMainFilesName) {
@@ -153,7 +153,7 @@ TEST_F(Identity, ALogWithCommitsOutlivesWhateverTakesItsMainFilesName) {
     fs::rename(path_, file("saved"));
     write_file(path_, bytes);
     EXPECT_EQ(tables_of(path_), tables);
-    fs::rename(log_set_aside(), file("saved-wal"));
+    fs::rename(log_set_aside(), file("saved-commits"));
     EXPECT_EQ(contents_of(file("saved"))["late"].size(), 5U);
   }
 }
@@ -191,12 +191,12 @@ TEST_F(Identity, ALogCutShortAnywhereIsRefusedOrHasEveryCommit) {
   Options options = tiny_options();
   options.geometry.checkpoint_bytes = 64 << 20;
   crash_after(path_, options, [&](Database& database) { commit(database, "t", 300); });
-  const std::string log = read_file(path_ + "-wal");
+  const std::string log = read_file(path_ + "-commits");
   int refused = 0;
   for (size_t size = 0; size <= log.size(); size += 4096) {
     const TempDir dir;
     write_file(dir.file(), read_file(path_));
-    write_file(dir.file() + "-wal", log.substr(0, size));
+    write_file(dir.file() + "-commits", log.substr(0, size));
     try {
       ASSERT_EQ(contents_of(dir.file(), options)["t"].size(), 300U) << size;
     } catch (const Error&) {
@@ -208,7 +208,7 @@ TEST_F(Identity, ALogCutShortAnywhereIsRefusedOrHasEveryCommit) {
 }
 
 TEST_F(Identity, NoCommitIsAcknowledgedIntoADeletedFile) {
-  for (const char* suffix : {"-wal", ""}) {
+  for (const char* suffix : {"-commits", ""}) {
     Database database = open(path_);
     commit(database, "before");
     fs::remove(path_ + suffix);
@@ -244,7 +244,7 @@ TEST_F(Identity, NorIsOneThatQueuedForItsFlush) {
   commit(database, "recent");
   ahead.signal(SIGCONT);
   ASSERT_TRUE(ahead.stops());
-  fs::remove(path_ + "-wal");
+  fs::remove(path_ + "-commits");
   EXPECT_THAT(put, testing::AnyOf(FailsWith(Errc::outcome_unknown, "deleted"),
                                   FailsWith(Errc::incompatible, "deleted")));
   EXPECT_THAT(put, FailsWith(Errc::incompatible, "deleted"));
@@ -293,7 +293,7 @@ TEST_F(Identity, AnOldWriterLeavesItsLogForAMainFileThatWasMovedToAnotherDisk) {
     fs::remove(path_);
     commit(open(path_), "new");
   }
-  fs::rename(log_set_aside(), file("moved-wal"));
+  fs::rename(log_set_aside(), file("moved-commits"));
   EXPECT_THAT(tables_of(file("moved")), ElementsAre("acknowledged"));
 }
 
@@ -303,7 +303,7 @@ TEST_F(Identity, TheLastWriterOfADeletedMainFileLeavesOnlyTheLog) {
     commit(old, "acknowledged");
     fs::remove(path_);
   }
-  EXPECT_THAT(names(), ElementsAre("db-wal"));
+  EXPECT_THAT(names(), ElementsAre("db-commits"));
 }
 
 TEST_F(Identity, ScratchFilesThatAPowerCutLeftUnsignedAreReused) {
@@ -321,7 +321,7 @@ TEST_F(Identity, AnOpenerThatDiesLeavesSideFilesThatHadLostTheirFlagsUsable) {
   const std::string signed_shared = read_file(path_ + "-shm");
   EXPECT_THAT(tables_of(path_), ElementsAre("t"));
   write_file(path_ + "-shm", signed_shared);
-  write_file(path_ + "-wal", "");
+  write_file(path_ + "-commits", "");
   stop_child_at("open.emptied_shared", [&] { open(path_); }).reset();
   EXPECT_EQ(fs::file_size(path_ + "-shm"), 0);
   EXPECT_THAT(tables_of(path_), ElementsAre("t"));
@@ -341,7 +341,7 @@ TEST_F(Identity, ARemoverThatWakesLateTakesNothingFromTheNextSession) {
 TEST_F(Identity, ASpentLogGoesThoughItNoLongerShowsWhoseItIs) {
   stop_child_at("close.withdrawn", [&] { commit(open(path_), "t"); })->kill();
   Database database = open(path_);
-  overwrite(path_ + "-wal", 0, std::string(512, 0));
+  overwrite(path_ + "-commits", 0, std::string(512, 0));
   database.close();
   EXPECT_THAT(names(), ElementsAre("db"));
 }
@@ -514,7 +514,7 @@ TEST_F(Rights, AChangeUnderARunningWriterIsPassedOn) {
   const Database database = open(path_);
   expect_files_open_to({owner, guest, member});
   fs::permissions(path_, fs::perms{0600});
-  while ((fs::status(path_ + "-wal").permissions() & fs::perms::all) != fs::perms{0600})
+  while ((fs::status(path_ + "-commits").permissions() & fs::perms::all) != fs::perms{0600})
     commit(database, "t");
   expect_files_open_to({owner});
 }

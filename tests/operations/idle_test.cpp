@@ -40,7 +40,7 @@ class Idle : public testing::Test {
 
   TempDir dir_;
   std::string path_ = dir_.file();
-  std::string log_ = path_ + "-wal";
+  std::string log_ = path_ + "-commits";
   std::string shared_ = path_ + "-shm";
   Rows rows_ = numbered_rows(20, 100);
 };

@@ -34,7 +34,7 @@ class LastClose : public testing::Test {
   ~LastClose() override { instrumented::on_step(nullptr); }
 
   void expect_main_file_is_whole() const {
-    EXPECT_FALSE(fs::exists(path_ + "-wal"));
+    EXPECT_FALSE(fs::exists(path_ + "-commits"));
     fs::copy_file(path_, dir_.file("copy"));
     EXPECT_EQ(contents_of(dir_.file("copy")), (Contents{{"t", rows_}}));
   }
@@ -109,7 +109,7 @@ TEST_F(LastClose, ReportsAnotherProgramsLock) {
   Database database = Database::open(path_);
   put_rows(database, "t", rows_);
   {
-    const StrangersLock on_main(path_), on_log(path_ + "-wal");
+    const StrangersLock on_main(path_), on_log(path_ + "-commits");
     EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::busy, "another program"));
   }
   Database::open(path_).close();
@@ -203,7 +203,7 @@ TEST_F(LastClose, HoldsUpNobodyWhileItEmptiesTheSharedMemory) {
 TEST_F(LastClose, RemovesTheLogOfAnOpenerThatGivesUpMeanwhile) {
   Database database = Database::open(path_);
   put_rows(database, "t", rows_);
-  std::optional<platform::File> log = platform::File::open(path_ + "-wal", platform::Access::read);
+  std::optional<platform::File> log = platform::File::open(path_ + "-commits", platform::Access::read);
   ASSERT_TRUE(log->try_lock(log->find_lock(0, 1ULL << 60)->offset, 1, platform::LockKind::shared));
   instrumented::on_step([&](std::string_view step) {
     if (step == "close.locked_side_files") log.reset();
@@ -250,7 +250,7 @@ TEST_F(DyingHandle, IsWaitedForSoThatBothSideFilesGo) {
 
 TEST_F(DyingHandle, ThatOutlastsTheWaitLeavesASessionThatHasItsLog) {
   database_->close();
-  EXPECT_TRUE(fs::exists(path_ + "-wal"));
+  EXPECT_TRUE(fs::exists(path_ + "-commits"));
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
 
@@ -264,12 +264,12 @@ TEST_F(DyingHandle, ThatKeepsOnlyTheMainFilesLocksLeavesASessionToJoin) {
 
 // An earlier release removes the log then, and the next one may get its inode number.
 TEST_F(DyingHandle, LetsNobodyJoinASessionWhoseLogIsNew) {
-  const std::optional<platform::File> log = platform::File::open(path_ + "-wal", platform::Access::write);
-  fs::create_hard_link(path_ + "-wal", dir_.file("inode"));
+  const std::optional<platform::File> log = platform::File::open(path_ + "-commits", platform::Access::write);
+  fs::create_hard_link(path_ + "-commits", dir_.file("inode"));
   database_->close();
   log->truncate(0);
-  fs::remove(path_ + "-wal");
-  fs::rename(dir_.file("inode"), path_ + "-wal");
+  fs::remove(path_ + "-commits");
+  fs::rename(dir_.file("inode"), path_ + "-commits");
   end_at("open.session_lost_its_log");
   const Database database = Database::open(path_);
   EXPECT_FALSE(main_) << "it joined";

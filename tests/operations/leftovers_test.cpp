@@ -31,7 +31,7 @@ class Leftovers : public testing::Test {
 TEST_F(Leftovers, ABlankFileThatLacksTheFlagIsSetAside) {
   constexpr fs::perms rights{0640};
   for (const bool exists : {true, false}) {
-    for (const char* suffix : {"-wal", "-shm"}) {
+    for (const char* suffix : {"-commits", "-shm"}) {
       for (const std::string& bytes : {std::string(), std::string(5000, 0)}) {
         if (!exists) fs::remove(path_);
         write_file(path_ + suffix, bytes);
@@ -63,8 +63,8 @@ TEST_F(Leftovers, AfterAPowerCutTheSharedMemoryMayHoldAnything) {
 
 TEST_F(Leftovers, ALogWhoseFirstWriteWasTornIsSetAside) {
   const std::string bytes = patterned(40, 1) + std::string(4096 - 40, 0);
-  write_file(path_ + "-wal", bytes);
-  fs::permissions(path_ + "-wal", fs::perms::sticky_bit, fs::perm_options::add);
+  write_file(path_ + "-commits", bytes);
+  fs::permissions(path_ + "-commits", fs::perms::sticky_bit, fs::perm_options::add);
   EXPECT_TRUE(contents_of(path_) == expected_);
   EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
 }

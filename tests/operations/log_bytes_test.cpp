@@ -75,7 +75,7 @@ class LogBytes : public testing::Test {
 
   TempDir dir_;
   std::string path_ = dir_.file();
-  std::string log_path_ = path_ + "-wal";
+  std::string log_path_ = path_ + "-commits";
   Options options_ = tiny_options();
 };
 
@@ -165,7 +165,7 @@ TEST_F(LogBytes, TheLogMayEndInsideASegmentButOnlyBeyondItsLastRecord) {
   for (uint64_t size = 0; size < enough + 64; size += size % 8 == 0 ? 3 : 5) {
     const TempDir dir;
     write_file(dir.file(), main);
-    write_file(dir.file() + "-wal", log.substr(0, size));
+    write_file(dir.file() + "-commits", log.substr(0, size));
     if (size < enough) {
       ASSERT_THROW(Database::open(dir.file(), options_), Error) << size;
       continue;

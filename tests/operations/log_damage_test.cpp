@@ -48,7 +48,7 @@ class LogDamage : public testing::Test {
 
   TempDir dir_;
   std::string path_ = dir_.file();
-  std::string log_path_ = path_ + "-wal";
+  std::string log_path_ = path_ + "-commits";
   std::string target_ = dir_.file("rescued.db");
   Options options_;
   Rows rows_ = numbered_rows(25, 400);

@@ -24,7 +24,7 @@ class Mixtures : public testing::Test {
   // Files that two reads find the same were so at one instant.
   static Moment read_moment(const std::string& path) {
     for (Moment last;;) {
-      Moment now{read_file(path), fs::exists(path + "-wal") ? read_file(path + "-wal") : ""};
+      Moment now{read_file(path), fs::exists(path + "-commits") ? read_file(path + "-commits") : ""};
       if (now == last) return now;
       last = std::move(now);
     }
@@ -50,7 +50,7 @@ class Mixtures : public testing::Test {
                     const Moment now = read_moment(path);
                     const std::string name = kept.file(std::to_string(count++));
                     write_file(name, now.main);
-                    write_file(name + "-wal", now.log);
+                    write_file(name + "-commits", now.log);
                   };
                   instrumented::on_step([&](std::string_view step) {
                     if (step == "checkpoint.before_write" || step == "checkpoint.before_reset") keep();
@@ -105,7 +105,7 @@ class Mixtures : public testing::Test {
   uint64_t expect_committed_state(const Moment& files) {
     const TempDir dir;
     write_file(dir.file(), files.main);
-    if (!files.log.empty()) write_file(dir.file() + "-wal", files.log);
+    if (!files.log.empty()) write_file(dir.file() + "-commits", files.log);
     std::vector<Rows> candidates = committed_;
     uint64_t served = 0;
     for (int session = 0; session < 3; ++session) {
@@ -180,7 +180,7 @@ TEST_F(Mixtures, SalvageGivesACommittedStateOrSaysThatItMayNot) {
     write_file(dir.file(), early.main.substr(0, round % 3 == 0 ? 512 : cut) +
                                late.main.substr(round % 3 == 0 ? 512 : cut));
     if (const std::string& log = round % 2 == 0 ? early.log : late.log; !log.empty())
-      write_file(dir.file() + "-wal", log);
+      write_file(dir.file() + "-commits", log);
     if (!salvage(dir.file(), dir.file("rescued")).losses.empty()) {
       ++warned;
       continue;
@@ -219,7 +219,8 @@ TEST(Splices, TheLogsOfTwoCopiesAreNeverJoined) {
       put_rows(database, table, {{"key", "1"}});
     });
   }
-  overwrite(dir.file("a-wal"), 0, read_file(dir.file("b-wal")).substr(0, options.geometry.segment_bytes));
+  overwrite(dir.file("a-commits"), 0,
+            read_file(dir.file("b-commits")).substr(0, options.geometry.segment_bytes));
   EXPECT_FALSE(works([&] { contents_of(dir.file("a")); }));
 }
 

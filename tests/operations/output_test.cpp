@@ -192,9 +192,9 @@ TEST_F(Output, ASalvageWithNoHeaderGrantsNoMoreThanTheLogDoes) {
   crash_after(file("source"), {}, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
   overwrite(file("source"), 0, std::string(4096, 0));
   give("source", bob);
-  fs::permissions(file("source-wal"), fs::perms{0600});
+  fs::permissions(file("source-commits"), fs::perms{0600});
   for (const int user : {bob, alice}) {
-    give("source-wal", user);
+    give("source-commits", user);
     salvage(file("source"), file("target"));
     EXPECT_EQ(owner_of("target"), user == bob ? bob : 0);
     EXPECT_EQ(mode_of("target") & 7, 0);

@@ -105,9 +105,10 @@ TEST_F(Place, ACommitMakesEveryFileLookWritten) {
   const Database first = open(path_);
   commit(first, "first");
   const auto long_ago = fs::file_time_type::clock::now() - std::chrono::hours(1000);
-  for (const char* suffix : {"", "-wal", "-shm"}) fs::last_write_time(path_ + suffix, long_ago);
+  for (const char* suffix : {"", "-commits", "-shm"}) fs::last_write_time(path_ + suffix, long_ago);
   commit(open(path_), "second");  // whose timer has yet to start
-  for (const char* suffix : {"", "-wal", "-shm"}) EXPECT_GT(fs::last_write_time(path_ + suffix), long_ago);
+  for (const char* suffix : {"", "-commits", "-shm"})
+    EXPECT_GT(fs::last_write_time(path_ + suffix), long_ago);
 }
 
 TEST_F(Place, ACloseThatLeavesTheLogSaysSo) {
@@ -123,7 +124,7 @@ TEST_F(Place, ACloseThatLeavesTheLogSaysSo) {
                 EXPECT_THAT([&] { database.checkpoint(); }, FailsWith(Errc::invalid_argument));
               }).succeeds());
   open(path_).close();
-  EXPECT_FALSE(fs::exists(path_ + "-wal"));
+  EXPECT_FALSE(fs::exists(path_ + "-commits"));
   EXPECT_THAT(tables_of(path_), ElementsAre("t"));
 }
 
@@ -177,7 +178,7 @@ class Privacy : public Place {
 
   // Returns a descriptor, such as the stranger could keep.
   int plant_log(mode_t mode, gid_t group = stranger) const {
-    const int log = ::open((path_ + "-wal").c_str(), O_RDWR | O_CREAT | O_EXCL, 0600);
+    const int log = ::open((path_ + "-commits").c_str(), O_RDWR | O_CREAT | O_EXCL, 0600);
     EXPECT_EQ(fchown(log, stranger, group) + fchmod(log, S_ISVTX | mode), 0);
     return log;
   }
@@ -228,7 +229,7 @@ TEST_F(Privacy, TheVeryNextCommitFollowsAChangeOfMode) {
   commit(database, "public");
   allow(0600);
   store_secret(database);
-  for (const char* suffix : {"-wal", "-shm"})
+  for (const char* suffix : {"-commits", "-shm"})
     EXPECT_EQ(fs::status(path_ + suffix).permissions() & fs::perms::all, fs::perms{0600});
 }
 
@@ -260,7 +261,7 @@ TEST_F(Privacy, AGuestsFilesThatCannotBeRemovedAreEmptiedAndUsedAgain) {
   holder(bob)->kill();
   for (int round = 0; round < 2; ++round) {
     as(alice, [&] { store_secret(open(path_)); });
-    for (const char* suffix : {"-wal", "-shm"}) EXPECT_EQ(fs::file_size(path_ + suffix), 0U) << suffix;
+    for (const char* suffix : {"-commits", "-shm"}) EXPECT_EQ(fs::file_size(path_ + suffix), 0U) << suffix;
   }
 }
 
@@ -301,7 +302,7 @@ TEST_F(Privacy, AGroupThatAUserNamespaceDoesNotMapIsNotTakenForItsNogroup) {
   ASSERT_TRUE(container.stops());
   EXPECT_TRUE(Child([&] {
                 become_user(nogroup);
-                for (const char* suffix : {"", "-wal", "-shm"})
+                for (const char* suffix : {"", "-commits", "-shm"})
                   EXPECT_EQ(access((path_ + suffix).c_str(), R_OK) == 0 ? 0 : errno, EACCES) << suffix;
               }).succeeds());
 }

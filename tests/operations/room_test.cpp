@@ -50,7 +50,7 @@ TEST_F(Checkpoints, AreFinishedByHandlesThatCommitOnceAndClose) {
 TEST_F(Checkpoints, SessionsThatCommitOnceAndDieDoNotAddUp) {
   for (uint64_t turn = 0; turn < 40; ++turn)
     crash_after(path_, options_, [&](Database& database) { put_rows(database, "t", {{key_of(turn), "v"}}); });
-  EXPECT_LE(fs::file_size(path_ + "-wal"), 8 * options_.geometry.segment_bytes);
+  EXPECT_LE(fs::file_size(path_ + "-commits"), 8 * options_.geometry.segment_bytes);
   EXPECT_EQ(contents_of(path_, options_)["t"].size(), 40);
 }
 
@@ -137,7 +137,7 @@ TEST_F(Checkpoints, AndManyFillersKeepTheLogWithinItsCap) {
     for (int step = 0; step < 2; ++step) fillers.back().step();
   }
   for (uint64_t turn = 0; turn < 100; ++turn) put_rows(database, "t", {{"k", patterned(100'000, turn)}});
-  EXPECT_LE(fs::file_size(path_ + "-wal"), options_.log_bytes_max + 2 * options_.geometry.segment_bytes);
+  EXPECT_LE(fs::file_size(path_ + "-commits"), options_.log_bytes_max + 2 * options_.geometry.segment_bytes);
 }
 
 // The parameter is whether each try has a handle of its own.
@@ -546,7 +546,7 @@ TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
       expect_rows_as_before();
     }
     EXPECT_LT(run().file_bytes_after, size_before_ - (400 << 10));
-    EXPECT_FALSE(fs::exists(path_ + "-wal"));
+    EXPECT_FALSE(fs::exists(path_ + "-commits"));
     EXPECT_FALSE(has_erased_bytes());
     expect_rows_as_before();
     fs::remove(dir_.file("other"));
@@ -610,7 +610,7 @@ TEST_F(SmallDiskThatIsFull, StoresCommitsFromMemoryThatChangeMoreGroupsThanTheRe
 TEST_F(SmallDisk, HasTheLogsReserveThoughATrimOvertakesItsAllocation) {
   on_disk("size=24m", [&] {
     const Database database = open();
-    const platform::File log = platform::File::open(path_ + "-wal", platform::Access::write).value();
+    const platform::File log = platform::File::open(path_ + "-commits", platform::Access::write).value();
     const uint64_t segment_bytes = options_.geometry.segment_bytes;
     instrumented::on_step([&, known = log.status().size](std::string_view step) mutable {
       if (step != "segments.allocated" || log.status().size == known) return;

@@ -142,7 +142,7 @@ class Damaged : public testing::Test {
 
   LogSurvey survey_log() const {
     const FileHeader header = read_file_header(open_file(path_)).value();
-    return {open_file(path_ + "-wal"), segment_bytes, header.identity.database_id, header.floor()};
+    return {open_file(path_ + "-commits"), segment_bytes, header.identity.database_id, header.floor()};
   }
 
   static platform::File open_file(const std::string& path) {
@@ -249,13 +249,13 @@ INSTANTIATE_TEST_SUITE_P(, SalvageOfHalfACheckpoint, testing::Values(1, 3, 5, 7)
 
 TEST_P(SalvageOfHalfACheckpoint, WithNoLog) {
   kill_in_a_checkpoint();
-  fs::remove(path_ + "-wal");
+  fs::remove(path_ + "-commits");
   expect_no_row_made_up_or_dropped_in_silence();
 }
 
 TEST_P(SalvageOfHalfACheckpoint, PassesOffNoDroppedTablesRowsAsAnothers) {
   kill_in_a_checkpoint(true);
-  fs::remove(path_ + "-wal");
+  fs::remove(path_ + "-commits");
   const SalvageReport report = salvage(path_, target_);
   for (const auto& [name, rows] : contents_of(target_)) {
     if (!name.starts_with("public") || !rows.contains("salary")) continue;
@@ -265,9 +265,9 @@ TEST_P(SalvageOfHalfACheckpoint, PassesOffNoDroppedTablesRowsAsAnothers) {
 
 TEST_P(SalvageOfHalfACheckpoint, WithADamagedLog) {
   kill_in_a_checkpoint();
-  const size_t offset = read_file(path_ + "-wal").find("damage is here");
+  const size_t offset = read_file(path_ + "-commits").find("damage is here");
   ASSERT_NE(offset, std::string::npos);
-  overwrite(path_ + "-wal", offset, "!");
+  overwrite(path_ + "-commits", offset, "!");
   expected_["first"]["last"] = "kept";
   expect_no_row_made_up_or_dropped_in_silence();
 }
@@ -321,7 +321,7 @@ TEST_F(Check, AndSalvageWorkBesideLiveWriters) {
 TEST_F(Salvage, CopiesAllOfACrashedDatabaseAndLeavesOneFile) {
   commit_and_crash(50);
   EXPECT_TRUE(salvage(path_, target_).losses.empty());
-  EXPECT_FALSE(fs::exists(target_ + ".wharf-partial") || fs::exists(target_ + ".wharf-partial-wal"));
+  EXPECT_FALSE(fs::exists(target_ + ".wharf-partial") || fs::exists(target_ + ".wharf-partial-commits"));
   EXPECT_TRUE(contents_of(target_) == expected_);
   EXPECT_THAT([&] { salvage(path_, target_); }, FailsWith(Errc::invalid_argument, "exists already"));
 }
@@ -461,7 +461,7 @@ TEST_F(Salvage, WithNoHeaderTakesNoOtherDatabasesLog) {
   crash_after(other, tiny_options(), [](Database& database) { put_rows(database, "foreign", {{"a", "b"}}); });
   path_ = dir_.file("new.db");
   Database::open(path_, tiny_options());  // whose root is older than that log
-  for (const char* side : {"-wal", "-shm"}) fs::rename(other + side, path_ + side);
+  for (const char* side : {"-commits", "-shm"}) fs::rename(other + side, path_ + side);
   spoil_block(0);
   EXPECT_THAT(salvage(path_, target_).losses,
               testing::Contains(testing::Field(&Loss::cause, HasSubstr("has no log"))));
@@ -496,7 +496,7 @@ TEST_F(Salvage, FindsThePagesThatOnlyTheLogHas) {
 
 TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
   commit_and_crash(50);
-  fs::remove(path_ + "-wal");
+  fs::remove(path_ + "-commits");
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is missing"));
   expected_.erase("late");
   EXPECT_TRUE(rescued_ == expected_);
@@ -504,8 +504,8 @@ TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
 
 TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
   commit_and_crash(50);
-  overwrite(path_ + "-wal", read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)),
-            "XXXX");
+  overwrite(path_ + "-commits",
+            read_file(path_ + "-commits").find(expected_["late"][key_of(30)].substr(8, 16)), "XXXX");
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::corrupt));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is damaged"));
   EXPECT_EQ(rescued_["late"].size(), 30U);
@@ -514,7 +514,8 @@ TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
 TEST_F(Salvage, SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged) {
   commit_and_crash(400);
   fs::remove(path_ + "-shm");
-  overwrite(path_ + "-wal", uint64_t{survey_log().headers.rbegin()->second.segment} * segment_bytes, "XXXX");
+  overwrite(path_ + "-commits", uint64_t{survey_log().headers.rbegin()->second.segment} * segment_bytes,
+            "XXXX");
   // If the main file has come to name a position in that segment, the log looks too short for it.
   EXPECT_THAT(
       [&] { Database::open(path_); },
@@ -524,15 +525,15 @@ TEST_F(Salvage, SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged) {
 
 TEST_F(Salvage, SaysSoWhenTheLogWasCutShort) {
   commit_and_crash(50);
-  fs::resize_file(path_ + "-wal",
-                  read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)));
+  fs::resize_file(path_ + "-commits",
+                  read_file(path_ + "-commits").find(expected_["late"][key_of(30)].substr(8, 16)));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
 }
 
 TEST_F(Salvage, SaysSoWhenTheLogWasCutShortAndTheHeaderIsDamagedToo) {
   commit_and_crash(50);
-  fs::resize_file(path_ + "-wal",
-                  read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)));
+  fs::resize_file(path_ + "-commits",
+                  read_file(path_ + "-commits").find(expected_["late"][key_of(30)].substr(8, 16)));
   spoil_block(0);
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
 }
@@ -548,8 +549,8 @@ TEST_F(Salvage, SaysSoWhenTheLogWasCutShortAndOnlyTheHeadersNoteIsDamaged) {
   constexpr uint64_t note_offset = 144;
   commit_and_crash(50);
   fs::remove(path_ + "-shm");
-  fs::resize_file(path_ + "-wal",
-                  read_file(path_ + "-wal").find(expected_["late"][key_of(30)].substr(8, 16)));
+  fs::resize_file(path_ + "-commits",
+                  read_file(path_ + "-commits").find(expected_["late"][key_of(30)].substr(8, 16)));
   overwrite(path_, note_offset, "XXXX");
   EXPECT_THAT(salvage_honestly().losses, lists_all_of("late", is_unvouched));
 }
@@ -562,7 +563,7 @@ TEST_F(Salvage, SaysSoWhenOnlyTheNoteOfACheckpointShowsThatTheLogWasCutShort) {
     database.checkpoint();
   });
   fs::remove(path_ + "-shm");
-  fs::resize_file(path_ + "-wal", read_file(path_ + "-wal").find(last.substr(8, 16)));
+  fs::resize_file(path_ + "-commits", read_file(path_ + "-commits").find(last.substr(8, 16)));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
   EXPECT_TRUE(rescued_ == expected_);
 }
@@ -680,7 +681,7 @@ TEST_F(Salvage, ListsEveryKeyIfTheLogIsLostWithTheRootThatItNamed) {
     database.checkpoint();
   });
   spoil_newest_root();
-  fs::remove(path_ + "-wal");
+  fs::remove(path_ + "-commits");
   const SalvageReport report = salvage(path_, target_);
   EXPECT_TRUE(contents_of(target_) == expected_);
   EXPECT_THAT(report.losses, lists_all_of("second", is_unvouched));
@@ -718,7 +719,7 @@ TEST_F(Salvage, KeepsTheLargeValuesOfADamagedLogBesideACheckpointThatNeverEnded)
     const auto root = load<RootHeader>(&main[block * page_bytes]);
     if (root.magic == RootHeader::magic_number && root.serial > marked_root().serial) spoil_block(block);
   }
-  overwrite(path_ + "-wal", read_file(path_ + "-wal").find("damage is here"), "!");
+  overwrite(path_ + "-commits", read_file(path_ + "-commits").find("damage is here"), "!");
   EXPECT_THAT(salvage_honestly().losses,
               testing::ElementsAre(testing::Field(&Loss::table, std::nullopt), testing::Truly(is_unvouched)));
   EXPECT_TRUE(rescued_ == expected_);
@@ -734,7 +735,7 @@ TEST_F(Salvage, DoubtsAPageThatADamagedLogRebuildsAsItWasBeforeTheLastCheckpoint
     database.checkpoint();
   });
   spoil_block(read_file(path_).find("is in the checkpoint") / page_bytes);
-  overwrite(path_ + "-wal", read_file(path_ + "-wal").find("damage is here"), "!");
+  overwrite(path_ + "-commits", read_file(path_ + "-commits").find("damage is here"), "!");
   const SalvageReport report = salvage(path_, target_);
   EXPECT_EQ(contents_of(target_)["t"], (Rows{{"first", "kept"}}));
   EXPECT_THAT(report.losses, lists_all_of("t", is_stale));
@@ -827,7 +828,7 @@ TEST_F(Salvage, WithoutTheLogKeepsWhatCheckpointsStored) {
     for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
     database.checkpoint();
   });
-  fs::remove(path_ + "-wal");
+  fs::remove(path_ + "-commits");
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is missing"));
   EXPECT_TRUE(rescued_ == expected_);
 }

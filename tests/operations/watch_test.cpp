@@ -43,7 +43,7 @@ TEST_F(Watch, ReadsNoMoreOfABacklogThanItNeeds) {
   const Position first = set("key", "first");
   for (uint64_t index = 0; index < 50; ++index) set(key_of(index), patterned(100, index));
   set("key", "<the far end>");
-  const std::string log = path() + "-wal";
+  const std::string log = path() + "-commits";
   const uint64_t far_end = read_file(log).find("the far end");
   overwrite(log, far_end, "#");
   const Change seen = wait_for_commit(db(), before, 0s);

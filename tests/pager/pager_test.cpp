@@ -171,7 +171,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
   ASSERT_TRUE(pager->outcomes().defer(pager->ordered()));
   pager.reset();
 
-  std::filesystem::remove(path_ + "-wal");
+  std::filesystem::remove(path_ + "-commits");
   pager.emplace(path_, tiny_options());
   expect_newest_pages(*pager, model_);
 }
@@ -210,7 +210,7 @@ TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
   commit_and_crash(5);
   std::filesystem::permissions(dir_.path(), std::filesystem::perms{0755});
   std::filesystem::permissions(path_, std::filesystem::perms{0444});
-  std::filesystem::permissions(path_ + "-wal", std::filesystem::perms{0444});
+  std::filesystem::permissions(path_ + "-commits", std::filesystem::perms{0444});
   const auto read_as_another_user = [&] {
     if (geteuid() == 0 && setuid(65534) != 0) _exit(2);
     bool synced = false;
@@ -283,7 +283,9 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
                 _exit(0);
               }).succeeds());
   std::filesystem::remove(path_ + "-shm");  // it knows that the new header was durable
-  const auto open_log = [&] { return platform::File::open(path_ + "-wal", platform::Access::write).value(); };
+  const auto open_log = [&] {
+    return platform::File::open(path_ + "-commits", platform::Access::write).value();
+  };
   const uint32_t segment_bytes = tiny_options().geometry.segment_bytes;
   const uint64_t database_id = read_segment_header(open_log(), 0, segment_bytes).value().opening.database_id;
   const SegmentHeader last =
@@ -308,7 +310,7 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
 
 TEST_F(PagerTest, ACrashedDatabaseWithoutItsLogIsRefused) {
   commit_and_crash(5);
-  std::filesystem::remove(path_ + "-wal");
+  std::filesystem::remove(path_ + "-commits");
   EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
 }
 

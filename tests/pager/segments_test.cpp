@@ -16,7 +16,7 @@ TEST(Segments, OneThatHasLostItsSpaceIsAllocatedAgainWhenTaken) {
   const Segments& segments = pager.log().segments();
   const SessionHeader& session = pager.log().region().header();
   ASSERT_TRUE(segments.has_whole_reserve());
-  const std::string log = dir.file() + "-wal";
+  const std::string log = dir.file() + "-commits";
   std::filesystem::resize_file(log, 0);  // as a power cut or a late trim may
 
   ASSERT_TRUE(segments.assign(session.first_generation, Room::reserve));

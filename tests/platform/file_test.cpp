@@ -74,7 +74,7 @@ TEST_F(FileCalls, AProcessThatGivesUpItsRightsAfterOpeningGoesOnCheckpointing) {
     become_user(alice);
     outgrow_the_log(database);
   });
-  fs::remove(path_ + "-wal");
+  fs::remove(path_ + "-commits");
   EXPECT_TRUE(contents_of(path_) == expected_);
 }
 
@@ -97,7 +97,7 @@ TEST_F(FileCalls, AProcessThatChangesItsRootAfterOpeningGoesOnCommitting) {
     outgrow_the_log(database);
     EXPECT_EQ(calls.file_system_syncs, 0);
   });
-  EXPECT_FALSE(fs::exists(path_ + "-wal"));
+  EXPECT_FALSE(fs::exists(path_ + "-commits"));
   EXPECT_TRUE(contents_of(path_) == expected_);
 }
 
@@ -108,7 +108,9 @@ TEST_F(FileCalls, TheLogsNameIsSyncedThoughAnotherDirectoryHasTakenThePlaceOfIts
     fs::rename(dir_.file("before"), dir_.file("after"));
     fs::create_directory(dir_.file("before"));
     bool synced = false;
-    calls.on_directory_sync = [&](int directory) { synced |= faccessat(directory, "db-wal", F_OK, 0) == 0; };
+    calls.on_directory_sync = [&](int directory) {
+      synced |= faccessat(directory, "db-commits", F_OK, 0) == 0;
+    };
     put_rows(database, "t", expected_["t"]);
     calls.on_directory_sync = nullptr;
     EXPECT_TRUE(synced);

@@ -108,7 +108,7 @@ class Planted : public testing::Test {
   }
 
   TempDir dir_;
-  std::string path_ = dir_.file("db"), log_ = path_ + "-wal";
+  std::string path_ = dir_.file("db"), log_ = path_ + "-commits";
 };
 
 TEST_F(Planted, AReadersFileIsNotTakenForTheLog) {
@@ -146,7 +146,7 @@ TEST_F(Planted, AReadersLogIsNotRecoveredFromUntilThatUserMayWrite) {
 
 TEST_F(Planted, ASessionThatAReaderFeignsIsNotJoined) {
   holder(alice)->kill();
-  for (const char* suffix : {"-wal", "-shm"}) give(path_ + suffix, eve, eve, 01666);
+  for (const char* suffix : {"-commits", "-shm"}) give(path_ + suffix, eve, eve, 01666);
   const File main = File::open(path_, platform::Access::read).value();
   const SessionHeader header =
       read_session_header(File::open(path_ + "-shm", platform::Access::read).value()).value();
@@ -165,7 +165,7 @@ class PlantedOldCopy : public Planted {
     give(dir_.path(), 0, 0, 0777);
     fs::copy_file(path_, dir_.file("hers"));
     crash_after(dir_.file("hers"), tiny_options(), commit);
-    fs::rename(dir_.file("hers-wal"), log_);
+    fs::rename(dir_.file("hers-commits"), log_);
     give(log_, alice, alice, 01600);
     give(path_, bob, bob, 0666);
     const File main = File::open(path_, platform::Access::write).value();
@@ -421,7 +421,7 @@ TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAnotherOpenersLocks) {
   const auto alices = holder(alice);
   crash_after(dir_.file("other"), tiny_options(), commit);
   for (const std::string& bytes :
-       {std::string("a diary"), std::string(), read_file(dir_.file("other-wal"))}) {
+       {std::string("a diary"), std::string(), read_file(dir_.file("other-commits"))}) {
     write_file(dir_.file("private"), bytes);
     give(dir_.file("private"), bob, bob, bytes.empty() ? 0600 : 01600);
     pass_off_as_log(dir_.file("private"));
@@ -437,8 +437,8 @@ TEST_F(Planted, NorIsItJoinedWithTheLogOfAnotherCopy) {
   fs::copy_file(path_, dir_.file("other"));
   const auto alices = holder(alice);
   crash_after(dir_.file("other"), tiny_options(), commit);
-  give(dir_.file("other-wal"), bob, bob, 01600);
-  pass_off_as_log(dir_.file("other-wal"));
+  give(dir_.file("other-commits"), bob, bob, 01600);
+  pass_off_as_log(dir_.file("other-commits"));
   const auto roots = stop_child_at("open.holds_side_files", [&] { open(); });
   expect_not_joined();
   EXPECT_EQ(owner_of(log_), bob);
@@ -447,7 +447,7 @@ TEST_F(Planted, NorIsItJoinedWithTheLogOfAnotherCopy) {
 TEST_F(Planted, NorIsTheSessionOfAnotherDatabaseWhoseSideFilesWereTaken) {
   give(dir_.path(), 0, 0, 0777);
   crash_after(dir_.file("other"), tiny_options(), commit);
-  for (const std::string suffix : {"-wal", "-shm"}) {
+  for (const std::string suffix : {"-commits", "-shm"}) {
     fs::rename(dir_.file("other" + suffix), path_ + suffix);
     give(path_ + suffix, bob, bob, 01600);
   }

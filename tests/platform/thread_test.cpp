@@ -46,7 +46,7 @@ TEST_F(Application, AThreadThatBlocksAllSignalsGetsAnErrorFromALogThatWasCutShor
     Database reader = Database::open(path_, tiny_options());
     const Database writer = Database::open(path_, tiny_options());
     put_rows(writer, "t", {{"key", "value"}});
-    fs::resize_file(path_ + "-wal", 0);
+    fs::resize_file(path_ + "-commits", 0);
     with_signals_blocked(
         [&] { EXPECT_THAT([&] { contents_of(reader.snapshot()); }, FailsWith(Errc::corrupt)); });
   });

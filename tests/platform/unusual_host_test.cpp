@@ -37,7 +37,7 @@ class OtherUser : public UnusualHost {
   // Reads a crashed database, with no right to write it.
   void read_after_a_crash(const std::function<void()>& before) const {
     crash();
-    for (const char* suffix : {"", "-wal", "-shm"}) chmod((path_ + suffix).c_str(), 0644);
+    for (const char* suffix : {"", "-commits", "-shm"}) chmod((path_ + suffix).c_str(), 0644);
     in_child([&] {
       become_user(alice);
       before();
@@ -70,12 +70,12 @@ TEST_P(FlushInDoubt, IsReadAroundAndBackedUp) {
     put_rows(database, "t", contents_.at("t"));
     put_rows(database, "doubt", {{"key", "old"}});
     instrumented::on_step([&](std::string_view step) {
-      if (step == "flush.before_sync" && read_file(path_ + "-wal").find("newest") != std::string::npos)
+      if (step == "flush.before_sync" && read_file(path_ + "-commits").find("newest") != std::string::npos)
         _exit(0);
     });
     put_rows(database, "doubt", {{"key", "the newest value"}});
   });
-  for (const char* suffix : {"", "-wal", "-shm"}) chmod((path_ + suffix).c_str(), 0644);
+  for (const char* suffix : {"", "-commits", "-shm"}) chmod((path_ + suffix).c_str(), 0644);
   in_child([&] {
     become_user(alice);
     turn_read_only_and_refuse_direct_reads();

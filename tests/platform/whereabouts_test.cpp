@@ -44,11 +44,11 @@ TEST(Whereabouts, ALogThatIsSetAsideKeepsItsCommitsButNotItsEmptySpace) {
   const std::string path = dir.file("db"), moved = dir.file("moved");
   crash_after(path, {}, [](Database& database) { put_rows(database, "t", {{"key", "value"}}); });
   fs::rename(path, moved);
-  fs::create_hard_link(path + "-wal", moved + "-wal");
-  const std::string bytes = read_file(moved + "-wal");
+  fs::create_hard_link(path + "-commits", moved + "-commits");
+  const std::string bytes = read_file(moved + "-commits");
   Database::open(path).close();
-  EXPECT_TRUE(read_file(moved + "-wal") == bytes);
-  EXPECT_LT(platform::File::open(moved + "-wal", platform::Access::read)->status().allocated,
+  EXPECT_TRUE(read_file(moved + "-commits") == bytes);
+  EXPECT_LT(platform::File::open(moved + "-commits", platform::Access::read)->status().allocated,
             bytes.size() / 4);
   EXPECT_EQ(contents_of(moved, {})["t"].size(), 1U);
 }

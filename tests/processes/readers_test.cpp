@@ -62,7 +62,7 @@ TEST_F(LongReader, KeepsItsSnapshotWhileTheLogResetsUnderItsCap) {
     readers.emplace_back(std::move(snapshot), std::move(contents));
     ASSERT_TRUE(log_resets(database, 30));
   }
-  EXPECT_LE(std::filesystem::file_size(path_ + "-wal"), log_bytes_max);
+  EXPECT_LE(std::filesystem::file_size(path_ + "-commits"), log_bytes_max);
 
   Snapshot fresh = database.snapshot();
   for (auto& [snapshot, contents] : readers) {

@@ -23,7 +23,7 @@ class Role : public Bank, public testing::WithParamInterface<const char*> {
   void outlive(Database& database, uint32_t victim) {
     EXPECT_TRUE(log_resets(database, 2 * log_bytes_max / options_.geometry.segment_bytes));
     const uint64_t announced_bytes = 2 * options_.geometry.segment_bytes;
-    EXPECT_LE(std::filesystem::file_size(path_ + "-wal"), log_bytes_max + announced_bytes);
+    EXPECT_LE(std::filesystem::file_size(path_ + "-commits"), log_bytes_max + announced_bytes);
     for (uint32_t teller = 0; teller < teller_count; ++teller) {
       if (teller == victim) continue;
       EXPECT_TRUE(commits_more(teller));

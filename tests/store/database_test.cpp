@@ -299,7 +299,7 @@ class Mixtures : public testing::Test {
       change_rows(*database, rows_, random_, 200, states_.size() == 1 ? 200 : 4);
       states_.push_back(rows_);
     }
-    if (!closed) return {contents(source_.file()), contents(source_.file() + "-wal")};
+    if (!closed) return {contents(source_.file()), contents(source_.file() + "-commits")};
     database.reset();
     return {contents(source_.file()), ""};
   }
@@ -308,7 +308,7 @@ class Mixtures : public testing::Test {
   void expect_committed_state_or_error(const std::string& main, const std::string& log) {
     const TempDir dir;
     replace_contents(dir.file(), main);
-    if (!log.empty()) replace_contents(dir.file() + "-wal", log);
+    if (!log.empty()) replace_contents(dir.file() + "-commits", log);
     std::optional<Database> database;
     std::vector<Rows> candidates = states_;
     // Row by row, so that an error in one page cannot hide a stale row in another.

@@ -22,7 +22,7 @@ Exit codes:
   1  no such key, table or database            5  no space, no permission or an I/O error
   2  bad arguments or input, or a refusal      6  not a database, or files that do not match
   3  damage was found                          7  the commit may or may not have happened
-  8  done, but the close failed: keep DB-wal with DB, and run `wharf checkpoint` once the cause is gone
+  8  done, but the close failed: keep DB-commits with DB, and run `wharf checkpoint` once the cause is gone
   130  stopped by Ctrl-C or SIGTERM            141  the reader of its output has gone)";
 
 Exit exit_for(Errc code) {
@@ -100,7 +100,7 @@ void Program::check_output(const std::string& name) const {
   std::error_code absent_yet;
   // This follows a link to the file, but goes astray in a path through /proc/PID/root.
   const std::string target = std::filesystem::canonical(path_, absent_yet);
-  for (const char* suffix : {"", "-wal", "-shm"}) {
+  for (const char* suffix : {"", "-commits", "-shm"}) {
     const auto is_part_of = [&](const std::string& main_file) {
       return !main_file.empty() && std::filesystem::equivalent(name, main_file + suffix, absent_yet);
     };

@@ -164,7 +164,7 @@ Exit salvage_to(const Program& program, const Arguments& given, ProgressBar& bar
 void mention_files_set_aside(const std::string& database) {
   const platform::Path path = platform::resolve_path(database);
   for (const platform::Path& other : platform::neighbours_of(path)) {
-    for (const char* side : {"-wal", "-log", "-shm"}) {
+    for (const char* side : {"-commits", "-wal", "-log", "-shm"}) {
       if (!other.name().starts_with(concat(path.name(), side, "-aside-"))) continue;
       fmt::print(
           stderr,

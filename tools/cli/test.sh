@@ -495,8 +495,8 @@ test_status() {
 
 test_maintenance() {
   wharf put tidy t k v
-  touch tidy-wal-aside-1
-  exits 0 'tidy-wal-aside-1: was set aside' wharf compact tidy
+  touch tidy-commits-aside-1
+  exits 0 'tidy-commits-aside-1: was set aside' wharf compact tidy
 
   wharf put hurried t k v
   "$command_path" watch hurried >/dev/null 2>said &
@@ -505,7 +505,7 @@ test_maintenance() {
   kill -KILL $!
   wait $! || true
   wharf del hurried t absent --timeout 0
-  [[ ! -e hurried-wal ]] || fail 'a command that succeeded left its log'
+  [[ ! -e hurried-commits ]] || fail 'a command that succeeded left its log'
 
   ln -s hurried current
   "$command_path" watch hurried >/dev/null 2>said &
@@ -519,7 +519,7 @@ test_maintenance() {
     ln -sfn tidy current
   } | wharf load current --timeout 0 2>/dev/null || code=$?
   wait $watcher || true
-  [[ $code != 0 || ! -e hurried-wal ]] || fail 'a command closed the database that had taken its name, and succeeded'
+  [[ $code != 0 || ! -e hurried-commits ]] || fail 'a command closed the database that had taken its name, and succeeded'
 
   wharf put no-room t k old
   exits 8 'No space left' with_faults put no-room t k new
@@ -587,7 +587,7 @@ test_neighbours() {
   wait $! || true
   echo 'Dear all' >letter
   ln -s letter link
-  local files=(db other other-wal other-shm letter link)
+  local files=(db other other-commits other-shm letter link)
   sha256sum "${files[@]}" full >sums
   for file in "${files[@]}"; do
     exits 2 'left untouched' wharf backup db "$file"

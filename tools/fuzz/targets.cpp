@@ -207,7 +207,7 @@ Samples::Samples(const std::string& folder) {
   Database database = Database::open(path, small_options());
   write_rows(database, "first", 300, 5);
   crashed = read_file(path);
-  log = read_file(path + "-wal");
+  log = read_file(path + "-commits");
 }
 
 bool fuzz_page(const Samples& samples, Mutator& mutator, const std::string& folder) {
@@ -267,7 +267,7 @@ bool fuzz_log(const Samples& samples, Mutator& mutator, const std::string& folde
   spoil_record(mutator, MutableBytes(log).subspan(offset, load<RecordHeader>(&log[offset]).bytes), salt);
   if (mutator.one_in(8)) mutator.rewrite(log);
   write_file(folder + "/db", samples.crashed);
-  write_file(folder + "/db-wal", log);
+  write_file(folder + "/db-commits", log);
   return exercise(folder + "/db");
 }
 

@@ -19,7 +19,7 @@ namespace {
 
 constexpr Nanos run_time_max = 1000 * second;
 constexpr int final_attempts_max = 8;
-constexpr std::array side_suffixes = {"-wal", "-shm"};
+constexpr std::array side_suffixes = {"-commits", "-shm"};
 
 class Director {
  public:

@@ -33,7 +33,7 @@ struct Range {
 
 std::atomic<Range*> ranges;
 struct sigaction earlier_action;
-uintptr_t page_bytes;
+uintptr_t system_page_bytes;
 
 Range* range_around(const void* address) {
   for (Range* range = ranges; range != nullptr; range = range->next) {
@@ -66,7 +66,7 @@ bool replace_with_zeros(char* address) {
   Range* range = range_around(address);
   if (range == nullptr) return false;
   if (!range->writable && range->replaced_pages++ < replaced_pages_max &&
-      map_zeros(address - reinterpret_cast<uintptr_t>(address) % page_bytes, page_bytes, false))
+      map_zeros(address - reinterpret_cast<uintptr_t>(address) % system_page_bytes, system_page_bytes, false))
     return true;
   range->replaced = true;
   return map_zeros(range->begin, range->size, range->writable);
@@ -103,7 +103,7 @@ Range& take_range() {
 }
 
 void install() {
-  page_bytes = sysconf(_SC_PAGESIZE);
+  system_page_bytes = sysconf(_SC_PAGESIZE);
   sigaction(SIGBUS, nullptr, &earlier_action);
   struct sigaction action {};
   action.sa_sigaction = on_bus_error;

@@ -19,7 +19,7 @@ std::optional<Path> hide_new_database(const Path& path) {
   const At at(found);
   const auto hidden = std::make_shared<HiddenFiles>();
   if (!hidden->proc.open([] { return open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC); })) return std::nullopt;
-  for (const std::string_view suffix : {"", "-wal", "-shm"}) {
+  for (const std::string_view suffix : {"", "-commits", "-shm"}) {
     const std::string name = concat(found.name(), suffix);
     const mode_t mode = 0600 | (suffix.empty() ? 0 : S_ISVTX);  // see File::is_flagged
     Description& file = hidden->files.try_emplace(name, Description::InChild::open).first->second;

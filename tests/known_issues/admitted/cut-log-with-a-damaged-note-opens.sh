@@ -7,7 +7,7 @@ source "$here/log_loss.bash"
 
 crash_after '
 for n in range(20): commit("%02d" % n)
-with open("db-wal", "r+b") as log: log.truncate(log.read(8 << 20).index(b"<10>" * 4))
+with open("db-commits", "r+b") as log: log.truncate(log.read(8 << 20).index(b"<10>" * 4))
 if triggered:
     with open("db", "r+b") as main: os.pwrite(main.fileno(), b"####", 144)'
 rm db-shm

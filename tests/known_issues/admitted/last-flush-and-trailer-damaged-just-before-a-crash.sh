@@ -9,8 +9,8 @@ crash_after '
 for n in range(20): commit("%02d" % n)
 if not triggered: time.sleep(4)
 spoil("19")
-with open("db-wal", "r+b") as log:
-    for end in range(4 << 20, os.path.getsize("db-wal") + 1, 4 << 20): os.pwrite(log.fileno(), bytes(8), end - 8)'
+with open("db-commits", "r+b") as log:
+    for end in range(4 << 20, os.path.getsize("db-commits") + 1, 4 << 20): os.pwrite(log.fileno(), bytes(8), end - 8)'
 rm db-shm
 "$wharf" scan db t >/dev/null 2>&1 || right "opening is refused"
 (($(kept_by db) == 20)) && right "every row is kept"

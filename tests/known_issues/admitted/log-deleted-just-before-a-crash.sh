@@ -6,6 +6,6 @@ source "$here/log_loss.bash"
 
 crash_after '
 for n in range(20): commit("%02d" % n)
-os.remove("db-wal")
+os.remove("db-commits")
 if not triggered: time.sleep(4)'
 expect_all_kept 0

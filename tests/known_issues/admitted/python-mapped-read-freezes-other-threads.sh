@@ -23,10 +23,10 @@ with db.begin() as txn:
     for n in range(54000, 55000): txn.put(table, b"%08d" % n, os.urandom(200))
 writer, db = db, wharf.open("disk/db")
 for line in open("/proc/self/maps"):  # as when memory is short
-    if line.endswith("/db-wal\n"):
+    if line.endswith("/db-commits\n"):
         start, end = (int(address, 16) for address in line.split()[0].split("-"))
         ctypes.CDLL(None).madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
-os.posix_fadvise(os.open("disk/db-wal", os.O_RDONLY), 0, 0, os.POSIX_FADV_DONTNEED)
+os.posix_fadvise(os.open("disk/db-commits", os.O_RDONLY), 0, 0, os.POSIX_FADV_DONTNEED)
 write("cgroup.procs", str(os.getpid()))
 if os.environ["CONTROL"] != "1": write("blkio.throttle.read_bps_device", device + " 2048")
 beats, going = [time.monotonic()], True

@@ -15,7 +15,7 @@ older = shared[:]
 writer = subprocess.Popen(
     [sys.executable, "-c", 'import os, wharf; db = wharf.open("db"); open("go", "w"); '
      'db.update(lambda txn: txn.put(txn.create_table("t"), b"key", b"new")); os._exit(0)'],
-    env=dict(os.environ, LD_PRELOAD=os.path.abspath("pause.so"), PAUSE_AT="sync:*/db-wal", PAUSE_ONCE="go"))
+    env=dict(os.environ, LD_PRELOAD=os.path.abspath("pause.so"), PAUSE_AT="sync:*/db-commits", PAUSE_ONCE="go"))
 os.waitpid(writer.pid, os.WUNTRACED)
 if os.environ["CONTROL"] != "1": older = shared[:]
 writer.send_signal(signal.SIGCONT)

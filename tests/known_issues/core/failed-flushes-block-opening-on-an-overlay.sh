@@ -36,6 +36,6 @@ PY
 rm -f pool/filler
 touch disk/probe
 sync disk/probe || cannot "the file system itself was harmed"
-dd if=$db-wal iflag=nocache count=0 status=none
+dd if=$db-commits iflag=nocache count=0 status=none
 for _ in 1 2 3; do said=$("$wharf" get $db t k 2>&1) && [[ $said == old ]] && right "it opens, and has its row"; done
 wrong "the disk is sound again, and every open fails: $said"

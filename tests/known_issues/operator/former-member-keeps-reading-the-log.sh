@@ -25,5 +25,5 @@ import os, wharf
 db = wharf.open("tmp/db")
 db.update(lambda txn: txn.put(txn.create_table("t"), b"k", b"ALICES-SECRET"))
 os._exit(0)' || right "she is refused"
-as_user $bob $bob grep -sqa ALICES-SECRET tmp/db-wal && wrong "Bob reads her new row: the log is $(stat -c '%A, of user %u' tmp/db-wal)"
+as_user $bob $bob grep -sqa ALICES-SECRET tmp/db-commits && wrong "Bob reads her new row: the log is $(stat -c '%A, of user %u' tmp/db-commits)"
 right "Bob cannot read her row"

@@ -16,12 +16,12 @@ mkdir -m 1777 tmp && mkdir drop && chgrp $team drop && chmod 3777 drop
 db=tmp/db
 [[ ${CONTROL:-} == 1 ]] && db=drop/db
 as_user $alice $team sh -c "./wharf put $db t k old && chgrp $team $db && chmod 660 $db" &&
-  as_user $bob $bob sh -c "touch drop/a drop/b && chmod 1660 drop/a drop/b && mv drop/a $db-wal && mv drop/b $db-shm" || cannot "the set-up failed"
+  as_user $bob $bob sh -c "touch drop/a drop/b && chmod 1660 drop/a drop/b && mv drop/a $db-commits && mv drop/b $db-shm" || cannot "the set-up failed"
 as_user $bob $bob cat $db >/dev/null 2>&1 && cannot "Bob reads the main file"
 as_user $alice $team python3 -c '
 import os, sys, wharf
 db = wharf.open(sys.argv[1], timeout=1)
 db.update(lambda txn: txn.put(txn.create_table("t"), b"k", b"ALICES-SECRET"))
 os._exit(0)' $db || right "she is refused"
-as_user $bob $bob grep -sqa ALICES-SECRET $db-wal && wrong "Bob reads her row: the log is $(stat -c '%A, of user %u' $db-wal)"
+as_user $bob $bob grep -sqa ALICES-SECRET $db-commits && wrong "Bob reads her row: the log is $(stat -c '%A, of user %u' $db-commits)"
 right "Bob cannot read her row"

@@ -21,8 +21,8 @@ os.chmod("team/hers", 0o600)
 if sys.argv[1] == "1":
     os.chmod("team/as-it-was", 0o600)
 db.update(lambda txn: txn.put(txn.create_table("t"), b"k", b"ALICES-SECRET"))
-os._exit(0)' "${CONTROL:-}" && as_user $bob sh -c 'mv team/as-it-was team/db && mv team/hers-wal team/db-wal' || cannot "the set-up failed"
-as_user $bob cat team/db-wal >/dev/null 2>&1 && cannot "Bob reads the log anyway"
+os._exit(0)' "${CONTROL:-}" && as_user $bob sh -c 'mv team/as-it-was team/db && mv team/hers-commits team/db-commits' || cannot "the set-up failed"
+as_user $bob cat team/db-commits >/dev/null 2>&1 && cannot "Bob reads the log anyway"
 "$wharf" checkpoint team/db
 as_user $bob grep -sqa ALICES-SECRET team/db && wrong "Bob reads a row that she wrote after shutting him out"
 right "Bob cannot read her row"

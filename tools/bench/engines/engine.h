@@ -99,7 +99,7 @@ struct Store {
 
   uint64_t main_bytes() const;
   uint64_t side_bytes() const;  // the log included
-  std::filesystem::path log_path() const { return path.string() + "-wal"; }
+  std::filesystem::path log_path() const { return path.string() + "-commits"; }
   void remove_files() const;
 };
 
