@@ -2,6 +2,7 @@
 #include "api/state.h"
 
 #include "base/hooks.h"
+#include "files/side_names.h"
 #include "platform/lifeline.h"
 #include "platform/output.h"
 #include "platform/shared_memory.h"
@@ -151,7 +152,7 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
   const bool has_deferred =
       std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_unconfirmed() != no_position; });
   try {
-    const platform::Path log = platform::sibling_path(platform::resolve_path(home_.path), "-commits");
+    const platform::Path log = log_path(platform::resolve_path(home_.path));
     if (is_unused && !has_deferred && !platform::File::open(log, platform::Access::read)) return {};
     Pager& pager = engine()->pager();
     for (txn::Engine* left : ended) await_death(pager, left->pager().incarnation());

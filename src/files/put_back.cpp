@@ -12,7 +12,7 @@ namespace {
 using platform::File;
 using platform::FileTime;
 
-constexpr uint64_t closing_note_offset = 288, session_note_offset = 304, runs_offset = disk_sector_bytes;
+constexpr uint64_t closing_note_offset = 416, session_note_offset = 432, runs_offset = disk_sector_bytes;
 constexpr uint32_t runs_end_max = 4096;
 
 // Faster than any history goes, so a copy that is put back twice also passes its own first attempt.
@@ -177,7 +177,7 @@ bool inherits_a_shared_position(const Region& region, const File& file) {
   const HistoryTag tag = parent_tag(session.salt);
   if (tag != HistoryTag::none) return !kept_clear(file, session.database_id, tag);
   uint64_t origin = 0;
-  file.read(format1::origin_offset, mutable_bytes_of(origin));
+  file.read(origin_offset, mutable_bytes_of(origin));
   return session.floor > start_of(1) && origin == 0;
 }
 

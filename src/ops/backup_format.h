@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/page_image.h"
+#include "files/file_header.h"
 #include "ops/meter.h"
 #include "platform/file.h"
 
@@ -50,7 +51,7 @@ struct BackupFrame {
 
 // Which backup a main file was restored from. It lies in page 0, sealed with the file's own database id.
 struct Origin {
-  static constexpr uint64_t offset = 256;
+  static constexpr uint64_t offset = origin_offset;
 
   uint64_t checksum;
   uint64_t database_id;

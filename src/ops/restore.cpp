@@ -12,6 +12,7 @@
 #include "files/file_match.h"
 #include "files/pending_file.h"
 #include "files/side_files.h"
+#include "files/side_names.h"
 #include "legacy/format1/header.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
@@ -107,7 +108,7 @@ void remove_log_of(const File& replaced, const File& successor) {
   const platform::Path& path = replaced.path();
   const std::optional<FileHeader> header = read_file_header(replaced);
   if (!header || replaced.status().links != 0) return;
-  const std::optional<File> log = File::open(path + "-commits", Access::write);
+  const std::optional<File> log = File::open(log_path(path), Access::write);
   if (!log || !log->try_lock(0, INT64_MAX, platform::LockKind::exclusive) || !log->has_its_name()) return;
   if (header->needs_log()) {
     survey_own_log(*header, path, *log);  // which refuses any other

@@ -264,7 +264,8 @@ TEST_F(Files, ANewerFormatOrLayoutIsRefusedNamingBothVersions) {
     expect_refused(path_, Errc::incompatible,
                    "layout 99, but this Wharf uses layout " + std::to_string(shared_layout_version));
   }
-  overwrite(path_, offsetof(Identity, version), "\x63");
+  overwrite(path_, offsetof(Identity, version),
+            std::string(bytes_of(99 * version_scale).data(), sizeof(uint32_t)));
   expect_refused(path_, Errc::incompatible,
                  "version 99, but this Wharf reads version " + std::to_string(format_version));
 }

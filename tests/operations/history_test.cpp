@@ -299,7 +299,7 @@ TEST_F(History, AFileThatWasClosedOnAnotherDiskSkipsGenerations) {
   const uint64_t hour = uint64_t{1} << 42;  // so that this write does not count as a change
   std::array<uint64_t, 2> note{0, (wharf::load<uint64_t>(&read_file(file("db"))[296]) + hour) ^ 1};
   seal(mutable_bytes_of(note), header.closed.checksum);
-  overwrite(file("db"), 288, pack(note));
+  overwrite(file("db"), 416, pack(note));
   EXPECT_GT(generation_of(LogPosition{take_ticket("db").position}), generation_of(header.floor()) + 1);
 }
 

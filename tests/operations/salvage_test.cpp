@@ -437,9 +437,9 @@ TEST_F(Salvage, OfALargeFileThatIsNoDatabaseCanBeAbandoned) {
 
 TEST_F(Salvage, RefusesALaterReleasesFileButNotOneWhoseVersionIsDamaged) {
   const Identity sound = read_file_header(open_file(path_)).value().identity;
-  for (const auto field : {&Identity::version, &Identity::features}) {
+  for (const bool by_flag : {false, true}) {
     Identity later = sound;
-    ++(later.*field);
+    by_flag ? later.features = 1 : later.version += version_scale;
     later.checksum = checksum(bytes_of(later).first(offsetof(Identity, checksum)));
     overwrite(path_, 0, std::string(bytes_of(later).data(), sizeof later));
     EXPECT_THAT([&] { salvage(path_, target_); }, FailsWith(Errc::incompatible, "upgrade Wharf"));
@@ -546,7 +546,7 @@ TEST_F(Salvage, SaysSoWhenNothingIsLeftToShowThatTheLogIsWhole) {
 }
 
 TEST_F(Salvage, SaysSoWhenTheLogWasCutShortAndOnlyTheHeadersNoteIsDamaged) {
-  constexpr uint64_t note_offset = 144;
+  constexpr uint64_t note_offset = 48;
   commit_and_crash(50);
   fs::remove(path_ + "-shm");
   fs::resize_file(path_ + "-commits",

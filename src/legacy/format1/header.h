@@ -24,7 +24,7 @@ struct Header {
 };
 
 inline constexpr uint32_t checkpoint_page = 1;
-// Which backup a restored file came from. Both formats keep that in the same bytes.
+// Which backup a restored file came from.
 inline constexpr uint64_t origin_offset = 256;
 inline constexpr size_t origin_bytes = 32;
 

@@ -64,7 +64,7 @@ void write_copy(const File& main, const Header& header, const Source& source, Pe
   if (!header.ever_used) {  // a standby stays one
     std::array<char, origin_bytes> origin{};
     main.read(origin_offset, origin);
-    file.write(origin_offset, origin);
+    file.write(wharf::origin_offset, origin);
   }
   allocate_first_reserve(file);
   file.sync();
