@@ -1,5 +1,6 @@
 """What Python code may do in the middle of a call: switch greenlets, fork, close the handle, or exit."""
 
+import gc
 import io
 import itertools
 import os
@@ -54,6 +55,26 @@ class Greenlets(DatabaseTest):
         task.throw()
         self.put(b"later")
         self.assertEqual(self.rows(), {b"later": b"later"})
+
+
+class Collections(DatabaseTest):
+    def test_a_cursor_that_is_read_during_a_collection_gives_each_row_once(self):
+        rows = [(b"%04d" % i, b"v") for i in range(5000)]
+        self.db.bulk_load(self.table, rows)
+        cursor = self.db.snapshot().scan(self.table, reverse=True)
+        seen: list[tuple[bytes, bytes]] = []
+
+        def read_one(*_):  # as another thread may, once a finalizer lets it run
+            seen.extend(itertools.islice(cursor, 1))
+
+        self.addCleanup(gc.set_threshold, *gc.get_threshold())
+        self.addCleanup(gc.callbacks.remove, read_one)
+        gc.callbacks.append(read_one)
+        gc.set_threshold(10)
+        for row in cursor:
+            seen.append(row)
+        self.assertEqual(len(seen), len(rows))
+        self.assertEqual(set(seen), set(rows))
 
 
 class Forks(DatabaseTest):
