@@ -105,6 +105,10 @@ wharf_status wharf_loader_append(wharf_loader* loader, wharf_bytes key, wharf_by
   return guarded([&] { loader->append(from_c(key), from_c(value)); });
 }
 
+wharf_status wharf_loader_switch(wharf_loader* loader, wharf_table table) {
+  return guarded([&] { loader->switch_to({table}); });
+}
+
 wharf_status wharf_loader_commit(wharf_loader* loader, wharf_position* position) {
   const std::unique_ptr<wharf_loader> owned(loader);
   return guarded([&] { deliver(owned->commit(), position); });

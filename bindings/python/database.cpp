@@ -150,19 +150,43 @@ Batch next_batch(PyObject* rows) {
   return batch;
 }
 
+using Loads = std::vector<std::pair<Table, Ref>>;  // each table with an iterator over its rows
+
+Ref load_all(DatabaseObject& self, const Loads& loads) {
+  return to_int(waiting(self, [&](Database& database) {
+    BulkLoader loader = database.bulk_load(loads.front().first);
+    for (const auto& load : loads) {
+      loader.switch_to(load.first);
+      Batch batch;
+      do {
+        with_gil([&] { batch = next_batch(load.second.get()); });
+        for (const auto& [key, value] : batch) loader.append(key, value);
+      } while (!batch.empty());
+    }
+    return loader.commit();
+  }));
+}
+
 Ref bulk_load(DatabaseObject& self, const Arguments& arguments) {
   const auto [table_object, iterable] = arguments.match({"table", "rows"});
   const Table target = table_of(table_object);
-  const Ref rows = own(PyObject_GetIter(iterable));
-  return to_int(waiting(self, [&](Database& database) {
-    BulkLoader loader = database.bulk_load(target);
-    Batch batch;
-    do {
-      with_gil([&] { batch = next_batch(rows.get()); });
-      for (const auto& [key, value] : batch) loader.append(key, value);
-    } while (!batch.empty());
-    return loader.commit();
-  }));
+  Loads loads;
+  loads.emplace_back(target, own(PyObject_GetIter(iterable)));
+  return load_all(self, loads);
+}
+
+Ref bulk_load_tables(DatabaseObject& self, const Arguments& arguments) {
+  const Ref given = own(
+      PyObject_CallOneArg(reinterpret_cast<PyObject*>(&PyDict_Type), arguments.match({"rows_by_table"})[0]));
+  Loads loads;
+  PyObject* table_object = nullptr;
+  PyObject* iterable = nullptr;
+  for (Py_ssize_t at = 0; PyDict_Next(given.get(), &at, &table_object, &iterable) != 0;) {
+    const Table target = table_of(table_object);
+    loads.emplace_back(target, own(PyObject_GetIter(iterable)));
+  }
+  if (loads.empty()) throw Error(Errc::invalid_argument, "a bulk load needs at least one table");
+  return load_all(self, loads);
 }
 
 Ref checkpoint(DatabaseObject& self) {
@@ -191,6 +215,8 @@ void add_database_type(PyObject* module) {
       method<wait>("wait", "Wait until a deferred commit is durable."),
       method<poll>("poll", "Whether a deferred commit is durable by now."),
       method<bulk_load>("bulk_load", "Fill an empty table, atomically, from rows in ascending key order."),
+      method<bulk_load_tables>("bulk_load_tables",
+                               "bulk_load for each table of {table: rows}, all in one commit."),
       method<checkpoint>("checkpoint", "Copy every commit into the main file. Never needed."),
       method<stats>("stats", "The state of the whole database, over all processes."),
       method<attachments>("attachments", "The open handles, over all processes."),

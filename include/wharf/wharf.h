@@ -162,7 +162,7 @@ class WHARF_API Transaction : public Snapshot {
   void rollback() noexcept;
 };
 
-// Fills an empty table from rows in ascending key order, faster than transactions can and with no size
+// Fills empty tables from rows in ascending key order, faster than transactions can and with no size
 // limit. Nobody sees any of it until commit. Destroying it first abandons the load.
 class WHARF_API BulkLoader {
  public:
@@ -171,7 +171,8 @@ class WHARF_API BulkLoader {
   ~BulkLoader();
 
   void append(Bytes key, Bytes value);
-  Position commit();  // Errc::conflict if the table is no longer empty
+  void switch_to(Table table);  // later rows go there; one commit fills every table that the loader was given
+  Position commit();            // Errc::conflict if a table is no longer empty
 
   struct State;
   explicit BulkLoader(std::unique_ptr<State> state);

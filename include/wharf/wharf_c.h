@@ -134,6 +134,7 @@ void wharf_cursor_close(wharf_cursor* cursor); /* accepts NULL */
 /* Bulk loads. A loader is freed by committing it, whatever the result, or by abandoning it. */
 wharf_status wharf_bulk_load(wharf_db* db, wharf_table table, wharf_loader** loader);
 wharf_status wharf_loader_append(wharf_loader* loader, wharf_bytes key, wharf_bytes value);
+wharf_status wharf_loader_switch(wharf_loader* loader, wharf_table table); /* later rows go there */
 wharf_status wharf_loader_commit(wharf_loader* loader, wharf_position* position);
 void wharf_loader_abandon(wharf_loader* loader); /* accepts NULL */
 

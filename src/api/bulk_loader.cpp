@@ -40,6 +40,10 @@ BulkLoader::BulkLoader(BulkLoader&&) noexcept = default;
 BulkLoader& BulkLoader::operator=(BulkLoader&&) noexcept = default;
 BulkLoader::~BulkLoader() = default;
 
+void BulkLoader::switch_to(Table table) {
+  open(state_).switch_to(table);
+}
+
 void BulkLoader::append(Bytes key, Bytes value) {
   txn::BulkLoad& load = open(state_);
   try {

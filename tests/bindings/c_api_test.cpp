@@ -177,6 +177,18 @@ TEST_F(CApi, ABulkLoadAppearsOnlyOnceCommitted) {
   EXPECT_THAT(keys(), ElementsAre("b"));
 }
 
+TEST_F(CApi, ABulkLoadCanMoveOnToAnotherTable) {
+  wharf_table other = 0;
+  ASSERT_EQ(wharf_open_table(db, "other", &other), WHARF_OK);
+  wharf_loader* loader = nullptr;
+  ASSERT_EQ(wharf_bulk_load(db, other, &loader), WHARF_OK);
+  EXPECT_EQ(wharf_loader_append(loader, bytes("b"), bytes("1")), WHARF_OK);
+  EXPECT_EQ(wharf_loader_switch(loader, table), WHARF_OK);
+  EXPECT_EQ(wharf_loader_append(loader, bytes("a"), bytes("2")), WHARF_OK);
+  EXPECT_EQ(wharf_loader_commit(loader, nullptr), WHARF_OK);
+  EXPECT_THAT(keys(), ElementsAre("a"));
+}
+
 TEST_F(CApi, ASnapshotRefusesWrites) {
   wharf_txn* txn = snapshot();
   EXPECT_EQ(wharf_put(txn, table, bytes("k"), bytes("v")), WHARF_READ_ONLY);

@@ -116,6 +116,16 @@ class Writing(DatabaseTest):
         self.db.bulk_load(self.table, iter(rows))
         self.assertEqual(self.rows(), dict(rows))
 
+    def test_a_bulk_load_of_several_tables_is_all_or_nothing(self):
+        other, rows = self.db.table("other"), [(b"a", b"1"), (b"b", b"2")]
+        load = self.db.bulk_load_tables
+        self.assertRaises(wharf.InvalidArgumentError, load, {self.table: rows, other: rows[::-1]})
+        self.assertRaises(wharf.InvalidArgumentError, load, {})
+        self.assertEqual(self.rows(), {})
+        load({self.table: rows, other: rows[:1]})
+        self.assertEqual(self.rows(), dict(rows))
+        self.assertEqual(list(self.db.snapshot().scan(other)), rows[:1])
+
 
 class Misuse(DatabaseTest):
     def test_what_has_ended_raises(self):

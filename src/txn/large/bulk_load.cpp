@@ -19,43 +19,46 @@ void read_as_empty(Workspace& workspace, Table table, Errc otherwise) {
     fail_not_empty(workspace, otherwise);
 }
 
-Engine::WorkspacePtr workspace_for(Engine& engine, Table table) {
-  Engine::WorkspacePtr workspace = engine.begin_writing();
-  read_as_empty(*workspace, table, Errc::invalid_argument);
-  workspace->end();
-  return workspace;
-}
-
 }  // namespace
 
-BulkLoad::BulkLoad(Engine& engine, Table table)
-    : engine_(engine),
-      table_(table),
-      workspace_(workspace_for(engine, table)),
-      pages_(engine, workspace_->lane(), Chunker(engine.pager())),
-      builder_(workspace_->lane(), pages_) {}
+BulkLoad::BulkLoad(Engine& engine, Table table) : engine_(engine), workspace_(engine.workspace()) {
+  switch_to(table);
+}
+
+void BulkLoad::switch_to(Table table) {
+  if (!trees_.contains(table.id)) read_as_empty(*engine_.begin_writing(), table, Errc::invalid_argument);
+  current_ = &trees_.try_emplace(table.id, engine_, workspace_->lane()).first->second;
+}
 
 LogPosition BulkLoad::commit() {
-  const PageId root = builder_.finish();
-  pages_.sync();
-  reached("txn.bulk_synced");
-  const Hidden rows = pages_.finish_as_tree(root);
   std::optional<Ordered> ordered;
   const ScopeExit unless_ordered([&]() noexcept {
-    if (!ordered) engine_.cleanup().abandon(workspace_->lane(), rows.id);
+    if (ordered) return;
+    for (const auto& [id, tree] : trees_) {
+      if (tree.finished.id != 0) engine_.cleanup().abandon(tree.finished.id);
+    }
+    engine_.cleanup().release_abandoned(workspace_->lane());
   });
+  for (auto& [id, tree] : trees_) {
+    const PageId root = tree.builder.finish();
+    tree.pages.sync();
+    reached("txn.bulk_synced");
+    tree.finished = tree.pages.finish_as_tree(root);
+  }
 
   reached("txn.bulk_finished");
   Deadline deadline = engine_.pager().deadline();
   workspace_->begin(Mode::writing, Start::ordered);
-  read_as_empty(*workspace_, table_, Errc::conflict);
-  workspace_->put_loaded(table_, rows);
+  for (const auto& [id, tree] : trees_) {
+    read_as_empty(*workspace_, Table{id}, Errc::conflict);
+    workspace_->put_loaded(Table{id}, tree.finished);
+  }
   ordered = order(engine_, *workspace_, {.began_at = workspace_->position()}, Wait::until_durable, deadline);
   if (ordered) return complete(engine_, *workspace_, *ordered, Wait::until_durable, deadline);
 
-  // All that it read is that the table exists and is empty. If the first has changed, `open` says so.
+  // All that it read is that the tables exist and are empty. If the first has changed, `open` says so.
   workspace_->begin(Mode::writing, Start::ordered);
-  workspace_->open(table_);
+  for (const auto& [id, tree] : trees_) workspace_->open(Table{id});
   fail_not_empty(*workspace_, Errc::conflict);
 }
 

@@ -1,6 +1,8 @@
-// Filling an empty table. The rows are built aside, and then committed as a layer by a transaction that has
-// read the table as empty. The drain finds it still so, and makes the layer the table without copying it.
+// Filling empty tables. Their rows are built aside, and then committed as layers by one transaction that has
+// read the tables as empty. The drain finds each still so, and makes its layer the table without copying it.
 #pragma once
+
+#include <map>
 
 #include "tree/builder.h"
 #include "txn/large/aside.h"
@@ -12,16 +14,23 @@ class BulkLoad {
  public:
   BulkLoad(Engine& engine, Table table);
 
-  void append(Bytes key, Bytes value) { builder_.add(key, value); }
-  bool usable() const { return builder_.usable(); }  // after `append` has failed
+  void switch_to(Table table);
+  void append(Bytes key, Bytes value) { current_->builder.add(key, value); }
+  bool usable() const { return current_->builder.usable(); }  // after `append` has failed
   LogPosition commit();
 
  private:
+  struct Tree {
+    Tree(Engine& engine, Lane& lane) : pages(engine, lane, Chunker(engine.pager())), builder(lane, pages) {}
+    Aside pages;
+    tree::Builder builder;
+    Hidden finished;
+  };
+
   Engine& engine_;
-  Table table_;
   Engine::WorkspacePtr workspace_;
-  Aside pages_;
-  tree::Builder builder_;
+  std::map<uint64_t, Tree> trees_;  // by the id of their table
+  Tree* current_ = nullptr;
 };
 
 }  // namespace wharf::txn
