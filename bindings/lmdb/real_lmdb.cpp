@@ -52,7 +52,7 @@ std::string how_to_convert(const std::string& path, unsigned flags) {
   const bool one_file = (flags & MDB_NOSUBDIR) != 0;
   return std::string("To convert it, run with the real LMDB: ") + (one_file ? "mdb_dump -n " : "mdb_dump ") +
          path + " | wharf load " + (one_file ? "NEW" : "NEW/data.mdb") +
-         "; then again with mdb_dump -a, for named databases";
+         ". If it has named databases, send the output of mdb_dump -a down the same pipe, after the first";
 }
 
 void require_real_library(const std::string& path, unsigned flags) {

@@ -64,7 +64,8 @@ CLI::Validator path_check();
 Table existing_table(const Program& program, Snapshot& snapshot, const std::string& name);
 
 void add_row_commands(Program& program);
-void add_transfer_commands(Program& program);
+void add_dump_command(Program& program);
+void add_load_command(Program& program);
 void add_status_commands(Program& program);
 void add_maintenance_commands(Program& program);
 

@@ -91,9 +91,10 @@ void LoadedTables::save_listing(Transaction& transaction, const std::filesystem:
   lmdb::forget_space(transaction, "");
 }
 
-std::vector<std::string> LoadedTables::missing(Snapshot& after) const {
+std::vector<std::string> LoadedTables::missing(Snapshot& before) const {
   std::vector<std::string> names(mentioned_.begin(), mentioned_.end());
-  std::erase_if(names, [&](const std::string& name) { return after.find_table(name).has_value(); });
+  std::erase_if(names,
+                [&](const std::string& name) { return orders_.contains(name) || before.find_table(name); });
   return names;
 }
 

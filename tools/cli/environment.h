@@ -28,7 +28,8 @@ class LoadedTables {
   void save_listing(Transaction& transaction, const std::filesystem::path& database) const;
 
   // The named databases that the dump mentions, but whose rows neither it nor the database holds.
-  std::vector<std::string> missing(Snapshot& after) const;
+  std::vector<std::string> missing(Snapshot& before) const;
+  size_t count() const { return orders_.size(); }
 
  private:
   struct Order {

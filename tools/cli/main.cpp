@@ -255,7 +255,8 @@ int main(int argument_count, char** arguments) {
   catch_signals();
   Program program;
   add_row_commands(program);
-  add_transfer_commands(program);
+  add_dump_command(program);
+  add_load_command(program);
   add_status_commands(program);
   add_maintenance_commands(program);
   return program.run(argument_count, arguments);

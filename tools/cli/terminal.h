@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstdio>
+#include <utility>
 
 #include "wharf/operations.h"
 
@@ -56,6 +57,21 @@ class ProgressBar {
   Clock::time_point phase_began_;
   Clock::time_point drawn_at_ = Clock::now();
   bool visible_ = false;
+};
+
+// Shows the bytes that have gone by.
+class Tally {
+ public:
+  explicit Tally(std::string_view phase) : progress_{phase} {}
+
+  void add(uint64_t bytes) {
+    const uint64_t before = std::exchange(progress_.done_bytes, progress_.done_bytes + bytes);
+    if (before >> 20 != progress_.done_bytes >> 20) bar_.show(progress_);
+  }
+
+ private:
+  ProgressBar bar_;
+  Progress progress_;
 };
 
 }  // namespace wharf::cli

@@ -276,8 +276,8 @@ test_transfer() {
     wharf dump "copy $options" --format jsonl | cmp - expected
   done
 
-  { numbered_rows new 5000 && echo '{"table":"ships","key":"Aurora","value":7}'; } >bad
-  exits 2 'line 5001: "value" is 7' wharf load db <bad
+  { numbered_rows new 5000 && echo '{"table":"ships","key":"Aurora","value":null}'; } >bad
+  exits 2 'line 5001: "value" is null' wharf load db <bad
   exits 2 'line 5001' wharf load db --bulk <bad
   wharf dump db | sed 's/^database=/&new /; $d' >short
   exits 2 'cut short' wharf load db <short
@@ -310,11 +310,110 @@ test_transfer() {
   exits 2 'use --table' wharf load db <bare
   wharf load db --table given <bare
   prints v wharf get db given k
-  exits 2 "jq -c '.[]'" wharf load db <<<'[{"key":"k","value":"v"}]'
-  exits 2 'jq -c .' wharf load db <<<$'{\n  "key": "k",\n  "value": "v"\n}'
   exits 2 'carriage return' wharf load db < <(wharf dump db | tr '\n' '\r')
   exits 2 'blanks were added' wharf load db < <(wharf dump db | sed 's/$/ /')
   exits 5 'No space left' sh -c "'$command_path' dump db >/dev/full"
+
+  # Both outputs are one terminal, as under `ssh -t`, and its reader is slow enough for a progress bar to be due.
+  numbered_rows t 20000 | wharf load large
+  script -qec "'$command_path' dump large" /dev/null </dev/null | { head -c 1 && sleep 0.3 && cat; } >saved
+  exits 0 'stored 20000 rows' wharf load through-terminal saved
+}
+
+test_columns() {
+  printf 'name,port,note\nAurora,Malmö,"says ""hi"", twice"\nBorealis,,"two\nlines"\n' >clean.csv
+  exits 0 'stored 2 rows in table "ships"' wharf load db clean.csv --table ships --key name
+  prints '{"name":"Aurora","port":"Malmö","note":"says \"hi\", twice"}' wharf get db ships Aurora
+  wharf load db - --table notes --key name --value note <clean.csv
+  prints $'two\nlines' wharf get db notes Borealis
+
+  # As people really save it.
+  { printf '\xef\xbb\xbf' && sed '3!s/$/\r/' clean.csv; } >marked
+  iconv -f utf-8 -t utf-16 clean.csv >wide
+  sed '1,3{s/,/;/;s/,/;/}' clean.csv >semicolons
+  sed '1,3{s/,/\t/;s/,/\t/}' clean.csv >tabbed
+  { printf 'Ships in port,,\n\n' && cat clean.csv && printf ',,\n\n'; } >titled
+  sed '3!s/$/,/' clean.csv | head -c -1 >spare-column
+  for file in marked wide semicolons tabbed titled spare-column; do
+    wharf load db $file --table $file --key name
+    cmp <(wharf scan db $file) <(wharf scan db ships)
+  done
+  iconv -f utf-8 -t windows-1252 clean.csv >latin
+  exits 2 'line 2: it is not UTF-8' wharf load db latin --table latin --key name
+  wharf load db latin --table latin --key name --encoding windows-1252 --bulk
+  cmp <(wharf scan db latin) <(wharf scan db ships)
+
+  refused() { exits 2 "$1" wharf load db --table refused --key id "${@:3}" < <(printf %b "$2"); }
+  refused 'line 3: the row has 3 fields, but the header has 2' 'id,v\n1,a\n2,b,c\n'
+  refused 'line 3: this key has several values' 'id,v\n1,a\n1,b\n'
+  refused 'the row from line 2 has a quote that is never closed' 'id,v\n1,"a\n2,b\n'
+  refused 'line 2: the row has nothing under "id"' 'id,v\n,a\n'
+  refused 'line 3: the header appears again' 'id,v\n1,a\nid,v\n'
+  refused 'two columns are called "v"' 'id,v,v\n1,a,b\n'
+  refused 'a header with the column "id"' 'name,v\n1,a\n'
+  refused 'the columns are id, v' 'id,v\n1,a\n' --value w
+  exits 1 refused wharf scan db refused
+
+  awkward_database awkward
+  wharf scan awkward 'kai plätze' | wharf load db --table scanned --format scan
+  prints $'00ff0a\t0d0a5c80' wharf scan db scanned --hex
+}
+
+test_objects() {
+  local first='{"id":7,"weight":1.50,"tags":["a",null]}' second='{"id":"b","weight":12345678901234567890123}'
+  printf '%s\n' "$first" "$second" | wharf load db --table lines --key id
+  printf '[%s,\n%s]\n' "$first" "$second" | wharf load db --table array --key id
+  for table in lines array; do prints $'7\t'"$first"$'\nb\t'"$second" wharf scan db $table; done
+  printf '[\n  {\n    "id": 7,\n    "weight": 1.50\n  }\n]' | wharf load db --table pretty --key id --value weight
+  prints 1.50 wharf get db pretty 7
+  wharf load db <<<'{"table":"rows","key":1,"value":{"a":[1e3]}}'
+  prints '{"a":[1e3]}' wharf get db rows 1
+
+  exits 2 'line 2: the object has no member "id"' wharf load db -t refused --key id <<<$'{"id":1}\n{"name":2}'
+  exits 2 'appears twice' wharf load db -t refused --key id <<<'{"id":1,"id":2}'
+  exits 2 'cut short' wharf load db -t refused --key id <<<'[{"id":1},'
+  exits 2 'use --key' wharf load db -t refused <<<"$first"
+  exits 1 refused wharf scan db refused
+}
+
+test_renames() {
+  wharf put db ships Aurora old
+  wharf put db cranes north idle
+  wharf dump db --table ships >lmdb
+  wharf dump db --table ships --format=jsonl >jsonl
+  wharf put db ships Aurora new
+  for format in lmdb jsonl; do
+    wharf load db $format --table "from $format"
+    prints old wharf get db "from $format" Aurora
+    exits 2 'renames a dump of one table' wharf load db --table both < <(wharf dump db -f $format)
+  done
+  prints new wharf get db ships Aurora
+  exits 2 '--key does not apply' wharf load db lmdb --key id
+  exits 2 '--trust-backslashes does not apply' wharf load db jsonl --trust-backslashes
+  exits 2 '--delimiter does not apply' wharf load db jsonl --delimiter ';'
+  exits 2 'line 3: this key has several values' wharf load db < <(printf '{"table":"%s","key":"k","value":"v"}\n' a b a)
+
+  # Someone fills the second table of a bulk load while its rows are still being read.
+  exits 4 empty wharf load db --bulk < <(
+    numbered_rows first 10
+    numbered_rows second 20000 # more than a pipe and the command's buffers hold
+    wharf put db second intruder v
+  )
+  exits 1 first wharf scan db first
+  prints intruder wharf scan db second --keys
+}
+
+test_other_files() {
+  wharf put source t k v
+  wharf backup source backup
+  exits 2 'a Wharf database' wharf load db source
+  exits 2 'a Wharf backup' wharf load db backup
+  exits 2 'a SQLite database' wharf load db < <(printf 'SQLite format 3\0\x10\0\r')
+  exits 2 zcat wharf load db < <(wharf dump source | gzip)
+  exits 2 "SQLite's .dump" wharf load db <<<'PRAGMA foreign_keys=OFF;'
+  exits 2 'missing.csv: cannot open' wharf load db missing.csv
+  exits 2 'name the key' wharf load db <<<'id,name'
+  [[ ! -e db ]] || fail 'a refused load made a database'
 }
 
 # Usage: endlessly START PIECE
@@ -375,13 +474,20 @@ test_orders() {
   } | mdb_load lmdb
   mdb_dump lmdb >unnamed
   mdb_dump -a lmdb >named
-  exits 0 'named database "ships" but lacks its rows' wharf load partial <unnamed
-  exits 0 'only named databases' wharf load only-named <named
+  exits 2 'named database "ships" but lacks its rows' wharf load partial <unnamed
+  exits 2 'only named databases' wharf load partial <named
+  exits 2 'only named databases' wharf load partial --bulk <named
+  prints '' wharf tables partial
+  exits 2 'leave it out' wharf load partial --named-only < <(cat unnamed named)
+  wharf load partial --unnamed-only <unnamed
+  prints v wharf get partial '' version
+  wharf load only-named.mdb --named-only <named
+  prints $'00000001\n000000ff\n00000100' wharf scan only-named.mdb ids --keys --hex
   exits 2 'has MDB_DUPSORT' wharf load sorted < <(section 'database=holds\nmapsize=1048576\ndupsort=1' 61)
 
   for target in plain data.mdb 'bulk.mdb --bulk'; do
     read -r name bulk <<<"$target"
-    prints '' sh -c "cat unnamed named | '$command_path' load $target 2>&1"
+    prints 'stored 12 rows in 4 tables' sh -c "cat unnamed named | '$command_path' load $target 2>&1"
     prints $'00000001\n000000ff\n00000100' wharf scan "$name" ids --keys --hex
     wharf dump "$name" -f jsonl | wharf load "second-$name" ${bulk:+"$bulk"}
     mkdir "back-$name"
@@ -430,7 +536,7 @@ test_peers() {
   wharf dump db --format jsonl >expected
   mkdir lmdb plain
   wharf dump db | mdb_load lmdb
-  mdb_dump -a lmdb | wharf load from-lmdb
+  mdb_dump -a lmdb | wharf load from-lmdb --named-only
   wharf dump from-lmdb --format jsonl | cmp - expected
 
   printf 'k\nv\n' | mdb_load -T plain

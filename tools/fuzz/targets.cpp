@@ -153,13 +153,13 @@ class Collector final : public cli::RowSink {
   void row(Bytes key, Bytes value) override { (*rows_)[std::string(key)] = value; }
   void end_table() override { rows_ = nullptr; }
 
-  void read(std::string_view text) {
+  void read(std::string_view text, const cli::ReadOptions& options = {}) {
     const auto read = [&](std::span<char> into) {
       const size_t count = text.copy(into.data(), into.size());
       text.remove_prefix(count);
       return count;
     };
-    cli::read_dump(read, {}, *this);
+    cli::read_dump(read, options, *this);
   }
 
   void write(cli::DumpWriter& sink) const {
@@ -288,9 +288,16 @@ bool fuzz_dump(const Samples& samples, Mutator& mutator, const std::string& /*fo
   if (mutator.one_in(2))
     text.erase(text.find('\n', mutator.below(text.size())) + 1)
         .append(text.starts_with('{') ? "" : "DATA=END\n");
+  cli::ReadOptions options;
+  if (mutator.one_in(3)) {
+    options = {.table = "records", .key = "id"};
+    text = mutator.one_in(2)
+               ? "\xEF\xBB\xBFShips\r\nid,note,\r\n1,\"a \"\"b\"\",\nc\",\r\n2,Malm\xC3\xB6,\r\n"
+               : "[{\"id\":1,\"tags\":[\"a\\u00e9\",{}]},\n {\"id\":\"b\",\n  \"weight\":-1.5e3}]\n";
+  }
   for (uint64_t count = 1 + mutator.below(2); count > 0; --count) mutator.rewrite(text);
   Collector first;
-  if (!succeeds([&] { first.read(text); })) return false;
+  if (!succeeds([&] { first.read(text, options); })) return false;
   std::string again;
   first.write(*cli::json_lines_writer([&](std::string_view more) { again += more; }));
   Collector second;

@@ -45,6 +45,16 @@ bool is_utf8(std::string_view bytes) {
   return text.dump(-1, ' ', false, Handler::ignore) == text.dump(-1, ' ', false, Handler::replace);
 }
 
+std::string_view trimmed(std::string_view text) {
+  constexpr std::string_view blanks = " \t\r\n";
+  text = text.substr(0, text.find_last_not_of(blanks) + 1);
+  return text.substr(std::min(text.find_first_not_of(blanks), text.size()));
+}
+
+std::string json_string(std::string_view utf8) {
+  return nlohmann::json(utf8).dump();
+}
+
 std::string hex_escape(std::string_view bytes) {
   std::string text;
   for (const char byte : bytes) text += '\\' + to_hex({&byte, 1});

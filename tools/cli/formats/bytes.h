@@ -11,6 +11,8 @@ std::string to_hex(std::string_view bytes);
 std::optional<std::string> from_hex(std::string_view text);
 
 bool is_utf8(std::string_view bytes);
+std::string_view trimmed(std::string_view text);  // without blanks and line ends on either side
+std::string json_string(std::string_view utf8);   // with its quotes
 
 std::string hex_escape(std::string_view bytes);  // \ and two hex digits for each
 // Replaces each control character, which a terminal would obey, and each byte above 127 unless all is UTF-8.

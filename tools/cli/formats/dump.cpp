@@ -4,8 +4,46 @@
 
 #include "common/lmdb_layout.h"
 #include "formats/bytes.h"
+#include "formats/encoding.h"
+#include "formats/other_files.h"
 
 namespace wharf::cli {
+namespace {
+
+// The caller has shown that the option would do nothing, which would hide a mistake.
+void refuse_option(bool is_given, const char* name, const char* input) {
+  if (is_given) reject(fmt::format("{} does not apply to {}; leave it out", name, input));
+}
+
+Format format_of(std::string_view first_line, const ReadOptions& options) {
+  constexpr size_t quoted_bytes_max = 40;
+  if (first_line.starts_with("VERSION=")) return Format::lmdb;
+  const char first = first_line[first_line.find_first_not_of(" \t")];
+  if (first == '{' || first == '[') return Format::json;
+  if (options.key) return Format::csv;
+  reject(fmt::format(
+      "\"{}\" starts neither the output of mdb_dump or db_dump (VERSION=3) nor JSON. For CSV or TSV, name "
+      "the key's column with --key. For the output of `wharf scan`, give --format scan",
+      escaped(first_line.substr(0, quoted_bytes_max))));
+}
+
+Coverage read_rows(Lines& lines, const ReadOptions& options, RowSink& sink) {
+  const Format format = options.format ? *options.format : format_of(lines.text(), options);
+  const char* input = format == Format::lmdb   ? "a dump in the form of mdb_dump"
+                      : format == Format::json ? "JSON"
+                      : format == Format::csv  ? "CSV or TSV"
+                                               : "the output of `wharf scan`";
+  refuse_option(options.trust_backslashes && format != Format::lmdb, "--trust-backslashes", input);
+  refuse_option(options.key && format != Format::json && format != Format::csv, "--key", input);
+  refuse_option(options.delimiter && format != Format::csv, "--delimiter", input);
+  if (format == Format::lmdb) return read_lmdb_text(lines, options, sink);
+  if (!options.table && (format != Format::json || options.key))
+    reject(fmt::format("this is {}, whose rows name no table; use --table", input));
+  (format == Format::json ? read_json : format == Format::csv ? read_csv : read_scan)(lines, options, sink);
+  return Coverage::whole;
+}
+
+}  // namespace
 
 std::string order_name(unsigned order) {
   if (order == lmdb::order_flags) return "reverse integer";
@@ -17,27 +55,27 @@ void reject(const std::string& cause) {
   throw Error(Errc::invalid_argument, cause);
 }
 
+std::string TableChoice::operator()(const std::optional<std::string>& named) {
+  if (!given_) return named.value_or("");
+  if (!std::exchange(has_begun_, true)) renamed_ = named;
+  if (!renamed_) return named.value_or(*given_);
+  if (named == renamed_ || (!named && renamed_ == given_)) return *given_;
+  reject(fmt::format(
+      R"(--table renames a dump of one table, but this one has "{}" and also {}; leave it out, or dump one table)",
+      escaped(*renamed_), named ? '"' + escaped(*named) + '"' : "rows that name none"));
+}
+
 Coverage read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& sink) {
-  constexpr size_t quoted_bytes_max = 40;
-  Lines lines(input);
+  Utf8Input text(input, options.encoding);
+  refuse_other_file(text.start());
+  Lines lines([&](std::span<char> into) { return text.read(into); });
   try {
-    if (!lines.skip_blanks()) reject("the input is empty; pipe a dump into this command");
-    const std::string_view first = lines.text();
-    if (first.find('\r') != std::string_view::npos) {
+    // A row of `wharf scan` can be blank: an empty key, a tab and an empty value.
+    if (!(options.format == Format::scan ? lines.advance() : lines.skip_blanks()))
+      reject("the input is empty; name a file, or pipe a dump into this command");
+    if (lines.text().find('\r') != std::string_view::npos)
       reject("its lines end in a carriage return alone; pipe it through `tr '\\r' '\\n'`");
-    }
-    if (first.starts_with("VERSION=")) return read_lmdb_text(lines, options, sink);
-    const std::string_view json = first.substr(first.find_first_not_of(" \t"));
-    if (json == "{") reject("JSON Lines has one whole object on each line; pipe this through `jq -c .`");
-    if (json.starts_with('[')) reject("this is a JSON array, not JSON Lines; pipe it through `jq -c '.[]'`");
-    if (json.starts_with('{')) {
-      read_json_lines(lines, options, sink);
-      return Coverage::whole;
-    }
-    reject(
-        fmt::format("\"{}\" starts neither the output of mdb_dump or db_dump (VERSION=3) nor JSON Lines "
-                    "(one object a line), in UTF-8",
-                    escaped(first.substr(0, quoted_bytes_max))));
+    return read_rows(lines, options, sink);
   } catch (const Error& error) {
     if (lines.number() == 0) throw;
     throw Error(error.code(), fmt::format("line {}: {}", lines.number(), error.what()));

@@ -1,4 +1,4 @@
-// The two text formats of a dump: that of mdb_dump and db_dump, and JSON Lines.
+// Rows as text. `dump` writes the format of mdb_dump and db_dump, or JSON Lines. `load` also reads other JSON, and columns.
 #pragma once
 
 #include <functional>
@@ -48,9 +48,28 @@ class DumpWriter : public RowSink {
 std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes, size_t tables);
 std::unique_ptr<DumpWriter> json_lines_writer(WriteText write);
 
+enum class Format { lmdb, json, csv, scan };
+
+// The options of `wharf load` that have these names.
 struct ReadOptions {
-  std::optional<std::string> table;  // for rows that name none
-  bool trust_backslashes = false;    // even in the printable form of mdb_dump
+  std::optional<Format> format;
+  std::optional<std::string> table;
+  std::optional<std::string> key, value;  // columns, or members of JSON objects
+  std::optional<std::string> encoding;
+  std::optional<char> delimiter;
+  bool trust_backslashes = false;  // even in the printable form of mdb_dump
+};
+
+// Says which table rows go to. `--table` takes the rows that name none, and renames a dump of one table.
+class TableChoice {
+ public:
+  explicit TableChoice(const ReadOptions& options) : given_(options.table) {}
+
+  std::string operator()(const std::optional<std::string>& named);  // call it in the input's order
+
+ private:
+  std::optional<std::string> given_, renamed_;
+  bool has_begun_ = false;
 };
 
 // `mdb_dump -a` leaves out the unnamed database, and does not say whether that has rows.
@@ -58,9 +77,11 @@ enum class Coverage { whole, named_only };
 
 // These start on the current line. What they cannot read is Errc::invalid_argument, with `lines` left there.
 Coverage read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink);
-void read_json_lines(Lines& lines, const ReadOptions& options, RowSink& sink);
+void read_json(Lines& lines, const ReadOptions& options, RowSink& sink);
+void read_csv(Lines& lines, const ReadOptions& options, RowSink& sink);
+void read_scan(Lines& lines, const ReadOptions& options, RowSink& sink);
 
-// Either format, from its start. Every Error, the sink's too, names the line.
+// Any format, from its start. Every Error, the sink's too, names the line.
 Coverage read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& sink);
 
 // Such as "integer". Empty for the order of bytes.

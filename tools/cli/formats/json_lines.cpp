@@ -1,20 +1,20 @@
 // One object a line: {"table": ..., "key": ..., "value": ...}. Bytes that are not UTF-8 go under "table_hex",
 // "key_hex" or "value_hex" instead. An object with a table alone stands for that table, which may be empty.
 // Each object of a table that has one of LMDB's key orders names it, under "order".
+// With --key the objects are the user's own, and each is one row.
 //
 // A dump of several lines marks its first and its last with blanks at their ends, which readers of JSON ignore.
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
+#include <algorithm>
 
 #include "common/lmdb_layout.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
+#include "formats/json_objects.h"
 
 namespace wharf::cli {
 namespace {
-
-using nlohmann::json;
 
 constexpr std::string_view first_ending = "}   ";
 constexpr std::string_view last_ending = "} ";
@@ -25,7 +25,7 @@ std::string json_escape(std::string_view control) {
 
 std::string member(const char* name, Bytes bytes) {
   if (is_utf8(bytes))
-    return fmt::format("\"{}\":{}", name, without_controls(json(bytes).dump(), json_escape));
+    return fmt::format("\"{}\":{}", name, without_controls(json_string(bytes), json_escape));
   return fmt::format(R"("{}_hex":"{}")", name, to_hex(bytes));
 }
 
@@ -67,59 +67,54 @@ class Writer final : public DumpWriter {
   bool empty_ = true;
 };
 
-[[noreturn]] void reject_json(const json::exception& error) {
-  constexpr size_t cause_bytes_max = 240;  // it quotes the last token, which may be a whole value
-  const std::string_view cause = error.what();
-  reject("it is not one JSON object in UTF-8:" + escaped(cause.substr(cause.find(':') + 1, cause_bytes_max)));
-}
-
-// Of a line that is cut, it only checks the start, and gives null.
-json parse_object(const Lines& lines) {
-  const std::string_view line = lines.text();
-  size_t members = 0;
-  const auto count_members = [&](int depth, json::parse_event_t event, json& /*parsed*/) {
-    if (depth > 1)
-      reject("expected strings, not nested objects or arrays; quote the JSON that you want stored");
-    if (event == json::parse_event_t::key) ++members;
-    return true;
-  };
-  if (line.find('\0') != std::string_view::npos) reject("it holds a zero byte; JSON Lines is UTF-8 text");
-  try {
-    json object = json::parse(line, count_members);
-    if (!object.is_object()) reject("expected one JSON object");
-    if (object.size() != members) reject("a member appears twice");
-    return object;
-  } catch (const json::parse_error& error) {
-    if (lines.is_cut() && error.byte > line.size()) return nullptr;
-    reject_json(error);
-  } catch (const json::exception& error) {
-    reject_json(error);
-  }
-}
-
-json read_object(Lines& lines) {
-  json object = parse_object(lines);
-  if (!lines.is_cut()) return object;
-  lines.read_rest();
-  return parse_object(lines);
-}
-
 // Removes the member from the object.
-std::optional<std::string> take(json& object, const std::string& name) {
-  const std::string hex_name = name + "_hex";
-  const bool is_hex = object.contains(hex_name);
-  const auto found = object.find(is_hex ? hex_name : name);
-  if (found == object.end()) return std::nullopt;
-  if (is_hex && object.contains(name)) reject(fmt::format(R"(give "{}" or "{}", not both)", name, hex_name));
-  if (!found->is_string()) reject(fmt::format("\"{}\" is {}; make it a string", found.key(), found->dump()));
-  auto& text = found->get_ref<std::string&>();
-  std::optional<std::string> bytes = is_hex ? from_hex(text) : std::move(text);
-  if (!bytes) reject(fmt::format("\"{}\" must be pairs of hex digits", hex_name));
-  object.erase(found);
+std::optional<JsonMember> take_member(JsonObject& object, const std::string& name) {
+  const auto found = std::ranges::find(object.members, name, &JsonMember::name);
+  if (found == object.members.end()) return std::nullopt;
+  const JsonMember taken = *found;
+  if (std::erase_if(object.members, [&](const JsonMember& each) { return each.name == name; }) > 1)
+    reject(fmt::format("the member \"{}\" appears twice", escaped(name)));
+  return taken;
+}
+
+// What a member may hold. A null is far more often a missing field than a wish.
+enum class Holds { string, key, value };
+
+std::string bytes_of(const JsonMember& found, Holds holds) {
+  constexpr size_t quoted_bytes_max = 40;
+  const bool is_number = found.text.substr(0, 1).find_first_of("-0123456789") == 0;
+  if (found.is_string() || (holds == Holds::key && is_number) ||
+      (holds == Holds::value && found.text != "null"))
+    return found.bytes();
+  reject(escaped(
+      fmt::format("\"{}\" is {}; make it a string", found.name, found.text.substr(0, quoted_bytes_max))));
+}
+
+std::optional<std::string> take(JsonObject& object, const std::string& name, Holds holds = Holds::string) {
+  const std::optional<JsonMember> plain = take_member(object, name), hex = take_member(object, name + "_hex");
+  if (plain && hex) reject(fmt::format(R"(give "{}" or "{}", not both)", name, hex->name));
+  if (plain) return bytes_of(*plain, holds);
+  if (!hex) return std::nullopt;
+  std::optional<std::string> bytes = from_hex(bytes_of(*hex, Holds::string));
+  if (!bytes) reject(fmt::format("\"{}\" must be pairs of hex digits", hex->name));
   return bytes;
 }
 
-unsigned take_order(json& object) {
+void read_records(Lines& lines, const ReadOptions& options, const std::string& key_name, RowSink& sink) {
+  sink.begin_table(options.table.value_or(""), 0);
+  read_json_objects(lines, [&](JsonObject object) {
+    const auto field = [&](const std::string& name, Holds holds) {
+      if (const std::optional<JsonMember> found = take_member(object, name)) return bytes_of(*found, holds);
+      reject(fmt::format("the object has no member \"{}\"", escaped(name)));
+    };
+    const std::string key = field(key_name, Holds::key);
+    if (!options.value) return sink.row(key, object.text);
+    sink.row(key, options.value == key_name ? key : field(*options.value, Holds::value));
+  });
+  sink.end_table();
+}
+
+unsigned take_order(JsonObject& object) {
   const std::string name = take(object, "order").value_or("");
   for (const unsigned order : {0U, lmdb::integer_order, lmdb::reverse_order, lmdb::order_flags}) {
     if (name == order_name(order)) return order;
@@ -133,26 +128,28 @@ std::unique_ptr<DumpWriter> json_lines_writer(WriteText write) {
   return std::make_unique<Writer>(std::move(write));
 }
 
-void read_json_lines(Lines& lines, const ReadOptions& options, RowSink& sink) {
+void read_json(Lines& lines, const ReadOptions& options, RowSink& sink) {
+  if (options.key) return read_records(lines, options, *options.key, sink);
+  TableChoice table_for(options);
   std::optional<std::string> current;
   unsigned current_order = 0;
   int64_t unfinished_dumps = 0;  // in any order, since the lines may have been sorted
-  do {
-    json object = read_object(lines);
+  read_json_objects(lines, [&](JsonObject object) {
     if (lines.text().ends_with(first_ending)) ++unfinished_dumps;
     if (lines.text().ends_with(last_ending)) --unfinished_dumps;
     std::optional<std::string> table = take(object, "table");
     const unsigned order = take_order(object);
-    const std::optional<std::string> key = take(object, "key");
-    const std::optional<std::string> value = take(object, "value");
-    if (!object.empty()) {
-      reject(fmt::format(R"(unknown member "{}"; expected "table", "key" and "value")",
-                         escaped(object.begin().key())));
+    const std::optional<std::string> key = take(object, "key", Holds::key);
+    const std::optional<std::string> value = take(object, "value", Holds::value);
+    if (!object.members.empty()) {
+      reject(fmt::format(
+          R"(unknown member "{}"; expected "table", "key" and "value". To store whole objects, use --key)",
+          escaped(object.members.front().name)));
     }
     if (key.has_value() != value.has_value() || (!key && !table))
       reject(R"(a row needs a "key" and a "value")");
-    if (!table) table = options.table;
-    if (!table) reject(R"(the row has no "table"; add one, or use --table)");
+    if (!table && !options.table) reject(R"(the row has no "table"; add one, or use --table)");
+    table = table_for(table);
     if (table != current || order != current_order) {
       if (current) sink.end_table();
       sink.begin_table(*table, order);
@@ -160,12 +157,13 @@ void read_json_lines(Lines& lines, const ReadOptions& options, RowSink& sink) {
       current = std::move(table);
     }
     if (key && value) sink.row(*key, *value);
-  } while (lines.advance() && lines.skip_blanks());
+  });
   if (unfinished_dumps > 0) {
     reject(
         "the input has a dump's first line and not its last, so it was cut short. To load a part on purpose, "
         "pipe it through `sed 's/ *$//'`");
   }
+  if (!current) reject("the JSON holds no rows");
   sink.end_table();
 }
 

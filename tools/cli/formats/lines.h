@@ -19,6 +19,7 @@ class Lines {
 
   // The line without its ending, or only its start if it is cut. Good until the next change.
   std::string_view text() const;
+  std::string_view ending() const { return std::string_view(line_).substr(text().size()); }
   uint64_t number() const { return number_; }
 
   // A long line is cut, so that what is no dump can be refused by its start, even if it never ends. It is an

@@ -175,10 +175,11 @@ std::unique_ptr<DumpWriter> lmdb_text_writer(WriteText write, uint64_t map_bytes
 Coverage read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink) {
   Coverage coverage = Coverage::named_only;
   bool awaits_table = false;
+  TableChoice table_for(options);
   do {
     const Section section = read_header(lines, options);
     if (!section.named_by_lmdb) coverage = Coverage::whole;
-    sink.begin_table(section.table.value_or(options.table.value_or("")), section.order);
+    sink.begin_table(table_for(section.table), section.order);
     read_rows(lines, section, sink);
     sink.end_table();
     awaits_table = section.is_followed;

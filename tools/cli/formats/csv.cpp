@@ -1,0 +1,180 @@
+// Rows in columns: CSV and TSV with a header, and the output of `wharf scan`.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "formats/bytes.h"
+#include "formats/dump.h"
+
+namespace wharf::cli {
+namespace {
+
+using Fields = std::vector<std::string>;
+
+// Splits the lines of one row. As in a spreadsheet, a quote is special only at the start of a field.
+class Splitter {
+ public:
+  explicit Splitter(char delimiter) : delimiter_(delimiter) {}
+
+  // False if something other than the delimiter follows a closing quote.
+  bool take(std::string_view text) {
+    for (const char next : text) {
+      if (state_ == State::quoted) {
+        next == '"' ? void(state_ = State::closed) : fields.back().push_back(next);
+      } else if (next == delimiter_) {
+        fields.emplace_back();
+        state_ = State::start;
+      } else if (next == '"' && state_ != State::plain) {
+        if (std::exchange(state_, State::quoted) == State::closed) fields.back() += next;
+      } else if (state_ != State::closed) {
+        fields.back() += next;
+        state_ = State::plain;
+      } else {
+        return false;
+      }
+    }
+    return true;
+  }
+  bool is_in_quotes() const { return state_ == State::quoted; }
+
+  Fields fields{1};
+
+ private:
+  enum class State { start, plain, quoted, closed };
+
+  char delimiter_;
+  State state_ = State::start;
+};
+
+Fields read_row(Lines& lines, char delimiter) {
+  const uint64_t first_line = lines.number();
+  for (Splitter row(delimiter);;) {
+    lines.read_rest();
+    if (!is_utf8(lines.text())) reject("it is not UTF-8; name its encoding, as in --encoding windows-1252");
+    if (!row.take(lines.text()))
+      reject("text follows a closing quote; a quote inside a quoted field is written twice");
+    if (!row.is_in_quotes()) return std::move(row.fields);
+    row.take(lines.ending());
+    if (row.fields.back().size() > limits::value_bytes_max || !lines.advance())
+      reject(fmt::format("the row from line {} has a quote that is never closed", first_line));
+  }
+}
+
+struct Header {
+  char delimiter;
+  Fields names;
+
+  size_t column(const std::string& name) const {
+    const auto found = std::ranges::find(names, name);
+    if (found != names.end()) return found - names.begin();
+    reject(
+        escaped(fmt::format("there is no column \"{}\"; the columns are {}", name, fmt::join(names, ", "))));
+  }
+};
+
+// The header is the first line that has the key's column, which passes over a title and shows the delimiter.
+std::optional<Header> as_header(std::string_view line, std::string_view delimiters, const std::string& key) {
+  std::optional<Header> found;
+  for (const char delimiter : delimiters) {
+    Splitter row(delimiter);
+    if (!row.take(line) || row.is_in_quotes()) continue;
+    for (std::string& name : row.fields) name = trimmed(name);
+    if (std::ranges::count(row.fields, key) == 0) continue;
+    if (found && found->names != row.fields) reject("the header can be split in two ways; use --delimiter");
+    if (!found) found = {delimiter, std::move(row.fields)};
+  }
+  return found;
+}
+
+Header read_header(Lines& lines, const std::string& key, std::optional<char> delimiter) {
+  constexpr int title_lines_max = 10;
+  constexpr size_t quoted_bytes_max = 200;
+  const std::string delimiters = delimiter ? std::string(1, *delimiter) : ",\t;|";
+  const std::string first(lines.text().substr(0, quoted_bytes_max));
+  std::vector<std::string> titles;
+  do {
+    const std::optional<Header> header = as_header(lines.text(), delimiters, key);
+    if (!header) {
+      titles.emplace_back(lines.text());
+      continue;
+    }
+    for (const std::string& title : titles) {
+      Splitter row(header->delimiter);
+      row.take(title);
+      if (header->names.size() > 1 &&
+          row.fields.size() - std::ranges::count(row.fields, "") >= header->names.size())
+        reject("this looks like the header, but a whole row comes before it; put the header first");
+    }
+    std::set<std::string_view> seen;
+    for (const std::string& name : header->names) {
+      if (!is_utf8(name)) reject("it is not UTF-8; name its encoding, as in --encoding windows-1252");
+      if (!name.empty() && !seen.insert(name).second)
+        reject(fmt::format("two columns are called \"{}\"; rename one", escaped(name)));
+    }
+    return *header;
+  } while (titles.size() <= title_lines_max && lines.advance() && lines.skip_blanks());
+  reject(fmt::format(R"(no line up to here is a header with the column "{}"; the first is "{}")",
+                     escaped(key), escaped(first)));
+}
+
+// Spreadsheets leave empty columns with no name, and some exports end each row with a delimiter.
+void check_shape(const Fields& row, const Header& header) {
+  for (size_t at = 0; at < std::max(row.size(), header.names.size()); ++at) {
+    const bool is_named = at < header.names.size() && !header.names[at].empty();
+    if (at < row.size() ? is_named || row[at].empty() : !is_named) continue;
+    if (row.size() == header.names.size())
+      reject(fmt::format("column {} has text but no name; give it one in the header", at + 1));
+    reject(fmt::format("the row has {} fields, but the header has {}", row.size(), header.names.size()));
+  }
+}
+
+std::string as_json(const Fields& row, const Header& header) {
+  std::string text;
+  for (size_t at = 0; at < header.names.size(); ++at) {
+    if (header.names[at].empty()) continue;
+    text += text.empty() ? '{' : ',';
+    text.append(json_string(header.names[at])).append(1, ':').append(json_string(row[at]));
+  }
+  return text += '}';
+}
+
+}  // namespace
+
+void read_csv(Lines& lines, const ReadOptions& options, RowSink& sink) {
+  if (!options.key) reject("name the key's column with --key");
+  const Header header = read_header(lines, *options.key, options.delimiter);
+  const size_t key = header.column(*options.key);
+  const size_t value = header.column(options.value.value_or(*options.key));
+  sink.begin_table(options.table.value_or(""), 0);
+  while (lines.advance() && lines.skip_blanks()) {
+    const Fields row = read_row(lines, header.delimiter);
+    if (std::ranges::all_of(row, &std::string::empty)) continue;
+    if (std::ranges::equal(row, header.names, {}, trimmed))
+      reject("the header appears again; remove it, or load each file by itself");
+    check_shape(row, header);
+    if (row[key].empty())
+      reject(fmt::format("the row has nothing under \"{}\", its key", escaped(*options.key)));
+    sink.row(row[key], options.value ? row[value] : as_json(row, header));
+  }
+  sink.end_table();
+}
+
+void read_scan(Lines& lines, const ReadOptions& options, RowSink& sink) {
+  sink.begin_table(options.table.value_or(""), 0);
+  do {
+    if (lines.text().empty()) continue;
+    const size_t tab = lines.text().find('\t');
+    if (tab != std::string_view::npos) lines.read_rest();
+    if (tab == std::string_view::npos || tab != lines.text().rfind('\t'))
+      reject("expected a key, a tab and a value");
+    const std::optional<std::string> key = unescaped(lines.text().substr(0, tab));
+    const std::optional<std::string> value = unescaped(lines.text().substr(tab + 1));
+    if (!key || !value) reject("a backslash is followed by neither another nor two hex digits");
+    sink.row(*key, *value);
+  } while (lines.advance());
+  sink.end_table();
+}
+
+}  // namespace wharf::cli

@@ -1,0 +1,31 @@
+// Turns an input into UTF-8.
+#pragma once
+
+#include <iconv.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "wharf/operations.h"
+
+namespace wharf::cli {
+
+class Utf8Input {
+ public:
+  // With no `encoding`, an input that starts with the byte order mark of UTF-16 is that, and any other passes as it is.
+  Utf8Input(ReadBytes input, std::optional<std::string> encoding);
+
+  std::string_view start() const { return unread_; }  // the first bytes as they came, until the first read
+  size_t read(std::span<char> into);
+
+ private:
+  bool fill();
+
+  ReadBytes input_;
+  std::string unread_;
+  std::string encoding_;
+  std::unique_ptr<void, int (*)(iconv_t)> converter_{nullptr, iconv_close};
+};
+
+}  // namespace wharf::cli
