@@ -1,4 +1,6 @@
 // The load command.
+#include <unistd.h>
+
 #include <cstring>
 #include <map>
 #include <unordered_set>
@@ -210,7 +212,9 @@ Exit load(const Program& program, const Arguments& given) {
     throw Error(error.code(), fmt::format("{}. Nothing was loaded", error.what()));
   }
   loader->commit();
-  std::fputs(loader->summary().c_str(), stderr);
+  // In a script that pipes a dump in, it is as quiet as mdb_load.
+  if (given.file || given.reading.key || isatty(STDERR_FILENO) != 0)
+    std::fputs(loader->summary().c_str(), stderr);
   return success;
 }
 

@@ -487,7 +487,7 @@ test_orders() {
 
   for target in plain data.mdb 'bulk.mdb --bulk'; do
     read -r name bulk <<<"$target"
-    prints 'stored 12 rows in 4 tables' sh -c "cat unnamed named | '$command_path' load $target 2>&1"
+    prints '' sh -c "cat unnamed named | '$command_path' load $target 2>&1"
     prints $'00000001\n000000ff\n00000100' wharf scan "$name" ids --keys --hex
     wharf dump "$name" -f jsonl | wharf load "second-$name" ${bulk:+"$bulk"}
     mkdir "back-$name"

@@ -31,34 +31,35 @@ void BulkLoad::switch_to(Table table) {
 }
 
 LogPosition BulkLoad::commit() {
+  std::vector<std::pair<Table, Hidden>> finished;
+  finished.reserve(trees_.size());
   std::optional<Ordered> ordered;
   const ScopeExit unless_ordered([&]() noexcept {
     if (ordered) return;
-    for (const auto& [id, tree] : trees_) {
-      if (tree.finished.id != 0) engine_.cleanup().abandon(tree.finished.id);
-    }
+    for (const auto& [table, rows] : finished) engine_.cleanup().abandon(rows.id);
     engine_.cleanup().release_abandoned(workspace_->lane());
   });
-  for (auto& [id, tree] : trees_) {
+  for (; !trees_.empty(); trees_.erase(trees_.begin())) {
+    auto& [id, tree] = *trees_.begin();
     const PageId root = tree.builder.finish();
     tree.pages.sync();
     reached("txn.bulk_synced");
-    tree.finished = tree.pages.finish_as_tree(root);
+    finished.emplace_back(Table{id}, tree.pages.finish_as_tree(root));
   }
 
   reached("txn.bulk_finished");
   Deadline deadline = engine_.pager().deadline();
   workspace_->begin(Mode::writing, Start::ordered);
-  for (const auto& [id, tree] : trees_) {
-    read_as_empty(*workspace_, Table{id}, Errc::conflict);
-    workspace_->put_loaded(Table{id}, tree.finished);
+  for (const auto& [table, rows] : finished) {
+    read_as_empty(*workspace_, table, Errc::conflict);
+    workspace_->put_loaded(table, rows);
   }
   ordered = order(engine_, *workspace_, {.began_at = workspace_->position()}, Wait::until_durable, deadline);
   if (ordered) return complete(engine_, *workspace_, *ordered, Wait::until_durable, deadline);
 
   // All that it read is that the tables exist and are empty. If the first has changed, `open` says so.
   workspace_->begin(Mode::writing, Start::ordered);
-  for (const auto& [id, tree] : trees_) workspace_->open(Table{id});
+  for (const auto& [table, rows] : finished) workspace_->open(table);
   fail_not_empty(*workspace_, Errc::conflict);
 }
 

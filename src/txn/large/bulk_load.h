@@ -24,7 +24,6 @@ class BulkLoad {
     Tree(Engine& engine, Lane& lane) : pages(engine, lane, Chunker(engine.pager())), builder(lane, pages) {}
     Aside pages;
     tree::Builder builder;
-    Hidden finished;
   };
 
   Engine& engine_;
