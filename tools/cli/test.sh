@@ -310,7 +310,9 @@ test_transfer() {
   exits 2 'use --table' wharf load db <bare
   wharf load db --table given <bare
   prints v wharf get db given k
-  exits 2 'carriage return' wharf load db < <(wharf dump db | tr '\n' '\r')
+  wharf dump db | tr '\n' '\r' | wharf load returns
+  cmp <(wharf dump returns -f jsonl) <(wharf dump db -f jsonl)
+  exits 2 'carriage return' wharf load db < <(wharf dump db | sed '1{N;s/\n/\r/}')
   exits 2 'blanks were added' wharf load db < <(wharf dump db | sed 's/$/ /')
   exits 5 'No space left' sh -c "'$command_path' dump db >/dev/full"
 
@@ -324,7 +326,7 @@ test_columns() {
   printf 'name,port,note\nAurora,Malmö,"says ""hi"", twice"\nBorealis,,"two\nlines"\n' >clean.csv
   exits 0 'stored 2 rows in table "ships"' wharf load db clean.csv --table ships --key name
   prints '{"name":"Aurora","port":"Malmö","note":"says \"hi\", twice"}' wharf get db ships Aurora
-  wharf load db - --table notes --key name --value note <clean.csv
+  wharf load db - --table notes --key Name --value NOTE <clean.csv
   prints $'two\nlines' wharf get db notes Borealis
 
   # As people really save it.
@@ -334,7 +336,8 @@ test_columns() {
   sed '1,3{s/,/\t/;s/,/\t/}' clean.csv >tabbed
   { printf 'Ships in port,,\n\n' && cat clean.csv && printf ',,\n\n'; } >titled
   sed '3!s/$/,/' clean.csv | head -c -1 >spare-column
-  for file in marked wide semicolons tabbed titled spare-column; do
+  sed '1,3{s/,/, /2;s/,/, /}' clean.csv >spaced
+  for file in spaced marked wide semicolons tabbed titled spare-column; do
     wharf load db $file --table $file --key name
     cmp <(wharf scan db $file) <(wharf scan db ships)
   done
@@ -366,8 +369,8 @@ test_objects() {
   for table in lines array; do prints $'7\t'"$first"$'\nb\t'"$second" wharf scan db $table; done
   printf '[\n  {\n    "id": 7,\n    "weight": 1.50\n  }\n]' | wharf load db --table pretty --key id --value weight
   prints 1.50 wharf get db pretty 7
-  wharf load db <<<'{"table":"rows","key":1,"value":{"a":[1e3]}}'
-  prints '{"a":[1e3]}' wharf get db rows 1
+  wharf load db <<<'{"table":"rows","key":1,"value":{ "a b": [ 1e3 ] }}'
+  prints '{"a b":[1e3]}' wharf get db rows 1
 
   exits 2 'line 2: the object has no member "id"' wharf load db -t refused --key id <<<$'{"id":1}\n{"name":2}'
   exits 2 'appears twice' wharf load db -t refused --key id <<<'{"id":1,"id":2}'

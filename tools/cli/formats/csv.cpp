@@ -1,6 +1,7 @@
 // Rows in columns: CSV and TSV with a header, and the output of `wharf scan`.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <set>
@@ -16,11 +17,12 @@ using Fields = std::vector<std::string>;
 // Splits the lines of one row. As in a spreadsheet, a quote is special only at the start of a field.
 class Splitter {
  public:
-  explicit Splitter(char delimiter) : delimiter_(delimiter) {}
+  Splitter(char delimiter, bool is_spaced) : delimiter_(delimiter), is_spaced_(is_spaced) {}
 
   // False if something other than the delimiter follows a closing quote.
   bool take(std::string_view text) {
     for (const char next : text) {
+      if (is_spaced_ && state_ == State::start && next == ' ' && delimiter_ != ' ') continue;
       if (state_ == State::quoted) {
         next == '"' ? void(state_ = State::closed) : fields.back().push_back(next);
       } else if (next == delimiter_) {
@@ -45,12 +47,13 @@ class Splitter {
   enum class State { start, plain, quoted, closed };
 
   char delimiter_;
+  bool is_spaced_;  // spaces before a field are layout, as in "id, name"
   State state_ = State::start;
 };
 
-Fields read_row(Lines& lines, char delimiter) {
+Fields read_row(Lines& lines, Splitter row) {
   const uint64_t first_line = lines.number();
-  for (Splitter row(delimiter);;) {
+  for (;;) {
     lines.read_rest();
     if (!is_utf8(lines.text())) reject("it is not UTF-8; name its encoding, as in --encoding windows-1252");
     if (!row.take(lines.text()))
@@ -62,13 +65,23 @@ Fields read_row(Lines& lines, char delimiter) {
   }
 }
 
+// Case matters only between columns that differ in nothing else.
+std::optional<size_t> find_column(const Fields& names, const std::string& wanted) {
+  if (const auto exact = std::ranges::find(names, wanted); exact != names.end()) return exact - names.begin();
+  const auto is_alike = [&](const std::string& name) {
+    return strcasecmp(name.c_str(), wanted.c_str()) == 0;
+  };
+  if (std::ranges::count_if(names, is_alike) != 1) return std::nullopt;
+  return std::ranges::find_if(names, is_alike) - names.begin();
+}
+
 struct Header {
   char delimiter;
   Fields names;
+  bool is_spaced;
 
   size_t column(const std::string& name) const {
-    const auto found = std::ranges::find(names, name);
-    if (found != names.end()) return found - names.begin();
+    if (const std::optional<size_t> found = find_column(names, name)) return *found;
     reject(
         escaped(fmt::format("there is no column \"{}\"; the columns are {}", name, fmt::join(names, ", "))));
   }
@@ -78,12 +91,14 @@ struct Header {
 std::optional<Header> as_header(std::string_view line, std::string_view delimiters, const std::string& key) {
   std::optional<Header> found;
   for (const char delimiter : delimiters) {
-    Splitter row(delimiter);
+    Splitter row(delimiter, true);
     if (!row.take(line) || row.is_in_quotes()) continue;
     for (std::string& name : row.fields) name = trimmed(name);
-    if (std::ranges::count(row.fields, key) == 0) continue;
+    if (!find_column(row.fields, key)) continue;
     if (found && found->names != row.fields) reject("the header can be split in two ways; use --delimiter");
-    if (!found) found = {delimiter, std::move(row.fields)};
+    if (!found)
+      found = {delimiter, std::move(row.fields),
+               line.find(std::string{delimiter, ' '}) != std::string_view::npos};
   }
   return found;
 }
@@ -101,7 +116,7 @@ Header read_header(Lines& lines, const std::string& key, std::optional<char> del
       continue;
     }
     for (const std::string& title : titles) {
-      Splitter row(header->delimiter);
+      Splitter row(header->delimiter, true);
       row.take(title);
       if (header->names.size() > 1 &&
           row.fields.size() - std::ranges::count(row.fields, "") >= header->names.size())
@@ -149,7 +164,7 @@ void read_csv(Lines& lines, const ReadOptions& options, RowSink& sink) {
   const size_t value = header.column(options.value.value_or(*options.key));
   sink.begin_table(options.table.value_or(""), 0);
   while (lines.advance() && lines.skip_blanks()) {
-    const Fields row = read_row(lines, header.delimiter);
+    const Fields row = read_row(lines, Splitter(header.delimiter, header.is_spaced));
     if (std::ranges::all_of(row, &std::string::empty)) continue;
     if (std::ranges::equal(row, header.names, {}, trimmed))
       reject("the header appears again; remove it, or load each file by itself");

@@ -74,7 +74,7 @@ Coverage read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& 
     if (!(options.format == Format::scan ? lines.advance() : lines.skip_blanks()))
       reject("the input is empty; name a file, or pipe a dump into this command");
     if (lines.text().find('\r') != std::string_view::npos)
-      reject("its lines end in a carriage return alone; pipe it through `tr '\\r' '\\n'`");
+      reject("some lines end in a carriage return alone; pipe it through `tr '\\r' '\\n'`");
     return read_rows(lines, options, sink);
   } catch (const Error& error) {
     if (lines.number() == 0) throw;

@@ -108,7 +108,7 @@ void read_records(Lines& lines, const ReadOptions& options, const std::string& k
       reject(fmt::format("the object has no member \"{}\"", escaped(name)));
     };
     const std::string key = field(key_name, Holds::key);
-    if (!options.value) return sink.row(key, object.text);
+    if (!options.value) return sink.row(key, JsonMember{.text = object.text}.bytes());
     sink.row(key, options.value == key_name ? key : field(*options.value, Holds::value));
   });
   sink.end_table();

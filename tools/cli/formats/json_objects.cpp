@@ -29,6 +29,7 @@ class Nesting {
       --depth_;
     }
   }
+  bool is_in_string() const { return in_string_; }
   bool is_at(int64_t depth) const { return !in_string_ && depth_ == depth; }
 
  private:
@@ -50,6 +51,17 @@ void check_json(std::string_view text, bool is_whole) {
     reject("it is not one JSON object in UTF-8:" +
            escaped(cause.substr(cause.find(':') + 1, cause_bytes_max)));
   }
+}
+
+std::string without_layout(std::string_view text) {
+  std::string kept;
+  kept.reserve(text.size());
+  Nesting nesting;
+  for (const char next : text) {
+    if (nesting.is_in_string() || next > ' ') kept += next;
+    nesting.take(next);
+  }
+  return kept;
 }
 
 JsonObject split(std::string_view text) {
@@ -123,7 +135,7 @@ class Stream {
 }  // namespace
 
 std::string JsonMember::bytes() const {
-  if (!is_string()) return std::string(text);
+  if (!is_string()) return without_layout(text);
   if (text.find('\\') == std::string_view::npos) return std::string(text.substr(1, text.size() - 2));
   return std::move(json::parse(text).get_ref<std::string&>());
 }

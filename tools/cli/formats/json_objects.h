@@ -14,7 +14,7 @@ struct JsonMember {
   std::string_view text;  // the value as JSON
 
   bool is_string() const { return text.starts_with('"'); }
-  std::string bytes() const;  // a string's own, or else the JSON text
+  std::string bytes() const;  // a string's own, or else the JSON text with no blanks between its parts
 };
 
 struct JsonObject {

@@ -22,10 +22,12 @@ uint64_t least_bytes_spelt(uint64_t characters, uint64_t backslashes) {
 // Returns what it added.
 std::string_view Lines::append_piece() {
   if (unread_.empty()) unread_ = {buffer_.data(), input_(buffer_)};
-  const std::string_view piece = unread_.substr(0, std::min(unread_.find('\n'), unread_.size()) + 1);
+  const auto has = [&](char wanted) { return unread_.find(wanted) != std::string_view::npos; };
+  if (number_ == 0 && line_.empty() && has('\r') && !has('\n')) line_end_ = '\r';
+  const std::string_view piece = unread_.substr(0, std::min(unread_.find(line_end_), unread_.size()) + 1);
   unread_.remove_prefix(piece.size());
   line_ += piece;
-  cut_ = !piece.empty() && !piece.ends_with('\n');
+  cut_ = !piece.empty() && !piece.ends_with(line_end_);
   return piece;
 }
 

@@ -35,6 +35,7 @@ class Lines {
   std::string buffer_ = std::string(start_bytes, '\0');
   std::string_view unread_;  // in buffer_
   std::string line_;
+  char line_end_ = '\n';  // spreadsheets on a Mac can end lines with a carriage return alone
   bool cut_ = false;
   uint64_t number_ = 0;
 };
