@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <deque>
 #include <map>
 #include <unordered_set>
 
@@ -75,6 +76,22 @@ class Loader : public RowSink {
   uint64_t rows_ = 0;
 };
 
+// The keys that a table has been given. Most inputs are sorted, and theirs need no hashing.
+class SeenKeys {
+ public:
+  bool is_new(Bytes key) {
+    if (ascending_.empty() || key > ascending_.back()) {
+      ascending_.emplace_back(key);
+      return true;
+    }
+    return !std::binary_search(ascending_.begin(), ascending_.end(), key) && others_.emplace(key).second;
+  }
+
+ private:
+  std::deque<std::string> ascending_;
+  std::unordered_set<std::string> others_;
+};
+
 class TransactionLoader final : public Loader {
  public:
   using Loader::Loader;
@@ -102,7 +119,7 @@ class TransactionLoader final : public Loader {
     if ((bytes_ += stored_key.size() + value.size()) > limits::transaction_bytes_max) {
       reject("the input is too large for one transaction; use --bulk, or split it");
     }
-    if (!keys_->emplace(stored_key).second)
+    if (!keys_->is_new(stored_key))
       reject("this key has several values, and a table holds one for each; make the values part of the keys");
     transaction_.value().put(table_, stored_key, value);
   }
@@ -110,8 +127,8 @@ class TransactionLoader final : public Loader {
   std::optional<Transaction> transaction_;
   Table table_;
   // A bulk load needs none of these, since it refuses a key that is not above the last.
-  std::map<std::string, std::unordered_set<std::string>> keys_by_table_;
-  std::unordered_set<std::string>* keys_ = nullptr;
+  std::map<std::string, SeenKeys> keys_by_table_;
+  SeenKeys* keys_ = nullptr;
   uint64_t bytes_ = 0;
 };
 

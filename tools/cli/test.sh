@@ -352,6 +352,10 @@ test_columns() {
   refused 'the row from line 2 has a quote that is never closed' 'id,v\n1,"a\n2,b\n'
   refused 'line 2: the row has nothing under "id"' 'id,v\n,a\n'
   refused 'line 3: the header appears again' 'id,v\n1,a\nid,v\n'
+  for bytes in '\xed\xa0\x80' '\xc0\x80' '\xf4\x90\x80\x80' '\xe2\x82'; do
+    refused 'line 2: it is not UTF-8' "id,v\n1,$bytes\n"
+  done
+  refused 'line 4: this key has several values' 'id,v\n2,a\n1,b\n1,c\n'
   refused 'two columns are called "v"' 'id,v,v\n1,a,b\n'
   refused 'a header with the column "id"' 'name,v\n1,a\n'
   refused 'the columns are id, v' 'id,v\n1,a\n' --value w

@@ -1,6 +1,7 @@
 #include "formats/bytes.h"
 
 #include <charconv>
+#include <locale>
 #include <nlohmann/json.hpp>
 
 namespace wharf::cli {
@@ -40,9 +41,14 @@ std::optional<std::string> from_hex(std::string_view text) {
 
 bool is_utf8(std::string_view bytes) {
   if (std::ranges::all_of(bytes, [](unsigned char byte) { return byte < 0x80; })) return true;
-  using Handler = nlohmann::json::error_handler_t;
-  const nlohmann::json text(bytes);
-  return text.dump(-1, ' ', false, Handler::ignore) == text.dump(-1, ' ', false, Handler::replace);
+  static const auto& decoder =
+      std::use_facet<std::codecvt<char32_t, char8_t, std::mbstate_t>>(std::locale::classic());
+  const auto* start = reinterpret_cast<const char8_t*>(bytes.data());
+  const auto is_surrogate = [](uint8_t first, uint8_t second) { return first == 0xED && second >= 0xA0; };
+  std::mbstate_t state{};
+  return decoder.length(state, start, start + bytes.size(), bytes.size()) == std::ssize(bytes) &&
+         std::ranges::adjacent_find(bytes, is_surrogate) ==
+             bytes.end();  // which GCC 12's decoder lets through
 }
 
 std::string_view trimmed(std::string_view text) {
@@ -52,7 +58,9 @@ std::string_view trimmed(std::string_view text) {
 }
 
 std::string json_string(std::string_view utf8) {
-  return nlohmann::json(utf8).dump();
+  const auto needs_escape = [](uint8_t byte) { return byte < ' ' || byte == '"' || byte == '\\'; };
+  return std::ranges::any_of(utf8, needs_escape) ? nlohmann::json(utf8).dump()
+                                                 : '"' + std::string(utf8) + '"';
 }
 
 std::string hex_escape(std::string_view bytes) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "formats/bytes.h"
 #include "formats/dump.h"

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "common/lmdb_layout.h"
 #include "formats/bytes.h"
 #include "formats/encoding.h"
