@@ -20,7 +20,9 @@ void lower_high_water_mark(Transaction& copy) {
 }
 
 void load_new_file(Snapshot snapshot, const Location& file) {
-  Database target = Database::State::open(file, {.timeout = std::chrono::nanoseconds::max()});
+  Options options{.timeout = std::chrono::nanoseconds::max()};
+  options.allow_network_file_system = true;  // nobody shares the new file
+  Database target = Database::State::open(file, options);
   for (const std::string& name : snapshot.table_names()) {
     BulkLoader loader = target.bulk_load(target.table(name));
     for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) loader.append(key, value);

@@ -123,10 +123,10 @@ Ref verify(PyObject& /*module*/, const Arguments& arguments) {
 }
 
 Ref restore_files(PyObject& /*module*/, const Arguments& arguments) {
-  const auto [sources, target, replace, progress] =
-      arguments.match({"sources", "target", "replace", "progress"}, 2);
+  const auto [sources, target, replace, progress, keep_rights] =
+      arguments.match({"sources", "target", "replace", "progress", "keep_rights"}, 2);
   const std::filesystem::path path = path_of(target);
-  const RestoreOptions options{is_true(replace), progress_of(progress)};
+  const RestoreOptions options{is_true(replace), progress_of(progress), is_true(keep_rights)};
   const auto run = [&](const auto& input) {
     return to_python(without_gil([&] { return restore(input, path, options); }));
   };

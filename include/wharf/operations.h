@@ -74,6 +74,9 @@ WHARF_API BackupInfo verify_backup(const std::filesystem::path& file, const OnPr
 struct RestoreOptions {
   bool replace = false;  // even if the target holds data that the backups do not
   OnProgress on_progress;
+  // Keep the target's owner and mode even in a directory that others can write. Without this, a restore there refuses
+  // a target that is another user's, or that is more open than the backups.
+  bool keep_rights = false;
 };
 
 // Makes `target` the database that the last backup holds, atomically, and describes that backup. The input

@@ -119,7 +119,7 @@ Database::State::State(const Location& location, const Options& options)
 Database Database::State::open_by_name(const std::string& path, const Options& options) {
   const auto state = std::make_shared<State>(path, options);
   try {
-    platform::check_way_to_source(path, state->home_.path);
+    platform::check_links(path, state->home_.path);
   } catch (const Error& error) {
     state->doubt_about_links_ = error;
   }

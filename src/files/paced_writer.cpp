@@ -53,7 +53,7 @@ bool PacedWriter::disk_is_shared() {
 
 void PacedWriter::send_burst() {
   if (burst_.empty()) return;
-  waiter_.await_write_back(0, burst_.back().offset + burst_.back().size);
+  if (waiter_) waiter_->await_write_back(0, burst_.back().offset + burst_.back().size);
   const bool slowly =
       gives_way_ && (sometimes("bulk.disk_is_shared") || (burst_.size() == burst_pieces && disk_is_shared()));
   for (size_t sent = 0; const Piece& piece : burst_) {

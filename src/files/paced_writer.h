@@ -25,8 +25,9 @@ class PacedWriter {
   static constexpr uint64_t piece_bytes = 32 << 10;
 
   // `waiter` is a second description of the file, so that waiting uses up no failure that a sync of `file`
-  // would report. All that the thread uses is on the heap, since a library of fibers may swap the caller's stack out.
-  static std::unique_ptr<PacedWriter> create(platform::File file, platform::File waiter) {
+  // would report. Without one, no burst waits for the last.
+  // All that the thread uses is on the heap, since a library of fibers may swap the caller's stack out.
+  static std::unique_ptr<PacedWriter> create(platform::File file, std::optional<platform::File> waiter) {
     return std::unique_ptr<PacedWriter>(new PacedWriter(std::move(file), std::move(waiter)));
   }
 
@@ -41,7 +42,7 @@ class PacedWriter {
     uint64_t size;
   };
 
-  PacedWriter(platform::File file, platform::File waiter)
+  PacedWriter(platform::File file, std::optional<platform::File> waiter)
       : file_(std::move(file)), waiter_(std::move(waiter)) {}
 
   void take_burst();
@@ -50,7 +51,7 @@ class PacedWriter {
   void send_in_background();
 
   const platform::File file_;
-  const platform::File waiter_;
+  const std::optional<platform::File> waiter_;
   std::vector<Piece> unsent_;
   bool gives_way_ = false;
   // These are the sender's, while there is one.

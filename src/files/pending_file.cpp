@@ -1,5 +1,9 @@
 #include "files/pending_file.h"
 
+#include <charconv>
+#include <iomanip>
+
+#include "base/buffer.h"
 #include "base/fail.h"
 #include "base/hooks.h"
 #include "platform/output.h"
@@ -12,66 +16,90 @@ using platform::File;
 using platform::LockKind;
 using platform::Path;
 
-constexpr const char* suffix = ".wharf-partial";
+constexpr std::string_view suffix = ".wharf-partial";
+constexpr int random_digits = 8;
 constexpr uint64_t pending_byte = uint64_t{1} << 60;  // apart from those that a database's handles lock
 
 [[noreturn]] void fail_taken(const std::string& path) {
   fail(Errc::busy, path, "is being written by another process; wait for it, or choose another name");
 }
 
-File open_again(const File& file) {
-  std::optional<File> again = File::open(file.path(), Access::read);
-  if (!again || again->status().identity != file.status().identity) fail_taken(file.path());
-  return std::move(*again);
+Path usual_name(const Path& target) {
+  return platform::sibling_path(target, std::string(suffix));
 }
 
-// Of two who take a shared lock, at least one sees the other.
-void lock(const File& file, LockKind kind = LockKind::exclusive) {
-  // The last holder of the lock may have published the file, or removed it.
-  if (!file.try_lock(pending_byte, 1, kind) || (kind == LockKind::shared && PendingFile::is_held(file)) ||
-      !file.has_its_name())
-    fail_taken(file.path());
+Path random_name(const Path& target, uint32_t number) {
+  return platform::sibling_path(
+      target, concat(".", std::hex, std::setfill('0'), std::setw(random_digits), number, suffix));
 }
 
-// A file that is there already is never written to, since anyone may have made it and have it open. False if it is
-// another user's to remove. One that cannot be opened may have a live writer, since only a lock would tell.
-bool try_remove_leftover(const Path& path) {
-  if (platform::is_anothers_and_closed(path)) return false;
-  std::optional<File> leftover;
-  const bool writable = !caught([&] { leftover = File::open(path, Access::write); }, Errc::read_only);
-  if (!writable) leftover = File::open(path, Access::read);  // as the umask leaves a teammate's
-  if (!leftover) return true;
+bool is_random_name(const Path& path, const Path& target) {
+  std::string_view name = path.name();
+  if (!name.ends_with(suffix) || name.size() < suffix.size() + random_digits) return false;
+  name = name.substr(name.size() - suffix.size() - random_digits, random_digits);
+  uint32_t number = 0;
+  std::from_chars(name.begin(), name.end(), number, 16);
+  return path == random_name(target, number);
+}
+
+// Of two who take a shared lock, at least one sees the other. The last holder may have published the file, or removed it.
+bool try_hold(const File& file, LockKind kind) {
+  return file.try_lock(pending_byte, 1, kind) &&
+         (kind == LockKind::exclusive || !PendingFile::is_held(file)) && file.has_its_name();
+}
+
+// A database gets its header last, and starts with zeros until then.
+bool starts_like_an_output(const File& file) {
+  std::array<char, 16> bytes{};
+  file.read(0, bytes);
+  const std::string_view start(bytes.data(), bytes.size());
+  return all_zeros(bytes) || start.ends_with("WharfBak") || start.starts_with("\x89Wharf");
+}
+
+// One that cannot be opened stays, since only its lock would tell.
+void remove_if_abandoned(const Path& path, PendingFile::Leftovers& found) {
+  std::optional<File> file;
+  const bool writable = !caught([&] { file = File::open(path, Access::write); }, Errc::read_only);
+  if (!writable) file = File::open(path, Access::read);  // as the umask leaves a teammate's
+  if (!file) return;
   reached("pending_file.leftover");
-  lock(*leftover, writable ? LockKind::exclusive : LockKind::shared);
-  if (!leftover->is_flagged())
-    fail(Errc::invalid_argument, path,
-         "is not a file that Wharf made, and was left untouched; move it, or choose another name");
-  return platform::remove_if_permitted(path);
+  if (!try_hold(*file, writable ? LockKind::exclusive : LockKind::shared)) {
+    found.being_written = true;
+  } else if (starts_like_an_output(*file)) {
+    found.removed |= platform::remove_if_permitted(path);
+  }
 }
 
-Path choose_free_name(const Path& target) {
-  Path usual = platform::sibling_path(target, suffix);
-  const std::optional<Path> own = platform::sibling_for_this_user(target, suffix);
-  const bool own_is_free = own && try_remove_leftover(*own);
-  if (try_remove_leftover(usual)) return usual;
-  if (own_is_free) return *own;
-  fail(Errc::io, usual,
-       "is in the way, and cannot be removed; have its owner remove it, or choose another name");
-}
-
-std::unique_ptr<PacedWriter> create_locked(const Path& target, std::span<const File* const> sources) {
-  const Path path = choose_free_name(target);
-  std::optional<File> file = File::create_for(target, path, sources);
-  if (!file) fail_taken(path);
-  lock(*file);
-  File waiter = open_again(*file);
+// A file that is there already is never written to, since anyone may have made it and have it open.
+std::unique_ptr<PacedWriter> create_locked(const Path& target, std::span<const File* const> sources,
+                                           platform::GivenTo owner) {
+  if (PendingFile::remove_leftovers(target).being_written) fail_taken(target);
+  std::optional<File> file = File::create_for(target, usual_name(target), sources, owner);
+  if (!file) file = File::create_for(target, random_name(target, platform::random_u64()), sources, owner);
+  if (!file || !try_hold(*file, LockKind::exclusive)) fail_taken(target);
+  // Pacing protects commits on a local disk, and a cloud mount may refuse a second open.
+  std::optional<File> waiter;
+  if (file->file_system() != platform::FileSystemKind::network)
+    waiter = File::open(file->path(), Access::read);
   return PacedWriter::create(std::move(*file), std::move(waiter));
 }
 
 }  // namespace
 
-PendingFile::PendingFile(Path path, std::span<const File* const> sources)
-    : path_(std::move(path)), writer_(create_locked(path_, sources)) {}
+// What cannot be listed, opened or removed is in nobody's way.
+PendingFile::Leftovers PendingFile::remove_leftovers(const Path& target) {
+  std::vector<Path> paths;
+  caught([&] { paths = platform::neighbours_of(target); }, Errc::io);
+  std::erase_if(paths, [&](const Path& path) { return !is_random_name(path, target); });
+  paths.push_back(usual_name(target));
+  Leftovers found;
+  for (const Path& path : paths)
+    caught([&] { remove_if_abandoned(path, found); }, Errc::io, Errc::incompatible, Errc::busy);
+  return found;
+}
+
+PendingFile::PendingFile(Path path, std::span<const File* const> sources, platform::GivenTo owner)
+    : path_(std::move(path)), writer_(create_locked(path_, sources, owner)) {}
 
 PendingFile::~PendingFile() {
   succeeds([&] {
@@ -87,6 +115,7 @@ void PendingFile::check_is_ours() const {
 }
 
 void PendingFile::take_name() {
+  file_.set_flag(true);  // which the upgrade clears once the old log has gone
   writer_->sync();
   reached("pending_file.before_rename");
   check_is_ours();
@@ -102,9 +131,14 @@ bool PendingFile::is_temporary(const Path& path) {
   return path.name().ends_with(suffix);
 }
 
+bool PendingFile::is_unfinished(const Path& path, const Path& target) {
+  return path == usual_name(target) || is_random_name(path, target);
+}
+
 void PendingFile::publish(const Claim& claim) {
   writer_->sync();
   std::optional<File> replaced;  // its lock keeps openers out until the new name is durable
+  file_.finish_output();
   while (!published_) {
     replaced.reset();
     replaced = claim();
@@ -119,7 +153,6 @@ void PendingFile::publish(const Claim& claim) {
   }
   try {
     file_.sync_directory(path_);
-    file_.set_flag(false);
   } catch (const Error& error) {
     fail(Errc::outcome_unknown, path_, "is the new file now, but a power cut may undo that (", error.what(),
          ")");

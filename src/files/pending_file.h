@@ -1,7 +1,10 @@
 // A file that gets its name only once it is whole and durable.
 //
-// Until then it is called that name plus ".wharf-partial", and is locked. One that a killed process left
-// behind is removed by the next attempt. A user who may not do that takes a name with that user's id in it.
+// Until then it is called NAME.wharf-partial, and is locked. One that a killed process left behind is removed by the next
+// attempt. If it cannot be, the new file is NAME.RANDOM.wharf-partial, so nothing that is found there stops the work.
+//
+// Backups go to the least capable file systems that people have. So this asks only for a new file, writes, a sync and a
+// rename, and relies on no mode and, after the rename, on no inode number.
 #pragma once
 
 #include <functional>
@@ -17,7 +20,8 @@ class PendingFile {
   using Claim = std::function<std::optional<platform::File>()>;
 
   // Its rights are those of File::create_for.
-  PendingFile(platform::Path path, std::span<const platform::File* const> sources);
+  PendingFile(platform::Path path, std::span<const platform::File* const> sources,
+              platform::GivenTo owner = platform::GivenTo::sources_owner);
   PendingFile(platform::Path path, const platform::File* source)
       : PendingFile(std::move(path), std::span(&source, 1)) {}
   PendingFile(const PendingFile&) = delete;
@@ -29,12 +33,20 @@ class PendingFile {
   void give_way() { writer_->give_way(); }
   // Errc::outcome_unknown if it got the name, but that may not be durable.
   void publish(const Claim& claim);
-  // Replaces a file that the caller has locked. This one keeps its flag, and its name is not yet durable.
+  // Replaces a file that the caller has locked. The new name is not yet durable.
   void take_name();
   bool has_name() const { return published_; }
 
   static bool is_held(const platform::File& file);       // as some PendingFile's
   static bool is_temporary(const platform::Path& path);  // such a file's name, until it is whole
+  static bool is_unfinished(const platform::Path& path,
+                            const platform::Path& target);  // the same, for that target
+  // Removes the unfinished files for `target` whose writers are dead, as far as this user may.
+  struct Leftovers {
+    bool removed = false;
+    bool being_written = false;
+  };
+  static Leftovers remove_leftovers(const platform::Path& target);
 
  private:
   void check_is_ours() const;

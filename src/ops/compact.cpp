@@ -16,6 +16,7 @@
 #include "api/state.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "files/pending_file.h"
 #include "ops/brief_snapshot.h"
 #include "ops/fork_guard.h"
 #include "ops/mover.h"
@@ -351,6 +352,9 @@ CompactReport compact_database(Database& database, const CompactOptions& options
   txn::Engine& engine = Database::State::engine_behind(database);
   engine.pager().check_writable();
   check_outside_update(engine);
+  // A restore that was killed has left rows that may have been erased since.
+  const platform::File& main = engine.pager().files().main();
+  if (PendingFile::remove_leftovers(main.path()).removed) main.sync_directory(main.path());
   return Compaction(engine, options).run();
 }
 

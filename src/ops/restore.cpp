@@ -28,6 +28,7 @@ namespace {
 
 using platform::Access;
 using platform::File;
+using platform::Placed;
 
 // What the header of either format says about the file that a restore would replace.
 struct Target {
@@ -78,21 +79,19 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   return is_blank ? nullptr : "has been written, and may hold newer data than the backup";
 }
 
-// A database keeps its rights. But neither an empty file nor one that a stranger may have put there, or linked to,
-// chooses who reads the rows. Where that may as well be the database itself, other rights would shut its users out.
-bool keeps_its_rights(const File& file, const BackupHeader& backup, std::span<const File* const> sources,
-                      bool by_planted_link) {
-  const bool is_planted = by_planted_link || platform::may_be_planted(file);
-  const std::optional<Target> target = read_target(file);
-  if (!target || !target->descends_from(backup.database_id)) return file.status().size != 0 && !is_planted;
-  const auto is_open_to_owner = [&](const File* source) { return file.owner_may_read(*source); };
-  if (is_planted && (sources.empty() || !std::ranges::all_of(sources, is_open_to_owner))) {
-    fail(Errc::invalid_argument, file.path(), "belongs to user ", file.status().owner,
-         ", who may have put an old copy there and is not known to be able to read the backup, so it was "
-         "left ",
-         "untouched; restore as that user, from files that they may read, or to another name");
-  }
-  return true;
+// A database that is replaced keeps its rights, or its users would be shut out. But where others can rename files, one
+// of them may have chosen which file has the name, and so who would read the rows.
+void check_rights_may_be_kept(const File& file, Placed placed, std::span<const File* const> backups) {
+  const auto is_more_private = [&](const File* backup) { return file.has_other_readers_than(*backup); };
+  const bool is_more_open =
+      backups.empty() ? !file.status().is_private : std::ranges::any_of(backups, is_more_private);
+  if (placed == Placed::by_its_owner || (placed == Placed::by_anyone && !is_more_open)) return;
+  fail(Errc::invalid_argument, file.path(),
+       placed == Placed::by_a_stranger ? concat("belongs to user ", file.status().owner)
+                                       : "can be read by users who may be unable to read the backup",
+       ", and others could have given it that name, so it was left untouched; if its owner and mode are "
+       "right for ",
+       "the restored rows, pass --keep-rights (keep_rights in a program), and else restore to another name");
 }
 
 // Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
@@ -126,12 +125,13 @@ class Restore {
   Restore(const std::filesystem::path& target, const RestoreOptions& options,
           std::vector<const File*> sources = {})
       : path_(platform::resolve_output(target)),
-        by_planted_link_(platform::follows_planted_link(target, path_)),
         sources_(std::move(sources)),
         replace_(options.replace),
+        keep_rights_(options.keep_rights),
         meter_(path_, {0, options.on_progress}),
         old_(File::open(path_, Access::write)) {
     if (!old_) return;
+    placed_ = platform::how_placed(target, *old_);
     lock_out_others(*old_);  // to fail early
     Membership(*old_).withdraw();
     chain_ = BackupChain(target_as_standby());
@@ -191,8 +191,11 @@ class Restore {
     if (!new_) {
       // Before the target's users get any rows. Only a standby's objection can be met by a later increment.
       if (old_ && !is_standby_of(*old_, last_)) check_replaceable(*old_);
-      if (old_ && keeps_its_rights(*old_, last_, sources_, by_planted_link_)) sources_ = {&*old_};
-      new_.emplace(path_, sources_);
+      if (old_ && (keep_rights_ || old_->status().size != 0)) {  // an empty file counts as a new name
+        if (!keep_rights_) check_rights_may_be_kept(*old_, placed_, sources_);
+        sources_ = {&*old_};
+      }
+      new_.emplace(path_, sources_, platform::GivenTo::caller);
       new_->give_way();
       whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),
                      Grid(last_.page_bytes, last_.segment_bytes));
@@ -213,9 +216,10 @@ class Restore {
   }
 
   platform::Path path_;
-  bool by_planted_link_;
+  Placed placed_ = Placed::by_its_owner;
   std::vector<const File*> sources_;
   bool replace_;
+  bool keep_rights_;
   Meter meter_;
   std::optional<File> old_;
   std::unique_ptr<RawPages> standby_;

@@ -89,7 +89,8 @@ TEST_F(Identity, AnotherDatabasesEmptyLogIsNotMadeADatabase) {
 TEST_F(Identity, AUsersFileWithTheNameOfAPartialBackupIsNeverChanged) {
   Database database = open(path_);
   write_file(file("out.wharf-partial"), "mine");
-  EXPECT_THAT([&] { backup(database, file("out")); }, FailsWith(Errc::invalid_argument, "left untouched"));
+  backup(database, file("out"));
+  EXPECT_NO_THROW(verify_backup(fs::path(file("out"))));
   EXPECT_EQ(read_file(file("out.wharf-partial")), "mine");
 }
 

@@ -156,20 +156,41 @@ TEST_F(Output, ARestoreToANewNameGrantsNoMoreThanAnyOfItsBackups) {
   EXPECT_EQ(mode_of("target"), 0600);
 }
 
-TEST_F(Output, AnIncrementsOwnerGetsARestoreOnlyIfTheFullBackupIsOpenToThatUser) {
+TEST_F(Output, ARestoreToANewNameIsTheCallers) {
   if (!may_change_user()) GTEST_SKIP() << "needs root";
   back_up("next", back_up("full").next_since);
   give("next", bob);
-  for (const int mode : {0644, 0600}) {
+  fs::permissions(file("next"), fs::perms{0644});
+  for (const auto& [owner, mode] : {std::pair(bob, 0644), {0, 0644}, {0, 0600}}) {
+    give("full", owner);
     fs::permissions(file("full"), static_cast<fs::perms>(mode));
     fs::remove(file("target"));
     restore({file("full"), file("next")}, file("target"));
-    EXPECT_EQ(owner_of("target"), mode == 0644 ? bob : 0);
+    EXPECT_EQ(owner_of("target"), 0U);
+    EXPECT_EQ(mode_of("target"), mode);
   }
-  EXPECT_EQ(mode_of("target") & 7, 0);
   fs::permissions(file("."), fs::perms{0777});
-  restore({file("full"), file("next")}, file("next"), {.replace = true});
-  EXPECT_EQ(owner_of("next"), 0U);
+  const auto over_his_file = [&] { restore({file("full"), file("next")}, file("next"), {.replace = true}); };
+  EXPECT_THAT(over_his_file, FailsWith(Errc::invalid_argument, "--keep-rights"));
+}
+
+TEST_F(Output, ARestoreOverAMoreOpenFileThatOthersCouldHaveRenamedNeedsConsent) {
+  fs::permissions(path(), fs::perms{0600});
+  back_up("full");
+  make_theirs("target");
+  fs::permissions(file("."), fs::perms{0770});
+  const auto refused = FailsWith(Errc::invalid_argument, "--keep-rights");
+  EXPECT_THAT([&] { restore({file("full")}, file("target"), {.replace = true}); }, refused);
+  EXPECT_THAT([&] { restore(stream_of("full"), file("target"), {.replace = true}); }, refused);
+  EXPECT_EQ(contents_of(file("target")), theirs_);
+  restore({file("full")}, file("target"), {.replace = true, .keep_rights = true});
+  EXPECT_EQ(mode_of("target"), 0644);
+
+  fs::permissions(file("full"), fs::perms{0644});
+  fs::permissions(file("target"),
+                  fs::perms{0664});  // as a team's database is, whose backups have lost the umask
+  restore({file("full")}, file("target"));
+  EXPECT_EQ(mode_of("target"), 0664);
 }
 
 TEST_F(Output, ARestoreJudgesTheFileWhoseRightsItWouldKeepAndNotItsName) {
@@ -181,9 +202,9 @@ TEST_F(Output, ARestoreJudgesTheFileWhoseRightsItWouldKeepAndNotItsName) {
   const auto swap = [&] {
     if (fs::exists(file("roots"))) fs::rename(file("roots"), file("target"));
   };
-  restore(stream_of("full", swap), file("target"), {.replace = true});
-  EXPECT_EQ(owner_of("target"), 0U);
-  EXPECT_EQ(mode_of("target"), 0600);
+  EXPECT_THAT([&] { restore(stream_of("full", swap), file("target"), {.replace = true}); },
+              FailsWith(Errc::invalid_argument, "belongs to user"));
+  EXPECT_EQ(read_file(file("target")), "x");
 }
 
 TEST_F(Output, ASalvageWithNoHeaderGrantsNoMoreThanTheLogDoes) {
@@ -216,10 +237,11 @@ TEST_F(Output, ARestoreKeepsADatabasesRightsButNotThoseOfAStrangersFile) {
     return mode_of("target");
   };
   EXPECT_EQ(mode_after(0755), 0644);
-  EXPECT_EQ(mode_after(01777), 0600);
+  EXPECT_THAT([&] { mode_after(01777); }, FailsWith(Errc::invalid_argument, "belongs to user"));
+  EXPECT_EQ(read_file(file("target")), "damaged");
 }
 
-TEST_F(Output, ARestoreFillsAUsersCopyInASharedDirectoryOnlyIfThatUserMayReadTheBackup) {
+TEST_F(Output, ARestoreFillsAUsersCopyInASharedDirectoryOnlyOnRequest) {
   if (!may_change_user()) GTEST_SKIP() << "needs root";
   fs::permissions(path(), fs::perms{0600});
   back_up("full");
@@ -227,11 +249,12 @@ TEST_F(Output, ARestoreFillsAUsersCopyInASharedDirectoryOnlyIfThatUserMayReadThe
   give("target", bob);
   fs::permissions(file("target"), fs::perms{0660});
   fs::permissions(file("."), fs::perms{01777});
-  const auto refused = FailsWith(Errc::invalid_argument, "old copy");
+  const auto refused = FailsWith(Errc::invalid_argument, "--keep-rights");
   EXPECT_THAT(writers_.at("restore"), refused);
   EXPECT_THAT([&] { restore(stream_of("full"), file("target"), {.replace = true}); }, refused);
   give("full", bob);
-  writers_.at("restore")();
+  EXPECT_THAT(writers_.at("restore"), refused);
+  restore({file("full")}, file("target"), {.keep_rights = true});
   EXPECT_EQ(owner_of("target"), bob);
   EXPECT_EQ(mode_of("target"), 0660);
 }
@@ -242,8 +265,9 @@ TEST_F(Output, ADamagedDatabaseOfASharedDirectorysOwnerKeepsItsRights) {
   write_file(file("target"), "damaged");
   for (const char* name : {".", "target"}) give(name, alice);
   fs::permissions(file("."), fs::perms{0770});
-  fs::permissions(file("target"), fs::perms{0664});
-  restore(stream_of("full"), file("target"), {.replace = true});
+  for (const char* name : {"full", "target"}) fs::permissions(file(name), fs::perms{0664});
+  restore({file("full")}, file("target"), {.replace = true});
+  restore(stream_of("full"), file("target"), {.replace = true, .keep_rights = true});
   EXPECT_EQ(owner_of("target"), alice);
   EXPECT_EQ(mode_of("target"), 0664);
 }
@@ -322,7 +346,7 @@ TEST_F(Output, ARestoreReadsThroughAUsersLinkOnlyWhatIsThatUsers) {
   EXPECT_NO_THROW(writers_.at("restore")());
 }
 
-TEST_F(Output, ATeammatesLinkLeadsToASharedDirectoryButNotToAPrivateOne) {
+TEST_F(Output, ATeammatesLinkLeadsOnlyToThatTeammatesDirectory) {
   if (!may_change_user()) GTEST_SKIP() << "needs root";
   back_up("full");
   fs::permissions(file("full"), fs::perms{0644});
@@ -330,23 +354,22 @@ TEST_F(Output, ATeammatesLinkLeadsToASharedDirectoryButNotToAPrivateOne) {
   fs::create_directories(file("hers/below"));
   fs::create_directory_symlink("hers", file("way"));
   give("way", bob);
-  for (const char* name : {"hers", "hers/below"}) give(name, alice);
-  fs::permissions(file("hers/below"), fs::perms{0775});
-  const auto restores = [&](int mode, const std::string& target) {
-    fs::permissions(file("hers"), static_cast<fs::perms>(mode));
+  for (const char* name : {"hers", "hers/below"}) {
+    ASSERT_EQ(chown(file(name).c_str(), alice, bob), 0);
+    fs::permissions(file(name), fs::perms{0777});
+  }
+  const auto restores = [&](const std::string& target) {
     const auto work = [&] { restore({file("full")}, file(target)); };
     EXPECT_TRUE(Child([&] { become_user(alice), caught(work, Errc::invalid_argument); }).succeeds());
     return fs::remove(file(target));
   };
-  EXPECT_FALSE(restores(0775, "way/db"));
-  for (const char* name : {"hers", "hers/below"}) ASSERT_EQ(chown(file(name).c_str(), alice, bob), 0);
-  EXPECT_TRUE(restores(0775, "way/db"));
-  EXPECT_TRUE(restores(0755, "way/below/db"));
-  EXPECT_FALSE(restores(0755, "way/db"));
-  EXPECT_FALSE(restores(0700, "way/below/db"));
-  fs::permissions(file("hers/below"), fs::perms{0700});
-  give("hers", bob);
-  EXPECT_TRUE(restores(0755, "way/below/db"));
+  EXPECT_FALSE(restores("way/db"));
+  EXPECT_FALSE(restores("way/below/db"));
+  for (const char* his : {"hers", "hers/below"}) {
+    give(his, bob);
+    EXPECT_TRUE(restores("way/below/db")) << his;
+    give(his, alice);
+  }
 }
 
 TEST_F(Output, ASandboxWithOneUserFollowsAnUnmappedUsersLinkUnlessItMayBePlanted) {
@@ -374,7 +397,7 @@ TEST_F(Output, ASandboxWithOneUserFollowsAnUnmappedUsersLinkUnlessItMayBePlanted
 TEST_F(Output, ALinkThatComesAfterAPathWasJudgedIsNotFollowed) {
   fs::create_directory(file("private"));
   for (const auto& [name, link, to] : {std::tuple("db", "db", "private/db"), {"way/db", "way", "private"}}) {
-    const Location location = Location::judged(platform::resolve_source(file(name), platform::Access::write));
+    const Location location = Location::judged(platform::resolve_source(file(name)));
     fs::create_symlink(to, file(link));
     EXPECT_THROW(Database::State::open(location, {}), Error);
     EXPECT_TRUE(fs::is_empty(file("private")));
@@ -399,26 +422,25 @@ TEST_F(Output, ACopyIsClosedToThoseWhomOnlyADirectoryKeptFromItsSource) {
   }
 }
 
-TEST_F(Output, AUsersLinkLeadsACommandOnlyToAFileThatThisUserMayUseLikewise) {
+TEST_F(Output, AUsersLinkLeadsACommandOnlyToThatUsersFile) {
   if (!may_change_user()) GTEST_SKIP() << "needs root";
-  using platform::Access;
-  fs::permissions(file("."), fs::perms{0777});
-  fs::create_directory(file("hers"));
-  fs::create_symlink("hers/db", file("link"));
-  give("link", bob);
-  const auto is_followed = [&](Access access) {
-    return !caught([&] { platform::resolve_source(file("link"), access); }, Errc::invalid_argument);
-  };
-  EXPECT_FALSE(is_followed(Access::write));
-  make_theirs("hers/db");
-  for (const int mode : {0600, 0644, 0666}) {
-    fs::permissions(file("hers/db"), static_cast<fs::perms>(mode));
-    EXPECT_EQ(is_followed(Access::read), mode != 0600);
-    EXPECT_EQ(is_followed(Access::write), mode == 0666);
+  for (const char* name : {"hers", "his"}) fs::create_directory(file(name));
+  fs::create_symlink("../hers/db", file("his/db"));
+  fs::create_directory_symlink("../hers", file("his/data"));
+  for (const char* name : {"his", "his/db", "his/data"}) give(name, bob);
+  for (const char* name : {"his/db", "his/data/db"}) {
+    const auto resolving = [&] { platform::resolve_source(file(name)); };
+    EXPECT_THAT(resolving, FailsWith(Errc::invalid_argument, "symbolic link")) << name;
+    make_theirs("hers/db");
+    fs::permissions(file("hers/db"), fs::perms{0666});
+    EXPECT_THAT(resolving, FailsWith(Errc::invalid_argument, "symbolic link")) << name;
+    give("hers/db", bob);
+    EXPECT_NO_THROW(resolving());
+    fs::remove(file("hers/db"));
   }
 }
 
-TEST_F(Output, ASalvageFollowsAUsersLinkOnlyWhereThatUserCanGo) {
+TEST_F(Output, ASalvageFollowsAUsersLinkOnlyToThatUsersFile) {
   if (!may_change_user()) GTEST_SKIP() << "needs root";
   fs::permissions(file("."), fs::perms{0700});  // which is around the link too
   fs::create_directory(file("private"));
@@ -427,31 +449,35 @@ TEST_F(Output, ASalvageFollowsAUsersLinkOnlyWhereThatUserCanGo) {
   give("link", bob);
   const auto work = [&] { salvage(file("link"), file("target")); };
   fs::permissions(file("private"), fs::perms{0700});
-  EXPECT_THAT(work, FailsWith(Errc::invalid_argument, "closed to that user"));
+  EXPECT_THAT(work, FailsWith(Errc::invalid_argument, "symbolic link"));
   fs::permissions(file("private"), fs::perms{0770});
-  EXPECT_THAT(work, FailsWith(Errc::invalid_argument, "closed to that user"));
+  EXPECT_THAT(work, FailsWith(Errc::invalid_argument, "symbolic link"));
   ASSERT_EQ(chown(file("private").c_str(), 0, bob), 0);
+  EXPECT_THAT(work, FailsWith(Errc::invalid_argument, "symbolic link"));
+  give("private/db", bob);
   EXPECT_NO_THROW(work());
 }
 
-TEST_F(Output, ALinkShowsItsOwnerToBeInAGroupOnlyIfOutsidersCouldNotHaveMadeIt) {
-  if (!may_change_user()) GTEST_SKIP() << "needs root";
-  constexpr int team = 4000;
-  for (const char* name : {"teams", "links"}) {
-    fs::create_directory(file(name));
-    ASSERT_EQ(chown(file(name).c_str(), 0, team), 0);
-  }
-  fs::permissions(file("teams"), fs::perms{0770});
-  fs::create_symlink("../teams/db", file("links/db"));
-  const auto is_followed = [&](int directory_mode, int links_group) {
-    fs::permissions(file("links"), static_cast<fs::perms>(directory_mode));
-    EXPECT_EQ(lchown(file("links/db").c_str(), bob, links_group), 0);
-    return !caught([&] { platform::resolve_source(file("links/db")); }, Errc::invalid_argument);
-  };
-  EXPECT_TRUE(is_followed(0775, bob));
-  EXPECT_TRUE(is_followed(0777, team));
-  EXPECT_FALSE(is_followed(0777, bob));
-  EXPECT_FALSE(is_followed(02777, team));
+TEST_F(Output, WhatAKilledWriterLeftIsRemovedWhateverItsMode) {
+  stop_child_at("pending_file.before_rename", writers_.at("backup"))->kill();
+  fs::permissions(file("target.wharf-partial"), fs::perms{0777});  // as on a file system that keeps no modes
+  fs::copy_file(file("target.wharf-partial"), file("target.0123abcd.wharf-partial"));
+  fs::copy_file(file("target.wharf-partial"), file("target.2.wharf-partial"));  // which is for another name
+  back_up("target");
+  EXPECT_FALSE(fs::exists(file("target.wharf-partial")) || fs::exists(file("target.0123abcd.wharf-partial")));
+  EXPECT_TRUE(fs::exists(file("target.2.wharf-partial")));
+}
+
+TEST_F(Output, CompactRemovesTheRowsThatAKilledRestoreLeft) {
+  back_up("full");
+  make_theirs("target");
+  stop_child_at("restore.has_pages", [&] {
+    restore({file("full")}, file("target"), {.replace = true});
+  })->kill();
+  ASSERT_TRUE(fs::exists(file("target.wharf-partial")));
+  Database database = Database::open(file("target"));
+  compact(database);
+  EXPECT_FALSE(fs::exists(file("target.wharf-partial")));
 }
 
 TEST_F(Output, AProgramMakesNoBackupOfWhatAUsersLinkLedItToInAPrivateDirectory) {
@@ -463,7 +489,7 @@ TEST_F(Output, AProgramMakesNoBackupOfWhatAUsersLinkLedItToInAPrivateDirectory) 
   give("link", bob);
   Database linked = Database::open(file("link")), direct = Database::open(file("private/db"));
   fs::remove(file("link"));
-  const auto refused = FailsWith(Errc::invalid_argument, "closed to that user");
+  const auto refused = FailsWith(Errc::invalid_argument, "symbolic link");
   EXPECT_THAT([&] { backup(linked, file("target")); }, refused);
   EXPECT_THAT([&] { backup(linked, [](Bytes /*bytes*/) {}); }, refused);
   EXPECT_NO_THROW(backup(direct, file("target")));
@@ -478,8 +504,9 @@ TEST_F(Output, AFileThatAStrangerHasLinkedToDoesNotChooseWhoReadsARestore) {
   write_file(file("bobs/file"), "x");
   fs::create_symlink("bobs/file", file("target"));
   for (const char* name : {"bobs", "bobs/file", "target"}) give(name, bob);
-  restore({file("full")}, file("target"), {.replace = true});
-  EXPECT_EQ(mode_of("target"), 0600);
+  EXPECT_THAT([&] { restore({file("full")}, file("target"), {.replace = true}); },
+              FailsWith(Errc::invalid_argument, "belongs to user"));
+  EXPECT_EQ(read_file(file("target")), "x");
 }
 
 TEST_F(Output, AStreamGoesIntoNoStrangersPipe) {

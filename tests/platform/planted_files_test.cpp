@@ -362,9 +362,13 @@ TEST_F(Planted, OneThatCannotBeReadOrRemovedIsLeftAloneAndBlocksNobody) {
     give(dir_.path(), 0, team, mask == 077 ? 02775 : 01777);
     for (const uid_t user : {bob, alice})
       stop_child_at("backup.before_end", [&] { become(user), umask(mask), work(); })->kill();
-    EXPECT_TRUE(fs::exists(dir_.file("nightly.user-4001.wharf-partial")));
+    const auto unfinished = [&] {
+      return std::ranges::count(fs::directory_iterator(dir_.path()), ".wharf-partial",
+                                [](const auto& entry) { return entry.path().extension(); });
+    };
+    EXPECT_EQ(unfinished(), 2);
     as(alice, work);
-    EXPECT_FALSE(fs::exists(dir_.file("nightly.user-4001.wharf-partial")));
+    EXPECT_EQ(unfinished(), 1);
     EXPECT_TRUE(fs::remove(dir_.file("nightly")) && fs::remove(dir_.file("nightly.wharf-partial")));
   }
 }

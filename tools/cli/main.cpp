@@ -125,14 +125,13 @@ Options Program::options(Use use) const {
           .read_alone_if_full = use != Use::follow};
 }
 
-static Location locate(const std::string& path, const Options& options) {
-  using platform::Access;
-  return Location::judged(platform::resolve_source(path, options.read_only ? Access::read : Access::write));
+static Location locate(const std::string& path) {
+  return Location::judged(platform::resolve_source(path));
 }
 
 Database Program::open(Use use) const {
   opened_to_write_ |= !options(use).read_only;
-  opened_.push_back(Database::State::open(locate(path_, options(use)), options(use)));
+  opened_.push_back(Database::State::open(locate(path_), options(use)));
   if (opened_.size() == 1) opened_file_ = file_at_path();
   return opened_.back();
 }
@@ -147,9 +146,9 @@ void Program::even_if_full(const std::function<void(Database&)>& work) const {
     if (!error) return;
     const bool could_open = std::exchange(database, std::nullopt).has_value();
     opened_.clear();
-    const std::optional<Error> refusal = caught(
-        [&] { database = Database::State::open(Location::in_memory(locate(path_, to_change)), to_change); },
-        Errc::busy, Errc::no_space, Errc::incompatible);
+    const std::optional<Error> refusal =
+        caught([&] { database = Database::State::open(Location::in_memory(locate(path_)), to_change); },
+               Errc::busy, Errc::no_space, Errc::incompatible);
     if (!refusal) return work(*database);
     if (could_open || refusal->code() != Errc::busy || deadline.passed()) throw Error(*error);
   }

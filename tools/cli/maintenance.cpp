@@ -5,6 +5,7 @@
 
 #include "api/state.h"
 #include "commands.h"
+#include "files/pending_file.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
 #include "platform/output.h"
@@ -24,6 +25,7 @@ struct Arguments {
   uint64_t move_rate = CompactOptions().pace.bytes_per_second;
   double wait_seconds = std::chrono::duration<double>(CompactOptions().snapshot_wait).count();
   bool replace = false;
+  bool keep_rights = false;
   bool keep_length = false;
 };
 
@@ -114,7 +116,7 @@ Exit verify(const Program& /*program*/, const Arguments& given, ProgressBar& bar
 }
 
 Exit restore_from(const Program& program, const Arguments& given, ProgressBar& bar) {
-  const RestoreOptions options{given.replace, bar.callback()};
+  const RestoreOptions options{given.replace, bar.callback(), given.keep_rights};
   const BackupInfo info = std::ranges::any_of(given.files, is_stream)
                               ? restore(read_in_turn(given.files), program.path(), options)
                               : restore(paths_of(given.files), program.path(), options);
@@ -164,6 +166,12 @@ Exit salvage_to(const Program& program, const Arguments& given, ProgressBar& bar
 void mention_files_set_aside(const std::string& database) {
   const platform::Path path = platform::resolve_path(database);
   for (const platform::Path& other : platform::neighbours_of(path)) {
+    if (PendingFile::is_unfinished(other, path)) {
+      fmt::print(stderr,
+                 "wharf: {}: is an unfinished copy, and may hold erased rows; delete it unless it is being "
+                 "written\n",
+                 without_controls(other.text()));
+    }
     for (const char* side : {"-commits", "-wal", "-log", "-shm"}) {
       if (!other.name().starts_with(concat(path.name(), side, "-aside-"))) continue;
       fmt::print(
@@ -249,6 +257,8 @@ void add_maintenance_commands(Program& program) {
       ->required()
       ->check(path_check());
   restorer.add_flag("--replace", given->replace, "Even if DB has been written, or is another file");
+  restorer.add_flag("--keep-rights", given->keep_rights,
+                    "Keep DB's owner and mode, even if another user could have put it there");
 
   add_rate_option(
       add("check", "Verify every page and the whole structure", "  wharf check port.db --rate 0", check_all),

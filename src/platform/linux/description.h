@@ -58,6 +58,7 @@ class Description {
   void spare_locks() {
     spares_locks_ = true;
   }  // so that they end with the last reference, and not with this one
+  void allow_new_identity() { identity_may_change_ = true; }  // then only its flags show that it is ours
 
   // A daemon may close every descriptor, and its next files then get the same numbers. These throw Errc::io
   // if that has happened to this one.
@@ -83,6 +84,7 @@ class Description {
   FileIdentity identity_;
   const InChild in_child_ = InChild::closed;
   std::atomic<bool> number_reused_ = false;
+  std::atomic<bool> identity_may_change_ = false;
   const uint64_t opened_in_ = fork_count();
   std::mutex sync_mutex_;
   std::atomic<uint64_t> failures_ = 0;

@@ -156,8 +156,7 @@ bool surely_may_read(const Rights& file, uint32_t uid) {
 }
 
 // Attributes of the model, which only its writers can set.
-constexpr std::string_view note_prefix = "user.wharf.", member = "member.", nonmember = "nonmember.",
-                           reader = "reader.";
+constexpr std::string_view note_prefix = "user.wharf.", member = "member.", nonmember = "nonmember.";
 
 // An id means another user in each namespace, so the name says which that is.
 std::string note(std::string_view kind, uint32_t uid, uint32_t gid) {
@@ -253,17 +252,38 @@ bool lets_owner_read(const Rights& model, const Rights& file, int directory) {
          });
 }
 
-// What someone other than its owner may do with the file, and not with the model.
-uint16_t rights_beyond(const Rights& model, const Rights& file) {
-  AccessList allowed = list_for(model, file);
-  allowed[{ACL_USER, model.uid}] = read_write;
-  AccessList granted = file.list;
-  for (const auto& [who, rights] : allowed) {
-    granted.try_emplace(who, file.list.at(others) | (who.first == ACL_USER ? file.list.at(the_group) : 0));
+// The list with the owner and the group under their ids, so that those of two files can be compared.
+AccessList by_id(const Rights& file) {
+  AccessList list{{{ACL_USER, file.uid}, read_write}, {{ACL_GROUP, file.gid}, file.list.at(the_group)}};
+  for (const auto& [who, rights] : file.list) {
+    if (who.first == ACL_USER || who.first == ACL_GROUP)
+      list[{who.first, who.second == no_id ? overflow_id : who.second}] |= rights;
   }
+  list[others] = file.list.at(others);
+  return list;
+}
+
+// The least that `model` gives to anyone who falls under the entry `who` of `file`, whatever groups they are in.
+// Both lists are by_id.
+uint16_t assured(const AccessList& model, const AccessList& file, Who who) {
+  if (who.first == ACL_USER && model.contains(who)) return model.at(who);
+  uint16_t least = read_write;
+  for (const auto& [other, rights] : model) {
+    const bool may_apply = other.first == ACL_USER ? who.first != ACL_USER && !file.contains(other)
+                           : who == others         ? !file.contains(other)
+                                                   : !model.contains(who);
+    if (other == who || may_apply) least &= rights;
+  }
+  return least;
+}
+
+// What someone other than its owner may be able to do with the file, and not with the model.
+uint16_t rights_beyond(const Rights& model, const Rights& file) {
+  const AccessList allowed = by_id(model), granted = by_id(file);
   uint16_t beyond = 0;
-  for (const auto& [who, rights] : granted)
-    beyond |= rights & ~(allowed.contains(who) ? allowed.at(who) : least_rights(allowed));
+  for (const auto& [who, rights] : granted) {
+    if (who != Who{ACL_USER, file.uid}) beyond |= rights & ~assured(allowed, granted, who);
+  }
   return beyond;
 }
 
@@ -302,32 +322,27 @@ uint32_t current_umask() {
   return number_in_proc("/proc/thread-self/status", "\nUmask:", 8).value_or(0777);
 }
 
-// A named user may enter a directory by a group, and an entry with no rights would override that group. So the entry
-// goes, unless it holds that user back.
-void leave_to_groups(AccessList& list, const AccessList& directory) {
-  uint16_t widest = 0;
-  for (const auto& [who, rights] : list) widest |= who.first > ACL_USER ? rights : 0;
-  std::erase_if(list, [&](const auto& entry) {
-    return entry.first.first == ACL_USER && !directory.contains(entry.first) &&
-           least_rights(directory) == 0 && (widest & ~entry.second) == 0;
-  });
+// Takes from everyone but the owner what `limit` may deny them. A named user who is left with nothing loses the entry,
+// and so keeps what a group gives.
+void narrow(Rights& file, const Rights& limit) {
+  const AccessList allowed = by_id(limit);
+  for (const auto& [who, rights] : AccessList(file.list)) {
+    if (who.first == ACL_USER && rights != 0 && !allowed.contains(who) && assured(allowed, {}, who) == 0)
+      drop_entry(file.list, who);
+  }
+  const AccessList granted = by_id(file);
+  for (auto& [who, rights] : file.list) {
+    if (who != the_owner)
+      rights &= assured(allowed, granted, who == the_group ? Who{ACL_GROUP, file.gid} : who);
+  }
 }
 
 // The owner comes last, since root may lack the right to change the list of another's file.
-void take_rights(int model, const Rights& wanted, int file, uint32_t umask, std::span<const Rights> limits) {
+void take_rights(int model, const Rights& wanted, int file, uint32_t umask) {
   const auto list_of = [&](const Rights& copy) {
     AccessList list = list_for(wanted, copy);
     for (auto& [who, rights] : list) {
       if (who != the_owner) rights &= ~(who == others ? umask : umask >> 3);
-    }
-    for (const Rights& limit : limits) {
-      AccessList most = list_for(limit, copy);
-      if (S_ISDIR(limit.mode)) leave_to_groups(list, most);
-      for (const auto& [who, rights] : AccessList(most)) {
-        if (!list.contains(who)) drop_entry(most, who);
-      }
-      for (auto& [who, rights] : list)
-        rights &= who != others && most.contains(who) ? most.at(who) : least_rights(most);
     }
     return list;
   };
@@ -356,23 +371,29 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask, std:
 void copy_rights(int model, int file) {
   const Rights wanted = certain_rights_of(model);
   if (wanted.uid == no_id) set_note(file, owner_unmapped);
-  take_rights(model, wanted, file, 0, {});
+  take_rights(model, wanted, file, 0);
+}
+
+bool may_be_unmapped_user(uint32_t uid) {
+  return certain(uid, "/proc/self/uid_map") == no_id;
 }
 
 void copy_rights_to_output(std::span<const int> sources, std::span<const int> directories, int file,
-                           std::optional<int> replaced) {
+                           std::optional<int> replaced, GivenTo owner) {
   Rights wanted = certain_rights_of(sources.back());
-  std::vector<Rights> limits;
-  for (const int source : sources.first(sources.size() - 1)) limits.push_back(certain_rights_of(source));
-  if (has_note(wanted, note(reader, wanted.uid, 0)) ||
-      !std::ranges::all_of(limits, [&](const Rights& limit) { return surely_may_read(limit, wanted.uid); }))
-    wanted.uid = rights_of(file).uid;
-  for (const int directory : directories) {
-    Rights& limit = limits.emplace_back(certain_rights_of(directory, Right::enter));
-    if (wanted.uid != no_id) limit.list[{ACL_USER, wanted.uid}] = read_write;  // it is that user's file
+  for (const int source : sources) {
+    const Rights limit = certain_rights_of(source);
+    if (limit.uid != wanted.uid) owner = GivenTo::caller;
+    narrow(wanted, limit);
   }
-  if (replaced) limits.push_back(certain_rights_of(*replaced));
-  take_rights(sources.back(), wanted, file, current_umask(), limits);
+  for (const int directory : directories) narrow(wanted, certain_rights_of(directory, Right::enter));
+  if (replaced) narrow(wanted, certain_rights_of(*replaced));
+  if (owner == GivenTo::caller) wanted.uid = rights_of(file).uid;
+  take_rights(sources.back(), wanted, file, current_umask());
+}
+
+bool has_other_readers(int file, int model) {
+  return (rights_beyond(rights_of(model), rights_of(file)) & ACL_READ) != 0;
 }
 
 bool grants_no_more(int model, int file) {
@@ -415,10 +436,6 @@ void note_membership(int model, int directory) {
     if (rights != read_write && gid != no_id && !is_our_group(gid))
       set_note(model, note(nonmember, own.uid, gid).c_str());
   }
-}
-
-void note_reader(int backup) {
-  set_note(backup, note(reader, geteuid(), 0).c_str());
 }
 
 void copy_membership_notes(int model, int file) {

@@ -16,9 +16,13 @@ enum class Right { enter = 1, write = 2, read = 4 };
 // that the model denies them, except that the file's owner can always read and write it.
 void copy_rights(int model, int file);
 // The same from the last of `sources`, less what the umask, another source or the `replaced` file denies. Nor do those
-// get any who cannot enter all the `directories`. The file is given away only to a user who may read every source.
+// get any who cannot enter all the `directories`. The file is given away only to the owner of every source.
 void copy_rights_to_output(std::span<const int> sources, std::span<const int> directories, int file,
-                           std::optional<int> replaced);
+                           std::optional<int> replaced, GivenTo owner);
+// Whether its rights may let someone read the file, other than its owner, who cannot read the model.
+bool has_other_readers(int file, int model);
+// Whether that owner may stand for a user whom our namespace does not map.
+bool may_be_unmapped_user(uint32_t uid);
 
 // Whether nobody can read or write the file who cannot do so with the model, if its owner once could.
 bool grants_no_more(int model, int file);
@@ -35,8 +39,6 @@ Owner judge_owner(int model, int file, int directory);
 // For one who is about to create a file there, if its rights would not show that its owner may write the model.
 // Only a writer of the model can.
 void note_membership(int model, int directory);
-// See File::note_taken_by_reader.
-void note_reader(int backup);
 // For a file that takes the model's place.
 void copy_membership_notes(int model, int file);
 

@@ -11,26 +11,20 @@ Path resolve_input(const std::string& path) {
   return path;
 }
 
-Path resolve_source(const std::string& path, Access /*access*/) {
+Path resolve_source(const std::string& path) {
   return path;
 }
 
-void check_way_to_source(const std::string& /*path*/, const Path& /*found*/, Access /*access*/) {}
+void check_links(const std::string& /*path*/, const Path& /*found*/) {}
 
-bool follows_planted_link(const std::string& /*path*/, const Path& /*found*/) {
+Placed how_placed(const std::string& /*path*/, const File& /*file*/) {
+  return Placed::by_its_owner;
+}
+
+bool File::has_other_readers_than(const File& /*model*/) const {
   return false;
 }
 
-std::optional<Path> sibling_for_this_user(const Path& /*path*/, const std::string& /*suffix*/) {
-  return std::nullopt;
-}
-
-bool is_anothers_and_closed(const Path& /*path*/) {
-  return false;
-}
-
-bool may_be_planted(const File& /*file*/) {
-  return false;
-}
+void File::finish_output() const {}
 
 }  // namespace wharf::platform
