@@ -4,14 +4,14 @@
 // The caller then leaves it where it is, since a later read may succeed.
 #pragma once
 
-#include "checkpoint/piece.h"
 #include "store/bundle.h"
+#include "store/root_writer.h"
 
 namespace wharf {
 
 class GroupReader {
  public:
-  GroupReader(Piece& piece, const Snapshots& snapshots) : piece_(piece), snapshots_(snapshots) {}
+  GroupReader(RootWriter& piece, const Snapshots& snapshots) : piece_(piece), snapshots_(snapshots) {}
 
   // A bit for each page of which `newer` leaves a reader in need of older versions.
   uint64_t pages_needed(const GroupVersions& newer) const;
@@ -35,7 +35,7 @@ class GroupReader {
   std::optional<ByteSpan> read_ahead(Window& window, Place place);
   bool read(uint64_t offset, uint64_t size, const std::function<bool()>& is_sound);
 
-  Piece& piece_;
+  RootWriter& piece_;
   const Snapshots& snapshots_;
   Buffer bytes_;
   std::array<Window, level_count> windows_;

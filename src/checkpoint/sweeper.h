@@ -20,6 +20,7 @@
 
 #include "checkpoint/log_changes.h"
 #include "checkpoint/pace.h"
+#include "checkpoint/piece.h"
 #include "checkpoint/zone_writer.h"
 
 namespace wharf {

@@ -19,7 +19,7 @@ class ZoneWriter {
  public:
   // The versions that `snapshots` see are kept, and each past that none of them needs is dropped. Both it and
   // the piece must outlive this.
-  ZoneWriter(Piece& piece, uint32_t zone, const Snapshots& snapshots);
+  ZoneWriter(RootWriter& piece, uint32_t zone, const Snapshots& snapshots);
 
   uint32_t zone() const { return zone_; }
   const ZoneSizes& sizes() const { return sizes_; }  // at the start
@@ -60,7 +60,7 @@ class ZoneWriter {
   uint64_t checked_bytes(const GroupVersions& versions) const;
   void write_run();
 
-  Piece& piece_;
+  RootWriter& piece_;
   const Grid& grid_;
   const Snapshots& snapshots_;
   uint32_t zone_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/hooks.h"
-#include "legacy/format1/header.h"
 #include "platform/process.h"
 
 namespace wharf {

@@ -22,10 +22,15 @@ bool are_backup_pages(PageId first, ByteSpan pages, uint32_t page_bytes) {
   return true;
 }
 
-std::optional<Origin> read_origin(const platform::File& file, uint64_t database_id) {
-  Origin origin{};
-  file.read(Origin::offset, mutable_bytes_of(origin));
+std::optional<Origin> parse_origin(ByteSpan bytes, uint64_t database_id) {
+  const auto origin = load<Origin>(bytes.data());
   return is_sealed(bytes_of(origin), database_id) ? std::optional(origin) : std::nullopt;
+}
+
+std::optional<Origin> read_origin(const platform::File& file, uint64_t database_id) {
+  std::array<char, origin_bytes_max> bytes{};
+  file.read(Origin::offset, bytes);
+  return parse_origin(bytes, database_id);
 }
 
 Origin origin_of(const BackupHeader& header) {

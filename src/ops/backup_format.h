@@ -18,7 +18,7 @@ namespace wharf::ops {
 
 inline constexpr std::array<char, 8> backup_magic = {'W', 'h', 'a', 'r', 'f', 'B', 'a', 'k'};
 inline constexpr uint32_t backup_version = 1;
-inline constexpr uint32_t page_format_version = 1;  // the tree's pages are the same in file formats 1 and 2
+inline constexpr uint32_t page_format_version = 1;  // the tree's pages are the same in every file format
 
 struct BackupHeader {
   uint64_t checksum;
@@ -109,6 +109,7 @@ std::vector<BackupReader> read_backup_files(
     const std::function<platform::Path(const std::string&)>& resolve = platform::resolve_path);
 // Of a main file with that id, if a restore made it.
 std::optional<Origin> read_origin(const platform::File& file, uint64_t database_id);
+std::optional<Origin> parse_origin(ByteSpan bytes, uint64_t database_id);
 Origin origin_of(const BackupHeader& header);
 BackupInfo info_of(const BackupHeader& header);
 

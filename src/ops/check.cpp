@@ -36,13 +36,24 @@ void check_header(const platform::File& file) {
   read_file_header(file);
 }
 
+// The file that holds the pages, and its newest root. In a file of format 1 there is none.
+const platform::File& stored_file(Pager& pager) {
+  return pager.files().view() != nullptr ? pager.files().main() : pager.files().main_reader();
+}
+
+std::optional<RootRef> stored_root(Pager& pager) {
+  const OldFormatView* view = pager.files().view();
+  return view != nullptr ? view->root() : newest_root(pager.log().region());
+}
+
 // Of the page's image. 0 if it has none, or the map cannot say.
 uint64_t file_offset_of(Pager& pager, PageId page) {
   const Region& region = pager.log().region();
   const Grid grid = grid_of(region);
-  if (pager.files().view() != nullptr) return grid.offset_of_block(page);
-  const platform::File& file = pager.files().main_reader();
-  const std::optional<Root> root = read_root(file, grid, newest_root(region));
+  const std::optional<RootRef> ref = stored_root(pager);
+  if (!ref) return grid.offset_of_block(page);
+  const platform::File& file = stored_file(pager);
+  const std::optional<Root> root = read_root(file, grid, *ref);
   MapReader map(file, grid);
   Line line;
   const uint32_t index = grid.index_of(page);
@@ -106,7 +117,8 @@ CheckReport check_database(Database& database, const Pace& pace) {
               [&] { check_header(pager.files().main_reader()); });
   const Region& region = pager.log().region();
   note_damage(report, file_header_page, "the file's root and map", [&] {
-    audit_blocks(pager.files().main_reader(), grid_of(region), [&] { return newest_root(region); });
+    if (stored_root(pager))
+      audit_blocks(stored_file(pager), grid_of(region), [&] { return stored_root(pager).value(); });
   });
   if (const std::optional<Error> error = pager.log().find_damage()) {
     report.damage.push_back({file_header_page, 0, "the log",
@@ -142,7 +154,10 @@ CheckReport check_database(Database& database, const Pace& pace) {
     note_damage(report, tree::root_page, "a large transaction",
                 [&] { count_through_layers(report, pages, found.trees); });
   }
-  if (!report.damage.empty()) require_descriptors(pager.files());
+  if (report.damage.empty()) return report;
+  require_descriptors(pager.files());
+  pager.files()
+      .check_is_current();  // or the work of a writer that this handle cannot see would pass for damage
   return report;
 }
 

@@ -13,7 +13,7 @@
 #include "files/pending_file.h"
 #include "files/side_files.h"
 #include "files/side_names.h"
-#include "legacy/format1/header.h"
+#include "legacy/leftovers.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
 #include "ops/fork_guard.h"
@@ -48,15 +48,15 @@ struct Target {
 std::optional<Target> read_target(const File& file) {
   std::optional<Target> target;
   const auto read = [&] {
-    if (is_format_1(file)) {
-      const format1::Header old = format1::read_header(file);
-      target = {old.database_id, old.ever_used, old.last_target};
+    if (old_format_of(file) != 0) {
+      const legacy::Header old = legacy::read_header(file);
+      target = {old.database_id, old.ever_used, old.horizon, parse_origin(old.origin(), old.database_id)};
     } else if (const std::optional<FileHeader> header = read_file_header(file)) {
-      target = {header->identity.database_id, header->in_use.number != 0, header->closed.horizon};
+      const uint64_t id = header->identity.database_id;
+      target = {id, header->in_use.number != 0, header->closed.horizon, read_origin(file, id)};
     }
   };
   caught(read, Errc::corrupt, Errc::incompatible, Errc::io);
-  if (target) target->origin = read_origin(file, target->database_id);
   return target;
 }
 
@@ -105,6 +105,11 @@ LogPosition first_horizon(Position backup) {
 // may be the new database's by now, so it is judged under a lock that no holder of side files allows.
 void remove_log_of(const File& replaced, const File& successor) {
   const platform::Path& path = replaced.path();
+  if (old_format_of(replaced) != 0) {
+    if (replaced.status().links == 0)
+      legacy::remove_unneeded_side_files(replaced, legacy::read_header(replaced));
+    return successor.sync_directory(path);
+  }
   const std::optional<FileHeader> header = read_file_header(replaced);
   if (!header || replaced.status().links != 0) return;
   const std::optional<File> log = File::open(log_path(path), Access::write);

@@ -13,7 +13,7 @@
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "files/side_files.h"
-#include "legacy/format1/older_release.h"
+#include "legacy/locks.h"
 #include "ops/fork_guard.h"
 #include "ops/live_pages.h"
 #include "ops/raw_pages.h"
@@ -471,10 +471,7 @@ SalvageReport salvage_file(const std::filesystem::path& source, const std::files
     std::optional<SalvageReport> report = try_salvage_closed(*file, *mark, target_path, on_progress);
     return report ? std::move(*report) : salvage_in_use(*file, target_path, on_progress);
   }
-  // Or an upgrade would take our lock for an older release's.
-  succeeds([&] {
-    return is_format_1(*file) && format1::lock_out_older_releases(*file, format1::Purpose::read, Deadline(0));
-  });
+  legacy::show_at_work(*file);  // or an upgrade that waits for us would blame an older release
   return salvage_files(*file, false, target_path, on_progress);
 }
 

@@ -219,7 +219,7 @@ TEST_F(LogBytes, AHeaderWithUnknownFlagsOrSpareBytesIsRefused) {
   };
   expect_refused_after(flag_the_mark, Errc::incompatible, "flags 0x1); upgrade Wharf");
   expect_refused_after(flag_the_identity, Errc::incompatible, "flags 0x2); upgrade Wharf");
-  for (const uint64_t offset : {207, 351, 448, 511})
+  for (const uint64_t offset : {207, 351, 448, 503})
     expect_refused_after([&] { overwrite(path_, offset, "x"); }, Errc::corrupt, "header is damaged");
   EXPECT_EQ(contents_of(path_)["t"].size(), 1U);
 }

@@ -5,15 +5,14 @@
 #include "files/file_header.h"
 #include "files/file_set.h"
 #include "files/pending_file.h"
-#include "legacy/format1/older_release.h"
 #include "legacy/format1/source.h"
+#include "legacy/leftovers.h"
 #include "store/whole_file.h"
 #include "tree/page_use.h"
 
-namespace wharf::format1 {
+namespace wharf::legacy::format1 {
 namespace {
 
-using platform::Access;
 using platform::File;
 
 constexpr uint32_t read_ahead_pages = 256;
@@ -59,72 +58,27 @@ void write_copy(const File& main, const Header& header, const Source& source, Pe
   copy_pages(source, runs, header.page_bytes, whole,
              [&] { call.check_interrupted(main.path(), "its upgrade, which has changed nothing"); });
   reached("upgrade.copied");
-  finish_database(file, {header.page_bytes, header.segment_bytes}, header.database_id, source.floor(),
-                  source.horizon(), whole.finish(page_limit, header.database_id, source.horizon()));
-  if (!header.ever_used) {  // a standby stays one
-    std::array<char, origin_bytes> origin{};
-    main.read(origin_offset, origin);
-    file.write(wharf::origin_offset, origin);
-  }
+  const Recovery& recovery = source.recovery();
+  finish_database(file, {header.page_bytes, header.segment_bytes}, header.database_id, recovery.floor(),
+                  recovery.horizon(), whole.finish(page_limit, header.database_id, recovery.horizon()),
+                  {.origin = header.standby_origin(), .leftovers = leftovers_of(recovery)});
   allocate_first_reserve(file);
   file.sync();
 }
 
-// Afterwards a file under the log's name that has this database's segments is spent.
-void clear_side_files(const File& main, const Header& header, const std::optional<Log>& log) {
-  end_last_session(main);
-  if (log && !header.needs_log && log->has_own_segments() && log->may_hold_more_than(header)) {
-    reached("upgrade.sets_log_aside");
-    const platform::Path& path = log->file().path();
-    platform::rename_file(path,
-                          platform::sibling_path(path, concat("-aside-", std::hex, platform::random_u64())));
-  }
-  main.sync_directory(main.path());
-}
-
-// `file` has the name `path`, durably.
-void remove_log(const File& file, const platform::Path& path) {
-  if (std::optional<File> found = File::open(path + "-log", Access::read)) {
-    const Identity identity = read_file_header(file).value().identity;
-    const Header header{identity.page_bytes, identity.segment_bytes, identity.database_id};
-    const Log log(std::move(*found), header.page_bytes, header);
-    // A flag alone proves little: `chmod -R +t` puts it on the main file, and on a user's file of that name.
-    std::array<char, disk_sector_bytes> start{};
-    const bool empty = log.file().read(0, start) == 0;
-    const bool ours = log.has_own_segments() || empty || (log.file().is_flagged() && all_zeros(start));
-    if (ours && !log.has_foreign_segments()) {
-      if (log.file().locked_by_another(0, INT64_MAX)) return;  // by an older opener, which will be refused
-      reached("upgrade.removes_log");
-      platform::remove_file(log.file().path());
-      if (log.file().has_its_name()) return;  // it is left to an opener who may
-    }
-  }
-  file.sync_directory(path);  // also if another has just removed it, or a power cut could bring it back
-  file.set_flag(false);
-}
-
 }  // namespace
 
-void upgrade(const File& main, const Options& options) {
-  if (!lock_out_older_releases(main, Purpose::upgrade,
-                               Deadline(options.timeout.count(), &options.interrupted)))
-    return;
-  reached("upgrade.locked");
-  const Header header = read_header(main);
-  if (!header.finished && !may_create(options)) fail_missing(main.path());
+void upgrade(const File& main, const Header& header, const Options& options) {
   refuse_other_names(main);
   const Source source(main, header);
-  source.refuse_doubts();
+  source.recovery().refuse_doubts();
 
   std::optional<PendingFile> pending;
   const auto replace = [&] {
     write_copy(main, header, source, pending.emplace(main.path(), &main), options);
     reached("upgrade.synced");
-    refuse_if_open_in_older_release(main);
     refuse_other_names(main);
-    if (!main.has_its_name()) return;
-    clear_side_files(main, header, source.log());
-    pending->take_name();
+    if (main.has_its_name()) pending->take_name();
   };
   if (const std::optional<Error> error = caught(replace, Errc::no_space, Errc::read_only)) {
     fail(error->code(), main.path(), "has format 1, and was left as it is, because its upgrade failed (",
@@ -137,15 +91,6 @@ void upgrade(const File& main, const Options& options) {
   pending->file().sync_directory(main.path());
   if (main.status().links == 0)
     succeeds([&] { mark_replaced(main); });  // nothing that has a name rests on it
-  remove_log(pending->file(), main.path());
 }
 
-void finish_upgrade(const File& main) {
-  if (!main.is_flagged() || main.status().size == 0) return;
-  main.sync_directory(main.path());  // or a power cut could take back the file that we serve
-  if (PendingFile::is_held(main) || !main.has_its_name() || !read_file_header(main)) return;
-  reached("upgrade.finished_by_another");
-  remove_log(main, main.path());
-}
-
-}  // namespace wharf::format1
+}  // namespace wharf::legacy::format1

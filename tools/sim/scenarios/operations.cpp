@@ -41,7 +41,7 @@ void cut_after_upgrade(Plan& plan) {
 void two_finish_upgrade(Plan& plan) {
   cast(plan, {3, 1, 20}, {{visit_old_database, 1}});
   plan.script = {{.step = "upgrade.removes_log", .fault = Fault::kill},
-                 {.step = "upgrade.finished_by_another", .fault = Fault::pause},
+                 {.step = "upgrade.finds_leftovers", .fault = Fault::pause},
                  {.step = "upgrade.removes_log", .fault = Fault::pause, .delay_min = 2, .delay_max = 4},
                  {.step = "open.holds_side_files", .fault = Fault::cut_power}};
 }

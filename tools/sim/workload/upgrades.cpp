@@ -1,6 +1,6 @@
 #include "workload/upgrades.h"
 
-#include "format_1_files.h"
+#include "old_files.h"
 #include "world.h"
 
 namespace wharf::sim {
@@ -33,8 +33,13 @@ void put_on_disk(World& world, const std::string& path, std::string_view bytes) 
 void Upgrades::add_copy() {
   copies_.reserve(copies_max);  // clients hold references
   const Copy& copy = copies_.emplace_back(Copy{concat("/old", copies_.size()), !world_.random.one_in(3)});
-  put_on_disk(world_, copy.path, copy.crashed ? crashed_db : closed_db);
-  if (copy.crashed) put_on_disk(world_, copy.path + "-log", crashed_db_log);
+  if (world_.random.one_in(2)) {
+    put_on_disk(world_, copy.path, copy.crashed ? format_1_small_crashed_db : format_1_small_closed_db);
+    if (copy.crashed) put_on_disk(world_, copy.path + "-log", format_1_small_crashed_db_log);
+  } else {
+    put_on_disk(world_, copy.path, copy.crashed ? format_2_small_crashed_db : format_2_small_closed_db);
+    if (copy.crashed) put_on_disk(world_, copy.path + "-wal", format_2_small_crashed_db_wal);
+  }
 }
 
 void Upgrades::visit(bool read_only) {
@@ -64,7 +69,8 @@ void Upgrades::open_and_check(Copy& copy, bool read_only) {
   std::map<std::string, std::string> rows;
   for (const auto row : snapshot->scan(snapshot->find_table("rows").value()))
     rows.emplace(row.key, row.value);
-  if (rows != rows_of(copy.crashed)) world_.violate(copy.path, " has other rows than it had in format 1");
+  if (rows != rows_of(copy.crashed))
+    world_.violate(copy.path, " has other rows than it had in its old format");
   const std::optional<Table> table = snapshot->find_table("visits");
   const int64_t visits = table ? load<int64_t>(snapshot->get(*table, "").value().data()) : 0;
   if (visits < before.visits_seen || visits > copy.visits_tried)
@@ -93,7 +99,7 @@ void Upgrades::check_last_state() {
       if (attempt == final_attempts_max)
         world_.violate(copy.path, " does not open once the faults have stopped");
     }
-    for (const char* suffix : {"-log", ".wharf-partial"}) {
+    for (const char* suffix : {"-log", "-wal", ".wharf-partial"}) {
       if (world_.files.find(copy.path + suffix) != nullptr)
         world_.violate("an upgrade left ", copy.path, suffix);
     }

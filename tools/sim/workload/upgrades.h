@@ -1,4 +1,4 @@
-// Upgrades from format 1, beside the modelled database.
+// Upgrades from formats 1 and 2, beside the modelled database.
 //
 // The inputs are files that an older release wrote (tests/fixtures). Clients open a few copies of them, read-only
 // or not, and each must find every old row, every visit that was acknowledged, and no position going back.
@@ -18,7 +18,7 @@ class Upgrades {
   explicit Upgrades(World& world) : world_(world) {}
 
   void visit(bool read_only);
-  // With no more faults and nobody else at work: each opens, and nothing of format 1 is left.
+  // With no more faults and nobody else at work: each opens, and no old file is left.
   void check_last_state();
 
  private:
