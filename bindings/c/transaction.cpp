@@ -73,6 +73,33 @@ wharf_status wharf_begin_exclusive_ordered(wharf_db* db, wharf_txn** txn) {
   return begin(txn, [&](wharf_txn& handle) { adopt(handle, db->begin_exclusive(Sees::ordered)); });
 }
 
+wharf_status wharf_begin_exclusive_with(wharf_db* db, unsigned flags, int64_t timeout_ms,
+                                        uint32_t (*more_time)(void* context), void* context,
+                                        wharf_txn** txn) {
+  using std::chrono::milliseconds;
+  return begin(txn, [&](wharf_txn& handle) {
+    if (flags > (WHARF_SEES_ORDERED | WHARF_TENTATIVE))
+      throw Error(Errc::invalid_argument, "the only flags are WHARF_SEES_ORDERED and WHARF_TENTATIVE");
+    ExclusiveOptions options{.sees = (flags & WHARF_SEES_ORDERED) != 0 ? Sees::ordered : Sees::durable,
+                             .tentative = (flags & WHARF_TENTATIVE) != 0};
+    if (timeout_ms >= 0) options.timeout = milliseconds(std::min(timeout_ms, INT64_MAX / 1'000'000));
+    if (more_time != nullptr) options.more_time = [=] { return milliseconds(more_time(context)); };
+    adopt(handle, db->begin_exclusive(options));
+  });
+}
+
+wharf_status wharf_confirm(wharf_txn* txn) {
+  return guarded([&] { return writer_of(txn).confirm(); });
+}
+
+wharf_status wharf_commit_and_read(wharf_txn* txn, wharf_txn** snapshot) {
+  const wharf_status status = begin(snapshot, [&](wharf_txn& handle) {
+    handle.reader = &handle.snapshot.emplace(writer_of(txn).commit_and_read());
+  });
+  if (!is_borrowed(*txn)) delete txn;
+  return status;
+}
+
 wharf_status wharf_commit(wharf_txn* txn, wharf_position* position) {
   return commit_and_free(txn, position, [](Transaction& writer) { return writer.commit(); });
 }

@@ -78,8 +78,13 @@ Ref begin(DatabaseObject& self) {
   return wrap_transaction(begin_by(self, &Database::begin));
 }
 
-Ref begin_exclusive(DatabaseObject& self) {
-  return wrap_transaction(waiting(self, [](Database& database) { return database.begin_exclusive(); }));
+Ref begin_exclusive(DatabaseObject& self, const Arguments& arguments) {
+  const auto [timeout, tentative] = arguments.match({"timeout", "tentative"}, 0);
+  ExclusiveOptions options{.tentative = PyObject_IsTrue(tentative) == 1};
+  check_raised();
+  if (timeout != Py_None) options.timeout = duration_of(timeout, {});
+  return wrap_transaction(
+      waiting(self, [&](Database& database) { return database.begin_exclusive(options); }));
 }
 
 // What the last run of the body returned, and what `update` did.

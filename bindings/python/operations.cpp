@@ -27,16 +27,6 @@ Pace pace_of(PyObject* bytes_per_second, PyObject* progress, const Pace& usual =
           progress_of(progress)};
 }
 
-std::chrono::nanoseconds duration_of(PyObject* seconds, std::chrono::nanoseconds usual) {
-  if (seconds == Py_None) return usual;
-  const double nanoseconds = PyFloat_AsDouble(seconds) * 1e9;
-  check_raised();
-  if (std::isnan(nanoseconds))
-    throw Error(Errc::invalid_argument, "a time to wait is NaN; give seconds, or None");
-  return nanoseconds < 0x1p63 ? bindings::to_duration(static_cast<uint64_t>(std::max(nanoseconds, 0.0)))
-                              : no_timeout;
-}
-
 // The method of that name if `object` is a file, else null.
 Ref file_method(PyObject* object, const char* name) {
   return PyObject_HasAttrString(object, name) != 0 ? own(PyObject_GetAttrString(object, name)) : Ref();
@@ -143,6 +133,16 @@ Ref salvage_file(PyObject& /*module*/, const Arguments& arguments) {
 }
 
 }  // namespace
+
+std::chrono::nanoseconds duration_of(PyObject* seconds, std::chrono::nanoseconds usual) {
+  if (seconds == Py_None) return usual;
+  const double nanoseconds = PyFloat_AsDouble(seconds) * 1e9;
+  check_raised();
+  if (std::isnan(nanoseconds))
+    throw Error(Errc::invalid_argument, "a time to wait is NaN; give seconds, or None");
+  return nanoseconds < 0x1p63 ? bindings::to_duration(static_cast<uint64_t>(std::max(nanoseconds, 0.0)))
+                              : no_timeout;
+}
 
 Ref back_up(DatabaseObject& self, const Arguments& arguments) {
   const auto [target, since, database_id, bytes_per_second, progress] =

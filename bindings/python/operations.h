@@ -5,6 +5,8 @@
 
 namespace wharf::python {
 
+std::chrono::nanoseconds duration_of(PyObject* seconds, std::chrono::nanoseconds usual);  // for None
+
 // Methods of Database.
 Ref back_up(DatabaseObject& self, const Arguments& arguments);
 Ref check_database(DatabaseObject& self, const Arguments& arguments);

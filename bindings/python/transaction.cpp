@@ -98,20 +98,28 @@ Ref rollback_to(TransactionObject& self, const Arguments& arguments) {
   return none();
 }
 
-Ref commit_with(TransactionObject& self, const auto& commit) {
+auto commit_with(TransactionObject& self, const auto& commit) {
   Transaction& writer = self.writing();
-  if (self.in_update) return to_int(commit(writer));  // the engine refuses, and the body may go on
+  if (self.in_update) return commit(writer);  // the engine refuses, and the body may go on
   Transaction taken = std::move(writer);
   self.end();
-  return to_int(without_gil([&] { return commit(taken); }));
+  return without_gil([&] { return commit(taken); });
 }
 
 Ref commit(TransactionObject& self) {
-  return commit_with(self, [](Transaction& writer) { return writer.commit(); });
+  return to_int(commit_with(self, [](Transaction& writer) { return writer.commit(); }));
 }
 
 Ref commit_deferred(TransactionObject& self) {
-  return commit_with(self, [](Transaction& writer) { return writer.commit_deferred().position; });
+  return to_int(commit_with(self, [](Transaction& writer) { return writer.commit_deferred().position; }));
+}
+
+Ref commit_and_read(TransactionObject& self) {
+  return wrap_snapshot(commit_with(self, [](Transaction& writer) { return writer.commit_and_read(); }));
+}
+
+Ref confirm(TransactionObject& self) {
+  return to_bool(self.writing().confirm());
 }
 
 Ref exit_transaction(TransactionObject& self, const Arguments& arguments) {
@@ -192,6 +200,9 @@ void add_transaction_types(PyObject* module) {
       method<rollback_to>("rollback_to", "Undo the writes made since the savepoint."),
       method<commit>("commit", "Commit durably, and return the commit's position."),
       method<commit_deferred>("commit_deferred", "Order the commit, and return a ticket for Database.wait."),
+      method<commit_and_read>("commit_and_read",
+                              "Commit an exclusive one, and return a snapshot of what it left."),
+      method<confirm>("confirm", "Stop being tentative. False if others have been let in already."),
       method<close>("rollback", "End it without committing."),
       method<exit_transaction>("__exit__"),
       {}};

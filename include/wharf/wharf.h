@@ -160,6 +160,13 @@ class WHARF_API Transaction : public Snapshot {
   // Orders the commit and returns without waiting for the disk.
   [[nodiscard]] Ticket commit_deferred();
   void rollback() noexcept;
+
+  // These two are only for exclusive transactions.
+  // Commits, and returns a snapshot of the database just as this transaction left it.
+  [[nodiscard]] Snapshot commit_and_read();
+  // Stops being tentative. False if others have been let in already: it can then still read, but a commit of any write
+  // fails with Errc::conflict.
+  [[nodiscard]] bool confirm();
 };
 
 // Fills empty tables from rows in ascending key order, faster than transactions can and with no size
@@ -187,6 +194,17 @@ class WHARF_API BulkLoader {
 enum class Sees {
   durable,  // none: it waits for them as it begins
   ordered,  // all, so that such transactions can share a flush. Trust its reads once its commit returns
+};
+
+struct ExclusiveOptions {
+  Sees sees = Sees::durable;
+  // For one that may turn out only to read. Until it is confirmed or commits, others wait for it for only 0.25 s. In
+  // turn, it waits up to 0.5 s for other tentative ones, whatever its timeout.
+  bool tentative = false;
+  // The longest wait for other transactions, in place of Options::timeout.
+  std::optional<std::chrono::nanoseconds> timeout;
+  // If set, asked whenever that time is up. The wait goes on in its place for as long as it says, until it says 0.
+  std::function<std::chrono::nanoseconds()> more_time;
 };
 
 // A body that may return before its work is done.
@@ -229,7 +247,9 @@ class WHARF_API Database {
   // can be trusted only once its commit has returned.
   [[nodiscard]] Transaction begin();
   // A transaction that never conflicts, because other commits wait until it ends or its process dies.
+  // Callers get their turns in the order of their coming.
   [[nodiscard]] Transaction begin_exclusive(Sees sees = Sees::durable);
+  [[nodiscard]] Transaction begin_exclusive(const ExclusiveOptions& options);
 
   // Returns once the ticket's commit is durable. Errc::outcome_unknown if its flush fails or takes too long,
   // or if a crash has lost it or may have.

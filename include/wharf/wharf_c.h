@@ -87,6 +87,14 @@ wharf_status wharf_commit(wharf_txn* txn, wharf_position* position);
 wharf_status wharf_commit_deferred(wharf_txn* txn, wharf_position* ticket);
 void wharf_end(wharf_txn* txn); /* rolls back; accepts NULL */
 
+/* Exclusive transactions with ExclusiveOptions. A negative timeout means the handle's. `more_time` may be NULL,
+ * and returns milliseconds. */
+enum { WHARF_SEES_ORDERED = 1, WHARF_TENTATIVE = 2 };
+wharf_status wharf_begin_exclusive_with(wharf_db* db, unsigned flags, int64_t timeout_ms,
+                                        uint32_t (*more_time)(void* context), void* context, wharf_txn** txn);
+wharf_status wharf_confirm(wharf_txn* txn); /* WHARF_ABSENT if others have been let in */
+wharf_status wharf_commit_and_read(wharf_txn* txn, wharf_txn** snapshot);
+
 /* The body returns WHARF_OK to commit. Any other value rolls back, and is returned to the caller. It must
  * not commit, end or keep `txn`. */
 typedef wharf_status (*wharf_update_body)(void* context, wharf_txn* txn);

@@ -1,5 +1,6 @@
 #include "api/running_body.h"
 #include "api/state.h"
+#include "base/scope_exit.h"
 #include "platform/shared_memory.h"
 #include "txn/commit.h"
 
@@ -17,6 +18,15 @@ txn::Workspace& writing(const std::shared_ptr<Snapshot::State>& state) {
   if (workspace.mode() == txn::Mode::reading) {
     fail(Errc::read_only, workspace.pager().path(), "a snapshot cannot write; begin a transaction");
   }
+  return workspace;
+}
+
+txn::Workspace& exclusive(const std::shared_ptr<Snapshot::State>& state, const char* call) {
+  platform::expect_faults();
+  txn::Workspace& workspace = writing(state);
+  if (workspace.mode() != txn::Mode::exclusive)
+    fail(Errc::invalid_argument, workspace.pager().path(), call,
+         " is only for a transaction from begin_exclusive");
   return workspace;
 }
 
@@ -132,6 +142,20 @@ Position Transaction::commit() {
 
 Ticket Transaction::commit_deferred() {
   return {commit_and_end(state_, txn::Wait::deferred)};
+}
+
+Snapshot Transaction::commit_and_read() {
+  const bool writes = exclusive(state_, "commit_and_read").writes().row_count() != 0;
+  const ScopeExit at_end([&]() noexcept { state_->end(); });
+  state_->close();
+  if (writes) check_outside_update(*state_->engine);
+  const auto next = std::make_shared<State>(state_->engine, std::move(state_->workspace));
+  next->workspace = txn::commit_and_read(*next->engine, std::move(next->workspace));
+  return Snapshot(next);
+}
+
+bool Transaction::confirm() {
+  return exclusive(state_, "confirm").lane().committer().confirm_exclusive();
 }
 
 void Transaction::rollback() noexcept {

@@ -5,6 +5,7 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "log/log.h"
+#include "shared/spinner.h"
 #include "shared/waiting.h"
 
 namespace wharf {
@@ -15,14 +16,17 @@ using platform::millisecond;
 using platform::Nanos;
 
 constexpr Nanos gate_spin_max = 30 * microsecond;
+constexpr Nanos line_spin_max = 600 * microsecond;
+constexpr Nanos probe_after = millisecond;
 constexpr Nanos probe_interval = 10 * millisecond;
 constexpr Nanos heir_after = 2 * millisecond;
 constexpr Nanos heir_patience = 500 * microsecond;
 constexpr int heir_doublings_shift = 16;  // of GateState::heir
 constexpr uint64_t heir_doublings_max = 8;
-constexpr uint32_t sleepers_bit = 1;  // of GateState::signal
+constexpr uint64_t tentative_bit = 1U << 31;  // of GateState::holder
+constexpr uint32_t sleepers_bit = 1;          // of GateState::signal
 
-static_assert(limits::slots_max < UINT16_MAX);
+static_assert(limits::slots_max < INT16_MAX);
 
 uint32_t slot_of(uint64_t name) {
   return (static_cast<uint16_t>(name) - 1U) % limits::slots_max;
@@ -56,26 +60,60 @@ uint32_t HandleLifeline::hold() {
 ExclusiveGate::ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot)
     : region_(region), lifeline_(lifeline), name_(region.incarnation() << 32 | (slot + 1)) {}
 
-void ExclusiveGate::acquire(const Deadline& deadline) {
+void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively) {
   if (held_as_ != 0) return;
-  const uint64_t name = name_ | lifeline_.hold() << 16;
+  const uint64_t name = name_ | lifeline_.hold() << 16 | (tentatively ? tentative_bit : 0);
   const ScopeExit unless_held([&]() noexcept {
-    if (held_as_ == 0) lifeline_.release();
+    outwaits_tentative_until_ = 0;
+    if (held_as_ != 0) return;
+    place_.reset();
+    lifeline_.release();
   });
+  if (tentatively) outwaits_tentative_until_ = platform::now() + 2 * tentative_hold_max;
+  wait_in_line(place_.emplace(region_), deadline);
   do {
     wait_until_open(deadline);
     make_way_for_heir(deadline);
+    region_->gate.takings.fetch_add(1);
   } while (!region_->gate.holder.compare_exchange(0, name));
   held_as_ = name;
+  taken_at_ = platform::now();
   stop_waiting();
   fence_committers(region_);
+}
+
+// Staying awake pays only behind quick transactions, and we take those ahead to be like our own. One whose time is up
+// tries an open gate out of turn, since those ahead may all be dead.
+void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline) {
+  const Spinner spinner(region_->flush.spin);
+  const auto is_at_front = [&] { return place.is_at_front(); };
+  for (bool may_spin = typical_hold_ < line_spin_max / 2; !is_at_front();) {
+    const uint64_t holder = region_->gate.holder.load();
+    if (holder == 0 && deadline.passed()) return;
+    if (holder != 0 && !try_evict(holder, deadline.passed())) check(deadline, holder);
+    if (place.is_near_front() && std::exchange(may_spin, false) && spinner.is_allowed()) {
+      spinner.until(is_at_front, line_spin_max);
+    } else {
+      place.rest(std::max(deadline.left(), probe_after));
+    }
+  }
+}
+
+bool ExclusiveGate::confirm() {
+  if ((held_as_ & tentative_bit) == 0) return held_as_ != 0;
+  reached("exclusive.confirming");
+  if (!region_->gate.holder.compare_exchange(held_as_, held_as_ & ~tentative_bit)) return false;
+  held_as_ &= ~tentative_bit;
+  return true;
 }
 
 void ExclusiveGate::release() noexcept {
   if (held_as_ == 0) return;
   region_->gate.holder.compare_exchange(std::exchange(held_as_, 0), 0);
+  place_.reset();
   wake_sleepers(region_);
   lifeline_.release();
+  typical_hold_ += (std::min(platform::now() - taken_at_, line_spin_max) - typical_hold_) / 4;
 }
 
 // The lifeline is quick. The file lock is sure: it needs no thread, and outlasts the reuse of the slot.
@@ -113,14 +151,31 @@ void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) 
   const uint32_t signal = before | sleepers_bit;
   if (!region_->gate.signal.compare_exchange(before, signal)) return;
   if (region_->gate.holder.load() != holder) return;
-  platform::futex_wait(region_->gate.signal, signal, deadline.nap(probe_interval));
+  const Nanos least = outwaits_tentative_until_ != 0 ? probe_after : 0;
+  platform::futex_wait(region_->gate.signal, signal, std::max(deadline.nap(probe_interval), least));
+  if (!try_evict(holder, true)) check(deadline, holder);
+}
 
-  if (region_->gate.holder.load() == holder && is_dead(holder)) {
+// Opens the gate if its holder is dead, or is tentative and has had its time.
+bool ExclusiveGate::try_evict(uint64_t holder, bool probes_at_once) {
+  if (region_->gate.holder.load() != holder) return false;
+  const Nanos held_for =
+      holder_sighting_.unchanged_for(holder + region_->gate.takings.load(), platform::now());
+  if ((holder & tentative_bit) != 0 && (held_for >= tentative_hold_max || sometimes("exclusive.hasty"))) {
+    reached("exclusive.tentative_evicted");
+  } else if ((held_for >= probe_after || probes_at_once) && is_dead(holder)) {
     reached("exclusive.holder_dead");
-    region_->gate.holder.compare_exchange(holder, 0);
-    wake_sleepers(region_);
-    return;
+  } else {
+    return false;
   }
+  region_->gate.holder.compare_exchange(holder, 0);
+  wake_sleepers(region_);
+  return true;
+}
+
+void ExclusiveGate::check(const Deadline& deadline, uint64_t holder) {
+  if ((holder & tentative_bit) != 0 && platform::now() < outwaits_tentative_until_ && !deadline.interrupted())
+    return;
   const Slot& slot = region_->slots[slot_of(holder)];
   try {
     deadline.check(region_.path(), "the exclusive transaction of process ", slot.process_id.get(), " (",

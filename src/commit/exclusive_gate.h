@@ -5,8 +5,12 @@
 // once the holder is dead or dying. A dying one may run on for an instant, so it too checks the word after
 // reading the head. GateState::heir is a hint that keeps a long waiter from starving: new
 // takers hold back for it, but only for a moment, which grows to 128 ms if it keeps being too short.
+//
+// A tentative holder's word may also be cleared once it has stood for a while. That holder orders nothing until it
+// has swapped the word for a firm one, so it either has had the gate throughout, or finds out that it has not.
 #pragma once
 
+#include "commit/gate_line.h"
 #include "platform/lifeline.h"
 #include "shared/deadline.h"
 #include "shared/region.h"
@@ -32,7 +36,13 @@ class ExclusiveGate {
  public:
   ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot);
 
-  void acquire(const Deadline& deadline);
+  static constexpr platform::Nanos tentative_hold_max = 250 * platform::millisecond;
+
+  // Once this returns, and until `release` or this process's death, no other lane orders a commit.
+  // No caller starves. Errc::busy names the holder.
+  void acquire(const Deadline& deadline, bool tentatively = false);
+  // Makes a tentative hold firm. False if it has been lost, or there is no hold.
+  bool confirm();
   void release() noexcept;
 
   bool closed_to_me() const {
@@ -47,7 +57,10 @@ class ExclusiveGate {
   static std::optional<uint32_t> holder(const Region& region);
 
  private:
+  void wait_in_line(GatePlace& place, const Deadline& deadline);
   void sleep_while_held(uint64_t holder, const Deadline& deadline);
+  bool try_evict(uint64_t holder, bool probes_at_once);
+  void check(const Deadline& deadline, uint64_t holder);
   void become_heir();
   void make_way_for_heir(const Deadline& deadline);
   bool is_dead(uint64_t holder) const;
@@ -60,6 +73,11 @@ class ExclusiveGate {
   uint64_t heir_as_ = 0;  // the name, with the doublings of patience that it asks for from bit 16
   uint64_t heir_doublings_ = 0;
   platform::Nanos waiting_since_ = 0;
+  std::optional<GatePlace> place_;
+  Sighting holder_sighting_;
+  platform::Nanos outwaits_tentative_until_ = 0;
+  platform::Nanos taken_at_ = 0;
+  platform::Nanos typical_hold_ = 0;  // of ours
 };
 
 }  // namespace wharf

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <functional>
 #include <mutex>
 #include <utility>
@@ -33,6 +34,8 @@ class Deadline {
     discounted_ += own_work;
   }
   platform::Nanos discounted() const { return discounted_; }
+  // See ExclusiveOptions::more_time, which must outlive this object.
+  void extend_by(const std::function<std::chrono::nanoseconds()>& more_time) { more_time_ = &more_time; }
 
   // For one step of the call, with a limit of its own. An interruption of the step is one of the call, so it
   // is heard again even if the step's failure is ignored. It must not outlive this object.
@@ -51,7 +54,7 @@ class Deadline {
     return std::min({longest, left(), 100 * platform::millisecond});
   }
 
-  bool passed() const { return platform::now() >= end_; }
+  bool passed() const { return platform::now() >= end_ && !try_extend(); }
   // Every wait looks more often than this, so one that is this late was paused.
   bool passed_long_ago() const { return platform::now() - end_ > 500 * platform::millisecond; }
   // The application may say so only once, so the answer is kept.
@@ -98,8 +101,19 @@ class Deadline {
  private:
   static constexpr platform::Nanos setbacks_min = 8;
 
+  bool try_extend() const {
+    const platform::Nanos more = more_time_ != nullptr ? std::min((*more_time_)().count(), forever) : 0;
+    if (more > 0) {
+      end_ = platform::now() + more;
+    } else {
+      more_time_ = nullptr;
+    }
+    return more > 0;
+  }
+
   platform::Nanos timeout_;
-  platform::Nanos end_;
+  mutable platform::Nanos end_;
+  mutable const std::function<std::chrono::nanoseconds()>* more_time_ = nullptr;
   const std::function<bool()>* interrupted_;
   const Deadline* call_ = nullptr;
   platform::Nanos discounted_ = 0;

@@ -29,4 +29,7 @@ LogPosition complete(Engine& engine, Workspace& workspace, const Ordered& ordere
 // Both steps, for a transaction that the caller began and would retry. A conflict is an Error.
 LogPosition commit(Engine& engine, Workspace& workspace, Wait wait);
 
+// The same for an exclusive one. Returns a workspace that reads what it left, once that is durable.
+Engine::WorkspacePtr commit_and_read(Engine& engine, Engine::WorkspacePtr workspace);
+
 }  // namespace wharf::txn

@@ -79,16 +79,18 @@ Engine::WorkspacePtr Engine::begin_writing() {
   return begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
 }
 
-Engine::WorkspacePtr Engine::begin_exclusive(Sees sees) {
+Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
   pager_.check_writable();
   pager_.before_transaction();
   WorkspacePtr result = workspace();
-  const Deadline deadline = pager_.deadline();
+  const Deadline usual = pager_.deadline();
+  Deadline deadline = options.timeout ? usual.for_step(options.timeout->count()) : usual;
+  if (options.more_time) deadline.extend_by(options.more_time);
   // It may write any key, and cannot give way later: nobody else can commit until it ends.
   claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline);
-  result->lane().committer().begin_exclusive(deadline);
+  result->lane().committer().begin_exclusive(deadline, options.tentative);
   result->begin(Mode::exclusive, Start::ordered);
-  if (sees == Sees::durable) await_read_durable(result->lane(), result->position(), deadline);
+  if (options.sees == Sees::durable) await_read_durable(result->lane(), result->position(), usual);
   return result;
 }
 

@@ -26,7 +26,7 @@ class Engine {
   WorkspacePtr workspace();  // with no transaction begun
   WorkspacePtr begin_snapshot();
   WorkspacePtr begin_writing();
-  WorkspacePtr begin_exclusive(Sees sees);
+  WorkspacePtr begin_exclusive(const ExclusiveOptions& options);
 
   // Has the position made durable with nobody waiting, and shows it to this handle's later writers. False
   // if the caller must wait for it after all.

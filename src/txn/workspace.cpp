@@ -48,10 +48,14 @@ void Workspace::forget() noexcept {
   reads_.clear();
 }
 
-void Workspace::end() noexcept {
+void Workspace::become_reader() noexcept {
   forget();
   lane_->committer().end_exclusive();  // whatever the mode: beginning may have failed half-way
   mode_ = Mode::reading;
+}
+
+void Workspace::end() noexcept {
+  become_reader();
   lane_->unpin();
 }
 

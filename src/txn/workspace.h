@@ -26,6 +26,7 @@ class Workspace {
   // Starts a transaction, in place of any earlier one.
   void begin(Mode mode, Start start);
   void end() noexcept;
+  void become_reader() noexcept;  // of its snapshot, without its writes
   // Lets go of the writes and the notes, but not of the snapshot.
   void forget() noexcept;
 

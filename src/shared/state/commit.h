@@ -18,11 +18,25 @@ struct CommitState {
   QueueState queue;
 };
 
+// commit/gate_line.h. Anyone raises `front`, and so passes the tickets of the dead.
+struct alignas(128) LineState {
+  struct Seat {
+    Atomic<uint32_t> asleep;
+    Atomic<uint32_t> gone;  // the last ticket here whose owner gave up, plus one
+  };
+
+  Atomic<uint64_t> front;
+  alignas(128) Atomic<uint64_t> tickets;
+  alignas(128) std::array<Seat, 256> seats;  // by ticket. In a longer line, some are woken for nothing
+};
+
 // commit/exclusive_gate.h.
 struct alignas(128) GateState {
   Atomic<uint64_t> holder;
   Atomic<uint64_t> heir;
   Atomic<uint32_t> signal;
+  Atomic<uint32_t> takings;  // a hint: raised before each, so that waiters can tell two by one holder apart
+  LineState line;
 };
 
 }  // namespace wharf

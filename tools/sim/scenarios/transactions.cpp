@@ -11,7 +11,7 @@ void contended_gate(Plan& plan) {
   plan.keys = 1;
   open_generations_often(plan);
   plan.script = {{.step = "log.before_new_generation", .fault = Fault::pause},
-                 {.step = exclusive_step, .fault = Fault::wake, .delay_min = 8, .delay_max = 16},
+                 {.step = exclusive_step, .fault = Fault::wake, .delay_min = 12, .delay_max = 20},
                  {.step = "commit.before_order", .fault = Fault::pause},
                  {.step = "commit.before_order", .fault = Fault::wake}};
 }
@@ -21,6 +21,19 @@ void dead_holders(Plan& plan) {
   cast(plan, {3, 1, 40}, {{exclusive, 1}});
   plan.sync_time = 15 * millisecond;
   plan.script.assign(6, {.step = "commit.before_order", .fault = Fault::kill, .one_in = 2});
+}
+
+// Waiters take the gate from tentative holders at once, and some die in the line.
+void evicted_holders(Plan& plan) {
+  cast(plan, {4, 1, 120}, {{exclusive, 2}, {blind_write, 1}});
+  plan.keys = 2;
+  plan.unusual_one_in = 2;
+  plan.choices = {"exclusive.hasty"};
+  for (int round = 0; round < 4; ++round) {
+    plan.script.push_back({.step = "exclusive.confirming", .fault = Fault::pause});
+    plan.script.push_back({.step = "commit.after_order", .fault = Fault::wake});
+    plan.script.push_back({.step = "exclusive.has_place", .fault = Fault::kill});
+  }
 }
 
 void slow_update(Plan& plan) {
@@ -39,9 +52,8 @@ void dead_publisher(Plan& plan) {
 
 Scenarios transactions_scenarios() {
   return {
-      {"contended-gate", contended_gate},
-      {"dead-holders", dead_holders},
-      {"slow-update", slow_update},
+      {"contended-gate", contended_gate},   {"dead-holders", dead_holders},
+      {"evicted-holders", evicted_holders}, {"slow-update", slow_update},
       {"dead-publisher", dead_publisher},
   };
 }

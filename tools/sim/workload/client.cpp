@@ -229,13 +229,15 @@ void Client::transact(const Body& body, bool exclusive) {
   const Position durable_before = world_.history.durable();
   attempt_.may_conflict = !exclusive;
   const Sees sees = exclusive && world_.random.one_in(3) ? Sees::ordered : Sees::durable;
+  const bool tentative = exclusive && world_.random.one_in(3);
   if (exclusive) reached(exclusive_step);
-  Transaction transaction = exclusive ? database_.begin_exclusive(sees) : database_.begin();
+  Transaction transaction =
+      exclusive ? database_.begin_exclusive({.sees = sees, .tentative = tentative}) : database_.begin();
   const bool pending = handle_.deferring != 0 || handle_.last_deferred > durable_before;
   Record& record = begin_record(transaction, floor, exclusive ? sees == Sees::durable : !pending);
   Writer writer(world_, keys_, transaction, record);
   body(writer);
-  if (world_.random.one_in(30)) return transaction.rollback();
+  if (world_.random.one_in(30) || (tentative && !transaction.confirm())) return transaction.rollback();
   const bool deferred = world_.plan.actions[Action::update_deferred] != 0 && world_.random.one_in(4);
   const DeferringScope deferring(handle_, deferred);
   world_.history.call_commit(record);

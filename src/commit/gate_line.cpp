@@ -1,0 +1,62 @@
+#include "commit/gate_line.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+using platform::millisecond;
+using platform::Nanos;
+
+constexpr Nanos standstill_max = millisecond / 2;
+constexpr Nanos near_nap_max = 10 * millisecond;
+constexpr Nanos far_nap = 50 * millisecond;  // matters only if all who are near have stopped
+
+}  // namespace
+
+GatePlace::GatePlace(const Region& region)
+    : region_(region), line_(region->gate.line), ticket_(line_.tickets.fetch_add(1)) {
+  reached("exclusive.has_place");
+}
+
+GatePlace::~GatePlace() {
+  if (!is_at_front()) seat_of(ticket_).gone.store(static_cast<uint32_t>(ticket_ + 1));
+  if (is_at_front()) move_front_to(ticket_ + 1);
+}
+
+void GatePlace::move_front_to(uint64_t ticket) const {
+  while (seat_of(ticket).gone.load() == static_cast<uint32_t>(ticket + 1)) ++ticket;
+  if (!line_.front.raise(ticket)) return;
+  reached("exclusive.line_moved");
+  for (uint64_t next = ticket; next - ticket <= awake_behind_front; ++next) {
+    Atomic<uint32_t>& asleep = seat_of(next).asleep;
+    if (asleep.load() == 0) continue;
+    asleep.store(0);
+    platform::futex_wake(asleep);
+  }
+}
+
+void GatePlace::rest(Nanos longest) {
+  const uint64_t front = line_.front.load();
+  if (ticket_ <= front) return;
+  const bool is_open = region_->gate.holder.load() == 0;
+  const uint64_t progress = (front + region_->gate.takings.load()) * 2 + (is_open ? 1 : 0);
+  const Nanos stood = standstill_.unchanged_for(progress, platform::now());
+  if (is_open && stood >= standstill_max) {
+    reached("exclusive.line_stood_still");
+    stride_ = front == moved_to_ ? 2 * stride_ : 1;
+    moved_to_ = front + std::min(stride_, ticket_ - front);
+    return move_front_to(moved_to_);
+  }
+  const bool watches = is_open || ticket_ - front <= awake_behind_front;
+  const Nanos nap = watches ? std::clamp(stood, standstill_max, near_nap_max) : far_nap;
+  Atomic<uint32_t>& asleep = seat_of(ticket_).asleep;
+  asleep.store(1);
+  if (line_.front.load() != front) return;
+  reached("exclusive.sleeps_in_line");
+  platform::futex_wait(asleep, 1, std::min(nap, longest));
+}
+
+}  // namespace wharf
