@@ -1,0 +1,34 @@
+#include "sqlite/busy_handler.h"
+
+#include <utility>
+
+namespace wharf::sqlite {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto wait_min = 15ms;  // SQLite's first sleeps are so short that each would be a needless waking
+constexpr auto wait_between_own_sleeps = 1ms;
+
+thread_local std::chrono::nanoseconds* skipped = nullptr;
+
+}  // namespace
+
+std::chrono::nanoseconds BusyHandler::more_time() const {
+  std::chrono::nanoseconds time{};
+  std::chrono::nanoseconds* const outer = std::exchange(skipped, &time);
+  for (auto before = time; time < wait_min && function != nullptr && function(argument) != 0; before = time) {
+    if (time != before) continue;
+    time += wait_between_own_sleeps;
+    break;
+  }
+  skipped = outer;
+  return time;
+}
+
+bool BusyHandler::skips_sleep(int microseconds) {
+  if (skipped != nullptr) *skipped += std::chrono::microseconds(microseconds);
+  return skipped != nullptr;
+}
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,22 @@
+// A connection's busy handler, as a source of time to wait in Wharf's line of writers.
+//
+// SQLite tells a VFS nothing of busy_timeout. But its handler sleeps through the VFS, so each sleep can be skipped, and
+// spent in the line instead. A program's own handler sleeps as it likes, and keeps its place meanwhile.
+#pragma once
+
+#include <chrono>
+
+namespace wharf::sqlite {
+
+struct BusyHandler {
+  // Calls it. Zero once it gives up.
+  std::chrono::nanoseconds more_time() const;
+  // For the VFS's xSleep. False if this thread is to sleep after all.
+  static bool skips_sleep(int microseconds);
+
+  // As SQLITE_FCNTL_BUSYHANDLER gives them.
+  int (*function)(void*) = nullptr;
+  void* argument = nullptr;
+};
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,111 @@
+#include "sqlite/files.h"
+
+#include <cstring>
+
+#include "sqlite/errors.h"
+#include "sqlite/main_file.h"
+
+namespace wharf::sqlite {
+namespace {
+
+constexpr size_t kept_journal_bytes = 1 << 20;
+
+MainFile& main_of(sqlite3_file* file) {
+  return *static_cast<File*>(file)->main;
+}
+
+constexpr sqlite3_io_methods main_methods{
+    .iVersion = 1,
+    .xClose = [](sqlite3_file* file) { return delete &main_of(file), SQLITE_OK; },
+    .xRead =
+        [](sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset) {
+          return guarded(SQLITE_IOERR_READ, [&] {
+            return main_of(file).read(std::span(static_cast<char*>(out), bytes), offset);
+          });
+        },
+    .xWrite =
+        [](sqlite3_file* file, const void* from, int bytes, sqlite3_int64 offset) {
+          return guarded(SQLITE_IOERR_WRITE, [&] {
+            return main_of(file).write(Bytes(static_cast<const char*>(from), bytes), offset);
+          });
+        },
+    .xTruncate =
+        [](sqlite3_file* file, sqlite3_int64 size) {
+          return guarded(SQLITE_IOERR_TRUNCATE, [&] { return main_of(file).truncate(size); });
+        },
+    .xSync = [](sqlite3_file*, int) { return SQLITE_OK; },
+    .xFileSize =
+        [](sqlite3_file* file, sqlite3_int64* size) {
+          return guarded(SQLITE_IOERR_FSTAT,
+                         [&] { return *size = static_cast<int64_t>(main_of(file).size()), SQLITE_OK; });
+        },
+    .xLock = [](sqlite3_file* file,
+                int level) { return guarded(SQLITE_IOERR_LOCK, [&] { return main_of(file).lock(level); }); },
+    .xUnlock =
+        [](sqlite3_file* file, int level) {
+          return guarded(SQLITE_IOERR_UNLOCK, [&] { return main_of(file).unlock(level); });
+        },
+    .xCheckReservedLock = [](sqlite3_file*, int* is_held) { return *is_held = 0, SQLITE_OK; },
+    .xFileControl =
+        [](sqlite3_file* file, int operation, void* argument) {
+          return guarded(SQLITE_IOERR, [&] { return main_of(file).control(operation, argument); });
+        },
+    .xSectorSize = [](sqlite3_file*) { return 512; },
+    .xDeviceCharacteristics =
+        [](sqlite3_file*) {
+          return SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_SEQUENTIAL | SQLITE_IOCAP_POWERSAFE_OVERWRITE;
+        }};
+
+int close_journal(sqlite3_file* file) {
+  std::string& journal = main_of(file).journal();
+  if (journal.capacity() > kept_journal_bytes) std::string().swap(journal);
+  journal.clear();
+  return SQLITE_OK;
+}
+
+int read_journal(sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset) {
+  const std::string& journal = main_of(file).journal();
+  std::memset(out, 0, bytes);
+  const size_t copied =
+      journal.copy(static_cast<char*>(out), bytes, std::min<size_t>(offset, journal.size()));
+  return static_cast<int>(copied) == bytes ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
+}
+
+int write_journal(sqlite3_file* file, const void* from, int bytes, sqlite3_int64 offset) {
+  return guarded(SQLITE_IOERR_WRITE, [&] {
+    std::string& journal = main_of(file).journal();
+    journal.resize(std::max<size_t>(journal.size(), offset));
+    journal.replace(offset, bytes, static_cast<const char*>(from), bytes);
+    return SQLITE_OK;
+  });
+}
+
+constexpr sqlite3_io_methods journal_methods = [] {
+  sqlite3_io_methods methods = main_methods;
+  methods.xClose = close_journal;
+  methods.xRead = read_journal;
+  methods.xWrite = write_journal;
+  methods.xTruncate = [](sqlite3_file* file, sqlite3_int64 size) {
+    return guarded(SQLITE_IOERR_TRUNCATE, [&] { return main_of(file).journal().resize(size), SQLITE_OK; });
+  };
+  methods.xFileSize = [](sqlite3_file* file, sqlite3_int64* size) {
+    return *size = std::ssize(main_of(file).journal()), SQLITE_OK;
+  };
+  methods.xLock = methods.xUnlock = [](sqlite3_file*, int) { return SQLITE_OK; };
+  methods.xFileControl = [](sqlite3_file*, int, void*) { return SQLITE_NOTFOUND; };
+  return methods;
+}();
+
+}  // namespace
+
+void open_main_file(const char* path, int flags, sqlite3_file* file) {
+  *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags)};
+}
+
+bool try_open_journal(sqlite3_file* main, sqlite3_file* file) {
+  if (main->pMethods != &main_methods) return false;
+  *static_cast<File*>(file) = {{&journal_methods}, &main_of(main)};
+  return true;
+}
+
+}  // namespace wharf::sqlite

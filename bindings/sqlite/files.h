@@ -1,0 +1,21 @@
+// The two kinds of file that the VFS gives SQLite.
+#pragma once
+
+#include <cstddef>
+
+#include "sqlite/api.h"
+
+namespace wharf::sqlite {
+
+class MainFile;
+
+// What SQLite allocates for each.
+struct File : sqlite3_file {
+  MainFile* main;
+};
+
+void open_main_file(const char* path, int flags, sqlite3_file* file);
+// False if `main` is not one of ours.
+bool try_open_journal(sqlite3_file* main, sqlite3_file* file);
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,37 @@
+// Whether the transaction that a connection is beginning will write.
+//
+// SQLite takes a read lock first in any case, and by the time that it asks for more, its snapshot would be stale. So a
+// writer has to join the line of writers at its first lock. A wrong forecast costs time or SQLITE_BUSY, and no more.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "sqlite/api.h"
+
+namespace wharf::sqlite {
+
+enum class Intent {
+  reads,
+  may_write,  // it began with a plain BEGIN and a query, and we know little of that query
+  writes,
+};
+
+// One connection's.
+class Forecast {
+ public:
+  Intent begin(sqlite3* connection);
+  void note_write();
+  // SQLite may be about to try again, and must not be mistaken twice.
+  void note_refusal() { was_refused_ = true; }
+  void end(bool held_others_up);
+
+  bool began_with_query() const { return first_query_.has_value(); }
+
+ private:
+  std::optional<uint32_t> first_query_;  // its hash, until the transaction writes
+  uint32_t reads_in_a_row_ = 0;
+  bool was_refused_ = false;
+};
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,77 @@
+#include "sqlite/handles.h"
+
+#include <pthread.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "sqlite/errors.h"
+
+namespace wharf::sqlite {
+namespace {
+
+// For recovery, room in the log and flushes. SQLite's programs expect a slow disk to be waited for.
+constexpr std::chrono::seconds disk_timeout{30};
+
+struct Registry {
+  Registry();
+  std::mutex mutex;
+  std::list<Handle::Entry> entries;
+};
+
+// It is never destroyed, since programs close connections as they exit.
+Registry& registry() {
+  static Registry& instance = *new Registry;
+  return instance;
+}
+
+Registry::Registry() {
+  const auto unlock = [] { registry().mutex.unlock(); };
+  pthread_atfork([] { registry().mutex.lock(); }, unlock, unlock);
+}
+
+std::pair<uint64_t, uint64_t> file_at(const std::string& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? std::pair(status.st_dev, status.st_ino) : std::pair(0UL, 0UL);
+}
+
+std::optional<Handle::Entry> find_open(const std::string& path, bool read_only) {
+  const auto file = file_at(path);
+  const std::lock_guard lock(registry().mutex);
+  for (const Handle::Entry& entry : registry().entries) {
+    if (entry.file == file && entry.read_only == read_only && entry.path == path) return entry;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Handle::Handle(const std::string& path, bool read_only, bool create) {
+  std::optional<Entry> entry = find_open(path, read_only);
+  if (!entry) {
+    const Database database =
+        Database::open(path, {.create = create, .read_only = read_only, .timeout = disk_timeout});
+    entry = {path, file_at(path), read_only, database};
+  }
+  const std::lock_guard lock(registry().mutex);
+  entry_ = registry().entries.insert(registry().entries.begin(), *entry);
+}
+
+Handle::~Handle() {
+  Database last = entry_->database;
+  {
+    const std::lock_guard lock(registry().mutex);
+    registry().entries.erase(entry_);
+  }
+  guarded(SQLITE_IOERR_CLOSE, [&] { return last.close(), SQLITE_OK; });
+}
+
+bool Handle::names_a_journal(std::string_view name) {
+  if (!name.ends_with("-journal") && !name.ends_with("-wal")) return false;
+  const std::string_view path = name.substr(0, name.rfind('-'));
+  const std::lock_guard lock(registry().mutex);
+  return std::ranges::any_of(registry().entries, [&](const Entry& entry) { return entry.path == path; });
+}
+
+}  // namespace wharf::sqlite

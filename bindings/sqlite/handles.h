@@ -1,0 +1,47 @@
+// The databases that this process has open for SQLite. Connections to one file share a handle, and so its threads,
+// descriptors and caches.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <thread>
+
+#include "wharf/wharf.h"
+
+namespace wharf::sqlite {
+
+// One connection's share.
+class Handle {
+ public:
+  Handle(const std::string& path, bool read_only, bool create);
+  Handle(const Handle&) = delete;
+  Handle& operator=(const Handle&) = delete;
+  ~Handle();  // reports a failure to close, which SQLite would ignore
+
+  Database& database() const { return entry_->database; }
+
+  // A hint, for all connections that share the handle: which thread began the transaction that has the turn.
+  void note_writing(bool is_writing) const {
+    *entry_->writing_thread = is_writing ? std::this_thread::get_id() : std::thread::id();
+  }
+  bool this_thread_is_writing() const { return entry_->writing_thread->load() == std::this_thread::get_id(); }
+
+  // Whether it is SQLite's name for the journal or log of an open database. Such a file is never ours: one that SQLite
+  // left from before an import must be neither played back nor deleted.
+  static bool names_a_journal(std::string_view name);
+
+  struct Entry {
+    std::string path;
+    std::pair<uint64_t, uint64_t>
+        file;  // device and inode, since a program may delete a database and make it again
+    bool read_only;
+    Database database;
+    std::shared_ptr<std::atomic<std::thread::id>> writing_thread =
+        std::make_shared<std::atomic<std::thread::id>>();
+  };
+
+ private:
+  std::list<Entry>::iterator entry_;
+};
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,236 @@
+#include "sqlite/main_file.h"
+
+#include <cstring>
+#include <utility>
+
+#include "sqlite/errors.h"
+
+namespace wharf::sqlite {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// So that a crowd of long reports cannot fill the line for as long as writers usually wait.
+constexpr auto guess_wait_max = 2s;
+constexpr auto long_turn = 100ms;
+
+bool is_word(const char* text, const char* word) {
+  return text != nullptr && sqlite3_stricmp(text, word) == 0;
+}
+
+uint64_t big_endian(std::span<const char> bytes) {
+  uint64_t number = 0;
+  for (const char byte : bytes) number = number << 8 | static_cast<uint8_t>(byte);
+  return number;
+}
+
+}  // namespace
+
+MainFile::MainFile(const char* path, int flags)
+    : path_(path),
+      read_only_((flags & SQLITE_OPEN_READONLY) != 0),
+      handle_(path_, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
+      file_(path_) {
+  const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
+  if (never_locks) file_.open(snapshot_.emplace(handle_.database().snapshot()));
+}
+
+// SQLite reads the header before it has any lock.
+void MainFile::with_view(const auto& use) {
+  if (writer_) return use(*writer_);
+  if (snapshot_) return use(*snapshot_);
+  if (level_ != SQLITE_LOCK_NONE)
+    throw Error(Errc::io, path_ + ": this query's transaction could not be ended; run the query again");
+  Snapshot brief = handle_.database().snapshot();
+  file_.open(brief);
+  use(brief);
+}
+
+Transaction& MainFile::writer() {
+  if (writer_) return *writer_;
+  throw Error(Errc::io, path_ +
+                            ": SQLite wrote outside a transaction, as after a failed commit or with "
+                            "locking_mode=EXCLUSIVE; nothing was stored");
+}
+
+std::optional<Transaction> MainFile::take_writer() {
+  if (writer_) handle_.note_writing(false);
+  return std::exchange(writer_, std::nullopt);
+}
+
+int MainFile::read(std::span<char> out, uint64_t offset) {
+  with_view([&](Snapshot& view) { file_.read(view, offset, out); });
+  return offset + out.size() <= file_.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
+}
+
+int MainFile::write(Bytes bytes, uint64_t offset) {
+  file_.write(writer(), offset, bytes);
+  return SQLITE_OK;
+}
+
+int MainFile::truncate(uint64_t size) {
+  file_.truncate(writer(), size);
+  return SQLITE_OK;
+}
+
+uint64_t MainFile::size() {
+  with_view([](Snapshot&) {});
+  return file_.size();
+}
+
+int MainFile::lock(int level) {
+  int code = SQLITE_OK;
+  if (level_ == SQLITE_LOCK_NONE) code = begin();
+  if (code == SQLITE_OK && level_ <= SQLITE_LOCK_SHARED && level > SQLITE_LOCK_SHARED) code = reserve();
+  if (code == SQLITE_OK) level_ = std::max(level_, level);
+  return code;
+}
+
+// A query is never refused for want of a turn that it may not need, and does not wait for its own thread.
+int MainFile::begin() {
+  snapshot_.reset();
+  const bool may_write = !read_only_ && !query_only_ && connection_ != nullptr;
+  const Intent intent = may_write ? forecast_.begin(*connection_) : Intent::reads;
+  if (intent != Intent::reads && !(forecast_.began_with_query() && handle_.this_thread_is_writing())) {
+    const auto give_up_at =
+        intent == Intent::writes ? Clock::time_point::max() : Clock::now() + guess_wait_max;
+    if (try_begin_writing([&] { return Clock::now() < give_up_at ? busy_handler_.more_time() : 0ns; })) {
+      if (intent == Intent::may_write) took_turn_at_ = Clock::now();
+      return SQLITE_OK;
+    }
+  }
+  Snapshot snapshot = handle_.database().snapshot();
+  file_.open(snapshot);
+  snapshot_ = std::move(snapshot);
+  return SQLITE_OK;
+}
+
+// What a connection reads here it could store in an attached file, which would not wait for our flush.
+bool MainFile::try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time) {
+  const bool has_attached = connection_ != nullptr && sqlite3_db_name(*connection_, 2) != nullptr;
+  try {
+    Transaction writer =
+        handle_.database().begin_exclusive({.sees = has_attached ? Sees::durable : Sees::ordered,
+                                            .tentative = true,
+                                            .timeout = 0ns,
+                                            .more_time = more_time});
+    file_.open(writer);
+    writer_ = std::move(writer);
+  } catch (const Error& error) {
+    if (error.code() != Errc::busy) throw;
+    report_current_exception(SQLITE_BUSY);
+    return false;
+  }
+  handle_.note_writing(true);
+  return true;
+}
+
+// As in WAL mode, a reader may become the writer only if there is none, and none has changed the file since.
+int MainFile::reserve() {
+  forecast_.note_write();
+  if (writer_ && writer_->confirm()) return SQLITE_OK;
+  if (writer_) become_reader();
+  const StoredFile seen = file_;
+  const int code = guarded(SQLITE_IOERR_LOCK, [&] {
+    if (!try_begin_writing({})) return SQLITE_BUSY;
+    return file_.version() == seen.version() && writer().confirm() ? SQLITE_OK : SQLITE_BUSY_SNAPSHOT;
+  });
+  if (code == SQLITE_OK) {
+    snapshot_.reset();
+  } else {
+    take_writer();
+    file_ = seen;
+    forecast_.note_refusal();
+  }
+  return code;
+}
+
+void MainFile::become_reader() {
+  Transaction ending = take_writer().value();
+  file_.undo(ending);
+  snapshot_ = ending.commit_and_read();
+}
+
+int MainFile::unlock(int level) {
+  if (level >= level_) return SQLITE_OK;
+  level_ = level;
+  const bool was_long = took_turn_at_ && Clock::now() - *std::exchange(took_turn_at_, {}) > long_turn;
+  if (writer_) become_reader();
+  if (level != SQLITE_LOCK_NONE) return SQLITE_OK;
+  snapshot_.reset();
+  forecast_.end(was_long);
+  return SQLITE_OK;
+}
+
+// Only a full disk or an I/O error makes SQLite drop the pages that it takes to be committed.
+int MainFile::commit() {
+  if (!writer_) return SQLITE_OK;
+  const int code = guarded(SQLITE_IOERR_WRITE, [&] {
+    Transaction ending = take_writer().value();
+    file_.prepare_commit(ending);
+    snapshot_ = ending.commit_and_read();
+    return SQLITE_OK;
+  });
+  return code == SQLITE_OK || code == SQLITE_FULL || (code & 0xFF) == SQLITE_IOERR ? code
+                                                                                   : SQLITE_IOERR_WRITE;
+}
+
+// When several files commit together, SQLite ignores failures in its second phase. So we commit in the first, before it
+// has cut the file to the length that its header gives.
+int MainFile::commit_beside_other_files() {
+  std::array<char, 32> header{};
+  file_.read(writer(), 0, header);
+  const uint64_t page_bytes = big_endian(std::span(header).subspan(16, 2));
+  const uint64_t pages = big_endian(std::span(header).subspan(28, 4));
+  file_.truncate(writer(), pages * (page_bytes == 1 ? 65'536 : page_bytes));
+  return commit();
+}
+
+// Programs ask for WAL mode by habit, and some check the answer. SQLite's other journal modes all work as they are.
+int MainFile::answer_pragma(char** words) {
+  const char* const name = words[1];
+  const char* const value = words[2];
+  const char* answer = nullptr;
+  if (is_word(name, "journal_mode")) {
+    if (value != nullptr) says_wal_ = is_word(value, "wal");
+    if (says_wal_) answer = "wal";
+  } else if (is_word(name, "locking_mode") && is_word(value, "exclusive")) {
+    answer = "normal";
+  } else if (is_word(name, "wharf_version")) {
+    answer = WHARF_VERSION;
+  } else if (is_word(name, "query_only") && value != nullptr) {
+    query_only_ =
+        is_word(value, "1") || is_word(value, "on") || is_word(value, "true") || is_word(value, "yes");
+  }
+  if (answer == nullptr) return SQLITE_NOTFOUND;
+  words[0] = sqlite3_mprintf("%s", answer);
+  return words[0] != nullptr ? SQLITE_OK : SQLITE_NOMEM;
+}
+
+int MainFile::control(int operation, void* argument) {
+  switch (operation) {
+    case SQLITE_FCNTL_COMMIT_PHASETWO:
+      return commit();
+    case SQLITE_FCNTL_SYNC:  // its argument names a super-journal
+      return argument != nullptr ? commit_beside_other_files() : SQLITE_OK;
+    case SQLITE_FCNTL_PDB:
+      connection_ = static_cast<sqlite3**>(argument);
+      return SQLITE_OK;
+    case SQLITE_FCNTL_BUSYHANDLER:
+      std::memcpy(&busy_handler_, argument, sizeof busy_handler_);
+      return SQLITE_OK;
+    case SQLITE_FCNTL_PRAGMA:
+      return answer_pragma(static_cast<char**>(argument));
+    case SQLITE_FCNTL_LOCKSTATE:
+      *static_cast<int*>(argument) = level_;
+      return SQLITE_OK;
+    case SQLITE_FCNTL_VFSNAME:
+      *static_cast<char**>(argument) = sqlite3_mprintf("wharf");
+      return SQLITE_OK;
+    default:
+      return SQLITE_NOTFOUND;
+  }
+}
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,67 @@
+// A database as one connection sees it: SQLite's locks, as Wharf's snapshots and transactions.
+//
+//   SQLite's lock          here
+//   none                   nothing
+//   shared                 a snapshot; or a tentative exclusive transaction, if a write is forecast
+//   reserved or more       an exclusive transaction
+//   shared again           a snapshot of what that transaction left
+//
+// A transaction starts from commits that may not be durable, so that writers share flushes. However it ends, it first
+// waits until they are.
+#pragma once
+
+#include "sqlite/busy_handler.h"
+#include "sqlite/forecast.h"
+#include "sqlite/handles.h"
+#include "sqlite/stored_file.h"
+
+namespace wharf::sqlite {
+
+// Its methods are those of sqlite3_io_methods, and return SQLite's codes or throw.
+class MainFile {
+ public:
+  MainFile(const char* path, int flags);
+  MainFile(const MainFile&) = delete;
+  MainFile& operator=(const MainFile&) = delete;
+  ~MainFile() { take_writer(); }
+
+  int read(std::span<char> out, uint64_t offset);
+  int write(Bytes bytes, uint64_t offset);
+  int truncate(uint64_t size);
+  uint64_t size();
+  int lock(int level);
+  int unlock(int level);
+  int control(int operation, void* argument);
+
+  std::string& journal() { return journal_; }
+
+ private:
+  int begin();
+  bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
+  int reserve();
+  int commit();
+  int commit_beside_other_files();
+  void become_reader();
+  std::optional<Transaction> take_writer();
+  Transaction& writer();
+  void with_view(const auto& use);
+  int answer_pragma(char** words);
+
+  std::string path_;
+  bool read_only_;
+  Handle handle_;
+  StoredFile file_;
+  sqlite3** connection_ = nullptr;  // the one that is calling, of those that share a cache
+  BusyHandler busy_handler_;
+  Forecast forecast_;
+  // At most one of these is set.
+  std::optional<Snapshot> snapshot_;
+  std::optional<Transaction> writer_;
+  int level_ = SQLITE_LOCK_NONE;
+  std::optional<std::chrono::steady_clock::time_point> took_turn_at_;  // on a guess
+  std::string journal_;  // serves only savepoints and rollbacks, so it need not outlive the process
+  bool says_wal_ = true;
+  bool query_only_ = false;
+};
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,94 @@
+// Under LD_PRELOAD, these take the place of SQLite's three ways to open, and make "wharf" its default VFS first.
+//
+// A program may load SQLite late and privately, as Python does. So each looks for the function that the dynamic linker
+// would have given its caller.
+#define SQLITE_CORE  // the names are the functions themselves here
+#include <dlfcn.h>
+
+#include <cstdio>
+#include <cstring>
+
+#include "sqlite/vfs.h"
+
+namespace wharf::sqlite {
+namespace {
+
+// The loaded library that holds an address.
+class Library {
+ public:
+  explicit Library(const void* address) {
+    if (Dl_info found{}; dladdr(address, &found) != 0)
+      handle_ = dlopen(found.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
+  }
+  Library(const Library&) = delete;
+  Library& operator=(const Library&) = delete;
+  ~Library() {
+    if (handle_ != nullptr) dlclose(handle_);
+  }
+
+  template <class Function>
+  Function* find(const char* name) const {
+    void* found = dlsym(RTLD_NEXT, name);
+    if (found == nullptr && handle_ != nullptr) found = dlsym(handle_, name);
+    return reinterpret_cast<Function*>(found);
+  }
+
+ private:
+  void* handle_ = nullptr;
+};
+
+int register_as_default(sqlite3* connection, char** message, const sqlite3_api_routines* api) {
+  if (api == nullptr) {
+    std::fputs("wharf: this SQLite was built without extensions\n", stderr);
+    return SQLITE_ERROR;
+  }
+  if (std::strcmp(api->vfs_find(nullptr)->zName, "unix") != 0)
+    return SQLITE_OK;  // ours, or the program's choice
+  if (sqlite3_wharf_default(connection, message, api) == SQLITE_OK_LOAD_PERMANENTLY) return SQLITE_OK;
+  if (*message != nullptr) std::fprintf(stderr, "%s\n", *message);
+  return SQLITE_ERROR;
+}
+
+// SQLite gives out its table of functions only as it opens a connection. If that fails, so will the program's own open,
+// for the same reason.
+void prepare(const Library& caller) {
+  const sqlite3_vfs* const usual = caller.find<decltype(sqlite3_vfs_find)>("sqlite3_vfs_find")(nullptr);
+  if (usual == nullptr || std::strcmp(usual->zName, "unix") != 0) return;
+  caller.find<int(decltype(register_as_default))>("sqlite3_auto_extension")(register_as_default);
+  sqlite3* connection = nullptr;
+  caller.find<decltype(sqlite3_open)>("sqlite3_open")(":memory:", &connection);
+  caller.find<decltype(sqlite3_close)>("sqlite3_close")(connection);
+}
+
+template <class Name, class... Rest>
+int open_for(const void* return_address, const char* function, Name path, sqlite3** connection,
+             Rest... rest) {
+  const Library caller(return_address);
+  auto* const real = caller.find<int(Name, sqlite3**, Rest...)>(function);
+  if (real == nullptr) {
+    std::fprintf(stderr, "wharf: cannot find the SQLite behind %s; load wharf.so as an extension\n",
+                 function);
+    *connection = nullptr;
+    return SQLITE_CANTOPEN;
+  }
+  prepare(caller);
+  return real(path, connection, rest...);
+}
+
+}  // namespace
+}  // namespace wharf::sqlite
+
+using wharf::sqlite::open_for;
+
+[[gnu::visibility("default")]] int sqlite3_open(const char* filename, sqlite3** ppDb) {
+  return open_for(__builtin_return_address(0), "sqlite3_open", filename, ppDb);
+}
+
+[[gnu::visibility("default")]] int sqlite3_open16(const void* filename, sqlite3** ppDb) {
+  return open_for(__builtin_return_address(0), "sqlite3_open16", filename, ppDb);
+}
+
+[[gnu::visibility("default")]] int sqlite3_open_v2(const char* filename, sqlite3** ppDb, int flags,
+                                                   const char* zVfs) {
+  return open_for(__builtin_return_address(0), "sqlite3_open_v2", filename, ppDb, flags, zVfs);
+}

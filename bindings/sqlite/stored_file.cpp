@@ -1,0 +1,167 @@
+#include "sqlite/stored_file.h"
+
+#include <endian.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+namespace wharf::sqlite {
+namespace {
+
+constexpr size_t row_bytes = 4096;
+constexpr Bytes head_key;
+constexpr size_t write_version_at = 18;  // in SQLite's header. The read version follows
+constexpr char wal_version = 2;
+
+static_assert(std::endian::native == std::endian::little);
+
+class RowKey {
+ public:
+  explicit RowKey(uint64_t row) : big_endian_(htobe32(row)) {}
+  Bytes bytes() const { return {reinterpret_cast<const char*>(&big_endian_), sizeof big_endian_}; }
+
+ private:
+  uint32_t big_endian_;
+};
+
+}  // namespace
+
+// A header that says WAL, as one that is copied in may, would have SQLite open a log of its own.
+void StoredFile::Head::set_header(uint64_t offset, Bytes bytes) {
+  bytes.copy(&header.at(offset), header.size() - offset);
+  std::replace(&header[write_version_at], &header[write_version_at + 2], wal_version, char{1});
+}
+
+void StoredFile::fail_foreign_row() const {
+  throw Error(Errc::incompatible, path_ + ": the table \"" + std::string(table_name) +
+                                      "\" was written by a later release, or by something other than SQLite");
+}
+
+void StoredFile::open(Snapshot& view) {
+  before_changes_.reset();
+  if (opened_at_ == view.position()) return;
+  opened_at_.reset();
+  head_ = {};
+  table_ = view.find_table(table_name);
+  if (const std::optional<Bytes> head = table_ ? view.peek(*table_, head_key) : std::nullopt) {
+    static_assert(sizeof head_ == 120);
+    if (head->size() != sizeof head_) fail_foreign_row();
+    std::memcpy(&head_, head->data(), sizeof head_);
+    if (head_.layout != Head{}.layout) fail_foreign_row();
+  } else if (table_ && view.scan(*table_).first()) {
+    fail_foreign_row();
+  }
+  opened_at_ = view.position();
+}
+
+// SQLite leaves some pages unwritten, so a row may be absent.
+void StoredFile::read_row(Snapshot& view, uint64_t row, char* out) const {
+  struct Sink final : ValueSink {
+    Sink(const StoredFile& of_file, char* to) : file(of_file), out(to) {}
+    char* allocate(size_t bytes) override {
+      if (bytes != row_bytes) file.fail_foreign_row();
+      return out;
+    }
+    const StoredFile& file;
+    char* out;
+  } sink(*this, out);
+  if (!table_ || !view.get_into(*table_, RowKey(row).bytes(), sink)) std::memset(out, 0, row_bytes);
+}
+
+void StoredFile::read(Snapshot& view, uint64_t offset, std::span<char> out) const {
+  const bool is_in_header = offset + out.size() <= head_.header.size();
+  for (size_t done = 0; done < out.size() && !is_in_header;) {
+    const uint64_t row = (offset + done) / row_bytes;
+    const size_t start = (offset + done) % row_bytes;
+    const size_t count = std::min(out.size() - done, row_bytes - start);
+    if (count == row_bytes) {
+      read_row(view, row, &out[done]);
+    } else {
+      row_.resize(row_bytes);
+      read_row(view, row, row_.data());
+      row_.copy(&out[done], count, start);
+    }
+    done += count;
+  }
+  if (offset < head_.header.size())
+    Bytes(head_.header.data(), head_.header.size()).copy(out.data(), out.size(), offset);
+}
+
+void StoredFile::begin_change(Transaction& writer) {
+  opened_at_.reset();
+  if (!before_changes_) before_changes_ = writer.savepoint();
+  if (!table_) table_ = writer.create_table(table_name);
+}
+
+void StoredFile::write_row(Transaction& writer, uint64_t row, size_t start, Bytes bytes) {
+  if (bytes.size() < row_bytes) {
+    row_.resize(row_bytes);
+    read_row(writer, row, row_.data());
+    if (row_.compare(start, bytes.size(), bytes) == 0) return;
+    bytes = row_.replace(start, bytes.size(), bytes);
+  }
+  writer.put(table_.value(), RowKey(row).bytes(), bytes);
+}
+
+void StoredFile::write(Transaction& writer, uint64_t offset, Bytes bytes) {
+  if ((offset + bytes.size()) / row_bytes > limits::pages_max)
+    throw Error(Errc::limit_exceeded, path_ + ": the file would be larger than a database can be");
+  begin_change(writer);
+  size_t done = 0;
+  if (offset < head_.header.size()) {
+    head_.set_header(offset, bytes);
+    done = head_.header.size() - offset;
+  }
+  while (done < bytes.size()) {
+    const size_t start = (offset + done) % row_bytes;
+    const Bytes part = bytes.substr(done, row_bytes - start);
+    write_row(writer, (offset + done) / row_bytes, start, part);
+    done += part.size();
+  }
+  head_.size = std::max(head_.size, offset + bytes.size());
+}
+
+void StoredFile::truncate(Transaction& writer, uint64_t size) {
+  if (size == head_.size) return;
+  const uint64_t rows = (size + row_bytes - 1) / row_bytes;
+  write(writer, size, std::string(rows * row_bytes - size, '\0'));
+  writer.erase(table_.value(), Range{std::string(RowKey(rows).bytes())});
+  if (size == 0) head_.header = {};
+  head_.size = size;
+}
+
+void StoredFile::prepare_commit(Transaction& writer) {
+  if (!before_changes_) return;
+  ++head_.version;
+  writer.put(table_.value(), head_key, head_.bytes());
+  before_changes_.reset();
+}
+
+void StoredFile::undo(Transaction& writer) {
+  if (!before_changes_) return;
+  writer.rollback_to(*before_changes_);
+  open(writer);
+}
+
+void StoredFile::load(BulkLoader loader, uint64_t size,
+                      const std::function<void(uint64_t, std::span<char>)>& read) {
+  std::string rows(64 * row_bytes, '\0');
+  for (uint64_t offset = 0; offset < size; offset += rows.size()) {
+    const size_t count = std::min(rows.size(), size - offset);
+    read(offset, {rows.data(), count});
+    std::ranges::fill(std::span(rows).subspan(count), '\0');
+    if (offset == 0) {
+      Head head{.size = size, .version = 1};
+      head.set_header(0, rows);
+      std::fill_n(rows.begin(), head.header.size(), '\0');
+      loader.append(head_key, head.bytes());
+    }
+    for (size_t at = 0; at < count; at += row_bytes)
+      loader.append(RowKey((offset + at) / row_bytes).bytes(), Bytes(rows).substr(at, row_bytes));
+  }
+  loader.commit();
+}
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,110 @@
+// Databases and their journals are ours. Temporary files, and all else, go to SQLite's own VFS.
+#include "sqlite/vfs.h"
+
+#include <unistd.h>
+
+#include <mutex>
+
+#include "sqlite/busy_handler.h"
+#include "sqlite/errors.h"
+#include "sqlite/files.h"
+#include "sqlite/handles.h"
+#include "sqlite/stored_file.h"
+
+SQLITE_EXTENSION_INIT1
+
+namespace wharf::sqlite {
+namespace {
+
+constexpr int sqlite_version_min = 3'039'000;  // for sqlite3_db_name
+
+sqlite3_vfs* system_vfs;
+sqlite3_vfs wharf_vfs;
+
+// It reads through SQLite, since closing a descriptor of our own would drop the locks of this process's connections.
+bool is_sqlite_file(const char* path, sqlite3_file* file) {
+  if (access(path, R_OK) != 0) return false;
+  std::array<char, sqlite_magic.size()> start{};
+  const bool was_read = system_vfs->xOpen(system_vfs, path, file, SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY,
+                                          nullptr) == SQLITE_OK &&
+                        file->pMethods->xRead(file, start.data(), start.size(), 0) == SQLITE_OK;
+  if (file->pMethods != nullptr) file->pMethods->xClose(file);
+  file->pMethods = nullptr;
+  return was_read && Bytes(start.data(), start.size()) == sqlite_magic;
+}
+
+// As the default VFS it meets every database of the program and its libraries, so it leaves SQLite's files to SQLite.
+int open_database(const char* path, sqlite3_file* file, int flags, int* granted) {
+  if (is_sqlite_file(path, file)) {
+    if (sqlite3_vfs_find(nullptr) == &wharf_vfs && sqlite3_uri_parameter(path, "vfs") == nullptr)
+      return system_vfs->xOpen(system_vfs, path, file, flags, granted);
+    throw Error(Errc::incompatible, std::string(path) + ": is a SQLite file; convert it with `wharf import`");
+  }
+  if (sqlite3_uri_boolean(path, "nolock", 0) != 0)
+    throw Error(Errc::invalid_argument,
+                std::string(path) + ": transactions need SQLite's locks; leave out nolock=1");
+  if (eaccess(path, W_OK) != 0 && errno != ENOENT)
+    flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
+  open_main_file(path, flags, file);
+  if (granted != nullptr) *granted = flags;
+  return SQLITE_OK;
+}
+
+int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, int* granted) {
+  file->pMethods = nullptr;
+  if (path != nullptr && (flags & SQLITE_OPEN_MAIN_DB) != 0)
+    return guarded(SQLITE_CANTOPEN, [&] { return open_database(path, file, flags, granted); });
+  if (path != nullptr && (flags & SQLITE_OPEN_MAIN_JOURNAL) != 0 &&
+      try_open_journal(sqlite3_database_file_object(path), file)) {
+    if (granted != nullptr) *granted = flags;
+    return SQLITE_OK;
+  }
+  return system_vfs->xOpen(system_vfs, path, file, flags, granted);
+}
+
+void make_vfs() {
+  system_vfs = sqlite3_vfs_find("unix");
+  wharf_vfs = *system_vfs;
+  wharf_vfs.zName = "wharf";
+  wharf_vfs.szOsFile = std::max<int>(system_vfs->szOsFile, sizeof(File));
+  wharf_vfs.xOpen = open;
+  wharf_vfs.xDelete = [](sqlite3_vfs*, const char* path, int syncs) {
+    return Handle::names_a_journal(path) ? SQLITE_OK : system_vfs->xDelete(system_vfs, path, syncs);
+  };
+  wharf_vfs.xAccess = [](sqlite3_vfs*, const char* path, int kind, int* result) {
+    *result = 0;
+    return Handle::names_a_journal(path) ? SQLITE_OK : system_vfs->xAccess(system_vfs, path, kind, result);
+  };
+  wharf_vfs.xSleep = [](sqlite3_vfs*, int microseconds) {
+    return BusyHandler::skips_sleep(microseconds) ? microseconds
+                                                  : system_vfs->xSleep(system_vfs, microseconds);
+  };
+}
+
+int install(char** message, const sqlite3_api_routines* api, bool as_default) {
+  if (api->libversion_number() < sqlite_version_min) {
+    *message = api->mprintf("wharf needs SQLite 3.39 or later, and this is %s", api->libversion());
+    return SQLITE_ERROR;
+  }
+  static std::once_flag once;
+  std::call_once(once, [&] { sqlite3_api = api, make_vfs(); });
+  if (api != sqlite3_api) {
+    *message = api->mprintf(
+        "wharf serves another copy of SQLite in this process; load a copy of wharf.so for this one");
+    return SQLITE_ERROR;
+  }
+  const int code =
+      sqlite3_vfs_register(&wharf_vfs, as_default || sqlite3_vfs_find(nullptr) == &wharf_vfs ? 1 : 0);
+  return code == SQLITE_OK ? SQLITE_OK_LOAD_PERMANENTLY : code;
+}
+
+}  // namespace
+}  // namespace wharf::sqlite
+
+int sqlite3_wharf_init(sqlite3* /*connection*/, char** message, const sqlite3_api_routines* api) {
+  return wharf::sqlite::install(message, api, false);
+}
+
+int sqlite3_wharf_default(sqlite3* /*connection*/, char** message, const sqlite3_api_routines* api) {
+  return wharf::sqlite::install(message, api, true);
+}

@@ -1,0 +1,11 @@
+// The VFS named "wharf", and the ways to load it.
+#pragma once
+
+#include "sqlite/api.h"
+
+// Registers it. SQLite finds this by the library's file name.
+extern "C" [[gnu::visibility("default")]] int sqlite3_wharf_init(sqlite3* connection, char** message,
+                                                                 const sqlite3_api_routines* api);
+// The same, as the default VFS.
+extern "C" [[gnu::visibility("default")]] int sqlite3_wharf_default(sqlite3* connection, char** message,
+                                                                    const sqlite3_api_routines* api);
