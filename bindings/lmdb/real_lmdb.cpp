@@ -24,15 +24,17 @@ std::vector<std::string> library_folders() {
   return folders;
 }
 
-// It has the drop-in's name, so only a path leads to it.
+// It has one of the drop-in's names, so only a path leads to it.
 void* load_real_library() {
   for (const std::string& folder : library_folders()) {
-    void* const library = dlopen((folder + "/liblmdb.so.0").c_str(), RTLD_NOW | RTLD_LOCAL);
-    if (library == nullptr) continue;
-    const auto version = reinterpret_cast<decltype(&mdb_version)>(dlsym(library, "mdb_version"));
-    if (version != nullptr && std::strstr(version(nullptr, nullptr, nullptr), " on Wharf ") == nullptr)
-      return library;
-    dlclose(library);
+    for (const char* name : {"/liblmdb.so.0", "/liblmdb.so.0.0.0"}) {
+      void* const library = dlopen((folder + name).c_str(), RTLD_NOW | RTLD_LOCAL);
+      if (library == nullptr) continue;
+      const auto version = reinterpret_cast<decltype(&mdb_version)>(dlsym(library, "mdb_version"));
+      if (version != nullptr && std::strstr(version(nullptr, nullptr, nullptr), " on Wharf ") == nullptr)
+        return library;
+      dlclose(library);
+    }
   }
   return nullptr;
 }

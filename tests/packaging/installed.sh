@@ -7,6 +7,8 @@ cmake --install "$build_folder" --prefix "$work/elsewhere"
 mv elsewhere prefix # it may be moved
 library_folder=$(dirname "$(find "$work/prefix" -name libwharf.so)")
 [[ ! -e $library_folder/liblmdb.so.0 ]]
+# Programs built on Red Hat ask for the drop-in by its longer name.
+[[ ! -e $library_folder/wharf/lmdb || $library_folder/wharf/lmdb/liblmdb.so.0 -ef $library_folder/wharf/lmdb/liblmdb.so.0.0.0 ]]
 
 for library in wharf::wharf wharf::shared; do
   build_and_test examples -DCMAKE_PREFIX_PATH="$work/prefix" -DEXAMPLES_LIBRARY=$library
