@@ -115,7 +115,6 @@ void PendingFile::check_is_ours() const {
 }
 
 void PendingFile::take_name() {
-  file_.set_flag(true);  // which the upgrade clears once the old log has gone
   writer_->sync();
   reached("pending_file.before_rename");
   check_is_ours();

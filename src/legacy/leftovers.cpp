@@ -85,13 +85,11 @@ void remove_leftovers(const File& main) {
     if (leftovers.format == 0) return;
     reached("upgrade.finds_leftovers");
     const Identity identity = read_file_header(main).value().identity;
-    // The copy of a file of format 1 was flagged while it was being written.
-    if (leftovers.format == 1 && main.is_flagged()) main.set_flag(false);
     const Header header{leftovers.format, identity.page_bytes, identity.segment_bytes, identity.database_id};
     if (!main.has_its_name() || !try_remove_side_files(main, header, leftovers)) return;
     main.sync_directory(
         main.path());  // also if another has just removed them, or a power cut could bring them back
-    if (leftovers.format != 1 || !main.is_flagged()) clear_leftovers(main);
+    clear_leftovers(main);
   };
   if (!succeeds(remove)) reached("upgrade.keeps_leftovers");
 }
