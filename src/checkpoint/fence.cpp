@@ -26,8 +26,10 @@ bool Fence::try_take(platform::Nanos patience) {
   // Processes may disagree on the time, and two that each took the other for stalled would never finish a
   // piece.
   if (!was_displaced_) turn_.share_sighting(region_->checkpoint.turn_sighted);
-  if (turn_.wait_left(patience) > 0) return false;
-  if (Lease::holder(region_->checkpoint.turn)) {
+  if (turn_.wait_left(patience) > 0) {
+    if (turn_.stalled_for() < patience || !holder_is_dead()) return false;
+    turn_.write_off_holder();
+  } else if (Lease::holder(region_->checkpoint.turn)) {
     // Every committer's patience ends at the same moment, and each would send the disk a sync.
     must_wait_ = !is_first_in_period(region_->checkpoint.sweep.queued_in, time_between_queuers);
     if (must_wait_) return false;
@@ -39,6 +41,7 @@ bool Fence::try_take(platform::Nanos patience) {
   doublings_ = setbacks / doublings_limit == serial_ ? setbacks % doublings_limit : 0;
   const Lease::Attempt attempt = turn_.try_take(patience, doublings_);
   if (attempt == Lease::Attempt::refused) return false;
+  region_->checkpoint.turn_taker.raise({turn_.own_word(), region_.incarnation()});
   if (attempt == Lease::Attempt::taken_over) {
     reached("checkpoint.takeover");
     region_->counters.checkpoint_takeovers.add();
@@ -53,6 +56,19 @@ bool Fence::try_take(platform::Nanos patience) {
   reached("checkpoint.waits_for_truncate");
   turn_.release();
   return false;
+}
+
+// The patience that a holder has asked for, which may be a second, is not owed to a dead one. A newcomer may have its
+// slot by now. A wrong answer costs a live holder its piece, and no more.
+bool Fence::holder_is_dead() const {
+  const std::optional<uint32_t> slot = Lease::holder(turn_.last_seen());
+  const Pair taker = region_->checkpoint.turn_taker.load();
+  if (!slot) return false;
+  const Incarnation owner = region_->slots[*slot].owner.load();
+  const bool has_new_owner = Lease::holder(taker.key) == slot && taker.value != owner;
+  if (!has_new_owner && region_.alive(owner)) return false;
+  reached("checkpoint.holder_is_dead");
+  return true;
 }
 
 platform::Nanos Fence::wait_left(platform::Nanos patience) {

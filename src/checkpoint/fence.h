@@ -29,6 +29,7 @@ class Fence {
   void check();
 
  private:
+  bool holder_is_dead() const;  // as last seen
   void note_displaced() noexcept;
 
   const Region& region_;

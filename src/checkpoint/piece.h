@@ -1,10 +1,11 @@
 // A piece is some writes to free blocks of the main file, and one new root. Every change to the file is one.
 //
-//  1. Holding the fence, see that the file is marked in use. We may reuse a closed mark's root's blocks.
-//  2. Load the newest root, and wait until its record is durable. Only then are the blocks it dropped free.
-//  3. Take no block that another has announced. Whoever announces later fails its recheck.
-//  4. For each write: announce the blocks, recheck the fence, write, withdraw.
-//  5. Write the changed sheets and the root in the same way, and sync.
+//  1. Holding the fence, load the newest root, and wait until its record is durable. Only then are the blocks
+//     that it dropped free.
+//  2. Take no block that another has announced. Whoever announces later fails its recheck.
+//  3. For each write: announce the blocks, recheck the fence, write, withdraw.
+//  4. Write the changed sheets and the root in the same way, and sync.
+//  5. See that the file is marked in use, since the next piece may reuse the blocks of a closed mark's root.
 //  6. Read the head, check the fence, and order the record that names the root by the head's swap.
 //  7. Once that is durable, raise the horizon to the root's. If we stop first, the next piece does it.
 //

@@ -29,7 +29,7 @@ uint64_t Lease::successor(uint64_t word, uint32_t doublings) const {
 
 platform::Nanos Lease::wait_left(platform::Nanos patience) {
   seen_ = word_.load();
-  if ((seen_ & holder_mask) == 0) return 0;
+  if ((seen_ & holder_mask) == 0 || seen_ == written_off_) return 0;
   stalled_for_ = sighting_.unchanged_for(seen_, platform::now());
   const platform::Nanos wait = std::min(patience << doublings_of(seen_), patience_max);
   return std::max<platform::Nanos>(0, wait - stalled_for_);
@@ -67,8 +67,8 @@ void Lease::release() noexcept {
   mine_ = 0;
 }
 
-std::optional<uint32_t> Lease::holder(const LeaseWord& word) {
-  const uint32_t holder = word.load() & holder_mask;
+std::optional<uint32_t> Lease::holder(uint64_t word) {
+  const uint32_t holder = word & holder_mask;
   return holder == 0 ? std::nullopt : std::optional(holder - 1);
 }
 

@@ -36,12 +36,17 @@ class Lease {
   uint64_t last_seen() const { return seen_; }  // the word then
   platform::Nanos unchanged_since() const { return sighting_.since(); }
 
+  // Ends the wait for as long as the word stays as it was at the last look.
+  void write_off_holder() { written_off_ = seen_; }
+
   // Shows progress, and asks for `extra_doublings` more until the next call. False if the lease is lost.
   bool renew(uint32_t extra_doublings = 0);
   void release() noexcept;
   bool held() const { return mine_ != 0; }  // as far as this object knows
+  uint64_t own_word() const { return mine_; }
 
-  static std::optional<uint32_t> holder(const LeaseWord& word);
+  static std::optional<uint32_t> holder(uint64_t word);
+  static std::optional<uint32_t> holder(const LeaseWord& word) { return holder(word.load()); }
 
  private:
   uint64_t successor(uint64_t word, uint32_t doublings) const;
@@ -53,6 +58,7 @@ class Lease {
   uint32_t doublings_ = 0;
   Sighting sighting_;
   uint64_t seen_ = 0;  // the word at the last look
+  uint64_t written_off_ = 0;
   platform::Nanos stalled_for_ = 0;
 };
 

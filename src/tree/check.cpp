@@ -230,6 +230,8 @@ class Checker {
   }
 
   void report_unowned(bool are_leaks) {
+    // A walk that met damage has not seen what lies behind it, so it cannot say that nothing leads to a page.
+    if (!are_leaks && !report_.damage.empty()) return;
     owner_ = "nothing";
     for (uint64_t id = find_page(first_allocated_page, false); id < report_.page_count;) {
       const uint64_t end = find_page(id, true);

@@ -160,6 +160,11 @@ TEST_F(Damaged, TheCheckFindsALostPage) {
   EXPECT_THAT(check(pages).damage, lists(lost, "nothing", "neither free nor reachable"));
 }
 
+TEST_F(Damaged, TheCheckDoesNotCallThePagesBehindDamageLost) {
+  store(pages.body_to_damage(record.root), PageKind::runs);
+  EXPECT_THAT(check(pages).damage, testing::ElementsAre(Field(&Damage::page, record.root)));
+}
+
 TEST_F(Damaged, TheCheckFindsAFreePageThatIsInUse) {
   free_run(pages, {record.root, 1});
   EXPECT_THAT(check(pages).damage, lists(space_page, "free list", "two owners"));

@@ -39,6 +39,7 @@ struct SweepState {
 // checkpoint/.
 struct alignas(128) CheckpointState {
   AtomicPair<> turn_sighted;
+  AtomicPair<> turn_taker;  // a hint: the turn's word as it was last taken, and its taker's incarnation
   LeaseWord turn;
   SweepState sweep;
   RoomState room;
