@@ -14,6 +14,7 @@ void for_each_setting(Options& options, auto&& visit) {
   visit("timeout_ns", options.timeout);
   visit("allow_network_file_system", options.allow_network_file_system);
   visit("read_alone_if_full", options.read_alone_if_full);
+  visit("use_socket", options.use_socket);
   visit("log_bytes_max", options.log_bytes_max);
   visit("retained_bytes_max", options.retained_bytes_max);
   visit("page_bytes", options.geometry.page_bytes);

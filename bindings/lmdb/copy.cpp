@@ -22,6 +22,7 @@ void lower_high_water_mark(Transaction& copy) {
 void load_new_file(Snapshot snapshot, const Location& file) {
   Options options{.timeout = std::chrono::nanoseconds::max()};
   options.allow_network_file_system = true;  // nobody shares the new file
+  options.use_socket = false;
   Database target = Database::State::open(file, options);
   for (const std::string& name : snapshot.table_names()) {
     BulkLoader loader = target.bulk_load(target.table(name));

@@ -6,6 +6,7 @@
 #include <random>
 #include <tuple>
 
+#include "lmdb/engine_options.h"
 #include "ops/loose_blocks.h"
 
 namespace wharf::lmdb {
@@ -80,8 +81,7 @@ Database Files::open_database() {
   const bool one_file = (flags_ & MDB_NOSUBDIR) != 0;
   const std::string start = start_of(data_, data_path_);
   try {
-    Database database = Database::open(
-        data_path_, {.read_only = (flags_ & MDB_RDONLY) != 0, .timeout = std::chrono::nanoseconds::max()});
+    Database database = Database::open(data_path_, engine_options((flags_ & MDB_RDONLY) != 0));
     if (status().st_nlink == 0) data_ = open_data(permissions());  // an upgrade has replaced it
     if ((flags_ & MDB_NOLOCK) == 0) {                              // nothing uses it, but programs expect it
       Descriptor::try_open(

@@ -5,6 +5,8 @@
 
 #include <cstdlib>
 
+#include "lmdb/engine_options.h"
+
 namespace wharf::lmdb {
 namespace {
 
@@ -50,7 +52,8 @@ Location ScratchFolder::hide() {
   is_shared_ = true;
   Location location(file().string());
   fs::remove(fs::path(path_) / locked_mark);
-  if (const std::optional<platform::Path> hidden = platform::hide_new_database(location.path)) {
+  if (const std::optional<platform::Path> hidden =
+          platform::hide_new_database(location.path, engine_options().use_socket)) {
     location.path = *hidden;
     is_removed_ = true;
     lock_ = {};

@@ -1,6 +1,7 @@
 #include "lmdb/temporary.h"
 
 #include "api/state.h"
+#include "lmdb/engine_options.h"
 #include "lmdb/prepare.h"
 
 namespace wharf::lmdb {
@@ -22,21 +23,19 @@ bool is_temporary(MDB_env& env) {
 // A new database may want these names, so they go under the lock that files/side_files.h asks of a remover.
 void remove_side_files(const Database& database) {
   succeeds([&] {
-    const SideFiles& side = Database::State::engine_behind(database).pager().files().side();
-    for (const platform::File* file : {&side.log(), &side.shared()}) {
-      if (!file->try_lock(0, 1, platform::LockKind::exclusive)) return;
-      succeeds([&] {
-        if (file->has_its_name()) platform::remove_file(file->path());
-      });
-      file->unlock(0, 1);
-    }
+    const FileSet& files = Database::State::engine_behind(database).pager().files();
+    const platform::File& log = files.side().log();
+    if (!log.try_lock(0, 1, platform::LockKind::exclusive)) return;
+    succeeds([&] {
+      if (log.has_its_name()) SideFiles::remove(files.path());
+    });
+    log.unlock(0, 1);
   });
 }
 
 void move_to_scratch(MDB_env& env) {
   const Location location = env.scratch_folder.emplace(temporary_folder_or(env.files->folder())).hide();
-  Database& database = env.scratch_database.emplace(
-      Database::State::open(location, {.timeout = std::chrono::nanoseconds::max()}));
+  Database& database = env.scratch_database.emplace(Database::State::open(location, engine_options()));
   prepare(database.begin_exclusive(), env.map_bytes);
   remove_side_files(*env.database.exchange(&database));
 }

@@ -51,6 +51,10 @@ struct Options {
   // Errc::no_space. It is off because the reader then keeps writers out until it closes, even while paused. So
   // turn it on only in short-lived programs (journal/bugs.md, 33).
   bool read_alone_if_full = false;
+  // Handles pass the shared memory to each other through a local socket beside the database. Turn this off in a
+  // sandbox that forbids sockets. The handle then gets the memory through /proc, so only from a process of the same
+  // user, or any if it is root, and in the same PID namespace. It passes it on in that way too.
+  bool use_socket = true;
 
   // For programs that switch fibers inside the body of an update: a number for the one that is running, or 0
   // if unknown. Without it, a commit by another fiber of that thread is refused as if the body had made it.

@@ -216,7 +216,7 @@ concept CoroutineBody = requires {
 // A handle on one database. Copies share it; it closes when the last copy and transaction are gone.
 class WHARF_API Database {
  public:
-  // Opens `path`, recovering it if need be. Side files are `path` plus "-commits" and "-shm".
+  // Opens `path`, recovering it if need be. Side files are `path` plus "-commits" and "-note".
   static Database open(const std::filesystem::path& path, const Options& options = {});
 
   // Ends this copy, as destroying it does, and reports what a destructor cannot. If that closes the database,

@@ -1,6 +1,6 @@
 #include "api/running_body.h"
 #include "api/state.h"
-#include "platform/shared_memory.h"
+#include "platform/faults.h"
 #include "txn/large/bulk_load.h"
 
 namespace wharf {

@@ -3,9 +3,9 @@
 
 #include "base/hooks.h"
 #include "files/side_names.h"
+#include "platform/faults.h"
 #include "platform/lifeline.h"
 #include "platform/output.h"
-#include "platform/shared_memory.h"
 #include "txn/shedding.h"
 
 namespace wharf {

@@ -1,7 +1,7 @@
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/scope_exit.h"
-#include "platform/shared_memory.h"
+#include "platform/faults.h"
 #include "txn/commit.h"
 
 namespace wharf {

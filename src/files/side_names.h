@@ -5,6 +5,7 @@
 
 #include <iomanip>
 
+#include "base/checksum.h"
 #include "platform/path.h"
 
 namespace wharf {
@@ -16,6 +17,20 @@ inline platform::Path log_path(const platform::Path& main, uint32_t suffix = 0) 
   if (suffix == 0) return platform::sibling_path(main, log_ending);
   return platform::sibling_path(main,
                                 concat(log_ending, "-", std::hex, std::setfill('0'), std::setw(8), suffix));
+}
+
+inline constexpr const char* note_ending = "-note";
+
+inline platform::Path note_path(const platform::Path& main) {
+  return platform::sibling_path(main, note_ending);
+}
+
+// A socket, which many tools fail to copy. The dot keeps it from `*` and `DB*`. It is short, to fit in an address.
+inline platform::Path door_path(const platform::Path& main) {
+  constexpr size_t name_bytes_max = 64;
+  const std::string_view name = main.name();
+  if (name.size() <= name_bytes_max) return main.with_name(concat(".", name, "-door"));
+  return main.with_name(concat(".wharf-", std::hex, checksum(name), "-door"));
 }
 
 }  // namespace wharf

@@ -57,10 +57,10 @@ bool Staging::trade_with_free_slot(uint32_t bytes) {
   return false;
 }
 
-void Staging::grow(uint32_t bytes, Room room) {
+void Staging::grow(uint32_t bytes) {
   reached("staging.grow");
   const uint64_t size = std::bit_ceil(bytes);
-  begin_ = region_.allocate_staging(size, room);
+  begin_ = region_.allocate_staging(size);
   end_ = begin_ + size;
   slot_.staging.store(begin_ | std::countr_zero(size));
   pending_.clear();  // the old buffer is never used again
@@ -74,14 +74,13 @@ bool Staging::widen() {
       region_->handles.staging_bytes.load() >= region_.header().segments_cap * segment_bytes / widening_share)
     return false;
   reached("staging.widen");
-  return succeeds([&] { grow(2 * size, Room::for_commits); });
+  return succeeds([&] { grow(2 * size); });
 }
 
 std::optional<StagedAt> Staging::find_room(uint32_t bytes, Room room) {
   const uint32_t size =
       std::max(bytes, room == Room::for_commits ? smallest_pages * region_.page_bytes() : smallest_bytes);
-  if (size > end_ - begin_ && !(region_.is_large_buffer(size) && trade_with_free_slot(size)))
-    grow(size, room);
+  if (size > end_ - begin_ && !(region_.is_large_buffer(size) && trade_with_free_slot(size))) grow(size);
   const LogPosition durable = region_->flush.durable.load();
   while (!pending_.empty() && pending_.front().end <= durable) pending_.pop_front();
   if (pending_.empty()) return begin_ / 8;

@@ -35,7 +35,7 @@ class Staging {
 
   void inherit(uint64_t word);  // of Slot::staging
   bool trade_with_free_slot(uint32_t bytes);
-  void grow(uint32_t bytes, Room room);
+  void grow(uint32_t bytes);
 
   const Region& region_;
   Slot& slot_;

@@ -380,6 +380,7 @@ SalvageReport copy_out(const Input& input, std::span<const File* const> sources,
 
   Options options{.timeout = std::chrono::nanoseconds::max()};  // its close must finish
   options.allow_network_file_system = true;                     // nobody shares the new file
+  options.use_socket = false;
   options.geometry.page_bytes = input.pages.page_bytes();
   Meter meter(sources.back()->path(), {0, on_progress});
   meter.begin("salvaging", uint64_t{input.page_limit} * options.geometry.page_bytes);

@@ -1,15 +1,18 @@
 // Looks after the files while nobody commits. Once a second a handle's thread:
 //
 //   passes on the main file's rights              or a user who was shut out could go on reading the log
-//   checks that "-shm" has not gone back in time  files/staleness.h
+//   mends the door                                attach/handover.h
 //   keeps the times of a file in use fresh        or a cleaner of old files would delete it
 //   flushes a commit that nobody is flushing      or a dead process's would take effect at any later time
 //   notes how far the log has got                 or a log that had lost its last commits would pass for whole
 //   copies a log that has been deleted            files/log_copy.h
 //
 // Any number of handles may do all this at once, and any step may be late.
+//
+// The thread that answers the door must not be the last of its process, so it runs only while this one does.
 #pragma once
 
+#include "attach/handover.h"
 #include "files/log_copy.h"
 #include "files/marks.h"
 #include "shared/worker.h"
@@ -19,10 +22,10 @@ namespace wharf {
 // Thread-safe.
 class Tender {
  public:
-  Tender(const Log& log, const FileSet& files, Marks& marks);
+  Tender(const Log& log, const FileSet& files, Marks& marks, Handover& handover);
 
   // As a handle opens, since others may leave their commits to it while it is idle.
-  void start() noexcept { worker_.nudge(); }
+  void start() noexcept;
   void before_transaction();
   void stop() noexcept { worker_.stop(); }  // for good
 
@@ -36,6 +39,7 @@ class Tender {
   const Region& region_;
   const FileSet& files_;
   Marks& marks_;
+  Handover& handover_;
   platform::Nanos period_;
   Counter next_nudge_{};
   // The thread's own.

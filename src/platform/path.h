@@ -44,7 +44,7 @@ class Path {
   friend struct At;
   friend Path resolve_path(const Path& path);
   friend Path keep_across_forks(const Path& path);
-  friend std::optional<Path> hide_new_database(const Path& path);
+  friend std::optional<Path> hide_new_database(const Path& path, bool with_door);
 
   std::string text_;
   std::shared_ptr<Description> directory_;
@@ -58,9 +58,9 @@ Path resolve_path(const Path& path);
 // The same resolved path, whose directory stays open in a forked child. Others' do not.
 Path keep_across_forks(const Path& path);
 // For a database that is to vanish with the last process that uses it, however that ends. It removes the directory of
-// `path`, which must be empty, and returns a path that leads to three files with no name, in this process and its forked
+// `path`, which must be empty, and returns a path that leads to files with no name, in this process and its forked
 // children. Nullopt, with the directory left as it was, if such files cannot be made or opened again.
-std::optional<Path> hide_new_database(const Path& path);
+std::optional<Path> hide_new_database(const Path& path, bool with_door);
 // `path` and `suffix`, with part of the name replaced by a hash if it would be too long.
 Path sibling_path(const Path& path, const std::string& suffix);
 

@@ -56,9 +56,7 @@ std::optional<Nanos> SnapshotLocks::unlock_idle() {
 }
 
 SnapshotNotice::SnapshotNotice(const OwnSlot& slot, SnapshotLocks& locks)
-    : slot_(slot),
-      locks_(locks.main_ != nullptr && (locks.stores_wait_ || sometimes("snapshot.by_lock")) ? &locks
-                                                                                             : nullptr) {
+    : slot_(slot), locks_(locks.main_ != nullptr && sometimes("snapshot.by_lock") ? &locks : nullptr) {
   if (locks_ == nullptr) return;
   const std::lock_guard lock(locks_->mutex_);
   locks_->notices_.push_back(this);

@@ -1,9 +1,9 @@
 // How a snapshot is made known to checkpoints, and how they find all that are open.
 //
-// Usually its position is stored in the slot. But btrfs makes a store to a mapped page wait while the kernel
-// writes that page back, for as long as the disk takes. There a reader stores nothing, and holds a byte lock on
-// the main file instead, whose place spells out its slot and position. That ends with its process, as a slot
-// does, and the kernel orders taking it and looking for it, as the processor orders a store and a load.
+// Its position is stored in the slot. A reader can instead hold a byte lock on the main file, whose place spells out its
+// slot and position. That ends with its process, as a slot does, and the kernel orders taking it and looking for it, as
+// the processor orders a store and a load. It spares the reader any store to the shared memory. It is off, but in the
+// simulator, because it costs system calls. It is for readers who may not write that memory (journal/real-memory.md).
 //
 // A lock costs system calls. So a lane that reads without a break keeps it between snapshots, and needs another
 // only after a flush. A thread lets it go once the lane has been idle for a moment.
@@ -23,15 +23,13 @@ class SnapshotNotice;
 class SnapshotLocks {
  public:
   // `main` is null if it cannot be locked.
-  SnapshotLocks(const platform::File* main, const platform::File& shared)
-      : main_(main), stores_wait_(shared.file_system() == platform::FileSystemKind::stores_wait) {}
+  explicit SnapshotLocks(const platform::File* main) : main_(main) {}
 
  private:
   friend class SnapshotNotice;
   std::optional<platform::Nanos> unlock_idle();
 
   const platform::File* main_;
-  bool stores_wait_;
   platform::Mutex mutex_;                 // for the next. It is taken before a notice's own
   std::vector<SnapshotNotice*> notices_;  // that use locks
   Worker unlocker_{[this] { return unlock_idle(); }};

@@ -49,7 +49,7 @@ class Users : public Access {
   }
 
   void expect_side_files(uid_t owner, mode_t mode) const {
-    for (const char* suffix : {"-commits", "-shm"}) {
+    for (const char* suffix : {"-commits", "-note"}) {
       struct stat status {};
       ASSERT_EQ(stat((path_ + suffix).c_str(), &status), 0);
       EXPECT_EQ(status.st_uid, owner) << suffix;
@@ -79,17 +79,16 @@ TEST_F(Users, SideFilesFollowALaterChangeOfModeOrOwner) {
 
 TEST_F(Users, TwoWhoMayWriteWorkSideBySideWhateverTheirUmask) {
   chmod(path_.c_str(), 0666);
-  Child first([&] {
+  const auto first = idle_child([&](const auto& idle) {
     become_user(bob);
     umask(077);
     const Database database = open();
-    raise(SIGSTOP);
+    idle();
     EXPECT_EQ(contents_of(Database(database).snapshot()).count("alice's"), 1U);
   });
-  ASSERT_TRUE(first.stops());
   as_user(alice, [&] { put_rows(open(), "alice's", {}); });
-  first.resume();
-  EXPECT_TRUE(first.succeeds());
+  first->resume();
+  EXPECT_TRUE(first->succeeds());
 }
 
 TEST_F(Users, OneWhoMayOnlyReadDoesSoWhileNobodyWritesAndLeavesNothingInTheWay) {
@@ -108,7 +107,7 @@ TEST_F(Users, OneWhoMayOnlyReadNeedsNoReadableSharedMemoryAfterACrash) {
   crash_after(path_, tiny_options(),
               [&](Database& database) { put_rows(database, "late", expected_["late"]); });
   as_user(bob, [&] {
-    const BadSector bad(path_ + "-shm", 0);
+    const BadSector bad(path_ + "-note", 0);
     EXPECT_TRUE(contents_of(path_) == expected_);
   });
 }
@@ -204,7 +203,7 @@ class NoRoom : public Access {
     expect_sound(*database);
     database.reset();
     EXPECT_TRUE(contents_of(path_, options)["t"] == acknowledged);
-    for (const char* suffix : {"", "-commits", "-shm"}) fs::remove(path_ + suffix);
+    for (const char* suffix : {"", "-commits", "-note"}) fs::remove(path_ + suffix);
   }
 
   // Each amount has a child of its own, so that no wait is for more than a moment's work.

@@ -320,7 +320,7 @@ TEST_F(Backup, IsNoMoreReadableThanItsDatabaseAndNeverOverwritesOne) {
   for (const char* name : {"full", "copy"}) {
     EXPECT_EQ(fs::status(file(name)).permissions(), fs::status(path()).permissions());
   }
-  for (const char* suffix : {"", "-commits", "-shm"}) {
+  for (const char* suffix : {"", "-commits", "-note"}) {
     EXPECT_THAT([&] { backup(db(), path() + suffix); }, FailsWith(Errc::invalid_argument, "left untouched"));
   }
 }

@@ -147,10 +147,11 @@ TEST_P(SideFile, DeletedOrReplacedWhileInUseItCostsNoCommit) {
       add(database);
       fs::copy_file(side_, file("copy"), fs::copy_options::overwrite_existing);
       replace ? fs::rename(file("copy"), side_) : void(fs::remove(side_));
-      expect_refused(path_, Errc::incompatible, "deleted or replaced");
       if (GetParam() == "commits") {
+        expect_refused(path_, Errc::incompatible, "deleted or replaced");
         EXPECT_THAT([&] { put_rows(database, "late", {}); }, FailsWith(Errc::incompatible, "deleted"));
       } else {
+        add(open(path_));
         add(database, 300);
       }
     }
@@ -174,7 +175,7 @@ TEST_P(SideFile, DeletedOrOverwrittenAfterACrashOnlyTheLogMatters) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, SideFile, testing::Values("commits", "shm"),
+INSTANTIATE_TEST_SUITE_P(Each, SideFile, testing::Values("commits", "note"),
                          [](const auto& side) { return side.param; });
 
 TEST_F(Files, AnOlderCopyOfTheLogIsRefusedAfterACrash) {
@@ -260,7 +261,7 @@ TEST_F(Files, ACopyWhoseFilesAreFromDifferentMomentsIsRefused) {
 TEST_F(Files, ANewerFormatOrLayoutIsRefusedNamingBothVersions) {
   {
     const Database database = open(path_);
-    overwrite(path_ + "-shm", offsetof(SessionHeader, layout_version), "\x63");
+    overwrite(memory_path(path_), offsetof(SessionHeader, layout_version), "\x63");
     expect_refused(path_, Errc::incompatible,
                    "layout 99, but this Wharf uses layout " + std::to_string(shared_layout_version));
   }

@@ -10,6 +10,8 @@
 #include <fstream>
 #include <random>
 
+#include "attach/handover.h"
+
 namespace wharf::test {
 namespace {
 
@@ -62,10 +64,16 @@ void overwrite(const std::string& path, uint64_t offset, const std::string& byte
 }
 
 void copy_database(const std::string& from, const std::string& to) {
-  for (const char* suffix : {"-shm", "", "-commits"}) {  // so that no file knows of more than the log holds
+  for (const char* suffix : {"-note", "", "-commits"}) {  // so that no file knows of more than the log holds
     fs::remove(to + suffix);
     if (fs::exists(from + suffix)) write_file(to + suffix, read_file(from + suffix));
   }
+}
+
+std::string memory_path(const std::string& path) {
+  const platform::File main = platform::File::open(path, platform::Access::read).value();
+  const platform::Holder holder = Handover(main, false).any_holder().value();
+  return concat("/proc/", holder.process, "/fd/", holder.descriptor);
 }
 
 void crash_after(const std::string& path, const Options& options,
@@ -76,6 +84,24 @@ void crash_after(const std::string& path, const Options& options,
     _exit(testing::Test::HasFailure() ? 1 : 0);
   });
   ASSERT_TRUE(child.succeeds());
+}
+
+std::unique_ptr<Child> idle_child(const std::function<void(const std::function<void()>&)>& body) {
+  const Shared<std::atomic<bool>> is_idle;
+  auto child = std::make_unique<Child>([&] {
+    sigset_t resumed;
+    sigemptyset(&resumed);
+    sigaddset(&resumed, SIGCONT);
+    pthread_sigmask(SIG_BLOCK, &resumed, nullptr);
+    body([&] {
+      *is_idle = true;
+      int number = 0;
+      sigwait(&resumed, &number);
+    });
+  });
+  if (!eventually([&] { return *is_idle || child->poll(); }) || !*is_idle)
+    throw std::runtime_error("the child never came to idle");
+  return child;
 }
 
 std::unique_ptr<Child> stop_child_at(const std::string& step, const std::function<void()>& body) {

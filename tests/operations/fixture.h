@@ -24,11 +24,15 @@ std::string read_file(const std::string& path);
 void write_file(const std::string& path, const std::string& bytes);
 void overwrite(const std::string& path, uint64_t offset, const std::string& bytes);
 void copy_database(const std::string& from, const std::string& to);  // with its side files
+// Leads to the shared memory of a database that is open.
+std::string memory_path(const std::string& path);
 
 // Runs `body` on a database in a child that then exits without closing it.
 void crash_after(const std::string& path, const Options& options, const std::function<void(Database&)>& body);
 // A child that has run `body` up to a named step, and is stopped there.
 std::unique_ptr<Child> stop_child_at(const std::string& step, const std::function<void()>& body);
+// A child that has run `body` up to its call of `idle`, which lasts until it is resumed. Its other threads go on.
+std::unique_ptr<Child> idle_child(const std::function<void(const std::function<void()>& idle)>& body);
 
 // A child that moves money between accounts and rewrites values of all sizes until it is destroyed.
 class BusyWriter {

@@ -65,7 +65,7 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
   commit(open(file("other")), "t");
   for (const bool exists : {false, true}) {
     if (exists) commit(open(path_), "t");
-    for (const char* suffix : {"-commits", "-shm"}) {
+    for (const char* suffix : {"-commits", "-note"}) {
       for (const std::string& bytes :
            {std::string(5000, 0) + "x", std::string("x"), patterned(100'000, 1), read_file(file("other"))}) {
         write_file(path_ + suffix, bytes);
@@ -129,7 +129,7 @@ TEST_F(Identity, ALateOpenerSetsAsideNoLogButTheOneThatItSaw) {
 
 TEST_F(Identity, BackupsRestoresAndSalvagesLeaveTheirNeighboursAlone) {
   commit(open(path_), "t");
-  const std::array neighbours = {"out-old", "out-partial", "out-partial-commits", "out-shm", "db-old"};
+  const std::array neighbours = {"out-old", "out-partial", "out-partial-commits", "out-note", "db-old"};
   for (const char* name : neighbours) write_file(file(name), name);
   salvage(path_, file("out"));
   fs::remove(file("out"));
@@ -307,27 +307,6 @@ TEST_F(Identity, TheLastWriterOfADeletedMainFileLeavesOnlyTheLog) {
   EXPECT_THAT(names(), ElementsAre("db-commits"));
 }
 
-TEST_F(Identity, ScratchFilesThatAPowerCutLeftUnsignedAreReused) {
-  for (const bool flagged : {true, false}) {
-    commit_and_crash(path_, "t");
-    write_file(path_ + "-shm", std::string(8192, 0) + (flagged ? "rows" : ""));
-    if (!flagged) fs::permissions(path_ + "-shm", fs::perms{0644});
-    EXPECT_THAT(tables_of(path_), ElementsAre("t"));
-    EXPECT_THAT(names(), ElementsAre("db"));
-  }
-}
-
-TEST_F(Identity, AnOpenerThatDiesLeavesSideFilesThatHadLostTheirFlagsUsable) {
-  commit_and_crash(path_, "t");
-  const std::string signed_shared = read_file(path_ + "-shm");
-  EXPECT_THAT(tables_of(path_), ElementsAre("t"));
-  write_file(path_ + "-shm", signed_shared);
-  write_file(path_ + "-commits", "");
-  stop_child_at("open.emptied_shared", [&] { open(path_); }).reset();
-  EXPECT_EQ(fs::file_size(path_ + "-shm"), 0);
-  EXPECT_THAT(tables_of(path_), ElementsAre("t"));
-}
-
 TEST_F(Identity, ARemoverThatWakesLateTakesNothingFromTheNextSession) {
   const auto closer = stop_child_at("close.withdrawn", [&] { commit(open(path_), "first"); });
   commit(open(path_), "second");
@@ -463,7 +442,8 @@ class Rights : public Identity {
       EXPECT_TRUE(Child([&] {
                     become_user(user);
                     for (const std::string& name : names())
-                      EXPECT_EQ(access(file(name).c_str(), R_OK) == 0, users.contains(user))
+                      EXPECT_TRUE(fs::is_socket(file(name)) ||
+                                  (access(file(name).c_str(), R_OK) == 0) == users.contains(user))
                           << name << " for " << user;
                   }).succeeds());
     }

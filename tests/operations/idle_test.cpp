@@ -41,7 +41,7 @@ class Idle : public testing::Test {
   TempDir dir_;
   std::string path_ = dir_.file();
   std::string log_ = path_ + "-commits";
-  std::string shared_ = path_ + "-shm";
+  std::string note_file_ = path_ + "-note";
   Rows rows_ = numbered_rows(20, 100);
 };
 
@@ -53,7 +53,7 @@ TEST_F(Idle, DamageToTheLastCommitIsReportedWithoutTheSharedFile) {
     }));
     EXPECT_TRUE(comes_to_note_everything(database));
   });
-  fs::remove(shared_);
+  fs::remove(note_file_);
   const size_t last = read_file(log_).rfind("last payment");
   overwrite(log_, last, "L");
   // Its trailer too, which leaves only the note to tell.
@@ -89,7 +89,7 @@ TEST_F(Idle, AReaderKeepsTheTimesOfAFileInUseFresh) {
   crash_after(path_, {}, [&](Database& database) { put_each(database, rows_); });
   Database reader = Database::open(path_, {.read_only = true});
   const auto long_ago = fs::file_time_type::clock::now() - std::chrono::days(30);
-  for (const std::string& path : {path_, log_, shared_}) {
+  for (const std::string& path : {path_, log_, note_file_}) {
     fs::last_write_time(path, long_ago);
     EXPECT_TRUE(eventually([&] {
       (void)reader.snapshot();
@@ -115,7 +115,7 @@ TEST_F(Idle, TheSideFilesFollowAChangeOfMode) {
   Database database = Database::open(path_);
   put_each(database, rows_);
   fs::permissions(path_, fs::perms{0600});
-  for (const std::string& path : {log_, shared_})
+  for (const std::string& path : {log_, note_file_})
     EXPECT_TRUE(
         eventually([&] { return (fs::status(path).permissions() & fs::perms{0077}) == fs::perms::none; }));
 }
@@ -201,7 +201,7 @@ TEST_F(Idle, AnUnfinishedCopyOfTheLogIsRefused) {
     put_each(database, rows_);
     EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
   });
-  fs::remove(shared_);
+  fs::remove(note_file_);
   const std::string log = read_file(log_);
   const size_t cut = log.rfind(rows_.rbegin()->second.substr(0, 16));
   overwrite(log_, cut, std::string(log.size() - cut, 0));
@@ -213,137 +213,7 @@ TEST_F(Idle, TheCopyOfADeletedLogGoesAtTheLastClose) {
   put_each(database, rows_);
   ASSERT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
   database.close();
-  EXPECT_FALSE(fs::exists(log_) || fs::exists(shared_));
-  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
-}
-
-// The parameter is the number of commits before the copy is made. With none, the log has no generation to look in.
-class OlderSharedFile : public Idle, public testing::WithParamInterface<int> {
- protected:
-  OlderSharedFile() { instrumented::always_choose(nullptr); }
-
-  // For a handle that has seen none of what the copy lacks.
-  Database open_and_go_back() {
-    put_rows(Database::open(path_), "t", {*rows_.begin()});
-    Database database = Database::open(path_);
-    Database writer = Database::open(path_);
-    put_each(writer, Rows(std::next(rows_.begin()), std::next(rows_.begin(), 1 + GetParam())));
-    const std::string older = read_file(shared_);
-    put_each(writer, rows_);
-    writer.close();
-    overwrite(shared_, 0, older);
-    return database;
-  }
-  void TearDown() override { EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}})); }
-};
-
-TEST_P(OlderSharedFile, IsNotRead) {
-  Database database = open_and_go_back();
-  EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
-}
-
-TEST_P(OlderSharedFile, TakesNoCommit) {
-  Database database = open_and_go_back();
-  EXPECT_THAT([&] { put_rows(database, "t", {{"later", "row"}}); }, FailsWith(Errc::io));
-}
-
-TEST_P(OlderSharedFile, IsNotClosedOn) {
-  Database database = open_and_go_back();
-  EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::io, "still needs its log"));
-}
-
-INSTANTIATE_TEST_SUITE_P(CopiedAfter, OlderSharedFile, testing::Values(0, 3));
-
-TEST_F(Idle, AHandleThatHasSeenNewerSharedStateNoticesAtOnce) {
-  instrumented::always_choose(nullptr);
-  Database database = Database::open(path_);
-  put_rows(database, "t", {*rows_.begin()});
-  const std::string older = read_file(shared_);
-  put_each(database, rows_);
-  overwrite(shared_, 0, older);
-  EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
-}
-
-// The parameter is whether the commit that the copy lacks is in a new generation.
-class JustPutBack : public Idle, public testing::WithParamInterface<bool> {
- protected:
-  JustPutBack() { instrumented::always_choose(nullptr); }
-
-  // Returns a copy from before the last commit, which `reader` has not seen.
-  std::string commit_past_a_copy(Database& reader) {
-    Database& writer = writer_.emplace(Database::open(path_));
-    put_rows(writer, "t", rows_);
-    for (uint64_t round = 1;; ++round) {
-      const uint64_t generation = writer.stats().generation;
-      std::string older = read_file(shared_);
-      (void)reader.snapshot();
-      put_rows(writer, "t", numbered_rows(20, 1000, round));
-      if (!GetParam() || writer.stats().generation != generation) return older;
-    }
-  }
-
-  Options options_{.geometry = {.segment_bytes = 256 << 10}};
-  std::optional<Database> writer_;  // stays open, since a close would write the note
-};
-
-TEST_P(JustPutBack, TheVeryNextSnapshotFails) {
-  Database reader = Database::open(path_, options_);
-  overwrite(shared_, 0, commit_past_a_copy(reader));
-  EXPECT_THAT([&] { return reader.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
-}
-
-TEST_P(JustPutBack, AnOpenSnapshotGivesNoOlderRow) {
-  Database reader = Database::open(path_, options_);
-  const Table table = reader.table("t");
-  const std::string older = commit_past_a_copy(reader);
-  Snapshot snapshot = reader.snapshot();
-  overwrite(shared_, 0, older);
-  EXPECT_THAT([&] { return snapshot.get(table, key_of(0)); },
-              FailsWith(Errc::io, "can no longer be trusted"));
-}
-
-TEST_P(JustPutBack, HidesNoCommitThatAReadOnlyHandleHasConfirmed) {
-  Database idle = Database::open(path_, options_);
-  Database reader = Database::open(path_, {.read_only = true});
-  Database writer = Database::open(path_);
-  put_rows(writer, "t", rows_);
-  const Table table = writer.table("t");
-  std::string older;
-  for (uint64_t round = 1;; ++round) {
-    const LogPosition before{writer.stats().durable};
-    older = read_file(shared_);
-    const LogPosition after{reader.wait(writer.update_deferred(
-        [&](Transaction& change) { put_all(change, table, numbered_rows(3, 1000, round)); }))};
-    // A checkpoint may begin a generation too, wherever the last has got to.
-    const bool was_full = offset_of(before) > options_.geometry.segment_bytes - (8 << 10);
-    if (!GetParam() || (was_full && generation_of(after) != generation_of(before))) break;
-  }
-  overwrite(shared_, 0, older);
-  EXPECT_THAT([&] { return idle.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
-}
-
-INSTANTIATE_TEST_SUITE_P(InANewGeneration, JustPutBack, testing::Bool());
-
-// The copy is put back after the commit has looked for one.
-TEST_F(Idle, AFlushOverwritesNoCommitThatAnOlderSharedFileLacks) {
-  instrumented::always_choose(nullptr);
-  Database database = Database::open(path_);
-  put_rows(database, "t", {*rows_.begin()});
-  const Table table = database.table("t");
-  const std::string older = read_file(shared_);
-  Transaction transaction = database.begin();
-  transaction.put(table, "later", "row");
-  crash_after(path_, {}, [&](Database& writer) { put_each(writer, rows_); });
-  bool is_put_back = false;
-  instrumented::on_step([&, own = std::this_thread::get_id()](std::string_view step) {
-    if (step == "commit.before_order" && std::this_thread::get_id() == own &&
-        !std::exchange(is_put_back, true))
-      overwrite(shared_, 0, older);
-  });
-  EXPECT_FALSE(succeeds([&] { transaction.commit(); }));
-  instrumented::on_step(nullptr);
-  EXPECT_TRUE(is_put_back);
-  succeeds([&] { database.close(); });
+  EXPECT_FALSE(fs::exists(log_) || fs::exists(note_file_));
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
 

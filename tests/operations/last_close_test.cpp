@@ -8,6 +8,7 @@
 #include "base/fail.h"
 #include "base/scope_exit.h"
 #include "operations/fixture.h"
+#include "platform/door.h"
 #include "shared/region.h"
 
 namespace wharf::test {
@@ -16,9 +17,11 @@ namespace {
 // Another program's shared lock on a whole file.
 class StrangersLock {
  public:
-  explicit StrangersLock(const std::string& path) : descriptor_(open(path.c_str(), O_RDONLY)) {
+  explicit StrangersLock(const std::string& path, off_t length = 0)
+      : descriptor_(open(path.c_str(), O_RDONLY)) {
     struct flock lock {};
     lock.l_type = F_RDLCK;
+    lock.l_len = length;
     EXPECT_EQ(fcntl(descriptor_, F_OFD_SETLK, &lock), 0);
   }
   StrangersLock(const StrangersLock&) = delete;
@@ -109,7 +112,8 @@ TEST_F(LastClose, ReportsAnotherProgramsLock) {
   Database database = Database::open(path_);
   put_rows(database, "t", rows_);
   {
-    const StrangersLock on_main(path_), on_log(path_ + "-commits");
+    // A handle's own exclusive locks keep it from going further.
+    const StrangersLock on_main(path_, platform::Door::proof_bytes.offset), on_log(path_ + "-commits");
     EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::busy, "another program"));
   }
   Database::open(path_).close();
@@ -180,99 +184,42 @@ TEST_F(LastClose, IsLeftToTheParentByAChildThatNeverUsedTheHandle) {
               }).succeeds());
 }
 
-TEST_F(LastClose, HoldsUpNobodyWhileItEmptiesTheSharedMemory) {
-  Child closer([&] {
-    Database database = Database::open(path_);
-    put_rows(database, "t", numbered_rows(1, 100));
-    instrumented::on_step([](std::string_view step) {
-      if (step == "close.empties_side_file") raise(SIGSTOP);
-    });
-    database.close();
-  });
-  ASSERT_TRUE(closer.stops());
-  Database database = Database::open(path_);
-  put_rows(database, "t", rows_);
-  closer.resume();
-  EXPECT_TRUE(closer.succeeds());
-  put_rows(database, "t", rows_);
-  database.close();
-  expect_main_file_is_whole();
-}
-
-// It holds the log and not "-shm", which it found locked. So it leaves the log to the closer.
-TEST_F(LastClose, RemovesTheLogOfAnOpenerThatGivesUpMeanwhile) {
-  Database database = Database::open(path_);
-  put_rows(database, "t", rows_);
-  std::optional<platform::File> log = platform::File::open(path_ + "-commits", platform::Access::read);
-  ASSERT_TRUE(log->try_lock(log->find_lock(0, 1ULL << 60)->offset, 1, platform::LockKind::shared));
-  instrumented::on_step([&](std::string_view step) {
-    if (step == "close.locked_side_files") log.reset();
-  });
-  database.close();
-  EXPECT_FALSE(log);
-  expect_main_file_is_whole();
-  EXPECT_FALSE(fs::exists(path_ + "-shm"));
-}
-
-// Its locks on the log have gone, and those on the two files that it had mapped have not.
+// Its locks on the log have gone, and those on the main file, which it had mapped, have not.
 class DyingHandle : public LastClose {
  protected:
   void SetUp() override {
     database_ = Database::open(path_);
     put_rows(*database_, "t", rows_);
     main_ = platform::File::open(path_, platform::Access::read);
-    shared_ = platform::File::open(path_ + "-shm", platform::Access::read);
-    const SessionHeader header = read_session_header(*shared_).value();
+    const auto header = load<SessionHeader>(read_file(memory_path(path_)).data());
     for (const uint64_t byte :
          {uint64_t{1} << 61, Region::lock_byte(Incarnation{header.session} << 32 | 1000)})
       ASSERT_TRUE(main_->try_lock(byte, 1, platform::LockKind::shared));
-    ASSERT_TRUE(shared_->try_lock(shared_->find_lock(0, 1ULL << 60)->offset, 1, platform::LockKind::shared));
   }
 
   void end_at(std::string_view wanted) {
     instrumented::on_step([this, wanted](std::string_view step) {
-      if (step != wanted) return;
-      main_.reset();
-      shared_.reset();
+      if (step == wanted) main_.reset();
     });
   }
 
   std::optional<Database> database_;
-  std::optional<platform::File> main_, shared_;
+  std::optional<platform::File> main_;
 };
 
 TEST_F(DyingHandle, IsWaitedForSoThatBothSideFilesGo) {
   end_at("close.waits_for_the_dead");
   database_->close();
   expect_main_file_is_whole();
-  EXPECT_FALSE(fs::exists(path_ + "-shm"));
+  EXPECT_FALSE(fs::exists(path_ + "-note"));
 }
 
-TEST_F(DyingHandle, ThatOutlastsTheWaitLeavesASessionThatHasItsLog) {
+TEST_F(DyingHandle, ThatOutlastsTheWaitHoldsUpANewcomerUntilItHasGone) {
   database_->close();
   EXPECT_TRUE(fs::exists(path_ + "-commits"));
+  end_at("open.unanswered");
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
-}
-
-// So it is with a raw child that was made while its parent was parking its locks.
-TEST_F(DyingHandle, ThatKeepsOnlyTheMainFilesLocksLeavesASessionToJoin) {
-  shared_.reset();
-  database_->close();
-  ASSERT_TRUE(fs::exists(path_ + "-shm"));
-  EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
-}
-
-// An earlier release removes the log then, and the next one may get its inode number.
-TEST_F(DyingHandle, LetsNobodyJoinASessionWhoseLogIsNew) {
-  const std::optional<platform::File> log = platform::File::open(path_ + "-commits", platform::Access::write);
-  fs::create_hard_link(path_ + "-commits", dir_.file("inode"));
-  database_->close();
-  log->truncate(0);
-  fs::remove(path_ + "-commits");
-  fs::rename(dir_.file("inode"), path_ + "-commits");
-  end_at("open.session_lost_its_log");
-  const Database database = Database::open(path_);
-  EXPECT_FALSE(main_) << "it joined";
+  EXPECT_FALSE(main_);
 }
 
 TEST_F(DaemonsClose, WaitsForTheLocksOfAParentThatIsStillDying) {

@@ -31,7 +31,7 @@ class Leftovers : public testing::Test {
 TEST_F(Leftovers, ABlankFileThatLacksTheFlagIsSetAside) {
   constexpr fs::perms rights{0640};
   for (const bool exists : {true, false}) {
-    for (const char* suffix : {"-commits", "-shm"}) {
+    for (const char* suffix : {"-commits"}) {
       for (const std::string& bytes : {std::string(), std::string(5000, 0)}) {
         if (!exists) fs::remove(path_);
         write_file(path_ + suffix, bytes);
@@ -45,20 +45,12 @@ TEST_F(Leftovers, ABlankFileThatLacksTheFlagIsSetAside) {
   }
 }
 
-TEST_F(Leftovers, SoIsTheSharedMemoryOfAnOpenerOfTheFirstReleaseThatDidNotFinish) {
-  const std::string bytes = std::string(512, 0) + "sixteen bytes...";
-  write_file(path_ + "-shm", bytes);
-  EXPECT_TRUE(contents_of(path_) == expected_);
-  EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
-}
-
-TEST_F(Leftovers, AfterAPowerCutTheSharedMemoryMayHoldAnything) {
+TEST_F(Leftovers, AfterAPowerCutTheNoteMayHoldAnything) {
   expected_["u"] = numbered_rows(5, 10);
   crash_after(path_, tiny_options(), [&](Database& database) { put_rows(database, "u", expected_["u"]); });
-  const std::string bytes = patterned(10'000, 1);
-  write_file(path_ + "-shm", bytes);
+  write_file(path_ + "-note", patterned(fs::file_size(path_ + "-note"), 1));
   EXPECT_TRUE(contents_of(path_) == expected_);
-  EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
+  EXPECT_THAT(take_files_set_aside(), IsEmpty());
 }
 
 TEST_F(Leftovers, ALogWhoseFirstWriteWasTornIsSetAside) {
@@ -67,20 +59,6 @@ TEST_F(Leftovers, ALogWhoseFirstWriteWasTornIsSetAside) {
   fs::permissions(path_ + "-commits", fs::perms::sticky_bit, fs::perm_options::add);
   EXPECT_TRUE(contents_of(path_) == expected_);
   EXPECT_THAT(take_files_set_aside(), ElementsAre(bytes));
-}
-
-TEST_F(Leftovers, TheSharedMemoryOfARunningFirstReleaseIsWaitedForAndLeftAsItIs) {
-  const std::string bytes = "Wharfshm" + patterned(10'000, 1);
-  write_file(path_ + "-shm", bytes);
-  {
-    const platform::File held = platform::File::open(path_ + "-shm", platform::Access::read).value();
-    ASSERT_TRUE(held.try_lock(0, 1, platform::LockKind::shared));
-    EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
-                FailsWith(Errc::busy, "side files"));
-    EXPECT_TRUE(read_file(path_ + "-shm") == bytes);
-  }
-  EXPECT_TRUE(contents_of(path_) == expected_);
-  EXPECT_THAT(take_files_set_aside(), IsEmpty());
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ TEST_F(LogDamage, ToTheLastFlushIsRefusedAtOnceWithoutTheSharedFile) {
     put_rows(database, "t", rows_);
     put_rows(database, "t", {{"key", marker}});
   });
-  fs::remove(path_ + "-shm");
+  fs::remove(path_ + "-note");
   spoil_marker();
   EXPECT_THAT([&] { return open(); }, FailsWith(Errc::corrupt, "before commits that were durable"));
 }
@@ -279,7 +279,7 @@ TEST_F(LogDamage, NorDoesThatKeepNewcomersOut) {
 
 TEST_F(LogDamage, ABadSectorThatHidesTheLastCommitsIsNotTakenForATornTail) {
   commit_and_crash();
-  fs::remove(path_ + "-shm");
+  fs::remove(path_ + "-note");
   {
     const BadSector bad(log_path_, offset_of_text(rows_.rbegin()->second.substr(380)));
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits"));
@@ -292,7 +292,7 @@ TEST_F(LogDamage, NorIsOneThatHidesTheNewestSegmentsHeader) {
   const std::string main = read_file(path_);
   commit_and_crash();
   write_file(path_, main);  // which has no note of that segment
-  fs::remove(path_ + "-shm");
+  fs::remove(path_ + "-note");
   const BadSector bad(log_path_, newest_segment_offset());
   EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits"));
 }
@@ -300,7 +300,7 @@ TEST_F(LogDamage, NorIsOneThatHidesTheNewestSegmentsHeader) {
 TEST_F(LogDamage, NorIsOneThatHidesAllOfASegmentThatTheMainFileNames) {
   const auto expect_the_disk_blamed = [&](const std::string& value) {
     ASSERT_LT(offset_of_text(value) - newest_segment_offset(), BadSector::bytes);
-    fs::remove(path_ + "-shm");
+    fs::remove(path_ + "-note");
     const BadSector bad(log_path_, newest_segment_offset());
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits")) << value;
   };

@@ -47,7 +47,7 @@ TEST_F(Place, AMainFileThatIsMountedOnItsOwnIsOnlyRead) {
                 EXPECT_THAT([&] { open(inside); }, FailsWith(Errc::read_only, "mount the directory"));
                 Database reader = Database::open(inside, {.read_only = true});
                 EXPECT_THAT(reader.snapshot().table_names(), ElementsAre("t"));
-                EXPECT_FALSE(fs::exists(inside + "-shm"));
+                EXPECT_FALSE(fs::exists(inside + "-note"));
               }).succeeds());
 }
 
@@ -105,9 +105,9 @@ TEST_F(Place, ACommitMakesEveryFileLookWritten) {
   const Database first = open(path_);
   commit(first, "first");
   const auto long_ago = fs::file_time_type::clock::now() - std::chrono::hours(1000);
-  for (const char* suffix : {"", "-commits", "-shm"}) fs::last_write_time(path_ + suffix, long_ago);
+  for (const char* suffix : {"", "-commits", "-note"}) fs::last_write_time(path_ + suffix, long_ago);
   commit(open(path_), "second");  // whose timer has yet to start
-  for (const char* suffix : {"", "-commits", "-shm"})
+  for (const char* suffix : {"", "-commits", "-note"})
     EXPECT_GT(fs::last_write_time(path_ + suffix), long_ago);
 }
 
@@ -188,16 +188,14 @@ class Privacy : public Place {
     return size;
   }
 
-  // It opens the database first, and stops. When it is resumed it commits and closes.
+  // It opens the database first, and idles. When it is resumed it commits and closes.
   std::unique_ptr<Child> holder(uid_t user) const {
-    auto child = std::make_unique<Child>([&] {
+    return idle_child([&](const auto& idle) {
       become(user);
       const Database database = open(path_);
-      raise(SIGSTOP);
+      idle();
       commit(database, "holder's");
     });
-    EXPECT_TRUE(child->stops());
-    return child;
   }
 
   std::string secret_ = "only for Alice";
@@ -229,7 +227,7 @@ TEST_F(Privacy, TheVeryNextCommitFollowsAChangeOfMode) {
   commit(database, "public");
   allow(0600);
   store_secret(database);
-  for (const char* suffix : {"-commits", "-shm"})
+  for (const char* suffix : {"-commits", "-note"})
     EXPECT_EQ(fs::status(path_ + suffix).permissions() & fs::perms::all, fs::perms{0600});
 }
 
@@ -261,7 +259,7 @@ TEST_F(Privacy, AGuestsFilesThatCannotBeRemovedAreEmptiedAndUsedAgain) {
   holder(bob)->kill();
   for (int round = 0; round < 2; ++round) {
     as(alice, [&] { store_secret(open(path_)); });
-    for (const char* suffix : {"-commits", "-shm"}) EXPECT_EQ(fs::file_size(path_ + suffix), 0U) << suffix;
+    EXPECT_EQ(fs::file_size(path_ + "-commits"), 0U);
   }
 }
 
@@ -302,7 +300,7 @@ TEST_F(Privacy, AGroupThatAUserNamespaceDoesNotMapIsNotTakenForItsNogroup) {
   ASSERT_TRUE(container.stops());
   EXPECT_TRUE(Child([&] {
                 become_user(nogroup);
-                for (const char* suffix : {"", "-commits", "-shm"})
+                for (const char* suffix : {"", "-commits", "-note"})
                   EXPECT_EQ(access((path_ + suffix).c_str(), R_OK) == 0 ? 0 : errno, EACCES) << suffix;
               }).succeeds());
 }

@@ -77,7 +77,7 @@ TEST_F(Processes, OpeningTwiceAndStrayClosesDropNoLock) {
   {
     Transaction exclusive = db().begin_exclusive();
     EXPECT_THAT([&] { increment(Database::open(path(), {.timeout = 20ms})); }, FailsWith(Errc::busy));
-    for (const char* suffix : {"", "-commits", "-shm"}) {
+    for (const char* suffix : {"", "-commits", "-note"}) {
       const int descriptor = open((path() + suffix).c_str(), O_RDWR);
       EXPECT_EQ(flock(descriptor, LOCK_EX | LOCK_NB), 0);
       close(descriptor);
@@ -188,7 +188,7 @@ TEST_P(ShortLived, ThousandsOfProcessesThatCloseOrAreKilledLeaveNothingBehind) {
   Database database = Database::open(other, options_);
   EXPECT_EQ(count_in(database), processes);
   EXPECT_EQ(database.attachments().size(), anchors.size() + 1);
-  EXPECT_LT(fs::file_size(other + "-shm") + fs::file_size(other + "-commits"), 16U << 20);
+  EXPECT_LT(fs::file_size(other + "-note") + fs::file_size(other + "-commits"), 16U << 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(BesideALongLivedOneOrNot, ShortLived, testing::Bool());
@@ -207,7 +207,7 @@ TEST_F(Processes, RacersToCreateTheFileAllGetTheSameDatabase) {
     for (const Child& racer : racers) racer.resume();
     for (Child& racer : racers) EXPECT_TRUE(racer.succeeds());
     EXPECT_EQ(count_in(Database::open(other, options_)), 6);
-    for (const char* suffix : {"", "-commits", "-shm"}) fs::remove(other + suffix);
+    for (const char* suffix : {"", "-commits", "-note"}) fs::remove(other + suffix);
   }
 }
 

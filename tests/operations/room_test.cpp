@@ -59,7 +59,7 @@ TEST_F(Checkpoints, SessionsThatCommitOnceAndDieDoNotAddUp) {
 TEST_F(Checkpoints, OfARecoveryStartOnlyOnceTheSideFilesHaveTheirRoom) {
   Shared<std::atomic<uint64_t>> at_checkpoint;
   instrumented::on_step([&](std::string_view step) {
-    if (step == "open.empties_the_log") *at_checkpoint = fs::file_size(path_ + "-shm");
+    if (step == "open.empties_the_log") *at_checkpoint = fs::file_size(path_ + "-note");
   });
   for (uint64_t session = 0; *at_checkpoint == 0 && session < 40; ++session) {
     EXPECT_TRUE(Child([&] {
@@ -69,7 +69,7 @@ TEST_F(Checkpoints, OfARecoveryStartOnlyOnceTheSideFilesHaveTheirRoom) {
                 }).is_killed());
   }
   instrumented::on_step(nullptr);
-  EXPECT_EQ(*at_checkpoint, fs::file_size(path_ + "-shm"));
+  EXPECT_EQ(*at_checkpoint, fs::file_size(path_ + "-note"));
 }
 
 TEST_F(Checkpoints, ASessionDoesNotAllocateTheWholeFileAgain) {
@@ -285,33 +285,6 @@ TEST_F(SmallDisk, ThatIsFullTakesOverwritesBesideAPausedWriter) {
     overwrite(database, 1);
     fill_disk();
     for (uint64_t turn = 2; turn < 1000; ++turn) overwrite(database, turn);
-  });
-}
-
-TEST_F(SmallDisk, WhoseStagingSpaceLargeCommitsHaveTakenLetsNewHandlesOverwrite) {
-  options_.geometry = {.index_buckets = 1024};
-  on_disk("size=48m", [&] {
-    const Database database = open();
-    overwrite(database, 0);
-    const Pager witness(path_, options_);
-    fill_disk();
-    for (const uint64_t bytes : {1 << 20, 256 << 10}) {
-      while (succeeds([&] { witness.log().region().allocate_staging(bytes); })) {
-      }
-    }
-    std::vector<Database> handles;
-    for (uint64_t turn = 1; turn <= 12; ++turn) overwrite(handles.emplace_back(open()), turn);
-  });
-}
-
-TEST_F(SmallDisk, ThatGivesTheNextSessionABlockLessTakesOverwrites) {
-  options_.geometry = {.index_buckets = 1024};
-  on_disk("size=48m", [&] {
-    crash_after(path_, options_, [](Database& database) { overwrite(database, 0); });
-    fs::resize_file(path_ + "-shm", fs::file_size(path_ + "-shm") - 4096);
-    fill_disk();
-    const Database database = open();
-    for (uint64_t turn = 1; turn < 100; ++turn) overwrite(database, turn);
   });
 }
 
@@ -532,7 +505,6 @@ TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
       }
       return false;
     };
-    EXPECT_THAT([&] { open(); }, FailsWith(Errc::no_space));
     EXPECT_TRUE(has_erased_bytes());
     const auto run = [&] { return compact_in_memory(); };
     for (int steps = 1; steps < 2000; steps += 1 + steps / 4) {
@@ -556,7 +528,7 @@ TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
 
 TEST_F(SmallDiskThatIsFull, StoresAnEraseFromMemoryBeforeItIsAcknowledged) {
   const auto body = [&] {
-    EXPECT_THAT([&] { open(); }, FailsWith(Errc::no_space));
+    EXPECT_THAT([&] { overwrite(open(), 0); }, FailsWith(Errc::no_space));
     EXPECT_TRUE(Child([&] {
                   Database database = open_in_memory();
                   database.update([](Transaction& txn) { txn.erase(txn.create_table("t"), key_of(7)); });

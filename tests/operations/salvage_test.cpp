@@ -461,7 +461,7 @@ TEST_F(Salvage, WithNoHeaderTakesNoOtherDatabasesLog) {
   crash_after(other, tiny_options(), [](Database& database) { put_rows(database, "foreign", {{"a", "b"}}); });
   path_ = dir_.file("new.db");
   Database::open(path_, tiny_options());  // whose root is older than that log
-  for (const char* side : {"-commits", "-shm"}) fs::rename(other + side, path_ + side);
+  for (const char* side : {"-commits", "-note"}) fs::rename(other + side, path_ + side);
   spoil_block(0);
   EXPECT_THAT(salvage(path_, target_).losses,
               testing::Contains(testing::Field(&Loss::cause, HasSubstr("has no log"))));
@@ -513,7 +513,7 @@ TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
 
 TEST_F(Salvage, SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged) {
   commit_and_crash(400);
-  fs::remove(path_ + "-shm");
+  fs::remove(path_ + "-note");
   overwrite(path_ + "-commits", uint64_t{survey_log().headers.rbegin()->second.segment} * segment_bytes,
             "XXXX");
   // If the main file has come to name a position in that segment, the log looks too short for it.
@@ -540,7 +540,7 @@ TEST_F(Salvage, SaysSoWhenTheLogWasCutShortAndTheHeaderIsDamagedToo) {
 
 TEST_F(Salvage, SaysSoWhenNothingIsLeftToShowThatTheLogIsWhole) {
   commit_and_crash(50);
-  fs::remove(path_ + "-shm");
+  fs::remove(path_ + "-note");
   spoil_block(0);
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("nothing shows"));
 }
@@ -548,7 +548,7 @@ TEST_F(Salvage, SaysSoWhenNothingIsLeftToShowThatTheLogIsWhole) {
 TEST_F(Salvage, SaysSoWhenTheLogWasCutShortAndOnlyTheHeadersNoteIsDamaged) {
   constexpr uint64_t note_offset = 48;
   commit_and_crash(50);
-  fs::remove(path_ + "-shm");
+  fs::remove(path_ + "-note");
   fs::resize_file(path_ + "-commits",
                   read_file(path_ + "-commits").find(expected_["late"][key_of(30)].substr(8, 16)));
   overwrite(path_, note_offset, "XXXX");
@@ -562,7 +562,7 @@ TEST_F(Salvage, SaysSoWhenOnlyTheNoteOfACheckpointShowsThatTheLogWasCutShort) {
     for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
     database.checkpoint();
   });
-  fs::remove(path_ + "-shm");
+  fs::remove(path_ + "-note");
   fs::resize_file(path_ + "-commits", read_file(path_ + "-commits").find(last.substr(8, 16)));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
   EXPECT_TRUE(rescued_ == expected_);

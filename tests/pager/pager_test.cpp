@@ -238,36 +238,6 @@ TEST_F(PagerTest, ALaneWhoseSlotWasTakenStoresNothingMoreInIt) {
   EXPECT_EQ(slot.snapshot.load(), position);
 }
 
-// Only an older copy of the shared state gives these.
-TEST_F(PagerTest, AWaitForAPositionPastTheHeadEndsTheSession) {
-  Pager pager(path_, tiny_options());
-  const OwnSlot slot(pager.log().region());
-  const Deadline limit(5 * platform::second);
-  EXPECT_EQ(error_of([&] { Flusher(pager.log(), slot).await(pager.ordered() + 8, limit); }), Errc::io);
-}
-
-TEST_F(PagerTest, SoDoesANewGenerationThatWouldPassOverCommits) {
-  Pager pager(path_, tiny_options());
-  Pages model;
-  std::mt19937 random(1);
-  const platform::File shared = platform::File::open(path_ + "-shm", platform::Access::write).value();
-  std::vector<char> older;
-  LogPosition head{};
-  do {
-    commit_random(pager, model, random);
-    head = pager.ordered();
-    older.resize(shared.status().size);
-    shared.read(0, older);
-    commit_random(pager, model, random);
-  } while (generation_of(pager.ordered()) != generation_of(head));
-  const auto leave = [&] {
-    shared.write(0, older);
-    const OwnSlot slot(pager.log().region());
-    Appender(pager.log(), slot).leave_generation(generation_of(head), Room::reserve, pager.deadline());
-  };
-  EXPECT_EQ(error_of(leave), Errc::io);
-}
-
 TEST_F(PagerTest, SoDoesAHorizonThatHasGoneBack) {
   Pager pager(path_, tiny_options());
   EXPECT_EQ(error_of([&] { pager.log().reset().note_durable(last_position); }), Errc::io);
@@ -282,7 +252,7 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
                     .leave_generation(pager.stats().generation, Room::for_commits, pager.deadline());
                 _exit(0);
               }).succeeds());
-  std::filesystem::remove(path_ + "-shm");  // it knows that the new header was durable
+  std::filesystem::remove(path_ + "-note");  // it knows that the new header was durable
   const auto open_log = [&] {
     return platform::File::open(path_ + "-commits", platform::Access::write).value();
   };

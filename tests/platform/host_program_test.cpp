@@ -13,9 +13,9 @@
 #include "files/pending_file.h"
 #include "operations/fixture.h"
 #include "platform/calls.h"
+#include "platform/faults.h"
 #include "platform/linux/affinity.h"
 #include "platform/linux/description.h"
-#include "platform/shared_memory.h"
 
 namespace wharf::test {
 namespace {
@@ -51,60 +51,6 @@ TEST_F(HostProgram, MaySwapItsStackOutWhileAFileIsSentToTheDisk) {
     EXPECT_TRUE(eventually([&] { return sent == pieces; }));
     mprotect(stack, stack_bytes, PROT_READ | PROT_WRITE);
     std::destroy_at(pending);
-  });
-}
-
-TEST_F(HostProgram, MayBlockEverySignalAroundACallWhileTheSharedMemoryIsCut) {
-  using Call = std::function<void(Database&, Transaction&, Cursor&, Table)>;
-  const std::vector<Call> each_call = {
-      [](Database& database, auto&&...) { std::ignore = database.snapshot(); },
-      [](Database& database, auto&&...) { std::ignore = database.stats(); },
-      [](auto&, Transaction& transaction, auto&, Table table) {
-        std::ignore = transaction.get(table, key_of(0));
-      },
-      [](auto&, Transaction& transaction, auto&, Table table) {
-        std::ignore = transaction.get(table, key_of(99));
-      },
-      [](auto&, Transaction& transaction, auto&, Table table) {
-        transaction.put(table, "k", std::string(40 << 20, 'v'));
-      },
-      [](auto&, Transaction& transaction, auto&, auto) { transaction.create_table("new"); },
-      [](auto&, Transaction& transaction, auto&, auto) { transaction.commit(); },
-      [](auto&, Transaction& transaction, auto&, auto) { transaction.rollback(); },
-      [](auto&, auto&, Cursor& cursor, auto) { cursor.last(); },
-      [](Database& database, auto&&...) { database.close(); }};
-  for (size_t index = 0; index < each_call.size(); ++index) {
-    SCOPED_TRACE(index);
-    in_child([&] {
-      const std::string path = concat(dir_.file(), index);
-      Database database = Database::open(path);
-      put_rows(database, "rows", numbered_rows(100, 500));
-      const Table table = database.table("rows");
-      Transaction transaction = database.begin();
-      Cursor cursor = transaction.scan(table);
-      cursor.first();
-      fs::resize_file(path + "-shm", 0);
-      platform::expect_faults();
-      sigset_t all;
-      sigfillset(&all);
-      pthread_sigmask(SIG_BLOCK, &all, nullptr);
-      succeeds([&] { each_call[index](database, transaction, cursor, table); });
-      pthread_sigmask(SIG_UNBLOCK, &all, nullptr);
-    });
-  }
-}
-
-TEST_F(HostProgram, MayBeginToBlockThemAfterManyCalls) {
-  in_child([&] {
-    Database database = Database::open(dir_.file());
-    put_rows(database, "rows", numbered_rows(1, 10));
-    for (int calls = 0; calls < 50'000; ++calls) std::ignore = database.snapshot();
-    fs::resize_file(dir_.file() + "-shm", 0);
-    platform::expect_faults();
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    EXPECT_THAT([&] { return database.snapshot(); }, FailsWith(Errc::io, "can no longer be trusted"));
   });
 }
 
@@ -188,15 +134,15 @@ TEST_F(HostProgram, MayLockItsMemoryWithoutPinningAFileOrWhatReplacesIt) {
     const File file = File::open(dir_.file(), Access::create).value();
     file.truncate(size);
     ASSERT_EQ(syscall(SYS_mlockall, MCL_FUTURE | MCL_ONFAULT), 0);  // a sanitizer's own does nothing
-    const platform::SharedMemory memory(file, 4096, size);
+    const platform::Mapping memory = file.map(size, Access::write), guarded = file.map(size, Access::read);
     EXPECT_LT(locked_kibibytes() << 10, size / 2);
     memory.data()[1] = 'x';
     std::array<char, 2> bytes{};
     file.read(0, bytes);
     EXPECT_EQ(bytes[1], 'x');
     file.truncate(0);
-    EXPECT_TRUE(memory.lost());
-    EXPECT_EQ(memory.data()[size - 1], 0);
+    for (size_t at = 0; at < size; at += 1 << 20)
+      EXPECT_EQ(guarded.data()[at], 0);  // so that all of it is replaced
     EXPECT_LT(locked_kibibytes() << 10, size / 2);
   });
 }

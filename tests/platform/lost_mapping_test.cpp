@@ -14,16 +14,6 @@ size_t count_mappings() {
   return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
 }
 
-uint64_t data_kibibytes() {
-  std::ifstream status("/proc/self/status");
-  std::string word;
-  while (status >> word && word != "VmData:") {
-  }
-  uint64_t size = 0;
-  status >> size;
-  return size;
-}
-
 TEST(LostMapping, ManyPagesThatCannotBeReadTakeFewMappings) {
   constexpr size_t pages = 4000, stride = 128 << 10;
   const platform::Mapping missing =
@@ -32,15 +22,6 @@ TEST(LostMapping, ManyPagesThatCannotBeReadTakeFewMappings) {
   for (size_t page = 0; page < pages; ++page)
     ASSERT_EQ(*static_cast<volatile char*>(missing.data() + page * stride), 0);
   EXPECT_LT(count_mappings(), before + pages / 4);
-}
-
-TEST(LostMapping, SharedMemoryThatIsCutShortDoesNotCountAsTheProcessesData) {
-  const TempDir dir;
-  Database database = Database::open(dir.file());
-  const uint64_t before = data_kibibytes();
-  fs::resize_file(dir.file() + "-shm", 0);
-  EXPECT_THAT([&] { contents_of(database.snapshot()); }, FailsWith(Errc::io));
-  EXPECT_LT(data_kibibytes(), before + (1 << 20));
 }
 
 }  // namespace

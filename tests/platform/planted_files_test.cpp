@@ -52,16 +52,14 @@ class Planted : public testing::Test {
   static void as(uid_t user, const std::function<void()>& body) {
     EXPECT_TRUE(Child([&] { become(user), body(); }).succeeds());
   }
-  // It opens the database, commits and stops.
+  // It opens the database, commits and idles.
   std::unique_ptr<Child> holder(uid_t user) const {
-    auto child = std::make_unique<Child>([&] {
+    return idle_child([&](const auto& idle) {
       become(user);
       const Database database = open();
       commit(database);
-      raise(SIGSTOP);
+      idle();
     });
-    EXPECT_TRUE(child->stops());
-    return child;
   }
 
   static void give(const std::string& path, uid_t owner, gid_t group, mode_t mode) {
@@ -87,11 +85,11 @@ class Planted : public testing::Test {
     give(log_, owner, group, S_ISVTX | mode);
     return File::open(log_, platform::Access::write).value();
   }
-  // As any writer of "-shm" can.
+  // As any writer of the database can.
   void pass_off_as_log(const std::string& path) const {
     fs::rename(path, log_);
     const uint64_t identity = File::open(log_, platform::Access::read)->status().identity.digest();
-    overwrite(path_ + "-shm", offsetof(SessionHeader, log_file_identity),
+    overwrite(memory_path(path_), offsetof(SessionHeader, log_file_identity),
               std::string(bytes_of(identity).data(), sizeof identity));
   }
   void expect_not_joined() const {
@@ -142,18 +140,6 @@ TEST_F(Planted, AReadersLogIsNotRecoveredFromUntilThatUserMayWrite) {
   as(bob, [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "could have forged")); });
   give(path_, alice, team, 0666);
   as(alice, [&] { EXPECT_EQ(contents_of(path_)["t"].size(), 1U); });
-}
-
-TEST_F(Planted, ASessionThatAReaderFeignsIsNotJoined) {
-  holder(alice)->kill();
-  for (const char* suffix : {"-commits", "-shm"}) give(path_ + suffix, eve, eve, 01666);
-  const File main = File::open(path_, platform::Access::read).value();
-  const SessionHeader header =
-      read_session_header(File::open(path_ + "-shm", platform::Access::read).value()).value();
-  ASSERT_TRUE(
-      main.try_lock(Region::lock_byte(Incarnation{header.session} << 32), 1, platform::LockKind::shared));
-  expect_not_joined();
-  EXPECT_EQ(owner_of(log_), eve);
 }
 
 // Bob's copy, marked as in use, beside the private log of a later session of Alice's.
@@ -287,6 +273,7 @@ TEST_F(PlantedInTeamsDirectory, TeammatesShareThoughAnyoneCouldGetTheirGroup) {
     become(bob);
     const Database database = open();
     raise(SIGSTOP);
+    sleep_forever();
   });
   forget_members();
   as(alice, [&] {
@@ -295,6 +282,7 @@ TEST_F(PlantedInTeamsDirectory, TeammatesShareThoughAnyoneCouldGetTheirGroup) {
   });
   bobs->resume();
   ASSERT_TRUE(bobs->stops());
+  bobs->resume();
   as(alice, [&] { commit(open()); });
 }
 
@@ -349,6 +337,7 @@ TEST_F(Planted, ATeammatesUnfinishedBackupIsRemovedOnceItsWriterIsDead) {
   give(dir_.path(), 0, team, 02775);
   give(path_, alice, team, 0660);
   const auto work = [&] { back_up(dir_.file("nightly")); };
+  const auto running = holder(alice);
   const auto bobs = stop_child_at("backup.before_end", [&] { become(bob), umask(022), work(); });
   as(alice, [&] { EXPECT_THAT(work, FailsWith(Errc::busy, "being written")); });
   bobs->kill();
@@ -448,45 +437,15 @@ TEST_F(Planted, NorIsItJoinedWithTheLogOfAnotherCopy) {
   EXPECT_EQ(owner_of(log_), bob);
 }
 
-TEST_F(Planted, NorIsTheSessionOfAnotherDatabaseWhoseSideFilesWereTaken) {
-  give(dir_.path(), 0, 0, 0777);
-  crash_after(dir_.file("other"), tiny_options(), commit);
-  for (const std::string suffix : {"-commits", "-shm"}) {
-    fs::rename(dir_.file("other" + suffix), path_ + suffix);
-    give(path_ + suffix, bob, bob, 01600);
-  }
-  const File main = File::open(path_, platform::Access::read).value();
-  const SessionHeader header =
-      read_session_header(File::open(path_ + "-shm", platform::Access::read).value()).value();
-  ASSERT_TRUE(
-      main.try_lock(Region::lock_byte(Incarnation{header.session} << 32), 1, platform::LockKind::shared));
-  const auto roots = stop_child_at("open.holds_side_files", [&] { open(); });
-  expect_not_joined();
-  EXPECT_EQ(owner_of(log_), bob);
-}
-
 TEST_F(Planted, ASessionsOwnFilesAreJoinedThoughTheirRightsDiffer) {
   for (const bool blank : {true, false}) {
     const Database first = open();
     if (!blank) put_rows(first, "t", {{"other", "value"}});
-    give(path_ + "-shm", alice, team, 01640);
+    give(path_ + "-note", alice, team, 01640);
     give(log_, alice, team, 01600);
     EXPECT_NO_THROW(open());
     EXPECT_EQ(fs::status(log_).permissions(), fs::perms{01644});
   }
-}
-
-// Such as what a killed restore leaves, which lacks only its header.
-TEST_F(Planted, RootsUnfinishedFileIsNotAdoptedAsSharedMemory) {
-  give(dir_.path(), 0, 0, 0777);
-  holder(alice)->kill();
-  const std::string shared = path_ + "-shm", bytes = std::string(4096, 0) + "rows";
-  fs::remove(shared);
-  write_file(shared, bytes);
-  give(shared, 0, 0, 01600);
-  const File unfinished = File::open(shared, platform::Access::read).value();
-  const auto roots = stop_child_at("open.first", [&] { open(); });
-  EXPECT_NE(unfinished.status().owner, alice);
 }
 
 TEST_F(Planted, ARestoreEmptiesATeammatesLogThatItCannotRemove) {

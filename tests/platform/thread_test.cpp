@@ -52,34 +52,6 @@ TEST_F(Application, AThreadThatBlocksAllSignalsGetsAnErrorFromALogThatWasCutShor
   });
 }
 
-TEST_F(Application, AThreadThatBlocksAllSignalsGetsAnErrorFromSharedMemoryThatWasCutShort) {
-  const std::vector<std::function<void(Database&, Snapshot&)>> first_calls = {
-      [](Database& database, Snapshot&) { std::ignore = database.snapshot(); },
-      [](Database&, Snapshot& snapshot) { contents_of(std::move(snapshot)); },
-      [](Database& database, Snapshot&) { database.update([](Transaction&) {}); },
-      [](Database& database, Snapshot&) { std::ignore = database.begin(); },
-      [](Database& database, Snapshot&) { std::ignore = database.begin_exclusive(); },
-      [](Database& database, Snapshot&) { database.checkpoint(); },
-      [](Database& database, Snapshot&) { std::ignore = database.stats(); },
-      [](Database& database, Snapshot&) { std::ignore = database.attachments(); },
-      [](Database& database, Snapshot& snapshot) {
-        std::ignore = Snapshot(std::move(snapshot));
-        std::ignore = database.snapshot();
-      }};
-  put_rows(Database::open(path_), "t", rows_["t"]);
-  for (const auto& call : first_calls) {
-    SCOPED_TRACE(&call - first_calls.data());
-    in_child([&] {
-      Database database = Database::open(path_);
-      Snapshot snapshot = database.snapshot();
-      std::ignore = database.snapshot();  // which leaves an idle slot for the next
-      fs::resize_file(path_ + "-shm", 0);
-      with_signals_blocked(
-          [&] { EXPECT_THAT([&] { call(database, snapshot); }, FailsWith(Errc::io, "-shm")); });
-    });
-  }
-}
-
 TEST_F(Application, AChildMadeWithoutForkHandlersIsLikeAnyOther) {
   in_child([&] {
     std::optional<Database> database = Database::open(path_);

@@ -36,17 +36,6 @@ class UnseenWriters : public testing::Test {
   TempDir dir_;
 };
 
-// Another thread may have faulted the older page in, so that nothing but the kernel can tell.
-TEST_F(UnseenWriters, OnAnOverlayTheVeryNextSnapshotHearsOfAFailedWriteBack) {
-  on_an_overlay([] {
-    Database database = open_writer();
-    for (int left = 100; left >= 0; --left) {  // so that the last round has no page fault of its own
-      calls.next_write_back_error = left == 0 ? EIO : 0;
-      ASSERT_EQ(caught([&] { std::ignore = database.snapshot(); }, Errc::io).has_value(), left == 0);
-    }
-  });
-}
-
 TEST_F(UnseenWriters, OneAcrossAnOverlayKeepsTheReaderOut) {
   on_an_overlay([] {
     const Database writer = open_writer();

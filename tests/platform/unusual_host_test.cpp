@@ -37,7 +37,7 @@ class OtherUser : public UnusualHost {
   // Reads a crashed database, with no right to write it.
   void read_after_a_crash(const std::function<void()>& before) const {
     crash();
-    for (const char* suffix : {"", "-commits", "-shm"}) chmod((path_ + suffix).c_str(), 0644);
+    for (const char* suffix : {"", "-commits", "-note"}) chmod((path_ + suffix).c_str(), 0644);
     in_child([&] {
       become_user(alice);
       before();
@@ -75,7 +75,7 @@ TEST_P(FlushInDoubt, IsReadAroundAndBackedUp) {
     });
     put_rows(database, "doubt", {{"key", "the newest value"}});
   });
-  for (const char* suffix : {"", "-commits", "-shm"}) chmod((path_ + suffix).c_str(), 0644);
+  for (const char* suffix : {"", "-commits", "-note"}) chmod((path_ + suffix).c_str(), 0644);
   in_child([&] {
     become_user(alice);
     turn_read_only_and_refuse_direct_reads();
@@ -99,7 +99,7 @@ TEST_F(OtherUser, ReadsAfterACrashFromADiskWithLargeSectors) {
 
 TEST_F(OtherUser, WaitsForASideFileThatHasYetToGetItsRights) {
   put_rows(Database::open(path_), "t", contents_.at("t"));
-  const std::string shared = path_ + "-shm";
+  const std::string shared = path_ + "-note";
   write_file(shared, "");
   chmod(path_.c_str(), 0666);
   chmod(shared.c_str(), S_ISVTX | 0600);
@@ -117,19 +117,6 @@ TEST_F(UnusualHost, AWriterIsNotServedWhatItCouldNotSync) {
   in_child([&] {
     calls.on_sync = [](int) { calls.next_sync_error = EROFS; };
     EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::io, "Read-only file system"));
-  });
-}
-
-TEST_F(UnusualHost, ANewcomerHearsThatAFailedWriteBackKeepsItOut) {
-  in_child([&] {
-    {
-      const Database holder = Database::open(path_);
-      put_rows(holder, "t", contents_.at("t"));
-      calls.next_write_back_error = EIO;
-      EXPECT_TRUE(eventually([&] { return !succeeds([&] { contents_of(Database(holder).snapshot()); }); }));
-      EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "failing disk"));
-    }
-    EXPECT_EQ(contents_of(path_), contents_);
   });
 }
 

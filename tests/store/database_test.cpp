@@ -129,7 +129,7 @@ TEST_F(Store, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
   }
 }
 
-// The limit on a file's size stands in for a full disk. The log and "-shm" have all that they need by then.
+// The limit on a file's size stands in for a full disk. The log has all that it needs by then.
 TEST_F(Store, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
   options_.log_bytes_max = 512 << 10;
   reopen();

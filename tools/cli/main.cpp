@@ -92,6 +92,7 @@ CLI::App& Program::add(const std::string& name, const std::string& summary, cons
     command.add_option("--timeout", timeout_seconds_, "Seconds to wait if the database is busy")
         ->check(seconds_check())
         ->capture_default_str();
+    command.add_flag("--no-socket", no_socket_, "Use no socket, for a sandbox that forbids them");
   }
   return command;
 }
@@ -100,7 +101,7 @@ void Program::check_output(const std::string& name) const {
   std::error_code absent_yet;
   // This follows a link to the file, but goes astray in a path through /proc/PID/root.
   const std::string target = std::filesystem::canonical(path_, absent_yet);
-  for (const char* suffix : {"", "-commits", "-shm"}) {
+  for (const char* suffix : {"", "-commits", "-note"}) {
     const auto is_part_of = [&](const std::string& main_file) {
       return !main_file.empty() && std::filesystem::equivalent(name, main_file + suffix, absent_yet);
     };
@@ -122,7 +123,8 @@ Options Program::options(Use use) const {
           .read_only = use == Use::read || use == Use::follow,
           .timeout = duration_of(timeout_seconds_),
           .interrupted = stop_requested,
-          .read_alone_if_full = use != Use::follow};
+          .read_alone_if_full = use != Use::follow,
+          .use_socket = !no_socket_};
 }
 
 static Location locate(const std::string& path) {
@@ -136,7 +138,7 @@ Database Program::open(Use use) const {
   return opened_.back();
 }
 
-// If it could not even open the database, whoever has that now is probably failing too, and will soon be gone.
+// If the session has not even begun a log, whoever has the database now is probably failing too, and will soon be gone.
 void Program::even_if_full(const std::function<void(Database&)>& work) const {
   const Options to_change = options(Use::change);
   const Deadline deadline(to_change.timeout.count(), &to_change.interrupted);
@@ -144,13 +146,15 @@ void Program::even_if_full(const std::function<void(Database&)>& work) const {
     const std::optional<Error> error =
         caught([&] { work(database.emplace(open(Use::change))); }, Errc::no_space);
     if (!error) return;
-    const bool could_open = std::exchange(database, std::nullopt).has_value();
+    const bool has_log =
+        database && Database::State::engine_behind(*database).pager().log().file().status().size != 0;
+    database.reset();
     opened_.clear();
     const std::optional<Error> refusal =
         caught([&] { database = Database::State::open(Location::in_memory(locate(path_)), to_change); },
                Errc::busy, Errc::no_space, Errc::incompatible);
     if (!refusal) return work(*database);
-    if (could_open || refusal->code() != Errc::busy || deadline.passed()) throw Error(*error);
+    if (has_log || refusal->code() != Errc::busy || deadline.passed()) throw Error(*error);
   }
 }
 

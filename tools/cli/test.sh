@@ -700,7 +700,7 @@ test_neighbours() {
   wait $! || true
   echo 'Dear all' >letter
   ln -s letter link
-  local files=(db other other-commits other-shm letter link)
+  local files=(db other other-commits other-note letter link)
   sha256sum "${files[@]}" full >sums
   for file in "${files[@]}"; do
     exits 2 'left untouched' wharf backup db "$file"

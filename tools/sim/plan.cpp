@@ -32,6 +32,7 @@ void choose_options(Plan& plan, Random& random) {
 
 void choose_workload(Plan& plan, Random& random) {
   plan.processes = random.pick({1, 2, 2, 3, 3, 3, 4, 4, 6});
+  plan.containers = random.pick({1, 1, 2, 4});
   plan.threads_max = random.pick({1, 1, 1, 2, 3});
   plan.read_only_one_in = random.pick({0, 0, 0, 4});
   plan.interrupt_one_in = random.one_in(10) ? random.pick({3, 30}) : 0;

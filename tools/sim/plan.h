@@ -106,6 +106,7 @@ struct Plan {
   uint32_t split_one_in = 4;              // copies and writes that are interrupted part-way
 
   int processes = 3;
+  uint32_t containers = 1;
   int threads_max = 1;  // clients on each handle
   uint32_t read_only_one_in = 0;
   uint32_t in_memory_one_in = 0;  // processes that first try a compaction with no side files

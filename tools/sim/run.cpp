@@ -8,6 +8,7 @@
 
 #include "api/state.h"
 #include "check/checker.h"
+#include "files/side_names.h"
 #include "pager/pager.h"
 #include "store/audit.h"
 #include "tree/catalog.h"
@@ -19,7 +20,10 @@ namespace {
 
 constexpr Nanos run_time_max = 1000 * second;
 constexpr int final_attempts_max = 8;
-constexpr std::array side_suffixes = {"-commits", "-shm"};
+
+std::array<platform::Path, 3> side_paths() {
+  return {log_path(database_path), note_path(database_path), door_path(database_path)};
+}
 
 class Director {
  public:
@@ -50,14 +54,12 @@ class Director {
     world_.scheduler.sleep(
         static_cast<Nanos>(world_.random.scaled(microsecond, 8 * plan_.sync_time + millisecond)));
     if (world_.now() > run_time_max) world_.violate("no end after ", run_time_max / second, " s");
-    if (plan_.faults[Fault::cut_power] != 0 && world_.random.one_in(100 + 4 * waits_++)) {
-      for (Inode& inode : world_.files.inodes()) inode.file.write_back_mapping();
-    }
   }
 
   void start(const std::function<void()>& main) {
     Process& process = world_.scheduler.add_process();
     if (world_.random.one_in(4)) process.clock_offset = static_cast<Nanos>(world_.random.below(100 * second));
+    process.container = world_.random.below(plan_.containers);
     world_.scheduler.add_thread(process, [this, &process, main] {
       try {
         main();
@@ -81,7 +83,7 @@ class Director {
     while (running() > 0) wait();
     if (ending != Ending::close_and_keep_main_file || !main_file_is_whole_) return;
     world_.trace("any side files are deleted");
-    for (const char* suffix : side_suffixes) world_.files.unlink(database_path + suffix);
+    for (const platform::Path& path : side_paths()) world_.files.unlink(path);
     world_.files.sync_directory();
   }
 
@@ -138,9 +140,8 @@ class Director {
 
   void check_one_file() {
     world_.count("", "main_file_alone");
-    for (const char* suffix : side_suffixes) {
-      if (world_.files.find(database_path + suffix) != nullptr)
-        world_.violate("the last close left ", suffix);
+    for (const platform::Path& path : side_paths()) {
+      if (world_.files.find(path) != nullptr) world_.violate("the last close left ", path);
     }
   }
 
@@ -220,7 +221,6 @@ class Director {
   World& world_;
   const Plan& plan_;
   KeySpace keys_;
-  uint64_t waits_ = 0;
   bool created_ = false;
   bool main_file_is_whole_ = false;  // no kill or disk fault hit the last close, or one that overlapped it
   Nanos last_disturbed_close_ = 0;   // when it ended

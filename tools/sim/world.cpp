@@ -23,10 +23,11 @@ World::World(const Plan& chosen_plan, const Settings& chosen_settings, Counters&
   current_ = this;
 }
 
-const StoredFile& World::side_file(const char* suffix) {
-  const Inode* inode = files.find(database_path + suffix);
-  if (inode == nullptr) violate(suffix, " was removed while the database was in use");
-  return inode->file;
+const StoredFile* World::memory_of(const Process& process) {
+  for (const int descriptor : process.memories) {
+    if (files.is_open(descriptor)) return &files.description(descriptor).inode->file;
+  }
+  return nullptr;
 }
 
 void World::step(Step kind) {

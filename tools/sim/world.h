@@ -20,6 +20,7 @@ namespace wharf::sim {
 
 inline const std::string database_path = "/db";
 inline const std::string standby_path = "/standby";
+inline constexpr const char* memory_ending = "'s memory";
 
 using Counters = std::map<std::string, uint64_t, std::less<>>;
 
@@ -41,6 +42,14 @@ struct Backups {
   bool standby_exists = false;
 };
 
+// A member that answers a door; see seam/door.cpp.
+struct Doorman {
+  const void* door;
+  const Process* process;
+  uint64_t socket;
+  int memory;  // its descriptor
+};
+
 class World {
  public:
   World(const Plan& chosen_plan, const Settings& chosen_settings, Counters& counters);
@@ -51,8 +60,8 @@ class World {
   Nanos now() const { return scheduler.now(); }
   // A place where the calling thread may be switched, paused or killed.
   void step(Step kind);
-  // Of a database that is in use, which must therefore have it.
-  const StoredFile& side_file(const char* suffix);
+  // The shared state of the database, if that process has it mapped.
+  const StoredFile* memory_of(const Process& process);
 
   // Ends the run. Call it from a simulated thread.
   template <class... Parts>
@@ -74,6 +83,7 @@ class World {
   Scheduler scheduler;
   Disk disk{scheduler, plan.request_time};
   FileSystem files;
+  std::vector<Doorman> doormen;
   History history;
   Progress progress{*this};
   HoldUps hold_ups{*this};

@@ -27,6 +27,7 @@ def open(
     timeout: float | None = 10.0,
     allow_network_file_system: bool = False,
     read_alone_if_full: bool = False,
+    use_socket: bool = True,
     **sizes: int,
 ) -> Database:
     """Open a database, recovering it if need be.
@@ -43,5 +44,6 @@ def open(
         "read_only": read_only,
         "allow_network_file_system": allow_network_file_system,
         "read_alone_if_full": read_alone_if_full,
+        "use_socket": use_socket,
     }
     return Database(path, {"timeout_ns": timeout_ns, **switches, **sizes})

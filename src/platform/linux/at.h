@@ -24,6 +24,7 @@ struct At {
 
   // Whether the path leads to one of the files of hide_new_database.
   static bool is_hidden(const Path& path) { return path.hidden_ && path.hidden_->has(path.name()); }
+  static const HiddenFiles* hidden_beside(const Path& path) { return path.hidden_.get(); }  // or null
   // Like openat, but it finds those files too.
   int open(int flags, mode_t mode = 0) const {
     return is_hidden(path_) ? path_.hidden_->open(path_.name(), flags) : openat(directory, name, flags, mode);

@@ -24,8 +24,6 @@ struct Range {
   std::atomic<bool> taken = true;
   std::atomic<char*> begin = nullptr;  // set last, and cleared first
   std::atomic<size_t> size = 0;
-  std::atomic<bool> writable = false;
-  std::atomic<bool> replaced = false;
   std::atomic<uint32_t> replaced_pages = 0;  // one by one
   std::atomic<uint64_t> mapped_in = 0;       // a child does not inherit the mappings
   Range* next = nullptr;
@@ -48,16 +46,12 @@ Range* range_around(const void* address) {
 
 // It asks the kernel directly. An allocator's or a sanitizer's own mmap() may be unsafe in a signal handler,
 // or take this for a store that races with other threads.
-//
-// Writable zeros are shared if they can be, since private ones would count towards the limit on the process's data.
-bool map_zeros(char* begin, size_t size, bool writable) {
+bool map_zeros(char* begin, size_t size) {
   const int saved_errno = errno;
-  const int protection = writable ? PROT_READ | PROT_WRITE : PROT_READ;
-  constexpr int flags = MAP_ANONYMOUS | MAP_NORESERVE;
+  constexpr int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
   const bool mapped = pins_new_mappings()
-                          ? map_unpinned(begin, size, protection, flags | MAP_PRIVATE, -1) != MAP_FAILED
-                          : syscall(SYS_mmap, begin, size, protection,
-                                    flags | MAP_FIXED | (writable ? MAP_SHARED : MAP_PRIVATE), -1, 0L) != -1;
+                          ? map_unpinned(begin, size, PROT_READ, flags, -1) != MAP_FAILED
+                          : syscall(SYS_mmap, begin, size, PROT_READ, flags | MAP_FIXED, -1, 0L) != -1;
   errno = saved_errno;
   return mapped;
 }
@@ -65,11 +59,10 @@ bool map_zeros(char* begin, size_t size, bool writable) {
 bool replace_with_zeros(char* address) {
   Range* range = range_around(address);
   if (range == nullptr) return false;
-  if (!range->writable && range->replaced_pages++ < replaced_pages_max &&
-      map_zeros(address - reinterpret_cast<uintptr_t>(address) % system_page_bytes, system_page_bytes, false))
+  if (range->replaced_pages++ < replaced_pages_max &&
+      map_zeros(address - reinterpret_cast<uintptr_t>(address) % system_page_bytes, system_page_bytes))
     return true;
-  range->replaced = true;
-  return map_zeros(range->begin, range->size, range->writable);
+  return map_zeros(range->begin, range->size);
 }
 
 // Does what the kernel would have done with the earlier action. A fault cannot be ignored.
@@ -114,13 +107,11 @@ void install() {
 
 }  // namespace
 
-void guard_range(void* begin, size_t size, Access access) {
+void guard_range(void* begin, size_t size) {
   static pthread_once_t installed = PTHREAD_ONCE_INIT;
   pthread_once(&installed, install);
   Range& range = take_range();
   range.size = size;
-  range.writable = access != Access::read;
-  range.replaced = false;
   range.replaced_pages = 0;
   range.mapped_in = fork_count();
   range.begin = static_cast<char*>(begin);
@@ -131,11 +122,6 @@ void unguard_range(const void* begin) {
   if (range == nullptr) return;
   range->begin = nullptr;
   range->taken = false;
-}
-
-bool was_replaced(const void* begin) {
-  const Range* range = range_around(begin);
-  return range != nullptr && range->replaced;
 }
 
 }  // namespace wharf::platform

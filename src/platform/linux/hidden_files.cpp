@@ -1,5 +1,6 @@
 #include "platform/linux/hidden_files.h"
 
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -14,12 +15,12 @@ int HiddenFiles::open(std::string_view name, int flags) const {
 }
 
 // The path keeps the removed directory, in which every other name is missing and none can be made.
-std::optional<Path> hide_new_database(const Path& path) {
+std::optional<Path> hide_new_database(const Path& path, bool with_door) {
   Path found = keep_across_forks(resolve_path(path));
   const At at(found);
   const auto hidden = std::make_shared<HiddenFiles>();
   if (!hidden->proc.open([] { return open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC); })) return std::nullopt;
-  for (const std::string_view suffix : {"", "-commits", "-shm"}) {
+  for (const std::string_view suffix : {"", "-commits"}) {
     const std::string name = concat(found.name(), suffix);
     const mode_t mode = 0600 | (suffix.empty() ? 0 : S_ISVTX);  // see File::is_flagged
     Description& file = hidden->files.try_emplace(name, Description::InChild::open).first->second;
@@ -32,6 +33,7 @@ std::optional<Path> hide_new_database(const Path& path) {
                            again.identity() != file.identity())
       return std::nullopt;
   }
+  if (with_door) hidden->door = socket_pair(SOCK_DGRAM, Description::InChild::open);
   if (rmdir(std::filesystem::path(found.text()).parent_path().c_str()) != 0) return std::nullopt;
   found.hidden_ = hidden;
   return found;

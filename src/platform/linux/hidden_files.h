@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "platform/linux/description.h"
+#include "platform/linux/sockets.h"
 
 namespace wharf::platform {
 
@@ -13,6 +13,8 @@ struct HiddenFiles {
   int open(std::string_view name, int flags) const;
 
   Description proc{Description::InChild::open};  // a chroot may leave no other way there
+  // In place of a door with a name: newcomers send to the first, and members answer the second. Null without sockets.
+  std::array<Socket, 2> door;
   std::map<std::string, Description, std::less<>> files;
 };
 

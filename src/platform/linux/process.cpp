@@ -4,10 +4,12 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <ctime>
 #include <system_error>
@@ -21,6 +23,8 @@
 
 namespace wharf::platform {
 namespace {
+
+constexpr std::string_view thread_name = "wharf:engine";
 
 timespec to_timespec(Nanos time) {
   return {time / second, time % second};
@@ -123,6 +127,18 @@ bool main_thread_has_ended() {
   return name_end != std::string::npos && status.compare(name_end, 3, ") Z") == 0;
 }
 
+bool program_has_threads() {
+  std::vector<Path> threads;
+  if (caught([&] { threads = neighbours_of("/proc/self/task/"); }, Errc::io)) return false;
+  return std::ranges::any_of(threads, [](const Path& thread) {
+    if (thread.name().starts_with('.')) return false;
+    const std::string status = start_of_proc_file((thread.text() + "/stat").c_str());
+    const size_t name_end = status.rfind(')');
+    return name_end != std::string::npos && status.compare(name_end, 3, ") Z") != 0 &&
+           !std::string_view(status).substr(0, name_end).ends_with(thread_name);
+  });
+}
+
 uint64_t thread_tag() {
   thread_local uint64_t tag = 0, drawn_in = 0;
   if (const uint64_t process = fork_count(); drawn_in != process) {
@@ -156,6 +172,7 @@ struct Thread::State {
   }
 
   static void* run(void* body) noexcept {
+    prctl(PR_SET_NAME, thread_name.data());
     allow_binding();
     (*static_cast<std::function<void()>*>(body))();
     return nullptr;

@@ -66,9 +66,10 @@ struct FlushState {
   // Raised to the end of what the flusher wrote and synced itself. Below it, records are read from the log
   // file and their staging buffers may be reused.
   alignas(128) Atomic<LogPosition> durable;
-  // Which run of which log that is about; set by the first opener, and with each in-use mark. The two outlive
-  // a crash, and then show how far the log had got.
+  // Which run of which log that is about; set by the first opener, and with each in-use mark.
   Atomic<uint64_t> durable_in;
+  // Raised just before `durable`, for log/witness.h. A death between the two leaves another to flush the same records.
+  Atomic<LogPosition> synced;
   // Commits up to here may have nobody left to wait for them. Anyone raises it. See pager/outcomes.h.
   Atomic<LogPosition> orphaned;
 

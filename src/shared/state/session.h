@@ -6,19 +6,17 @@
 namespace wharf {
 
 inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
-inline constexpr uint32_t shared_layout_version = 6;
+inline constexpr uint32_t shared_layout_version = 7;
 
-// The start of the file. The first opener writes it last of all, and nobody changes it but
-// Region::set_retained_bytes_max.
+// The start of the memory. The first opener writes it last of all, and nobody changes it but
+// Region::set_retained_bytes_max, and a later first opener, who clears `session` (attach/handover.h).
 struct SessionHeader {
   uint64_t magic;
   uint32_t layout_version;
   uint32_t session;  // random; the high half of every incarnation. 0 until the state is built
   uint64_t database_id;
   uint64_t log_file_identity;
-  uint64_t shared_file_identity;  // a copy of this file looks as alive as the original
-  int64_t shared_file_born;       // with the next, shows that the same file is seen through another mount
-  uint64_t through_overlay;
+  uint64_t note_file_identity;          // 0 if there is none
   uint64_t salt;                        // seeds the checksums of this session's log records
   Generation first_generation;          // above every generation that the log file held at recovery
   LogPosition floor;                    // the main file was whole up to here when this run of the log began
@@ -67,8 +65,7 @@ struct alignas(128) HandleState {
   Atomic<uint32_t> incarnations;
   Atomic<uint32_t> slot_count;  // slots ever used
   Atomic<uint32_t> next_slot_to_probe;
-  Atomic<uint64_t> staging_bytes;      // handed out so far; never taken back
-  Atomic<uint64_t> staging_allocated;  // raised once so much has disk space. A death costs a second call
+  Atomic<uint64_t> staging_bytes;  // handed out so far; never taken back
 };
 
 // shared/page_alarms.h. Watchers set them and committers clear them. A death leaves one that rings for nobody.

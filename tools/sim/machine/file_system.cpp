@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/fail.h"
+#include "platform/door.h"
 
 namespace wharf::sim {
 
@@ -19,8 +20,8 @@ Inode* FileSystem::find(const std::string& path) {
   return found == inodes_.end() ? nullptr : &*found;
 }
 
-Inode& FileSystem::create(const std::string& name, bool mapped_for_writing) {
-  Inode& inode = inodes_.emplace_back(name, mapped_for_writing);
+Inode& FileSystem::create(const std::string& name, bool in_memory) {
+  Inode& inode = inodes_.emplace_back(name, in_memory);
   inode.identity = ++identities_used_;
   return inode;
 }
@@ -38,7 +39,7 @@ int FileSystem::open(const std::string& path, Access access, Process& owner) {
   Inode* inode = find(path);
   if (inode == nullptr) {
     if (access < Access::create) return -1;
-    inode = &create(path, path.ends_with("-shm"));
+    inode = &create(path, false);
     inode->linked = true;
     inode->flagged = access == Access::create_flagged;
   }
@@ -47,9 +48,7 @@ int FileSystem::open(const std::string& path, Access access, Process& owner) {
 
 int FileSystem::open_anonymous(const std::string& label, Process& owner) {
   inodes_.remove_if([&](const Inode& inode) { return inode.file.in_memory() && !is_open(inode); });
-  Inode& inode = create(label, true);
-  inode.file.keep_in_memory();
-  return describe(inode, owner, true);
+  return describe(create(label, true), owner, true);
 }
 
 void FileSystem::close(int descriptor) {
@@ -86,9 +85,19 @@ std::vector<const Process*> FileSystem::sharers(int descriptor, uint64_t offset)
 
 bool FileSystem::locks_exclusively(const Process& owner, std::string_view suffix) {
   return std::ranges::any_of(locks_, [&](const Lock& lock) {
-    return lock.kind == LockKind::exclusive && description(lock.descriptor).owner == &owner &&
+    return lock.kind == LockKind::exclusive && lock.begin < platform::Door::proof_bytes.offset &&
+           description(lock.descriptor).owner == &owner &&
            description(lock.descriptor).inode->file.name().ends_with(suffix);
   });
+}
+
+std::vector<const Process*> FileSystem::lockers_from(const std::string& path, uint64_t offset) {
+  std::vector<const Process*> owners;
+  for (const Lock& lock : locks_) {
+    if (lock.inode->file.name() == path && lock.begin >= offset)
+      owners.push_back(description(lock.descriptor).owner);
+  }
+  return owners;
 }
 
 bool FileSystem::try_lock(int descriptor, uint64_t offset, uint64_t size, LockKind kind) {

@@ -13,7 +13,7 @@
 namespace wharf::sim {
 
 struct Inode {
-  Inode(const std::string& name, bool mapped_for_writing) : file(name, mapped_for_writing) {}
+  Inode(const std::string& name, bool in_memory) : file(name, in_memory) {}
 
   StoredFile file;
   uint64_t identity = 0;
@@ -43,6 +43,10 @@ class FileSystem {
   // A descriptor, or -1 if there is no such file.
   int open(const std::string& path, platform::Access access, Process& owner);
   int open_anonymous(const std::string& label, Process& owner);
+  int open_again(int descriptor, Process& owner) {
+    return describe(*description(descriptor).inode, owner, true);
+  }
+  bool is_open(int descriptor) const { return descriptions_.contains(descriptor); }
   void close(int descriptor);
   void close_all(const Process& owner);
   Description& description(int descriptor) { return descriptions_.at(descriptor); }
@@ -54,7 +58,9 @@ class FileSystem {
                                              platform::LockKind kind);
   // Those whose shared locks cover that byte of the descriptor's file.
   std::vector<const Process*> sharers(int descriptor, uint64_t offset);
-  bool locks_exclusively(const Process& owner, std::string_view suffix);  // on a file so named
+  // On a file so named. The locks that only show who has the shared memory do not count.
+  bool locks_exclusively(const Process& owner, std::string_view suffix);
+  std::vector<const Process*> lockers_from(const std::string& path, uint64_t offset);
 
   void rename(const std::string& from, const std::string& to);
   void unlink(const std::string& path);
@@ -91,7 +97,7 @@ class FileSystem {
   bool is_open(const Inode& inode) const;
   void drop_name(const std::string& path);
   void undo(const Rename& rename);
-  Inode& create(const std::string& name, bool mapped_for_writing);
+  Inode& create(const std::string& name, bool in_memory);
   int describe(Inode& inode, Process& owner, bool writable);
 
   std::list<Inode> inodes_;

@@ -25,7 +25,8 @@ struct Process {
   Nanos paused_until = 0;
   Nanos interrupted_at = 0;  // the last time that Options::interrupted said so
   int threads_started = 0;
-  Nanos clock_offset = 0;            // as in a time namespace
+  Nanos clock_offset = 0;  // as in a time namespace
+  uint32_t container = 0;  // it can take the shared memory from a paused process only of the same one
   std::set<const char*> lost_pages;  // of its read-only mappings
   std::atomic<uint64_t> counter{};   // platform::process_counter
   std::multiset<void*> lifelines;    // the words of those that it holds
@@ -41,6 +42,8 @@ struct Process {
   bool may_read_alone = false;   // it asked to, and then one failed for lack of space while it opened
   Nanos met_lone_reader_at = 0;  // when it last ran into the lock of such a process
   Nanos sync_lacked_space_at = 0;
+  Nanos found_all_paused_at = 0;  // all who had the shared memory, and in other containers
+  std::vector<int> memories;      // the descriptors by which it has mapped the database's shared state
 };
 
 struct Thread {

@@ -34,8 +34,8 @@ void zero(char* range, uint64_t begin, uint64_t end) {
 
 }  // namespace
 
-StoredFile::StoredFile(std::string name, bool mapped_for_writing)
-    : name_(std::move(name)), mapped_for_writing_(mapped_for_writing), data_(take_range()) {}
+StoredFile::StoredFile(std::string name, bool in_memory)
+    : name_(std::move(name)), in_memory_(in_memory), data_(take_range()) {}
 
 StoredFile::~StoredFile() {
   resize(0);
@@ -52,7 +52,7 @@ bool StoredFile::has_space(uint64_t offset, uint64_t size) const {
 }
 
 void StoredFile::before_change(uint64_t offset, uint64_t size) {
-  if (mapped_for_writing_) return;
+  if (in_memory_) return;
   for (uint64_t sector = offset / sector_bytes; sector * sector_bytes < offset + size; ++sector) {
     Unsynced& unsynced = unsynced_[sector];
     unsynced.dirty = true;
@@ -81,7 +81,7 @@ void StoredFile::write(uint64_t offset, ByteSpan bytes) {
 }
 
 void StoredFile::truncate(uint64_t size) {
-  if (size < size_ && !mapped_for_writing_) discard(size, size_ - size);
+  if (size < size_ && !in_memory_) discard(size, size_ - size);
   resize(size);
 }
 
@@ -134,35 +134,7 @@ bool StoredFile::evict(Random& random) {
          });
 }
 
-void StoredFile::write_back_mapping() {
-  if (!mapped_for_writing_) return;
-  for (const auto& range : allocated_) {
-    for (uint64_t offset = range.lower(); offset < range.upper(); offset += block_bytes) {
-      const char* block = data_ + offset;
-      const bool blank = block[0] == 0 && std::memcmp(block, block + 1, block_bytes - 1) == 0;
-      if (!blank) written_back_blocks_[offset].assign(block, block_bytes);
-    }
-  }
-}
-
-void StoredFile::mix_mapping(Random& random) {
-  const uint64_t stale_one_in = random.pick({0, 1, 2, 8});
-  for (const auto& range : allocated_) {
-    for (uint64_t offset = range.lower(); offset < range.upper(); offset += block_bytes) {
-      if (!random.one_in(stale_one_in)) continue;
-      const uint64_t bytes = std::min(block_bytes, size_ - offset);
-      if (const auto stale = written_back_blocks_.find(offset); stale != written_back_blocks_.end()) {
-        std::memcpy(data_ + offset, stale->second.data(), bytes);
-      } else {
-        std::memset(data_ + offset, 0, bytes);
-      }
-    }
-  }
-  if (random.one_in(4)) resize(random.below(size_ / block_bytes + 1) * block_bytes);
-}
-
 void StoredFile::cut_power(Random& random) {
-  if (mapped_for_writing_) return mix_mapping(random);
   // From all sectors lost, through a few holes in what was written, to none.
   const uint64_t lost_one_in = random.pick({1, 1, 2, 4, 16, 0});
   const bool only_oldest = random.one_in(2);

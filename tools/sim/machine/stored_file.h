@@ -25,16 +25,14 @@ class StoredFile {
  public:
   static constexpr uint64_t bytes_max = uint64_t{1} << 38;
 
-  // A `mapped_for_writing` file changes with no calls to write(), so its sectors are not followed.
-  StoredFile(std::string name, bool mapped_for_writing);
+  // A file `in_memory` needs no disk space, and changes with no calls to write(), so its sectors are not followed.
+  StoredFile(std::string name, bool in_memory);
   StoredFile(const StoredFile&) = delete;
   StoredFile& operator=(const StoredFile&) = delete;
   ~StoredFile();
 
   const std::string& name() const { return name_; }
   void rename(std::string name) { name_ = std::move(name); }
-  bool mapped_for_writing() const { return mapped_for_writing_; }
-  void keep_in_memory() { in_memory_ = true; }  // so that it needs no disk space
   bool in_memory() const { return in_memory_; }
   char* data() const { return data_; }
   uint64_t size() const { return size_; }
@@ -56,8 +54,6 @@ class StoredFile {
   void fail_write_back(Random& random);
   bool evict(Random& random);  // whether anything was evicted
 
-  // Notes the bytes of a file that is mapped for writing, as if the kernel wrote them back now.
-  void write_back_mapping();
   void cut_power(Random& random);
 
  private:
@@ -72,18 +68,15 @@ class StoredFile {
   void before_change(uint64_t offset, uint64_t size);
   void restore(uint64_t sector, const Version& version);
   void resize(uint64_t size);
-  void mix_mapping(Random& random);
 
   std::string name_;
-  bool mapped_for_writing_;
-  bool in_memory_ = false;
+  bool in_memory_;
   char* data_;
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;
   Ranges allocated_;
   std::map<uint64_t, Unsynced> unsynced_;
   std::set<uint64_t> unsent_writes_;
-  std::map<uint64_t, std::string> written_back_blocks_;
 };
 
 }  // namespace wharf::sim

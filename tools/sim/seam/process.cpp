@@ -19,22 +19,20 @@ constexpr std::string_view recovery_step = "open.recovering";
 // Every record passes this on its way to the log file.
 constexpr std::string_view flush_step = "flush.before_write";
 
-// On Linux, either fault would be a SIGBUS. Read-only mappings are guarded against it, and give zeros.
+// On Linux, this would be a SIGBUS. Read-only mappings are guarded against it, and give zeros.
 void check_mapped(World& world, const void* address, size_t size) {
   const sim::StoredFile* file = world.files.mapped_at(address);
-  if (file == nullptr || !file->mapped_for_writing() || size == 0) return;
+  if (file == nullptr || !file->in_memory() || size == 0) return;
   const auto offset = static_cast<uint64_t>(static_cast<const char*>(address) - file->data());
   if (offset + size > file->size()) {
     world.violate("touched a mapping of ", file->name(), " at ", offset, ", past its end at ", file->size());
   }
-  if (world.injector.disk_full() && !file->has_space(offset, size)) {
-    world.violate("touched a hole in ", file->name(), " at ", offset, " while the disk is full");
-  }
 }
 
 void check_log_cap(World& world) {
-  if (world.scheduler.process().may_read_alone) return;  // it may be outside the session
-  const uint64_t backlog = sim::backlog_bytes(world.side_file("-shm"));
+  const sim::StoredFile* const memory = world.memory_of(world.scheduler.process());
+  if (memory == nullptr || world.scheduler.process().may_read_alone) return;  // it may be outside the session
+  const uint64_t backlog = sim::backlog_bytes(*memory);
   const uint64_t cap = world.plan.options.log_bytes_max;
   if (backlog > cap) world.violate("the log holds ", backlog, " bytes, and its cap is ", cap);
 }
@@ -42,7 +40,7 @@ void check_log_cap(World& world) {
 // A page of a read-only mapping that is missing, or that once could not be read, is zeros from then on.
 void zero_lost_pages(World& world, char* to, const char* from, size_t size) {
   const sim::StoredFile* file = world.files.mapped_at(from);
-  if (file == nullptr || file->mapped_for_writing()) return;
+  if (file == nullptr || file->in_memory()) return;
   std::set<const char*>& lost = world.scheduler.process().lost_pages;
   const auto begin = static_cast<uint64_t>(from - file->data());
   for (uint64_t at = begin; at < begin + size;) {
@@ -205,6 +203,10 @@ uint64_t fork_count() {
 bool main_thread_has_ended() {
   World& world = World::current();
   return (world.plan.seed + world.scheduler.process().id) % 3 == 0;
+}
+
+bool program_has_threads() {
+  return true;
 }
 
 uint64_t thread_tag() {

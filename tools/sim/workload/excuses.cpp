@@ -47,6 +47,7 @@ bool excused(const World& world, const Error& error, const Attempt& attempt) {
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
              (attempt.opening && kept_out_by_lone_reader(world, attempt)) ||
+             world.scheduler.process().found_all_paused_at >= attempt.start ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
              held_up_by_truncate(world, attempt);
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first

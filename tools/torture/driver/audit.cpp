@@ -56,7 +56,7 @@ void audit(const Settings& settings, uint32_t round, Recorder& dump) {
     if (round % rounds_between_clean_closes != rounds_between_clean_closes - 1) _exit(0);
   }
   // After the last close the main file alone must be the whole database.
-  for (const char* suffix : {"-commits", "-shm"}) fs::remove(settings.database().string() + suffix);
+  for (const char* suffix : {"-commits", "-note"}) fs::remove(settings.database().string() + suffix);
 }
 
 }  // namespace

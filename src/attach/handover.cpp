@@ -1,0 +1,212 @@
+#include "attach/handover.h"
+
+#include <mutex>
+#include <set>
+
+#include "base/hooks.h"
+#include "files/side_names.h"
+
+namespace wharf {
+namespace {
+
+using platform::ByteRange;
+using platform::Door;
+using platform::File;
+using platform::Holder;
+using platform::LockKind;
+
+// Each memory has a range of the first two, in which a holder takes a byte at random.
+constexpr ByteRange member_bytes{uint64_t{26} << 58, uint64_t{1} << 58};
+constexpr ByteRange newcomer_bytes{uint64_t{27} << 58, member_bytes.size};
+constexpr ByteRange holder_bytes{uint64_t{28} << 58, uint64_t{1} << 59};
+constexpr uint64_t bytes_per_memory = uint64_t{1} << 20;
+constexpr int bytes_to_try = 8;
+
+constexpr platform::Nanos mending_patience = 50 * platform::millisecond;
+
+uint64_t range_of(const File& memory) {
+  return memory.status().identity.digest() % (member_bytes.size / bytes_per_memory) * bytes_per_memory;
+}
+
+bool try_take_byte(const File& main, ByteRange whole, const File& memory) {
+  const uint64_t first = whole.offset + range_of(memory);
+  for (int tries = 0; tries < bytes_to_try; ++tries) {
+    if (main.try_lock(first + platform::random_u64() % bytes_per_memory, 1, LockKind::exclusive)) return true;
+  }
+  return false;
+}
+
+// Whether `is_wanted` holds for the offset of any byte in `whole` that another has locked exclusively. The kernel names
+// any one lock in a range, so the search goes on at both sides of it.
+// Another program's lock on the whole file cannot lie over one of ours.
+bool any_locked_byte(const File& main, ByteRange whole, const std::function<bool(uint64_t)>& is_wanted) {
+  for (std::vector<ByteRange> left{whole}; !left.empty();) {
+    const ByteRange range = left.back();
+    left.pop_back();
+    const std::optional<ByteRange> lock = main.find_lock(range.offset, range.size, LockKind::shared);
+    if (!lock || lock->size != 1) continue;
+    if (is_wanted(lock->offset - whole.offset)) return true;
+    if (lock->offset > range.offset) left.push_back({range.offset, lock->offset - range.offset});
+    if (lock->end() < range.end()) left.push_back({lock->end(), range.end() - lock->end()});
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<SessionHeader> read_session_header(const File& memory) {
+  SessionHeader header{};
+  if (memory.read(0, mutable_bytes_of(header)) < sizeof header || header.magic != shared_magic ||
+      header.session == 0) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+void Handover::make_memory() {
+  memory_ = Door::make_memory(main_.path());
+}
+
+std::optional<Holder> Handover::find_holder(const std::function<bool(const Holder&)>& is_wanted) const {
+  Holder holder;
+  const auto visit = [&](uint64_t address) { return is_wanted(holder = Holder::unpack(address)); };
+  return any_locked_byte(main_, holder_bytes, visit) ? std::optional(holder) : std::nullopt;
+}
+
+std::optional<Holder> Handover::any_holder() const {
+  return find_holder([](const Holder&) { return true; });
+}
+
+// Only newcomers can hold a memory now, and they answer no door. One that takes its locks after our last look finds
+// nobody who vouches for its session, unless that has been ended.
+bool Handover::try_end_earlier_sessions(const IsVouchedFor& is_vouched_for) const {
+  std::set<uint64_t> ended;
+  const auto carries_on = [&](const Holder& holder) {
+    const std::optional<File> memory = Door::take_from(holder, main_.path());
+    if (!memory || !is_a_writers(*memory)) return false;
+    if (const std::optional<SessionHeader> header = read_session_header(*memory)) {
+      if (is_vouched_for(*header)) return true;
+      reached("open.ends_earlier_session");
+      memory->write(offsetof(SessionHeader, session), bytes_of(uint32_t{0}));
+    }
+    ended.insert(range_of(*memory));
+    return false;
+  };
+  const auto is_left = [&](uint64_t byte) { return !ended.contains(byte - byte % bytes_per_memory); };
+  return !find_holder(carries_on) && !any_locked_byte(main_, newcomer_bytes, is_left);
+}
+
+bool Handover::is_a_writers(const File& memory) const {
+  return std::ranges::any_of(std::array{member_bytes, newcomer_bytes}, [&](ByteRange whole) {
+    return any_locked_byte(main_, {whole.offset + range_of(memory), bytes_per_memory},
+                           [](uint64_t) { return true; });
+  });
+}
+
+// That byte may be taken by a process whose namespace cannot be told from ours, which leaves the door as the way to us.
+void Handover::show_address() const {
+  main_.try_lock(holder_bytes.offset + Door::own_address(memory()).pack(), 1, LockKind::exclusive);
+}
+
+void Handover::become_member() {
+  if (!try_take_byte(main_, member_bytes, memory()))
+    fail(Errc::busy, main_.path(), "another program has locked the file");
+  main_.unlock(newcomer_bytes.offset, newcomer_bytes.size);
+  mappings_keep_locks_ = main_.mappings_keep_locks();
+  note_who_keeps_locks();
+}
+
+void Handover::offer_memory() {
+  memory().copy_rights(main_);
+  show_address();
+  become_member();
+  if (uses_socket_ && !door().make_socket(memory())) reached("door.has_no_name");
+}
+
+bool Handover::try_accept(std::optional<File> memory, const IsVouchedFor& is_vouched_for) {
+  if (!memory || !is_a_writers(*memory)) return false;
+  const std::optional<SessionHeader> header = read_session_header(*memory);
+  if (!header || !is_vouched_for(*header)) return false;
+  reached("open.accepts_memory");
+  memory_ = std::move(memory);
+  show_address();  // first, so that a first opener can reach every memory that it must end
+  return try_take_byte(main_, newcomer_bytes, *memory_);
+}
+
+bool Handover::try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouched_for) {
+  reached("open.knocks");
+  if (uses_socket_ && try_accept(door().knock(patience), is_vouched_for)) {
+    door().share_socket();
+    return true;
+  }
+  reached("open.unanswered");
+  const auto gives_it = [&](const Holder& holder) {
+    return try_accept(Door::take_from(holder, main_.path()), is_vouched_for);
+  };
+  // Where locks cannot be parked (attach/membership.h), a dead member's child may keep its session from ending.
+  const auto has_heir = [&](const Holder& holder) {
+    return std::ranges::any_of(Door::heirs_of(holder), gives_it);
+  };
+  return find_holder(gives_it) || (patience == patience_max && find_holder(has_heir));
+}
+
+std::optional<std::string> Handover::name_a_holder() const {
+  const std::optional<Holder> holder = any_holder();
+  if (!holder) return std::nullopt;
+  return concat("process ", holder->process,
+                Door::is_in_own_namespace(*holder) ? "" : " of another container");
+}
+
+void Handover::let_go() noexcept {
+  door_.reset();
+  memory_.reset();
+  is_answering_.store(0);
+}
+
+Door& Handover::door() {
+  return door_ ? *door_ : door_.emplace(main_, door_path(main_.path()));
+}
+
+void Handover::note_who_keeps_locks() {
+  locks_are_kept_.store(mappings_keep_locks_ || (is_answering() && door().keeps_locks()) ? 1 : 0);
+}
+
+void Handover::try_answer() noexcept {
+  const std::lock_guard lock(mutex_);
+  if (!should_answer()) return;
+  if (!succeeds([&] { door().answer(memory()); })) return reached("door.has_no_thread");  // it is tried again
+  is_answering_.store(1);
+  note_who_keeps_locks();
+}
+
+void Handover::stop_answering() noexcept {
+  const std::lock_guard lock(mutex_);
+  is_answering_.store(0);
+  note_who_keeps_locks();
+  if (door_) door_->stop_answering();
+}
+
+void Handover::tend() {
+  const std::lock_guard lock(mutex_);
+  if (const platform::FileTime changed = main_.provenance().changed; changed != rights_followed_at_) {
+    memory().copy_rights(main_);
+    if (door_) door_->copy_rights(memory());
+    // Two changes may share a time, and the memory's owner may be yet to follow this one.
+    if (platform::file_time_now() - changed > 2 * platform::second) rights_followed_at_ = changed;
+  }
+  if (is_answering() && !door().has_its_name() && main_.has_its_name()) mend_door();
+}
+
+// Another member may have mended it already. If that one does not answer, it must share our socket once it wakes.
+void Handover::mend_door() {
+  reached("door.mends");
+  const std::optional<File> theirs = door().knock(mending_patience);
+  if (theirs && theirs->status().identity == memory().status().identity) {
+    door().share_socket();
+  } else if (!door().make_socket(memory())) {
+    reached("door.has_no_name");
+  }
+  door().answer(memory());
+}
+
+}  // namespace wharf

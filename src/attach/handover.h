@@ -1,0 +1,79 @@
+// How a handle comes by its session's memory, and passes that on. platform/door.h has the two ways.
+//
+// Whoever has the memory holds two exclusive byte locks on the main file, which only a writer of that file can take.
+// One names the memory, so that a stranger's is never believed, and says whether its holder is a member or a newcomer.
+// The other says where in /proc the holder keeps it.
+// A handle takes them before it vouches for the session (attach/membership.h), and drops them with its other locks.
+//
+// A newcomer may be paused with the memory in its hands, and wake after that session and later ones are over. So a
+// first opener marks the memory of every such newcomer as ended, unless that one has vouched and so carries it on.
+#pragma once
+
+#include "platform/door.h"
+#include "shared/layout.h"
+
+namespace wharf {
+
+class Handover {
+ public:
+  // For an answer at the door. A joiner doubles its patience with each try, and a late answer still counts.
+  static constexpr platform::Nanos first_patience = 2 * platform::millisecond;
+  static constexpr platform::Nanos patience_max = 32 * platform::millisecond;
+
+  // `main` must be open for writing whenever a method but the first two is called.
+  Handover(const platform::File& main, bool uses_socket) : main_(main), uses_socket_(uses_socket) {}
+
+  const platform::File& memory() const { return *memory_; }
+  void make_memory();  // for a first opener, or a handle that works alone
+
+  using IsVouchedFor = std::function<bool(const SessionHeader&)>;
+  // For a first opener, before it changes anything. False if it must wait, or join a session that a newcomer carries on.
+  bool try_end_earlier_sessions(const IsVouchedFor& is_vouched_for) const;
+  void offer_memory();  // for a first opener, before it vouches
+  // For a joiner. False if nobody has handed over a session's memory yet. It waits for `patience` at most.
+  bool try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouched_for);
+  void become_member();                                // once the joiner is attached
+  std::optional<platform::Holder> any_holder() const;  // but this handle
+  // For an error message: a process that has the memory, if any has.
+  std::optional<std::string> name_a_holder() const;
+  void let_go() noexcept;  // once the handle's locks are dropped
+
+  // The rest are for a member, and are thread-safe. pager/tender.h calls them, and keeps the promise that
+  // platform::Door::answer asks for. A member that cannot answer can still be reached through /proc.
+  void try_answer() noexcept;
+  void stop_answering() noexcept;
+  bool is_answering() const { return is_answering_.load() != 0; }
+  bool should_answer() const { return uses_socket_ && !is_answering(); }
+  // Passes on the main file's rights, and mends a door that was deleted or replaced.
+  void tend();
+
+  // For a new snapshot. Errc::io if the program has closed the handle's descriptors, and nothing has kept its locks.
+  // A later session could not tell it so. This makes a system call only on an overlay, and with no thread at the door.
+  void check_has_locks() const {
+    if (locks_are_kept_.load() == 0) main_.status();
+  }
+
+ private:
+  bool is_a_writers(const platform::File& memory) const;
+  std::optional<platform::Holder> find_holder(
+      const std::function<bool(const platform::Holder&)>& is_wanted) const;
+  void show_address() const;
+  bool try_accept(std::optional<platform::File> memory, const IsVouchedFor& is_vouched_for);
+  platform::Door& door();
+  void mend_door();
+  void note_who_keeps_locks();
+
+  const platform::File& main_;
+  const bool uses_socket_;
+  std::optional<platform::File> memory_;
+  bool mappings_keep_locks_ = true;
+  Atomic<uint32_t> is_answering_{}, locks_are_kept_{};
+  platform::Mutex mutex_;  // for the rest, once this is a member
+  std::optional<platform::Door> door_;
+  platform::FileTime rights_followed_at_ = 0;  // the main file's time of change
+};
+
+// Nullopt until a first opener has built the state, and once a later one has ended that session.
+std::optional<SessionHeader> read_session_header(const platform::File& memory);
+
+}  // namespace wharf

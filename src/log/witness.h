@@ -1,0 +1,19 @@
+// How far a log had got, as its flushers leave it in a small file of its own (files/note_file.h).
+//
+// That is never synced, so it outlives a kill and may not outlive a power cut. It may lag behind the log, but is never
+// ahead. Only a recovery reads it, and refuses a log that ends sooner: one that was cut short, or is an older copy.
+#pragma once
+
+#include "shared/region.h"
+
+namespace wharf {
+
+struct Witness {
+  LogPosition durable{};
+  uint64_t durable_in = 0;  // as in FlushState
+};
+
+// For a flusher, between its sync of the log up to `end` and its raising of `durable`. The Witness starts the file.
+void write_witness(const Region& region, const platform::File& note, LogPosition end);
+
+}  // namespace wharf

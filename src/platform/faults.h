@@ -1,0 +1,11 @@
+// A mapping of the main file or the log raises SIGBUS at a bad sector, and a handler then supplies zeros. But the kernel
+// kills a thread that faults with SIGBUS blocked, and only a system call can tell whether the program has blocked it. These
+// two make that call only when a mapping is about to be read, so that a cached read makes none.
+#pragma once
+
+namespace wharf::platform {
+
+void expect_faults();       // call it whenever the program's own code may have run on this thread
+void before_mapped_read();  // unblocks SIGBUS, unless it has done so since
+
+}  // namespace wharf::platform
