@@ -103,6 +103,8 @@ class PageEditor : public PageReader {
   virtual char* edit(PageId id) = 0;
   // A body of zeros, whatever the page held before and even if it was never written.
   virtual char* create(PageId id) = 0;
+  // A hint: whether reading the page would probably need no disk.
+  virtual bool is_at_hand(PageId /*id*/) const { return true; }
   // How many more pages this commit can take. Going past it throws EditorFull.
   virtual uint32_t pages_left() const = 0;
   // Page numbers can be reserved and never used, and then need disk space when they are. Once a commit has been

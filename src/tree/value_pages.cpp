@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "tree/leaks.h"
+#include "tree/root_record.h"
 #include "tree/run_page.h"
 
 namespace wharf::tree {
@@ -12,6 +13,10 @@ Run only_run(const PageReader& pages, const Value& value) {
   const Run run{value.page, pages_for(value.paged_bytes, pages.body_bytes())};
   if (!is_within(run, limits::pages_max)) fail_damaged(pages, value.page, "a value's pages are out of range");
   return run;
+}
+
+bool takes_one_page(const PageReader& pages, const Value& value) {
+  return value.is_large() && !value.indexed && value.paged_bytes <= pages.body_bytes();
 }
 
 PageId last_run_page(PageReader& pages, const Value& value) {
@@ -69,6 +74,20 @@ Value write_value(PageSink& sink, uint32_t body_bytes, uint64_t key_bytes, std::
   return value;
 }
 
+// A blind write should neither wait for the old bytes nor fail for them. Under a ceiling, a value must move.
+std::optional<Value> try_rewrite_value(PageEditor& pages, const Value& old, std::string_view bytes,
+                                       bool flag) {
+  if (!takes_one_page(pages, old) || old.size() != bytes.size() || !pages.is_at_hand(old.page) ||
+      read_root_record(pages).ceiling != 0 || !is_readable(pages, only_run(pages, old).first))
+    return std::nullopt;
+  reached("tree.value_rewritten");
+  copy_bytes(pages.edit(old.page), bytes.substr(0, old.paged_bytes));
+  Value value = old;
+  value.local = bytes.substr(old.paged_bytes);
+  value.flag = flag;
+  return value;
+}
+
 // Runs that are freed one by one join their free neighbours. Those of a linked chain do not, so only a
 // long list, which would take too long or too many edits, is linked.
 void free_value(PageEditor& pages, const Value& value) {
@@ -111,6 +130,12 @@ void copy_value(PageReader& pages, const Value& value, MutableBytes out) {
   INVARIANT(out.size() == value.size());
   copy_bytes(out.data() + value.paged_bytes, value.local);
   if (!value.is_large()) return;
+  if (takes_one_page(pages,
+                     value)) {  // it is cached as a leaf is, since it may change as often and as little
+    copy_bytes(out.data(),
+               std::string_view(pages.read(only_run(pages, value).first).body(), value.paged_bytes));
+    return;
+  }
   MutableBytes unread = out.first(value.paged_bytes);
   walk_value(pages, value, [&pages, &unread](Run run) {
     constexpr uint32_t prefetch_pages = 512;

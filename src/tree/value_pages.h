@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "tree/page_sink.h"
 #include "tree/value.h"
@@ -18,6 +19,10 @@ uint32_t paged_bytes_for(uint32_t body_bytes, uint64_t key_bytes, uint64_t value
 
 // Writes that part of `bytes`. The result's local bytes are the rest of them, not a copy.
 Value write_value(PageSink& sink, uint32_t body_bytes, uint64_t key_bytes, std::string_view bytes, bool flag);
+
+// The same in the page of `old`, if both take just one, so that only the bytes that differ are logged.
+std::optional<Value> try_rewrite_value(PageEditor& pages, const Value& old, std::string_view bytes,
+                                       bool flag);
 
 void free_value(PageEditor& pages, const Value& value);
 

@@ -38,6 +38,11 @@ std::optional<Value> Writer::find(std::string_view key) {
 void Writer::put(std::string_view key, std::string_view value, bool flag) {
   check_row_size(*pages_, key.size(), value.size());
   const bool exists = path_.seek(key);
+  if (exists && value.size() + key.size() > row_bytes_max(pages_->body_bytes())) {
+    const Value old = path_.leaf().node.value(path_.leaf().index);
+    if (const auto rewritten = try_rewrite_value(*pages_, old, value, flag))
+      return store_row(key, true, *rewritten);
+  }
   if (exists) release_value(path_.leaf().index);  // first, so that the new value may take its pages
   CommitSink sink(*pages_);
   store_row(key, exists, write_value(sink, pages_->body_bytes(), key.size(), value, flag));

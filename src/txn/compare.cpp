@@ -6,7 +6,7 @@
 namespace wharf::txn {
 namespace {
 
-// A large value is never changed in place, so it is the same if it starts at the same version of the
+// A large value never changes without its first page, so it is the same if it starts at the same version of the
 // same page. Otherwise compaction may have moved it, and its bytes decide: as a rule its first page's.
 bool same_value(PageReader& before, const tree::Value& old, PageReader& after, const tree::Value& now) {
   if (old.local != now.local || old.paged_bytes != now.paged_bytes) return false;
