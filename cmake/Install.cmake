@@ -21,6 +21,10 @@ if(TARGET wharf_lmdb)
   install(TARGETS wharf_lmdb LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR}/wharf/lmdb NAMELINK_SKIP)
 endif()
 
+if(TARGET wharf_sqlite)
+  install(TARGETS wharf_sqlite LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR}/wharf/sqlite)
+endif()
+
 if(PROJECT_IS_TOP_LEVEL)
   set(CPACK_GENERATOR DEB)
   set(CPACK_PACKAGE_CONTACT "The Wharf authors" CACHE STRING "The package's Maintainer field")

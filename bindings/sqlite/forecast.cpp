@@ -54,11 +54,13 @@ sqlite3_stmt* running_statement(sqlite3* connection) {
 
 Intent Forecast::begin(sqlite3* connection) {
   first_query_.reset();
-  if (std::exchange(was_refused_, false)) return Intent::writes;
+  lacked_statement_ = false;
   const bool stands_alone = sqlite3_get_autocommit(connection) != 0;
   // The search costs a reader 20 ns for each statement that it has prepared. SQLite retries a lone one by itself.
   if (stands_alone && reads_in_a_row_ >= reads_of_a_reader) return Intent::reads;
   sqlite3_stmt* const statement = running_statement(connection);
+  lacked_statement_ = statement == nullptr;
+  if (std::exchange(backup_was_refused_, false) && lacked_statement_) return Intent::may_write;
   if (statement != nullptr && sqlite3_stmt_readonly(statement) == 0) return Intent::writes;
   if (statement == nullptr || stands_alone) return Intent::reads;
   const uint16_t reads = reads_after(first_query_.emplace(hash_of(sqlite3_sql(statement))));

@@ -13,7 +13,7 @@ namespace wharf::sqlite {
 
 enum class Intent {
   reads,
-  may_write,  // it began with a plain BEGIN and a query, and we know little of that query
+  may_write,  // as after a plain BEGIN and a query of which we know little
   writes,
 };
 
@@ -22,8 +22,8 @@ class Forecast {
  public:
   Intent begin(sqlite3* connection);
   void note_write();
-  // SQLite may be about to try again, and must not be mistaken twice.
-  void note_refusal() { was_refused_ = true; }
+  // A backup writes with no statement to show it. It may be about to try again, and must not be mistaken twice.
+  void note_refusal() { backup_was_refused_ = lacked_statement_; }
   void end(bool held_others_up);
 
   bool began_with_query() const { return first_query_.has_value(); }
@@ -31,7 +31,8 @@ class Forecast {
  private:
   std::optional<uint32_t> first_query_;  // its hash, until the transaction writes
   uint32_t reads_in_a_row_ = 0;
-  bool was_refused_ = false;
+  bool lacked_statement_ = false;
+  bool backup_was_refused_ = false;
 };
 
 }  // namespace wharf::sqlite

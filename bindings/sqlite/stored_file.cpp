@@ -147,7 +147,7 @@ void StoredFile::undo(Transaction& writer) {
 
 void StoredFile::load(BulkLoader loader, uint64_t size,
                       const std::function<void(uint64_t, std::span<char>)>& read) {
-  std::string rows(64 * row_bytes, '\0');
+  std::string rows(16 * row_bytes, '\0');
   for (uint64_t offset = 0; offset < size; offset += rows.size()) {
     const size_t count = std::min(rows.size(), size - offset);
     read(offset, {rows.data(), count});

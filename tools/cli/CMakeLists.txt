@@ -15,6 +15,11 @@ set_target_properties(wharf-command PROPERTIES OUTPUT_NAME wharf)
 target_compile_definitions(wharf-command PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
 target_link_libraries(wharf-command PRIVATE wharf wharf_dump_formats CLI11::CLI11)
 
+# For `import` and `export`.
+find_package(SQLite3 REQUIRED)
+target_sources(wharf-command PRIVATE ${PROJECT_SOURCE_DIR}/bindings/sqlite/stored_file.cpp)
+target_link_libraries(wharf-command PRIVATE SQLite::SQLite3)
+
 if(WHARF_INSTALL)
   install(TARGETS wharf-command)
 endif()

@@ -65,6 +65,7 @@ CLI::Validator path_check();
 Table existing_table(const Program& program, Snapshot& snapshot, const std::string& name);
 
 void add_row_commands(Program& program);
+void add_sqlite_commands(Program& program);
 void add_dump_command(Program& program);
 void add_load_command(Program& program);
 void add_status_commands(Program& program);

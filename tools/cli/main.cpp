@@ -258,6 +258,7 @@ int main(int argument_count, char** arguments) {
   catch_signals();
   Program program;
   add_row_commands(program);
+  add_sqlite_commands(program);
   add_dump_command(program);
   add_load_command(program);
   add_status_commands(program);

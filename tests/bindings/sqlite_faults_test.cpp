@@ -1,0 +1,119 @@
+// SQL beside kills, pauses and a failing disk.
+#include <array>
+#include <atomic>
+#include <utility>
+
+#include "bindings/sqlite_fixture.h"
+#include "support/failing_writes.h"
+
+namespace wharf::test {
+namespace {
+
+using Faults = Sql;
+
+// Moves a unit between two rows and notes that, for ever. Some transactions are too large for one commit of the engine.
+void transfer(SqlConnection sql, int64_t worker, uint64_t seed, std::atomic<int64_t>& acknowledged) {
+  for (Random random(seed);;) {
+    const auto row = [&] { return static_cast<int64_t>(random.scaled(1, 1000)); };
+    sql.number("begin immediate");
+    const int64_t serial = sql.number("select count(*) + 1 from notes where worker = ?", {worker});
+    if (serial <= acknowledged) throw std::runtime_error("an acknowledged commit is missing");
+    sql.number("update t set n = n - 1 where id = ?", {row()});
+    sql.number("update t set filler = randomblob(?) where id = 1", {random.one_in(30) ? 2'000'000 : row()});
+    sql.number("update t set n = n + 1 where id = ?", {row()});
+    sql.number("insert into notes values(?, ?)", {worker, serial});
+    sql.number("commit");
+    acknowledged = serial;
+  }
+}
+
+TEST_F(Faults, KillsAndPausesLoseNoCommitAndLeaveTheFileSound) {
+  constexpr int64_t count = 4;
+  connect().run("create table notes(worker, serial, primary key(worker, serial))");
+  const SharedArray<std::atomic<int64_t>> acknowledged(count);
+  const auto total = [&] { return std::accumulate(acknowledged.begin(), acknowledged.end(), int64_t{0}); };
+  std::array<std::unique_ptr<Child>, count> workers;
+  Random random(1);
+  for (int round = 1; round <= 15; ++round) {
+    for (int64_t worker = 0; worker < count; ++worker) {
+      const uint64_t seed = random.next();
+      if (!workers.at(worker))
+        workers.at(worker) =
+            std::make_unique<Child>([&] { transfer(connect(), worker, seed, acknowledged[worker]); });
+    }
+    const int64_t goal = total() + 20;
+    ASSERT_TRUE(eventually([&] { return total() >= goal; }));
+    Child& victim = *workers.at(random.below(count));
+    victim.signal(SIGSTOP);
+    ASSERT_TRUE(victim.stops());
+    for (std::unique_ptr<Child>& worker : workers) {
+      worker->resume();
+      if (round % 3 != 0 && !random.one_in(3)) continue;
+      worker->kill();
+      EXPECT_TRUE(std::exchange(worker, nullptr)->was_killed());
+    }
+    SqlConnection sql = connect();
+    for (int64_t worker = 0; worker < count; ++worker) {
+      const int64_t last = acknowledged[worker];
+      ASSERT_EQ(sql.number("select count(*) from notes where worker = ? and serial <= ?", {worker, last}),
+                last);
+    }
+    ASSERT_EQ(sql.number("select sum(n) from t"), 0);
+    ASSERT_EQ(sql.text("pragma integrity_check"), "ok");
+  }
+}
+
+TEST_F(Faults, APausedWriterHoldsUpOnlyWritersAndOnlyUntilItDies) {
+  Child writer([&] {
+    const SqlConnection sql = connect();
+    sql.run("pragma cache_size = 5; begin; update t set n = 1");
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(writer.stops());
+  const SqlConnection impatient = connect(0);
+  EXPECT_EQ(sum(), 0);
+  EXPECT_EQ(code_of(impatient, "update t set n = n + 2"), SQLITE_BUSY);
+  writer.kill();
+  connect().run("update t set n = n + 2");
+  EXPECT_EQ(sum(), 2000);
+}
+
+// With a second file, SQLite would ignore a failure in the phase in which we usually commit.
+TEST_F(Faults, AFailedCommitIsReportedAndLeavesNothingInSqlitesCache) {
+  for (const std::string more : {"", "insert into second.u values(1);"}) {
+    Child child([&] {
+      signal(SIGXFSZ, SIG_IGN);
+      SqlConnection sql = connect();
+      sql.run("attach '" + dir_.file("second") +
+              "' as second; create table if not exists second.u(n); update t set n = 1");
+      {
+        const FailingWrites failing;
+        const rlimit room_for_super_journal{1000, RLIM_INFINITY};
+        setrlimit(RLIMIT_FSIZE, &room_for_super_journal);
+        EXPECT_THAT(code_of(sql, "begin; update t set n = 2;" + more + "commit") & 0xFF,
+                    testing::AnyOf(SQLITE_FULL, SQLITE_IOERR));
+      }
+      EXPECT_EQ(sql.number("select sum(n) from t"), sum());
+      sql.run("update t set n = 3");
+      EXPECT_EQ(sum(), 3000);
+    });
+    EXPECT_TRUE(child.succeeds()) << more;
+  }
+}
+
+// Snapshots see only durable commits, so a row that one lacks could still be lost.
+TEST_F(Faults, WhatATransactionSawIsDurableHoweverItEnds) {
+  const std::jthread counter([&](const std::stop_token& stop) {
+    for (SqlConnection sql = connect(); !stop.stop_requested();) sql.number("update t set n = n + 1");
+  });
+  SqlConnection sql = connect();
+  for (int round = 0; round < 200; ++round) {
+    sql.number("begin immediate");
+    const int64_t seen = sql.number("select n from t where id = 1");
+    sql.number(round % 2 == 0 ? "rollback" : "commit");
+    ASSERT_GE(sql.number("select n from t where id = 1"), seen);
+  }
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,96 @@
+// Who waits for whom, and who is refused.
+#include <list>
+
+#include "bindings/sqlite_fixture.h"
+
+namespace wharf::test {
+namespace {
+
+using Locks = Sql;
+
+TEST_F(Locks, ReadersAndAWriterDoNotWaitForEachOther) {
+  SqlConnection writer = connect(0);
+  SqlConnection reader = connect(INT32_MAX);
+  writer.run("begin exclusive; update t set n = 1");
+  reader.run("begin");
+  EXPECT_EQ(reader.number("select n from t where id = 1"), 0);
+  writer.run("commit");
+  EXPECT_EQ(reader.number("select sum(n) from t"), 0);
+  reader.run("commit");
+  EXPECT_EQ(reader.number("select sum(n) from t"), 1000);
+}
+
+TEST_F(Locks, AnIdlePlainBeginLetsWritersInAndCannotOverwriteThem) {
+  SqlConnection idle = connect();
+  idle.run("begin; select n from t where id = 1");
+  connect(0).run("update t set n = 1");
+  EXPECT_EQ(code_of(idle, "update t set n = n + 5"), SQLITE_BUSY_SNAPSHOT);
+  EXPECT_EQ(idle.number("select sum(n) from t"), 0);
+  idle.run("rollback; update t set n = n + 5");
+  EXPECT_EQ(sum(), 6000);
+}
+
+TEST_F(Locks, ItCanStillWriteIfTheyChangedNothing) {
+  const SqlConnection idle = connect();
+  idle.run("begin; select n from t where id = 1");
+  connect(0).run("begin; update t set n = 1; rollback");
+  idle.run("update t set n = n + 5; commit");
+  EXPECT_EQ(sum(), 5000);
+}
+
+// Its handler is the only place where the first writer can commit, so it must have waited before it read.
+TEST_F(Locks, APlainBeginWaitsItsTurnUntilItsQueryHasProvedToOnlyRead) {
+  SqlConnection first = connect();
+  SqlConnection second = connect();
+  const auto commit_first = [](void* sql, int) {
+    return code_of(*static_cast<SqlConnection*>(sql), "commit"), 1;
+  };
+  sqlite3_busy_handler(second.get(), commit_first, &first);
+  const auto waits = [&](const std::string& query) {
+    std::jthread([&] { first.run("begin; update t set n = n + 1 where id = 1"); }).join();
+    second.run("begin;" + query + "; commit");
+    return code_of(first, "commit") != SQLITE_OK;
+  };
+  EXPECT_TRUE(waits("select n from t where id = 1; update t set n = n * 10 where id = 1"));
+  EXPECT_EQ(sum(), 10);
+  for (int count = 0; count < 64; ++count)
+    second.run("begin; select max(id) from t; commit; begin; select n from t where id = 2; commit");
+  EXPECT_FALSE(waits("select max(id) from t"));
+  EXPECT_TRUE(waits("select n from t where id = 3"));
+  second.run("pragma query_only = on");
+  EXPECT_FALSE(waits("select n from t where id = 3"));
+}
+
+TEST_F(Locks, TheBusyTimeoutOrHandlerEndsAWait) {
+  const SqlConnection holder = connect();
+  holder.run("begin immediate");
+  EXPECT_EQ(code_of(connect(0), "update t set n = 1"), SQLITE_BUSY);
+  const SqlConnection waiter = connect(20);
+  EXPECT_EQ(code_of(waiter, "begin immediate"), SQLITE_BUSY);
+  int calls = 0;
+  const auto thrice = [](void* count, int) { return ++*static_cast<int*>(count) < 3 ? 1 : 0; };
+  sqlite3_busy_handler(waiter.get(), thrice, &calls);
+  EXPECT_EQ(code_of(waiter, "update t set n = 1"), SQLITE_BUSY);
+  EXPECT_EQ(calls, 3);
+  holder.run("commit");
+  EXPECT_EQ(code_of(waiter, "update t set n = 1"), SQLITE_OK);
+}
+
+TEST_F(Locks, ThreadsThatMostlyReadLoseNoUpdate) {
+  std::list<std::jthread> threads;
+  while (threads.size() < 6) {
+    threads.emplace_back([&, reads = threads.size() * 20] {
+      SqlConnection sql = connect();
+      for (int round = 0; round < 40; ++round) {
+        for (size_t count = 0; count < reads; ++count)
+          EXPECT_GE(sql.number("select n from t where id = 1"), round);
+        sql.run("update t set n = n + 1 where id = 1");
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(sum(), 6 * 40);
+}
+
+}  // namespace
+}  // namespace wharf::test

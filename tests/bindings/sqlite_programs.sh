@@ -1,0 +1,74 @@
+#!/usr/bin/env bash
+# SQLite's shell and Python run on Wharf unchanged, and files convert both ways. Usage: PART WHARF_SO WHARF_COMMAND
+set -euo pipefail
+extension=$2 wharf=$3
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+
+preloaded() { LD_PRELOAD=${LD_PRELOAD:-}:$extension "$@"; }
+same() { [[ $1 == "$2" ]] || { echo "line ${BASH_LINENO[0]}: \"$1\" is not \"$2\"" && exit 1; }; }
+refused() { # STATUS TEXT COMMAND...
+  local status=0
+  "${@:3}" 2>message || status=$?
+  same "$status" "$1"
+  grep "$2" message
+}
+fill="create table t(id integer primary key, v); insert into t select value, randomblob(90) from generate_series(1, 9001)"
+
+loading() {
+  preloaded sqlite3 new.db "$fill"
+  same "$("$wharf" tables new.db)" sqlite.pages
+  preloaded /usr/bin/python3 -c "import sqlite3; sqlite3.connect('new.db').executescript('delete from t where id > 5')"
+  same "$(sqlite3 :memory: ".load $extension" '.open file:new.db?vfs=wharf' 'select count(*) from t')" 5
+  same "$(sqlite3 :memory: ".load $extension sqlite3_wharf_default" '.open new.db' .vfsname)" wharf
+  same "$(sqlite3 :memory: ".load $extension" '.open plain.db' "$fill" .vfsname)" unix
+
+  # SQLite's own files stay its own, and a program without the extension does a live database no harm.
+  preloaded sqlite3 plain.db 'delete from t where id > 9; pragma journal_mode = wal; delete from t where id > 7'
+  same "$(sqlite3 plain.db 'select count(*) from t')" 7
+  preloaded sqlite3 new.db 'delete from t where id = 1' ".system env -u LD_PRELOAD sqlite3 new.db .tables || true" \
+    'delete from t where id = 2'
+  same "$(preloaded sqlite3 new.db 'select count(*) from t')" 3
+}
+
+converting() {
+  for page_size in 512 4096 65536; do
+    sqlite3 $page_size.old "pragma page_size = $page_size; $fill"
+    chmod 600 $page_size.old
+    "$wharf" import $page_size.db $page_size.old
+    same "$(preloaded sqlite3 $page_size.db .sha3sum)" "$(sqlite3 $page_size.old .sha3sum)"
+    "$wharf" export $page_size.db $page_size.out
+    cmp $page_size.old $page_size.out
+    same "$(stat -c %a $page_size.db $page_size.out | xargs)" "600 600"
+  done
+
+  # Crashes leave commits in one file's log, and half a transaction in another file.
+  local crash=".system kill -KILL \$PPID"
+  sqlite3 logged.old "pragma journal_mode = wal; $fill" "$crash" || [[ -s logged.old-wal ]]
+  sqlite3 torn.old "$fill; pragma cache_size = 5; begin; update t set v = null" "$crash" || [[ -s torn.old-journal ]]
+  for name in logged torn; do
+    "$wharf" import $name.db $name.old
+    same "$(preloaded sqlite3 $name.db 'select count(v) from t; pragma integrity_check' | xargs)" "9001 ok"
+  done
+
+  seq 1000 >text
+  head -c 20000 4096.old >cut.old
+  touch stale-wal
+  "$wharf" put keys.db table key value
+  refused 2 'holds a SQL database already' "$wharf" import 512.db 4096.old
+  refused 6 'is not a SQLite file' "$wharf" import none.db text
+  refused 6 'is not a SQLite file' "$wharf" import 512.old 512.db
+  refused 3 malformed "$wharf" import none.db cut.old
+  refused 1 'no such file' "$wharf" import 512.old none.db
+  refused 2 'exists already' "$wharf" export 512.db 4096.old
+  refused 2 'stale-wal: exists already' "$wharf" export 512.db stale
+  refused 1 'holds no SQL database' "$wharf" export keys.db none.db
+  same "$(find . -name 'none*' -o -name '*partial*')" ""
+}
+
+case $1 in
+  loading) loading ;;
+  converting) converting ;;
+  *) exit 2 ;;
+esac

@@ -1,0 +1,155 @@
+// SQL gives the same answers on Wharf as on SQLite's own files.
+#include <fstream>
+
+#include "bindings/sqlite_fixture.h"
+#include "wharf/operations.h"
+
+namespace wharf::test {
+namespace {
+
+std::string random_statement(Random& random) {
+  const auto below = [&](uint64_t end) { return std::to_string(random.below(end)); };
+  const std::string some = " where id % " + std::to_string(random.between(2, 9)) + " = 1";
+  const std::string filler =
+      "printf('%.*c', " + std::to_string(random.scaled(1, 9000)) + ", '" + below(9) + "')";
+  const std::string ids = below(500);
+  return random.pick<std::string>(
+      {numbers_to(random.scaled(1, 100)) + "insert or replace into t select i + " + ids + ", i, " + filler +
+           " from n",
+       numbers_to(20) + "insert into t select 7 * i + " + ids + ", i, " + filler + " from n",
+       "update t set n = n + 1, filler = " + filler + some, "delete from t" + some, "begin", "commit",
+       "commit", "rollback", "savepoint s", "rollback to s", "release s", "create index i on t(n, filler)",
+       "drop index i", "pragma incremental_vacuum",
+       "pragma page_size = " + std::to_string(512 << random.below(8)) + "; pragma auto_vacuum = " + below(3) +
+           "; vacuum",
+       "pragma journal_mode = " + random.pick<std::string>({"delete", "truncate", "persist", "memory"})});
+}
+
+// The small cache makes SQLite write pages before it knows whether they will be committed.
+TEST_F(Sql, RandomStatementsGiveWhatSqlitesOwnFilesGive) {
+  const std::string start = "pragma cache_size = 5; create table t(id integer primary key, n int, filler)";
+  const char* const contents =
+      "select id || ':' || n || ':' || length(filler) || substr(filler, -1) from t order by id";
+  for (const uint64_t seed : {1, 2, 3}) {
+    SqlConnection plain(dir_.file("plain" + std::to_string(seed)), "unix");
+    SqlConnection ours(dir_.file(std::to_string(seed)));
+    SqlConnection other(dir_.file(std::to_string(seed)));
+    plain.run("pragma synchronous = off;" + start);
+    ours.run(start);
+    Random random(seed);
+    for (int step = 0; step < 200; ++step) {
+      const std::string statement = random_statement(random);
+      ASSERT_EQ(code_of(ours, statement), code_of(plain, statement)) << statement;
+      SqlConnection& reader = sqlite3_get_autocommit(ours.get()) != 0 ? other : ours;
+      ASSERT_EQ(ours.text(contents), plain.text(contents)) << statement;
+      ASSERT_EQ(reader.text(contents), plain.text(contents)) << statement;
+      ASSERT_EQ(reader.text("pragma integrity_check"), "ok") << statement;
+    }
+  }
+}
+
+TEST_F(Sql, AQueryOutlivesItsCommitOrRollbackAndSeesNoLaterCommit) {
+  for (const std::string ending : {"commit", "rollback"}) {
+    SqlConnection sql = connect();
+    sql.run("pragma cache_size = 5; update t set n = 0");
+    int64_t rows = 0;
+    int64_t total = 0;
+    sql.for_each_row("select n from t", {}, [&](sqlite3_stmt* row) {
+      total += sqlite3_column_int64(row, 0);
+      if (++rows != 1) return;
+      sql.run("begin; update t set n = 1 where id > 500;" + ending);
+      connect(0).run("update t set n = 1000");
+    });
+    EXPECT_EQ(rows, 1000);
+    EXPECT_EQ(total, ending == "commit" ? 500 : 0);
+    EXPECT_EQ(sql.number("select min(n) from t"), 1000);
+  }
+}
+
+TEST_F(Sql, HabitualPragmasAreAnsweredAndLockNobodyOut) {
+  SqlConnection sql = connect();
+  EXPECT_EQ(sql.text("pragma journal_mode = WAL"), "wal");
+  EXPECT_EQ(sql.text("pragma locking_mode = exclusive"), "normal");
+  EXPECT_THAT(sql.text("pragma wharf_version"), testing::MatchesRegex("[0-9.]+"));
+  sql.run(
+      "pragma synchronous = normal; pragma mmap_size = 1000000; update t set n = 1; pragma "
+      "wal_checkpoint(truncate)");
+  connect(0).run("update t set n = n + 1");
+  sql.run("pragma journal_mode = off; pragma cache_size = 5; begin; update t set n = 9; rollback");
+  EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+}
+
+TEST_F(Sql, TheBackupInterfaceCopiesAFileInWalModeInAndOut) {
+  const auto copy = [](const SqlConnection& from, const SqlConnection& to) {
+    sqlite3_backup* const backup = sqlite3_backup_init(to.get(), "main", from.get(), "main");
+    EXPECT_EQ(sqlite3_backup_step(backup, -1), SQLITE_DONE);
+    sqlite3_backup_finish(backup);
+  };
+  const SqlConnection plain(dir_.file("plain"), "unix");
+  copy(connect(), plain);
+  plain.run("pragma journal_mode = wal; update t set n = 3; delete from t where id > 10; vacuum");
+  copy(plain, connect());
+  EXPECT_EQ(sum(), 30);
+  EXPECT_EQ(connect().text("pragma integrity_check"), "ok");
+}
+
+TEST_F(Sql, OneTransactionWritesAttachedFilesOfBothKinds) {
+  connect().run("attach '" + dir_.file("second") + "' as second; attach 'file:" + dir_.file("plain") +
+                R"(?vfs=unix' as plain;
+      pragma second.auto_vacuum = full; create table second.t as select * from t; create table plain.t(n);
+      begin; update main.t set n = 1; delete from second.t where id > 2; insert into plain.t values(7); commit)");
+  EXPECT_EQ(sum(), 1000);
+  EXPECT_EQ(SqlConnection(dir_.file("second")).text("select id from t"), "1 2");
+  EXPECT_EQ(SqlConnection(dir_.file("second")).text("pragma integrity_check"), "ok");
+  EXPECT_EQ(SqlConnection(dir_.file("plain"), "unix").text("select n from t"), "7");
+}
+
+TEST_F(Sql, AJournalOrLogOfTheSameNameIsLeftAlone) {
+  for (const char* suffix : {"-journal", "-wal"})
+    std::ofstream(dir_.file() + suffix) << "from before the import";
+  connect().run("update t set n = 1");
+  EXPECT_EQ(sum(), 1000);
+  for (const char* suffix : {"-journal", "-wal"})
+    EXPECT_EQ(std::filesystem::file_size(dir_.file() + suffix), 22);
+}
+
+TEST_F(Sql, WaysToOpenAreObeyedOrRefused) {
+  const auto refusal = [](int code) {
+    return testing::Throws<SqlError>(testing::Field(&SqlError::code, code));
+  };
+  SqlConnection(dir_.file("plain"), "unix").run("create table t(n)");
+  std::ofstream(dir_.file("text")) << std::string(9000, 'x');
+  EXPECT_THAT([&] { return SqlConnection(dir_.file("plain")); }, refusal(SQLITE_NOTADB));
+  EXPECT_THAT([&] { return SqlConnection(dir_.file("text")); }, refusal(SQLITE_NOTADB));
+  EXPECT_THAT([&] { return SqlConnection("file:" + dir_.file("absent?mode=rw")); }, refusal(SQLITE_CANTOPEN));
+  EXPECT_THAT([&] { return SqlConnection("file:" + dir_.file() + "?nolock=1"); }, refusal(SQLITE_CANTOPEN));
+  for (const char* way : {"?mode=ro", "?immutable=1"}) {
+    SqlConnection reader("file:" + dir_.file() + way);
+    EXPECT_EQ(reader.number("select count(*) from t"), 1000);
+    EXPECT_EQ(code_of(reader, "delete from t"), SQLITE_READONLY);
+  }
+}
+
+TEST_F(Sql, WharfsOwnTablesAndOperationsWorkBesideIt) {
+  SqlConnection sql = connect();
+  Database database = Database::open(dir_.file());
+  const Table own = database.table("own");
+  database.update([&](Transaction& writer) { writer.put(own, "key", "value"); });
+  sql.run("delete from t where id > 10; vacuum; update t set n = 2");
+  compact(database);
+  backup(database, dir_.file("backup"));
+  restore({dir_.file("backup")}, dir_.file("restored"));
+  EXPECT_EQ(SqlConnection(dir_.file("restored")).number("select sum(n) from t"), 20);
+  EXPECT_EQ(check(database).rows, sql.number("pragma page_count") + 2);
+}
+
+TEST_F(Sql, RowsThatItDidNotWriteAreRefused) {
+  Database database = Database::open(dir_.file());
+  const SqlConnection sql = connect();
+  const Table pages = database.table("sqlite.pages");
+  database.update([&](Transaction& writer) { writer.erase(pages, ""); });
+  EXPECT_EQ(code_of(sql, "create table u(n)"), SQLITE_NOTADB);
+}
+
+}  // namespace
+}  // namespace wharf::test

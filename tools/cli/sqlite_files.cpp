@@ -1,0 +1,178 @@
+// `import` and `export`: between a SQLite file and the table in which the extension keeps one.
+#include <sqlite3.h>
+
+#include "api/state.h"
+#include "commands.h"
+#include "files/pending_file.h"
+#include "platform/output.h"
+#include "sqlite/stored_file.h"
+
+namespace wharf::cli {
+namespace {
+
+using platform::Access;
+using platform::File;
+using sqlite::StoredFile;
+
+constexpr size_t piece_bytes = 1 << 20;
+constexpr int busy_timeout_ms = 10'000;
+
+class Connection {
+ public:
+  // It may have to write, to finish what a crash left.
+  Connection(const std::string& path, const char* vfs) : path_(path) {
+    sqlite3* opened = nullptr;
+    const int code =
+        sqlite3_open_v2(std::filesystem::absolute(path).c_str(), &opened, SQLITE_OPEN_READWRITE, vfs);
+    connection_.reset(opened);
+    check(code);
+    sqlite3_busy_timeout(opened, busy_timeout_ms);
+  }
+
+  // The first value that it gives, if any.
+  uint64_t run(const char* sql) const {
+    sqlite3_stmt* statement = nullptr;
+    check(sqlite3_prepare_v2(connection_.get(), sql, -1, &statement, nullptr));
+    const uint64_t value = sqlite3_step(statement) == SQLITE_ROW ? sqlite3_column_int64(statement, 0) : 0;
+    check(sqlite3_finalize(statement));
+    return value;
+  }
+
+  bool has_commits_in_log() const {
+    const char* const log = sqlite3_filename_wal(sqlite3_db_filename(connection_.get(), "main"));
+    return std::filesystem::exists(log) && std::filesystem::file_size(log) != 0;
+  }
+
+  void copy_from(const Connection& source) const {
+    run("pragma journal_mode = off");
+    run("pragma synchronous = off");
+    sqlite3_backup* const backup =
+        sqlite3_backup_init(connection_.get(), "main", source.connection_.get(), "main");
+    if (backup == nullptr) check(sqlite3_errcode(connection_.get()));
+    int code = SQLITE_OK;
+    while (code == SQLITE_OK && !stop_requested()) code = sqlite3_backup_step(backup, 1024);
+    check(sqlite3_backup_finish(backup));
+    check_not_stopped();
+    if (code != SQLITE_DONE) check(code);
+  }
+
+  void read(uint64_t offset, std::span<char> out) const {
+    sqlite3_file* file = nullptr;
+    check(sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, &file));
+    const int code =
+        file->pMethods->xRead(file, out.data(), static_cast<int>(out.size()), static_cast<int64_t>(offset));
+    check(code == SQLITE_IOERR_SHORT_READ ? SQLITE_CORRUPT : code);
+  }
+
+ private:
+  void check(int code) const {
+    if (code == SQLITE_OK) return;
+    if (code == SQLITE_NOTADB)
+      fail(Errc::incompatible, path_, "is not a SQLite file; `wharf load` reads CSV, JSON and dumps");
+    const Errc cause = code == SQLITE_BUSY ? Errc::busy : code == SQLITE_CORRUPT ? Errc::corrupt : Errc::io;
+    fail(cause, path_, "SQLite says \"", sqlite3_errstr(code), "\"; nothing was imported");
+  }
+
+  std::string path_;
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_{nullptr, sqlite3_close};
+};
+
+// A first opener makes a database of an empty file, and keeps its rights.
+void create_with_rights_of(const File& source, const platform::Path& target) {
+  if (File::open(target, Access::read)) return;
+  PendingFile empty(target, &source);
+  std::filesystem::permissions(std::string(empty.file().path()), std::filesystem::perms::owner_write,
+                               std::filesystem::perm_options::add | std::filesystem::perm_options::nofollow);
+  empty.publish([&] {
+    if (File::open(target, Access::read)) fail(Errc::busy, target, "was created meanwhile; try again");
+    return std::nullopt;
+  });
+}
+
+// While its log is empty, a reader keeps SQLite's main file from changing. Otherwise only a copy has all the pages.
+Exit import_file(const Program& program, const std::string& name) {
+  // Closing this would drop the connection's locks, so it outlives that.
+  const std::optional<File> file =
+      std::filesystem::exists(name) ? File::open(platform::resolve_input(name), Access::read) : std::nullopt;
+  if (!file)
+    fail(Errc::not_found, name,
+         "there is no such file; name the Wharf database first, and then the SQLite file");
+  Connection source(name, nullptr);
+  source.run("begin");
+  const uint64_t pages = source.run("pragma page_count");
+  const uint64_t size = pages * source.run("pragma page_size");
+  if (size == 0) fail(Errc::invalid_argument, name, "is empty, so there is nothing to import");
+
+  const platform::Path target = platform::resolve_output(program.path());
+  create_with_rights_of(*file, target);
+  Database database = program.open(Program::Use::create);
+  const Table table = database.table(sqlite::table_name);
+  if (database.snapshot().scan(table).first())
+    fail(Errc::invalid_argument, program.path(), "holds a SQL database already; import to a new name");
+
+  std::optional<PendingFile> scratch;
+  if (source.has_commits_in_log()) {
+    Connection copy(scratch.emplace(target, std::span<const File* const>()).file().path(), "unix-none");
+    copy.copy_from(source);
+    source = std::move(copy);
+  }
+  ProgressBar bar;
+  StoredFile::load(database.bulk_load(table), size, [&](uint64_t offset, std::span<char> out) {
+    bar.show({"importing", offset, size});
+    source.read(offset, out);
+  });
+  bar.wipe();
+  report_done(fmt::format("imported {} from {}\n", size_text(static_cast<double>(size)), name));
+  return success;
+}
+
+// SQLite would apply a journal or log of that name to the new file.
+void check_is_free(const platform::Path& target) {
+  for (const char* suffix : {"", "-journal", "-wal"}) {
+    if (File::open(target + suffix, Access::read))
+      fail(Errc::invalid_argument, target + suffix, "exists already; export to a new name");
+  }
+}
+
+Exit export_file(const Program& program, const std::string& name) {
+  Database database = program.open(Program::Use::read);
+  Snapshot snapshot = database.snapshot();
+  StoredFile stored(program.path());
+  stored.open(snapshot);
+  if (stored.size() == 0)
+    fail(Errc::not_found, program.path(), "holds no SQL database; `wharf dump` writes out other tables");
+
+  const platform::Path target = platform::resolve_output(name);
+  check_is_free(target);
+  PendingFile pending(target, &Database::State::engine_behind(database).pager().files().main());
+  ProgressBar bar;
+  std::string piece;
+  for (uint64_t offset = 0; offset < stored.size(); offset += piece.size()) {
+    bar.show({"exporting", offset, stored.size()});
+    piece.resize(std::min(piece_bytes, stored.size() - offset));
+    stored.read(snapshot, offset, piece);
+    pending.write(offset, piece);
+  }
+  pending.publish([&] { return check_is_free(target), std::nullopt; });
+  bar.wipe();
+  report_done(fmt::format("exported {} to {}\n", size_text(static_cast<double>(stored.size())), name));
+  return success;
+}
+
+}  // namespace
+
+void add_sqlite_commands(Program& program) {
+  const auto name = std::make_shared<std::string>();
+  CLI::App& importing = program.add(
+      "import", "Copy a SQLite file in, for programs that use the SQLite extension",
+      "  wharf import app.db old.sqlite3", [&program, name] { return import_file(program, *name); });
+  importing.add_option("FILE", *name, "The SQLite file, which may be in use")
+      ->required()
+      ->check(path_check());
+  CLI::App& exporting = program.add("export", "Write the SQL database as a plain SQLite file",
+                                    "  wharf export app.db copy.sqlite3",
+                                    [&program, name] { return export_file(program, *name); });
+  exporting.add_option("FILE", *name, "The new SQLite file")->required()->check(path_check());
+}
+
+}  // namespace wharf::cli
