@@ -36,10 +36,12 @@ struct Options {
   // Errc::interrupted, or Errc::outcome_unknown once a commit is ordered.
   std::function<bool()> interrupted;
 
-  // Fixed by the first opener until the last has closed, but any opener sets the second if not the default.
+  // Fixed by the first opener until the last has closed.
   // Commits slow down, then wait, to stay below it. Each paused writer may add a segment.
   uint64_t log_bytes_max = uint64_t{512} << 20;
-  uint64_t retained_bytes_max = uint64_t{16} << 30;  // of the main file, for old versions that snapshots see
+  // This handle's snapshots may expire once old versions take this much of the main file. A read-only handle that keeps
+  // the default has the largest limit of the handles that are open.
+  uint64_t retained_bytes_max = uint64_t{16} << 30;
 
   Geometry geometry;
 

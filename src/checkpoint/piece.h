@@ -67,6 +67,7 @@ class Piece final : public RootWriter {
 
   // Those that need versions from before the root's target. Raise the shared target to that first.
   Snapshots open_snapshots();
+  uint64_t retention_cap() const { return retention_cap_; }  // of those that this last returned
 
   void sync();
   // The first write to a block changes the file's extents, which must not stay unsynced (checkpoint/room.h).
@@ -91,6 +92,7 @@ class Piece final : public RootWriter {
   PieceTools& tools_;
   const Region& region_;
   uint32_t first_new_block_;
+  uint64_t retention_cap_ = 0;
   bool has_unsynced_growth_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "wharf/options.h"
 
 namespace wharf {
 namespace {
@@ -35,9 +36,24 @@ LogPosition last_to_expire(const Log& log, const Root& root, std::span<const Log
 
 }  // namespace
 
+uint64_t retention_cap(const Region& region, std::span<const OpenSnapshot> snapshots) {
+  uint64_t cap = 0;
+  bool follows_others = false;
+  for (const OpenSnapshot& snapshot : snapshots) {
+    const uint64_t own = region->slots[snapshot.slot].retained_bytes_max.get();
+    cap = std::max(cap, own);
+    follows_others |= own == 0;
+  }
+  for (uint32_t index = 0; follows_others && index < region.slot_count(); ++index) {
+    const Slot& slot = region->slots[index];
+    if (const uint64_t limit = slot.retained_bytes_max.get(); limit > cap && region.alive(slot.owner.load()))
+      cap = limit;
+  }
+  return cap != 0 ? cap : Options().retained_bytes_max;
+}
+
 bool expire_snapshots(const Log& log, Root& root, uint64_t& purge_mark, const Snapshots& snapshots,
-                      uint64_t kept_bytes, uint64_t piece_bytes) {
-  const uint64_t cap = log.region().retained_bytes_max();
+                      uint64_t kept_bytes, uint64_t piece_bytes, uint64_t cap) {
   if (root.purging == 0) purge_mark = std::min(purge_mark, kept_bytes);
   if (snapshots.positions().empty() || kept_bytes <= cap - cap / margin_share) return false;
 

@@ -9,7 +9,7 @@ inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
 inline constexpr uint32_t shared_layout_version = 7;
 
 // The start of the memory. The first opener writes it last of all, and nobody changes it but
-// Region::set_retained_bytes_max, and a later first opener, who clears `session` (attach/handover.h).
+// a later first opener, who clears `session` (attach/handover.h).
 struct SessionHeader {
   uint64_t magic;
   uint32_t layout_version;
@@ -26,7 +26,6 @@ struct SessionHeader {
   uint32_t index_buckets;
   uint32_t segments_cap;
   uint64_t checkpoint_bytes;
-  uint64_t retained_bytes_max;
   LogPosition unbroken_from;  // no commit that was ordered from here on has been lost
 };
 
@@ -50,6 +49,8 @@ struct alignas(128) Slot {
   Atomic<uint32_t> lifeline_namespace;
 
   Atomic<uint64_t> staging;  // this slot's staging buffer, which outlives owners: offset | log2(size)
+
+  Counter retained_bytes_max;  // its owner's limit on old versions, or 0 if it has none of its own
 
   // For reports.
   Counter snapshot_since;
