@@ -38,7 +38,8 @@ struct Options {
 
   // Fixed by the first opener until the last has closed.
   // Commits slow down, then wait, to stay below it. Each paused writer may add a segment.
-  uint64_t log_bytes_max = uint64_t{512} << 20;
+  // It limits the log's file, which holds two copies of each segment.
+  uint64_t log_bytes_max = uint64_t{1} << 30;
   // This handle's snapshots may expire once old versions take this much of the main file. A read-only handle that keeps
   // the default has the largest limit of the handles that are open.
   uint64_t retained_bytes_max = uint64_t{16} << 30;

@@ -17,7 +17,7 @@ constexpr int sliding_rounds = 4;  // the first. What slides may go up past the 
 constexpr uint32_t slack_share = 32;  // of the blocks in use: so many may stay free below the end
 constexpr uint32_t slack_images = 2;
 constexpr uint32_t sheets_per_piece_min = 512;
-constexpr uint32_t segment_bytes_per_root = 1024;  // far more than its record takes
+constexpr uint32_t segment_bytes_per_root = cache_page_bytes;  // with the padding of its flush
 
 uint32_t groups_of(Piece& piece) {
   return piece.grid().group_of(piece.root().page_limit - 1) + 1;
@@ -269,7 +269,7 @@ void Packer::move_rounds(std::optional<uint32_t> goal) {
 void Packer::shed(std::vector<uint32_t> groups) {
   const SessionHeader& header = region_.header();
   uint32_t wanted =
-      grid().blocks_for(Region::fixed_bytes(header) + uint64_t{side_segments} * header.segment_bytes);
+      grid().blocks_for(Region::fixed_bytes(header) + side_segments * segment_stride(header.segment_bytes));
   uint32_t goal = 0;
   with_piece([&](Piece& piece) {
     const uint64_t kept = blocks_to_keep(region_, piece.root());

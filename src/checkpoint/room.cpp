@@ -229,7 +229,7 @@ bool should_empty(const Log& log) {
 }
 
 void require_side_room(const Log& log) {
-  if (log.file().disk_room() >= uint64_t{side_segments} * log.region().header().segment_bytes) return;
+  if (log.file().disk_room() >= side_segments * log.segments().stride()) return;
   if (log.segments().can_open_for_commits()) log.region().allocate_staging(0);
 }
 

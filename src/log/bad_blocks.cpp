@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/buffer.h"
 #include "base/fail.h"
 
 namespace wharf {
@@ -27,6 +28,16 @@ BadBlocks read_by_blocks(const platform::File& file, uint64_t offset, MutableByt
 
 BadBlocks read_around_bad_blocks(const platform::File& file, uint64_t offset, MutableBytes into) {
   return try_read(file, offset, into) ? BadBlocks() : read_by_blocks(file, offset, into);
+}
+
+void write_over_bad_blocks(const platform::File& file, uint64_t offset, ByteSpan bytes) {
+  if (!caught([&] { file.write(offset, bytes); }, Errc::io)) return;
+  const uint64_t begin = offset / cache_page_bytes * cache_page_bytes;
+  Buffer buffer;
+  const MutableBytes blocks = buffer.extend(round_up(offset + bytes.size(), cache_page_bytes) - begin);
+  read_around_bad_blocks(file, begin, blocks);
+  std::memcpy(&blocks[offset - begin], bytes.data(), bytes.size());
+  file.write(begin, blocks);
 }
 
 size_t read_what_was_stored(const platform::File& file, uint64_t offset, MutableBytes into) {

@@ -21,6 +21,10 @@ BadBlocks read_by_blocks(const platform::File& file, uint64_t offset, MutableByt
 // The first, and if that fails the second.
 BadBlocks read_around_bad_blocks(const platform::File& file, uint64_t offset, MutableBytes into);
 
+// File::write. To write part of a block the system must first read it, so if that fails this writes the whole block, with
+// zeros for what cannot be read. That mends it.
+void write_over_bad_blocks(const platform::File& file, uint64_t offset, ByteSpan bytes);
+
 // File::read, but a block that is known to hide nothing is zeros, and no error.
 size_t read_what_was_stored(const platform::File& file, uint64_t offset, MutableBytes into);
 

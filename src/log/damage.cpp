@@ -11,7 +11,7 @@ bool is_cut_short(const Log& log, LogPosition end) {
   const SessionHeader& session = region.header();
   const uint64_t size = log.file().status().size;
   bool is_cut = false;
-  for (uint64_t segment = size / session.segment_bytes,
+  for (uint64_t segment = size / segment_stride(session.segment_bytes),
                 count = std::min(region->segments.count.load(), segments_max);
        segment < count; ++segment) {
     const Generation generation = region->segments.blocks[segment].tag.load();
@@ -24,9 +24,16 @@ bool is_cut_short(const Log& log, LogPosition end) {
   return is_cut;
 }
 
-bool has_lost_header(const Log& log, Generation generation) {
-  return log.segments().find(generation) && !log.header_of(generation) &&
-         generation >= log.reset().reusable_below();
+// A cut that reaches a record's first copy takes the whole twin with it, and no later write puts the twin's header back.
+bool has_lost_twin(const Log& log, Generation generation) {
+  const std::optional<uint32_t> segment = log.segments().find(generation);
+  if (!segment) return false;
+  const SessionHeader& session = log.region().header();
+  const std::optional<SegmentHeader> header =
+      read_segment_header(log.file(), *segment, session.segment_bytes, 1);
+  const bool is_there = header && header->record.position == start_of(generation) &&
+                        header->opening.database_id == session.database_id;
+  return !is_there && generation >= log.reset().reusable_below();
 }
 
 }  // namespace
@@ -36,8 +43,8 @@ void notice_lost_segments(const Log& log, LogPosition end) {
   bool is_whole = false;
   succeeds([&] {
     const Generation before = generation_of(log.region()->flush.durable.load());
-    is_whole = !is_cut_short(log, end) && log.header_of(generation_of(end)) &&
-               (before >= generation_of(end) || !has_lost_header(log, before));
+    is_whole = !is_cut_short(log, end) && !has_lost_twin(log, generation_of(end)) &&
+               (before >= generation_of(end) || !has_lost_twin(log, before));
   });
   if (!is_whole) log.reset().note_damage(end);
 }
@@ -45,10 +52,11 @@ void notice_lost_segments(const Log& log, LogPosition end) {
 // The horizon must get into a later generation, and a segment header must then name it.
 void step_past_damage(const Log& log, Appender& appender, const Deadline& deadline) {
   const Reset reset = log.reset();
-  if (!reset.has_damage()) return;
+  const auto is_past = [&] { return !reset.has_damage() && !reset.has_flaw(); };
+  if (is_past()) return;
   reached("log.steps_past_damage");
   reset.force_reuse(appender, deadline);
-  if (!reset.has_damage()) return;
+  if (is_past()) return;
   appender.leave_generation(generation_of(reset.horizon_position()), Room::for_commits, deadline);
   log.region()->checkpoint.sweep.awaited.raise(log.region()->log.head.key());
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "log/log.h"
@@ -14,22 +15,26 @@ namespace wharf {
 struct Replay {
   struct Record {
     LogPosition end;
-    uint64_t file_offset;
+    uint64_t file_offset;  // of an intact copy
     std::vector<char> bytes;
   };
 
   LogPosition horizon{};  // the highest that a segment header or a reset record names
   LogPosition end{};
+  LogPosition proven{};                 // to have been durable, by later records
   RecordTime time = 0;                  // of the last record
   bool ends_with_file = false;          // see LogScanner
   std::vector<SegmentHeader> followed;  // from the horizon's segment to the end's
   std::deque<Record> tail;              // the records that no later one proves durable
+  std::vector<Record> with_one_copy;    // those whose other copy is torn, damaged or unreadable
+  std::set<Generation> flawed;          // where that is not explained by a flush that had not finished
+  std::vector<uint64_t> unread;         // where in the file one copy of a later record may lie in a bad block
 };
 
 // Fills the index, and installs the roots that the log names. Damage to the log is Errc::corrupt, and a bad
 // block that may hide commits is Errc::io.
 Replay replay_log(const Log& log, const LogSurvey& survey);
-// Sets the shared positions. It syncs the tail, and if the log is `writable` first writes that again. If a disk that
+// Sets the shared positions. It mends the log if that is `writable`, and syncs it (log/mending.h). If a disk that
 // has turned read-only will not say whether it has the tail, the inherited position stops before that.
 void adopt_log(const Log& log, const LogSurvey& survey, const Replay& replay, bool writable);
 

@@ -34,6 +34,11 @@ bool Reset::force_reuse(Appender& appender, const Deadline& deadline) const {
   return true;
 }
 
+bool Reset::note_flaw(LogPosition position) const {
+  region_->checkpoint.sweep.awaited.raise(position);
+  return state_.flawed.raise(generation_of(position));
+}
+
 void Reset::recover(LogPosition horizon, LogPosition end) const {
   state_.horizon.store(horizon);
   state_.target.store(end);

@@ -46,10 +46,11 @@ class Reset {
 
   // See log/damage.h. The damage is at or before `position`, and counts while a recovery might come to it.
   void note_damage(LogPosition position) const { state_.damaged.raise(generation_of(position)); }
-  bool has_damage() const {
-    const Generation damaged = state_.damaged.load();
-    return damaged != 0 && damaged >= reusable_below();
-  }
+  bool has_damage() const { return is_needed(state_.damaged.load()); }
+  // The same for a *flaw*, which is damage to one copy. It asks for a checkpoint, and holds up nobody. False if one had
+  // been noted there or later.
+  bool note_flaw(LogPosition position) const;
+  bool has_flaw() const { return is_needed(state_.flawed.load()); }
 
   // Whether the commits up to `position` may be lost with the log, durable or not.
   bool is_behind_damage(LogPosition position) const { return has_damage() && position > horizon_position(); }
@@ -61,6 +62,8 @@ class Reset {
   void check_order() const;
 
  private:
+  bool is_needed(Generation generation) const { return generation != 0 && generation >= reusable_below(); }
+
   const Region& region_;
   ResetState& state_;
 };

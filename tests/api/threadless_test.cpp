@@ -19,11 +19,11 @@ TEST_F(Threadless, ADeferredCommitBecomesDurable) {
 // Otherwise each commit near the cap would be delayed for a checkpoint that nobody was running.
 TEST_F(Threadless, TheLogIsCheckpointedBeforeItIsFull) {
   Options options = tiny_options();
-  options.log_bytes_max = 64 << 20;
+  options.log_bytes_max = 128 << 20;
   without_threads(options, [&](Database& database, Table table) {
     for (uint64_t row = 0; database.stats().checkpointed_pages == 0; ++row) {
       database.update([&](Transaction& txn) { txn.put(table, key_of(row % 8), patterned(200, row)); });
-      ASSERT_LT(database.stats().backlog_bytes, options.log_bytes_max / 4);
+      ASSERT_LT(database.stats().backlog_bytes, options.log_bytes_max / 8);
     }
   });
 }

@@ -85,7 +85,7 @@ TEST_F(Compact, ShrinksTheFileAndKeepsEveryRow) {
 
 // No sweep falls due, so a background thread seldom makes the file longer meanwhile.
 TEST_F(Compact, ReportsTheExactLengths) {
-  options_.log_bytes_max = 256 << 20;
+  options_.log_bytes_max = 512 << 20;
   options_.geometry.checkpoint_bytes = 64 << 20;
   reopen();
   const auto disturbed = std::make_shared<std::atomic<bool>>();

@@ -708,7 +708,7 @@ TEST_F(UnreadableMap, NoTwoEqualBlocksThatSpareATableStopItsCommits) {
   std::map<std::string, std::vector<uint32_t>> places;
   for (uint32_t block = 1; block < file.size() / 4096; ++block)
     places[file.substr(size_t{block} * 4096, 4096)].push_back(block);
-  options_.log_bytes_max = 4 << 20;
+  options_.log_bytes_max = 8 << 20;
   int tried = 0;
   for (const auto& [bytes, blocks] : places) {
     if (blocks.size() != 2) continue;

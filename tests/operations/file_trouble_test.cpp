@@ -101,7 +101,7 @@ TEST_F(Files, AHardLinkWorksOnlyWhileTheOtherNameHasNothingInItsLog) {
 }
 
 TEST_F(Files, RenamedWhileInUseItKeepsEveryCommitAndNoSecondHistoryStarts) {
-  options_.log_bytes_max = 512 << 10;
+  options_.log_bytes_max = 1 << 20;
   {
     const Database database = open(path_);
     add(database, 1);

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "files/file_header.h"
+#include "log/twin.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -56,9 +57,7 @@ TEST_F(Idle, DamageToTheLastCommitIsReportedWithoutTheSharedFile) {
   fs::remove(note_file_);
   const size_t last = read_file(log_).rfind("last payment");
   overwrite(log_, last, "L");
-  // Its trailer too, which leaves only the note to tell.
-  overwrite(log_, round_up(last, Geometry().segment_bytes) - sizeof(Trailer),
-            std::string(sizeof(Trailer), 0));
+  overwrite(log_, other_copy(last, Geometry().segment_bytes), "L");  // which leaves only the note to tell
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "its log"));
 }
 

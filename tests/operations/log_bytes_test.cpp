@@ -43,8 +43,9 @@ class LogBytes : public testing::Test {
     const File log = File::open(log_path_, Access::read).value();
     const LogSurvey survey(log, options_.geometry.segment_bytes, std::nullopt, header().floor());
     std::vector<Record> found;
-    LogScanner(log, survey).follow([&](const RecordHeader& record, ByteSpan /*bytes*/, uint64_t offset) {
-      found.push_back({record, offset, survey.headers.at(generation_of(record.position)).opening.salt});
+    LogScanner(log, survey).follow([&](const StoredRecord& record) {
+      found.push_back({record.header, record.file_offset,
+                       survey.headers.at(generation_of(record.header.position)).opening.salt});
     });
     return found;
   }
@@ -60,6 +61,7 @@ class LogBytes : public testing::Test {
     std::string bytes = pack(header) + body;
     seal(bytes, record.salt);
     overwrite(log_path_, record.file_offset, bytes);
+    overwrite(log_path_, other_copy(record.file_offset, options_.geometry.segment_bytes), bytes);
   }
 
   // Refusing must change neither file. Both are then put back as they were before `spoil`.
@@ -79,8 +81,8 @@ class LogBytes : public testing::Test {
   Options options_ = tiny_options();
 };
 
-TEST_F(LogBytes, PaddingClosesASectorWhateverGapIsLeftAndEveryReaderAcceptsIt) {
-  options_.log_bytes_max = 64 << 20;
+TEST_F(LogBytes, PaddingClosesABlockWhateverGapIsLeftAndEveryReaderAcceptsIt) {
+  options_.log_bytes_max = 128 << 20;
   const uint32_t segment_bytes = options_.geometry.segment_bytes;
   crash_after(path_, options_, [&](Database& database) {
     put_rows(database, "t", {{"before", "value"}});
@@ -90,30 +92,30 @@ TEST_F(LogBytes, PaddingClosesASectorWhateverGapIsLeftAndEveryReaderAcceptsIt) {
     Appender appender(pager.log(), slot);
     const auto head_offset = [&] { return offset_of(appender.settled_head().end()); };
 
-    const auto pad_from = [&](uint32_t offset, uint32_t sector_bytes) {
+    const uint32_t block = log_block_bytes(segment_bytes);
+
+    const auto pad_from = [&](uint32_t offset) {
       if (head_offset() + sizeof(RecordHeader) > offset)
         appender.leave_generation(generation_of(appender.settled_head().end()), Room::reserve,
                                   pager.deadline());
       const auto zeros = [&](Buffer& record, LogPosition position, StagedAt /*staged*/) {
         std::ranges::fill(record.extend(offset - offset_of(position) - record.size()), '\0');
       };
-      appender.await_durable(appender.append(RecordKind::padding, zeros, pager.deadline()), pager.deadline());
-      ASSERT_EQ(head_offset(), offset);
+      const LogPosition last = appender.append(RecordKind::padding, zeros, pager.deadline());
+      ASSERT_EQ(offset_of(last), offset);
+      appender.await_durable(last, pager.deadline());
 
-      Head head = appender.settled_head();
-      ASSERT_EQ(appender.try_pad(head, sector_bytes), Retry::none);
-      const uint32_t end = offset_of(head.end());
-      EXPECT_LT(end - offset, sector_bytes + sizeof(RecordHeader));
-      EXPECT_TRUE(end % sector_bytes == 0 || end + sizeof(RecordHeader) >= segment_bytes) << offset;
-      ASSERT_EQ(appender.try_pad(head, sector_bytes), Retry::none);
-      EXPECT_EQ(head_offset(), end);
+      const uint32_t end = offset_of(pager.durable());
+      EXPECT_LT(end - offset, block + sizeof(RecordHeader));
+      EXPECT_TRUE(end % block == 0 || end + sizeof(RecordHeader) >= segment_bytes) << offset;
+      Buffer scratch;
+      EXPECT_EQ(offset_of(pager.log().padded_head(scratch).end()), end);
     };
-    for (const uint32_t sector_bytes : {512, 4096}) {
-      for (const uint32_t gap : {0U, 8U, 40U, 48U, 56U, 64U, sector_bytes - 8}) {
-        pad_from(2 * sector_bytes - gap, sector_bytes);
-        pad_from(segment_bytes - sector_bytes - gap, sector_bytes);
-        if (gap != 0) pad_from(segment_bytes - gap, sector_bytes);
-      }
+    for (const uint32_t gap : {0U, 8U, 40U, 48U, 56U, 64U, block - 8}) {
+      pad_from(3 * block - gap);
+      pad_from(segment_bytes - 3 * block - gap);
+      pad_from(segment_bytes - block - gap);
+      if (gap != 0 && gap < block / 2) pad_from(segment_bytes - gap);
     }
     appender.await_durable(appender.settled_head().end(), pager.deadline());
     EXPECT_FALSE(wait_for_commit(database, before, {}));
@@ -179,7 +181,7 @@ TEST_F(LogBytes, TheLogMayEndInsideASegmentButOnlyBeyondItsLastRecord) {
 
 TEST_F(LogBytes, RecordsOfUnknownKindsLengthsOrFeaturesAreRefused) {
   commit_and_crash("a", 2);
-  const Record opening = records().front(), commit = records().back();
+  const Record opening = records().front(), commit = records().end()[-2];  // padding follows it
   const auto expect_malformed = [&](const Record& record, RecordKind kind, size_t body_bytes) {
     SCOPED_TRACE(testing::Message() << "kind " << static_cast<int>(kind) << ", " << body_bytes << " bytes");
     const auto change = [&](RecordHeader& header, std::string& body) {

@@ -1,4 +1,4 @@
-// A log that has wrong bytes or bad sectors, or has been emptied.
+// A log that has wrong bytes or bad sectors, or has been emptied. log_twin_test.cpp has damage to only one copy.
 #include <unistd.h>
 
 #include "files/file_header.h"
@@ -13,15 +13,20 @@ using testing::HasSubstr;
 
 class LogDamage : public testing::Test {
  protected:
-  static constexpr uint32_t segment_bytes = 1 << 20;
+  // So large that these few commits start no filling of segments, after which the log would move to a new one.
+  static constexpr uint32_t segment_bytes = Geometry().segment_bytes;
   static constexpr const char* marker = "<the bytes that go bad>";
-
-  // A few commits start neither a checkpoint nor the filling of segments.
-  LogDamage() { options_.geometry.segment_bytes = segment_bytes; }
 
   Database open() const { return Database::open(path_, options_); }
   uint64_t offset_of_text(const std::string& text) const { return read_file(log_path_).find(text); }
-  void spoil_marker() const { overwrite(log_path_, offset_of_text(marker), "#"); }
+  void overwrite_both(uint64_t offset, const std::string& bytes) const {
+    for (const uint64_t place : {offset, other_copy(offset, segment_bytes)})
+      overwrite(log_path_, place, bytes);
+  }
+  void spoil_marker() const { overwrite_both(offset_of_text(marker), "#"); }
+  std::array<BadSector, 2> bad_sectors(uint64_t offset) const {
+    return {BadSector(log_path_, offset), BadSector(log_path_, other_copy(offset, segment_bytes))};
+  }
 
   // Leaves the marker in an entry that nobody needs, since its page has been logged whole since.
   static void bury_marker(Database& database) {
@@ -42,9 +47,9 @@ class LogDamage : public testing::Test {
             no_position};
   }
   uint64_t newest_segment_offset() const {
-    return uint64_t{survey().headers.rbegin()->second.segment} * segment_bytes;
+    return segment_offset(survey().headers.rbegin()->second.segment, segment_bytes);
   }
-  uint64_t free_segment_offset() const { return uint64_t{survey().headerless.at(0)} * segment_bytes; }
+  uint64_t free_segment_offset() const { return segment_offset(survey().unpaired.at(0), segment_bytes); }
 
   TempDir dir_;
   std::string path_ = dir_.file();
@@ -54,22 +59,12 @@ class LogDamage : public testing::Test {
   Rows rows_ = numbered_rows(25, 400);
 };
 
-TEST_F(LogDamage, ToTheLastFlushIsRefusedAtOnceWithoutTheSharedFile) {
-  crash_after(path_, options_, [&](Database& database) {
-    put_rows(database, "t", rows_);
-    put_rows(database, "t", {{"key", marker}});
-  });
-  fs::remove(path_ + "-note");
-  spoil_marker();
-  EXPECT_THAT([&] { return open(); }, FailsWith(Errc::corrupt, "before commits that were durable"));
-}
-
-TEST_F(LogDamage, AFlushWithNoTrailerCountsAsTorn) {
+TEST_F(LogDamage, AFlushThatWasNeverSyncedCountsAsTorn) {
   crash_after(path_, options_, [&](Database& database) {
     put_rows(database, "t", rows_);
     const Table table = database.table("t");
     instrumented::on_step([](std::string_view step) {
-      if (step == "flush.before_trailer") _exit(0);
+      if (step == "flush.before_sync") _exit(0);
     });
     database.update([&](Transaction& change) { change.put(table, "key", marker); });
   });
@@ -77,14 +72,14 @@ TEST_F(LogDamage, AFlushWithNoTrailerCountsAsTorn) {
   EXPECT_TRUE(contents_of(path_) == (Contents{{"t", rows_}}));
 }
 
-TEST_F(LogDamage, ATrailerHidesNoCut) {
+TEST_F(LogDamage, ACutDuringAFlushIsNoticed) {
   Database database = open();
   const Table table = database.table("t");
   put_rows(database, "lost", rows_);
   const uint64_t cut = newest_segment_offset() + disk_sector_bytes;
   instrumented::on_step(
       [cut, path = log_path_, done = std::make_shared<std::atomic<bool>>()](std::string_view step) {
-        if (step == "flush.before_trailer" && !done->exchange(true)) fs::resize_file(path, cut);
+        if (step == "flush.before_sync" && !done->exchange(true)) fs::resize_file(path, cut);
       });
   const std::optional<Error> error =
       caught([&] { database.update([&](Transaction& change) { change.put(table, "later", "value"); }); },
@@ -151,7 +146,7 @@ TEST_F(LogDamage, CommitsAreRefusedWhileNoCheckpointCanGetPastIt) {
   salvage(path_, target_);
   EXPECT_TRUE(contents_of(target_)["other"] == rows_);
 
-  overwrite(log_path_, offset_of_text(marker + 1) - 1, "<");
+  overwrite_both(offset_of_text(marker + 1) - 1, "<");
   commit();
   expect_sound(database);
 }
@@ -258,20 +253,20 @@ INSTANTIATE_TEST_SUITE_P(EmptiedCutOrZeroed, LostLog,
 
 TEST_F(LogDamage, ABadSectorPastTheEndCostsARecoveryNothing) {
   commit_and_crash();
-  const BadSector bad(log_path_, newest_segment_offset() + segment_bytes / 2);
+  const auto bad = bad_sectors(newest_segment_offset() + segment_bytes / 2);
   EXPECT_TRUE(contents_of(path_)["t"] == rows_);
 }
 
 TEST_F(LogDamage, NorDoesOneAtTheStartOfAFreeSegment) {
   commit_and_crash();
-  const BadSector bad(log_path_, free_segment_offset());
+  const auto bad = bad_sectors(free_segment_offset());
   EXPECT_TRUE(contents_of(path_)["t"] == rows_);
 }
 
 TEST_F(LogDamage, NorDoesThatKeepNewcomersOut) {
   std::optional database = open();
   put_rows(*database, "t", rows_);
-  const BadSector bad(log_path_, free_segment_offset());
+  const auto bad = bad_sectors(free_segment_offset());
   EXPECT_TRUE(contents_of(path_)["t"] == rows_);
   database.reset();
   EXPECT_TRUE(contents_of(path_)["t"] == rows_);
@@ -281,7 +276,7 @@ TEST_F(LogDamage, ABadSectorThatHidesTheLastCommitsIsNotTakenForATornTail) {
   commit_and_crash();
   fs::remove(path_ + "-note");
   {
-    const BadSector bad(log_path_, offset_of_text(rows_.rbegin()->second.substr(380)));
+    const auto bad = bad_sectors(offset_of_text(rows_.rbegin()->second.substr(380)));
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits"));
   }
   EXPECT_TRUE(contents_of(path_)["t"] == rows_);
@@ -293,7 +288,7 @@ TEST_F(LogDamage, NorIsOneThatHidesTheNewestSegmentsHeader) {
   commit_and_crash();
   write_file(path_, main);  // which has no note of that segment
   fs::remove(path_ + "-note");
-  const BadSector bad(log_path_, newest_segment_offset());
+  const auto bad = bad_sectors(newest_segment_offset());
   EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits"));
 }
 
@@ -301,7 +296,7 @@ TEST_F(LogDamage, NorIsOneThatHidesAllOfASegmentThatTheMainFileNames) {
   const auto expect_the_disk_blamed = [&](const std::string& value) {
     ASSERT_LT(offset_of_text(value) - newest_segment_offset(), BadSector::bytes);
     fs::remove(path_ + "-note");
-    const BadSector bad(log_path_, newest_segment_offset());
+    const auto bad = bad_sectors(newest_segment_offset());
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits")) << value;
   };
   crash_after(path_, options_, [](Database& database) {
@@ -321,7 +316,7 @@ TEST_F(LogDamage, NorIsOneThatHidesAllOfASegmentThatTheMainFileNames) {
 
 TEST_F(LogDamage, SalvageKeepsTheCommitsBeforeABadSector) {
   commit_and_crash();
-  const BadSector bad(log_path_, offset_of_text(rows_.rbegin()->second.substr(380)));
+  const auto bad = bad_sectors(offset_of_text(rows_.rbegin()->second.substr(380)));
   EXPECT_THAT(salvage(path_, target_).losses.at(0).cause, HasSubstr("log is damaged"));
   EXPECT_GE(contents_of(target_)["t"].size(), rows_.size() - BadSector::bytes / 400 - 1);
 }
@@ -329,19 +324,8 @@ TEST_F(LogDamage, SalvageKeepsTheCommitsBeforeABadSector) {
 TEST_F(LogDamage, CommitsGetPastABadSectorAheadOfTheLog) {
   Database database = open();
   put_rows(database, "t", {{"key", marker}});
-  const Table table = database.table("t");
-  const BadSector bad(log_path_, offset_of_text(marker) + BadSector::bytes);
-  int failures = 0;
-  for (const auto& [key, value] : rows_) {
-    try {
-      Transaction transaction = database.begin();
-      transaction.put(table, key, value);
-      transaction.commit();
-    } catch (const Error&) {
-      ++failures;
-    }
-  }
-  EXPECT_EQ(failures, 1);
+  const auto bad = bad_sectors(offset_of_text(marker) + BadSector::bytes);
+  for (const auto& row : rows_) put_rows(database, "t", {row});
   EXPECT_EQ(contents_of(database.snapshot())["t"].size(), rows_.size() + 1);
 }
 

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "api/state.h"
+#include "log/twin.h"
 #include "operations/fixture.h"
 #include "pager/pager.h"
 
@@ -127,7 +128,7 @@ TEST_F(Checkpoints, TransactionsThatAreOpenTogetherAndCommitInTurnShareTheirStag
 // A filler holds its segment between its steps.
 TEST_F(Checkpoints, AndManyFillersKeepTheLogWithinItsCap) {
   options_.geometry.segment_bytes = 1 << 20;
-  options_.log_bytes_max = 8 << 20;
+  options_.log_bytes_max = 16 << 20;
   const Database database = open();
   const Pager pager(path_, options_);
   std::deque<OwnSlot> slots;
@@ -137,14 +138,15 @@ TEST_F(Checkpoints, AndManyFillersKeepTheLogWithinItsCap) {
     for (int step = 0; step < 2; ++step) fillers.back().step();
   }
   for (uint64_t turn = 0; turn < 100; ++turn) put_rows(database, "t", {{"k", patterned(100'000, turn)}});
-  EXPECT_LE(fs::file_size(path_ + "-commits"), options_.log_bytes_max + 2 * options_.geometry.segment_bytes);
+  EXPECT_LE(fs::file_size(path_ + "-commits"),
+            options_.log_bytes_max + 2 * segment_stride(options_.geometry.segment_bytes));
 }
 
 // The parameter is whether each try has a handle of its own.
 class WritersThatNeverWait : public Checkpoints, public testing::WithParamInterface<bool> {};
 
 TEST_P(WritersThatNeverWait, GetRoomOnceTheLogHasBeenFull) {
-  options_.log_bytes_max = 8 * options_.geometry.segment_bytes;
+  options_.log_bytes_max = 8 * segment_stride(options_.geometry.segment_bytes);
   options_.timeout = {};
   const Database lasting = open();
   put_rows(lasting, "t", {});
@@ -345,7 +347,7 @@ INSTANTIATE_TEST_SUITE_P(Calls, SmallDiskAndALateCompaction,
                          testing::Values("compact.before_punch", "compact.before_truncate"));
 
 TEST_F(SmallDisk, ThatIsFullIsCompactedThoughAFreeBlockIsAHole) {
-  options_.log_bytes_max = 6 * options_.geometry.segment_bytes;
+  options_.log_bytes_max = 6 * segment_stride(options_.geometry.segment_bytes);
   on_disk("size=12m", [&] {
     Database database = open();
     overwrite(database, 0);
@@ -361,7 +363,8 @@ TEST_F(SmallDisk, ThatIsFullIsCompactedThoughAFreeBlockIsAHole) {
 }
 
 TEST_F(SmallDisk, ThatIsFullKeepsAReadersSnapshotBesideACompaction) {
-  options_.log_bytes_max = 6 * options_.geometry.segment_bytes;  // which leaves it little to give back
+  options_.log_bytes_max =
+      6 * segment_stride(options_.geometry.segment_bytes);  // which leaves it little to give back
   on_disk("size=12m", [&] {
     Database database = open();
     put_rows(database, "above", numbered_rows(3000, 100));
@@ -633,7 +636,8 @@ TEST_F(SmallDisk, DoesNotHaveACompactionCallItsOutcomeUnknown) {
 
 // The stored ones are single pages, so the gap fits best.
 TEST_F(SmallDisk, ThatIsFullReusesTheFreePagesThatItStores) {
-  options_.log_bytes_max = 6 * options_.geometry.segment_bytes;  // which leaves it little to give back
+  options_.log_bytes_max =
+      6 * segment_stride(options_.geometry.segment_bytes);  // which leaves it little to give back
   on_disk("size=24m", [&] {
     Database database = open();
     for (uint64_t row = 0; row < 4000; ++row) put_rows(database, "old", {{key_of(row), patterned(900, row)}});
@@ -651,7 +655,7 @@ TEST_F(SmallDisk, ThatIsFullReusesTheFreePagesThatItStores) {
 }
 
 TEST_F(SmallDisk, ThatIsFullIsCompactedThoughAGapLiesAmongItsRows) {
-  options_.log_bytes_max = 6 * options_.geometry.segment_bytes;
+  options_.log_bytes_max = 6 * segment_stride(options_.geometry.segment_bytes);
   on_disk("size=24m", [&] {
     Database database = open();
     std::unique_ptr<Child> load = stopped_load();

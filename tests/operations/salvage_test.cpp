@@ -631,7 +631,7 @@ TEST_F(Salvage, TakesLoosePagesIfNoRootIsLeft) {
 
 TEST_F(Salvage, DoesNotTakeAnOlderRootsWordForWhatThereIs) {
   // Only each close checkpoints. One in between would leave changes in bundles, which are lost with the root.
-  const Options options{.log_bytes_max = 64 << 20, .geometry = {.checkpoint_bytes = 16 << 20}};
+  const Options options{.log_bytes_max = 128 << 20, .geometry = {.checkpoint_bytes = 16 << 20}};
   for (uint64_t session = 0; session < 3; ++session) {
     Database database = Database::open(path_, options);
     for (uint64_t first = 1000 * session; first < 1000 * (session + 1); first += 20) {

@@ -132,7 +132,7 @@ TEST_F(Watch, CanBeInterruptedAndRefusesAPositionFromTheFuture) {
 
 class TinyWatch : public Api {
  protected:
-  TinyWatch() : Api({.log_bytes_max = 32 << 20, .geometry = Geometry::tiny()}) {}
+  TinyWatch() : Api({.log_bytes_max = 64 << 20, .geometry = Geometry::tiny()}) {}
 };
 
 // Each side moves only when it sees the other's move, so one missed change would stop the game.

@@ -22,7 +22,7 @@ using Pages = std::map<PageId, std::string>;
 Options tiny_options() {
   Options options;
   options.geometry = Geometry::tiny();
-  options.log_bytes_max = 512 << 10;
+  options.log_bytes_max = 1 << 20;
   return options;
 }
 
@@ -93,13 +93,13 @@ class PagerTest : public testing::Test {
   // Leaves a log of several segments that no checkpoint has touched. Returns the options for it.
   Options crash_with_long_backlog() {
     Options options = tiny_options();
-    options.log_bytes_max = 2 << 20;
+    options.log_bytes_max = 4 << 20;
     EXPECT_TRUE(test::Child([&] {
                   instrumented::on_step([](std::string_view step) {
                     if (step == "checkpoint.before_write") test::sleep_forever();
                   });
                   Pager pager(path_, options);
-                  while (pager.stats().backlog_bytes < options.log_bytes_max / 8) commit_many(pager, 10);
+                  while (pager.stats().backlog_bytes < options.log_bytes_max / 16) commit_many(pager, 10);
                   _exit(0);
                 }).succeeds());
     return options;
@@ -257,19 +257,18 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
     return platform::File::open(path_ + "-commits", platform::Access::write).value();
   };
   const uint32_t segment_bytes = tiny_options().geometry.segment_bytes;
-  const uint64_t database_id = read_segment_header(open_log(), 0, segment_bytes).value().opening.database_id;
+  const uint64_t database_id =
+      read_segment_header(open_log(), 0, segment_bytes, 0).value().opening.database_id;
   const SegmentHeader last =
       LogSurvey(open_log(), segment_bytes, database_id, no_position).headers.rbegin()->second;
-  // So does the segment's trailer, even without the header. A flush that failed would have written none.
-  open_log().write(uint64_t{last.segment} * segment_bytes, bytes_of(RecordHeader{}));
-  EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::corrupt);
-  open_log().write(uint64_t{last.segment} * segment_bytes, bytes_of(last.record));
-  open_log().write(uint64_t{last.segment + 1} * segment_bytes - sizeof(Trailer), bytes_of(Trailer{}));
+  const auto erase_header = [&] {
+    for (uint32_t copy = 0; copy < log_copies; ++copy)
+      open_log().write(segment_offset(last.segment, segment_bytes, copy), bytes_of(RecordHeader{}));
+  };
 
   EXPECT_TRUE(test::Child([&] {
                 instrumented::on_step([&](std::string_view step) {
-                  if (step == "open.recovering")
-                    open_log().write(uint64_t{last.segment} * segment_bytes, bytes_of(RecordHeader{}));
+                  if (step == "open.recovering") erase_header();
                 });
                 const Pager pager(path_, tiny_options());
                 EXPECT_EQ(pager.durable(), last.record.previous_end);

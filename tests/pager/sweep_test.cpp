@@ -138,7 +138,7 @@ int close_with_no_time() {
     (*region)->checkpoint.sweep.fence.fetch_add(1);
     if (closing) ++lost_pieces;
   });
-  pager.emplace(dir.file(), Options{.timeout = {}, .log_bytes_max = 8 << 20, .geometry = Geometry::tiny()});
+  pager.emplace(dir.file(), Options{.timeout = {}, .log_bytes_max = 16 << 20, .geometry = Geometry::tiny()});
   region = &pager->log().region();
   const Deadline forever(Deadline::forever);
   for (PageId id = first_user_page; id < 200; ++id) {

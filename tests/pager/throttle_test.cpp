@@ -19,7 +19,7 @@ class Throttling : public testing::Test {
       if (step == "checkpoint.before_write") ended_.wait();
       if (step == "commit.throttled") ++delays_;
     });
-    pager_.emplace(dir_.file(), Options{.log_bytes_max = 8 << 20, .geometry = Geometry::tiny()});
+    pager_.emplace(dir_.file(), Options{.log_bytes_max = 16 << 20, .geometry = Geometry::tiny()});
     filler_.emplace(pager().lane());
     while (pace(current_load(pager().log())).delay == 0) commit(filler());
     delays_ = 0;

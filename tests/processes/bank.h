@@ -26,7 +26,7 @@ class Bank : public testing::Test {
  protected:
   static constexpr uint32_t tellers_max = 16;
   static constexpr uint32_t nobody = tellers_max;
-  static constexpr uint64_t log_bytes_max = 1 << 20;
+  static constexpr uint64_t log_bytes_max = 2 << 20;
 
   Bank();
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "log/twin.h"
 #include "processes/bank.h"
 
 namespace wharf::test {
@@ -21,8 +22,8 @@ class Role : public Bank, public testing::WithParamInterface<const char*> {
 
   // Enough resets to reuse every offset that the victim knows, and to pass the cap if the log were pinned.
   void outlive(Database& database, uint32_t victim) {
-    EXPECT_TRUE(log_resets(database, 2 * log_bytes_max / options_.geometry.segment_bytes));
-    const uint64_t announced_bytes = 2 * options_.geometry.segment_bytes;
+    EXPECT_TRUE(log_resets(database, 2 * log_bytes_max / segment_stride(options_.geometry.segment_bytes)));
+    const uint64_t announced_bytes = 2 * segment_stride(options_.geometry.segment_bytes);
     EXPECT_LE(std::filesystem::file_size(path_ + "-commits"), log_bytes_max + announced_bytes);
     for (uint32_t teller = 0; teller < teller_count; ++teller) {
       if (teller == victim) continue;

@@ -131,7 +131,7 @@ TEST_F(Store, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
 
 // The limit on a file's size stands in for a full disk. The log has all that it needs by then.
 TEST_F(Store, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
-  options_.log_bytes_max = 512 << 10;
+  options_.log_bytes_max = 1 << 20;
   reopen();
   load(numbered_rows(40'000, 100));
   db().checkpoint();

@@ -6,7 +6,7 @@
 
 #include "files/file_header.h"
 #include "formats/dump.h"
-#include "log/record.h"
+#include "log/twin.h"
 #include "ops/backup_format.h"
 #include "store/root_writer.h"
 #include "txn/large/cleanup.h"
@@ -90,7 +90,7 @@ void spoil_page(Mutator& mutator, MutableBytes page) {
 // Offsets in the file, and the salts that the records are sealed with.
 std::vector<std::pair<size_t, uint64_t>> find_records(const std::string& log) {
   std::vector<std::pair<size_t, uint64_t>> records;
-  for (size_t start = 0; start + segment_bytes <= log.size(); start += segment_bytes) {
+  for (size_t start = 0; start + segment_bytes <= log.size(); start += segment_stride(segment_bytes)) {
     const ByteSpan segment = ByteSpan(log).subspan(start, segment_bytes);
     const uint64_t salt = load<Opening>(&segment[sizeof(RecordHeader)]).salt;
     LogPosition at = load<RecordHeader>(segment.data()).position;
@@ -264,7 +264,15 @@ bool fuzz_log(const Samples& samples, Mutator& mutator, const std::string& folde
   const auto records = find_records(log);
   auto [offset, salt] = records.at(mutator.below(records.size()));
   if (mutator.one_in(5)) offset -= offset % segment_bytes;
-  spoil_record(mutator, MutableBytes(log).subspan(offset, load<RecordHeader>(&log[offset]).bytes), salt);
+  const MutableBytes record = MutableBytes(log).subspan(offset, load<RecordHeader>(&log[offset]).bytes);
+  spoil_record(mutator, record, salt);
+  // Mostly both copies are spoiled alike, and otherwise only the first or only the twin.
+  char* const twin = &log[other_copy(offset, segment_bytes)];
+  if (!mutator.one_in(4)) {
+    std::ranges::copy(record, twin);
+  } else if (mutator.one_in(2)) {
+    std::swap_ranges(record.begin(), record.end(), twin);
+  }
   if (mutator.one_in(8)) mutator.rewrite(log);
   write_file(folder + "/db", samples.crashed);
   write_file(folder + "/db-commits", log);

@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "focus.h"
+#include "log/twin.h"
 #include "scenario.h"
 
 namespace wharf::sim {
@@ -24,7 +25,7 @@ void choose_options(Plan& plan, Random& random) {
   geometry.index_buckets = random.pick({1, 4, 16, 256});
   geometry.checkpoint_bytes = geometry.segment_bytes / random.pick({1, 2, 4, 8}) * 8 / 3;
   geometry.cache_pages = random.pick({8, 8, 64});
-  plan.options.log_bytes_max = uint64_t{geometry.segment_bytes} * random.pick({8, 8, 16, 1024});
+  plan.options.log_bytes_max = segment_stride(geometry.segment_bytes) * random.pick({8, 8, 16, 1024});
   if (random.one_in(6)) plan.options.retained_bytes_max = random.scaled(4 << 10, 1 << 20);
   const Nanos timeout = random.one_in(12) ? random.pick({1, 20}) * millisecond : patient_timeout;
   plan.options.timeout = std::chrono::nanoseconds(timeout);

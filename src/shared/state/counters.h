@@ -9,6 +9,7 @@ namespace wharf {
 struct Counters {
   Counter flushes, flush_ns, log_resets, checkpointed_pages, damaged_reads;
   Counter commit_takeovers, flush_takeovers, checkpoint_takeovers;
+  Counter log_repairs, log_doubts;
   Atomic<uint64_t> longest_sync_ns;
 };
 

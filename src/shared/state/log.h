@@ -8,13 +8,14 @@ namespace wharf {
 // log/appender.h.
 struct alignas(128) LogState {
   // The end of the log, which names its generation. Anyone orders a record by the compare-and-swap that moves
-  // it. The value's low half is where the last record is staged; its high half is bumped to make every
-  // committer that read the head before fail.
+  // it. The value's low half is where the last record is staged; its high half counts records and fences,
+  // and so makes every committer that read the head before one fail. A flush's padding changes only the end.
   AtomicPair<LogPosition> head;
   // Every record before this is in the index. Only the last record can be missing from it, and whoever
   // builds on that record or flushes it installs it first.
   Atomic<LogPosition> indexed;
-  Counter records;  // ordered so far, roughly: each orderer adds its own, unless it dies first
+  Counter records;        // ordered so far, roughly: each orderer adds its own, unless it dies first
+  Counter padding_bytes;  // likewise, by the flusher that orders them
   // No ordered record has a later time. Whoever stages a record raises it first, so a death leaves it ahead.
   Atomic<uint64_t> time;
   Atomic<uint64_t> recovered_salt;  // of the last generation that recovery adopted, or 0
@@ -33,9 +34,10 @@ struct alignas(128) ResetState {
   Atomic<LogPosition> target;  // no page in the main file is newer, and no new snapshot starts below it
   Atomic<Generation> reusable_below;
   RootState root;
-  // The log may be damaged in this generation or an earlier one; see log/damage.h. Anyone raises it. Wharf 0.2.0
-  // neither raises nor heeds it.
+  // The log may be damaged in this generation or an earlier one: in both copies, or in at least one. Anyone raises
+  // them. See log/damage.h.
   Atomic<Generation> damaged;
+  Atomic<Generation> flawed;
 };
 
 }  // namespace wharf

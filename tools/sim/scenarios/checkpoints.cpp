@@ -1,4 +1,5 @@
 // Checkpoints, and the room that they need.
+#include "log/twin.h"
 #include "scenarios/cast.h"
 
 namespace wharf::sim {
@@ -24,7 +25,7 @@ void snapshots_on_full_disk(Plan& plan) {
   cast(plan, {6, 1, 400}, {{blind_write, 10}, {checkpoint, 2}, {hold_snapshot, 4}});
   plan.options.geometry.page_bytes = 4096;
   plan.options.geometry.segment_bytes = 32 * 4096;
-  plan.options.log_bytes_max = 1 << 20;
+  plan.options.log_bytes_max = 2 << 20;
   plan.value_bytes_max = 1800;
   plan.script.front().one_in = 4;
 }
@@ -35,7 +36,7 @@ void sleeper_on_full_disk(Plan& plan) {
   plan.processes = 4;
   plan.options.geometry.page_bytes = 2048;
   plan.options.geometry.segment_bytes = 64 * 2048;
-  plan.options.log_bytes_max = 1 << 20;
+  plan.options.log_bytes_max = 2 << 20;
   plan.value_bytes_max = 600;
   for (size_t cue = 10; cue < plan.script.size(); cue += 3)
     plan.script[cue] = {.step = "checkpoint.before_write", .fault = Fault::pause};
@@ -79,7 +80,7 @@ void late_growth(Plan& plan) {
 // generation from the reserve.
 void roots_in_full_log(Plan& plan) {
   cast(plan, {2, 1, 1200}, {{blind_write, 1}});
-  plan.options.log_bytes_max = 6 * uint64_t{plan.options.geometry.segment_bytes};
+  plan.options.log_bytes_max = 6 * segment_stride(plan.options.geometry.segment_bytes);
   plan.keys = 600;
   plan.value_bytes_max = 200;
   plan.operations_max = 1;

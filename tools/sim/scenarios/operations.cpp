@@ -61,7 +61,7 @@ void commit_across_compaction(Plan& plan) {
   cast(plan, {2, 1, 100}, {{begin_and_commit, 10}, {compact, 1}});
   plan.options.geometry.index_buckets = 1024;  // with few, every leaf looks changed
   plan.options.geometry.checkpoint_bytes = 1 << 20;
-  plan.options.log_bytes_max = 8 << 20;
+  plan.options.log_bytes_max = 16 << 20;
   plan.keys = 24;
   plan.value_bytes_max = 100;
   plan.huge_value_one_in = 8;

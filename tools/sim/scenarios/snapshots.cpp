@@ -10,7 +10,7 @@ using enum Action;
 void layered_versions(Plan& plan) {
   cast(plan, {3, 1, 150}, {{update, 8}, {hold_snapshot, 3}, {checkpoint, 4}, {read, 1}});
   plan.options.geometry.segment_bytes = 64 << 10;
-  plan.options.log_bytes_max = 512 << 10;
+  plan.options.log_bytes_max = 1 << 20;
   plan.keys = 120;
   plan.value_bytes_max = 60;
   plan.operations_max = 6;

@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "check/shared_state.h"
+#include "log/twin.h"
 #include "world.h"
 
 namespace wharf {
@@ -33,7 +34,7 @@ void check_log_cap(World& world) {
   const sim::StoredFile* const memory = world.memory_of(world.scheduler.process());
   if (memory == nullptr || world.scheduler.process().may_read_alone) return;  // it may be outside the session
   const uint64_t backlog = sim::backlog_bytes(*memory);
-  const uint64_t cap = world.plan.options.log_bytes_max;
+  const uint64_t cap = world.plan.options.log_bytes_max / log_copies;
   if (backlog > cap) world.violate("the log holds ", backlog, " bytes, and its cap is ", cap);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "log/twin.h"
 #include "workload/operations.h"
 
 namespace wharf::sim {
@@ -123,7 +124,7 @@ void Client::dispatch(Action action) {
       if (const Position known = world_.history.durable(); database_.stats().durable < known) {
         world_.violate("stats has a durable position below ", position_text(known));
       }
-      if (database_.stats().backlog_bytes > world_.plan.options.log_bytes_max) {
+      if (database_.stats().backlog_bytes > world_.plan.options.log_bytes_max / log_copies) {
         world_.violate("stats has a backlog above the log's cap");
       }
       return;

@@ -237,7 +237,7 @@ class Client {
     call("stats", [&] {
       const wharf::Stats stats = database.stats();
       if (database.attachments().empty()) throw std::runtime_error("attachments() omits the caller");
-      recorder_.note("log", stats.backlog_bytes, settings_.options().log_bytes_max, stats.log_resets,
+      recorder_.note("log", 2 * stats.backlog_bytes, settings_.options().log_bytes_max, stats.log_resets,
                      stats.commit_takeovers + stats.flush_takeovers + stats.checkpoint_takeovers);
     });
   }

@@ -34,7 +34,7 @@ struct Settings {
     wharf::Options result;
     if (tiny()) {
       result.geometry = wharf::Geometry::tiny();
-      result.log_bytes_max = 4 << 20;
+      result.log_bytes_max = 8 << 20;
     }
     return result;
   }

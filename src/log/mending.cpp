@@ -1,0 +1,87 @@
+#include "log/mending.h"
+
+#include "base/hooks.h"
+#include "log/rewrite.h"
+
+namespace wharf {
+namespace {
+
+// What to write to one copy of the log under one sync.
+class CopyMender {
+ public:
+  CopyMender(const Log& log, uint32_t copy)
+      : file_(log.file()), segment_bytes_(log.region().header().segment_bytes), copy_(copy) {}
+
+  // An unread place gets zeros. If it read again later, it could show a commit that this session had done without.
+  CopyMender& with_faults(const Replay& replay) {
+    static constexpr std::array<char, sizeof(RecordHeader)> no_record{};
+    for (const Replay::Record& record : replay.with_one_copy) {
+      if (!is_ours(record.file_offset)) add(record.file_offset, record.bytes);
+    }
+    for (const uint64_t offset : replay.unread) {
+      if (is_ours(offset)) add(offset, no_record);
+    }
+    return *this;
+  }
+
+  // What was read may be only in the page cache, and marked clean there if a sync failed. Such bytes can be evicted at
+  // any time, so the tail is written even where it looks right.
+  CopyMender& with_tail(const Replay& replay) {
+    for (const Replay::Record& record : replay.tail) add(record.file_offset, record.bytes);
+    return *this;
+  }
+
+  std::optional<Error> store() const {
+    if (writes_.empty()) return std::nullopt;
+    reached("recovery.before_rewrite");
+    const auto write = [&] {
+      for (const auto& [offset, bytes] : writes_) write_over_bad_blocks(file_, offset, bytes);
+    };
+    return caught([&] { rewrite_and_sync(file_, write); }, Errc::io, Errc::no_space);
+  }
+
+ private:
+  bool is_ours(uint64_t offset) const { return offset / segment_bytes_ % log_copies == copy_; }
+  void add(uint64_t offset, ByteSpan bytes) {
+    writes_.emplace_back(is_ours(offset) ? offset : other_copy(offset, segment_bytes_), bytes);
+  }
+
+  const platform::File& file_;
+  uint32_t segment_bytes_;
+  uint32_t copy_;
+  std::vector<std::pair<uint64_t, ByteSpan>> writes_;
+};
+
+}  // namespace
+
+// The first copy is made whole before the twin is touched, and the twin is durable before the first is written again.
+bool mend_log(const Log& log, const Replay& replay) {
+  const std::optional<Error> first = CopyMender(log, 0).with_faults(replay).store();
+  const std::optional<Error> twin = CopyMender(log, 1).with_faults(replay).with_tail(replay).store();
+  const std::optional<Error> tail = CopyMender(log, 0).with_tail(replay).store();
+  if (twin && tail) throw Error(*tail);
+  return !first && !twin && !tail;
+}
+
+bool confirm_tail(const Log& log, const Replay& replay) {
+  if (replay.tail.empty()) return true;
+  reached("recovery.before_rewrite");
+  const platform::File& file = log.file();
+  const bool is_synced = file.try_sync();
+  // Without a write, our sync neither stores bytes whose write-back failed nor hears of that failure.
+  const auto on_disk = [&](const Replay::Record& record) {
+    return file.is_on_disk(record.file_offset, record.bytes) ||
+           file.is_on_disk(other_copy(record.file_offset, log.region().header().segment_bytes), record.bytes);
+  };
+  bool is_stored = false;
+  const std::optional<Error> error =
+      caught([&] { is_stored = std::ranges::all_of(replay.tail, on_disk); }, Errc::io);
+  if (error && is_synced) throw Error(*error);
+  if (!error && !is_stored) {
+    fail(Errc::io, file.path(), "ends with commits that the disk failed to store; open the database once ",
+         "with write access, which stores them");
+  }
+  return is_stored && is_synced;
+}
+
+}  // namespace wharf

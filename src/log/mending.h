@@ -1,0 +1,16 @@
+// What a recovery writes to the log, so that every record which it is about to serve is durable in both copies.
+#pragma once
+
+#include "log/recovery.h"
+
+namespace wharf {
+
+// Writes each bad copy from the good one, and both copies of the tail. It syncs one copy before it writes the other, so
+// that a power cut never finds both in flight. False if only one copy could be stored, and throws if the tail has none.
+[[nodiscard]] bool mend_log(const Log& log, const Replay& replay);
+
+// For a recovery that may not write: asks the disk whether it has the tail, and throws if it has not. False if nobody can
+// tell any more. Where ext4 has turned read-only, blocks that read rightly may be zeros once it is mended.
+[[nodiscard]] bool confirm_tail(const Log& log, const Replay& replay);
+
+}  // namespace wharf
