@@ -1,0 +1,66 @@
+// What the parts of a node are given to work with, and what they ask of their host.
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "protocol/engine.h"
+#include "protocol/messages.h"
+#include "protocol/record.h"
+
+namespace wharf::cluster {
+
+using Time = std::chrono::microseconds;  // a span, or a reading of the host's monotonic clock
+
+struct Settings {
+  Time heartbeat = std::chrono::milliseconds(50);
+  // A standby that has not heard its primary for this long wants an election. It doubles with each that fails.
+  Time silence = std::chrono::milliseconds(500);
+  // A link with no round trip for this long is closed. Imaging a machine and restoring it must take longer.
+  Time link_timeout = std::chrono::seconds(1);
+  // A voter that is away for this long stops being one, if the quorum stays as large without it.
+  Time absence = std::chrono::seconds(5);
+  Time etcd_poll = std::chrono::milliseconds(250);
+  size_t message_bytes = 1 << 20;  // of commits or of a copy; a single commit may be larger
+  size_t window_bytes = 8 << 20;   // of commits on their way to one standby
+
+  // The host calls Node::step at least this often.
+  Time tick() const { return heartbeat / 5; }
+};
+
+// One request to etcd: store `change`, if there is one and the revision is still this; then read the record.
+struct EtcdRequest {
+  std::optional<Record> change;
+  uint64_t revision = 0;
+};
+
+struct EtcdAnswer {
+  std::optional<StoredRecord> stored;  // without it, the change may be stored or not, even later
+  bool changed = false;
+  std::string failure;  // why there is no record
+};
+
+// The host sends the messages first, and then closes the links.
+struct Output {
+  std::vector<std::pair<Name, Message>> messages;
+  Names hang_ups;
+  std::optional<EtcdRequest> etcd;
+  std::vector<std::string> notes;  // for the operator
+};
+
+struct Context {
+  const Name& self;
+  const Settings& settings;
+  Engine& engine;
+  Output& output;
+  Time now;
+
+  void send(const Name& to, Message message) const { output.messages.emplace_back(to, std::move(message)); }
+  void note(std::string text) const { output.notes.push_back(std::move(text)); }
+  void refuse(const Name& peer, const std::string& cause) const {
+    note("refused '" + peer + "': " + cause);
+    send(peer, Refusal{cause});
+  }
+};
+
+}  // namespace wharf::cluster

@@ -1,0 +1,73 @@
+// What the protocol needs of the database on its own host. docs/standbys-internals.md has the whole contract.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "protocol/point.h"
+
+namespace wharf::cluster {
+
+enum class Holds {
+  no,
+  yes,
+  by_epoch,  // the history gives that number to that epoch, but its digest has left the kept log
+};
+
+// Always kept <= confirmed <= durable <= last. No call waits for a sync: the engine syncs by itself whatever
+// is appended, and `durable` then rises. Other processes may raise `kept` and `durable` at any time, and
+// `last` while writes are allowed. A crash keeps some prefix of the changes, in the order that they were made.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  virtual Point last() const = 0;
+  virtual uint64_t durable() const = 0;
+  // Snapshots, answers and checkpoints go no further. After a crash it may be lower than it was, never higher.
+  virtual Point confirmed() const = 0;
+  // The log has every commit after this one.
+  virtual Point kept() const = 0;
+  virtual Holds holds(const Point& point) const = 0;
+
+  // The commits after a number, synced or not: as many as fit, but at least one. None if there is none, or if
+  // the first is no longer kept.
+  virtual std::vector<Commit> read_commits(uint64_t after, size_t bytes_max) const = 0;
+  // The first follows `last`. Throws Refused, and appends nothing, if one is damaged or has the wrong digest.
+  virtual void append(std::span<const Commit> commits) = 0;
+  // Takes back the commits after a number, which is at least the confirmed one.
+  virtual void undo_to(uint64_t number) = 0;
+  // Raises `confirmed` to a number that is durable. A lower one changes nothing.
+  virtual void confirm(uint64_t number) = 0;
+
+  // Orders an epoch's first commit. The commits of workers then carry this epoch.
+  virtual Point begin_epoch(uint64_t epoch) = 0;
+  // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused.
+  virtual void allow_writes(bool allowed) = 0;
+
+  // The part at the cursor. If that copy is not to be had, the first part of one whose point is from `kept` to
+  // `confirmed`.
+  virtual CopyPart read_copy(const CopyCursor& at, size_t bytes_max) = 0;
+  // Where the copy that is being received goes on. All zeroes if there is none.
+  virtual CopyCursor copy_cursor() const = 0;
+  // Takes the part at that cursor, or a first part. Parts are set aside, and the last replaces the database and
+  // its log in one durable step. Throws Refused, and drops the parts, if the copy is damaged.
+  virtual void write_copy(const CopyPart& part) = 0;
+
+  // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.
+  virtual uint64_t read_ticket() const = 0;
+  // Lets the readers up to this ticket take their snapshots. A lower ticket than before changes nothing.
+  virtual void release_reads(uint64_t ticket) = 0;
+};
+
+enum class Outcome { pending, committed, never, unknown };
+
+// What a writer is told of the commit that it ordered.
+inline Outcome outcome_of(const Point& commit, const Engine& engine) {
+  const Point confirmed = engine.confirmed();
+  if (confirmed.number < commit.number) return confirmed.epoch > commit.epoch ? Outcome::never : Outcome::pending;
+  const Holds holds = engine.holds(commit);
+  if (holds == Holds::by_epoch) return Outcome::unknown;
+  return holds == Holds::yes ? Outcome::committed : Outcome::never;
+}
+
+}  // namespace wharf::cluster

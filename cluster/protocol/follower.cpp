@@ -1,0 +1,87 @@
+#include "protocol/follower.h"
+
+namespace wharf::cluster {
+namespace {
+
+void check_order(const Append& append) {
+  Point parent = append.after;
+  for (const auto& [point, bytes] : append.commits) {
+    if (point.number != parent.number + 1 || point.epoch < parent.epoch || point.epoch > append.epoch)
+      throw Refused("it sent " + to_string(point) + " after " + to_string(parent));
+    parent = point;
+  }
+}
+
+}  // namespace
+
+Follower::Follower(const Context& context, Name primary, const Append& first)
+    : primary_(std::move(primary)), epoch_(first.epoch), goal_(first.last), matched_(context.engine.confirmed()) {}
+
+void Follower::receive(const Context& context, const Append& append) {
+  check_order(append);
+  Engine& engine = context.engine;
+  round_ = std::max(round_, append.round);
+  primary_confirmed_ = std::max(primary_confirmed_, append.confirmed);
+  reads_.add(append.read_ticket, append.confirmed);
+
+  if (!advance_to(engine, append.after)) {
+    if (append.after.number == append.kept) copy_needed_to_ = std::max(copy_needed_to_, append.kept);
+    return;
+  }
+  std::span<const Commit> rest = append.commits;
+  while (!rest.empty() && advance_to(engine, rest.front().point)) rest = rest.subspan(1);
+  if (rest.empty()) return;
+  if (const Point last = engine.last(); last.number > matched_.number) {
+    context.note("rewinding from " + to_string(last) + " to " + to_string(matched_));
+    engine.undo_to(matched_.number);
+  }
+  engine.append(rest);
+  matched_ = rest.back().point;
+}
+
+void Follower::receive(const Context& context, const CopyPart& part) {
+  Engine& engine = context.engine;
+  // A copy of what is already here would cut off the commits that follow it.
+  if (advance_to(engine, part.at.point)) return;
+  const CopyCursor cursor = engine.copy_cursor();
+  if (part.at != cursor && (part.at.offset != 0 || part.at.point == cursor.point)) return;
+  engine.write_copy(part);
+  copy_request_due_ = context.now;
+  if (!part.is_last) return;
+  matched_ = part.at.point;
+  context.note("copied the database as of " + to_string(matched_));
+}
+
+bool Follower::has_caught_up(const Engine& engine) const {
+  return matched_.epoch == epoch_ && synced(engine) >= goal_;
+}
+
+void Follower::step(const Context& context, bool sure, bool linked) {
+  Engine& engine = context.engine;
+  engine.confirm(std::min(primary_confirmed_, synced(engine)));
+  reads_.reach(engine.confirmed().number);
+  engine.release_reads(reads_.released());
+  if (!linked) return;
+
+  // Each Append has a new round, so a lost Ack is made good after the next heartbeat.
+  const Ack ack{epoch_, round_, matched_, synced(engine), engine.read_ticket(), sure};
+  if (std::exchange(sent_, ack) != ack) context.send(primary_, ack);
+  if (matched_.number < copy_needed_to_ && context.now >= copy_request_due_) {
+    context.send(primary_, WantCopy{epoch_, engine.copy_cursor()});
+    copy_request_due_ = context.now + context.settings.silence;
+  }
+}
+
+uint64_t Follower::synced(const Engine& engine) const {
+  return std::min(matched_.number, engine.durable());
+}
+
+// Says whether this point of the primary's history is here too.
+bool Follower::advance_to(const Engine& engine, const Point& point) {
+  if (point.number <= matched_.number) return true;
+  if (engine.holds(point) != Holds::yes) return false;
+  matched_ = point;
+  return true;
+}
+
+}  // namespace wharf::cluster

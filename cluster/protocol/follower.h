@@ -1,0 +1,45 @@
+// A standby's side of the stream, for one epoch of one session.
+//
+// It starts from its confirmed commit, which every later primary has. It passes over the commits that it already
+// holds, and undoes its own only at the first that differs: what it holds beyond `confirmed` may have been
+// confirmed elsewhere, on its word.
+#pragma once
+
+#include "protocol/context.h"
+#include "protocol/read_queue.h"
+
+namespace wharf::cluster {
+
+class Follower {
+ public:
+  // `first` was sent after this session began.
+  Follower(const Context& context, Name primary, const Append& first);
+
+  // These throw Refused.
+  void receive(const Context& context, const Append& append);
+  void receive(const Context& context, const CopyPart& part);
+
+  // Whether it has synced all that the primary had ordered at some moment of this session.
+  bool has_caught_up(const Engine& engine) const;
+  void step(const Context& context, bool sure, bool linked);
+
+  const Name& primary() const { return primary_; }
+  uint64_t primary_confirmed() const { return primary_confirmed_; }
+
+ private:
+  uint64_t synced(const Engine& engine) const;
+  bool advance_to(const Engine& engine, const Point& point);
+
+  Name primary_;
+  uint64_t epoch_;
+  uint64_t goal_;
+  Point matched_;
+  uint64_t round_ = 0;
+  uint64_t primary_confirmed_ = 0;
+  uint64_t copy_needed_to_ = 0;  // the primary's log starts after this commit, which is not here
+  Time copy_request_due_{};
+  ReadQueue reads_;  // by commit number
+  Ack sent_;
+};
+
+}  // namespace wharf::cluster

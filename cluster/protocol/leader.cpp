@@ -1,0 +1,159 @@
+#include "protocol/leader.h"
+
+#include <limits>
+
+namespace wharf::cluster {
+
+Leader::Leader(const Context& context, uint64_t epoch, Names voters)
+    : epoch_(epoch),
+      voters_(std::move(voters)),
+      first_(context.engine.begin_epoch(epoch)),
+      began_at_(context.now),
+      healthy_at_(context.now) {}
+
+void Leader::receive(const Context& context, const Name& from, const Ack& ack) {
+  Standby& standby = standbys_[from];
+  if (standby.has_parted) return;
+  if (ack.round > round_ || ack.synced > ack.matched.number) throw Refused("it acknowledges what it was not sent");
+  if (context.engine.holds(ack.matched) == Holds::no) {
+    standby = {.has_parted = true};
+    return context.refuse(from, "the histories have parted: the standby has confirmed " + to_string(ack.matched) +
+                                    ", which the primary lacks. Move the standby's files away to have it copied anew");
+  }
+  await_round(standby.reads, ack.read_ticket);
+  if (standby.ack && ack.round < standby.ack->round) return;
+  standby.ack = ack;
+  standby.heard_at = context.now;
+  if (ack.sure) ready_at_[from] = context.now;
+
+  std::deque<Batch>& in_flight = standby.in_flight;
+  for (; !in_flight.empty() && in_flight.front().last <= ack.matched.number; in_flight.pop_front())
+    standby.bytes_in_flight -= in_flight.front().bytes;
+  // A standby that has heard a later round, and lacks the batch, has missed it. No timer is needed.
+  if (in_flight.empty() || in_flight.front().round <= ack.round) {
+    in_flight.clear();
+    standby.bytes_in_flight = 0;
+    standby.sent = ack.matched;
+  }
+}
+
+void Leader::receive(const Context& context, const Name& from, const WantCopy& want) {
+  // Only an Ack shows that the copy will not overwrite a history that has parted.
+  if (!standbys_[from].ack) return;
+  context.send(from, Copy{epoch_, context.engine.read_copy(want.at, context.settings.message_bytes)});
+}
+
+void Leader::step(const Context& context, const Links& links, bool is_recorded) {
+  is_open_ = is_open_ || (is_recorded && quorum_has_first(context));
+  await_round(reads_, context.engine.read_ticket());
+  if (is_open_) context.engine.confirm(synced_by_quorum(context));
+  if (is_open_) release_reads(context);
+  check_health(context);
+  for (const Name& name : links.peers()) {
+    if (links.is_usable(name)) stream(context, name, standbys_[name]);
+  }
+}
+
+bool Leader::quorum_has_first(const Context& context) const {
+  return synced_by_quorum(context) >= first_.number;
+}
+
+bool Leader::is_ready(const Context& context, const Name& name) const {
+  const Ack* ack = recent_ack(context, name);
+  return name == context.self || (ack != nullptr && ack->sure);
+}
+
+Time Leader::absence_of(const Context& context, const Name& name) const {
+  if (is_ready(context, name)) return {};
+  const auto found = ready_at_.find(name);
+  return context.now - (found == ready_at_.end() ? began_at_ : found->second);
+}
+
+uint64_t Leader::synced_by(const Name& standby) const {
+  const auto found = standbys_.find(standby);
+  return found == standbys_.end() ? 0 : found->second.ack.value_or(Ack()).synced;
+}
+
+// The highest value that this node and a majority of the voters, counting it, have all reached.
+uint64_t Leader::reached_by_quorum(const Context& context, uint64_t own, uint64_t Ack::*field) const {
+  std::vector<uint64_t> values;
+  for (const Name& name : voters_) {
+    const auto found = standbys_.find(name);
+    const uint64_t theirs = found == standbys_.end() ? 0 : found->second.ack.value_or(Ack()).*field;
+    values.push_back(name == context.self ? own : theirs);
+  }
+  std::ranges::sort(values, std::greater());
+  return std::min(own, values[majority_of(values.size()) - 1]);
+}
+
+uint64_t Leader::synced_by_quorum(const Context& context) const {
+  return reached_by_quorum(context, context.engine.durable(), &Ack::synced);
+}
+
+const Ack* Leader::recent_ack(const Context& context, const Name& name) const {
+  const auto found = standbys_.find(name);
+  if (found == standbys_.end()) return nullptr;
+  const Standby& standby = found->second;
+  return standby.ack && context.now - standby.heard_at < context.settings.silence ? &*standby.ack : nullptr;
+}
+
+// Only a round that is sent after the ticket was seen shows that nobody had replaced this primary by then.
+void Leader::await_round(ReadQueue& reads, uint64_t ticket) {
+  if (reads.add(ticket, round_ + 1)) round_awaited_ = round_ + 1;
+}
+
+void Leader::release_reads(const Context& context) {
+  const uint64_t round = reached_by_quorum(context, std::numeric_limits<uint64_t>::max(), &Ack::round);
+  reads_.reach(round);
+  context.engine.release_reads(reads_.released());
+  for (auto& [name, standby] : standbys_) standby.reads.reach(round);
+}
+
+void Leader::check_health(const Context& context) {
+  const uint64_t last = context.engine.last().number;
+  const uint64_t durable = context.engine.durable();
+  const bool disk_keeps_up = std::exchange(durable_seen_, durable) != durable || durable >= last;
+  const auto answers = [&](const Name& name) { return name == context.self || recent_ack(context, name) != nullptr; };
+  if (is_open_ && disk_keeps_up && most_of(voters_, answers)) healthy_at_ = context.now;
+}
+
+void Leader::stream(const Context& context, const Name& name, Standby& standby) {
+  if (standby.has_parted) return;
+  const Engine& engine = context.engine;
+  while (standby.ack && standby.bytes_in_flight < context.settings.window_bytes) {
+    std::vector<Commit> commits = engine.read_commits(standby.sent.number, context.settings.message_bytes);
+    if (commits.empty()) break;
+    size_t bytes = 0;
+    for (const Commit& commit : commits) bytes += sizeof commit.point + commit.bytes.size();
+    const Point after = std::exchange(standby.sent, commits.back().point);
+    send(context, name, standby, after, std::move(commits));
+    standby.in_flight.push_back({round_, standby.sent.number, bytes});
+    standby.bytes_in_flight += bytes;
+  }
+
+  // A new standby is asked about the log's end, and one that is behind the log about its start.
+  const Point kept = engine.kept();
+  const Point after = !standby.ack ? engine.last() : standby.sent.number < kept.number ? kept : standby.sent;
+  const Append& told = standby.told;
+  const bool has_news = told.round < round_awaited_ || told.confirmed != engine.confirmed().number ||
+                        told.read_ticket != standby.reads.released() || (standby.ack && told.after != after);
+  if (has_news || context.now - standby.told_at >= context.settings.heartbeat) send(context, name, standby, after, {});
+}
+
+void Leader::send(const Context& context, const Name& name, Standby& standby, Point after, std::vector<Commit> commits) {
+  const Engine& engine = context.engine;
+  standby.told = {.epoch = epoch_,
+                  .round = ++round_,
+                  .after = commits.empty() ? after : commits.back().point,
+                  .kept = engine.kept().number,
+                  .confirmed = engine.confirmed().number,
+                  .last = engine.last().number,
+                  .read_ticket = standby.reads.released()};
+  standby.told_at = context.now;
+  Append append = standby.told;
+  append.after = after;
+  append.commits = std::move(commits);
+  context.send(name, std::move(append));
+}
+
+}  // namespace wharf::cluster

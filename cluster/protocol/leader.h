@@ -1,0 +1,80 @@
+// The primary's side of the stream, for one epoch: sending, counting the quorum, and rounds for fresh reads.
+#pragma once
+
+#include <deque>
+
+#include "protocol/links.h"
+#include "protocol/read_queue.h"
+
+namespace wharf::cluster {
+
+class Leader {
+ public:
+  // Orders the epoch's first commit. The voters include this node.
+  Leader(const Context& context, uint64_t epoch, Names voters);
+
+  void receive(const Context& context, const Name& from, const Ack& ack);
+  void receive(const Context& context, const Name& from, const WantCopy& want);
+  void forget(const Name& peer) { standbys_.erase(peer); }
+
+  // `is_recorded` says that etcd has this epoch's voters. Nothing is confirmed before that.
+  void step(const Context& context, const Links& links, bool is_recorded);
+
+  const Point& first() const { return first_; }
+  const Names& voters() const { return voters_; }
+  bool quorum_has_first(const Context& context) const;
+  // Whether the first commit is confirmed, and so all that any earlier primary confirmed.
+  bool is_open() const { return is_open_; }
+  // When it last was open, heard from a quorum, and had a disk that kept up.
+  Time healthy_at() const { return healthy_at_; }
+
+  // Whether a node is sure and answers, so that it would count in an election.
+  bool is_ready(const Context& context, const Name& name) const;
+  // For how long it has not been ready.
+  Time absence_of(const Context& context, const Name& name) const;
+  uint64_t synced_by(const Name& standby) const;
+
+ private:
+  struct Batch {
+    uint64_t round;
+    uint64_t last;
+    size_t bytes;
+  };
+
+  // One for each usable link.
+  struct Standby {
+    std::optional<Ack> ack;  // the newest
+    Time heard_at{};
+    bool has_parted = false;
+    Point sent;
+    std::deque<Batch> in_flight;
+    size_t bytes_in_flight = 0;
+    Append told;  // the heartbeat that would tell it nothing new
+    Time told_at{};
+    ReadQueue reads;  // by round
+  };
+
+  uint64_t reached_by_quorum(const Context& context, uint64_t own, uint64_t Ack::*field) const;
+  uint64_t synced_by_quorum(const Context& context) const;
+  const Ack* recent_ack(const Context& context, const Name& name) const;
+  void await_round(ReadQueue& reads, uint64_t ticket);
+  void release_reads(const Context& context);
+  void check_health(const Context& context);
+  void stream(const Context& context, const Name& name, Standby& standby);
+  void send(const Context& context, const Name& name, Standby& standby, Point after, std::vector<Commit> commits);
+
+  uint64_t epoch_;
+  Names voters_;
+  Point first_;
+  bool is_open_ = false;
+  std::map<Name, Standby> standbys_;
+  uint64_t round_ = 0;  // counts the Appends sent
+  uint64_t round_awaited_ = 1;
+  ReadQueue reads_;
+  Time began_at_;
+  Time healthy_at_;
+  uint64_t durable_seen_ = 0;
+  std::map<Name, Time> ready_at_;
+};
+
+}  // namespace wharf::cluster

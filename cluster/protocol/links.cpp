@@ -1,0 +1,58 @@
+#include "protocol/links.h"
+
+namespace wharf::cluster {
+
+void Links::open(const Name& peer, Time now) {
+  links_[peer] = {.opened = mark(), .echoed_at = now};
+}
+
+void Links::receive(const Name& peer, const Pulse& pulse, Time now) {
+  Link& link = links_.at(peer);
+  if (pulse.echo > link.sent.beat) throw Refused("it echoes a heartbeat that was never sent");
+  if (pulse.beat <= link.heard.beat) return;
+  link.heard = pulse;
+  link.owes_echo |= pulse.wants_echo;
+  learn_session(peer, pulse.stance.session);
+  if (pulse.echo <= link.echoed) return;
+  link.echoed = pulse.echo;
+  link.echoed_at = now;
+  if (is_proven(link.opened)) proven_ = std::max(proven_, pulse.echo);
+}
+
+void Links::send_pulses(const Context& context, const Stance& stance) {
+  for (auto& [peer, link] : links_) {
+    Stance shown = stance;
+    if (!is_proven(link.opened)) shown.session = 0;
+    const bool wants_echo = link.sent.beat < marked_;
+    const bool is_due = context.now - link.sent_at >= context.settings.heartbeat;
+    if (!is_due && !wants_echo && !link.owes_echo && shown == link.sent.stance) continue;
+    link.sent = {.beat = ++beat_, .echo = link.heard.beat, .wants_echo = wants_echo, .stance = shown};
+    link.sent_at = context.now;
+    link.owes_echo = false;
+    context.send(peer, link.sent);
+  }
+}
+
+bool Links::trusts_any() const {
+  return std::ranges::any_of(links_, [&](const auto& each) { return is_proven(each.second.opened); });
+}
+
+void Links::learn_session(const Name& peer, uint64_t session) {
+  uint64_t& newest = sessions_[peer];
+  newest = std::max(newest, session);
+}
+
+Names Links::peers() const {
+  Names names;
+  for (const auto& [peer, link] : links_) names.insert(peer);
+  return names;
+}
+
+bool Links::is_usable(const Name& peer) const {
+  const auto found = links_.find(peer);
+  if (found == links_.end() || !is_proven(found->second.opened)) return false;
+  const uint64_t session = found->second.heard.stance.session;
+  return session != 0 && session == sessions_.at(peer);
+}
+
+}  // namespace wharf::cluster

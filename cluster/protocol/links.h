@@ -1,0 +1,56 @@
+// A node's links, which are also its proof that it has not been put back to an earlier state.
+//
+// A machine that is restored with its memory believes that it has forgotten nothing. But its peers have moved on,
+// or have timed out, so nothing new arrives on any link that it remembers. An echo on a trusted link therefore
+// proves that the node had not been restored when it sent that beat. A link is trusted once a beat from after its
+// opening is proven, or a session has begun since. Until then it carries only pulses.
+#pragma once
+
+#include "protocol/context.h"
+
+namespace wharf::cluster {
+
+class Links {
+ public:
+  void open(const Name& peer, Time now);
+  void close(const Name& peer) { links_.erase(peer); }
+  // Throws Refused for an echo of a beat that was never sent.
+  void receive(const Name& peer, const Pulse& pulse, Time now);
+  void send_pulses(const Context& context, const Stance& stance);
+
+  // Returns a beat that stands for this moment, and asks every peer for an echo.
+  uint64_t mark() { return marked_ = ++beat_; }
+  bool is_proven(uint64_t beat) const { return beat <= proven_; }
+  void trust_until(uint64_t beat) { proven_ = beat; }
+  void trust_all() { proven_ = beat_; }
+  bool trusts_any() const;
+
+  // Two machines may claim one name. Only the one with the newest session is listened to.
+  void learn_session(const Name& peer, uint64_t session);
+
+  Names peers() const;
+  bool is_open(const Name& peer) const { return links_.contains(peer); }
+  Time last_round_trip(const Name& peer) const { return links_.at(peer).echoed_at; }
+  // Whether both ends trust the link, and the peer's session is its newest.
+  bool is_usable(const Name& peer) const;
+  const Stance& stance_of(const Name& peer) const { return links_.at(peer).heard.stance; }
+
+ private:
+  struct Link {
+    uint64_t opened = 0;  // a beat
+    uint64_t echoed = 0;
+    Time echoed_at{};
+    Pulse heard;
+    Pulse sent;
+    Time sent_at{};
+    bool owes_echo = false;
+  };
+
+  std::map<Name, Link> links_;
+  std::map<Name, uint64_t> sessions_;
+  uint64_t beat_ = 0;
+  uint64_t marked_ = 0;
+  uint64_t proven_ = 0;
+};
+
+}  // namespace wharf::cluster

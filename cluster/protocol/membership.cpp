@@ -1,0 +1,46 @@
+#include "protocol/membership.h"
+
+namespace wharf::cluster {
+namespace {
+
+Names wanted_voters(const Context& context, const Record& record, const Leader& leader) {
+  Names voters;
+  size_t candidates = 0;
+  for (const auto& [name, member] : record.members) {
+    if (member.duty != Duty::vote) continue;
+    ++candidates;
+    if (record.voters.contains(name) || leader.is_ready(context, name)) voters.insert(name);
+  }
+  // An election after a restart may need every voter. So a dead one is dropped, if commits still need as many
+  // disks without it: two of two in place of two of three.
+  const size_t quorum = majority_of(candidates);
+  for (const Name& name : record.voters) {
+    const bool can_spare_one = voters.size() > 1 && majority_of(voters.size() - 1) >= quorum;
+    if (can_spare_one && leader.absence_of(context, name) > context.settings.absence) voters.erase(name);
+  }
+  const bool is_too_few = voters.empty() || majority_of(voters.size()) < std::min(quorum, majority_of(record.voters.size()));
+  return is_too_few ? record.voters : voters;
+}
+
+}  // namespace
+
+std::optional<Plan> plan_election(const Context& context, const Record& record, const Leader& leader) {
+  Plan plan{context.self, wanted_voters(context, record, leader)};
+  const auto is_ready = [&](const Name& name) { return leader.is_ready(context, name); };
+  const auto can_lead = [&](const Name& name) {
+    return plan.voters.contains(name) && record.voters.contains(name) && is_ready(name);
+  };
+  if (can_lead(record.preferred)) {
+    plan.primary = record.preferred;
+  } else if (!can_lead(context.self)) {
+    const auto heir = std::ranges::find_if(plan.voters, can_lead);
+    if (heir != plan.voters.end()) plan.primary = *heir;
+  }
+  plan.voters.insert(plan.primary);  // a leaving primary with no heir among the voters stays until it has one
+
+  if (plan.primary == context.self && plan.voters == record.voters) return std::nullopt;
+  if (!most_of(record.voters, is_ready) || !most_of(plan.voters, is_ready)) return std::nullopt;
+  return plan;
+}
+
+}  // namespace wharf::cluster

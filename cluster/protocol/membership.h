@@ -1,0 +1,18 @@
+// How an open primary brings the voters into line with the operator's wishes. Every change is an election, in
+// which the old voters report and the new ones sync the first commit.
+#pragma once
+
+#include "protocol/leader.h"
+
+namespace wharf::cluster {
+
+// The election that the primary wants.
+struct Plan {
+  Name primary;
+  Names voters;
+};
+
+// None if nothing is to change, or if that election might not succeed.
+std::optional<Plan> plan_election(const Context& context, const Record& record, const Leader& leader);
+
+}  // namespace wharf::cluster

@@ -1,0 +1,78 @@
+// What two nodes say on a link. Any message may be lost, repeated or overtaken, but none passes to a later link.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/point.h"
+
+namespace wharf::cluster {
+
+// What a node tells every peer about itself.
+struct Stance {
+  uint64_t session = 0;  // 0 until it trusts this link
+  uint64_t promise = 0;
+  bool restless = false;  // it has waited long enough for a primary
+
+  bool operator==(const Stance&) const = default;
+};
+
+// The heartbeat of a link.
+struct Pulse {
+  uint64_t beat = 0;
+  uint64_t echo = 0;  // the highest beat heard on this link
+  bool wants_echo = false;
+  Stance stance;
+
+  bool operator==(const Pulse&) const = default;
+};
+
+// From the primary. Without commits it is a heartbeat, and asks whether the standby holds `after`.
+struct Append {
+  uint64_t epoch = 0;
+  uint64_t round = 0;
+  Point after;
+  std::vector<Commit> commits;
+  uint64_t kept = 0;
+  uint64_t confirmed = 0;
+  uint64_t last = 0;
+  uint64_t read_ticket = 0;  // the standby's readers up to this one need no more than `confirmed`
+
+  bool operator==(const Append&) const = default;
+};
+
+struct Ack {
+  uint64_t epoch = 0;
+  uint64_t round = 0;   // the highest heard
+  Point matched;        // the standby's log is the primary's up to here
+  uint64_t synced = 0;  // and durable up to here
+  uint64_t read_ticket = 0;
+  bool sure = false;
+
+  bool operator==(const Ack&) const = default;
+};
+
+struct WantCopy {
+  uint64_t epoch = 0;
+  CopyCursor at;
+
+  bool operator==(const WantCopy&) const = default;
+};
+
+struct Copy {
+  uint64_t epoch = 0;
+  CopyPart part;
+
+  bool operator==(const Copy&) const = default;
+};
+
+// So that the operators of both sides learn the cause.
+struct Refusal {
+  std::string cause;
+
+  bool operator==(const Refusal&) const = default;
+};
+
+using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal>;
+
+}  // namespace wharf::cluster

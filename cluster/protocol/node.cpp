@@ -1,0 +1,257 @@
+#include "protocol/node.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr uint64_t patience_doublings_max = 4;
+
+}  // namespace
+
+Node::Node(Name name, const Settings& settings, Engine& engine)
+    : name_(std::move(name)), settings_(settings), engine_(&engine) {
+  engine.allow_writes(false);
+}
+
+void Node::connected(const Name& peer, Time now) {
+  disconnected(peer);
+  links_.open(peer, now);
+}
+
+void Node::disconnected(const Name& peer) {
+  close_link(peer);
+  std::erase_if(output_.messages, [&](const auto& each) { return each.first == peer; });
+  output_.hang_ups.erase(peer);
+}
+
+void Node::receive(const Name& peer, const Message& message, Time now) {
+  const Context context = context_at(now);
+  if (links_.is_open(peer)) close_if_silent(context, peer);  // first, since this node may have been paused
+  if (!links_.is_open(peer)) return;
+  try {
+    dispatch(context, peer, message);
+  } catch (const Refused& refused) {
+    context.refuse(peer, refused.what());
+    hang_up(peer);
+  }
+}
+
+void Node::receive(const EtcdAnswer& answer, Time now) {
+  const Context context = context_at(now);
+  awaits_etcd_ = false;
+  const uint64_t asked_at_beat = std::exchange(session_asked_at_beat_, 0);
+  if (!answer.stored) {
+    etcd_retry_at_ = etcd_poll_at_ = now + settings_.heartbeat;
+    return complain(context, answer.failure);
+  }
+  learn(context, *answer.stored);
+  if (answer.changed && asked_at_beat != 0) begin_session(context, asked_at_beat);
+}
+
+Output Node::step(Time now) {
+  const Context context = context_at(now);
+  check_links(context);
+  lead(context);
+  if (auto& follower = session_.follower) {
+    session_.sure = session_.sure || follower->has_caught_up(*engine_);
+    follower->step(context, session_.sure, links_.is_usable(follower->primary()));
+  }
+  ask_etcd(context);
+
+  // Pulses go first, since a peer ignores the rest until one has told it of this session.
+  auto& messages = output_.messages;
+  const auto others = std::ssize(messages);
+  links_.send_pulses(context, {session_.id, session_.promise, is_restless(now)});
+  std::rotate(messages.begin(), messages.begin() + others, messages.end());
+  return std::exchange(output_, {});
+}
+
+Status Node::status() const {
+  Status status{.session = session_.id, .promise = session_.promise, .sure = session_.sure};
+  if (session_.leader) {
+    status.role = session_.leader->is_open() ? Role::primary : Role::opening;
+  } else if (session_.follower) {
+    const uint64_t there = session_.follower->primary_confirmed();
+    status.role = Role::standby;
+    status.lag = there - std::min(there, engine_->confirmed().number);
+  } else if (session_.id != 0) {
+    status.role = Role::electing;
+  }
+  return status;
+}
+
+Names Node::peers_to_dial() const {
+  Names names;
+  const auto& members = record().members;
+  for (auto peer = members.find(name_); peer != members.end(); ++peer) {
+    if (peer->first != name_ && !links_.is_open(peer->first)) names.insert(peer->first);
+  }
+  return names;
+}
+
+void Node::dispatch(const Context& context, const Name& peer, const Message& message) {
+  if (const auto* refusal = std::get_if<Refusal>(&message))
+    return complain(context, "'" + peer + "' refused this node: " + refusal->cause);
+  if (const auto* pulse = std::get_if<Pulse>(&message)) links_.receive(peer, *pulse, context.now);
+  if (!links_.is_usable(peer)) return;
+  promise(context, links_.stance_of(peer).promise);
+
+  auto& leader = session_.leader;
+  auto& follower = session_.follower;
+  if (const auto* append = std::get_if<Append>(&message)) {
+    follow(context, peer, *append);
+  } else if (const auto* copy = std::get_if<Copy>(&message)) {
+    if (follower && copy->epoch == session_.promise) follower->receive(context, copy->part);
+  } else if (const auto* ack = std::get_if<Ack>(&message)) {
+    if (leader && ack->epoch == session_.promise) leader->receive(context, peer, *ack);
+  } else if (const auto* want = std::get_if<WantCopy>(&message)) {
+    if (leader && want->epoch == session_.promise) leader->receive(context, peer, *want);
+  }
+}
+
+void Node::follow(const Context& context, const Name& peer, const Append& append) {
+  if (append.epoch < session_.promise) return;
+  promise(context, append.epoch);
+  auto& follower = session_.follower;
+  if (session_.leader || (follower && follower->primary() != peer))
+    throw Refused("epoch " + std::to_string(append.epoch) + " has two primaries, so etcd has lost data");
+  if (!follower) {
+    follower.emplace(context, peer, append);
+    context.note("following '" + peer + "' in epoch " + std::to_string(append.epoch));
+  }
+  session_.calm_at = context.now;
+  follower->receive(context, append);
+}
+
+void Node::hang_up(const Name& peer) {
+  close_link(peer);
+  output_.hang_ups.insert(peer);
+}
+
+void Node::close_link(const Name& peer) {
+  links_.close(peer);
+  if (session_.leader) session_.leader->forget(peer);
+}
+
+void Node::close_if_silent(const Context& context, const Name& peer) {
+  if (context.now - links_.last_round_trip(peer) < settings_.link_timeout) return;
+  context.note("'" + peer + "' has stopped answering");
+  hang_up(peer);
+}
+
+void Node::check_links(const Context& context) {
+  for (const Name& peer : links_.peers()) {
+    if (record().members.contains(peer)) {
+      close_if_silent(context, peer);
+    } else {
+      context.refuse(peer, "etcd has not listed it as a member");
+      hang_up(peer);
+    }
+  }
+  if (session_.id == 0) return;
+  if (is_only_voter()) {
+    links_.trust_all();
+  } else if (!links_.trusts_any()) {
+    end_session(context, "it has lost all its links");
+  }
+}
+
+void Node::learn(const Context& context, const StoredRecord& stored) {
+  const Record& next = stored.record;
+  if (next.reports != record().reports || next.primary != record().primary) session_.calm_at = context.now;
+  if (stored.revision != stored_.revision) complaint_.clear();
+  stored_ = stored;
+  for (const auto& [name, member] : next.members) links_.learn_session(name, member.session);
+  if (session_.id == 0) return;
+
+  const auto self = next.members.find(name_);
+  if (self != next.members.end() && self->second.session == session_.id) return promise(context, next.epoch);
+  for (const Name& peer : links_.peers()) hang_up(peer);  // a link serves one session
+  end_session(context, self == next.members.end()
+                           ? "it was removed from the cluster"
+                           : "a later one has its name, so the machine was restored or has a twin");
+}
+
+// No earlier session can have promised more than etcd's epoch, so the promise needs no place on the disk.
+void Node::begin_session(const Context& context, uint64_t asked_at_beat) {
+  session_ = {.id = record().sessions};
+  has_had_session_ = true;
+  links_.trust_until(asked_at_beat);
+  promise(context, record().epoch);
+  // A primary sends before it syncs. To go on after a crash, it would give one number to two commits.
+  if (record().primary == name_) session_.spent_epoch = record().epoch;
+}
+
+void Node::end_session(const Context& context, const std::string& cause) {
+  allow_writes(false);
+  context.note("session " + std::to_string(session_.id) + " has ended: " + cause);
+  session_ = {};
+  links_.trust_until(0);
+}
+
+void Node::promise(const Context& context, uint64_t epoch) {
+  if (epoch <= session_.promise) return;
+  allow_writes(false);
+  session_ = {.id = session_.id,
+              .sure = session_.sure,
+              .promise = epoch,
+              .promise_beat = links_.mark(),
+              .promised_at = context.now,
+              .calm_at = context.now};
+  if (epoch > record().epoch) etcd_poll_at_ = context.now;
+}
+
+void Node::lead(const Context& context) {
+  const uint64_t epoch = session_.promise;
+  auto& leader = session_.leader;
+  if (record().primary == name_ && record().epoch == epoch && session_.spent_epoch != epoch && is_whole()) {
+    session_.spent_epoch = epoch;
+    session_.sure = true;
+    leader.emplace(context, epoch, record().next_voters);
+    context.note("leading epoch " + std::to_string(epoch));
+  }
+  if (!leader) return;
+  leader->step(context, links_, record().opened == leader->first());
+  if (!leader->is_open()) return;
+
+  // An heir wins only with the whole log, so writes stop for it, but not for longer than a failover would take.
+  session_.plan = plan_election(context, record(), *leader);
+  auto& since = session_.handing_over_since;
+  if (!session_.plan || session_.plan->primary == name_) {
+    since.reset();
+  } else if (!since) {
+    since = context.now;
+  }
+  allow_writes(!since || context.now - *since > settings_.silence);
+}
+
+void Node::allow_writes(bool allowed) {
+  if (std::exchange(writes_allowed_, allowed) != allowed) engine_->allow_writes(allowed);
+}
+
+void Node::complain(const Context& context, const std::string& trouble) {
+  if (std::exchange(complaint_, trouble) != trouble) context.note(trouble);
+}
+
+// Whether the node had not been restored when it made its promise. One that was may find in etcd a report, or an
+// office, that its session had earned with a longer log.
+bool Node::is_whole() const {
+  return links_.is_proven(session_.promise_beat);
+}
+
+// Such a node needs no link, since nobody else could make good what it has forgotten.
+bool Node::is_only_voter() const {
+  const auto is_only = [&](const Names& voters) { return voters.size() == 1 && voters.contains(name_); };
+  return is_only(record().voters) && (!session_.leader || is_only(session_.leader->voters()));
+}
+
+// It grows with each epoch that fails to open, so that slow disks or a slow etcd still get a primary elected.
+Time Node::patience() const {
+  const uint64_t unopened = record().epoch - record().opened.epoch;
+  return settings_.silence * (1 << std::min(unopened, patience_doublings_max));
+}
+
+bool Node::is_restless(Time now) const {
+  return session_.id != 0 && !session_.leader && now - session_.calm_at >= patience();
+}
+
+}  // namespace wharf::cluster

@@ -1,0 +1,115 @@
+// One member of a cluster, as a state machine with no I/O, clock or randomness of its own. It begins sessions and
+// takes part in elections, and leaves the stream to a Leader or a Follower. docs/standbys-internals.md gives the
+// protocol, and tests/cluster/model/failover.pml is its model.
+//
+// The host reports what has happened, calls `step`, and carries out what that returns. It calls `step` also when
+// the engine has changed, and every Settings::tick. One thread calls at a time.
+#pragma once
+
+#include "protocol/follower.h"
+#include "protocol/membership.h"
+
+namespace wharf::cluster {
+
+enum class Role {
+  joining,   // it has no session
+  electing,  // it knows no primary of the epoch that it has promised
+  standby,
+  opening,  // it is named, and its first commit is not yet confirmed
+  primary,
+};
+
+struct Status {
+  Role role = Role::joining;
+  uint64_t session = 0;
+  uint64_t promise = 0;
+  bool sure = false;
+  uint64_t lag = 0;  // commits that the primary is known to have confirmed, and this node has not
+};
+
+class Node {
+ public:
+  // Forbids writes: whoever led this engine before is gone.
+  Node(Name name, const Settings& settings, Engine& engine);
+
+  // A link is one connection. A new one replaces any other to that peer.
+  void connected(const Name& peer, Time now);
+  void disconnected(const Name& peer);
+  void receive(const Name& peer, const Message& message, Time now);
+  // Every request to etcd gets one answer, and the next is not made before that.
+  void receive(const EtcdAnswer& answer, Time now);
+
+  [[nodiscard]] Output step(Time now);
+
+  Status status() const;
+  // The missing links that are this host's to make: those to the members whose names come after its own.
+  Names peers_to_dial() const;
+  // The newest that etcd has given. It is empty at first.
+  const Record& record() const { return stored_.record; }
+
+ private:
+  // What is forgotten when the node can no longer prove that it has forgotten nothing.
+  struct Session {
+    uint64_t id = 0;
+    bool sure = false;
+    uint64_t promise = 0;       // it takes nothing from a lower epoch
+    uint64_t promise_beat = 0;  // a report needs this proven
+    uint64_t spent_epoch = 0;   // it may not start to lead this one
+    Time promised_at{};
+    Time calm_at{};  // when it last heard the primary, or saw the election move
+    std::optional<Leader> leader;
+    std::optional<Follower> follower;
+    std::optional<Plan> plan;
+    std::optional<Time> handing_over_since;
+  };
+
+  Context context_at(Time now) { return {name_, settings_, *engine_, output_, now}; }
+
+  void dispatch(const Context& context, const Name& peer, const Message& message);
+  void follow(const Context& context, const Name& peer, const Append& append);
+  void hang_up(const Name& peer);
+  void close_link(const Name& peer);
+  void close_if_silent(const Context& context, const Name& peer);
+  void check_links(const Context& context);
+
+  void learn(const Context& context, const StoredRecord& stored);
+  void begin_session(const Context& context, uint64_t asked_at_beat);
+  void end_session(const Context& context, const std::string& cause);
+  void promise(const Context& context, uint64_t epoch);
+  void lead(const Context& context);
+  void allow_writes(bool allowed);
+  void complain(const Context& context, const std::string& trouble);
+
+  bool is_whole() const;
+  bool is_only_voter() const;
+  Time patience() const;
+  bool is_restless(Time now) const;
+
+  // In proposals.cpp. Each returns the record as this node now wants it, if that is a change.
+  void ask_etcd(const Context& context);
+  std::optional<Record> propose_session(const Context& context);
+  std::optional<Record> propose_as_leader(const Context& context, const Leader& leader) const;
+  std::optional<Record> propose_as_voter(const Context& context) const;
+  bool may_report() const;
+  bool has_forked() const;
+  bool may_take_office(Time now) const;
+  bool wants_new_epoch(Time now) const;
+
+  Name name_;
+  Settings settings_;
+  Engine* engine_;
+  Output output_;
+  Links links_;
+  Session session_;
+  bool has_had_session_ = false;  // since when it may hear of an epoch sooner from a peer than from etcd
+  bool writes_allowed_ = false;
+
+  StoredRecord stored_;
+  bool awaits_etcd_ = false;
+  uint64_t session_asked_at_beat_ = 0;  // if the request under way begins a session
+  Time etcd_retry_at_{};
+  Time etcd_poll_at_{};
+  std::string complaint_;  // the last, which is not repeated
+};
+
+}  // namespace wharf::cluster

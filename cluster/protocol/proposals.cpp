@@ -1,0 +1,126 @@
+// The changes that a node asks etcd for. Each is worked out afresh from the newest record, so one that is refused,
+// or whose answer is lost, needs no handling of its own.
+#include "protocol/node.h"
+
+namespace wharf::cluster {
+namespace {
+
+Record changed(Record record, const auto& change) {
+  change(record);
+  return record;
+}
+
+Record with_new_epoch(const Record& record) {
+  return changed(record, [](Record& next) { next.raise_epoch(); });
+}
+
+}  // namespace
+
+void Node::ask_etcd(const Context& context) {
+  if (awaits_etcd_ || context.now < etcd_retry_at_) return;
+  std::optional<Record> change;
+  if (session_.id == 0) {
+    change = propose_session(context);
+  } else if (record().epoch == session_.promise) {
+    change = session_.leader ? propose_as_leader(context, *session_.leader) : propose_as_voter(context);
+  }
+  if (!change && context.now < etcd_poll_at_) return;
+
+  output_.etcd = {std::move(change), stored_.revision};
+  awaits_etcd_ = true;
+  const bool election_is_young = status().role == Role::electing && !is_restless(context.now);
+  etcd_poll_at_ = context.now + (election_is_young ? settings_.tick() : settings_.etcd_poll);
+}
+
+std::optional<Record> Node::propose_session(const Context& context) {
+  if (stored_.revision == 0) return std::nullopt;
+  if (!record().members.contains(name_)) {
+    complain(context, "'" + name_ + "' is not a member of the cluster; add it first");
+    return std::nullopt;
+  }
+  if (const Point last = engine_->last(); !has_had_session_ && last.epoch > record().epoch) {
+    complain(context, "the disk has " + to_string(last) + ", but etcd knows only epoch " +
+                          std::to_string(record().epoch) + ": it has lost data, or serves another cluster");
+    return std::nullopt;
+  }
+  if (links_.peers().empty() && !is_only_voter()) return std::nullopt;
+  session_asked_at_beat_ = links_.mark();
+  return changed(record(), [&](Record& next) { next.begin_session(name_); });
+}
+
+std::optional<Record> Node::propose_as_leader(const Context& context, const Leader& leader) const {
+  if (record().opened != leader.first() && leader.quorum_has_first(context))
+    return changed(record(), [&](Record& next) { next.open(leader.first()); });
+  // It leads on until etcd agrees, since nobody could replace it before that.
+  if (context.now - leader.healthy_at() > 2 * patience() && !is_only_voter()) return with_new_epoch(record());
+  if (!leader.is_open()) return std::nullopt;
+
+  const auto has_left = [&](const auto& each) {
+    return each.second.duty == Duty::leave && !record().voters.contains(each.first);
+  };
+  if (std::ranges::any_of(record().members, has_left))
+    return changed(record(), [&](Record& next) { std::erase_if(next.members, has_left); });
+
+  const auto& plan = session_.plan;
+  if (!plan) return std::nullopt;
+  if (!writes_allowed_ && leader.synced_by(plan->primary) < engine_->last().number) return std::nullopt;
+  return changed(with_new_epoch(record()), [&](Record& next) {
+    next.preferred = plan->primary;
+    next.next_voters = plan->voters;
+  });
+}
+
+std::optional<Record> Node::propose_as_voter(const Context& context) const {
+  if (!record().voters.contains(name_) || !is_whole()) return std::nullopt;
+  if (may_report())
+    return changed(record(), [&](Record& next) { next.reports[name_] = {engine_->last(), session_.sure}; });
+  if (record().reports.contains(name_) && has_forked()) {
+    Record withdrawn = record();
+    withdrawn.reports[name_] = {.last = engine_->confirmed()};
+    withdrawn.members.at(name_).vouched = false;
+    if (withdrawn != record()) return withdrawn;
+  } else if (may_take_office(context.now)) {
+    return changed(record(), [&](Record& next) { next.name_primary(name_); });
+  }
+  if (wants_new_epoch(context.now)) return with_new_epoch(record());
+  return std::nullopt;
+}
+
+bool Node::may_report() const {
+  if (!record().primary.empty() || record().reports.contains(name_)) return false;
+  if (engine_->durable() < engine_->last().number) return false;
+  // A node on the small side of a partition could win every election, and open none.
+  return most_of(record().voters, [&](const Name& name) { return name == name_ || links_.is_usable(name); });
+}
+
+// Whether this was the primary, was restored with its memory, and then reused numbers. It can have sent none of
+// those commits, so it is the other log that may hold confirmed ones.
+bool Node::has_forked() const {
+  const Point last = engine_->last();
+  const auto differs = [&](const auto& each) {
+    const Point& theirs = each.second.last;
+    return theirs.epoch == last.epoch && theirs.number <= last.number && engine_->holds(theirs) == Holds::no;
+  };
+  return record().opener == name_ && std::ranges::any_of(record().reports, differs);
+}
+
+bool Node::may_take_office(Time now) const {
+  const Names winners = record().winners();
+  if (!winners.contains(name_)) return false;
+  const Name& preferred = record().preferred;
+  const bool preferred_may_win =
+      record().voters.contains(preferred) && (winners.contains(preferred) || !record().reports.contains(preferred));
+  return preferred == name_ || !preferred_may_win || now - session_.promised_at >= settings_.silence / 2;
+}
+
+bool Node::wants_new_epoch(Time now) const {
+  if (record().primary == name_) return true;  // in an earlier session
+  // An election that only lacks reports would gain nothing from starting again.
+  if (!is_restless(now) || (record().primary.empty() && record().winners().empty())) return false;
+  return most_of(record().voters, [&](const Name& name) {
+    if (name == name_) return true;
+    return links_.is_usable(name) && links_.stance_of(name).restless && links_.stance_of(name).promise == session_.promise;
+  });
+}
+
+}  // namespace wharf::cluster

@@ -1,0 +1,106 @@
+#include "protocol/record.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr size_t name_bytes_max = 64;
+constexpr const char* name_letters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-";
+
+Member& member_of(Record& record, const Name& name) {
+  const auto found = record.members.find(name);
+  if (found == record.members.end()) throw Refused("the cluster has no member named '" + name + "'");
+  return found->second;
+}
+
+// Sure reports from a majority include one from every quorum. Failing that, the reports of all the voters
+// include a whole quorum, of which somebody has not forgotten.
+Names counted_reports(const Record& record) {
+  Names all;
+  Names sure;
+  size_t empty = 0;
+  for (const auto& [name, report] : record.reports) {
+    all.insert(name);
+    if (report.sure || record.members.at(name).vouched) sure.insert(name);
+    if (report.last.number == 0 && record.opened.number != 0) ++empty;
+  }
+  const size_t majority = majority_of(record.voters.size());
+  if (sure.size() >= majority) return sure;
+  return all == record.voters && empty < majority ? all : Names();
+}
+
+}  // namespace
+
+void Record::begin_session(const Name& name) {
+  Member& member = members.at(name);
+  member.session = ++sessions;
+  member.vouched = false;
+  reports.erase(name);
+}
+
+void Record::raise_epoch() {
+  ++epoch;
+  reports.clear();
+  primary.clear();
+  next_voters = voters;
+}
+
+Names Record::winners() const {
+  Names names = counted_reports(*this);
+  auto best = opened.rank();  // a log that ends before this has certainly lost commits
+  for (const Name& name : names) best = std::max(best, reports.at(name).last.rank());
+  std::erase_if(names, [&](const Name& name) { return reports.at(name).last.rank() < best; });
+  return names;
+}
+
+void Record::name_primary(const Name& name) {
+  primary = name;
+  reports.clear();
+  preferred.clear();
+  if (!next_voters.contains(name)) next_voters = voters;
+}
+
+void Record::open(const Point& first) {
+  opened = first;
+  opener = primary;
+  voters = next_voters;
+  for (auto& [name, member] : members) member.vouched = false;
+}
+
+Record Record::found(const Name& name, const std::string& address, const Point& last) {
+  Record record{.opened = last, .voters = {name}, .epoch = last.epoch};
+  record.add(name, address);
+  record.raise_epoch();
+  return record;
+}
+
+void Record::add(const Name& name, const std::string& address, Duty duty) {
+  if (name.empty() || name.size() > name_bytes_max || name.find_first_not_of(name_letters) != Name::npos)
+    throw Refused("a member's name is 1 to 64 letters, digits, dots, hyphens or underscores");
+  if (members.contains(name)) throw Refused("the cluster already has a member named '" + name + "'");
+  const auto there = std::ranges::find_if(members, [&](const auto& each) { return each.second.address == address; });
+  if (there != members.end()) throw Refused(address + " is already the address of '" + there->first + "'");
+  members[name] = {.address = address, .duty = duty};
+}
+
+void Record::remove(const Name& name) {
+  Member& member = member_of(*this, name);
+  const auto stays = [&](const auto& each) { return each.first != name && each.second.duty == Duty::vote; };
+  if (std::ranges::none_of(members, stays))
+    throw Refused("'" + name + "' is the last member that may vote; add another first");
+  member.duty = Duty::leave;
+  if (preferred == name) preferred.clear();
+}
+
+void Record::switch_to(const Name& name) {
+  if (member_of(*this, name).duty != Duty::vote || !voters.contains(name))
+    throw Refused("'" + name + "' is not a voter, or is leaving, so it cannot become the primary");
+  preferred = name == primary ? Name() : name;
+}
+
+void Record::vouch_for(const Name& name) {
+  Member& member = member_of(*this, name);
+  if (!reports.contains(name)) throw Refused("'" + name + "' is not waiting in an election");
+  member.vouched = true;
+}
+
+}  // namespace wharf::cluster

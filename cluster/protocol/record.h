@@ -1,0 +1,81 @@
+// The one record that etcd holds for a cluster, and the rules for changing it. Every change is stored only if
+// the record is still the one that it was made from.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "protocol/point.h"
+
+namespace wharf::cluster {
+
+using Names = std::set<Name>;
+
+constexpr size_t majority_of(size_t voters) {
+  return voters / 2 + 1;
+}
+
+bool most_of(const Names& voters, const auto& counts) {
+  return static_cast<size_t>(std::ranges::count_if(voters, counts)) >= majority_of(voters.size());
+}
+
+// What the operator wants of a member. The primary brings the voters into line with it.
+enum class Duty { vote, follow, leave };
+
+struct Member {
+  std::string address;
+  Duty duty = Duty::vote;
+  uint64_t session = 0;  // its newest
+  bool vouched = false;  // the operator says that this session's disk has lost nothing
+
+  bool operator==(const Member&) const = default;
+};
+
+// A voter's last commit, read after it had promised the record's epoch.
+struct Report {
+  Point last;
+  bool sure = false;  // it holds whatever its earlier sessions helped to confirm
+
+  bool operator==(const Report&) const = default;
+};
+
+struct Record {
+  std::map<Name, Member> members;
+  uint64_t sessions = 0;  // how many have begun
+
+  // The last epoch that opened: its first commit, its primary and its voters.
+  Point opened;
+  Name opener;
+  Names voters;
+
+  // The newest epoch, which may be the same.
+  uint64_t epoch = 0;
+  std::map<Name, Report> reports;  // until the primary is named
+  Name primary;
+  Names next_voters;  // which become the voters when it opens
+  Name preferred;     // the next primary, if its log is as good as any
+
+  bool operator==(const Record&) const = default;
+
+  void begin_session(const Name& name);
+  void raise_epoch();
+  // Those who may name themselves. Empty until there are enough reports.
+  Names winners() const;
+  void name_primary(const Name& name);
+  void open(const Point& first);
+
+  // The operator's changes, which throw Refused. A cluster starts with one voter, whose log ends at `last`.
+  static Record found(const Name& name, const std::string& address, const Point& last);
+  void add(const Name& name, const std::string& address, Duty duty = Duty::vote);
+  void remove(const Name& name);
+  void switch_to(const Name& name);
+  void vouch_for(const Name& name);
+};
+
+struct StoredRecord {
+  Record record;
+  uint64_t revision = 0;
+};
+
+}  // namespace wharf::cluster

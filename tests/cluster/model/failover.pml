@@ -1,0 +1,252 @@
+/* The standbys' protocol (docs/standbys-internals.md) on three nodes and etcd. check.sh runs it.
+ *
+ * There are no clocks. Anyone may start an election at any moment, and anyone may pause between any two steps.
+ * What was once sent may arrive at any later time, many times or never. Nodes restart any number of times, and lose
+ * their promise and what they had not synced.
+ *
+ *   EPOCHS, COMMITS   how many there may be
+ *   LOSSES            how often a node may forget what it had synced. The next does so only once the last is sure again
+ *   MEMORY            0: it comes back with an earlier disk, or an empty one. 1: with an earlier disk and its memory,
+ *                     and it counts as having forgotten from when that image was taken
+ *   CHANGES           1: the voters may change in any election
+ *   CLIENTS           1: there is a fresh reader. 2: there is a waiting committer
+ *   BUG               plants one of the mistakes below
+ *
+ * Taken as right: etcd's transactions, a node's own log, the undo of pages, and that a machine which is restored with
+ * its memory finds all its links dead. Such a machine is a "ghost" here, until it begins a new session. */
+#define NO_FENCE 1                 /* a node takes commits from an epoch below its promise */
+#define SESSION_SKIPS_ETCD 2       /* a session takes its promise from the disk */
+#define END_READ_BEFORE_PROMISE 3  /* and a commit is appended in between */
+#define ONE_REPORT_ELECTS 4
+#define LONGEST_LOG_WINS 5         /* whatever its last epoch */
+#define ACK_BEFORE_SYNC 6
+#define VISIBLE_AT_DURABLE 7       /* snapshots or checkpoints go by the local sync */
+#define RECOVERY_CONFIRMS_ALL 8    /* as a lone database's recovery does */
+#define NO_FIRST_COMMIT 9          /* an inherited tail is confirmed by counting its copies */
+#define RESUMES_EPOCH 10           /* a primary goes on after its own recovery */
+#define OLD_DISK_VOTES 11
+#define EMPTY_DISK_VOTES 12
+#define UNDO_TO_CONFIRMED 13       /* and not just to the fork */
+#define MATCH_BY_NUMBER 14         /* logs are compared by their lengths */
+#define OPENS_WITHOUT_ETCD 15      /* new voters confirm commits before etcd knows them */
+#define READ_WITHOUT_ROUND 16
+#define READ_JOINS_OLD_ROUND 17    /* one that was sent before the read began */
+#define READ_BEFORE_OPEN 18
+#define WAITER_IGNORES_EPOCH 19    /* success once the confirmed number has passed its own */
+#define SURE_TOO_SOON 20           /* on holding the epoch's first commit */
+#define GHOST_VOTES 21             /* a report needs no echo on an older link */
+#define GHOST_SPEAKS 22            /* a new link needs no echo on an older link */
+#define MATCH_WITHOUT_DIGEST 23    /* logs are compared by epoch and number */
+#define GHOST_TAIL_WINS 24         /* a restored primary's longer log beats the one that it had sent */
+#define REACH 25                   /* no mistake: a commit succeeds after an undo, in the last epoch */
+#define REACH_AFTER_LOSS 26        /* no mistake: a node that forgot a commit is elected by a mere majority */
+
+#ifndef BUG
+#define BUG 0
+#endif
+#define L (EPOCHS - 1 + COMMITS)
+#define bug(b) (BUG == b)
+#define only(d) (1 << (d))
+#define count(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1))
+#define most(some, all) (2 * count((some) & (all)) > count(all))
+#define NOBODY 3
+#define STANDBY 0
+#define REPORTED 1 /* in this session */
+#define LEADING 2
+#define OPEN 3
+
+/* A commit is twice its epoch, plus 1 if it reuses a number. Its number is its place in the log. Comparing two
+ * digests is comparing the logs up to there. A session is sure once it has `needs` commits, the last of this epoch. */
+typedef Node { byte log[L]; byte end, durable, confirmed, promise, role, needs, early; bit sure, ghost };
+/* All that was ever sent in one epoch. */
+typedef Wire { byte log[L]; byte end, first, confirmed, voters; byte ack[3] };
+Node n[4];                                                     /* the last is an image of node `imaged` */
+Wire w[EPOCHS + 1];
+byte epoch = 1, voters = 7, reported, sure_reports, opener; bool named; byte report[3];   /* etcd */
+bool opened[EPOCHS + 1];                                       /* its answers, which may come late */
+byte truth[L]; byte known;                                     /* all that anybody was shown */
+byte commits, losses, reused, undone, imaged = NOBODY, hurt = NOBODY, forgot = NOBODY;
+byte round_node, round_epoch, round_heard, read_needs;         /* one fresh read */
+byte wait_node, wait_number, wait_commit;                      /* one committer */
+hidden byte k, m, common;
+hidden byte one_history, nothing_lost, undo_is_possible, read_is_fresh, success_is_true, not_reached;
+
+#define check(name, fact) name = (fact); assert(name)
+#define mine(i) w[n[i].promise]
+#define linked(i) (!n[i].ghost || bug(GHOST_SPEAKS))
+#define last_epoch(i) (n[i].end == 0 -> 1 : n[i].log[n[i].end - 1] / 2)
+#define rank(i) ((bug(LONGEST_LOG_WINS) -> 0 : last_epoch(i)) * 16 + n[i].end)
+#define has(i, d, x) ((mine(i).ack[d] >= (x)) << d)
+/* A ghost may remember acknowledgements, but none for what it has ordered since. */
+#define quorum_has(i, x) (n[i].durable >= (x) && (linked(i) || n[i].log[(x) - 1] % 2 == 0) && \
+  most(only(i) | has(i, 0, x) | has(i, 1, x) | has(i, 2, x), mine(i).voters))
+
+inline reveal(i) {
+  for (k : 0 .. L - 1) { if
+    :: k < n[i].confirmed && k < known -> check(one_history, truth[k] == n[i].log[k])
+    :: k < n[i].confirmed && k >= known -> truth[k] = n[i].log[k]; known++
+    :: else fi }; skip
+}
+inline cut(i, to) {
+  do :: n[i].end > to -> n[i].end--; n[i].log[n[i].end] = 0 :: else -> break od;
+  n[i].durable = (n[i].durable > to -> to : n[i].durable)
+}
+#define leads(i, e) (n[i].promise == e && n[i].role >= LEADING)
+#define is_led(e) (leads(0, e) || leads(1, e) || leads(2, e) || leads(3, e))
+inline tidy() {  /* forgets what can no longer matter, to keep the search small */
+  for (k : 1 .. EPOCHS) {
+    if :: !is_led(k) -> w[k].ack[0] = 0; w[k].ack[1] = 0; w[k].ack[2] = 0; w[k].first = 0; opened[k] = false;
+          w[k].voters = (w[k].voters != 0) :: else fi;
+    if :: k < n[0].promise && k < n[1].promise && k < n[2].promise && (n[3].promise == 0 || k < n[3].promise) &&
+          !bug(NO_FENCE) && !bug(SESSION_SKIPS_ETCD) ->
+          for (m : 0 .. L - 1) { w[k].log[m] = 0 }; w[k].end = 0; w[k].confirmed = 0; w[k].voters = 0 :: else fi
+  }; skip
+}
+inline become_sure(i) { n[i].sure = 1; n[i].needs = 0; hurt = (hurt == i && !n[i].ghost -> NOBODY : hurt) }
+inline promise_to(i, e) {
+  if :: n[i].promise < e -> n[i].promise = e; n[i].needs = 0 :: else fi; n[i].role = STANDBY
+}
+inline order(i, again) {  /* it is sent before it is synced */
+  n[i].log[n[i].end] = 2 * n[i].promise + again; n[i].end++;
+  if :: linked(i) || !again -> mine(i).log[n[i].end - 1] = n[i].log[n[i].end - 1]; mine(i).end = n[i].end :: else fi
+}
+#define same(a, b) (bug(MATCH_BY_NUMBER) || a == b || bug(MATCH_WITHOUT_DIGEST) && a / 2 == b / 2)
+inline follow(i, e) {  /* one message from epoch e's primary: one that shows a fork, or else the next commit */
+  common = 0;
+  do :: common < n[i].end && common < w[e].end && same(n[i].log[common], w[e].log[common]) -> common++ :: else -> break od;
+  if :: bug(UNDO_TO_CONFIRMED) && (n[i].promise < e || n[i].role != STANDBY) -> common = n[i].confirmed :: else fi;
+  if
+  :: n[i].promise < e || n[i].role != STANDBY || common < n[i].end ->
+     check(undo_is_possible, common >= n[i].confirmed);
+     undone = undone || bug(REACH) && common < n[i].end;
+     promise_to(i, e); cut(i, common)
+  :: else ->
+     if :: n[i].end < w[e].end -> n[i].log[n[i].end] = w[e].log[n[i].end]; n[i].end++ :: else fi;
+     if :: !bug(ACK_BEFORE_SYNC) -> n[i].durable = n[i].end :: else fi;
+     if :: is_led(e) && n[i].end >= w[e].first && n[i].end > w[e].ack[i] -> w[e].ack[i] = n[i].end :: else fi;
+     if :: n[i].end >= n[i].needs && last_epoch(i) == e -> become_sure(i) :: else fi;
+     m = (w[e].confirmed < n[i].durable -> w[e].confirmed : n[i].durable);
+     if :: m > n[i].confirmed -> n[i].confirmed = m; reveal(i) :: else fi
+  fi; tidy()
+}
+#define hears(i, e) (linked(i) && w[e].voters != 0 && (n[i].promise <= e || bug(NO_FENCE)) && !leads(i, e))
+
+/* The reports that count are the sure ones if they are a majority, or else all of them once every voter has reported. */
+#define by_majority (most(sure_reports, voters) || bug(ONE_REPORT_ELECTS))
+#define counted (by_majority -> sure_reports : (reported == voters -> reported : 0))
+#define beats(i, d) (!(counted & only(d)) || report[i] >= report[d])
+/* While nobody is named, the log of a node that has reported is the one that it reported. */
+#define forked_from(i, d) ((reported & only(d)) && n[d].end > 0 && n[d].end <= n[i].end && \
+  last_epoch(d) == last_epoch(i) && n[d].log[n[d].end - 1] != n[i].log[n[d].end - 1])
+#define forked(i) (opener == i && !bug(GHOST_TAIL_WINS) && (forked_from(i, 0) || forked_from(i, 1) || forked_from(i, 2)))
+#define stands(i) (n[i].role == REPORTED && n[i].promise == epoch && !named)
+#define wins(i) (stands(i) && (counted & only(i)) && beats(i, 0) && beats(i, 1) && beats(i, 2) && !forked(i))
+inline forget_reports() { reported = 0; sure_reports = 0; report[0] = 0; report[1] = 0; report[2] = 0 }
+inline lead(i, next_voters) {
+  check(not_reached, !(bug(REACH_AFTER_LOSS) && forgot == i && reported != voters));
+  named = true; forget_reports(); become_sure(i);
+  n[i].role = LEADING; mine(i).voters = next_voters;
+  for (k : 0 .. L - 1) { mine(i).log[k] = n[i].log[k] }; mine(i).end = n[i].end;
+  if :: !bug(NO_FIRST_COMMIT) -> order(i, 0) :: else fi;
+  mine(i).first = n[i].end
+}
+
+inline copy(to, from) {
+  for (k : 0 .. L - 1) { n[to].log[k] = n[from].log[k] };
+  n[to].end = n[from].end; n[to].durable = n[from].durable; n[to].confirmed = n[from].confirmed;
+  if
+  :: MEMORY -> n[to].promise = n[from].promise; n[to].role = n[from].role; n[to].needs = n[from].needs; n[to].sure = n[from].sure
+  :: else -> m = n[to].durable; cut(to, m)
+  fi
+}
+inline drop_image() {
+  imaged = NOBODY; cut(3, 0); n[3].confirmed = 0; n[3].promise = 0; n[3].role = STANDBY; n[3].needs = 0; n[3].sure = 0
+}
+inline count_loss(i) {
+  losses++; hurt = i; drop_image();
+  if :: bug(REACH_AFTER_LOSS) && n[i].end < known -> forgot = i :: else fi;
+  if :: round_node == i -> round_epoch = 0; round_node = 0; round_heard = 0; read_needs = 0 :: else fi
+}
+/* A node does nothing between two sessions, so the end of one and the start of the next are one step. */
+inline new_session(i, stays_sure) {
+  n[i].role = STANDBY; n[i].ghost = 0; n[i].early = 0; n[i].sure = stays_sure;
+  n[i].promise = (bug(SESSION_SKIPS_ETCD) -> last_epoch(i) : epoch);
+  n[i].needs = (bug(SURE_TOO_SOON) -> 0 : mine(i).end);
+  reported = reported & ~only(i); sure_reports = sure_reports & ~only(i); report[i] = 0;
+  if :: imaged == i && n[3].role == REPORTED -> n[3].role = STANDBY :: else fi;  /* etcd refuses an earlier session */
+  reveal(i); tidy()
+}
+#define may_lose(i) (losses < LOSSES && (hurt == NOBODY || hurt == i))
+
+proctype node(byte i) {
+end: do
+  /* The election. */
+  :: d_step { bug(END_READ_BEFORE_PROMISE) && n[i].promise < epoch -> n[i].early = rank(i) }
+  :: d_step { n[i].promise < epoch -> promise_to(i, epoch); n[i].durable = n[i].end; tidy() }
+  :: d_step { n[i].promise == epoch && !named && (voters & ~reported & only(i)) && (!n[i].ghost || bug(GHOST_VOTES)) ->
+       reported = reported | only(i); sure_reports = sure_reports | n[i].sure << i; n[i].role = REPORTED;
+       n[i].durable = n[i].end; report[i] = (n[i].early -> n[i].early : rank(i)); n[i].early = 0 }
+  :: d_step { stands(i) && forked(i) -> report[i] = 0 }
+  :: d_step { wins(i) -> lead(i, voters) }
+  :: d_step { CHANGES && wins(i) -> lead(i, 7) }
+  :: d_step { CHANGES && wins(i) -> lead(i, (only(i) | only((i + 1) % 3))) }
+  :: d_step { CHANGES && !LOSSES && wins(i) -> lead(i, only(i)) }  /* nothing can save a lone voter's disk */
+  :: d_step { n[i].role == LEADING && quorum_has(i, mine(i).first) && epoch == n[i].promise ->
+       voters = mine(i).voters; opened[epoch] = true; opener = (MEMORY -> i : 0) }
+  :: d_step { n[i].role == LEADING && quorum_has(i, mine(i).first) && (opened[n[i].promise] || bug(OPENS_WITHOUT_ETCD)) ->
+       n[i].role = OPEN; n[i].confirmed = mine(i).first;
+       if :: linked(i) -> mine(i).confirmed = n[i].confirmed;
+             check(nothing_lost, epoch > n[i].promise || n[i].confirmed >= known) :: else fi;
+       reveal(i) }
+  /* The primary. */
+  :: d_step { n[i].role == OPEN && commits < COMMITS -> commits++; order(i, (reused | n[i].ghost));
+       if :: CLIENTS == 2 && wait_number == 0 -> wait_node = i; wait_number = n[i].end; wait_commit = n[i].log[n[i].end - 1] :: else fi }
+  :: d_step { n[i].durable < n[i].end -> n[i].durable++ }
+  :: d_step { n[i].role == OPEN && (quorum_has(i, n[i].confirmed + 1) || bug(VISIBLE_AT_DURABLE) && n[i].confirmed < n[i].durable) ->
+       n[i].confirmed++;
+       if :: linked(i) -> mine(i).confirmed = n[i].confirmed :: else fi;
+       check(not_reached, !(undone && n[i].promise == EPOCHS)); reveal(i) }
+  /* A standby. It takes a primary's confirmed number only as far as its log matches that primary's. */
+  :: d_step { hears(i, 1) -> follow(i, 1) }
+  :: d_step { hears(i, 2) -> follow(i, 2) }
+#if EPOCHS >= 3
+  :: d_step { hears(i, 3) -> follow(i, 3) }
+#endif
+#if EPOCHS >= 4
+  :: d_step { hears(i, 4) -> follow(i, 4) }
+#endif
+  /* Faults: a power cut, which also ends a ghost; taking an image; going back to it; and an empty disk. */
+  :: d_step { m = n[i].durable; cut(i, m);
+       if :: bug(RECOVERY_CONFIRMS_ALL) -> n[i].confirmed = n[i].end :: else fi;
+       if :: bug(RESUMES_EPOCH) && n[i].role == OPEN -> reused = 1 :: else -> new_session(i, 0) fi }
+  :: d_step { (may_lose(i) || !MEMORY && losses < LOSSES) && imaged == NOBODY && !n[i].ghost &&
+       (i < 2 || CHANGES || losses) ->  /* 1 and 2 begin alike */
+       imaged = i; copy(3, i); skip }
+  :: d_step { may_lose(i) && imaged == i -> copy(i, 3); count_loss(i);
+       if :: MEMORY -> n[i].ghost = 1; tidy() :: else -> new_session(i, bug(OLD_DISK_VOTES)) fi }
+  :: d_step { may_lose(i) && !MEMORY -> cut(i, 0); n[i].confirmed = 0; count_loss(i); new_session(i, bug(EMPTY_DISK_VOTES)) }
+  /* Clients. A standby's fresh read is this, and then a wait until it has confirmed as much. */
+  :: d_step { CLIENTS == 1 && round_epoch == 0 && (n[i].role == OPEN || bug(READ_BEFORE_OPEN) && n[i].role == LEADING) ->
+       round_node = i; round_epoch = n[i].promise; round_heard = only(i); read_needs = known }
+  :: d_step { round_epoch != 0 && n[i].promise == round_epoch && linked(i) && linked(round_node) -> round_heard = round_heard | only(i) }
+  :: d_step { bug(READ_JOINS_OLD_ROUND) && round_epoch != 0 -> read_needs = known }
+  :: d_step { round_epoch != 0 && round_node == i && (most(round_heard, w[round_epoch].voters) || bug(READ_WITHOUT_ROUND)) ->
+       check(read_is_fresh, n[i].confirmed >= read_needs || !leads(i, round_epoch));
+       round_epoch = 0; round_node = 0; round_heard = 0; read_needs = 0 }
+  :: d_step { wait_number != 0 && wait_node == i && n[i].confirmed >= wait_number ->
+       check(success_is_true, (bug(WAITER_IGNORES_EPOCH) || n[i].log[wait_number - 1] == wait_commit) ==
+                              (truth[wait_number - 1] == wait_commit));
+       wait_node = 0; wait_number = 0; wait_commit = 0 }
+  od
+}
+
+init {
+  atomic {
+    n[0].promise = 1; n[1].promise = 1; n[2].promise = 1; n[0].sure = 1; n[1].sure = 1; n[2].sure = 1;
+    n[0].role = OPEN; named = true; w[1].voters = 7;
+    run node(0); run node(1); run node(2)
+  }
+end: do
+  :: d_step { epoch < EPOCHS -> epoch++; named = false; forget_reports() }
+  od
+}

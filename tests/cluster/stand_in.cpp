@@ -1,0 +1,148 @@
+#include "stand_in.h"
+
+#include <sstream>
+
+#include "support/random.h"
+
+namespace wharf::cluster::test {
+namespace {
+
+void require(bool condition, const char* otherwise) {
+  if (!condition) throw Violation(otherwise);
+}
+
+Point point_after(const Point& parent, uint64_t epoch, const std::string& value) {
+  uint64_t digest = wharf::test::mix(parent.digest, epoch);
+  for (const char letter : value) digest = wharf::test::mix(digest, static_cast<unsigned char>(letter));
+  return {epoch, parent.number + 1, digest};
+}
+
+}  // namespace
+
+Holds StandIn::holds(const Point& point) const {
+  if (point.number > log_.size()) return Holds::no;
+  if (point.number < kept_) return point_at(point.number).epoch == point.epoch ? Holds::by_epoch : Holds::no;
+  return point_at(point.number) == point ? Holds::yes : Holds::no;
+}
+
+std::vector<Commit> StandIn::read_commits(uint64_t after, size_t bytes_max) const {
+  std::vector<Commit> commits;
+  if (after < kept_) return commits;
+  for (size_t bytes = 0; after < log_.size(); ++after) {
+    bytes += log_[after].bytes.size();
+    if (bytes > bytes_max && !commits.empty()) break;
+    commits.push_back(log_[after]);
+  }
+  return commits;
+}
+
+void StandIn::append(std::span<const Commit> commits) {
+  require(!writes_allowed_, "a primary took another's commits");
+  Point parent = last();
+  for (const Commit& commit : commits) {
+    parent = point_after(parent, commit.point.epoch, commit.bytes);
+    if (parent != commit.point) throw Refused(to_string(commit.point) + " is damaged");
+  }
+  log_.insert(log_.end(), commits.begin(), commits.end());
+}
+
+void StandIn::undo_to(uint64_t number) {
+  require(!writes_allowed_, "a primary was rewound");
+  require(number >= confirmed_, "a confirmed commit was undone");
+  for (; durable_ > number; --durable_) undone_.insert(undone_.begin(), log_[durable_ - 1]);
+  log_.resize(number);
+}
+
+void StandIn::confirm(uint64_t number) {
+  require(number <= durable_, "a commit was shown before it was durable");
+  confirmed_ = std::max(confirmed_, number);
+}
+
+Point StandIn::begin_epoch(uint64_t epoch) {
+  require(!writes_allowed_, "an epoch began among the commits of another");
+  return order(epoch, "epoch" + std::to_string(epoch));
+}
+
+CopyPart StandIn::read_copy(const CopyCursor& at, size_t bytes_max) {
+  const bool goes_on = at.offset != 0 && at.point == outgoing_.point && at.offset < outgoing_.bytes.size();
+  if (!goes_on && (outgoing_.bytes.empty() || outgoing_.point.number < kept_))
+    outgoing_ = {confirmed(), text_of(confirmed_)};
+  const uint64_t offset = goes_on ? at.offset : 0;
+  return {{outgoing_.point, offset}, outgoing_.bytes.substr(offset, bytes_max), outgoing_.bytes.size() - offset <= bytes_max};
+}
+
+void StandIn::write_copy(const CopyPart& part) {
+  require(!writes_allowed_, "a primary took a copy");
+  if (part.at.offset == 0) incoming_ = {part.at.point};
+  require(part.at == copy_cursor(), "a part of a copy is out of place");
+  incoming_.bytes += part.bytes;
+  if (!part.is_last) return;
+  StandIn copy = load("0 0 " + std::exchange(incoming_, {}).bytes);
+  if (copy.last() != part.at.point) throw Refused("the copy is damaged");
+  require(copy.log_.size() >= confirmed_ && copy.point_at(confirmed_) == confirmed(), "a copy replaced a confirmed commit");
+  log_ = std::move(copy.log_);
+  undone_.clear();
+  kept_ = confirmed_ = durably_confirmed_ = durable_ = log_.size();
+}
+
+void StandIn::release_reads(uint64_t ticket) {
+  require(ticket <= read_ticket_, "a read was released before it began");
+  released_ticket_ = std::max(released_ticket_, ticket);
+}
+
+Point StandIn::write(const std::string& value) {
+  require(writes_allowed_, "a standby was written to");
+  return order(last().epoch, value);
+}
+
+void StandIn::sync_to(uint64_t number) {
+  number = std::min<uint64_t>(number, log_.size());
+  if (number <= durable_) return;
+  durable_ = number;
+  durably_confirmed_ = confirmed_;
+  undone_.clear();
+}
+
+void StandIn::keep_only(uint64_t commits) {
+  kept_ = std::max(kept_, durably_confirmed_ - std::min(commits, durably_confirmed_));
+}
+
+void StandIn::lose_power(uint64_t spared) {
+  StandIn recovered;
+  recovered.log_ = std::move(log_);
+  recovered.log_.resize(std::min<uint64_t>(recovered.log_.size(), durable_ + spared));
+  if (spared == 0) recovered.log_.insert(recovered.log_.end(), undone_.begin(), undone_.end());
+  recovered.kept_ = kept_;
+  recovered.durable_ = recovered.log_.size();
+  recovered.confirmed_ = recovered.durably_confirmed_ = durably_confirmed_;
+  *this = std::move(recovered);
+}
+
+std::string StandIn::save() const {
+  return std::to_string(kept_) + " " + std::to_string(durably_confirmed_) + "\n" + text_of(durable_);
+}
+
+StandIn StandIn::load(const std::string& text) {
+  StandIn engine;
+  std::istringstream words(text);
+  words >> engine.kept_ >> engine.durably_confirmed_;
+  uint64_t epoch = 0;
+  for (std::string value; words >> epoch >> value;) engine.order(epoch, value);
+  engine.confirmed_ = engine.durably_confirmed_;
+  engine.durable_ = engine.log_.size();
+  return engine;
+}
+
+Point StandIn::order(uint64_t epoch, const std::string& value) {
+  log_.push_back({point_after(last(), epoch, value), value});
+  return last();
+}
+
+std::string StandIn::text_of(uint64_t commits) const {
+  std::string text;
+  for (const Commit& commit : std::span(log_).first(commits))
+    text.append(std::to_string(commit.point.epoch)).append(" ").append(commit.bytes).append("\n");
+  return text;
+}
+
+}  // namespace wharf::cluster::test

@@ -1,0 +1,68 @@
+// An engine whose database is just the list of its commits, with a disk that its owner syncs and cuts the power of.
+#pragma once
+
+#include <optional>
+
+#include "protocol/engine.h"
+
+namespace wharf::cluster::test {
+
+// A promise was broken, or the engine was called against its contract.
+struct Violation : std::logic_error {
+  using std::logic_error::logic_error;
+};
+
+class StandIn final : public Engine {
+ public:
+  Point last() const override { return point_at(log_.size()); }
+  uint64_t durable() const override { return durable_; }
+  Point confirmed() const override { return point_at(confirmed_); }
+  Point kept() const override { return point_at(kept_); }
+  Holds holds(const Point& point) const override;
+  std::vector<Commit> read_commits(uint64_t after, size_t bytes_max) const override;
+  void append(std::span<const Commit> commits) override;
+  void undo_to(uint64_t number) override;
+  void confirm(uint64_t number) override;
+  Point begin_epoch(uint64_t epoch) override;
+  void allow_writes(bool allowed) override { writes_allowed_ = allowed; }
+  CopyPart read_copy(const CopyCursor& at, size_t bytes_max) override;
+  CopyCursor copy_cursor() const override { return {incoming_.point, incoming_.bytes.size()}; }
+  void write_copy(const CopyPart& part) override;
+  uint64_t read_ticket() const override { return read_ticket_; }
+  void release_reads(uint64_t ticket) override;
+
+  // For workers. A value is one word, and the first commit of epoch 7 has the value "epoch7".
+  bool allows_writes() const { return writes_allowed_; }
+  Point write(const std::string& value);
+  uint64_t take_read_ticket() { return ++read_ticket_; }
+  uint64_t released_ticket() const { return released_ticket_; }
+  const std::string& value_of(uint64_t number) const { return log_.at(number - 1).bytes; }
+
+  // For the disk.
+  void sync_to(uint64_t number);
+  void keep_only(uint64_t commits);
+  // Recovers from a power cut that spared this many of the commits that were not synced.
+  void lose_power(uint64_t spared);
+  // What is durable, as the text of a file.
+  std::string save() const;
+  static StandIn load(const std::string& text);
+
+ private:
+  Point point_at(uint64_t number) const { return number == 0 ? Point() : log_.at(number - 1).point; }
+  Point order(uint64_t epoch, const std::string& value);
+  std::string text_of(uint64_t commits) const;
+
+  std::vector<Commit> log_;  // from commit 1; those up to kept_ stand for the main file
+  uint64_t kept_ = 0;
+  uint64_t confirmed_ = 0;
+  uint64_t durable_ = 0;
+  uint64_t durably_confirmed_ = 0;
+  std::vector<Commit> undone_;  // still on the disk after durable_, until the next sync
+  bool writes_allowed_ = false;
+  Commit outgoing_;  // a copy's point and bytes
+  Commit incoming_;
+  uint64_t read_ticket_ = 0;
+  uint64_t released_ticket_ = 0;
+};
+
+}  // namespace wharf::cluster::test
