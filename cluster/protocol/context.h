@@ -21,8 +21,8 @@ struct Settings {
   // A voter that is away for this long stops being one, if the quorum stays as large without it.
   Time absence = std::chrono::seconds(5);
   Time etcd_poll = std::chrono::milliseconds(250);
-  size_t message_bytes = 1 << 20;  // of commits or of a copy; a single commit may be larger
-  size_t window_bytes = 8 << 20;   // of commits on their way to one standby
+  size_t message_bytes = 256 << 10;  // of commits or of a copy; a single commit may be larger
+  size_t window_bytes = 2 << 20;     // of commits on their way to one standby
 
   // The host calls Node::step at least this often.
   Time tick() const { return heartbeat / 5; }

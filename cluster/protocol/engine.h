@@ -64,7 +64,8 @@ enum class Outcome { pending, committed, never, unknown };
 // What a writer is told of the commit that it ordered.
 inline Outcome outcome_of(const Point& commit, const Engine& engine) {
   const Point confirmed = engine.confirmed();
-  if (confirmed.number < commit.number) return confirmed.epoch > commit.epoch ? Outcome::never : Outcome::pending;
+  if (confirmed.number < commit.number)
+    return confirmed.epoch > commit.epoch ? Outcome::never : Outcome::pending;
   const Holds holds = engine.holds(commit);
   if (holds == Holds::by_epoch) return Outcome::unknown;
   return holds == Holds::yes ? Outcome::committed : Outcome::never;

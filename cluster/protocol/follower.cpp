@@ -15,7 +15,10 @@ void check_order(const Append& append) {
 }  // namespace
 
 Follower::Follower(const Context& context, Name primary, const Append& first)
-    : primary_(std::move(primary)), epoch_(first.epoch), goal_(first.last), matched_(context.engine.confirmed()) {}
+    : primary_(std::move(primary)),
+      epoch_(first.epoch),
+      goal_(first.last),
+      matched_(context.engine.confirmed()) {}
 
 void Follower::receive(const Context& context, const Append& append) {
   check_order(append);

@@ -14,11 +14,13 @@ Leader::Leader(const Context& context, uint64_t epoch, Names voters)
 void Leader::receive(const Context& context, const Name& from, const Ack& ack) {
   Standby& standby = standbys_[from];
   if (standby.has_parted) return;
-  if (ack.round > round_ || ack.synced > ack.matched.number) throw Refused("it acknowledges what it was not sent");
+  if (ack.round > round_ || ack.synced > ack.matched.number)
+    throw Refused("it acknowledges what it was not sent");
   if (context.engine.holds(ack.matched) == Holds::no) {
     standby = {.has_parted = true};
-    return context.refuse(from, "the histories have parted: the standby has confirmed " + to_string(ack.matched) +
-                                    ", which the primary lacks. Move the standby's files away to have it copied anew");
+    return context.refuse(
+        from, "the histories have parted: the standby has confirmed " + to_string(ack.matched) +
+                  ", which the primary lacks. Move the standby's files away to have it copied anew");
   }
   await_round(standby.reads, ack.read_ticket);
   if (standby.ack && ack.round < standby.ack->round) return;
@@ -113,7 +115,9 @@ void Leader::check_health(const Context& context) {
   const uint64_t last = context.engine.last().number;
   const uint64_t durable = context.engine.durable();
   const bool disk_keeps_up = std::exchange(durable_seen_, durable) != durable || durable >= last;
-  const auto answers = [&](const Name& name) { return name == context.self || recent_ack(context, name) != nullptr; };
+  const auto answers = [&](const Name& name) {
+    return name == context.self || recent_ack(context, name) != nullptr;
+  };
   if (is_open_ && disk_keeps_up && most_of(voters_, answers)) healthy_at_ = context.now;
 }
 
@@ -137,10 +141,12 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
   const Append& told = standby.told;
   const bool has_news = told.round < round_awaited_ || told.confirmed != engine.confirmed().number ||
                         told.read_ticket != standby.reads.released() || (standby.ack && told.after != after);
-  if (has_news || context.now - standby.told_at >= context.settings.heartbeat) send(context, name, standby, after, {});
+  if (has_news || context.now - standby.told_at >= context.settings.heartbeat)
+    send(context, name, standby, after, {});
 }
 
-void Leader::send(const Context& context, const Name& name, Standby& standby, Point after, std::vector<Commit> commits) {
+void Leader::send(const Context& context, const Name& name, Standby& standby, Point after,
+                  std::vector<Commit> commits) {
   const Engine& engine = context.engine;
   standby.told = {.epoch = epoch_,
                   .round = ++round_,

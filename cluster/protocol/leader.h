@@ -61,7 +61,8 @@ class Leader {
   void release_reads(const Context& context);
   void check_health(const Context& context);
   void stream(const Context& context, const Name& name, Standby& standby);
-  void send(const Context& context, const Name& name, Standby& standby, Point after, std::vector<Commit> commits);
+  void send(const Context& context, const Name& name, Standby& standby, Point after,
+            std::vector<Commit> commits);
 
   uint64_t epoch_;
   Names voters_;

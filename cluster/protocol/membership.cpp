@@ -18,7 +18,8 @@ Names wanted_voters(const Context& context, const Record& record, const Leader& 
     const bool can_spare_one = voters.size() > 1 && majority_of(voters.size() - 1) >= quorum;
     if (can_spare_one && leader.absence_of(context, name) > context.settings.absence) voters.erase(name);
   }
-  const bool is_too_few = voters.empty() || majority_of(voters.size()) < std::min(quorum, majority_of(record.voters.size()));
+  const bool is_too_few =
+      voters.empty() || majority_of(voters.size()) < std::min(quorum, majority_of(record.voters.size()));
   return is_too_few ? record.voters : voters;
 }
 

@@ -108,8 +108,8 @@ bool Node::may_take_office(Time now) const {
   const Names winners = record().winners();
   if (!winners.contains(name_)) return false;
   const Name& preferred = record().preferred;
-  const bool preferred_may_win =
-      record().voters.contains(preferred) && (winners.contains(preferred) || !record().reports.contains(preferred));
+  const bool preferred_may_win = record().voters.contains(preferred) &&
+                                 (winners.contains(preferred) || !record().reports.contains(preferred));
   return preferred == name_ || !preferred_may_win || now - session_.promised_at >= settings_.silence / 2;
 }
 
@@ -119,7 +119,8 @@ bool Node::wants_new_epoch(Time now) const {
   if (!is_restless(now) || (record().primary.empty() && record().winners().empty())) return false;
   return most_of(record().voters, [&](const Name& name) {
     if (name == name_) return true;
-    return links_.is_usable(name) && links_.stance_of(name).restless && links_.stance_of(name).promise == session_.promise;
+    return links_.is_usable(name) && links_.stance_of(name).restless &&
+           links_.stance_of(name).promise == session_.promise;
   });
 }
 

@@ -77,7 +77,8 @@ void Record::add(const Name& name, const std::string& address, Duty duty) {
   if (name.empty() || name.size() > name_bytes_max || name.find_first_not_of(name_letters) != Name::npos)
     throw Refused("a member's name is 1 to 64 letters, digits, dots, hyphens or underscores");
   if (members.contains(name)) throw Refused("the cluster already has a member named '" + name + "'");
-  const auto there = std::ranges::find_if(members, [&](const auto& each) { return each.second.address == address; });
+  const auto there =
+      std::ranges::find_if(members, [&](const auto& each) { return each.second.address == address; });
   if (there != members.end()) throw Refused(address + " is already the address of '" + there->first + "'");
   members[name] = {.address = address, .duty = duty};
 }

@@ -68,7 +68,9 @@ CopyPart StandIn::read_copy(const CopyCursor& at, size_t bytes_max) {
   if (!goes_on && (outgoing_.bytes.empty() || outgoing_.point.number < kept_))
     outgoing_ = {confirmed(), text_of(confirmed_)};
   const uint64_t offset = goes_on ? at.offset : 0;
-  return {{outgoing_.point, offset}, outgoing_.bytes.substr(offset, bytes_max), outgoing_.bytes.size() - offset <= bytes_max};
+  return {{outgoing_.point, offset},
+          outgoing_.bytes.substr(offset, bytes_max),
+          outgoing_.bytes.size() - offset <= bytes_max};
 }
 
 void StandIn::write_copy(const CopyPart& part) {
@@ -79,10 +81,12 @@ void StandIn::write_copy(const CopyPart& part) {
   if (!part.is_last) return;
   StandIn copy = load("0 0 " + std::exchange(incoming_, {}).bytes);
   if (copy.last() != part.at.point) throw Refused("the copy is damaged");
-  require(copy.log_.size() >= confirmed_ && copy.point_at(confirmed_) == confirmed(), "a copy replaced a confirmed commit");
+  require(copy.log_.size() >= confirmed_ && copy.point_at(confirmed_) == confirmed(),
+          "a copy replaced a confirmed commit");
   log_ = std::move(copy.log_);
   undone_.clear();
   kept_ = confirmed_ = durably_confirmed_ = durable_ = log_.size();
+  on_sync();
 }
 
 void StandIn::release_reads(uint64_t ticket) {
@@ -101,6 +105,7 @@ void StandIn::sync_to(uint64_t number) {
   durable_ = number;
   durably_confirmed_ = confirmed_;
   undone_.clear();
+  on_sync();
 }
 
 void StandIn::keep_only(uint64_t commits) {

@@ -1,7 +1,7 @@
 // An engine whose database is just the list of its commits, with a disk that its owner syncs and cuts the power of.
 #pragma once
 
-#include <optional>
+#include <functional>
 
 #include "protocol/engine.h"
 
@@ -39,6 +39,7 @@ class StandIn final : public Engine {
   const std::string& value_of(uint64_t number) const { return log_.at(number - 1).bytes; }
 
   // For the disk.
+  std::function<void()> on_sync = [] {};
   void sync_to(uint64_t number);
   void keep_only(uint64_t commits);
   // Recovers from a power cut that spared this many of the commits that were not synced.

@@ -21,7 +21,8 @@ class Checker {
   }
 
   void told_committed(uint64_t number, const std::string& value) const {
-    if (!has(number, value)) throw Violation("commit " + value + " was acknowledged, and is not in the order");
+    if (!has(number, value))
+      throw Violation("commit " + value + " was acknowledged, and is not in the order");
   }
 
   void told_never(uint64_t number, const std::string& value) {
@@ -34,7 +35,8 @@ class Checker {
 
   static void read(uint64_t known_at_start, uint64_t seen) {
     if (seen >= known_at_start) return;
-    throw Violation("a read was stale: it saw " + std::to_string(seen) + " commits of " + std::to_string(known_at_start));
+    throw Violation("a read was stale: it saw " + std::to_string(seen) + " commits of " +
+                    std::to_string(known_at_start));
   }
 
  private:

@@ -28,7 +28,8 @@ uint64_t occurrences(const std::string& text, const std::string& word) {
 class Run {
  public:
   Run(uint64_t seed, bool traced)
-      : world_(wharf::test::mix(seed, 1), seed % 4 == 0 ? 4 + seed / 4 % 2 : 3, random_settings(wharf::test::Random(wharf::test::mix(seed, 2)))) {
+      : world_(wharf::test::mix(seed, 1), seed % 4 == 0 ? 4 + seed / 4 % 2 : 3,
+               random_settings(wharf::test::Random(wharf::test::mix(seed, 2)))) {
     world_.is_traced = traced;
     world_.conditions = {.network_delay = random_.pick<Time>({100us, 2ms, 20ms}),
                          .etcd_delay = random_.pick<Time>({200us, 2ms, 15ms}),
@@ -74,8 +75,12 @@ class Run {
 
   Time up_to(Time most) { return Time(random_.scaled(most.count() / 1000 + 1, most.count())); }
   Time evenly_up_to(Time most) { return Time(random_.between(1, most.count())); }
-  Host& any_host() { return std::next(world_.hosts.begin(), static_cast<int>(random_.below(world_.hosts.size())))->second; }
-  void later(std::function<void()> mend) { world_.after(random_.one_in(2) ? up_to(3s) : evenly_up_to(2s), std::move(mend)); }
+  Host& any_host() {
+    return std::next(world_.hosts.begin(), static_cast<int>(random_.below(world_.hosts.size())))->second;
+  }
+  void later(std::function<void()> mend) {
+    world_.after(random_.one_in(2) ? up_to(3s) : evenly_up_to(2s), std::move(mend));
+  }
   bool start_later(Host& host) {
     later([this, &host] { world_.start(host); });
     return true;
@@ -85,7 +90,8 @@ class Run {
     if (is_mended_) return;
     world_.after(evenly_up_to(client_gap_max_), [this] { run_clients(); });
     for (auto& [name, host] : world_.hosts) {
-      for (uint64_t left = random_.below(3); left > 0 && host.writes.size() < waiting_clients_max; --left) world_.write(host);
+      for (uint64_t left = random_.below(3); left > 0 && host.writes.size() < waiting_clients_max; --left)
+        world_.write(host);
       if (random_.one_in(2) && host.reads.size() < waiting_clients_max) world_.read(host);
     }
   }
@@ -200,7 +206,8 @@ class Run {
 
   // Forgetting matters most if a second host has missed the same commits, and the third then fails.
   bool forget_soon(Host& host, Time span, const char* fault, const std::function<void()>& forget) {
-    if (Host* primary = world_.primary(); primary != nullptr && random_.one_in(2)) part(*primary, any_host(), span);
+    if (Host* primary = world_.primary(); primary != nullptr && random_.one_in(2))
+      part(*primary, any_host(), span);
     world_.after(span, [this, &host, fault, forget] {
       if (!may_forget(host)) return;
       count(host, fault);
@@ -226,7 +233,8 @@ class Run {
     const Time span = up_to(4s);
     images_.insert(&host);
     world_.after(span, [this, &host] { images_.erase(images_.find(&host)); });
-    return forget_soon(host, span, "restores with memory", [this, &host, image] { world_.restore(host, image); });
+    return forget_soon(host, span, "restores with memory",
+                       [this, &host, image] { world_.restore(host, image); });
   }
 
   bool raise_epoch(Host& /*host*/) {
@@ -291,7 +299,8 @@ class Run {
   }
 
   bool all_members(const std::function<bool(const Host&)>& condition) {
-    return std::ranges::all_of(world_.record().members, [&](const auto& each) { return condition(world_.hosts.at(each.first)); });
+    return std::ranges::all_of(world_.record().members,
+                               [&](const auto& each) { return condition(world_.hosts.at(each.first)); });
   }
 
   void expect(const std::string& what, const std::function<bool()>& condition) {
@@ -309,7 +318,8 @@ class Run {
 
   void check_recovery() {
     expect("there is no primary with the wanted voters", [&] {
-      return world_.primary() != nullptr && world_.record().voters == candidates() && world_.record().preferred.empty();
+      return world_.primary() != nullptr && world_.record().voters == candidates() &&
+             world_.record().preferred.empty();
     });
     Host& primary = *world_.primary();
     world_.write(primary);
@@ -317,7 +327,8 @@ class Run {
     for (auto& [name, host] : world_.hosts) world_.read(host);
     expect("a member lacks a commit, or a client has no answer", [&] {
       return all_members([&](const Host& host) {
-        return host.checked >= std::max(last, world_.commits_known()) && host.writes.empty() && host.reads.empty();
+        return host.checked >= std::max(last, world_.commits_known()) && host.writes.empty() &&
+               host.reads.empty();
       });
     });
   }

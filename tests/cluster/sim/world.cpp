@@ -48,25 +48,30 @@ bool World::run_until(const std::function<bool()>& condition, Time span_max) {
 }
 
 void World::trace(const Name& who, const std::string& what) const {
-  if (is_traced) std::printf("%10.6f %s: %s\n", std::chrono::duration<double>(now_).count(), who.c_str(), what.c_str());
+  if (is_traced)
+    std::printf("%10.6f %s: %s\n", std::chrono::duration<double>(now_).count(), who.c_str(), what.c_str());
 }
 
 void World::edit_record(const std::function<void(Record&)>& edit) {
   edit(stored_.record);
   ++stored_.revision;
   if (!is_traced) return;
-  std::string text = "epoch " + std::to_string(record().epoch) + ", primary '" + record().primary + "', opened at " +
-                     to_string(record().opened) + ", voters ";
+  std::string text = "epoch " + std::to_string(record().epoch) + ", primary '" + record().primary +
+                     "', opened at " + to_string(record().opened) + ", voters ";
   for (const Name& name : record().voters) text += name;
   for (const auto& [name, report] : record().reports)
-    text.append("; ").append(name).append(report.sure ? " is sure of " : " has ").append(to_string(report.last));
+    text.append("; ")
+        .append(name)
+        .append(report.sure ? " is sure of " : " has ")
+        .append(to_string(report.last));
   trace("etcd", text);
 }
 
 Host* World::primary() {
   if (record().primary.empty()) return nullptr;
   Host& host = hosts.at(record().primary);
-  return host.node && host.node->status().promise == record().epoch && host.engine.allows_writes() ? &host : nullptr;
+  return host.node && host.node->status().promise == record().epoch && host.engine.allows_writes() ? &host
+                                                                                                   : nullptr;
 }
 
 void World::write(Host& host) {
@@ -151,7 +156,8 @@ Time World::delay(Time usual_max) {
 }
 
 Time World::clock_of(Host& host) {
-  return host.clock += (now_ - std::exchange(host.clock_read_at, now_)) * static_cast<int>(host.clock_percent) / 100;
+  return host.clock +=
+         (now_ - std::exchange(host.clock_read_at, now_)) * static_cast<int>(host.clock_percent) / 100;
 }
 
 void World::when_awake(Host& host, std::function<void()> event) {
@@ -186,7 +192,9 @@ void World::step(Host& host) {
       host.notes.append(note).append("\n");
     }
     for (const auto& each : output.messages) {
-      const auto arrive = [this, &host, message = each.second](Host& to) { to.node->receive(host.name, message, clock_of(to)); };
+      const auto arrive = [this, &host, message = each.second](Host& to) {
+        to.node->receive(host.name, message, clock_of(to));
+      };
       if (!random.one_in(conditions.loss_odds)) transmit(host, each.first, arrive);
       if (random.one_in(conditions.repeat_odds)) transmit(host, each.first, arrive);
     }
@@ -255,7 +263,8 @@ void World::transmit(Host& from, const Name& peer, const std::function<void(Host
     const auto found = to.links.find(from.name);
     if (found != to.links.end() && found->second == link && !dead_links_.contains(link)) arrive(to);
   };
-  after(delay(conditions.network_delay), [this, &to, event = std::move(if_linked)]() mutable { when_awake(to, std::move(event)); });
+  after(delay(conditions.network_delay),
+        [this, &to, event = std::move(if_linked)]() mutable { when_awake(to, std::move(event)); });
 }
 
 // A request that times out may still be carried out, even after its sender has heard of the failure.

@@ -1,0 +1,34 @@
+// Greetings and then messages, over TLS. After any call has thrown Refused, the connection is of no more use.
+#pragma once
+
+#include "net/frames.h"
+#include "net/tls.h"
+
+namespace wharf::cluster {
+
+class Connection {
+ public:
+  // The greeting names the peer if this end dialled.
+  Connection(const TlsContext& tls, Descriptor socket, Greeting greeting);
+
+  // Carries the handshake forward, and gives the peer's name once its greeting has been accepted.
+  std::optional<Name> greet();
+
+  // These are for after that. `send` only queues, and `receive` gives none if no whole message has arrived.
+  void send(const Message& message) { append_frame(outgoing_, message); }
+  void flush();
+  std::optional<Message> receive();
+
+  const TlsStream& stream() const { return stream_; }
+
+ private:
+  std::optional<std::string_view> next_frame();
+
+  TlsStream stream_;
+  Greeting greeting_;
+  FrameReader incoming_;
+  std::string outgoing_;
+  size_t written_ = 0;  // of outgoing_
+};
+
+}  // namespace wharf::cluster

@@ -1,0 +1,185 @@
+#include "net/etcd.h"
+
+#include <openssl/evp.h>
+
+#include <nlohmann/json.hpp>
+
+#include "net/record_json.h"
+
+namespace wharf::cluster {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t reply_bytes_max = 1 << 20;
+constexpr size_t quoted_bytes_max = 200;
+
+std::string recode(decltype(EVP_EncodeBlock) code, const std::string& from) {
+  std::string to(2 * from.size() + 4, '\0');
+  const int size = code(reinterpret_cast<unsigned char*>(to.data()),
+                        reinterpret_cast<const unsigned char*>(from.data()), static_cast<int>(from.size()));
+  if (size < 0) throw Refused("its answer is not in base 64");
+  to.resize(size);
+  return to;
+}
+
+std::string to_base64(const std::string& text) {
+  return recode(EVP_EncodeBlock, text);
+}
+
+std::string from_base64(const std::string& coded) {
+  std::string text = recode(EVP_DecodeBlock, coded);
+  text.erase(text.find_last_not_of('\0') + 1);  // OpenSSL decodes the padding too
+  return text;
+}
+
+// A transaction that only reads is as linearizable as any other.
+std::string transaction_for(const EtcdRequest& request, const std::string& plain_key) {
+  const std::string key = to_base64(plain_key);
+  Json read;
+  read["request_range"]["key"] = key;
+  Json transaction;
+  if (request.change) {
+    Json put;
+    put["request_put"] = {{"key", key}, {"value", to_base64(encode_record(*request.change))}};
+    transaction["compare"].push_back(
+        {{"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(request.revision)}});
+    transaction["success"].push_back(put);
+    transaction["failure"].push_back(read);
+  }
+  transaction["success"].push_back(read);
+  return transaction.dump();
+}
+
+EtcdAnswer parse_answer(const std::string& reply, const std::string& key) try {
+  const Json json = Json::parse(reply);
+  const Json& responses = json.at("responses");
+  const Json& range = responses.at(responses.size() == 2 ? 1 : 0).at("response_range");
+  if (!range.contains("kvs"))
+    throw Refused("it has no record " + key + "; the cluster has not been founded there");
+  const Json& found = range.at("kvs").at(0);
+  const uint64_t revision = Json::parse(found.at("mod_revision").get<std::string>());
+  return {StoredRecord{decode_record(from_base64(found.at("value"))), revision},
+          responses.at(0).contains("response_put")};
+} catch (const Json::exception&) {
+  throw Refused("it answers " + reply.substr(0, quoted_bytes_max));
+}
+
+size_t collect(char* bytes, size_t /*one*/, size_t size, void* reply) {
+  auto& text = *static_cast<std::string*>(reply);
+  if (text.size() + size > reply_bytes_max) return 0;
+  text.append(bytes, size);
+  return size;
+}
+
+void require(CURLMcode result) {
+  if (result != CURLM_OK)
+    throw std::runtime_error(std::string("libcurl failed: ") + curl_multi_strerror(result));
+}
+
+void set(CURL* easy, CURLoption option, auto value) {
+  const CURLcode result = curl_easy_setopt(easy, option, value);
+  if (result != CURLE_OK)
+    throw std::runtime_error(std::string("libcurl failed: ") + curl_easy_strerror(result));
+}
+
+}  // namespace
+
+Etcd::Etcd(EtcdOptions options, const std::string& database)
+    : options_(std::move(options)),
+      key_("/wharf/" + database),
+      multi_(curl_multi_init(), curl_multi_cleanup),
+      easy_(curl_easy_init(), curl_easy_cleanup) {
+  if (!multi_ || !easy_) throw std::bad_alloc();
+  if (options_.endpoints.empty()) throw Refused("no URL is given for etcd");
+  for (const std::string& url : options_.endpoints) {
+    if (!url.starts_with("http://") && !url.starts_with("https://"))
+      throw Refused("etcd's URL '" + url + "' starts with neither http:// nor https://");
+  }
+  CURL* easy = easy_.get();
+  set(easy, CURLOPT_NOSIGNAL, 1L);
+  set(easy, CURLOPT_PROXY, "");  // elections must not depend on whatever proxy the environment names
+  set(easy, CURLOPT_TIMEOUT_MS, static_cast<long>(options_.timeout.count()));
+  set(easy, CURLOPT_WRITEFUNCTION, collect);
+  set(easy, CURLOPT_WRITEDATA, &reply_);
+  if (!options_.authority_file.empty()) set(easy, CURLOPT_CAINFO, options_.authority_file.c_str());
+  if (!options_.authority_file.empty()) set(easy, CURLOPT_CAPATH, nullptr);
+  if (!options_.certificate_file.empty()) set(easy, CURLOPT_SSLCERT, options_.certificate_file.c_str());
+  if (!options_.key_file.empty()) set(easy, CURLOPT_SSLKEY, options_.key_file.c_str());
+}
+
+Etcd::~Etcd() {
+  if (is_asking_) curl_multi_remove_handle(multi_.get(), easy_.get());
+}
+
+void Etcd::start(const EtcdRequest& request) {
+  const std::string& url = options_.endpoints[endpoint_];
+  reply_.clear();
+  set(easy_.get(), CURLOPT_URL, (url + (url.ends_with('/') ? "" : "/") + "v3/kv/txn").c_str());
+  set(easy_.get(), CURLOPT_COPYPOSTFIELDS, transaction_for(request, key_).c_str());
+  require(curl_multi_add_handle(multi_.get(), easy_.get()));
+  is_asking_ = true;
+}
+
+std::optional<EtcdAnswer> Etcd::take_answer() {
+  if (!is_asking_) return std::nullopt;
+  int count = 0;
+  require(curl_multi_perform(multi_.get(), &count));
+  const CURLMsg* done = curl_multi_info_read(multi_.get(), &count);
+  if (done == nullptr) return std::nullopt;
+  return finish(done->data.result);
+}
+
+void Etcd::wait(std::span<curl_waitfd> others, Time timeout) {
+  const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+  require(curl_multi_poll(multi_.get(), others.data(), others.size(), milliseconds, nullptr));
+}
+
+StoredRecord Etcd::read() {
+  std::string failures;
+  for (size_t tried = 0; tried < options_.endpoints.size(); ++tried) {
+    const EtcdAnswer answer = ask({});
+    if (answer.stored) return *answer.stored;
+    failures.append(tried == 0 ? "" : "; ").append(answer.failure);
+  }
+  throw Refused(failures);
+}
+
+void Etcd::create(const Record& record) {
+  if (!store(record, 0)) throw Refused("etcd already has the record " + key_);
+}
+
+void Etcd::update(const std::function<void(Record&)>& change) {
+  for (;;) {
+    StoredRecord stored = read();
+    change(stored.record);
+    if (store(stored.record, stored.revision)) return;
+  }
+}
+
+EtcdAnswer Etcd::ask(const EtcdRequest& request) {
+  for (start(request);; wait({}, options_.timeout)) {
+    if (auto answer = take_answer()) return std::move(*answer);
+  }
+}
+
+bool Etcd::store(const Record& record, uint64_t revision) {
+  const EtcdAnswer answer = ask({record, revision});
+  if (!answer.stored)
+    throw Refused(answer.failure + ". Read the record to learn whether the change was made");
+  return answer.changed;
+}
+
+EtcdAnswer Etcd::finish(CURLcode result) {
+  require(curl_multi_remove_handle(multi_.get(), easy_.get()));
+  is_asking_ = false;
+  try {
+    if (result != CURLE_OK) throw Refused(curl_easy_strerror(result));
+    return parse_answer(reply_, key_);
+  } catch (const Refused& refused) {
+    const size_t failed = std::exchange(endpoint_, (endpoint_ + 1) % options_.endpoints.size());
+    return {.failure = "etcd at " + options_.endpoints[failed] + ": " + refused.what()};
+  }
+}
+
+}  // namespace wharf::cluster

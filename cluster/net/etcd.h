@@ -1,0 +1,56 @@
+// One cluster's record in etcd, through etcd's JSON gateway. Only transactions are used: no locks and no leases.
+#pragma once
+
+#include <curl/curl.h>
+
+#include <functional>
+#include <memory>
+
+#include "protocol/context.h"
+
+namespace wharf::cluster {
+
+struct EtcdOptions {
+  std::vector<std::string> endpoints;  // URLs; after a failure, the next is tried
+  // For https: the authority that signed etcd's certificate, and this node's own certificate and key, as PEM files.
+  std::string authority_file;
+  std::string certificate_file;
+  std::string key_file;
+  std::chrono::milliseconds timeout{1000};
+};
+
+class Etcd {
+ public:
+  // The record's key is "/wharf/" and the database's id.
+  Etcd(EtcdOptions options, const std::string& database);
+  Etcd(const Etcd&) = delete;
+  Etcd& operator=(const Etcd&) = delete;
+  ~Etcd();
+
+  // For the relay, which has one request under way at most. `take_answer` carries it forward without blocking.
+  void start(const EtcdRequest& request);
+  std::optional<EtcdAnswer> take_answer();
+  // Sleeps until the request, or one of the `others`, needs attention.
+  void wait(std::span<curl_waitfd> others, Time timeout);
+
+  // For the operator. These wait for the answer, and throw Refused.
+  StoredRecord read();
+  void create(const Record& record);
+  // Calls `change` again if somebody else has changed the record meanwhile.
+  void update(const std::function<void(Record&)>& change);
+
+ private:
+  EtcdAnswer ask(const EtcdRequest& request);
+  bool store(const Record& record, uint64_t revision);
+  EtcdAnswer finish(CURLcode result);
+
+  EtcdOptions options_;
+  std::string key_;
+  size_t endpoint_ = 0;
+  bool is_asking_ = false;
+  std::string reply_;
+  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_;
+};
+
+}  // namespace wharf::cluster

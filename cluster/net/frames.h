@@ -1,0 +1,48 @@
+// The bytes on a link. A frame is a 32-bit length and a body. The first body each way is a Greeting, and each later
+// one is a byte for the kind of Message, and then its fields. Numbers are 64-bit and little-endian, a flag is one
+// byte, and a string or a list starts with its 32-bit length. There is no checksum, since TLS has one.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "protocol/messages.h"
+
+namespace wharf::cluster {
+
+inline constexpr uint64_t protocol_version = 1;
+inline constexpr size_t frame_bytes_max = 64 << 20;
+
+struct Greeting {
+  uint64_t version = protocol_version;  // comes first in every version
+  std::string database;                 // its id
+  std::string page_format;              // whatever two engines must share to use each other's commits
+  Name from;
+  Name to;  // empty from the end that accepted
+
+  bool operator==(const Greeting&) const = default;
+};
+
+// Everything here throws Refused, naming the cause.
+void append_frame(std::string& stream, const Greeting& greeting);
+void append_frame(std::string& stream, const Message& message);
+Greeting decode_greeting(std::string_view body);
+Message decode_message(std::string_view body);
+
+// Refuses a peer that does not belong on this link.
+void check_greeting(const Greeting& ours, const Greeting& theirs);
+
+// Cuts a stream into frames. It holds only bytes that have arrived, whatever length they announce.
+class FrameReader {
+ public:
+  void feed(std::string_view bytes);
+  // The next whole body, which lasts until `feed` is called.
+  std::optional<std::string_view> next();
+  bool is_inside_frame() const { return start_ != buffer_.size(); }
+
+ private:
+  std::string buffer_;
+  size_t start_ = 0;
+};
+
+}  // namespace wharf::cluster

@@ -1,0 +1,23 @@
+add_library(wharf_cluster_world STATIC stand_in.cpp sim/run.cpp sim/world.cpp)
+target_include_directories(wharf_cluster_world PUBLIC . ..)
+target_link_libraries(wharf_cluster_world PUBLIC wharf_cluster_protocol)
+
+add_executable(wharf-cluster-sim sim/main.cpp)
+target_link_libraries(wharf-cluster-sim PRIVATE wharf_cluster_world)
+if(WHARF_SANITIZE)
+  add_test(NAME cluster.sim COMMAND wharf-cluster-sim 1 20)
+else()
+  add_test(NAME cluster.sim COMMAND wharf-cluster-sim 1 500)
+  add_test(NAME cluster.model COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/model/check.sh quick)
+  add_test(NAME cluster.mistakes_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mistakes/plant.sh --check)
+endif()
+
+find_package(GTest REQUIRED)
+include(GoogleTest)
+file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+add_executable(cluster-tests ${sources} etcd_server.cpp fuzz_target.cpp processes.cpp
+                             ${PROJECT_SOURCE_DIR}/tools/fuzz/mutator.cpp)
+target_include_directories(cluster-tests PRIVATE ${PROJECT_SOURCE_DIR}/tools ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(cluster-tests PRIVATE wharf_cluster_net wharf_cluster_world GTest::gtest_main GTest::gmock)
+gtest_discover_tests(cluster-tests TEST_PREFIX cluster. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                     PROPERTIES TIMEOUT 300)

@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Plants each mistake of this folder in a copy of the sources, and shows the first seed that catches it.
+# Fails if a patch no longer applies, if a mistake survives, or if that seed fails without it too.
+#   plant.sh [NAME...]     by default all; JOBS, SEEDS and CXX may be set
+#   plant.sh --check       only checks that the patches apply
+set -euo pipefail
+here=$(dirname "$(realpath "$0")")
+cd "$here/../../.."
+apply=(patch --quiet --strip=1 --fuzz=0 --force --no-backup-if-mismatch --input)
+
+if [[ ${1:-} == --check ]]; then
+  for file in "$here"/*.patch; do
+    "${apply[@]}" "$file" --dry-run || { echo "$file no longer applies"; exit 1; }
+  done
+  exit
+fi
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+mkdir "$work/sound"
+cp -r --parents cluster/protocol tests/cluster/{sim,stand_in.*} tests/support/random.h "$work/sound"
+cd "$work/sound"
+sources=(cluster/protocol/*.cpp tests/cluster/*.cpp tests/cluster/sim/*.cpp)
+cat >build.ninja <<END
+rule compile
+  command = ${CXX:-g++} -std=c++20 -O2 -w -Icluster -Itests -Itests/cluster -MMD -MF \$out.d -c \$in -o \$out
+  depfile = \$out.d
+rule link
+  command = ${CXX:-g++} \$in -o \$out
+$(for source in "${sources[@]}"; do echo "build $source.o: compile $source"; done)
+build sim: link ${sources[*]/%/.o}
+END
+ninja --quiet -j"${JOBS:-2}"
+
+hunt() {
+  local name=$1 found seed
+  cp -a "$work/sound" "$work/$name"
+  cd "$work/$name"
+  "${apply[@]}" "$here/$name.patch"
+  ninja --quiet -j1
+  found=$(./sim 1 "${SEEDS:-20000}" || true)
+  seed=$(sed -n 's/^VIOLATION at seed \([0-9]*\).*/\1/p' <<<"$found")
+  if [[ -z $seed ]]; then
+    printf '%-26s NOT CAUGHT\n' "$name"
+  elif ! ../sound/sim "$seed" "$seed" >/dev/null; then
+    printf '%-26s SEED %s FAILS WITHOUT IT\n' "$name" "$seed"
+  else
+    printf '%-26s %.120s\n' "$name" "${found#VIOLATION at }"
+    touch caught
+  fi
+}
+
+(($#)) || set -- "$here"/*.patch
+for file in "$@"; do
+  while (($(jobs -rp | wc -l) >= ${JOBS:-2})); do wait -n || true; done
+  hunt "$(basename "$file" .patch)" &
+done
+wait
+caught=$(find "$work" -name caught | wc -l)
+echo "$caught of $# mistakes were caught"
+((caught == $#))

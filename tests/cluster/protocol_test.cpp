@@ -1,0 +1,343 @@
+// Chosen faults in the simulator's world. All times here are simulated, so load cannot change them.
+#include "refusals.h"
+#include "sim/run.h"
+#include "sim/world.h"
+
+namespace wharf::cluster::test {
+namespace {
+
+class Protocol : public testing::Test {
+ protected:
+  explicit Protocol(size_t hosts = 3) : world(1, hosts) {}
+
+  void SetUp() override {
+    world.run_for(3s);
+    ASSERT_EQ(world.record().voters.size(), world.hosts.size());
+    ASSERT_TRUE(commits(a));
+  }
+
+  bool commits(Host& host, uint64_t count = 1) {
+    const uint64_t goal = host.commits_acknowledged + count;
+    while (count-- > 0) world.write(host);
+    return world.run_until([&] { return host.commits_acknowledged >= goal; }, 100ms);
+  }
+
+  bool reads(Host& host, Time within = 100ms) {
+    world.read(host);
+    return world.run_until([&] { return host.reads.empty(); }, within);
+  }
+
+  // Whether somebody has begun to lead who did not before.
+  bool elects(Time within = 30s) {
+    const Point opened = world.record().opened;
+    return world.run_until([&] { return world.record().opened != opened && world.primary() != nullptr; },
+                           within);
+  }
+
+  void expect_all_level() {
+    world.run_for(10s);
+    ASSERT_NE(world.primary(), nullptr);
+    EXPECT_TRUE(commits(*world.primary()));
+    for (auto& [name, host] : world.hosts) EXPECT_TRUE(reads(host)) << name;
+  }
+
+  // Leaves a commit on a and b alone, and then takes a away.
+  void commit_without_c_and_lose_a() {
+    c.deaf_to = {"a"};
+    ASSERT_TRUE(commits(a));
+    world.cut_power(a);
+    world.heal_network();
+  }
+
+  // Its commits are no part of this cluster's order, so the checker is not shown them.
+  void start_c_on_foreign(const StandIn& disk) {
+    world.replace_disk(c, {});
+    c.engine = disk;
+    c.checked = disk.confirmed().number;
+    a.notes = c.notes = "";
+    world.start(c);
+  }
+
+  void expect_to_wait_for_a() {
+    EXPECT_FALSE(elects());
+    EXPECT_FALSE(reads(b));
+    world.start(a);
+    expect_all_level();
+  }
+
+  World world;
+  Host& a = world.hosts.at("a");
+  Host& b = world.hosts.at("b");
+  Host& c = world.hosts.at("c");
+};
+
+TEST_F(Protocol, ACommitCostsOneRoundTripAndOneSyncAndAFreshReadOneOrTwoTrips) {
+  world.conditions = {.network_delay = 2ms, .sync_delay = 4ms};
+  for (int round = 0; round < 200; ++round) {
+    const Time start = world.now();
+    ASSERT_TRUE(commits(a));
+    ASSERT_LT(world.now() - start, 8200us);
+    ASSERT_TRUE(reads(a, 4200us));
+    world.run_for(10ms);
+    ASSERT_TRUE(reads(b, 8200us));
+  }
+}
+
+TEST_F(Protocol, AQuietClusterLeavesEtcdsRecordAlone) {
+  const Record before = world.record();
+  world.run_for(30s);
+  EXPECT_TRUE(world.record() == before);
+}
+
+TEST_F(Protocol, AFailoverTakesLittleMoreThanTheSilence) {
+  world.cut_power(a);
+  ASSERT_TRUE(elects(550ms));
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(Protocol, APrimaryThatIsCutOffAnswersNothingAndThenRewinds) {
+  world.isolate(a);
+  a.reaches_etcd = false;
+  EXPECT_FALSE(commits(a, 5));
+  EXPECT_FALSE(reads(a));
+  const Point lost = a.engine.last();
+  ASSERT_TRUE(elects());
+  world.heal_network();
+  a.reaches_etcd = true;
+  expect_all_level();
+  EXPECT_THAT(a.notes, HasSubstr("rewinding from " + to_string(lost)));
+  EXPECT_EQ(outcome_of(lost, a.engine), Outcome::never);
+}
+
+TEST_F(Protocol, OneStandbyThatCannotHearThePrimaryDoesNotDeposeIt) {
+  c.deaf_to = {"a"};
+  EXPECT_FALSE(elects(4s));
+  EXPECT_TRUE(commits(a));
+}
+
+TEST_F(Protocol, APrimaryWhoseDiskStallsIsReplaced) {
+  a.disk_is_stalled = true;
+  EXPECT_FALSE(commits(a));
+  ASSERT_TRUE(elects(1100ms));
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(Protocol, ADiskThatLostOneCommitElectsNobodyWithoutTheThirdVoter) {
+  world.run_for(10ms);
+  const StandIn old_disk = b.engine;
+  commit_without_c_and_lose_a();
+  world.replace_disk(b, old_disk);
+  world.start(b);
+  expect_to_wait_for_a();
+}
+
+TEST_F(Protocol, ARestoredStandbyElectsNobodyWithoutTheThirdVoter) {
+  const Machine image = b;
+  commit_without_c_and_lose_a();
+  world.restore(b, image);
+  expect_to_wait_for_a();
+}
+
+TEST_F(Protocol, ARestoredPrimarysLongerLogDoesNotWin) {
+  const Machine image = a;
+  commit_without_c_and_lose_a();
+  world.kill(b);  // so that the election needs every report
+  world.restore(a, image);
+  EXPECT_FALSE(commits(a, 5));
+  // The first chance to take office is a's.
+  world.on_record_change = [&](Host&) { b.reaches_etcd = !world.record().reports.contains("b"); };
+  a.reaches_etcd = false;
+  world.start(b);
+  world.run_for(5s);
+  a.reaches_etcd = true;
+  world.run_for(500ms);
+  world.on_record_change = {};
+  b.reaches_etcd = true;
+  expect_all_level();
+  EXPECT_THAT(a.notes, HasSubstr("rewinding"));
+}
+
+TEST_F(Protocol, ARestoredNodeDoesNotTakeTheOfficeThatItsSessionWonLater) {
+  const Machine image = b;
+  ASSERT_TRUE(commits(a, 5));
+  world.edit_record([](Record& record) { record.switch_to("b"); });
+  ASSERT_TRUE(world.run_until([&] { return world.record().primary == "b"; }));
+  world.restore(b, image);
+  world.kill(a);
+  world.run_for(500ms);
+  EXPECT_EQ(b.engine.last(), image.engine.last());
+  world.start(a);
+  expect_all_level();
+}
+
+TEST_F(Protocol, AnOperatorsWordStandsInForADeadVoter) {
+  commit_without_c_and_lose_a();
+  world.cut_power(b);
+  world.start(b);
+  EXPECT_FALSE(elects());
+  world.edit_record([](Record& record) { record.vouch_for("b"); });
+  EXPECT_FALSE(elects());  // c had no link for a moment, so it is unsure too
+  world.edit_record([](Record& record) { record.vouch_for("c"); });
+  ASSERT_TRUE(elects());
+  EXPECT_TRUE(commits(b));
+}
+
+TEST_F(Protocol, TwoEmptyDisksDoNotElectAThirdThatLags) {
+  commit_without_c_and_lose_a();
+  for (Host* host : {&a, &b}) {
+    world.replace_disk(*host, {});
+    world.start(*host);
+  }
+  EXPECT_FALSE(elects());
+  EXPECT_EQ(world.record().reports.size(), 3U);
+}
+
+TEST_F(Protocol, ALongDeadVoterIsNotNeededAfterARestartAndVotesAgainOnItsReturn) {
+  world.cut_power(c);
+  world.run_for(6s);
+  EXPECT_EQ(world.record().voters, (Names{"a", "b"}));
+  for (Host* host : {&a, &b}) {
+    world.cut_power(*host);
+    world.start(*host);
+  }
+  EXPECT_TRUE(elects(1s));
+  world.start(c);
+  expect_all_level();
+  EXPECT_EQ(world.record().voters.size(), 3U);
+}
+
+TEST_F(Protocol, NothingFallsBackToALocalCommit) {
+  world.cut_power(c);
+  world.run_for(20s);
+  world.edit_record([](Record& record) { record.remove("b"); });
+  world.run_for(20s);
+  world.cut_power(b);
+  world.run_for(20s);
+  EXPECT_FALSE(commits(a));
+}
+
+TEST_F(Protocol, ASwitchUnderLoadLosesNoWriteAndStopsThemBriefly) {
+  world.edit_record([](Record& record) { record.switch_to("c"); });
+  const uint64_t before = a.commits_acknowledged;
+  uint64_t refused = 0;
+  for (int millisecond = 0; millisecond < 500; ++millisecond, world.run_for(1ms)) {
+    refused += !a.engine.allows_writes() && !c.engine.allows_writes();
+    world.write(a);
+    world.write(c);
+  }
+  world.run_for(10ms);
+  EXPECT_EQ(world.primary(), &c);
+  EXPECT_LT(refused, 50U);
+  EXPECT_EQ(a.commits_acknowledged + c.commits_acknowledged - before, 500 - refused);
+}
+
+TEST_F(Protocol, AStandbyCatchesUpFromTheKeptLogAndElseByACopy) {
+  world.conditions.commits_kept = 100;
+  for (const uint64_t missed : {50, 100'000}) {
+    world.cut_power(c);
+    c.notes.clear();
+    ASSERT_TRUE(commits(a, missed) && commits(a));
+    world.start(c);
+    EXPECT_TRUE(reads(c, 1500ms));  // its peers first wait out their old links
+    EXPECT_EQ(c.notes.find("copied") != std::string::npos, missed > 100);
+  }
+}
+
+TEST_F(Protocol, AHistoryThatHasPartedIsRefusedAndKept) {
+  for (const uint64_t kept : {UINT64_MAX, uint64_t{0}}) {
+    world.conditions.commits_kept = kept;
+    ASSERT_TRUE(commits(a, 10) && commits(a));
+    const StandIn stranger = StandIn::load("0 6  1 epoch1  1 v  1 w  1 x  1 y  1 z");
+    start_c_on_foreign(stranger);
+    EXPECT_FALSE(reads(c, 2s));
+    EXPECT_THAT(a.notes, HasSubstr("refused 'c': the histories have parted"));
+    EXPECT_THAT(c.notes, HasSubstr("'a' refused this node: the histories have parted"));
+    EXPECT_EQ(c.engine.save(), stranger.save());
+  }
+}
+
+TEST_F(Protocol, ADiskThatIsNewerThanEtcdIsRefusedAndKept) {
+  const StandIn newer = StandIn::load("0 1  99 epoch99");
+  start_c_on_foreign(newer);
+  EXPECT_FALSE(reads(c, 2s));
+  EXPECT_THAT(c.notes, HasSubstr("etcd knows only epoch"));
+  EXPECT_EQ(c.engine.save(), newer.save());
+}
+
+TEST_F(Protocol, ImpossibleMessagesCloseTheLinkAndChangeNothing) {
+  const auto refusal_by = [&](Host& host, const Name& from, const std::function<Message(Point)>& make) {
+    world.run_for(1s);
+    host.notes.clear();
+    const Point last = host.engine.last();
+    host.node->receive(from, make(last), host.clock);
+    world.run_for(20ms);
+    EXPECT_EQ(host.engine.last(), last);
+    return host.notes;
+  };
+  const auto append = [](uint64_t gap) {
+    return [gap](Point last) {
+      return Append{last.epoch, 1, last, {{{last.epoch, last.number + gap, 7}, "x"}}};
+    };
+  };
+  EXPECT_THAT(refusal_by(b, "a", append(1)), HasSubstr("is damaged"));
+  EXPECT_THAT(refusal_by(b, "a", append(2)), HasSubstr("it sent commit"));
+  EXPECT_THAT(refusal_by(b, "c", append(1)), HasSubstr("two primaries"));
+  EXPECT_THAT(refusal_by(a, "b",
+                         [](Point last) {
+                           return Ack{last.epoch, 1, last, last.number + 1};
+                         }),
+              HasSubstr("not sent"));
+  EXPECT_THAT(refusal_by(a, "b", [](Point) { return Pulse{.echo = UINT64_MAX}; }), HasSubstr("never sent"));
+  expect_all_level();
+}
+
+class FiveVoters : public Protocol {
+ protected:
+  FiveVoters() : Protocol(5) {}
+};
+
+TEST_F(FiveVoters, TheLargerSideOfAPartitionElectsThoughBothReachEtcd) {
+  a.deaf_to = b.deaf_to = {"c", "d", "e"};
+  for (const Name& name : a.deaf_to) world.hosts.at(name).deaf_to = {"a", "b"};
+  EXPECT_FALSE(commits(a, 3));
+  ASSERT_TRUE(elects(3s));
+  EXPECT_GE(world.primary()->name, "c");
+}
+
+TEST(Record, TheOperatorsMistakesAreRefused) {
+  Record record = Record::found("a", "here", {});
+  record.add("b", "there", Duty::follow);
+  const Record before = record;
+  EXPECT_THAT(refusal_of([&] { record.add("b", "elsewhere"); }), HasSubstr("already has a member"));
+  EXPECT_THAT(refusal_of([&] { record.add("c", "there"); }), HasSubstr("the address of 'b'"));
+  EXPECT_THAT(refusal_of([&] { record.add("", "elsewhere"); }), HasSubstr("1 to 64"));
+  EXPECT_THAT(refusal_of([&] { record.add("c\n", "elsewhere"); }), HasSubstr("1 to 64"));
+  EXPECT_THAT(refusal_of([&] { record.remove("c"); }), HasSubstr("no member named 'c'"));
+  EXPECT_THAT(refusal_of([&] { record.remove("a"); }), HasSubstr("the last member that may vote"));
+  EXPECT_THAT(refusal_of([&] { record.switch_to("b"); }), HasSubstr("not a voter"));
+  EXPECT_THAT(refusal_of([&] { record.vouch_for("a"); }), HasSubstr("not waiting"));
+  EXPECT_TRUE(record == before);
+}
+
+TEST(Record, ALogThatEndsBeforeTheLastOpeningNeverWins) {
+  Record record = Record::found("a", "here", {2, 10, 7});
+  record.reports["a"] = {{2, 9, 6}};
+  EXPECT_EQ(record.winners(), Names());
+  record.reports["a"] = {{2, 10, 7}};
+  EXPECT_EQ(record.winners(), Names{"a"});
+}
+
+TEST(Simulator, ASeedReplaysAndAFewReachEveryFaultAndRemedy) {
+  EXPECT_EQ(run_seed(1), run_seed(1));
+  Names reached;
+  constexpr size_t faults_and_remedies = 17 + 5;
+  for (uint64_t seed = 1; seed <= 50 && reached.size() < faults_and_remedies; ++seed) {
+    for (const auto& [name, count] : run_seed(seed)) {
+      if (count > 0) reached.insert(name);
+    }
+  }
+  EXPECT_EQ(reached.size(), faults_and_remedies) << testing::PrintToString(reached);
+}
+
+}  // namespace
+}  // namespace wharf::cluster::test
