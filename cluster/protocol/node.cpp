@@ -39,9 +39,13 @@ void Node::receive(const EtcdAnswer& answer, Time now) {
   const Context context = context_at(now);
   awaits_etcd_ = false;
   const uint64_t asked_at_beat = std::exchange(session_asked_at_beat_, 0);
-  if (!answer.stored) {
+  const auto is_older = [&](const Record& found) {
+    return found.epoch < record().epoch || found.sessions < record().sessions;
+  };
+  if (!answer.stored || is_older(answer.stored->record)) {
     etcd_retry_at_ = etcd_poll_at_ = now + settings_.heartbeat;
-    return complain(context, answer.failure);
+    return complain(context,
+                    answer.stored ? "etcd has lost data: its record is older than it was" : answer.failure);
   }
   learn(context, *answer.stored);
   if (answer.changed && asked_at_beat != 0) begin_session(context, asked_at_beat);

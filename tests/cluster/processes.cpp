@@ -171,6 +171,10 @@ Server& Processes::add(const Name& name) {
   return server;
 }
 
+Server& Processes::add_twin(const Name& name) {
+  return servers.try_emplace("twin of " + name, servers.at(name).options, *ledger_).first->second;
+}
+
 void Processes::await(const std::string& what, const std::function<bool()>& condition) {
   test::await(what, [&] {
     for (auto& [name, server] : servers) server.check();

@@ -62,6 +62,8 @@ class Processes {
 
   // Makes it a member, but does not start it.
   Server& add(const Name& name);
+  // A second server with the same name, and an address and a disk of its own.
+  Server& add_twin(const Name& name);
   void await(const std::string& what, const std::function<bool()>& condition);
   void await_voters(const Names& voters);
   // Waits until new commits have been acknowledged, and these servers are sure and have read them.

@@ -264,6 +264,19 @@ TEST_F(Protocol, ADiskThatIsNewerThanEtcdIsRefusedAndKept) {
   EXPECT_EQ(c.engine.save(), newer.save());
 }
 
+TEST_F(Protocol, ARecordThatHasGoneBackIsNotActedOn) {
+  const Record old = world.record();
+  world.cut_power(a);
+  world.start(a);
+  expect_all_level();
+  Host& primary = *world.primary();
+  world.edit_record([&](Record& record) { record = old; });
+  world.run_for(3s);
+  EXPECT_TRUE(world.record() == old);
+  EXPECT_THAT(a.notes, HasSubstr("etcd has lost data"));
+  EXPECT_TRUE(commits(primary));
+}
+
 TEST_F(Protocol, ImpossibleMessagesCloseTheLinkAndChangeNothing) {
   const auto refusal_by = [&](Host& host, const Name& from, const std::function<Message(Point)>& make) {
     world.run_for(1s);
@@ -330,7 +343,7 @@ TEST(Record, ALogThatEndsBeforeTheLastOpeningNeverWins) {
 TEST(Simulator, ASeedReplaysAndAFewReachEveryFaultAndRemedy) {
   EXPECT_EQ(run_seed(1), run_seed(1));
   Names reached;
-  constexpr size_t faults_and_remedies = 17 + 5;
+  constexpr size_t faults_and_remedies = 18 + 5;
   for (uint64_t seed = 1; seed <= 50 && reached.size() < faults_and_remedies; ++seed) {
     for (const auto& [name, count] : run_seed(seed)) {
       if (count > 0) reached.insert(name);

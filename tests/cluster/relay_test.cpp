@@ -99,6 +99,18 @@ TEST(Relay, AWrongKeyGetsNothingAndStrangersKeepNobodyOut) {
   cluster.await_voters({"0", "a", "b", "c"});
 }
 
+TEST(Relay, TwoMachinesWithOneNameGiveNoWrongAnswer) {
+  Processes cluster;
+  const uint64_t sessions = cluster.etcd().read().record.sessions;
+  Server& twin = cluster.add_twin("a");
+  twin.start();
+  cluster.await("each to oust the other",
+                [&] { return cluster.etcd().read().record.sessions >= sessions + 4; });
+  twin.kill();
+  cluster.await_progress(all());
+  EXPECT_EQ(cluster.etcd().read().record.voters, all());
+}
+
 TEST(Relay, BadSettingsAreRefused) {
   StandIn engine;
   const auto refusal_for = [&](const Settings& settings) {

@@ -33,6 +33,13 @@ class Checker {
   // How many commits anybody has been shown. A fresh read must see as many as there were when it began.
   uint64_t known() const { return order_.size(); }
 
+  // A host that leads the newest epoch will give every other its own log.
+  void leads(const StandIn& engine) const {
+    const uint64_t last = known();
+    if (last == 0 || (engine.last().number >= last && has(last, engine.value_of(last)))) return;
+    throw Violation("a confirmed commit was lost: the new primary lacks number " + std::to_string(last));
+  }
+
   static void read(uint64_t known_at_start, uint64_t seen) {
     if (seen >= known_at_start) return;
     throw Violation("a read was stale: it saw " + std::to_string(seen) + " commits of " +

@@ -10,7 +10,18 @@ namespace {
 constexpr Time fault_span = 12s;
 constexpr size_t waiting_clients_max = 40;  // of each kind, on one host
 
-Settings random_settings(wharf::test::Random random) {
+// Some seeds are given to orders of events that a free mixture of faults seldom reaches, since they need sessions
+// that outlast one fault after another.
+enum class Focus { none, elections, restores };
+
+Focus focus_of(uint64_t seed) {
+  return seed % 8 == 3 ? Focus::elections : seed % 8 == 7 ? Focus::restores : Focus::none;
+}
+
+Settings settings_of(uint64_t seed) {
+  if (focus_of(seed) != Focus::none)
+    return {.silence = 120ms, .link_timeout = 5s, .absence = 60s, .message_bytes = 1, .window_bytes = 1};
+  wharf::test::Random random(wharf::test::mix(seed, 2));
   return {.silence = random.pick<Time>({120ms, 120ms, 500ms}),
           .link_timeout = random.pick<Time>({300ms, 1s, 5s}),
           .absence = random.pick<Time>({500ms, 5s, 60s}),
@@ -28,8 +39,7 @@ uint64_t occurrences(const std::string& text, const std::string& word) {
 class Run {
  public:
   Run(uint64_t seed, bool traced)
-      : world_(wharf::test::mix(seed, 1), seed % 4 == 0 ? 4 + seed / 4 % 2 : 3,
-               random_settings(wharf::test::Random(wharf::test::mix(seed, 2)))) {
+      : world_(wharf::test::mix(seed, 1), seed % 4 == 0 ? 4 + seed / 4 % 2 : 3, settings_of(seed)) {
     world_.is_traced = traced;
     world_.conditions = {.network_delay = random_.pick<Time>({100us, 2ms, 20ms}),
                          .etcd_delay = random_.pick<Time>({200us, 2ms, 15ms}),
@@ -44,6 +54,8 @@ class Run {
     fault_gap_max_ = random_.pick<Time>({150ms, 600ms, 2s});
     client_gap_max_ = random_.pick<Time>({20ms, 100ms, 800ms});
     ambush_odds_ = random_.pick<uint64_t>({0, 12, 4});
+    if (focus_of(seed) == Focus::elections) focus_on({&Run::depose, &Run::raise_epoch});
+    if (focus_of(seed) == Focus::restores) focus_on({&Run::depose, &Run::restore});
   }
 
   Counts finish() {
@@ -72,6 +84,13 @@ class Run {
     const char* name;
     bool (Run::*strike)(Host&);  // says whether it could
   };
+
+  void focus_on(std::initializer_list<bool (Run::*)(Host&)> chosen) {
+    world_.conditions = {.network_delay = 10ms, .sync_delay = 20ms};
+    std::ranges::transform(faults, weights_.begin(),
+                           [&](const Fault& fault) { return std::ranges::count(chosen, fault.strike); });
+    ambush_odds_ = 4;
+  }
 
   Time up_to(Time most) { return Time(random_.scaled(most.count() / 1000 + 1, most.count())); }
   Time evenly_up_to(Time most) { return Time(random_.between(1, most.count())); }
@@ -242,6 +261,17 @@ class Run {
     return true;
   }
 
+  // Cuts off the newest primary, if there is one, and nobody else.
+  bool depose(Host& /*host*/) {
+    if (world_.record().primary.empty()) return false;
+    Host& primary = world_.hosts.at(world_.record().primary);
+    world_.heal_network();
+    for (auto& [name, other] : world_.hosts) part(primary, other, 2s);
+    for (auto& [name, other] : world_.hosts) other.reaches_etcd = true;
+    world_.after(up_to(200ms), [this, &primary] { raise_epoch(primary); });
+    return lose_etcd(primary);
+  }
+
   bool switch_primary(Host& host) {
     const Record& now = world_.record();
     if (!now.voters.contains(host.name) || now.members.at(host.name).duty != Duty::vote) return false;
@@ -270,7 +300,7 @@ class Run {
     return true;
   }
 
-  static constexpr std::array<Fault, 17> faults{{
+  static constexpr std::array<Fault, 18> faults{{
       {"kills", &Run::kill},
       {"power cuts", &Run::cut_power},
       {"power cuts of all", &Run::cut_all_power},
@@ -286,6 +316,7 @@ class Run {
       {"empty disks", &Run::empty_disk},
       {"restores with memory", &Run::restore},
       {"needless elections", &Run::raise_epoch},
+      {"deposed primaries", &Run::depose},
       {"switches", &Run::switch_primary},
       {"changes of members", &Run::change_members},
   }};

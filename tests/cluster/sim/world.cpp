@@ -200,6 +200,10 @@ void World::step(Host& host) {
     }
     for (const Name& peer : output.hang_ups) close(host, peer);
     if (output.etcd) ask_etcd(host, *output.etcd);
+    const Status status = host.node->status();
+    if (status.role == Role::opening && status.promise == record().epoch &&
+        record().opened.epoch < status.promise)
+      checker_.leads(host.engine);
   }
   sync(host);
   answer_clients(host);
