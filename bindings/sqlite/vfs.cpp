@@ -43,9 +43,11 @@ int open_database(const char* path, sqlite3_file* file, int flags, int* granted)
   if (sqlite3_uri_boolean(path, "nolock", 0) != 0)
     throw Error(Errc::invalid_argument,
                 std::string(path) + ": transactions need SQLite's locks; leave out nolock=1");
-  if (eaccess(path, W_OK) != 0 && errno != ENOENT)
+  const bool is_writable = eaccess(path, W_OK) == 0;
+  if (!is_writable && errno != ENOENT)
     flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
-  open_main_file(path, flags, file);
+  open_main_file(path, flags | (is_writable ? SQLITE_OPEN_CREATE : 0),
+                 file);  // to SQLite, an empty file exists
   if (granted != nullptr) *granted = flags;
   return SQLITE_OK;
 }

@@ -34,6 +34,27 @@ TEST_F(CApi, ReportsAConflictWithItsMessage) {
   EXPECT_EQ(get("k"), "winner");
 }
 
+TEST_F(CApi, AnExclusiveTransactionTakesOptionsAndReadsOnAfterItsCommit) {
+  wharf_txn* holder = nullptr;
+  wharf_txn* other = nullptr;
+  ASSERT_EQ(wharf_begin_exclusive_with(db, WHARF_TENTATIVE, -1, nullptr, nullptr, &other), WHARF_OK);
+  ASSERT_EQ(wharf_begin_exclusive_with(db, WHARF_SEES_ORDERED, -1, nullptr, nullptr, &holder), WHARF_OK);
+  EXPECT_EQ(wharf_confirm(other), WHARF_ABSENT);
+  wharf_end(other);
+  uint32_t left_ms = 3;
+  const auto count_down = [](void* left) { return --*static_cast<uint32_t*>(left); };
+  EXPECT_EQ(wharf_begin_exclusive_with(db, 0, 0, count_down, &left_ms, &other), WHARF_BUSY);
+  EXPECT_EQ(left_ms, 0);
+
+  EXPECT_EQ(wharf_put(holder, table, bytes("k"), bytes("own")), WHARF_OK);
+  ASSERT_EQ(wharf_commit_and_read(holder, &other), WHARF_OK);
+  put("k", "later");
+  wharf_bytes value{};
+  EXPECT_EQ(wharf_get(other, table, bytes("k"), &value), WHARF_OK);
+  EXPECT_EQ(value.size, 3);
+  wharf_end(other);
+}
+
 TEST_F(CApi, EveryStatusKeepsItsNumber) {
   std::string names;
   for (wharf_status status = -1; status <= 13; ++status)

@@ -74,6 +74,16 @@ class Writing(DatabaseTest):
             body(txn)
         self.assertEqual(self.rows(), {})
 
+    def test_an_exclusive_transaction_takes_options_and_reads_on_after_its_commit(self) -> None:
+        tentative = self.db.begin_exclusive(tentative=True)
+        holder = self.db.begin_exclusive()
+        self.assertFalse(tentative.confirm())
+        self.assertRaises(wharf.BusyError, self.db.begin_exclusive, timeout=0)
+        holder.put(self.table, b"k", b"own")
+        after = holder.commit_and_read()
+        self.put(b"k")
+        self.assertEqual(after.get(self.table, b"k"), b"own")
+
     def test_a_body_may_roll_back_but_not_commit(self):
         self.assertRaises(wharf.InvalidArgumentError, self.db.update, wharf.Transaction.commit)
         self.db.update(lambda txn: (txn.put(self.table, b"k", b"v"), txn.rollback()))  # type: ignore
