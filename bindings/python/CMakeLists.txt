@@ -16,3 +16,4 @@ set_target_properties(wharf_python PROPERTIES OUTPUT_NAME _wharf LIBRARY_OUTPUT_
 foreach(file __init__.py _wharf.pyi py.typed)
   configure_file(wharf/${file} ${package}/${file} COPYONLY)
 endforeach()
+file(CREATE_LINK ../../sqlite ${package}/sqlite-extension SYMBOLIC)

@@ -10,7 +10,8 @@ cp -r "$source_folder/examples" .
 
 # A git repository of the source as it is now, committed or not, at file://$work/repository.
 make_repository() {
-  mkdir repository
+  mkdir -p repository/tools
+  cp -r "$source_folder/tools/cli" repository/tools
   local part
   for part in CMakeLists.txt CHANGELOG.md LICENSE MANIFEST.in pyproject.toml setup.py bindings cmake include src; do
     cp -r "$source_folder/$part" repository

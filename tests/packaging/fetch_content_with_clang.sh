@@ -13,6 +13,6 @@ FetchContent_MakeAvailable(wharf)
 enable_testing()
 add_subdirectory(examples)
 END
-absent=(-DCMAKE_DISABLE_FIND_PACKAGE_{GTest,CLI11,fmt,nlohmann_json,Boost,Python3}"=ON" --no-warn-unused-cli)
+absent=(-DCMAKE_DISABLE_FIND_PACKAGE_{GTest,CLI11,fmt,nlohmann_json,Boost,SQLite3,Python3}"=ON" --no-warn-unused-cli)
 CC=clang CXX=clang++ build_and_test . "${absent[@]}" -DCMAKE_CXX_FLAGS=-O1
 if grep -e -march= build/build.ninja; then exit 1; fi

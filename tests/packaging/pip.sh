@@ -10,5 +10,8 @@ python=environment/bin/python
 $python -m pip install --no-index --no-build-isolation --no-cache-dir "git+file://$work/repository"
 $python -c "import sys, wharf; sys.exit(not wharf.__file__.startswith('$work/environment'))"
 for example in job_queue report; do $python examples/$example.py $example.db; done
+LD_PRELOAD=$($python -c "import wharf; print(wharf.SQLITE_EXTENSION)") \
+  $python -c "import sqlite3; sqlite3.connect('sql.db').execute('create table t(n)')"
+environment/bin/wharf export sql.db plain.db
 $python -m mypy --strict examples/*.py
 $python -m mypy.stubtest wharf._wharf

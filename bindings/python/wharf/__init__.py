@@ -16,6 +16,9 @@ from ._wharf import Database, __version__ as __version__  # noqa: F401
 Table = NewType("Table", int)
 """Names a table, in any transaction of any process on the same database."""
 
+SQLITE_EXTENSION = os.path.join(os.path.dirname(__file__), "sqlite-extension", "wharf.so")
+"""The library that runs SQLite's programs on Wharf, for LD_PRELOAD or `load_extension`."""
+
 _FOREVER_NS = 2**63 - 1
 
 
