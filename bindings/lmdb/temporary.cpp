@@ -7,7 +7,7 @@
 namespace wharf::lmdb {
 namespace {
 
-// The APIs of 0.2.0 count no commits, so it takes a look at the rows too.
+// A file that was written through the APIs of 0.2.0 has no count of commits, so this takes a look at the rows too.
 bool is_as_new(Snapshot& snapshot) {
   return last_transaction_id(snapshot) == 0 && holds_nothing(snapshot);
 }

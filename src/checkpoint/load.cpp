@@ -26,18 +26,13 @@ Load current_load(const Log& log) {
   const bool sweeping = target > horizon;
   const LogPosition end = region->log.indexed.load();
   const uint64_t backlog = log.distance(horizon, end);
-  const auto with_skips = [&](LogPosition position) {
-    return generation_of(position) * header.segment_bytes + offset_of(position);
-  };
   // The horizon's own segment may be all but spent.
   return {.cap = uint64_t{log.segments().count_for_commits() - 1} * header.segment_bytes,
           .window = window_of(region),
           .backlog = backlog,
           .in_sweep = sweeping ? std::max<uint64_t>(log.distance(horizon, target), 1) : 0,
           .swept = sweeping ? static_cast<double>(sweep.swept.get()) / swept_scale : 0,
-          .awaited = sweep.awaited.load() > horizon,
-          // Every log begins one generation after its floor.
-          .before_skip = sweeping && with_skips(end) > with_skips(horizon) + backlog + header.segment_bytes};
+          .awaited = sweep.awaited.load() > horizon};
 }
 
 void narrow_window(const Log& log) {

@@ -58,8 +58,7 @@ Pacing pace(const Load& load) {
   const double weight = 1 + static_cast<double>(load.record_bytes) / weight_unit_bytes;
   // It grows without bound towards the ramp's end, so that a disk of any speed finds its balance before that.
   const double delay = excess < 1 ? base_delay * weight * excess * excess / (1 - excess) : delay_max;
-  // Wharf 0.2.0 takes a skip for a backlog, and delays each of its commits in full until the horizon has passed it.
-  const bool delays_commits = excess > 0 || load.before_skip;
+  const bool delays_commits = excess > 0;
   return {.due = due,
           .write = due && (urgent || delays_commits || may_write(load, share_due)),
           .share_due = share_due,

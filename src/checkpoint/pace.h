@@ -36,7 +36,6 @@ struct Load {
   platform::Nanos sweep_age = 0;
   LastWrite last_write{};
   bool awaited = false;       // someone is waiting for the horizon to rise
-  bool before_skip = false;   // a sweep is under way, and the backlog spans generations that were skipped
   uint64_t record_bytes = 0;  // of the asker's last commit
 };
 

@@ -34,7 +34,7 @@ bool Validation::spend(uint64_t leaves) {
   return true;
 }
 
-// A base that is replaced with its leaves unchanged makes a leak (large/drain.cpp), and a later one may have its root.
+// A base that is replaced with its leaves unchanged comes with a note of leaks (large/drain.cpp), and a later one may have its root.
 bool Validation::reshaped(uint64_t table) const {
   if (before.catalog.leaks_version() != after.catalog.leaks_version()) return true;
   return before.catalog.stamp() != after.catalog.stamp() && before.shape(table) != after.shape(table);

@@ -55,12 +55,12 @@ class EmptiedTable : public Api {
 
 TEST_F(EmptiedTable, ConflictsWithEarlierReads) {
   expect_conflicts([] {});
-  EXPECT_EQ(times_reached("txn.leaked_root"), 0);
+  EXPECT_EQ(times_reached("txn.noted_leaks"), 0);
 }
 
 TEST_F(EmptiedTable, AlsoIfItCouldNotBeRead) {
   expect_conflicts([&] { fail_next_layer(); });
-  EXPECT_EQ(times_reached("txn.leaked_root"), 8);
+  EXPECT_EQ(times_reached("txn.noted_leaks"), 8);
   compact(db(), {.pace = {.bytes_per_second = 0}});
 }
 
@@ -76,7 +76,7 @@ TEST_F(EmptiedTable, EvenIfItsRootThenComesBack) {
   fail_next_layer();
   db().update([&](Transaction& transaction) { transaction.erase(table_, Range{}); });
   db().checkpoint();
-  ASSERT_EQ(times_reached("txn.leaked_root"), 1);
+  ASSERT_EQ(times_reached("txn.noted_leaks"), 1);
   edit([&](PageEditor& pages, const tree::TableRecord& table) {
     const tree::HeldNode held = tree::read_node(pages, table.root);
     tree::copy_without_remains(held.node, {pages.create(root), pages.body_bytes()});

@@ -64,38 +64,6 @@ TEST(Sweep, BeginsForCommitsThatNobodyFlushes) {
   EXPECT_TRUE(horizon_comes_to(pager, end));
 }
 
-// Wharf 0.2.0 takes skipped generations for a backlog, and delays each of its commits in full until they are passed.
-TEST(Sweep, NeverRestsBeforeGenerationsThatWereSkipped) {
-  const test::TempDir dir;
-  const auto fill = [](Pager& pager, PageId first, PageId end) {
-    const Pager::LanePtr lane = pager.lane();
-    for (PageId id = first; id < end; ++id) {
-      const auto create = [&](PageEditor& editor) {
-        std::fill_n(editor.create(id), pager.body_bytes(), 'x');
-        return true;
-      };
-      order_edits(lane->committer(), create, pager.deadline()).value();
-    }
-    lane->committer().await_durable(pager.ordered(), pager.deadline());
-  };
-  ASSERT_TRUE(test::Child([&] {
-                Pager pager(dir.file(), {});
-                fill(pager, first_user_page, 500);
-                raise(SIGKILL);
-              }).is_killed());
-
-  std::atomic<int> rests = 0;
-  instrumented::on_step([&](std::string_view step) { rests += step == "sweep.rests" ? 1 : 0; });
-  {
-    Pager pager(dir.file(), {});
-    const LogPosition recovered = pager.ordered();
-    fill(pager, 500, 501);
-    EXPECT_TRUE(horizon_comes_to(pager, recovered));
-  }
-  instrumented::on_step(nullptr);
-  EXPECT_EQ(rests, 0);
-}
-
 // Or others would wait for a silent holder, and then waste its piece.
 TEST(Sweep, GoesOnInTheBackgroundWhenItsCallerLeavesHalfWay) {
   const test::TempDir dir;

@@ -4,7 +4,6 @@
 #include "tree/catalog.h"
 #include "tree/cursor.h"
 #include "tree/leaks.h"
-#include "tree/remains.h"
 #include "tree/warm.h"
 #include "tree/writer.h"
 
@@ -99,26 +98,16 @@ bool drain_layer(Chunk& pages, const Entry& entry, uint32_t rows_max) {
   return true;
 }
 
-// A discarded tree's leaves are freed unchanged, so validation must not go by them, and after any leak it does not. Wharf
-// 0.2.0 goes by them while the table has the same root, so that is the page to leak. This returns a copy of it. A
-// compaction frees it once older snapshots have ended.
-PageId leak_root(PageEditor& pages, PageId root) {
-  reached("txn.leaked_root");
-  const PageId copy = tree::create_tree(pages);
-  if (tree::is_readable(pages, root)) {
-    const tree::HeldNode held = tree::read_node(pages, root);
-    tree::copy_without_remains(held.node, {pages.create(copy), pages.body_bytes()});
-  }
-  if (pages.can_store(root)) pages.create(root);
-  tree::note_leaks(pages);
-  return copy;
-}
-
 // Gives the table a new, empty base in place of one that a layer erases whole.
 void replace_base(PageEditor& pages, const Entry& entry, bool may_have_readers) {
   tree::TableRecord table = table_of(pages, entry);
   const PageId old = std::exchange(table.root, tree::create_tree(pages));
-  tree::discard_tree(pages, may_have_readers ? leak_root(pages, old) : old);
+  // A discarded tree's leaves are freed unchanged, so validation must not go by them. After a note of leaks it does not.
+  if (may_have_readers) {
+    reached("txn.noted_leaks");
+    tree::note_leaks(pages);
+  }
+  tree::discard_tree(pages, old);
   tree::update_table(pages, table);
   tree::Writer(pages, LayerEntry::parse(pages, entry.value).erased.root).erase("");
 }

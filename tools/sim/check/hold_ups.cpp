@@ -26,7 +26,7 @@ void HoldUps::at_step(std::string_view step) {
     alone_at_[self->process] = cannot_punch_.contains(self) ? 0 : world_.now();
   } else if (step == "checkpoint.waits_for_truncate" || step == "commit.waits_for_truncate") {
     truncate_awaited_at_ = world_.now();
-  } else if (step == "txn.leaked_root") {
+  } else if (step == "txn.noted_leaks") {
     building_leak_.insert(self);
   } else if (step == "commit.before_order") {
     if (building_leak_.erase(self) != 0) ordering_leak_.insert(self);
