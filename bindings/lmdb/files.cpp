@@ -91,7 +91,8 @@ Database Files::open_database() {
     return database;
   } catch (const Error& error) {
     if (!is_wharfs(start) && !is_lmdbs(start) && error.code() == Errc::incompatible) {
-      if (!has_entry(real_name_ + "-commits") && !holds_wharfs_pages(data_path_))
+      if (!has_entry(real_name_ + "-commits") && !has_entry(real_name_ + "-wal") &&
+          !holds_wharfs_pages(data_path_))
         refuse(MDB_INVALID, error.what());
       refuse(MDB_CORRUPTED,
              data_path_.string() + " has lost its header; run `wharf salvage`, or restore a backup");

@@ -87,8 +87,8 @@ void remove_leftovers(const File& main) {
     const Identity identity = read_file_header(main).value().identity;
     const Header header{leftovers.format, identity.page_bytes, identity.segment_bytes, identity.database_id};
     if (!main.has_its_name() || !try_remove_side_files(main, header, leftovers)) return;
-    main.sync_directory(
-        main.path());  // also if another has just removed them, or a power cut could bring them back
+    // This is needed also if another has just removed them, or a power cut could bring them back.
+    main.sync_directory(main.path());
     clear_leftovers(main);
   };
   if (!succeeds(remove)) reached("upgrade.keeps_leftovers");
