@@ -64,6 +64,13 @@ TEST_F(EmptiedTable, AlsoIfItCouldNotBeRead) {
   compact(db(), {.pace = {.bytes_per_second = 0}});
 }
 
+void take_free_page(PageEditor& pages, PageId wanted) {
+  std::vector<tree::Run> others;
+  while (others.emplace_back(tree::take_free_run(pages, 1).value()).first != wanted) continue;
+  others.pop_back();
+  for (const tree::Run run : others) tree::free_run(pages, run);
+}
+
 // A compaction and the free list can bring that about, if the sizes are just right.
 TEST_F(EmptiedTable, EvenIfItsRootThenComesBack) {
   load(numbered_rows(2500, 900));
@@ -78,6 +85,7 @@ TEST_F(EmptiedTable, EvenIfItsRootThenComesBack) {
   db().checkpoint();
   ASSERT_EQ(times_reached("txn.noted_leaks"), 1);
   edit([&](PageEditor& pages, const tree::TableRecord& table) {
+    take_free_page(pages, root);
     const tree::HeldNode held = tree::read_node(pages, table.root);
     tree::copy_without_remains(held.node, {pages.create(root), pages.body_bytes()});
     tree::free_run(pages, {table.root, 1});
