@@ -11,7 +11,7 @@ namespace {
 
 // Failures pass through by number, so the engine must keep its numbers.
 static_assert(static_cast<int>(Errc::conflict) == WHARF_CONFLICT);
-static_assert(static_cast<int>(Errc::io) == WHARF_IO);
+static_assert(static_cast<int>(Errc::constraint) == WHARF_CONSTRAINT);
 
 // Fixed in size, so that running out of memory can be reported too.
 thread_local std::array<char, 1024> last_message;

@@ -46,6 +46,11 @@ wharf_status guarded(const Call& call) {
   }
 }
 
+inline Transaction& writer_of(wharf_txn* txn) {
+  if (txn->writer == nullptr) throw Error(Errc::read_only, "a snapshot cannot write; begin a transaction");
+  return *txn->writer;
+}
+
 inline Bytes from_c(wharf_bytes bytes) {
   return {static_cast<const char*>(bytes.data), bytes.size};
 }

@@ -6,11 +6,6 @@ using namespace wharf::c;
 
 namespace {
 
-Transaction& writer_of(wharf_txn* txn) {
-  if (txn->writer == nullptr) throw Error(Errc::read_only, "a snapshot cannot write; begin a transaction");
-  return *txn->writer;
-}
-
 wharf_status begin(wharf_txn** txn, const auto& start) {
   *txn = nullptr;
   return guarded([&] {

@@ -11,6 +11,7 @@ PyMODINIT_FUNC PyInit__wharf() {  // NOLINT(bugprone-reserved-identifier): CPyth
     add_database_type(module.get());
     add_transaction_types(module.get());
     add_cursor_type(module.get());
+    add_records_types(module.get());
     add_file_operations(module.get());
     return module;
   });

@@ -9,6 +9,7 @@
 
 #include "python/disk_waits.h"
 #include "python/handle.h"
+#include "wharf/records.h"
 
 namespace wharf::python {
 
@@ -81,6 +82,9 @@ struct CursorObject {
   bool reverse = false;
   bool keys_only = false;
   Ref row;  // the last tuple yielded
+  // A wharf.Found has these in place of `cursor`.
+  std::optional<records::Found> found;
+  Ref records;
 };
 
 Ref wrap_snapshot(Snapshot snapshot);
@@ -92,5 +96,6 @@ Ref open_cursor(PyObject& transaction, const Arguments& arguments);
 void add_database_type(PyObject* module);
 void add_transaction_types(PyObject* module);
 void add_cursor_type(PyObject* module);
+void add_records_types(PyObject* module);  // after the others
 
 }  // namespace wharf::python

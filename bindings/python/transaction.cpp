@@ -140,7 +140,10 @@ TransactionObject::~TransactionObject() {
 
 void TransactionObject::end() noexcept {
   if (!turn.await()) return;
-  for (CursorObject* cursor : cursors) cursor->cursor.reset();
+  for (CursorObject* cursor : cursors) {
+    cursor->cursor.reset();
+    cursor->found.reset();
+  }
   reader = writer = nullptr;
   snapshot.reset();
   transaction.reset();

@@ -23,6 +23,7 @@ enum class Errc {
   incompatible,  // not a database, another version, or files that do not belong together
   interrupted,   // Options::interrupted ended a wait
   io,            // any other refusal by the operating system
+  constraint,    // a record would repeat a key or a unique value, or lack a value that it needs
 };
 
 // The enumerator's name, such as "conflict".

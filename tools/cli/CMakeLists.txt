@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(SQLite3 3.38 REQUIRED)
 
 # The dump formats stand apart so that the fuzzer can link them.
 file(GLOB format_sources CONFIGURE_DEPENDS formats/*.cpp)
@@ -13,7 +14,7 @@ list(FILTER command_sources EXCLUDE REGEX "/test_[^/]*$")
 add_executable(wharf-command ${command_sources})
 set_target_properties(wharf-command PROPERTIES OUTPUT_NAME wharf)
 target_compile_definitions(wharf-command PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
-target_link_libraries(wharf-command PRIVATE wharf wharf_dump_formats CLI11::CLI11)
+target_link_libraries(wharf-command PRIVATE wharf wharf_records_objects wharf_dump_formats SQLite::SQLite3 CLI11::CLI11)
 
 # For `import` and `export`.
 find_package(SQLite3 REQUIRED)

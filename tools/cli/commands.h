@@ -66,6 +66,7 @@ Table existing_table(const Program& program, Snapshot& snapshot, const std::stri
 
 void add_row_commands(Program& program);
 void add_sqlite_commands(Program& program);
+void add_sql_command(Program& program);
 void add_dump_command(Program& program);
 void add_load_command(Program& program);
 void add_status_commands(Program& program);

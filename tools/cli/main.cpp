@@ -31,6 +31,7 @@ Exit exit_for(Errc code) {
       return absent;
     case Errc::invalid_argument:
     case Errc::limit_exceeded:
+    case Errc::constraint:
       return bad_input;
     case Errc::corrupt:
       return damaged;
@@ -259,6 +260,7 @@ int main(int argument_count, char** arguments) {
   Program program;
   add_row_commands(program);
   add_sqlite_commands(program);
+  add_sql_command(program);
   add_dump_command(program);
   add_load_command(program);
   add_status_commands(program);

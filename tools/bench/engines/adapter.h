@@ -15,6 +15,7 @@ struct Adapter {
 
 Adapter wharf_adapter();
 Adapter wharf_c_adapter();
+Adapter wharf_records_adapter();
 Adapter sqlite_adapter();
 Adapter lmdb_adapter();
 Adapter bdb_adapter();

@@ -10,7 +10,7 @@ namespace fs = std::filesystem;
 
 std::vector<Adapter> adapters() {
   return {
-      wharf_adapter(),   wharf_c_adapter(),
+      wharf_adapter(),   wharf_c_adapter(), wharf_records_adapter(),
 #ifdef BENCH_SQLITE
       sqlite_adapter(),
 #endif

@@ -1,0 +1,121 @@
+#include "records/catalogue.h"
+
+#include <random>
+#include <utility>
+
+namespace wharf::records {
+namespace {
+
+constexpr int64_t schema_version = 1;
+
+std::string encode(const Schema& schema) {
+  std::string row;
+  const auto number = [&](uint64_t value) { append_to_row(row, static_cast<int64_t>(value)); };
+  const auto places = [&](const std::vector<size_t>& list) {
+    number(list.size());
+    for (const size_t place : list) number(place);
+  };
+  number(schema_version);
+  // A table that is dropped and defined again has new ids, so its row must differ from the one that handles have seen.
+  number(std::uniform_int_distribution<uint64_t>()(*std::make_unique<std::random_device>()));
+  number(schema.columns.size());
+  for (const Column& column : schema.columns) {
+    append_to_row(row, column.name);
+    number(static_cast<uint64_t>(column.type));
+    number(column.not_null ? 1 : 0);
+    append_to_row(row, column.default_value);
+  }
+  places(schema.key);
+  places(schema.expiry ? std::vector{*schema.expiry} : std::vector<size_t>());
+  for (const Index& index : schema.indexes) {
+    places(index.columns);
+    number(index.unique ? 1 : 0);
+    number(index.ready ? 1 : 0);
+  }
+  return row;
+}
+
+Schema decode(std::string_view name, Bytes row) {
+  Schema schema{.name = std::string(name)};
+  const auto below = [&](size_t limit) {
+    const auto number = static_cast<size_t>(take<int64_t>(row));
+    if (number >= limit) fail_undecodable();
+    return number;
+  };
+  const auto places = [&] {
+    std::vector<size_t> list(below(index_columns_max + 1));
+    for (size_t& place : list) place = below(schema.columns.size());
+    return list;
+  };
+  if (take<int64_t>(row) != schema_version)
+    fail(schema, "a later release of Wharf defined them; upgrade this one", Errc::incompatible);
+  take<int64_t>(row);
+  schema.columns.resize(below(columns_max + 1));
+  for (Column& column : schema.columns)
+    column = {take<std::string>(row), static_cast<Type>(below(std::variant_size_v<Value>)), below(2) == 1,
+              take_value(row)};
+  schema.key = places();
+  for (const size_t place : places()) schema.expiry = place;
+  while (!row.empty()) schema.indexes.push_back({places(), below(2) == 1, below(2) == 1});
+  return schema;
+}
+
+Layout locate(Snapshot& snapshot, const Schema& schema) {
+  const auto table = [&](const std::string& name) {
+    if (const std::optional<Table> found = snapshot.find_table(name)) return *found;
+    fail(schema,
+         "their table " + quoted_name(name) + " was dropped as a plain table; restore it from a backup",
+         Errc::corrupt);
+  };
+  Layout layout{schema, table(rows_table_name(schema))};
+  for (const Index& index : schema.indexes)
+    layout.index_tables.push_back(table(index_table_name(schema, index)));
+  return layout;
+}
+
+}  // namespace
+
+void fail_undefined(std::string_view name) {
+  throw Error(Errc::not_found, "there are no records called " + quoted_name(name) + "; define them first");
+}
+
+std::string rows_table_name(const Schema& schema) {
+  return std::string(catalogue_name) + schema.name;
+}
+
+std::string index_table_name(const Schema& schema, const Index& index) {
+  std::string name = rows_table_name(schema) + (index.unique ? "/unique" : "/index");
+  for (const size_t place : index.columns) name += '-' + std::to_string(place);
+  return name;
+}
+
+std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name) {
+  const std::optional<Table> catalogue = snapshot.find_table(catalogue_name);
+  const std::optional<Bytes> stored = catalogue ? snapshot.peek(*catalogue, name) : std::nullopt;
+  if (!stored) return std::nullopt;
+  return locate(snapshot, decode(name, *stored));
+}
+
+void store_schema(Transaction& transaction, const Schema& schema) {
+  transaction.put(transaction.create_table(catalogue_name), schema.name, encode(schema));
+  transaction.create_table(rows_table_name(schema));
+  for (const Index& index : schema.indexes) transaction.create_table(index_table_name(schema, index));
+}
+
+Records::State::~State() {
+  for (const Seen* seen = latest_; seen != nullptr;) delete std::exchange(seen, seen->earlier);
+}
+
+const std::shared_ptr<const Layout>& Records::State::layout(Snapshot& snapshot) {
+  const std::optional<Bytes> stored = snapshot.peek(catalogue_, name_);
+  if (!stored) fail_undefined(name_);
+  for (const Seen* seen = latest_; seen != nullptr; seen = seen->earlier) {
+    if (seen->stored == *stored) return seen->layout;
+  }
+  auto added = std::make_unique<Seen>(Seen{std::string(*stored), nullptr, latest_});
+  added->layout = std::make_shared<Layout>(locate(snapshot, decode(name_, added->stored)));
+  while (!latest_.compare_exchange_weak(added->earlier, added.get())) continue;
+  return added.release()->layout;
+}
+
+}  // namespace wharf::records

@@ -1,0 +1,50 @@
+// Where schemas are stored. Every call on records reads its schema's row in the caller's transaction, so a change of
+// schema conflicts with each writer that went by the old one, and no index can miss a write.
+#pragma once
+
+#include <atomic>
+
+#include "records/schema.h"
+
+namespace wharf::records {
+
+inline constexpr std::string_view catalogue_name = "records/";
+
+std::string rows_table_name(const Schema& schema);
+std::string index_table_name(const Schema& schema, const Index& index);
+
+// A schema with the tables that hold its rows and indexes.
+struct Layout : Schema {
+  Table rows;
+  std::vector<Table> index_tables;
+};
+
+std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name);
+void store_schema(Transaction& transaction, const Schema& schema);  // creates the tables that it lacks
+
+class Records::State {
+ public:
+  State(Table catalogue, std::string_view name) : catalogue_(catalogue), name_(name) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State();
+
+  const std::shared_ptr<const Layout>& layout(Snapshot& snapshot);
+  Table catalogue() const { return catalogue_; }
+
+ private:
+  // Each schema that was seen, decoded once. The list takes no lock, so a fork cannot leave one held.
+  struct Seen {
+    std::string stored;
+    std::shared_ptr<const Layout> layout;
+    const Seen* earlier;
+  };
+
+  Table catalogue_;
+  std::string name_;
+  std::atomic<const Seen*> latest_ = nullptr;
+};
+
+[[noreturn]] void fail_undefined(std::string_view name);
+
+}  // namespace wharf::records

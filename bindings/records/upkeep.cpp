@@ -1,0 +1,162 @@
+// Work on a whole table of records: defining it, building its indexes, sweeping and dropping it.
+//
+// Long work is a series of small transactions, so it holds up no writer for long and may be killed anywhere.
+#include "records/rows.h"
+
+namespace wharf::records {
+namespace {
+
+constexpr size_t batch_records_max = 256;
+constexpr size_t batch_bytes_max = 4 << 20;
+
+// An index that is being built keeps the key of the next record to enter in its own table, under this key, which no
+// entry has. Whoever defines the index next goes on from there.
+constexpr Bytes progress_key;
+
+void build_some(Transaction& transaction, Layout layout, size_t index) {
+  const Table table = layout.index_tables[index];
+  Cursor cursor = transaction.scan(layout.rows, {transaction.get(table, progress_key).value_or("")});
+  size_t records = 0, bytes = 0;
+  for (const auto [key, row] : cursor) {
+    if (++records > batch_records_max || bytes > batch_bytes_max)
+      return transaction.put(table, progress_key, key);
+    bytes += row.size();
+    const Stored record{std::string(key), decode_record(layout, key, row)};
+    is_expired(layout, record.values) ? replace_record(transaction, layout, &record, nullptr)
+                                      : enter_record(transaction, layout, index, record);
+  }
+  transaction.erase(table, progress_key);
+  layout.indexes[index].ready = true;
+  store_schema(transaction, layout);
+}
+
+void remove_index(Transaction& transaction, Layout layout, size_t index) {
+  transaction.drop_table(layout.index_tables[index]);
+  layout.indexes.erase(layout.indexes.begin() + static_cast<ptrdiff_t>(index));
+  store_schema(transaction, layout);
+}
+
+// How far a table is from what a definition asks for.
+struct Gap {
+  Gap(Snapshot& snapshot, std::string_view name, std::string_view definition)
+      : stored(read_layout(snapshot, name)),
+        wanted(apply_definition(stored ? Schema(*stored) : Schema{.name = std::string(name)}, definition)) {}
+
+  bool lacks_schema() const { return !stored || wanted.schema != static_cast<const Schema&>(*stored); }
+  std::optional<size_t> unbuilt() const {
+    for (const size_t index : wanted.indexes) {
+      if (!wanted.schema.indexes[index].ready) return index;
+    }
+    return std::nullopt;
+  }
+  bool is_closed() const { return !lacks_schema() && !unbuilt(); }
+
+  std::optional<Layout> stored;
+  Defined wanted;
+};
+
+// Takes one step. If that shows a unique index to be impossible, it removes the index and returns why.
+std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
+  const Schema& schema = gap.wanted.schema;
+  if (!gap.stored && transaction.find_table(rows_table_name(schema)))
+    fail(schema, "a plain table is called " + quoted_name(rows_table_name(schema)) + "; choose another name");
+  if (gap.lacks_schema()) {
+    store_schema(transaction, schema);
+  } else if (const std::optional<size_t> index = gap.unbuilt()) {
+    try {
+      build_some(transaction, gap.stored.value(), *index);
+    } catch (const Error& error) {
+      if (error.code() != Errc::constraint) throw;
+      remove_index(transaction, gap.stored.value(), *index);
+      return Error(error.code(), std::string(error.what()) + ", so that unique index was not added");
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns how many it erased.
+size_t sweep_some(Transaction& transaction, const Layout& layout, double until) {
+  if (!layout.expiry) return 0;
+  const Index index{{*layout.expiry}};
+  const bool is_whole = layout.columns[*layout.expiry].type == Type::integer;
+  const auto past = [](const Value& time) { return Range::prefix(key_of({time}, {0})).end.value(); };
+  const Range due{past(Null()), past(is_whole ? Value(static_cast<int64_t>(until)) : Value(until))};
+  size_t count = 0;
+  for (const Row entry :
+       transaction.scan(transaction.find_table(index_table_name(layout, index)).value(), due)) {
+    const Stored record = follow_entry(transaction, layout, index, entry);
+    replace_record(transaction, layout, &record, nullptr);
+    if (++count == batch_records_max) break;
+  }
+  return count;
+}
+
+}  // namespace
+
+Records Records::define(Database& database, std::string_view name, std::string_view definition) {
+  for (;;) {
+    if (Snapshot snapshot = database.snapshot(); Gap(snapshot, name, definition).is_closed())
+      return open(snapshot, name);
+    std::optional<Error> refusal;
+    Ticket last;
+    for (bool is_closed = false; !is_closed && !refusal;) {
+      last = database.update_deferred([&](Transaction& transaction) {
+        const Gap gap(transaction, name, definition);
+        is_closed = gap.is_closed();
+        refusal = narrow(transaction, gap);
+      });
+    }
+    database.wait(last);
+    if (refusal) throw Error(*refusal);
+  }
+}
+
+Records Records::open(Snapshot& snapshot, std::string_view name) {
+  const std::optional<Table> catalogue = snapshot.find_table(catalogue_name);
+  if (!catalogue) fail_undefined(name);
+  const auto state = std::make_shared<State>(*catalogue, name);
+  state->layout(snapshot);
+  return Records(state);
+}
+
+std::vector<std::string> Records::names(Snapshot& snapshot) {
+  std::vector<std::string> found;
+  if (const std::optional<Table> catalogue = snapshot.find_table(catalogue_name)) {
+    for (const Row row : snapshot.scan(*catalogue)) found.emplace_back(row.key);
+  }
+  return found;
+}
+
+uint64_t Records::sweep(Database& database) const {
+  const double until = unix_seconds();
+  uint64_t total = 0;
+  Ticket last;
+  for (size_t count = batch_records_max; count == batch_records_max; total += count) {
+    last = database.update_deferred([&](Transaction& transaction) {
+      count = sweep_some(transaction, *state_->layout(transaction), until);
+    });
+  }
+  database.wait(last);
+  return total;
+}
+
+void Records::drop_index(Transaction& transaction, std::string_view index) const {
+  const Layout& layout = *state_->layout(transaction);
+  const Defined named = apply_definition(layout, index);
+  if (named.indexes.size() != 1) fail(layout, "name one index, as in \"index(a, b)\" or \"unique(a)\"");
+  const size_t place = named.indexes.front();
+  if (place == layout.indexes.size()) fail(layout, "there is no " + quoted_name(index), Errc::not_found);
+  if (layout.expiry && !layout.indexes[place].unique &&
+      layout.indexes[place].columns == std::vector{*layout.expiry})
+    fail(layout, "expiry needs that index");
+  remove_index(transaction, layout, place);
+}
+
+void Records::drop(Transaction& transaction) const {
+  const Layout& layout = *state_->layout(transaction);
+  transaction.erase(state_->catalogue(), layout.name);
+  transaction.drop_table(layout.rows);
+  for (const Table table : layout.index_tables) transaction.drop_table(table);
+}
+
+}  // namespace wharf::records

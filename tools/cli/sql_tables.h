@@ -1,0 +1,21 @@
+// Shows a snapshot to SQLite as read-only virtual tables.
+#pragma once
+
+#include <sqlite3.h>
+
+#include <exception>
+
+#include "wharf/wharf.h"
+
+namespace wharf::cli {
+
+// It must outlive the connection.
+struct SqlSource {
+  Snapshot snapshot;
+  std::exception_ptr failure;  // why a statement was stopped, since no exception may pass through SQLite
+};
+
+// Gives each table of records its columns, and each plain table the columns `key` and `value`.
+void add_sql_tables(sqlite3* connection, SqlSource& source);
+
+}  // namespace wharf::cli
