@@ -9,7 +9,6 @@
 namespace wharf::sqlite {
 
 inline constexpr std::string_view table_name = "sqlite.pages";
-inline constexpr std::string_view sqlite_magic{"SQLite format 3", 16};  // with its NUL
 
 // Call `open` with each snapshot or transaction, before passing that to any other method.
 class StoredFile {

@@ -3,13 +3,13 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <mutex>
 
 #include "sqlite/busy_handler.h"
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
 #include "sqlite/handles.h"
-#include "sqlite/stored_file.h"
 
 SQLITE_EXTENSION_INIT1
 
@@ -17,6 +17,7 @@ namespace wharf::sqlite {
 namespace {
 
 constexpr int sqlite_version_min = 3'039'000;  // for sqlite3_db_name
+constexpr auto sqlite_magic = std::to_array("SQLite format 3");
 
 sqlite3_vfs* system_vfs;
 sqlite3_vfs wharf_vfs;
@@ -30,7 +31,7 @@ bool is_sqlite_file(const char* path, sqlite3_file* file) {
                         file->pMethods->xRead(file, start.data(), start.size(), 0) == SQLITE_OK;
   if (file->pMethods != nullptr) file->pMethods->xClose(file);
   file->pMethods = nullptr;
-  return was_read && Bytes(start.data(), start.size()) == sqlite_magic;
+  return was_read && start == sqlite_magic;
 }
 
 // As the default VFS it meets every database of the program and its libraries, so it leaves SQLite's files to SQLite.

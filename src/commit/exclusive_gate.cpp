@@ -16,7 +16,7 @@ using platform::millisecond;
 using platform::Nanos;
 
 constexpr Nanos gate_spin_max = 30 * microsecond;
-constexpr Nanos line_spin_max = 600 * microsecond;
+constexpr Nanos line_spin_max = 800 * microsecond;
 constexpr Nanos probe_after = millisecond;
 constexpr Nanos probe_interval = 10 * millisecond;
 constexpr Nanos heir_after = 2 * millisecond;

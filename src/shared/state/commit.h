@@ -19,6 +19,7 @@ struct CommitState {
 };
 
 // commit/gate_line.h. Anyone raises `front`, and so passes the tickets of the dead.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): waiters spin on `front`
 struct alignas(128) LineState {
   struct Seat {
     Atomic<uint32_t> asleep;
