@@ -107,9 +107,8 @@ TEST_F(Outcome, ALostGenerationIsNotUsedAgain) {
   options_.geometry = {.segment_bytes = 128 << 10};
   table_ = open().table("rows");
   const Ticket ticket = ticket_of_the_dead([&](Database& database) {
-    while (offset_of(LogPosition{database.update([&](Transaction& txn) { txn.add(table_, "n", 1); })}) <
-           127 << 10) {
-    }
+    while (offset_of(LogPosition{database.stats().ordered}) < 127 << 10)
+      database.update([&](Transaction& txn) { txn.add(table_, "n", 1); });
     never_flushes_ = true;
   });
   Database database = open();

@@ -63,6 +63,13 @@ void overwrite(const std::string& path, uint64_t offset, const std::string& byte
       << bytes;
 }
 
+void spoil_every(const std::string& path, const std::string& text) {
+  const std::string bytes = read_file(path);
+  ASSERT_NE(bytes.find(text), std::string::npos) << path << " lacks " << text;
+  for (size_t at = bytes.find(text); at != std::string::npos; at = bytes.find(text, at + 1))
+    overwrite(path, at, {static_cast<char>(~text[0])});
+}
+
 void copy_database(const std::string& from, const std::string& to) {
   for (const char* suffix : {"-note", "", "-commits"}) {  // so that no file knows of more than the log holds
     fs::remove(to + suffix);

@@ -23,6 +23,8 @@ void expect_sound(Database database);
 std::string read_file(const std::string& path);
 void write_file(const std::string& path, const std::string& bytes);
 void overwrite(const std::string& path, uint64_t offset, const std::string& bytes);
+// Overwrites the start of `text` wherever the file has it, so in both copies of a log.
+void spoil_every(const std::string& path, const std::string& text);
 void copy_database(const std::string& from, const std::string& to);  // with its side files
 // Leads to the shared memory of a database that is open.
 std::string memory_path(const std::string& path);

@@ -202,7 +202,7 @@ TEST_F(Idle, AnUnfinishedCopyOfTheLogIsRefused) {
   });
   fs::remove(note_file_);
   const std::string log = read_file(log_);
-  const size_t cut = log.rfind(rows_.rbegin()->second.substr(0, 16));
+  const size_t cut = log.find(rows_.rbegin()->second.substr(0, 16));
   overwrite(log_, cut, std::string(log.size() - cut, 0));
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "its log"));
 }

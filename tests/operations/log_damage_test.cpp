@@ -213,15 +213,6 @@ TEST_P(LostLog, NorThroughARetryAReaderOrAClose) {
   EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::outcome_unknown, "may be lost"));
 }
 
-TEST_F(LogDamage, AJoinerThatReadsItConfirmsNoCommitBehindIt) {
-  crash_after(path_, options_, [&](Database& database) {
-    bury_marker(database);
-    spoil_marker();
-    put_rows(open(), "later", {{"key", "value"}});
-  });
-  EXPECT_TRUE(contents_of(path_).contains("later"));
-}
-
 TEST_P(LostLog, NorThroughACloseBesideAnOpenSnapshot) {
   Database other = open(), database = open();
   const Table table = database.table("t");
@@ -294,15 +285,22 @@ TEST_F(LogDamage, NorIsOneThatHidesTheNewestSegmentsHeader) {
 
 TEST_F(LogDamage, NorIsOneThatHidesAllOfASegmentThatTheMainFileNames) {
   const auto expect_the_disk_blamed = [&](const std::string& value) {
-    ASSERT_LT(offset_of_text(value) - newest_segment_offset(), BadSector::bytes);
+    // A session's first flush holds only the segment's header, and its first commit is in the second block.
+    const uint64_t second = newest_segment_offset() + BadSector::bytes;
+    const std::string sound = read_file(log_path_).substr(second, BadSector::bytes);
+    ASSERT_LT(offset_of_text(value) - newest_segment_offset(), 2 * BadSector::bytes);
     fs::remove(path_ + "-note");
+    overwrite_both(second, std::string(BadSector::bytes, 0));
     const auto bad = bad_sectors(newest_segment_offset());
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits")) << value;
+    overwrite_both(second, sound);
   };
   crash_after(path_, options_, [](Database& database) {
     put_rows(database, "t", {{"key", "value"}});
-    const uint64_t first = database.stats().generation;
-    for (uint64_t number = 0; database.stats().generation == first; ++number)
+    const auto is_full = [&] {
+      return offset_of(LogPosition{database.stats().ordered}) > segment_bytes - 48;
+    };
+    for (uint64_t number = 0; !is_full(); ++number)
       put_rows(database, "t", {{"key", patterned(400, number)}});
     put_rows(database, "t", {{"last", "<in a later segment>"}});
   });

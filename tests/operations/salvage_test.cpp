@@ -265,9 +265,7 @@ TEST_P(SalvageOfHalfACheckpoint, PassesOffNoDroppedTablesRowsAsAnothers) {
 
 TEST_P(SalvageOfHalfACheckpoint, WithADamagedLog) {
   kill_in_a_checkpoint();
-  const size_t offset = read_file(path_ + "-commits").find("damage is here");
-  ASSERT_NE(offset, std::string::npos);
-  overwrite(path_ + "-commits", offset, "!");
+  spoil_every(path_ + "-commits", "damage is here");
   expected_["first"]["last"] = "kept";
   expect_no_row_made_up_or_dropped_in_silence();
 }
@@ -504,8 +502,7 @@ TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
 
 TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
   commit_and_crash(50);
-  overwrite(path_ + "-commits",
-            read_file(path_ + "-commits").find(expected_["late"][key_of(30)].substr(8, 16)), "XXXX");
+  spoil_every(path_ + "-commits", expected_["late"][key_of(30)].substr(8, 16));
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::corrupt));
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is damaged"));
   EXPECT_EQ(rescued_["late"].size(), 30U);
@@ -514,8 +511,9 @@ TEST_F(Salvage, KeepsTheCommitsBeforeDamageInTheLog) {
 TEST_F(Salvage, SaysSoWhenTheHeaderOfTheLastSegmentIsDamaged) {
   commit_and_crash(400);
   fs::remove(path_ + "-note");
-  overwrite(path_ + "-commits", uint64_t{survey_log().headers.rbegin()->second.segment} * segment_bytes,
-            "XXXX");
+  const uint32_t last = survey_log().headers.rbegin()->second.segment;
+  for (const uint32_t copy : {0, 1})
+    overwrite(path_ + "-commits", segment_offset(last, segment_bytes, copy), "XXXX");
   // If the main file has come to name a position in that segment, the log looks too short for it.
   EXPECT_THAT(
       [&] { Database::open(path_); },
@@ -719,7 +717,7 @@ TEST_F(Salvage, KeepsTheLargeValuesOfADamagedLogBesideACheckpointThatNeverEnded)
     const auto root = load<RootHeader>(&main[block * page_bytes]);
     if (root.magic == RootHeader::magic_number && root.serial > marked_root().serial) spoil_block(block);
   }
-  overwrite(path_ + "-commits", read_file(path_ + "-commits").find("damage is here"), "!");
+  spoil_every(path_ + "-commits", "damage is here");
   EXPECT_THAT(salvage_honestly().losses,
               testing::ElementsAre(testing::Field(&Loss::table, std::nullopt), testing::Truly(is_unvouched)));
   EXPECT_TRUE(rescued_ == expected_);
@@ -735,7 +733,7 @@ TEST_F(Salvage, DoubtsAPageThatADamagedLogRebuildsAsItWasBeforeTheLastCheckpoint
     database.checkpoint();
   });
   spoil_block(read_file(path_).find("is in the checkpoint") / page_bytes);
-  overwrite(path_ + "-commits", read_file(path_ + "-commits").find("damage is here"), "!");
+  spoil_every(path_ + "-commits", "damage is here");
   const SalvageReport report = salvage(path_, target_);
   EXPECT_EQ(contents_of(target_)["t"], (Rows{{"first", "kept"}}));
   EXPECT_THAT(report.losses, lists_all_of("t", is_stale));

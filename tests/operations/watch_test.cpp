@@ -19,20 +19,21 @@ class Watch : public Api {
 TEST_F(Watch, WakesForAnotherProcessesCommit) {
   const Position before = position();
   EXPECT_FALSE(wait_for_commit(db(), before, 1ms));
+  const Shared<Position> written;
   Child writer([&] {
     std::this_thread::sleep_for(20ms);
-    put("job/1", "new");
+    *written = set("job/1", "new");
   });
   EXPECT_EQ(wait_for_change(db(), table_, Range::prefix("job/"), before).kind, Kind::certain);
-  EXPECT_EQ(wait_for_commit(db(), before).position, position());
   EXPECT_TRUE(writer.succeeds());
+  EXPECT_EQ(wait_for_commit(db(), before).position, *written);
 }
 
 TEST_F(Watch, FollowsATableThatIsNewerThanItsPosition) {
   const Position before = position();
   set("unrelated", "row");
+  const Position created = change([&](Transaction& transaction) { transaction.create_table("later"); });
   const Table later = db().table("later");
-  const Position created = position();
   const Position written = change([&](Transaction& transaction) { transaction.put(later, "k", "v"); });
   EXPECT_EQ(wait_for_change(db(), later, {}, before, 0s).position, created);
   EXPECT_EQ(wait_for_change(db(), later, {}, created, 0s).position, written);
