@@ -71,6 +71,8 @@ void for_each_field(const Stats& stats, auto&& visit) {
   visit("log_file_bytes", stats.log_file_bytes);
   visit("retained_bytes", stats.retained_bytes);
   visit("damaged_reads", stats.damaged_reads);
+  visit("log_repairs", stats.log_repairs);
+  visit("log_doubts", stats.log_doubts);
 }
 
 void for_each_field(const Attachment& attachment, auto&& visit) {
@@ -106,6 +108,8 @@ void for_each_field(const CheckReport& report, auto&& visit) {
   visit("page_bytes", report.page_bytes);
   visit("pages", report.pages);
   visit("free_pages", report.free_pages);
+  visit("log_repairs", report.log_repairs);
+  visit("log_doubts", report.log_doubts);
   visit("damage", report.damage);
 }
 

@@ -48,6 +48,13 @@ struct Stats {
   uint64_t main_file_bytes = 0;
   uint64_t log_file_bytes = 0;
   uint64_t retained_bytes = 0;
+
+  // Segments of the log in which one copy was found damaged or unreadable, and the other made up for it. Nothing was
+  // lost, but above 0, check the disk.
+  uint64_t log_repairs = 0;
+  // Places past the log's end at which the recovery could read only one copy. If the other was damaged as well, commits
+  // from the last two seconds before a power cut may have been lost.
+  uint64_t log_doubts = 0;
 };
 
 }  // namespace wharf

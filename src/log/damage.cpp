@@ -55,10 +55,15 @@ void step_past_damage(const Log& log, Appender& appender, const Deadline& deadli
   const auto is_past = [&] { return !reset.has_damage() && !reset.has_flaw(); };
   if (is_past()) return;
   reached("log.steps_past_damage");
-  reset.force_reuse(appender, deadline);
-  if (is_past()) return;
-  appender.leave_generation(generation_of(reset.horizon_position()), Room::for_commits, deadline);
-  log.region()->checkpoint.sweep.awaited.raise(log.region()->log.head.key());
+  const auto step = [&] {
+    reset.force_reuse(appender, deadline);
+    if (is_past()) return;
+    appender.leave_generation(generation_of(reset.horizon_position()), Room::for_commits, deadline);
+    log.region()->checkpoint.sweep.awaited.raise(log.region()->log.head.key());
+  };
+  // A flaw stays noted for the next sweep. It must not stop this one, which may be what makes room.
+  if (const std::optional<Error> error = caught(step, Errc::no_space); error && reset.has_damage())
+    throw Error(*error);
 }
 
 }  // namespace wharf

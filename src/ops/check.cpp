@@ -124,6 +124,8 @@ CheckReport check_database(Database& database, const Pace& pace) {
     report.damage.push_back({file_header_page, 0, "the log",
                              concat(error->what(), ". First try a checkpoint, which may save everything")});
   }
+  report.log_repairs = region->counters.log_repairs.get();
+  report.log_doubts = region->counters.log_doubts.get();
 
   uint64_t pages_expected = 0;
   succeeds([&] {  // with leaks, to count them would take a check of its own

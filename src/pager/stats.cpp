@@ -66,6 +66,8 @@ Stats Pager::stats() const {
   stats.log_resets = counters.log_resets.get();
   stats.checkpointed_pages = counters.checkpointed_pages.get();
   stats.damaged_reads = counters.damaged_reads.get();
+  stats.log_repairs = counters.log_repairs.get();
+  stats.log_doubts = counters.log_doubts.get();
   stats.commit_takeovers = counters.commit_takeovers.get();
   stats.flush_takeovers = counters.flush_takeovers.get();
   stats.checkpoint_takeovers = counters.checkpoint_takeovers.get();

@@ -56,6 +56,16 @@ Exit complain(const std::exception& error, Exit exit) {
   return exit;
 }
 
+// The counts end with the session, so a command that recovered the database may be the only one to see them.
+void warn_of_a_failing_disk(Database& database) {
+  const Stats stats = database.stats();
+  if (stats.log_repairs != 0)
+    std::fputs("wharf: one copy of the log was damaged, and the other made up for it; check the disk\n",
+               stderr);
+  if (stats.log_doubts != 0)
+    std::fputs("wharf: one copy of the log could not be read past its last commit; check the disk\n", stderr);
+}
+
 // What is wrong with a command line, and the form that it should have.
 std::string describe_mistake(const CLI::App* app, const CLI::Error& error) {
   const std::vector<CLI::App*> commands = app->get_subcommands();
@@ -190,6 +200,7 @@ int Program::run(int argument_count, char** arguments) {
   const bool has_written = status == success && opened_to_write_;
   for (Database& database : std::exchange(opened_, {})) {
     try {
+      warn_of_a_failing_disk(database);
       database.close();
     } catch (const std::exception& error) {
       const auto* ours = dynamic_cast<const Error*>(&error);

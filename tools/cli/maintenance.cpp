@@ -133,6 +133,8 @@ Exit check_all(const Program& program, const Arguments& given, ProgressBar& bar)
     print("page {} at byte {}, in {}: {}\n", damage.page, damage.file_offset, escaped(damage.owner),
           escaped(damage.cause));
   }
+  if (report.log_repairs != 0)
+    print("mended: one copy of the log was damaged in {} of its segments\n", report.log_repairs);
   print("{}: {} tables, {} rows, {} pages of {} bytes, {} of them free\n",
         report.damage.empty() ? "ok" : fmt::format("DAMAGED in {} places", report.damage.size()),
         report.tables, report.rows, report.pages, report.page_bytes, report.free_pages);

@@ -40,6 +40,8 @@ constexpr auto figures = std::to_array<Figure>({
     {"log_resets", "Resets of the log", &Stats::log_resets, true},
     {"checkpointed_pages", "Pages copied to the main file", &Stats::checkpointed_pages, true},
     {"damaged_reads", "Failed or wrong reads by checkpoints", &Stats::damaged_reads, true},
+    {"log_repairs", "Damaged segments of the log that were mended", &Stats::log_repairs, true},
+    {"log_doubts", "Unreadable places past the end of the log", &Stats::log_doubts, true},
     {"commit_takeovers", "Turns taken from a stalled committer", &Stats::commit_takeovers, true},
     {"flush_takeovers", "Turns taken from a stalled flusher", &Stats::flush_takeovers, true},
     {"checkpoint_takeovers", "Turns taken from a stalled checkpointer", &Stats::checkpoint_takeovers, true},
@@ -151,8 +153,8 @@ void print_rates(const Stats& before, const Stats& now, double seconds) {
   print("flushes    {:8.0f}/s   mean time {:.2f} ms   longest sync ever {:.1f} ms\n",
         more(&Stats::flushes) / seconds, mean_ms(&Stats::flush_ns, &Stats::flushes),
         static_cast<double>(now.longest_sync_ns) / 1e6);
-  print("log        {:>10}   generation {}   resets {}\n", size_of(now.log_file_bytes), now.generation,
-        now.log_resets);
+  print("log        {:>10}   generation {}   resets {}   repairs {}\n", size_of(now.log_file_bytes),
+        now.generation, now.log_resets, now.log_repairs);
   print("checkpoint {:>10} behind   {:.0f} pages/s\n", size_of(now.backlog_bytes),
         more(&Stats::checkpointed_pages) / seconds);
   print("main file  {:>10}   old versions {}   damaged reads {}\n", size_of(now.main_file_bytes),

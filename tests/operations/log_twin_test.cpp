@@ -1,0 +1,173 @@
+// Damage to one copy of the log loses nothing, is mended, and is reported. log_damage_test.cpp harms both.
+#include "log/scanner.h"
+#include "operations/bad_sector.h"
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+constexpr uint32_t segment_bytes = 256 << 10;
+constexpr uint64_t block = log_block_bytes(segment_bytes);
+
+// The parameter is the copy that is harmed.
+class LogTwin : public testing::TestWithParam<uint32_t> {
+ protected:
+  LogTwin() {
+    for (uint64_t number = 0; number < 6; ++number)
+      rows_[key_of(number)] = concat("<row ", number, " of six>");
+  }
+
+  Database open() const { return Database::open(path_, options_); }
+  void commit_each(const Database& database) const {
+    for (const auto& [key, value] : rows_) put_rows(database, key, {{key, value}});
+  }
+  void commit_and_crash() const {
+    crash_after(path_, options_, [&](Database& database) { commit_each(database); });
+  }
+  void expect_every_row(Database& database) const {
+    Contents contents = contents_of(database.snapshot());
+    for (const auto& [key, value] : rows_) EXPECT_EQ(contents[key][key], value);
+  }
+
+  uint64_t place_of(uint64_t row, uint32_t copy = GetParam()) const {
+    const uint64_t found = read_file(log_).find(rows_.at(key_of(row)));
+    return found / segment_bytes % log_copies == copy ? found : other_copy(found, segment_bytes);
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  std::string log_ = path_ + "-commits";
+  Options options_{.geometry = {.segment_bytes = segment_bytes}};
+  Rows rows_;
+};
+
+INSTANTIATE_TEST_SUITE_P(EitherCopy, LogTwin, testing::Values(0, 1));
+
+TEST_P(LogTwin, ARecoveryMendsAnyBadBlockSoThatItsTwinMayGoBadNext) {
+  commit_and_crash();
+  const std::string main = read_file(path_), log = read_file(log_);
+  uint32_t tried = 0;
+  for (uint64_t at = 0; at < log.size(); at += block) {
+    if (at / segment_bytes % log_copies != GetParam() || all_zeros(ByteSpan(log).subspan(at, block)))
+      continue;
+    SCOPED_TRACE(at);
+    ++tried;
+    write_file(path_, main);
+    write_file(log_, log);
+    for (const uint64_t place : {at, other_copy(at, segment_bytes)}) {
+      fs::remove(path_ + "-note");
+      overwrite(log_, place, std::string(block, '#'));
+      crash_after(path_, options_, [&](Database& database) { expect_every_row(database); });
+    }
+  }
+  EXPECT_GE(tried, rows_.size());
+}
+
+TEST_P(LogTwin, ARecoveryMendsTheHeaderOfTheSegmentInWhichItStarts) {
+  crash_after(path_, options_, [&](Database& database) {
+    put_rows(database, "early", {{"key", "value"}});
+    database.checkpoint();
+    commit_each(database);
+  });
+  // The header of this session's segment names the horizon, which lies inside the earlier segment.
+  crash_after(path_, options_, [](Database& database) { put_rows(database, "late", {{"key", "value"}}); });
+  const uint64_t header = place_of(0) / segment_bytes * segment_bytes;
+  for (const uint64_t place : {header, other_copy(header, segment_bytes)}) {
+    overwrite(log_, place, "########");
+    crash_after(path_, options_, [&](Database& database) { expect_every_row(database); });
+  }
+}
+
+TEST_P(LogTwin, ARecoveryReportsDamageToTheLastFlushOnce) {
+  commit_and_crash();
+  overwrite(log_, place_of(rows_.size() - 1), "#");
+  for (const uint64_t repairs : {1, 0}) {
+    crash_after(path_, options_, [&](Database& database) {
+      expect_every_row(database);
+      EXPECT_EQ(database.stats().log_repairs, repairs);
+      const CheckReport report = check(database);
+      EXPECT_EQ(report.log_repairs, repairs);
+      EXPECT_TRUE(report.damage.empty());
+    });
+  }
+}
+
+TEST_P(LogTwin, ARecoveryWritesOverABadSector) {
+  commit_and_crash();
+  const uint64_t place = place_of(2);
+  const BadSector bad(log_, place);
+  Database database = open();
+  expect_every_row(database);
+  EXPECT_EQ(database.stats().log_repairs, 1U);
+  std::string mended(rows_.at(key_of(2)).size(), 0);
+  platform::File::open(log_, platform::Access::read).value().read(place, mended);
+  EXPECT_EQ(mended, rows_.at(key_of(2)));
+}
+
+TEST_P(LogTwin, ABadSectorJustPastTheEndIsADoubt) {
+  commit_and_crash();
+  const BadSector bad(log_, place_of(rows_.size() - 1) + block);
+  Database database = open();
+  expect_every_row(database);
+  EXPECT_EQ(database.stats().log_doubts, 1U);
+  EXPECT_EQ(check(database).log_doubts, 1U);
+}
+
+TEST_P(LogTwin, DamageThatNobodyReadsCostsNoLaterCommit) {
+  crash_after(path_, options_, [&](Database& database) {
+    commit_each(database);
+    overwrite(log_, place_of(1), "#");
+    put_rows(open(), "later", {{"key", "value"}});
+  });
+  Database database = open();
+  expect_every_row(database);
+  EXPECT_TRUE(database.snapshot().find_table("later"));
+}
+
+TEST_P(LogTwin, ReadersAndCheckpointsGetPastABadSector) {
+  Database database = open();
+  commit_each(database);
+  const BadSector bad(log_, place_of(1));
+  Database newcomer = open();
+  expect_every_row(newcomer);
+  database.checkpoint();
+  expect_sound(database);
+}
+
+TEST_P(LogTwin, CheckFindsOneBadCopyAndACheckpointLeavesItBehind) {
+  crash_after(path_, options_, [&](Database& database) {
+    commit_each(database);
+    EXPECT_EQ(check(database).log_repairs, 0U);
+    const uint64_t place = place_of(1);
+    overwrite(log_, place, "#");
+    for (int time = 0; time < 2; ++time) EXPECT_EQ(check(database).log_repairs, 1U);
+    database.checkpoint();
+    overwrite(log_, other_copy(place, segment_bytes), "#");
+  });
+  Database database = open();
+  expect_every_row(database);
+}
+
+TEST_P(LogTwin, SalvageLosesNothing) {
+  commit_and_crash();
+  overwrite(log_, place_of(1), "#");
+  EXPECT_TRUE(salvage(path_, dir_.file("rescued")).losses.empty());
+  Database rescued = Database::open(dir_.file("rescued"));
+  expect_every_row(rescued);
+}
+
+TEST(LogFlush, ThatStoppedBetweenTheCopiesIsNotReportedAsDamage) {
+  const TempDir dir;
+  crash_after(dir.file(), {}, [&](Database& database) {
+    put_rows(database, "t", {{"first", "value"}});
+    instrumented::on_step([](std::string_view step) {
+      if (step == "flush.before_twin") _exit(0);
+    });
+    put_rows(database, "t", {{"second", "value"}});
+    FAIL();
+  });
+  EXPECT_EQ(Database::open(dir.file()).stats().log_repairs, 0U);
+}
+
+}  // namespace
+}  // namespace wharf::test
