@@ -6,6 +6,11 @@
 namespace wharf {
 namespace {
 
+struct Stored {
+  bool at_first_try;
+  std::optional<Error> error;
+};
+
 // What to write to one copy of the log under one sync.
 class CopyMender {
  public:
@@ -31,13 +36,15 @@ class CopyMender {
     return *this;
   }
 
-  std::optional<Error> store() const {
-    if (writes_.empty()) return std::nullopt;
+  Stored store() const {
     reached("recovery.before_rewrite");
+    int tries = 0;
     const auto write = [&] {
+      ++tries;
       for (const auto& [offset, bytes] : writes_) write_over_bad_blocks(file_, offset, bytes);
     };
-    return caught([&] { rewrite_and_sync(file_, write); }, Errc::io, Errc::no_space);
+    std::optional<Error> error = caught([&] { rewrite_and_sync(file_, write); }, Errc::io, Errc::no_space);
+    return {!error && tries == 1, std::move(error)};
   }
 
  private:
@@ -55,12 +62,17 @@ class CopyMender {
 }  // namespace
 
 // The first copy is made whole before the twin is touched, and the twin is durable before the first is written again.
+// The first step syncs even if it writes nothing, since a killed process may have left the first copy on its way to the disk.
 bool mend_log(const Log& log, const Replay& replay) {
-  const std::optional<Error> first = CopyMender(log, 0).with_faults(replay).store();
-  const std::optional<Error> twin = CopyMender(log, 1).with_faults(replay).with_tail(replay).store();
-  const std::optional<Error> tail = CopyMender(log, 0).with_tail(replay).store();
-  if (twin && tail) throw Error(*tail);
-  return !first && !twin && !tail;
+  if (replay.tail.empty() && replay.with_one_copy.empty() && replay.unread.empty()) return true;
+  const Stored first = CopyMender(log, 0).with_faults(replay).store();
+  const Stored twin = CopyMender(log, 1).with_faults(replay).with_tail(replay).store();
+  const Stored tail = CopyMender(log, 0).with_tail(replay).store();
+  if (twin.error && tail.error) throw Error(*tail.error);
+  // A sync that failed may also have dropped the repairs of a recovery that was killed, which read as sound.
+  if (!first.at_first_try || !twin.at_first_try || !tail.at_first_try) return false;
+  reached("recovery.mended");
+  return true;
 }
 
 bool confirm_tail(const Log& log, const Replay& replay) {

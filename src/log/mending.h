@@ -6,7 +6,7 @@
 namespace wharf {
 
 // Writes each bad copy from the good one, and both copies of the tail. It syncs one copy before it writes the other, so
-// that a power cut never finds both in flight. False if only one copy could be stored, and throws if the tail has none.
+// that a power cut never finds both in flight. False if only one copy may have been stored, and throws if the tail has none.
 [[nodiscard]] bool mend_log(const Log& log, const Replay& replay);
 
 // For a recovery that may not write: asks the disk whether it has the tail, and throws if it has not. False if nobody can

@@ -119,6 +119,7 @@ Plan random_plan(uint64_t seed, const std::string& focus) {
   const std::vector<std::string>& names = random.one_in(4) ? scenarios : focuses;
   const uint64_t drawn = random.below(2 * names.size());
   plan.focus = focus.empty() && drawn < names.size() ? names[drawn] : focus;
+  plan.rot_one_in = Random(plan.seed).pick({0, 0, 0, 0, 40, 400});
   if (std::ranges::binary_search(scenarios, plan.focus)) {
     apply_scenario(plan);
   } else if (!plan.focus.empty()) {
@@ -141,7 +142,8 @@ std::string to_string(const Plan& plan) {
       " turns of ", plan.schedule.turn_steps, " steps\naction weights", weights_text(plan.actions),
       ", fault weights", weights_text(plan.faults),
       plan.request_time == 0 ? "" : concat(", disk requests of ", plan.request_time / microsecond, " us"),
-      plan.focus.empty() ? "" : ", focus on ", plan.focus);
+      plan.rot_one_in == 0 ? "" : ", one copy of the log rots", plan.focus.empty() ? "" : ", focus on ",
+      plan.focus);
 }
 
 }  // namespace wharf::sim

@@ -132,7 +132,9 @@ struct Plan {
   std::vector<std::string_view> targets;  // names that start with one of these are favourites too
   uint32_t faults_max = 0;
   uint32_t misread_one_in = 0;  // of a checkpoint's reads of images, bundles and pasts
-  std::vector<Cue> script;      // followed in order, again and again
+  uint32_t rot_one_in = 0;      // of the named steps; see log_rot.h
+  bool garbles_in_flight = false;
+  std::vector<Cue> script;  // followed in order, again and again
 
   // A sweep's one fault.
   struct Strike {

@@ -10,6 +10,7 @@
 #include "check/live_blocks.h"
 #include "check/progress.h"
 #include "injector.h"
+#include "log_rot.h"
 #include "machine/disk.h"
 #include "machine/file_system.h"
 #include "machine/scheduler.h"
@@ -94,6 +95,7 @@ class World {
   std::map<Position, Nanos> ticket_times;       // when the call that first gave each began
   bool has_ordered_a_commit = false;
   Injector injector;
+  LogRot log_rot{*this};
   Process& director;  // starts the clients' processes; no fault touches it
 
   uint64_t steps = 0;

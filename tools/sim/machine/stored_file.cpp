@@ -134,6 +134,23 @@ bool StoredFile::evict(Random& random) {
          });
 }
 
+void StoredFile::garble(uint64_t sector, Random& random) {
+  if ((sector + 1) * sector_bytes > size_ || !has_space(sector * sector_bytes, sector_bytes)) return;
+  Version garbage;
+  for (char& byte : garbage) byte = static_cast<char>(random.next());
+  restore(sector, garbage);
+  if (const auto unsynced = unsynced_.find(sector); unsynced != unsynced_.end())
+    std::ranges::fill(unsynced->second.earlier, garbage);
+}
+
+std::vector<uint64_t> StoredFile::dirty_sectors() const {
+  std::vector<uint64_t> sectors;
+  for (const auto& [sector, unsynced] : unsynced_) {
+    if (unsynced.dirty) sectors.push_back(sector);
+  }
+  return sectors;
+}
+
 void StoredFile::cut_power(Random& random) {
   // From all sectors lost, through a few holes in what was written, to none.
   const uint64_t lost_one_in = random.pick({1, 1, 2, 4, 16, 0});

@@ -54,6 +54,10 @@ class StoredFile {
   void fail_write_back(Random& random);
   bool evict(Random& random);  // whether anything was evicted
 
+  // Damage: the sector turns to garbage, in the cache and in every version that the disk may hold.
+  void garble(uint64_t sector, Random& random);
+  std::vector<uint64_t> dirty_sectors() const;
+
   void cut_power(Random& random);
 
  private:

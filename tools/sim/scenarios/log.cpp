@@ -58,6 +58,26 @@ void cut_after_reset(Plan& plan) {
                  {.step = "flush.before_sync", .fault = Fault::cut_power}};
 }
 
+// One copy of the log goes bad, and after a recovery the other. Many sessions end before they have committed.
+void rotting_log(Plan& plan) {
+  cast(plan, {2, 8, 12}, {{update, 6}, {checkpoint, 1}, {reopen, 1}, {read, 1}}, Ending::cut_power);
+  plan.rot_one_in = 20;
+  plan.script = {{.step = "flush.before_twin", .fault = Fault::kill, .one_in = 4},
+                 {.step = "flush.before_publish", .fault = Fault::kill_all, .one_in = 6, .delay_max = 200},
+                 {.step = "recovery.mended", .fault = Fault::cut_power, .delay_max = 200}};
+}
+
+// The power fails during a flush, or during the recovery that follows a killed one. Every sector of the log that was on
+// its way to the disk turns to garbage.
+void garbled_in_flight(Plan& plan) {
+  cast(plan, {1, 3, 30}, {{update, 1}}, Ending::cut_power);
+  plan.garbles_in_flight = true;
+  plan.script = {{.step = "flush.before_sync", .fault = Fault::cut_power, .one_in = 3},
+                 {.step = "flush.before_announce", .fault = Fault::kill_all, .one_in = 3},
+                 {.step = "recovery.before_rewrite", .fault = Fault::kill_all, .one_in = 2, .delay_max = 8},
+                 {.step = "recovery.before_rewrite", .fault = Fault::cut_power, .one_in = 2, .delay_max = 8}};
+}
+
 }  // namespace
 
 Scenarios log_scenarios() {
@@ -67,6 +87,8 @@ Scenarios log_scenarios() {
       {"troubled-residents", troubled_residents},
       {"troubled-company", troubled_company},
       {"cut-after-reset", cut_after_reset},
+      {"rotting-log", rotting_log},
+      {"garbled-in-flight", garbled_in_flight},
   };
 }
 

@@ -127,6 +127,7 @@ void Client::dispatch(Action action) {
       if (database_.stats().backlog_bytes > world_.plan.options.log_bytes_max / log_copies) {
         world_.violate("stats has a backlog above the log's cap");
       }
+      world_.log_rot.check_repairs(database_.stats().log_repairs);
       return;
     case Action::back_up:
       return operations.back_up();

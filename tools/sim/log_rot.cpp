@@ -1,0 +1,60 @@
+#include "log_rot.h"
+
+#include "log/twin.h"
+#include "world.h"
+
+namespace wharf::sim {
+
+LogRot::LogRot(World& world) : world_(world), random_(~world.plan.seed), copy_(random_.below(log_copies)) {}
+
+std::vector<StoredFile*> LogRot::logs() const {
+  std::vector<StoredFile*> logs;
+  for (Inode& inode : world_.files.inodes()) {
+    if (inode.file.name().starts_with(database_path + "-commits")) logs.push_back(&inode.file);
+  }
+  return logs;
+}
+
+void LogRot::at_named_step(std::string_view name) {
+  if (world_.plan.rot_one_in == 0) return;
+  const bool is_ours = world_.scheduler.process().opening;  // standbys and upgrades have recoveries too
+  if (is_ours && name == "recovery.begins") may_have_hidden_damage_ = world_.injector.has_had_io_error();
+  const bool changes_copy = is_ours && name == "recovery.mended" && !may_have_hidden_damage_;
+  if (changes_copy) copy_ = 1 - copy_;
+  if (!changes_copy && !random_.one_in(world_.plan.rot_one_in)) return;
+  for (StoredFile* log : logs()) rot(*log);
+}
+
+// Records lie at the start of a segment, so most extents begin near there.
+void LogRot::rot(StoredFile& log) {
+  const uint32_t segment_bytes = world_.plan.options.geometry.segment_bytes;
+  const uint64_t sectors = segment_bytes / sector_bytes;
+  for (uint32_t segment = 0; segment_offset(segment, segment_bytes) < log.size(); ++segment) {
+    if (random_.one_in(2)) continue;
+    const uint64_t first = random_.scaled(1, sectors) - 1, count = random_.scaled(1, sectors - first);
+    world_.count("fault.", "rot");
+    world_.trace("FAULT ", count, " sectors from ", first, " of copy ", copy_, " of segment ", segment,
+                 " rot");
+    for (uint64_t sector = first; sector < first + count; ++sector)
+      log.garble(segment_offset(segment, segment_bytes, copy_) / sector_bytes + sector, random_);
+    has_rotted_ = may_have_hidden_damage_ = true;
+  }
+}
+
+void LogRot::before_power_cut() {
+  if (!world_.plan.garbles_in_flight) return;
+  for (StoredFile* log : logs()) {
+    for (const uint64_t sector : log->dirty_sectors()) {
+      world_.count("fault.", "garbled_in_flight");
+      log->garble(sector, random_);
+      has_rotted_ = true;
+    }
+  }
+}
+
+void LogRot::check_repairs(uint64_t reported) const {
+  if (reported != 0 && !has_rotted_ && !world_.injector.has_had_io_error())
+    world_.violate("stats has ", reported, " repairs of a log that was never damaged");
+}
+
+}  // namespace wharf::sim

@@ -1,0 +1,35 @@
+// Damage to the log that its two copies must make up for. No client may notice any of it.
+//
+// With Plan::rot_one_in, extents of one copy turn to garbage at any time. Once a recovery has mended the log, it is the other
+// copy's turn. With Plan::garbles_in_flight, a power cut garbles every sector of the log that was being written.
+#pragma once
+
+#include <string_view>
+
+#include "machine/stored_file.h"
+
+namespace wharf::sim {
+
+class World;
+
+class LogRot {
+ public:
+  explicit LogRot(World& world);
+
+  void at_named_step(std::string_view name);
+  void before_power_cut();
+  void check_repairs(uint64_t reported) const;  // a sound disk must not get the blame
+
+ private:
+  std::vector<StoredFile*> logs() const;
+  void rot(StoredFile& log);
+
+  World& world_;
+  Random random_;
+  uint32_t copy_;
+  bool has_rotted_ = false;
+  // From the last recovery: it came after the read, or the cache has an earlier repair that the disk failed to store.
+  bool may_have_hidden_damage_ = false;
+};
+
+}  // namespace wharf::sim
