@@ -41,10 +41,6 @@ void narrow_window(const Log& log) {
       std::max<uint64_t>(std::min(load.window, load.backlog) / 2, log.region().header().segment_bytes));
 }
 
-bool is_window_narrowed(const Region& region) {
-  return region->checkpoint.sweep.window_max.get() != 0;
-}
-
 void widen_window(const Region& region) {
   Counter& limit = region->checkpoint.sweep.window_max;
   const uint64_t wider = limit.get() + limit.get() / widening_share;

@@ -9,7 +9,6 @@ namespace wharf {
 Load current_load(const Log& log);
 // On a small disk, the log is kept short enough to leave room for the main file.
 void narrow_window(const Log& log);
-bool is_window_narrowed(const Region& region);
 void widen_window(const Region& region);
 void publish_swept(const Region& region, double swept);
 

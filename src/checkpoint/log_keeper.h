@@ -6,7 +6,7 @@
 #include "checkpoint/room.h"
 #include "checkpoint/stint.h"
 #include "checkpoint/sweeper.h"
-#include "shared/worker.h"
+#include "log/segment_filler.h"
 
 namespace wharf {
 
@@ -52,7 +52,6 @@ class LogKeeper {
   std::optional<platform::Nanos> background_step();
   CheckpointStep sweep_step(Sweeper& sweeper, const Deadline& deadline);
   platform::Nanos time_to_stand_back(platform::Nanos now);
-  void fill_step(Tools& tools, const Deadline& deadline);
   void trim(Tools& tools, bool idle);
   bool trim_all(const Deadline& deadline);
   bool force_reuse(const Deadline& deadline);
@@ -67,7 +66,6 @@ class LogKeeper {
   const Region& region_;
   platform::Mutex mutex_;
   std::unique_ptr<Tools> tools_;
-  platform::Atomic<uint32_t> filling_{};
   platform::Atomic<uint32_t> growing_{};
   platform::Atomic<uint32_t> saw_sweep_due_{};
   platform::Atomic<uint32_t> wants_reuse_{};
@@ -78,8 +76,8 @@ class LogKeeper {
   Stint stint_;
   std::optional<platform::Nanos> turn_free_since_;  // while it stands back
   platform::Nanos next_step_ = 0;                   // of the sweep
-  platform::Nanos next_fill_ = 0;
   platform::Nanos next_trim_ = 0;
+  SegmentFiller filler_;
   Worker worker_;
 };
 

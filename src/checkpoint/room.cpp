@@ -155,7 +155,7 @@ void allocate_needed(const Region& region, const FileSet& files) {
   cover(room, [&] {
     const uint64_t needed = blocks_to_allocate(region);
     const bool has_grown = needed > room.blocks_at_start.get();
-    if (has_grown && needed > room.blocks_allocated.load() && !is_window_narrowed(region))
+    if (has_grown && needed > room.blocks_allocated.load() && !is_disk_tight(region))
       succeeds([&] { grow_ahead(region, files); });
     allocate_to(region, files, needed);
     if (has_grown && needed + growth_step(region, needed) / 2 > room.blocks_allocated.load())

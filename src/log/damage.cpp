@@ -5,7 +5,7 @@
 namespace wharf {
 namespace {
 
-// A segment is allocated whole before its generation opens. Only one that was recovered may end sooner.
+// How long a recovered segment should be is not known.
 bool is_cut_short(const Log& log, LogPosition end) {
   const Region& region = log.region();
   const SessionHeader& session = region.header();
@@ -15,11 +15,11 @@ bool is_cut_short(const Log& log, LogPosition end) {
                 count = std::min(region->segments.count.load(), segments_max);
        segment < count; ++segment) {
     const Generation generation = region->segments.blocks[segment].tag.load();
-    is_cut |= generation >= log.reset().reusable_below() && generation <= generation_of(end) &&
-              log.segments().find(generation) == segment &&
-              (generation >= session.first_generation || size <= log.segments().file_offset(segment));
-    // So that its next taker allocates it again.
-    region->segments.blocks[segment].space.compare_exchange(Block::filled, Block::none);
+    const bool lost_space = log.segments().space().notice_cut(segment, size);
+    is_cut |=
+        generation >= log.reset().reusable_below() && generation <= generation_of(end) &&
+        log.segments().find(generation) == segment &&
+        (generation >= session.first_generation ? lost_space : size <= log.segments().file_offset(segment));
   }
   return is_cut;
 }

@@ -7,14 +7,9 @@
 namespace wharf {
 
 std::vector<uint32_t> BlockPool::free_blocks(uint64_t free_below) const {
-  std::array<std::vector<uint32_t>, 3> by_space;
+  std::vector<uint32_t> free;
   for (uint32_t index = 0, end = count(); index < end; ++index) {
-    if (blocks_[index].tag.load() >= free_below) continue;
-    by_space[std::min(blocks_[index].space.load(), Block::filled)].push_back(index);
-  }
-  std::vector<uint32_t> free = std::move(by_space[Block::filled]);
-  for (const auto space : {Block::allocated, Block::none}) {
-    free.insert(free.end(), by_space[space].begin(), by_space[space].end());
+    if (blocks_[index].tag.load() < free_below) free.push_back(index);
   }
   region_.for_each_live(
       announcement_, [&](uint64_t announced) { return std::ranges::count(free, announced - 1) != 0; },
@@ -43,36 +38,8 @@ bool BlockPool::take(uint32_t index, uint64_t free_below, uint64_t tag) const {
   return announcers(index) == 0;
 }
 
-std::optional<uint32_t> BlockPool::taken_for(uint64_t tag) const {
-  for (uint32_t index = 0, end = count(); index < end; ++index) {
-    if (blocks_[index].tag.load() == tag && announcers(index) == 0) return index;
-  }
-  return std::nullopt;
-}
-
 bool BlockPool::holds_free(uint32_t index, uint64_t free_below) const {
   return blocks_[index].tag.load() < free_below && announcers(index) == 1;
-}
-
-bool BlockPool::trim(Slot& slot, uint64_t free_below, uint32_t keep, const platform::File& file,
-                     uint64_t block_bytes) const {
-  std::vector<uint32_t> spare = free_blocks(free_below);
-  std::erase_if(spare, [&](uint32_t index) { return blocks_[index].space.load() == Block::none; });
-  return spare.size() > keep && discard(slot, spare.back(), free_below, file, block_bytes);
-}
-
-bool BlockPool::discard(Slot& slot, uint32_t index, uint64_t free_below, const platform::File& file,
-                        uint64_t block_bytes) const {
-  reached("pool.chose_block_to_trim");
-  const Announcement announcement(slot.*announcement_, index + 1);
-  if (!holds_free(index, free_below)) return false;
-  reached("pool.before_trim");
-  blocks_[index].space.store(Block::none);
-  region_.check_exactly();
-  const uint64_t offset = index * block_bytes;
-  const bool is_gone = offset >= file.status().size || succeeds([&] { file.discard(offset, block_bytes); });
-  blocks_[index].space.store(Block::none);  // a would-be taker may have allocated it in between
-  return is_gone;
 }
 
 }  // namespace wharf

@@ -22,7 +22,7 @@ class BlockPool {
   Block& operator[](uint32_t index) const { return blocks_[index]; }
   uint32_t count() const { return std::min<uint32_t>(count_.load(), blocks_.size()); }
 
-  // The free blocks that nobody has announced: filled ones first, then allocated ones, each in file order.
+  // The free blocks that nobody has announced, in file order.
   std::vector<uint32_t> free_blocks(uint64_t free_below) const;
 
   // Adds a free block, unless there are `count_max` already.
@@ -31,23 +31,13 @@ class BlockPool {
   // Takes a free block for `tag`. After that no earlier user writes to it.
   bool take(uint32_t index, uint64_t free_below, uint64_t tag) const;
 
-  // A block that someone has taken for `tag`, and that no earlier user writes to. Anyone may go on with it.
-  std::optional<uint32_t> taken_for(uint64_t tag) const;
-
   // Whether the caller, who has announced the block, is alone with it and it is free. If so, it may
-  // overwrite or discard the block until it withdraws.
+  // discard the block until it withdraws.
   bool holds_free(uint32_t index, uint64_t free_below) const;
 
-  // Gives back the disk space of one free block of `file`, if more than `keep` free blocks have some.
-  bool trim(Slot& slot, uint64_t free_below, uint32_t keep, const platform::File& file,
-            uint64_t block_bytes) const;
-  // The same for that block, unless it is no longer free or the file system cannot.
-  bool discard(Slot& slot, uint32_t index, uint64_t free_below, const platform::File& file,
-               uint64_t block_bytes) const;
+  uint32_t announcers(uint32_t index) const;  // that are alive
 
  private:
-  uint32_t announcers(uint32_t index) const;
-
   const Region& region_;
   std::span<Block> blocks_;
   Atomic<uint32_t>& count_;

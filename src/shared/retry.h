@@ -11,6 +11,7 @@ enum class Retry {
   exclusive,     // another lane's exclusive transaction is open
   staging_full,  // this lane's earlier records are not durable yet
   log_full,      // at the cap, until a checkpoint
+  needs_zeros,   // the log must first be zeroed further
   shortening,    // the main file must grow, and a compaction is about to truncate it
 
   // The change must be prepared again.

@@ -8,7 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/extent.h"
-#include "store/grid.h"
+#include "base/grid.h"
 
 namespace wharf {
 

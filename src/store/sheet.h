@@ -6,8 +6,8 @@
 #include <functional>
 
 #include "base/extent.h"
+#include "base/grid.h"
 #include "platform/file.h"
-#include "store/grid.h"
 
 namespace wharf {
 

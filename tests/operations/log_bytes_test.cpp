@@ -31,10 +31,6 @@ class LogBytes : public testing::Test {
 
   void commit_and_crash(const std::string& key, int count = 1) {
     crash_after(path_, options_, [&](Database& database) {
-      // The log would leave its first segment once another had been filled.
-      instrumented::on_step([](std::string_view step) {
-        while (step == "segments.before_fill") pause();
-      });
       for (int index = 0; index < count; ++index) put_rows(database, "t", {{key + key_of(index), "value"}});
     });
   }

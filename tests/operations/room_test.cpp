@@ -51,7 +51,7 @@ TEST_F(Checkpoints, AreFinishedByHandlesThatCommitOnceAndClose) {
 TEST_F(Checkpoints, SessionsThatCommitOnceAndDieDoNotAddUp) {
   for (uint64_t turn = 0; turn < 40; ++turn)
     crash_after(path_, options_, [&](Database& database) { put_rows(database, "t", {{key_of(turn), "v"}}); });
-  EXPECT_LE(fs::file_size(path_ + "-commits"), 8 * options_.geometry.segment_bytes);
+  EXPECT_LE(fs::file_size(path_ + "-commits"), 8 * segment_stride(options_.geometry.segment_bytes));
   EXPECT_EQ(contents_of(path_, options_)["t"].size(), 40);
 }
 
@@ -125,19 +125,16 @@ TEST_F(Checkpoints, TransactionsThatAreOpenTogetherAndCommitInTurnShareTheirStag
   EXPECT_LT(witness.log().region()->handles.staging_bytes.load(), 300 * 20'000 * 37 / 100);
 }
 
-// A filler holds its segment between its steps.
 TEST_F(Checkpoints, AndManyFillersKeepTheLogWithinItsCap) {
   options_.geometry.segment_bytes = 1 << 20;
   options_.log_bytes_max = 16 << 20;
   const Database database = open();
   const Pager pager(path_, options_);
-  std::deque<OwnSlot> slots;
-  std::deque<SegmentFiller> fillers;
-  for (int handle = 0; handle < 12; ++handle) {
-    fillers.emplace_back(pager.log().segments(), *slots.emplace_back(pager.log().region()));
-    for (int step = 0; step < 2; ++step) fillers.back().step();
+  const SegmentFiller filler(pager.log().region(), pager.log().segments());
+  for (uint64_t turn = 0; turn < 100; ++turn) {
+    put_rows(database, "t", {{"k", patterned(100'000, turn)}});
+    for (int handle = 0; handle < 12; ++handle) filler.step();
   }
-  for (uint64_t turn = 0; turn < 100; ++turn) put_rows(database, "t", {{"k", patterned(100'000, turn)}});
   EXPECT_LE(fs::file_size(path_ + "-commits"),
             options_.log_bytes_max + 2 * segment_stride(options_.geometry.segment_bytes));
 }
@@ -578,23 +575,6 @@ TEST_F(SmallDiskThatIsFull, StoresCommitsFromMemoryThatChangeMoreGroupsThanTheRe
     EXPECT_LT(compact_in_memory().file_bytes_after, size_before_ * 3 / 4);
     expect_rows_as_before();
     fs::remove(dir_.file("other"));
-  });
-}
-
-// Each new segment is punched out as by a trim that comes between its allocation and the note of that.
-TEST_F(SmallDisk, HasTheLogsReserveThoughATrimOvertakesItsAllocation) {
-  on_disk("size=24m", [&] {
-    const Database database = open();
-    const platform::File log = platform::File::open(path_ + "-commits", platform::Access::write).value();
-    const uint64_t segment_bytes = options_.geometry.segment_bytes;
-    instrumented::on_step([&, known = log.status().size](std::string_view step) mutable {
-      if (step != "segments.allocated" || log.status().size == known) return;
-      known = log.status().size;
-      log.discard(known - segment_bytes, segment_bytes);
-    });
-    put_rows(database, "t", {{"k", "v"}});
-    instrumented::on_step(nullptr);
-    EXPECT_GE(log.status().allocated, commit_segments_min * segment_bytes);
   });
 }
 

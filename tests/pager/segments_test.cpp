@@ -1,28 +1,94 @@
+// The disk space of the log's segments.
 #include <gtest/gtest.h>
-#include <sys/stat.h>
 
 #include <filesystem>
 
 #include "pager/pager.h"
+#include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
 
 namespace wharf {
 namespace {
 
-// Otherwise a full disk would fail a commit's flush, and leave its outcome unknown.
-TEST(Segments, OneThatHasLostItsSpaceIsAllocatedAgainWhenTaken) {
-  const test::TempDir dir;
-  const Pager pager(dir.file(), {.geometry = Geometry::tiny()});
-  const Segments& segments = pager.log().segments();
-  const SessionHeader& session = pager.log().region().header();
-  ASSERT_TRUE(segments.has_whole_reserve());
-  const std::string log = dir.file() + "-commits";
-  std::filesystem::resize_file(log, 0);  // as a power cut or a late trim may
+class SegmentsTest : public testing::Test {
+ protected:
+  ~SegmentsTest() override { instrumented::on_step(nullptr); }
 
-  ASSERT_TRUE(segments.assign(session.first_generation, Room::reserve));
-  struct stat status {};
-  ASSERT_EQ(stat(log.c_str(), &status), 0);
-  EXPECT_GE(status.st_blocks * 512, session.segment_bytes);
+  // It orders no commit, so no thread starts to zero the log.
+  void open_generation() {
+    Appender(pager_.log(), slot_)
+        .leave_generation(generation_of(pager_.ordered()), Room::for_commits, pager_.deadline());
+  }
+
+  const test::TempDir dir_;
+  Pager pager_{dir_.file(), {}};
+  const Region& region_ = pager_.log().region();
+  const Segments& segments_ = pager_.log().segments();
+  const SegmentSpace& space_ = segments_.space();
+  const OwnSlot slot_{region_};
+};
+
+TEST_F(SegmentsTest, AFirstGenerationZeroesOneStepOfEachCopy) {
+  open_generation();
+  EXPECT_EQ(space_.zeroed(0), 256 << 10);
+  EXPECT_EQ(space_.zeroed(1), 0);
+  EXPECT_LT(pager_.log().file().status().allocated, 3 << 20);
+}
+
+// Otherwise a checkpoint would count on it on a full disk.
+TEST_F(SegmentsTest, AnAllocationThatATrimOvertakesNeverCounts) {
+  constexpr uint32_t bytes = 1 << 20;
+  ASSERT_TRUE(segments_.has_whole_reserve());
+  instrumented::on_step([&, calls = 0](std::string_view step) mutable {
+    if (step != "segments.allocated") return;
+    if (++calls == 2) fail(Errc::io, "test", "stands for the allocator's death");
+    EXPECT_TRUE(space_.trim(*slot_, 0, pager_.log().reset().reusable_below()));
+  });
+  EXPECT_THROW(space_.allocate(0, bytes), Error);
+  EXPECT_EQ(space_.allocated(0), 0);
+}
+
+TEST_F(SegmentsTest, AnAllocationJustBeforeATrimsPunchNeverCounts) {
+  ASSERT_TRUE(segments_.has_whole_reserve());
+  instrumented::on_step([&](std::string_view step) {
+    if (step != "pool.before_trim") return;
+    EXPECT_FALSE(space_.allocate(0, 1 << 20));
+  });
+  EXPECT_TRUE(space_.trim(*slot_, 0, pager_.log().reset().reusable_below()));
+  EXPECT_EQ(space_.allocated(0), 0);
+}
+
+// Otherwise a full disk would fail a commit's flush, and leave its outcome unknown.
+TEST_F(SegmentsTest, OneThatHasLostItsSpaceGetsItAgainBeforeItIsTaken) {
+  ASSERT_TRUE(segments_.has_whole_reserve());
+  std::filesystem::resize_file(dir_.file() + "-commits", 0);
+  const Generation first = region_.header().first_generation;
+  ASSERT_EQ(segments_.assign(first, Room::reserve, 1), Retry::needs_zeros);
+  segments_.zero_next(1, pager_.deadline());
+  ASSERT_EQ(segments_.assign(first, Room::reserve, 1), Retry::none);
+  EXPECT_GE(pager_.log().file().status().allocated,
+            log_copies * space_.zeroed(segments_.find(first).value()));
+}
+
+TEST_F(SegmentsTest, ZerosWhoseSyncFailedDoNotCount) {
+  ASSERT_TRUE(segments_.has_whole_reserve());
+  instrumented::on_step([](std::string_view step) {
+    if (step == "segments.before_sync") fail(Errc::io, "test", "stands for a failed sync");
+  });
+  EXPECT_THROW(space_.try_zero(0, 1), Error);
+  EXPECT_EQ(space_.zeroed(0), 0);
+  instrumented::on_step(nullptr);
+  EXPECT_TRUE(space_.try_zero(0, 1));
+}
+
+TEST_F(SegmentsTest, TheFillerSlowsDownAsItsLeadGrows) {
+  for (int generations = 0; generations < 3; ++generations) open_generation();
+  const SegmentFiller filler(region_, segments_);
+  std::vector<platform::Nanos> pauses;
+  while (const std::optional<platform::Nanos> pause = filler.step()) pauses.push_back(*pause);
+  ASSERT_TRUE(std::ranges::is_sorted(pauses));
+  EXPECT_LE(pauses.front(), platform::millisecond);
+  EXPECT_GE(pauses.back(), 10 * platform::millisecond) << "a step takes 4 ms of a cloud volume's bandwidth";
 }
 
 }  // namespace

@@ -27,25 +27,6 @@ void commit_page(Pager& pager, PageId page, char byte = 'x') {
                                   pager.deadline());
 }
 
-TEST(Stalls, TheFillerSlowsDownAsSegmentsGetReady) {
-  const test::TempDir dir;
-  Pager pager(dir.file(), {});
-  const OwnSlot slot(pager.log().region());
-  SegmentFiller filler(pager.log().segments(), *slot);
-  commit_page(pager, first_user_page);
-  const Generation first = generation_of(pager.ordered());
-  while (!filler.better_than(first)) {
-    EXPECT_LE(filler.pause(), platform::millisecond);
-    ASSERT_TRUE(filler.step());
-  }
-  Appender(pager.log(), slot).leave_generation(first, Room::for_commits, pager.deadline());
-  std::vector<platform::Nanos> pauses;
-  while (filler.step()) pauses.push_back(filler.pause());
-  ASSERT_TRUE(std::ranges::is_sorted(pauses));
-  EXPECT_GE(pauses.front(), 4 * platform::millisecond) << "over half of a cloud volume's bandwidth";
-  EXPECT_GE(pauses.back(), 10 * platform::millisecond);
-}
-
 // The holder commits only until a sweep is due, and each of its writes is slow, as under a CPU limit.
 TEST(Stalls, AHandleThatIsHeldBackHandsTheSweepOn) {
   std::atomic<bool> begun = false, handed_over = false;

@@ -9,18 +9,23 @@ inline constexpr uint32_t segments_max = 2048;
 
 // A recycled part of a file: a log segment. See block_pool.h.
 struct Block {
-  enum Space : uint64_t { none, allocated, filled };
   Atomic<uint64_t> tag;  // what it was last taken for. Only grows
-  Atomic<Space> space;   // written by its taker, or by one who holds it while free
+
+  // Its disk space: see log/segment_space.h.
+  // The low half is a count of bytes, which anyone raises after allocating them. The high half counts trims.
+  Atomic<uint64_t> allocated;
+  // A count of changes, and the keeper's incarnation or 0. A dead keeper leaves nothing that counts.
+  AtomicPair<> keeper;
+  Atomic<uint64_t> stalled_at;  // a hint: that count, when a waiter last gave up
+  Atomic<uint32_t> zeroed;      // written by the keeper. It only grows while the segment is in use
 };
 
 // log/segments.h.
 struct alignas(128) SegmentState {
   Atomic<uint32_t> count;  // a new segment is free, and has no disk space until it is taken
-  // The log is short of zero-filled segments. Set at a new generation, and cleared by the committer who sees
-  // to it. If that one stops, the next generation sets it again.
-  Counter filling_wanted;
-  Counter lacks_space;                 // a hint, from whoever last tried to get disk space for segments
+  Counter next_look;       // a hint: the position from which a committer sees whether more should be zeroed
+  Atomic<uint64_t> queued_in;  // a hint: the last period of the clock in which a waiter tested a keeper
+  Counter lacks_space;         // a hint, from whoever last tried to get disk space for segments
   Atomic<Generation> open_to_commits;  // raised by any committer who finds the reserve whole
   // Entry (generation % segments_max): the generation, and the segment that holds it. Set once for each
   // generation, by the first who is ready to open it and before its first record is ordered.

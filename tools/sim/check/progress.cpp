@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "store/grid.h"
+#include "base/grid.h"
 #include "world.h"
 
 namespace wharf::sim {

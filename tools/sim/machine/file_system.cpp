@@ -51,6 +51,11 @@ int FileSystem::open_anonymous(const std::string& label, Process& owner) {
   return describe(create(label, true), owner, true);
 }
 
+int FileSystem::open_again(int descriptor) {
+  const Description& old = description(descriptor);
+  return describe(*old.inode, *old.owner, old.writable);
+}
+
 void FileSystem::close(int descriptor) {
   std::erase_if(locks_, [&](const Lock& lock) { return lock.descriptor == descriptor; });
   descriptions_.erase(descriptor);

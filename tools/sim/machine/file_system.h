@@ -47,6 +47,7 @@ class FileSystem {
     return describe(*description(descriptor).inode, owner, true);
   }
   bool is_open(int descriptor) const { return descriptions_.contains(descriptor); }
+  int open_again(int descriptor);
   void close(int descriptor);
   void close_all(const Process& owner);
   Description& description(int descriptor) { return descriptions_.at(descriptor); }

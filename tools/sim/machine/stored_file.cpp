@@ -51,6 +51,10 @@ bool StoredFile::has_space(uint64_t offset, uint64_t size) const {
   return in_memory_ || boost::icl::contains(allocated_, blocks(offset, size));
 }
 
+bool StoredFile::has_place(uint64_t offset, uint64_t size) const {
+  return in_memory_ || boost::icl::contains(placed_, blocks(offset, size));
+}
+
 void StoredFile::before_change(uint64_t offset, uint64_t size) {
   if (in_memory_) return;
   for (uint64_t sector = offset / sector_bytes; sector * sector_bytes < offset + size; ++sector) {
@@ -70,6 +74,7 @@ void StoredFile::resize(uint64_t size) {
   if (size < size_) {
     zero(data_, size, size_);
     allocated_ -= blocks(round_up(size, block_bytes), bytes_max);
+    placed_ &= allocated_;
   }
   size_ = size;
 }
@@ -99,6 +104,7 @@ void StoredFile::discard(uint64_t offset, uint64_t size) {
   }
   allocated_ -=
       Ranges::interval_type::right_open(round_up(offset, block_bytes), end / block_bytes * block_bytes);
+  placed_ &= allocated_;
 }
 
 uint64_t StoredFile::take_unsent_writes(uint64_t offset, uint64_t size) {
@@ -107,6 +113,10 @@ uint64_t StoredFile::take_unsent_writes(uint64_t offset, uint64_t size) {
 
 // What lies past a durable size is gone for good, even if its write-back once failed.
 void StoredFile::sync() {
+  for (const auto& [sector, unsynced] : unsynced_) {
+    const uint64_t offset = sector * sector_bytes;
+    if (unsynced.dirty && !has_place(offset, 1) && has_space(offset, 1)) placed_ += blocks(offset, 1);
+  }
   std::erase_if(unsynced_,
                 [&](const auto& entry) { return entry.second.dirty || entry.first * sector_bytes >= size_; });
   durable_size_ = size_;

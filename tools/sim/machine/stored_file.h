@@ -4,6 +4,9 @@
 // known to be on disk, the versions it has had since its last good sync are kept; a power cut picks any
 // one of them. A failed write-back leaves sectors clean and yet not on disk: no later sync writes them,
 // and an eviction brings their old bytes back.
+//
+// A block has a *place* on the disk once a write to it has been synced, until it is discarded. One that was only allocated
+// has space and no place. Its first write changes the file's metadata, which ext4 can lose even after a sync.
 #pragma once
 
 #include <array>
@@ -37,6 +40,7 @@ class StoredFile {
   char* data() const { return data_; }
   uint64_t size() const { return size_; }
   bool has_space(uint64_t offset, uint64_t size) const;
+  bool has_place(uint64_t offset, uint64_t size) const;
 
   void write(uint64_t offset, ByteSpan bytes);
   void truncate(uint64_t size);
@@ -79,6 +83,7 @@ class StoredFile {
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;
   Ranges allocated_;
+  Ranges placed_;
   std::map<uint64_t, Unsynced> unsynced_;
   std::set<uint64_t> unsent_writes_;
 };

@@ -11,6 +11,7 @@ using Scenarios = std::map<std::string, void (*)(Plan&)>;
 
 Scenarios opening_scenarios();
 Scenarios log_scenarios();
+Scenarios zeroing_scenarios();
 Scenarios checkpoints_scenarios();
 Scenarios snapshots_scenarios();
 Scenarios transactions_scenarios();

@@ -1,0 +1,76 @@
+#include "log/segment_filler.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint64_t lead_per_logged_byte = 2;
+constexpr uint64_t looks_per_lead = 4;
+constexpr platform::Nanos pause_at_full_lead = 16 * platform::millisecond;
+
+}  // namespace
+
+SegmentFiller::SegmentFiller(const Region& region, const Segments& segments)
+    : region_(region), segments_(segments), worker_([this] {
+        const std::optional<platform::Nanos> pause =
+            is_wanted_.compare_exchange(1, 0) ? step() : std::nullopt;
+        if (pause) is_wanted_.store(1);
+        return pause;
+      }) {}
+
+SegmentFiller::Outlook SegmentFiller::look() const {
+  const SessionHeader& session = region_.header();
+  const SegmentSpace& space = segments_.space();
+  Outlook outlook{.head = region_->log.head.key()};
+  const Generation generation = generation_of(outlook.head);
+  const std::optional<uint32_t> current = segments_.find(generation);
+  if (generation < session.first_generation || !current || is_disk_tight(region_)) return outlook;
+
+  uint32_t used = offset_of(outlook.head);
+  const uint64_t logged = (generation - session.first_generation) * session.segment_bytes + used;
+  const uint64_t wanted =
+      std::min(lead_per_logged_byte * logged, uint64_t{segments_zeroed_ahead} * session.segment_bytes);
+  std::vector<uint32_t> ahead = segments_.free_segments();
+  ahead.insert(ahead.begin(), *current);
+  for (const uint32_t segment : ahead) {
+    const uint32_t zeroed = space.zeroed(segment);
+    outlook.lead += zeroed - std::min(zeroed, std::exchange(used, 0));
+    if (outlook.lead >= wanted) break;
+    if (zeroed == session.segment_bytes || space.is_stalled(segment)) continue;
+    outlook.segment = segment;
+    break;
+  }
+  return outlook;
+}
+
+// So a filler that stops is replaced while most of its lead is left.
+void SegmentFiller::put_off_next_look(const Outlook& outlook) const {
+  const uint64_t lead = std::max<uint64_t>(outlook.lead, segments_.space().step_bytes());
+  region_->segments.next_look.set(number_of(outlook.head) + lead / looks_per_lead);
+}
+
+void SegmentFiller::after_commit() noexcept {
+  const LogPosition head = region_->log.head.key();
+  if (number_of(head) < region_->segments.next_look.get()) return;
+  put_off_next_look({head});  // at once, or a crowd would each start a thread
+  succeeds([&] {              // a commit that lacks zeros writes them itself, and meets the same error
+    const Outlook outlook = look();
+    put_off_next_look(outlook);
+    if (!outlook.segment) return;
+    is_wanted_.store(1);
+    (void)worker_.try_nudge();
+  });
+}
+
+std::optional<platform::Nanos> SegmentFiller::step() const {
+  const Outlook outlook = look();
+  if (!outlook.segment) return std::nullopt;
+  put_off_next_look(outlook);
+  const SegmentSpace& space = segments_.space();
+  const uint32_t segment_bytes = region_.header().segment_bytes;
+  if (!space.try_zero(*outlook.segment, std::min(space.zeroed(*outlook.segment) + 1, segment_bytes)))
+    return std::nullopt;
+  constexpr uint64_t full_lead = uint64_t{segments_zeroed_ahead} << offset_bits;
+  return pause_at_full_lead * outlook.lead / full_lead + 1;
+}
+
+}  // namespace wharf

@@ -1,0 +1,159 @@
+#include "log/segment_space.h"
+
+#include "base/hooks.h"
+#include "log/twin.h"
+#include "shared/period.h"
+#include "shared/sighting.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint32_t zero_step_bytes = 256 << 10;
+constexpr uint32_t zero_steps_min = 4;  // in a small segment
+constexpr platform::Nanos keeper_patience = 8 * platform::millisecond;
+constexpr platform::Nanos keeper_nap = 100 * platform::microsecond;
+
+// The value of Block::allocated once the segment has lost its space.
+uint64_t after_loss(uint64_t allocated) {
+  return (allocated | UINT32_MAX) + 1;
+}
+
+}  // namespace
+
+// Makes this handle a segment's keeper for a scope, unless it has a live one.
+class SegmentSpace::Keeper {
+ public:
+  Keeper(const Region& region, Block& block) : word_(block.keeper) {
+    const Pair seen = word_.load();
+    if (seen.value != 0 && region.alive(seen.value)) return;
+    const Pair own{seen.key + 1, region.incarnation()};
+    if (word_.compare_exchange(seen, own)) own_ = own;
+  }
+  Keeper(const Keeper&) = delete;
+  Keeper& operator=(const Keeper&) = delete;
+  ~Keeper() {
+    if (*this) word_.compare_exchange(own_, {own_.key + 1, 0});
+  }
+
+  explicit operator bool() const { return own_.key != 0; }
+  void show_progress() {
+    if (word_.compare_exchange(own_, {own_.key + 1, own_.value})) ++own_.key;
+  }
+
+ private:
+  AtomicPair<>& word_;
+  AtomicPair<>::Words own_;
+};
+
+SegmentSpace::SegmentSpace(const Region& region, const platform::File& file, const BlockPool& pool)
+    : region_(region), file_(file), pool_(pool), segment_bytes_(region.header().segment_bytes) {}
+
+uint32_t SegmentSpace::step_bytes() const {
+  return std::clamp(segment_bytes_ / zero_steps_min, cache_page_bytes, zero_step_bytes);
+}
+
+// A trim changes the word and then punches, all under its announcement. So one that changed the word before we read it is
+// either still announced or over, and a later one fails our swap or overwrites it.
+bool SegmentSpace::allocate(uint32_t segment, uint32_t bytes) const {
+  Atomic<uint64_t>& word = pool_[segment].allocated;
+  for (;;) {
+    const uint64_t seen = word.load();
+    const uint32_t had = seen & UINT32_MAX;
+    if (had >= bytes) return true;
+    if (had == 0 && pool_.announcers(segment) != 0) return false;
+    for (uint32_t copy = 0; copy < log_copies; ++copy)
+      file_.allocate(segment_offset(segment, segment_bytes_, copy) + had, bytes - had);
+    reached("segments.allocated");
+    word.compare_exchange(seen, seen - had + bytes);
+  }
+}
+
+// Larger writes would leave large folios in the page cache, and every flush would pay for a whole one.
+void SegmentSpace::write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin, uint32_t end) const {
+  static constexpr std::array<char, cache_page_bytes> zeros{};
+  const platform::File file =
+      file_.with_own_sync();  // or it could use up a failure that a flush must hear of
+  for (uint32_t copy = 0; copy < log_copies; ++copy) {
+    reached("segments.before_fill");
+    for (uint32_t at = begin; at < end; at += zeros.size()) {
+      file.write(segment_offset(segment, segment_bytes_, copy) + at, zeros);
+      keeper.show_progress();
+    }
+    file.start_write_back(segment_offset(segment, segment_bytes_, copy) + begin, end - begin);
+  }
+  reached("segments.before_sync");
+  file.sync();
+}
+
+bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes) const {
+  INVARIANT(bytes <= segment_bytes_);
+  if (zeroed(segment) >= bytes) return true;
+  Keeper keeper(region_, pool_[segment]);
+  if (!keeper) return false;
+  const uint32_t begin = zeroed(segment);
+  if (begin >= bytes) return true;
+  const uint32_t needed = round_up(bytes, cache_page_bytes), step_end = round_up(bytes, step_bytes());
+  if (!allocate(segment, needed)) return false;
+  // A log that has outgrown a first step will probably fill the segment, which one call gives fewer extents.
+  if (!is_disk_tight(region_))
+    caught([&] { allocate(segment, begin == 0 ? step_end : segment_bytes_); }, Errc::no_space);
+  const uint32_t end = std::clamp(allocated(segment), needed, step_end);
+  write_zeros(keeper, segment, begin, end);
+  reached("segments.filled");
+  pool_[segment].zeroed.store(end);
+  return true;
+}
+
+// A keeper that waits for the disk is as silent as a paused one, and going around it would only add to the disk's work.
+// So one waiter first queues at the disk behind it, and then gives it time to wake.
+bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadline) const {
+  Block& block = pool_[segment];
+  Sighting sighting;
+  while (!try_zero(segment, bytes)) {
+    const Pair keeper = block.keeper.load();
+    if (is_stalled(segment) || (allocated(segment) == 0 && pool_.announcers(segment) != 0)) return false;
+    reached("segments.waits_for_zeros");
+    if (sighting.unchanged_for(keeper.key, platform::now()) >= keeper_patience) {
+      if (is_first_in_period(region_->segments.queued_in, keeper_patience)) {
+        file_.with_own_sync().sync();
+        platform::sleep_for(keeper_patience / 4);
+        block.stalled_at.raise(keeper.key);
+        continue;
+      }
+      deadline.check(region_.path(), "the log to grow");
+    }
+    platform::sleep_for(keeper_nap);
+  }
+  return true;
+}
+
+bool SegmentSpace::is_stalled(uint32_t segment) const {
+  const Pair keeper = pool_[segment].keeper.load();
+  return keeper.value != 0 && keeper.key == pool_[segment].stalled_at.load() && region_.alive(keeper.value);
+}
+
+bool SegmentSpace::trim(Slot& slot, uint32_t segment, Generation free_below) const {
+  reached("pool.chose_block_to_trim");
+  Block& block = pool_[segment];
+  const Announcement announcement(slot.segment, segment + 1);
+  if (!pool_.holds_free(segment, free_below)) return false;
+  const Keeper keeper(region_, block);
+  if (!keeper) return false;
+  block.zeroed.store(0);
+  block.allocated.raise(after_loss(block.allocated.load()));
+  reached("pool.before_trim");
+  const uint64_t offset = segment_offset(segment, segment_bytes_);
+  return offset >= file_.status().size ||
+         succeeds([&] { file_.discard(offset, segment_stride(segment_bytes_)); });
+}
+
+bool SegmentSpace::notice_cut(uint32_t segment, uint64_t size) const {
+  const uint64_t seen = pool_[segment].allocated.load();
+  const uint32_t bytes = std::max<uint32_t>(seen & UINT32_MAX, zeroed(segment));
+  const uint64_t end = segment_offset(segment, segment_bytes_, log_copies - 1) + bytes;
+  if (bytes == 0 || size >= end || file_.status().size >= end) return false;
+  pool_[segment].allocated.compare_exchange(seen, seen & ~uint64_t{UINT32_MAX});
+  return true;
+}
+
+}  // namespace wharf

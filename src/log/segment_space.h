@@ -1,0 +1,55 @@
+// The disk space of the log's segments. A segment and its twin always have the same, counted in bytes from their starts.
+//
+// *Allocated* bytes can be written on a full disk. *Zeroed* ones have also been written and synced once, and records go
+// only there. The first write to a block changes the file's metadata, and ext4 can lose that change after a sync has
+// confirmed it (journal/zeroed-log.md). A flush that changes no metadata is also two or three times quicker.
+//
+// Only a segment's *keeper* writes zeros, gives space back, or changes the count of zeroed bytes. It writes only past
+// that count, where no record can be, and nobody replaces it while it lives. So it may be paused for any time. Others go on
+// using the part that is zeroed, and then move to another segment.
+#pragma once
+
+#include "shared/block_pool.h"
+#include "shared/deadline.h"
+
+namespace wharf {
+
+// Whether the disk has lately been found full (checkpoint/load.h). The log then takes no more than it must.
+inline bool is_disk_tight(const Region& region) {
+  return region->checkpoint.sweep.window_max.get() != 0;
+}
+
+class SegmentSpace {
+ public:
+  SegmentSpace(const Region& region, const platform::File& file, const BlockPool& pool);
+
+  uint32_t allocated(uint32_t segment) const { return pool_[segment].allocated.load() & UINT32_MAX; }
+  uint32_t zeroed(uint32_t segment) const { return pool_[segment].zeroed.load(); }
+  uint32_t step_bytes() const;  // how many are zeroed at a time, unless a record needs more
+
+  // False if the segment is being trimmed. Throws Errc::no_space.
+  bool allocate(uint32_t segment, uint32_t bytes) const;
+  // Makes sure that at least `bytes` are zeroed. False if another is the segment's keeper.
+  bool try_zero(uint32_t segment, uint32_t bytes) const;
+  // The same, but it waits for a keeper that makes progress.
+  bool zero(uint32_t segment, uint32_t bytes, const Deadline& deadline) const;
+  // Whether someone has given up waiting for the keeper, who has not moved since.
+  bool is_stalled(uint32_t segment) const;
+
+  // Gives a free segment's space back. False if it is no longer free, has a keeper, or the file system cannot.
+  bool trim(Slot& slot, uint32_t segment, Generation free_below) const;
+  // Whether the file ends before the segment's space does, which then has to be allocated again. `size` was its
+  // length a moment ago.
+  bool notice_cut(uint32_t segment, uint64_t size) const;
+
+ private:
+  class Keeper;
+  void write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin, uint32_t end) const;
+
+  const Region& region_;
+  const platform::File& file_;
+  const BlockPool& pool_;
+  uint32_t segment_bytes_;
+};
+
+}  // namespace wharf

@@ -1,0 +1,66 @@
+// Processes that stop while they fill the log with zeros.
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+// The parameter is the step at which one stops.
+class StoppedZeroer : public testing::TestWithParam<const char*> {
+ protected:
+  StoppedZeroer() { options_.geometry.checkpoint_bytes = 64 << 20; }
+
+  Database open() const { return Database::open(dir_.file(), options_); }
+
+  // It stops the first time that it zeroes a segment, or the second time, when that segment is in use. Once it has woken
+  // and finished that step, it dies.
+  std::unique_ptr<Child> stopped_zeroer(int times) const {
+    auto child = std::make_unique<Child>([&] {
+      std::atomic<int> left = times;
+      instrumented::on_step([&](std::string_view step) {
+        if (step == GetParam() && --left == 0) raise(SIGSTOP);
+        if (step == "segments.filled" && left <= 0) raise(SIGKILL);
+      });
+      const Database database = open();
+      for (uint64_t turn = 0;; ++turn) put_rows(database, "own", {{"k", patterned(900, turn)}});
+    });
+    EXPECT_TRUE(child->stops());
+    return child;
+  }
+
+  // Others commit more than a segment holds. Then the zeroer gets `signal`, and they crash.
+  void expect_no_loss(int times, int signal) const {
+    const std::unique_ptr<Child> zeroer = stopped_zeroer(times);
+    if (signal == SIGKILL) zeroer->signal(signal);
+    const Rows rows = numbered_rows(100, 900);
+    Child other([&] {
+      const Database database = open();
+      for (const auto& row : rows) put_rows(database, "t", {row});
+      raise(SIGKILL);
+    });
+    ASSERT_TRUE(other.is_killed());
+    zeroer->signal(signal);
+    ASSERT_TRUE(zeroer->is_killed());
+    EXPECT_TRUE(contents_of(dir_.file(), options_).at("t") == rows);
+  }
+
+  TempDir dir_;
+  Options options_{.geometry = Geometry::tiny()};
+};
+
+TEST_P(StoppedZeroer, OfAFreeSegmentHoldsUpNobodyAndErasesNothingOnWaking) {
+  expect_no_loss(1, SIGCONT);
+}
+
+TEST_P(StoppedZeroer, OfASegmentInUseHoldsUpNobodyAndErasesNothingOnWaking) {
+  expect_no_loss(2, SIGCONT);
+}
+
+TEST_P(StoppedZeroer, ThatDiesHoldsUpNobody) {
+  expect_no_loss(2, SIGKILL);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, StoppedZeroer,
+                         testing::Values("segments.before_fill", "segments.before_sync", "segments.filled"));
+
+}  // namespace
+}  // namespace wharf::test
