@@ -88,12 +88,20 @@ wharf_status wharf_open_table(wharf_db* db, const char* name, wharf_table* table
   return guarded([&] { *table = db->table(name).id; });
 }
 
-wharf_status wharf_wait(wharf_db* db, wharf_position ticket) {
+wharf_status wharf_wait(wharf_db* db, wharf_ticket ticket) {
   return guarded([&] { db->wait({ticket}); });
 }
 
-wharf_status wharf_poll(wharf_db* db, wharf_position ticket) {
+wharf_status wharf_poll(wharf_db* db, wharf_ticket ticket) {
   return guarded([&] { return db->poll({ticket}); });
+}
+
+wharf_status wharf_ticket_point(wharf_db* db, wharf_ticket ticket, wharf_point* point) {
+  return guarded([&] { deliver(db->point_of({ticket}), point); });
+}
+
+wharf_status wharf_holds(wharf_db* db, wharf_point point) {
+  return guarded([&] { return db->holds({point.epoch, point.number}); });
 }
 
 wharf_status wharf_bulk_load(wharf_db* db, wharf_table table, wharf_loader** loader) {

@@ -70,6 +70,10 @@ inline void deliver(Position position, wharf_position* out) {
   if (out != nullptr) *out = position;
 }
 
+inline void deliver(Point point, wharf_point* out) {
+  if (out != nullptr) *out = {point.epoch, point.number};
+}
+
 // Flattens reports into calls of a wharf_field_visitor. A null visitor is not called.
 struct Reporter {
   template <class Field>

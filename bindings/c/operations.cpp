@@ -51,7 +51,7 @@ wharf_status waiting(wharf_position* position, int* certain, const auto& wait) {
 
 }  // namespace
 
-wharf_status wharf_backup(wharf_db* db, const char* file, wharf_position since, uint64_t database_id,
+wharf_status wharf_backup(wharf_db* db, const char* file, uint64_t since, uint64_t database_id,
                           uint64_t bytes_per_second, const wharf_observer* observer) {
   return reporting(observer, [&] {
     return backup(*db, std::filesystem::path(file),
@@ -59,7 +59,7 @@ wharf_status wharf_backup(wharf_db* db, const char* file, wharf_position since, 
   });
 }
 
-wharf_status wharf_backup_stream(wharf_db* db, wharf_output output, void* context, wharf_position since,
+wharf_status wharf_backup_stream(wharf_db* db, wharf_output output, void* context, uint64_t since,
                                  uint64_t database_id, uint64_t bytes_per_second,
                                  const wharf_observer* observer) {
   const auto write = [=](Bytes bytes) { go_on_if_ok(output(context, to_c(bytes))); };

@@ -99,8 +99,8 @@ wharf_status wharf_commit(wharf_txn* txn, wharf_position* position) {
   return commit_and_free(txn, position, [](Transaction& writer) { return writer.commit(); });
 }
 
-wharf_status wharf_commit_deferred(wharf_txn* txn, wharf_position* ticket) {
-  return commit_and_free(txn, ticket, [](Transaction& writer) { return writer.commit_deferred().position; });
+wharf_status wharf_commit_deferred(wharf_txn* txn, wharf_ticket* ticket) {
+  return commit_and_free(txn, ticket, [](Transaction& writer) { return writer.commit_deferred().token; });
 }
 
 void wharf_end(wharf_txn* txn) {
@@ -117,8 +117,8 @@ wharf_status wharf_update(wharf_db* db, wharf_update_body body, void* context, w
 }
 
 wharf_status wharf_update_deferred(wharf_db* db, wharf_update_body body, void* context,
-                                   wharf_position* ticket) {
-  return guarded([&] { deliver(db->update_deferred(as_body(body, context)).position, ticket); });
+                                   wharf_ticket* ticket) {
+  return guarded([&] { deliver(db->update_deferred(as_body(body, context)).token, ticket); });
 }
 
 wharf_status wharf_get(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes* value) {
@@ -149,6 +149,10 @@ wharf_status wharf_list_tables(wharf_txn* txn, wharf_field_visitor visit, void* 
 
 wharf_status wharf_txn_position(wharf_txn* txn, wharf_position* position) {
   return guarded([&] { deliver(txn->reader->position(), position); });
+}
+
+wharf_status wharf_txn_point(wharf_txn* txn, wharf_point* point) {
+  return guarded([&] { deliver(txn->reader->point(), point); });
 }
 
 wharf_status wharf_put(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes value) {

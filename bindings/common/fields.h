@@ -85,6 +85,11 @@ void for_each_field(const Attachment& attachment, auto&& visit) {
   visit("retained_bytes", attachment.retained_bytes);
 }
 
+void for_each_field(const Point& point, auto&& visit) {
+  visit("epoch", point.epoch);
+  visit("number", point.number);
+}
+
 void for_each_field(const BackupInfo& info, auto&& visit) {
   visit("database_id", info.database_id);
   visit("position", info.position);
@@ -92,6 +97,7 @@ void for_each_field(const BackupInfo& info, auto&& visit) {
   visit("next_since", info.next_since);
   visit("pages", info.pages);
   visit("bytes", info.bytes);
+  visit("point", info.point);
 }
 
 void for_each_field(const Damage& damage, auto&& visit) {

@@ -119,7 +119,7 @@ Ref update(DatabaseObject& self, const Arguments& arguments) {
 
 Ref update_deferred(DatabaseObject& self, const Arguments& arguments) {
   const auto [result, ticket] = run_update<Ticket>(self, arguments, &Database::update_deferred);
-  return own(Py_BuildValue("Ok", result.get(), ticket.position));
+  return own(Py_BuildValue("Ok", result.get(), ticket.token));
 }
 
 Ref wait(DatabaseObject& self, const Arguments& arguments) {
@@ -129,6 +129,19 @@ Ref wait(DatabaseObject& self, const Arguments& arguments) {
 
 Ref poll(DatabaseObject& self, const Arguments& arguments) {
   return to_bool(self.handle().poll({number_of(arguments.match({"ticket"})[0])}));
+}
+
+Ref point_of(DatabaseObject& self, const Arguments& arguments) {
+  const Ticket ticket{number_of(arguments.match({"ticket"})[0])};
+  return to_tuple(waiting(self, [&](Database& database) { return database.point_of(ticket); }));
+}
+
+Ref holds(DatabaseObject& self, const Arguments& arguments) {
+  const Ref pair = own(PySequence_Tuple(arguments.match({"point"})[0]));
+  PyObject *epoch = nullptr, *number = nullptr;
+  if (PyArg_ParseTuple(pair.get(), "OO;a point is (epoch, number)", &epoch, &number) == 0) throw Raised{};
+  const Point point{number_of(epoch), number_of(number)};
+  return to_bool(waiting(self, [&](Database& database) { return database.holds(point); }));
 }
 
 using Batch = std::vector<std::pair<std::string, std::string>>;
@@ -219,6 +232,8 @@ void add_database_type(PyObject* module) {
       method<begin_exclusive>("begin_exclusive", "A transaction that other commits wait for."),
       method<wait>("wait", "Wait until a deferred commit is durable."),
       method<poll>("poll", "Whether a deferred commit is durable by now."),
+      method<point_of>("point_of", "The commit that a ticket names, as (epoch, number)."),
+      method<holds>("holds", "Whether the database has the commit with that point, and so all before it."),
       method<bulk_load>("bulk_load", "Fill an empty table, atomically, from rows in ascending key order."),
       method<bulk_load_tables>("bulk_load_tables",
                                "bulk_load for each table of {table: rows}, all in one commit."),

@@ -14,6 +14,8 @@ Ref to_python(const Field& field) {
     return to_str(field);
   } else if constexpr (std::is_same_v<Field, Bytes>) {
     return to_bytes(field);
+  } else if constexpr (std::is_same_v<Field, Point>) {
+    return to_tuple(field);
   } else if constexpr (bindings::Optional<Field>) {
     return field ? to_python(*field) : none();
   } else if constexpr (std::ranges::range<Field>) {

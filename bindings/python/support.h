@@ -73,6 +73,10 @@ inline Ref to_int(uint64_t value) {
   return own(PyLong_FromUnsignedLong(value));
 }
 
+inline Ref to_tuple(Point point) {
+  return own(Py_BuildValue("kk", point.epoch, point.number));
+}
+
 inline Ref to_bytes(Bytes bytes) {
   return own(PyBytes_FromStringAndSize(bytes.data(), std::ssize(bytes)));
 }

@@ -33,6 +33,10 @@ Ref position(TransactionObject& self) {
   return to_int(self.reading().position());
 }
 
+Ref point(TransactionObject& self) {
+  return to_tuple(self.reading().point());
+}
+
 Ref close(TransactionObject& self) {
   if (self.turn.await() && self.writer != nullptr) self.writer->rollback();
   self.end();
@@ -111,7 +115,7 @@ Ref commit(TransactionObject& self) {
 }
 
 Ref commit_deferred(TransactionObject& self) {
-  return to_int(commit_with(self, [](Transaction& writer) { return writer.commit_deferred().position; }));
+  return to_int(commit_with(self, [](Transaction& writer) { return writer.commit_deferred().token; }));
 }
 
 Ref commit_and_read(TransactionObject& self) {
@@ -188,6 +192,7 @@ void add_transaction_types(PyObject* module) {
       method<find_table>("find_table", "The table of that name, or None."),
       method<table_names>("table_names", "The names of all tables, in order."),
       method<position>("position", "It sees exactly the commits at or below this position."),
+      method<point>("point", "The last commit that it sees, as (epoch, number)."),
       method<close>("close", "End it, rolling back any writes."),
       method<itself>("__enter__"),
       method<exit_snapshot>("__exit__"),

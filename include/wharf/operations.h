@@ -40,15 +40,17 @@ using ReadBytes = std::function<size_t(std::span<char>)>;  // fills some of the 
 
 struct BackupInfo {
   uint64_t database_id = 0;
-  Position position = 0;    // it holds exactly the commits up to here
-  Position since = 0;       // 0 for a full backup
-  Position next_since = 0;  // BackupOptions::since for an increment on top of this backup
-  uint64_t pages = 0;       // stored in it
-  uint64_t bytes = 0;       // its size
+  Position position = 0;  // it holds exactly the commits up to here
+  uint64_t since = 0;     // 0 for a full backup
+  // BackupOptions::since for an increment on top of this backup. It is a token of 63 bits, and has no order.
+  uint64_t next_since = 0;
+  uint64_t pages = 0;  // stored in it
+  uint64_t bytes = 0;  // its size
+  Point point;         // of its last commit; zeros if that was stored by a release before 0.3
 };
 
 struct BackupOptions {
-  Position since = 0;  // an earlier backup's next_since, to store only what has changed
+  uint64_t since = 0;  // an earlier backup's next_since, to store only what has changed
   Pace pace;
   uint64_t database_id = 0;  // that backup's, if known, so that a mix-up is refused now and not by restore
 };
@@ -175,7 +177,7 @@ struct Change {
 inline constexpr std::chrono::nanoseconds no_timeout = std::chrono::nanoseconds::max();
 
 // Sleeps until there is a durable commit, by any process, after `after`: a position that this database
-// gave out, such as a snapshot's.
+// gave out, such as a snapshot's, or a ticket's token.
 WHARF_API Change wait_for_commit(Database& database, Position after,
                                  std::chrono::nanoseconds timeout = no_timeout);
 

@@ -10,6 +10,16 @@ namespace wharf {
 // A place in the one global commit order. Later commits have larger positions, across all reopenings.
 using Position = uint64_t;
 
+// Names one commit, and the state that it left, for good. A database numbers its commits from 1, and uses a number again
+// only if that commit was lost: in a crash before it was durable, or when an older copy was put back. The later commit
+// then has another epoch.
+struct Point {
+  uint64_t epoch =
+      0;  // random, and new each time that the database is opened while no other handle has it open
+  uint64_t number = 0;
+  bool operator==(const Point&) const = default;
+};
+
 // One open handle.
 struct Attachment {
   int process_id = 0;  // as that process sees itself, which differs across PID namespaces

@@ -115,6 +115,7 @@ class WHARF_API Snapshot {
 
   // It sees exactly the commits whose positions are at or below this one.
   [[nodiscard]] Position position() const;
+  [[nodiscard]] Point point() const;  // of the last commit that it sees
 
   struct State;
   explicit Snapshot(std::shared_ptr<State> state);
@@ -129,8 +130,12 @@ struct Savepoint {
 
 // A commit that has its place in the order and may not be durable yet. Any handle on the database can
 // be asked about it; see Database::wait.
+//
+// To keep one as a number, keep its token, and ask with Ticket{token}. Ticket{position} works too, but a position
+// does not name its history: an older copy of the database that is put back may use it for another commit.
 struct Ticket {
   Position position = 0;
+  uint64_t token = 0;
 };
 
 // A snapshot plus its own writes, which nobody else sees until it commits. Strictly serializable: it
@@ -252,11 +257,16 @@ class WHARF_API Database {
   [[nodiscard]] Transaction begin_exclusive(const ExclusiveOptions& options);
 
   // Returns once the ticket's commit is durable. Errc::outcome_unknown if its flush fails or takes too long,
-  // or if a crash has lost it or may have.
+  // if the database lacks it, or if it is too old to be known. Returns the ticket's `position`.
   Position wait(Ticket ticket);
   // Whether it is durable by now, which it becomes without anyone waiting. It fails as `wait` does, but has no
   // timeout.
   [[nodiscard]] bool poll(Ticket ticket);
+  // The commit that a ticket with a token names. It fails as `wait` does, but does not wait.
+  [[nodiscard]] Point point_of(Ticket ticket);
+  // Whether the database has that commit, and so every commit before it. If it is not durable yet, this waits as `wait`
+  // does. Errc::outcome_unknown if it is too old to be known.
+  [[nodiscard]] bool holds(Point point);
 
   [[nodiscard]] BulkLoader bulk_load(Table table);
 

@@ -48,7 +48,13 @@ typedef struct wharf_txn wharf_txn; /* a snapshot or a transaction */
 typedef struct wharf_cursor wharf_cursor;
 typedef struct wharf_loader wharf_loader;
 typedef uint64_t wharf_table;
-typedef uint64_t wharf_position; /* serves as a ticket too */
+typedef uint64_t wharf_position;
+typedef uint64_t wharf_ticket; /* Ticket::token. Tickets have no order: compare their points' numbers */
+
+typedef struct wharf_point {
+  uint64_t epoch;
+  uint64_t number;
+} wharf_point;
 
 typedef struct wharf_bytes {
   const void* data; /* may be NULL if size is 0 */
@@ -85,7 +91,7 @@ wharf_status wharf_begin(wharf_db* db, wharf_txn** txn);
 wharf_status wharf_begin_exclusive(wharf_db* db, wharf_txn** txn);
 wharf_status wharf_begin_exclusive_ordered(wharf_db* db, wharf_txn** txn); /* with Sees::ordered */
 wharf_status wharf_commit(wharf_txn* txn, wharf_position* position);
-wharf_status wharf_commit_deferred(wharf_txn* txn, wharf_position* ticket);
+wharf_status wharf_commit_deferred(wharf_txn* txn, wharf_ticket* ticket);
 void wharf_end(wharf_txn* txn); /* rolls back; accepts NULL */
 
 /* Exclusive transactions with ExclusiveOptions. A negative timeout means the handle's. `more_time` may be NULL,
@@ -100,16 +106,18 @@ wharf_status wharf_commit_and_read(wharf_txn* txn, wharf_txn** snapshot);
  * not commit, end or keep `txn`. */
 typedef wharf_status (*wharf_update_body)(void* context, wharf_txn* txn);
 wharf_status wharf_update(wharf_db* db, wharf_update_body body, void* context, wharf_position* position);
-wharf_status wharf_update_deferred(wharf_db* db, wharf_update_body body, void* context,
-                                   wharf_position* ticket);
-wharf_status wharf_wait(wharf_db* db, wharf_position ticket);
-wharf_status wharf_poll(wharf_db* db, wharf_position ticket); /* WHARF_ABSENT if it is not durable yet */
+wharf_status wharf_update_deferred(wharf_db* db, wharf_update_body body, void* context, wharf_ticket* ticket);
+wharf_status wharf_wait(wharf_db* db, wharf_ticket ticket);
+wharf_status wharf_poll(wharf_db* db, wharf_ticket ticket); /* WHARF_ABSENT if it is not durable yet */
+wharf_status wharf_ticket_point(wharf_db* db, wharf_ticket ticket, wharf_point* point);
+wharf_status wharf_holds(wharf_db* db, wharf_point point); /* WHARF_ABSENT if it lacks that commit */
 
 /* Reading. The bytes of `value` last until the next call on `txn`. */
 wharf_status wharf_get(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes* value);
 wharf_status wharf_find_table(wharf_txn* txn, const char* name, wharf_table* table);
 wharf_status wharf_list_tables(wharf_txn* txn, wharf_field_visitor visit, void* context); /* name, id */
 wharf_status wharf_txn_position(wharf_txn* txn, wharf_position* position);
+wharf_status wharf_txn_point(wharf_txn* txn, wharf_point* point);
 
 /* Writing. A range runs from `begin` up to `end`, either of which may be NULL for no bound. */
 wharf_status wharf_put(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes value);
@@ -168,9 +176,9 @@ typedef wharf_status (*wharf_input)(void* context, void* buffer, size_t capacity
 #define WHARF_DEFAULT_PACE UINT64_MAX /* for bytes_per_second, where 0 is no limit */
 #define WHARF_NO_TIMEOUT UINT64_MAX
 
-wharf_status wharf_backup(wharf_db* db, const char* file, wharf_position since, uint64_t database_id,
+wharf_status wharf_backup(wharf_db* db, const char* file, uint64_t since, uint64_t database_id,
                           uint64_t bytes_per_second, const wharf_observer* observer);
-wharf_status wharf_backup_stream(wharf_db* db, wharf_output output, void* context, wharf_position since,
+wharf_status wharf_backup_stream(wharf_db* db, wharf_output output, void* context, uint64_t since,
                                  uint64_t database_id, uint64_t bytes_per_second,
                                  const wharf_observer* observer);
 wharf_status wharf_describe_backup(const char* file, const wharf_observer* observer);

@@ -53,9 +53,8 @@ void await_death(const Pager& pager, Incarnation opener) {
 // As Database::wait does.
 Pager::CloseFailure settle(Pager& pager, LogPosition deferred) {
   try {
-    Outcomes& outcomes = pager.outcomes();
-    if (deferred != no_position && !outcomes.is_durable(deferred))
-      outcomes.await(pager.lane()->committer(), deferred, pager.deadline());
+    if (deferred != no_position && !pager.outcomes().is_confirmed(pager.find({number_of(deferred)})))
+      pager.outcomes().await(pager.lane()->committer(), deferred, pager.deadline());
     return {};
   } catch (const std::exception&) {
     return {std::current_exception(), false};

@@ -30,7 +30,7 @@ txn::Workspace& exclusive(const std::shared_ptr<Snapshot::State>& state, const c
   return workspace;
 }
 
-Position commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait wait) {
+Ticket commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait wait) {
   platform::expect_faults();
   txn::Workspace& workspace = writing(state);
   if (state->in_update) {
@@ -43,7 +43,7 @@ Position commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait
   const txn::Engine::WorkspacePtr owned = std::move(state->workspace);
   state->end();
   if (workspace.writes().row_count() != 0) check_outside_update(engine);
-  return number_of(txn::commit(engine, workspace, wait));
+  return txn::commit(engine, workspace, wait);
 }
 
 }  // namespace
@@ -104,6 +104,10 @@ Position Snapshot::position() const {
   return number_of(reading(state_).position());
 }
 
+Point Snapshot::point() const {
+  return reading(state_).lane().point();
+}
+
 void Transaction::put(Table table, Bytes key, Bytes value) {
   writing(state_).put(table, key, value);
 }
@@ -137,11 +141,11 @@ void Transaction::rollback_to(Savepoint savepoint) {
 }
 
 Position Transaction::commit() {
-  return commit_and_end(state_, txn::Wait::until_durable);
+  return commit_and_end(state_, txn::Wait::until_durable).position;
 }
 
 Ticket Transaction::commit_deferred() {
-  return {commit_and_end(state_, txn::Wait::deferred)};
+  return commit_and_end(state_, txn::Wait::deferred);
 }
 
 Snapshot Transaction::commit_and_read() {

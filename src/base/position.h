@@ -28,6 +28,21 @@ constexpr uint64_t operator-(LogPosition end, LogPosition begin) {
   return number_of(end) - number_of(begin);
 }
 
+// Counts a database's commits from 1, the steps of large work included. See history/history.h.
+using CommitNumber = uint64_t;
+
+// A position, and the last commit that ends there or earlier.
+struct LogPoint {
+  LogPosition position{};
+  CommitNumber commit = 0;
+};
+
+// Where the newest epoch ends, in a log that has `reached` so far. A session that has committed nothing leaves that
+// where it found it: the positions in between may have been those of commits that are lost.
+constexpr LogPoint end_of_history(LogPoint inherited, LogPoint reached) {
+  return reached.commit > inherited.commit ? reached : inherited;
+}
+
 inline std::ostream& operator<<(std::ostream& out, LogPosition position) {
   return out << number_of(position);
 }

@@ -40,7 +40,7 @@ class LogKeeper {
   void raise_horizon(LogPosition wanted, const Deadline& deadline);
 
   // Flushes the log, and returns its end unless a commit lies between `horizon` and there.
-  std::optional<LogPosition> end_without_commits(LogPosition horizon, const Deadline& deadline);
+  std::optional<LogPoint> end_without_commits(LogPosition horizon, const Deadline& deadline);
 
   // Stops the background thread for good. A handle that has seen a sweep fall due makes one piece of it, or
   // short-lived writers would never finish any.

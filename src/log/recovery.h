@@ -21,6 +21,7 @@ struct Replay {
 
   LogPosition horizon{};  // the highest that a segment header or a reset record names
   LogPosition end{};
+  CommitNumber commit = 0;              // as the last record has it, if there is one
   LogPosition proven{};                 // to have been durable, by later records
   RecordTime time = 0;                  // of the last record
   bool ends_with_file = false;          // see LogScanner
@@ -35,7 +36,7 @@ struct Replay {
 // block that may hide commits is Errc::io.
 Replay replay_log(const Log& log, const LogSurvey& survey);
 // Sets the shared positions. It mends the log if that is `writable`, and syncs it (log/mending.h). If a disk that
-// has turned read-only will not say whether it has the tail, the inherited position stops before that.
-void adopt_log(const Log& log, const LogSurvey& survey, const Replay& replay, bool writable);
+// has turned read-only will not say whether it has the tail, the result is where that begins, and otherwise the end.
+LogPosition adopt_log(const Log& log, const LogSurvey& survey, const Replay& replay, bool writable);
 
 }  // namespace wharf

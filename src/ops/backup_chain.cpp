@@ -14,12 +14,12 @@ namespace {
 }
 
 [[noreturn]] void fail_out_of_order(const BackupReader& reader, const Origin& under) {
-  fail_order(reader.name(), "is out of order: it holds the changes from position ", reader.header().since,
-             " to ", reader.header().position, ", but those from ", under.next_since, " come next");
+  fail_order(reader.name(), "is out of order: it holds the changes from position ",
+             reader.header().changes_from, " to ", reader.header().position, ", but those from ",
+             under.position, " come next");
 }
 
-[[noreturn]] void fail_other_versions(const BackupReader& reader, const Origin& under) {
-  if (reader.header().since > under.next_since) fail_out_of_order(reader, under);
+[[noreturn]] void fail_other_versions(const BackupReader& reader) {
   const BackupFrame& frame = reader.frame();
   fail(Errc::corrupt, reader.name(), "needs other versions of pages ", frame.first, " to ",
        frame.first + frame.count - 1,
@@ -49,9 +49,10 @@ void BackupChain::check_next(const BackupReader& reader) const {
       (last_ && (last_->page_bytes != next.page_bytes || last_->segment_bytes != next.segment_bytes))) {
     fail_order(reader.name(), "is an increment of another database");
   }
-  // A backup that left out unfinished work asks for more than most increments need. The digests decide about those.
-  const bool reaches = next.since <= under.next_since || next.since < under.position + 8;
-  if (!reaches || next.position < under.position) fail_out_of_order(reader, under);
+  // One that was made for an earlier backup may fit too. The digests decide about those.
+  if (!was_made_for(next, under) &&
+      (number_of(next.changes_from) > under.position || next.position < under.position))
+    fail_out_of_order(reader, under);
 }
 
 void BackupChain::append(BackupReader& reader, Meter& meter, const Output& output) {
@@ -65,7 +66,7 @@ void BackupChain::append(BackupReader& reader, Meter& meter, const Output& outpu
     } else {
       reached("restore.keeps_pages");
       if (!last_) take_from_standby(reader, output);
-      if (!has_pages(frame)) fail_other_versions(reader, top());
+      if (!has_pages(frame)) fail_other_versions(reader);
     }
     for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
       checksums_[id / run_pages].in_use |= uint64_t{1} << id % run_pages;
@@ -98,11 +99,11 @@ void BackupChain::take(ByteSpan pages, uint32_t page_bytes, const Output& output
 void BackupChain::take_from_standby(const BackupReader& reader, const Output& output) {
   PageReader& pages = *standby_.value().pages;
   const BackupFrame& frame = reader.frame();
-  if (pages.page_bytes() != reader.header().page_bytes) fail_other_versions(reader, top());
+  if (pages.page_bytes() != reader.header().page_bytes) fail_other_versions(reader);
   pages.prefetch(frame.first, frame.count);
   for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
     PageRef page;
-    if (caught([&] { page = pages.read(id); }, Errc::corrupt)) fail_other_versions(reader, top());
+    if (caught([&] { page = pages.read(id); }, Errc::corrupt)) fail_other_versions(reader);
     take({page.body() - sizeof(PageHeader), pages.page_bytes()}, pages.page_bytes(), output);
   }
 }

@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "files/file_header.h"
+#include "history/tokens.h"
 #include "log/record.h"
 
 namespace wharf::ops {
@@ -37,8 +38,22 @@ Origin origin_of(const BackupHeader& header) {
   return {0, header.database_id, header.position, header.next_since};
 }
 
+bool was_made_for(const BackupHeader& increment, const Origin& base) {
+  return increment.since == base.next_since && is_token(increment.next_since);
+}
+
 BackupInfo info_of(const BackupHeader& header) {
-  return {header.database_id, header.position, header.since, header.next_since};
+  return {.database_id = header.database_id,
+          .position = header.position,
+          .since = header.since,
+          .next_since = header.next_since,
+          .point = {header.epoch, header.history_end.commit}};
+}
+
+void complete_old_header(BackupHeader& header) {
+  header.epoch = 0;
+  header.history_end = {};
+  header.changes_from = LogPosition{header.since / 8 * 8};
 }
 
 size_t BackupReader::read_some(MutableBytes into) {
@@ -60,7 +75,7 @@ void BackupReader::fail_damaged() const {
 
 bool BackupReader::next_backup() {
   const bool first = header_.version == 0;
-  const MutableBytes bytes = mutable_bytes_of(header_);
+  MutableBytes bytes = mutable_bytes_of(header_).first(old_backup_header_bytes);
   info_.bytes = 0;
   const size_t count = read_some(bytes);
   if (count == 0 && !first) return false;
@@ -69,17 +84,24 @@ bool BackupReader::next_backup() {
          " a Wharf backup; check the path");
   }
   read_all(bytes.subspan(count));
-  if (header_.version != backup_version || header_.database_version != page_format_version) {
+  if (header_.version == 0 || header_.version > backup_version ||
+      header_.database_version != page_format_version) {
     fail(Errc::incompatible, name_, "has backup format ", header_.version, " and page format ",
          header_.database_version, ", but this Wharf reads ", backup_version, " and ", page_format_version,
          "; upgrade Wharf");
+  }
+  if (header_.version == 1) {
+    complete_old_header(header_);
+  } else {
+    bytes = mutable_bytes_of(header_);
+    read_all(bytes.subspan(old_backup_header_bytes));
   }
   if (!is_sealed(bytes, 0) || header_.page_count > limits::pages_max || header_.position >> 63 != 0) {
     fail_damaged();
   }
   check_geometry({header_.page_bytes, header_.segment_bytes}, name_);
   info_ = info_of(header_);
-  info_.bytes = sizeof header_;
+  info_.bytes = bytes.size();
   frame_ = {.checksum = header_.checksum, .first = first_user_page};
   pages_seen_ = 0;
   return true;

@@ -17,7 +17,7 @@
 namespace wharf::ops {
 
 inline constexpr std::array<char, 8> backup_magic = {'W', 'h', 'a', 'r', 'f', 'B', 'a', 'k'};
-inline constexpr uint32_t backup_version = 1;
+inline constexpr uint32_t backup_version = 2;
 inline constexpr uint32_t page_format_version = 1;  // the tree's pages are the same in every file format
 
 struct BackupHeader {
@@ -29,11 +29,20 @@ struct BackupHeader {
   uint32_t segment_bytes;
   uint64_t database_id;
   Position position;
-  Position since;
-  Position next_since;
+  uint64_t
+      since;  // these two are tokens (history/backup_tokens.h). In version 1 they are positions, plus flags
+  uint64_t next_since;
   uint64_t page_count;
   uint64_t pages_in_use;
+  // Version 1 ends here.
+  uint64_t epoch;
+  LogPoint history_end;      // its last commit, and how far that commit's epoch had got
+  LogPosition changes_from;  // an increment needs a backup from this position or a later one under it
 };
+
+inline constexpr size_t old_backup_header_bytes = offsetof(BackupHeader, epoch);
+// Fills in what a header of version 1 lacks.
+void complete_old_header(BackupHeader& header);
 
 struct BackupFrame {
   enum Kind : uint64_t { stored = 1, unchanged, end };
@@ -56,7 +65,7 @@ struct Origin {
   uint64_t checksum;
   uint64_t database_id;
   Position position;
-  Position next_since;
+  uint64_t next_since;
 };
 
 inline uint64_t add_to_digest(uint64_t digest, uint64_t page_checksum) {
@@ -111,6 +120,8 @@ std::vector<BackupReader> read_backup_files(
 std::optional<Origin> read_origin(const platform::File& file, uint64_t database_id);
 std::optional<Origin> parse_origin(ByteSpan bytes, uint64_t database_id);
 Origin origin_of(const BackupHeader& header);
+// Whether it is an increment on that very backup. It may have a lower position, if it is from a copy that was put back.
+bool was_made_for(const BackupHeader& increment, const Origin& base);
 BackupInfo info_of(const BackupHeader& header);
 
 }  // namespace wharf::ops

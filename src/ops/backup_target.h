@@ -1,9 +1,6 @@
 // Which files a backup may replace: one that is empty and held by nobody, or a backup that the new one can be
-// restored without. Any other is Errc::invalid_argument. So is an increment that does not fit the chain beside it.
+// restored without. Any other is Errc::invalid_argument.
 #pragma once
-
-#include <utility>
-#include <vector>
 
 #include "ops/backup_format.h"
 
@@ -11,14 +8,15 @@ namespace wharf::ops {
 
 class BackupTarget {
  public:
-  // Before the backup takes its snapshot.
-  BackupTarget(platform::Path path, uint64_t database_id, Position since);
+  // An increment's base gave out `since`, and was taken at `base_position`.
+  BackupTarget(platform::Path path, uint64_t database_id, uint64_t since, LogPosition base_position)
+      : path_(std::move(path)), database_id_(database_id), since_(since), base_position_(base_position) {}
 
   const platform::Path& path() const { return path_; }
   // Refuses what the headers already show, before hours of work.
   void check_early() const;
-  // A PendingFile::Claim for the finished backup at `made`.
-  std::optional<platform::File> claim(const platform::Path& made, Meter& meter) const;
+  // A PendingFile::Claim for the finished backup.
+  std::optional<platform::File> claim(Meter& meter) const;
 
  private:
   bool may_build_on(const platform::File& file) const;
@@ -26,9 +24,8 @@ class BackupTarget {
 
   platform::Path path_;
   uint64_t database_id_;
-  Position since_;
-  // The backups that were beside an increment at its start, each with its header's checksum.
-  std::vector<std::pair<platform::Path, uint64_t>> earlier_;
+  uint64_t since_;
+  LogPosition base_position_;
 };
 
 }  // namespace wharf::ops

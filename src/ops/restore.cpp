@@ -71,8 +71,11 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   if (file.status().size == 0) return nullptr;
   const std::optional<Target> target = read_target(file);
   if (!target) return "is damaged, or is not a Wharf database";
-  if (target->is_standby_of(backup))
-    return target->origin->position > backup.position ? "holds newer data than the backup" : nullptr;
+  if (target->is_standby_of(backup)) {
+    const bool is_newer =
+        target->origin->position > backup.position && !was_made_for(backup, *target->origin);
+    return is_newer ? "holds newer data than the backup" : nullptr;
+  }
   if (target->database_id != backup.database_id) return "is another database than the backup's";
   if (target->horizon > LogPosition{backup.position}) return "holds newer data than the backup";
   const bool is_blank = !target->ever_used && target->horizon == no_position;
@@ -156,7 +159,8 @@ class Restore {
     const LogPosition horizon = first_horizon(last_.position);
     finish_database(file, {last_.page_bytes, last_.segment_bytes}, database_id,
                     start_of(generation_of(horizon) + 1), horizon,
-                    whole_.value().finish(chain_.page_limit(), database_id, horizon));
+                    whole_.value().finish(chain_.page_limit(), database_id, horizon),
+                    {.history_end = last_.history_end});
     Origin origin = origin_of(last_);
     seal(mutable_bytes_of(origin), database_id);
     file.write(Origin::offset, bytes_of(origin));

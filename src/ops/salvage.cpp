@@ -273,6 +273,7 @@ class Salvage {
     };
     skip_tree(root.names_root);
     skip_tree(root.hidden_root);
+    skip_tree(root.epochs_root);
     const bool hidden_known = undamaged([&] {
       for (const tree::HiddenTree& hidden : tree::list_hidden(pages_)) {
         skip_tree(hidden.root);

@@ -11,6 +11,8 @@
 
 #include "api/state.h"
 #include "base/hooks.h"
+#include "history/tokens.h"
+#include "shared/confirmed.h"
 #include "shared/page_alarms.h"
 #include "txn/compare.h"
 #include "wharf/operations.h"
@@ -26,7 +28,9 @@ constexpr Nanos abandoned_after = 50 * platform::millisecond;
 constexpr size_t few_pages = 256;  // for more, asking the index costs more than reading a flush's records
 
 struct Commit {
+  LogPosition begin;
   LogPosition end;
+  CommitNumber number;
   std::vector<PageId> pages;
 };
 
@@ -60,7 +64,8 @@ class Commits {
     log_.scan({&stretch, 1}, [&](ByteSpan record) {
       const auto header = load<RecordHeader>(record.data());
       if (header.kind != RecordKind::commit) return;
-      std::vector<PageId>& pages = read_.emplace_back(Commit{header.end()}).pages;
+      std::vector<PageId>& pages =
+          read_.emplace_back(Commit{header.position, header.end(), header.commit}).pages;
       for_each_entry(record,
                      [&](uint32_t /*offset*/, const EntryHeader& entry) { pages.push_back(entry.page()); });
     });
@@ -85,14 +90,14 @@ class Commits {
 // Sleeps until the durable position is past `seen`. False at the deadline.
 bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
   const Region& region = pager.log().region();
-  while (pager.durable() <= seen) {
+  while (pager.confirmed() <= seen) {
     if (deadline.interrupted()) deadline.check(pager.path(), "a change");
     if (deadline.passed()) return false;
     pager.files().check_is_current();
     const LogPosition ordered = region->log.head.key();
     const Nanos start = platform::now();
     pager.await_commit_after(seen, deadline.nap(abandoned_after));
-    if (ordered <= pager.durable() || platform::now() - start < abandoned_after / 2) continue;
+    if (ordered <= pager.confirmed() || platform::now() - start < abandoned_after / 2) continue;
     reached("watch.flushes_abandoned_commit");
     succeeds(
         [&] { pager.lane()->committer().await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
@@ -228,7 +233,7 @@ class Watch {
   }
 
   std::optional<Change> follow_log() {
-    const LogPosition durable = pager_.durable();
+    const LogPosition durable = pager_.confirmed();
     const bool untouched = has_few_telltales() && are_unchanged(pager_.log().region(), telltales_, seen_);
     Commits commits(pager_.log(), untouched ? durable : seen_, durable);
     std::optional<Commit> commit = commits.next();
@@ -264,11 +269,36 @@ class Watch {
   LogPosition seen_;
 };
 
+// A position between that commit and the next, or no_position if the log no longer has one.
+LogPosition position_after(const Log& log, CommitNumber number) {
+  const LogPoint end = confirmed(log.region());
+  if (end.commit == number) return end.position;
+  LogPosition begin = std::min(log.reset().horizon_position(), end.position);
+  for (LogPosition at = end.position; at > begin;) {
+    const std::optional<SegmentHeader> header = log.header_of(generation_of(at));
+    if (!header) return no_position;
+    if (header->record.commit <= number) begin = std::max(begin, header->record.position);
+    at = header->opening.previous_end;
+  }
+  Commits commits(log, begin, end.position);
+  std::optional<Commit> next = commits.next();
+  while (next && next->number <= number) next = commits.next();
+  return next && next->number == number + 1 ? next->begin : no_position;
+}
+
+// The C and Python interfaces give out a ticket as its token.
+Position as_position(Database& database, Position after) {
+  if (!is_token(after)) return after;
+  database.wait({after});
+  const Log& log = Database::State::engine_behind(database).pager().log();
+  return number_of(position_after(log, database.point_of({after}).number));
+}
+
 Change wait(Pager& pager, LogPosition after, std::chrono::nanoseconds timeout,
             const std::function<Change()>& catch_up, Watch* watch = nullptr) {
   txn::check_position(pager, after);
   const Deadline deadline(timeout.count(), &pager.options().interrupted);
-  if (after > pager.durable()) pager.lane()->committer().await_durable(after, pager.deadline());
+  if (after > pager.confirmed()) pager.lane()->committer().await_durable(after, pager.deadline());
   for (;;) {
     pager.files().check_is_current();
     const Change change = catch_up();
@@ -286,8 +316,9 @@ Change wait(Pager& pager, LogPosition after, std::chrono::nanoseconds timeout,
 
 Change wait_for_commit(Database& database, Position after, std::chrono::nanoseconds timeout) {
   Pager& pager = Database::State::engine_behind(database).pager();
+  after = ops::as_position(database, after);
   return ops::wait(pager, LogPosition{after}, timeout, [&, seen = LogPosition{after}]() mutable -> Change {
-    const LogPosition since = std::exchange(seen, pager.durable());
+    const LogPosition since = std::exchange(seen, pager.confirmed());
     ops::Commits commits(pager.log(), since, seen);
     if (const std::optional<ops::Commit> first = commits.next())
       return {Change::Kind::certain, number_of(first->end)};
@@ -298,6 +329,7 @@ Change wait_for_commit(Database& database, Position after, std::chrono::nanoseco
 Change wait_for_change(Database& database, Table table, const Range& keys, Position after,
                        std::chrono::nanoseconds timeout) {
   Pager& pager = Database::State::engine_behind(database).pager();
+  after = ops::as_position(database, after);
   if (txn::view_of(keys).empty())
     fail(Errc::invalid_argument, pager.path(), "the range to watch holds no key");
   ops::Watch watch(pager, table, txn::view_of(keys), LogPosition{after});

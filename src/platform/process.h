@@ -53,10 +53,6 @@ int futex_wake(const Atomic<uint32_t>& word, int waiters = all_waiters, uint32_t
 
 uint64_t random_u64();  // unpredictable, and different in a forked child
 
-// Of the device that holds the file at `path`. It changes with each boot, and when a disk is attached or mounted anew, as far as the
-// system shows.
-uint64_t disk_tag(const Path& path, uint64_t device);
-
 // For reports and hints only: a process id proves nothing across namespaces.
 int process_id();
 int parent_process_id();  // it changes when the parent ends

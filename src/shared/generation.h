@@ -12,7 +12,7 @@ namespace wharf {
 using Generation = uint64_t;
 
 inline constexpr int offset_bits = 22;
-// A session skips at most one more generation than this. See files/put_back.h.
+// A session skips at most one more generation than this. See history/session_start.h.
 inline constexpr Generation skip_max = 1 << 21;
 
 constexpr Generation generation_of(LogPosition position) {

@@ -54,6 +54,7 @@ class Checker {
     const uint64_t names = root.names_root == 0 ? 0 : report_.trees.back().rows;
     check_tree("the catalogue's tables", root.tables_root);
     check_tree("the catalogue's hidden trees", root.hidden_root);
+    check_tree("the history's epochs", root.epochs_root);
     check_tables(root, names);
     check_hidden_trees(root);
     if (root.has_space_page != 0) {

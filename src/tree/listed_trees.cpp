@@ -20,8 +20,10 @@ void ListedTree::set_root(PageEditor& pages, PageId root) const {
 }
 
 std::vector<ListedTree> list_trees(PageReader& pages) {
-  std::vector<ListedTree> trees{
-      {0, &RootRecord::names_root}, {0, &RootRecord::tables_root}, {0, &RootRecord::hidden_root}};
+  std::vector<ListedTree> trees{{0, &RootRecord::names_root},
+                                {0, &RootRecord::tables_root},
+                                {0, &RootRecord::hidden_root},
+                                {0, &RootRecord::epochs_root}};
   for (const TableRecord& table : list_tables(pages)) trees.push_back({table.id});
   return trees;
 }

@@ -17,7 +17,11 @@ struct RootRecord {
   PageId ceiling;           // 0 unless the end of the file is being emptied; see space.h
   PageId unsorted;
   PageId parked;
-  uint32_t unused;
+  PageId epochs_root;     // the ended epochs; see epochs.h
+  uint64_t ended_epochs;  // how many rows that tree has
+  uint64_t epoch_tag;     // of the newest epoch; 0 before the first commit
+  CommitNumber epoch_first;
+  LogPosition epoch_begin;
 };
 // The rest of root_page, from here on, belongs to the layer above.
 inline constexpr uint32_t root_record_bytes_max = 128;

@@ -11,6 +11,7 @@ namespace wharf::txn {
 
 struct Ordered {
   LogPosition position{};
+  uint64_t token = 0;      // for a ticket
   bool wrote = false;      // if not, the position is the snapshot's
   uint64_t work_left = 0;  // a layer set to drain, or trees to free, as Cleanup::finish_own takes it; or 0
 };
@@ -23,11 +24,11 @@ std::optional<Ordered> order(Engine& engine, Workspace& workspace, Claims::Rank 
                              Deadline& deadline);
 
 // Ends the workspace's transaction, does its share of cleanup, and waits as asked.
-LogPosition complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
-                     const Deadline& deadline);
+Ticket complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wait wait,
+                const Deadline& deadline);
 
 // Both steps, for a transaction that the caller began and would retry. A conflict is an Error.
-LogPosition commit(Engine& engine, Workspace& workspace, Wait wait);
+Ticket commit(Engine& engine, Workspace& workspace, Wait wait);
 
 // The same for an exclusive one. Returns a workspace that reads what it left, once that is durable.
 Engine::WorkspacePtr commit_and_read(Engine& engine, Engine::WorkspacePtr workspace);

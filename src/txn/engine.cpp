@@ -13,7 +13,7 @@ constexpr platform::Nanos first_read_patience_min = platform::second;
 
 // This process may be unable to write the log, as under a limit on the size of files, while the committer can.
 bool is_flushed_by_another(Pager& pager, LogPosition position, const Deadline& deadline) {
-  for (LogPosition durable = pager.durable(); durable < position; durable = pager.durable()) {
+  for (LogPosition durable = pager.confirmed(); durable < position; durable = pager.confirmed()) {
     if (deadline.passed()) return false;
     reached("txn.leaves_flush_to_another");
     pager.await_commit_after(durable, deadline.left());
@@ -75,7 +75,7 @@ Engine::WorkspacePtr Engine::begin_snapshot() {
 
 Engine::WorkspacePtr Engine::begin_writing() {
   pager_.check_writable();
-  const bool has_deferred = last_deferred() > pager_.durable();
+  const bool has_deferred = last_deferred() > pager_.confirmed();
   return begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
 }
 
@@ -95,7 +95,7 @@ Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
 }
 
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
-  if (position <= pager_.durable() && !pager_.log().reset().is_behind_damage(position)) return;
+  if (position <= pager_.confirmed() && !pager_.log().reset().is_behind_damage(position)) return;
   reached("txn.await_read_durable");
   const std::optional<Error> error =
       caught([&] { lane.committer().await_durable(position, deadline); }, Errc::outcome_unknown);

@@ -7,6 +7,6 @@ namespace wharf::txn {
 
 // Begins a transaction on the workspace before each call of `body`. A body that returns false has rolled
 // it back.
-LogPosition update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait);
+Ticket update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait);
 
 }  // namespace wharf::txn

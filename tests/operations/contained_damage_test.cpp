@@ -222,13 +222,18 @@ TEST_F(ContainedDamage, SalvageGivesWhatADropHasLeakedToNoOtherTable) {
   EXPECT_TRUE(std::ranges::includes(rows_, rescued["sound"]));
 }
 
-TEST_F(ContainedDamage, NoIncrementBuildsOnABackupThatLeftOutLeaks) {
+TEST_F(ContainedDamage, AnIncrementBuildsOnABackupThatLeftOutLeaks) {
   create();
   spoil([&] { return pages_to(hit_, key_of(0)).front(); });
   drop_hit();
   const BackupInfo full = backup(db(), dir_.file("full"), {.pace = full_speed});
-  EXPECT_EQ(backup(db(), dir_.file("next"), {.since = full.next_since, .pace = full_speed}).pages,
-            full.pages);
+  const BackupInfo next = backup(db(), dir_.file("next"), {.since = full.next_since, .pace = full_speed});
+  EXPECT_EQ(next.pages, 0U);
+  compact(db(), {.pace = full_speed});
+  put_rows(db(), "later", numbered_rows(500, 100));  // in the pages that were leaked
+  backup(db(), dir_.file("last"), {.since = next.next_since, .pace = full_speed});
+  restore({dir_.file("full"), dir_.file("next"), dir_.file("last")}, dir_.file("restored"));
+  EXPECT_EQ(contents_of(dir_.file("restored")), contents_of(db().snapshot()));
 }
 
 TEST_F(ContainedDamage, ABackupFailsIfABadReadHidesTheLeaksEvenIfThatPasses) {

@@ -226,7 +226,7 @@ TEST_F(BackupWithNoCommit, IsNotTakenForTheStartOfAChainThatIsOlder) {
   fs::create_directory(path() + "-archive");
   fs::rename(full, archived);
   chain_ = {archived};
-  next_since_ = 2;  // what such a backup asks for, which is every page
+  next_since_ = 2;  // what such a backup of release 0.2 asked for, which is every page
   add_backup(db());
   kill_at("txn.freed_chunk", drop);
   {
@@ -234,7 +234,9 @@ TEST_F(BackupWithNoCommit, IsNotTakenForTheStartOfAChainThatIsOlder) {
     hasty.timeout = 20ms;
     const Transaction exclusive = another().begin_exclusive(Sees::durable);
     Database database = Database::open(path(), hasty);
-    ASSERT_EQ(backup(database, full, {.pace = full_speed}).next_since, 2U);
+    const BackupInfo tidied = backup(database, full, {.pace = full_speed});
+    const auto discard = [](Bytes /*bytes*/) {};
+    ASSERT_EQ(backup(database, discard, {.since = tidied.next_since}).pages, tidied.pages);
   }
   add_backup(db());
 }

@@ -1,13 +1,16 @@
 // A copy of a database that goes its own way has the same identity, and may use the same positions.
-#include "files/file_header.h"
 #include "operations/fixture.h"
 #include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
 
-class History : public TinyApi {
+class Histories : public TinyApi {
  protected:
+  // So a copy does use the positions of the commits that it lacks.
+  Histories() { instrumented::always_choose("open.skips_no_generations"); }
+  ~Histories() override { instrumented::always_choose(nullptr); }
+
   std::string file(const std::string& name) const { return elsewhere_.file(name); }
 
   // Each of these is a session of its own.
@@ -24,21 +27,19 @@ class History : public TinyApi {
     });
   }
 
-  // In place, and later than any slack in the time that its closer noted.
+  // In place, and at once.
   void put_back(const std::string& copy, const std::string& name) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(300));
     write_file(file(name), read_file(file(copy)));
   }
 
-  // In place too, and at once.
   void put_back_with_log(const std::string& copy, const std::string& name) {
     for (const std::string suffix : {"", "-commits"})
       write_file(file(name + suffix), read_file(file(copy + suffix)));
   }
 
-  // Such a release vouches for none of its sessions.
-  void pass_off_as_older_releases(const std::string& name) {
-    overwrite(file(name), 288, std::string(32, '\0'));
+  void expect_no_increment(const std::string& name, uint64_t since) {
+    EXPECT_THAT([&] { back_up(name, "refused", since); }, FailsWith(Errc::invalid_argument, "older copy"));
+    EXPECT_FALSE(fs::exists(file("refused")));
   }
 
   // Writes on until the position that the ticket had is passed, if that is near.
@@ -54,7 +55,7 @@ class History : public TinyApi {
   TempDir elsewhere_;
 };
 
-TEST_F(History, ARestoreDoesNotReplaceCommitsThatHaveLowerPositions) {
+TEST_F(Histories, ARestoreDoesNotReplaceCommitsThatHaveLowerPositions) {
   write("db", "first");
   fs::copy_file(file("db"), file("copy"));
   write("copy", "invoices");
@@ -65,7 +66,7 @@ TEST_F(History, ARestoreDoesNotReplaceCommitsThatHaveLowerPositions) {
               FailsWith(Errc::invalid_argument, "newer data"));
 }
 
-TEST_F(History, ARestoredDatabaseConfirmsNoTicketOfItsSourceOrOfAnEarlierRestore) {
+TEST_F(Histories, ARestoredDatabaseConfirmsNoTicketOfItsSourceOrOfAnEarlierRestore) {
   write("db", "first");
   back_up("db", "full");
   write("db", "second");
@@ -77,30 +78,7 @@ TEST_F(History, ARestoredDatabaseConfirmsNoTicketOfItsSourceOrOfAnEarlierRestore
   }
 }
 
-TEST_F(History, AClosersLateNoteDoesNotMakeTheFilePassForACopy) {
-  write("db", "first");
-  std::optional<Database> other = Database::open(file("db"), options_);
-  Shared<Ticket> ticket;
-  Child closer([&] {
-    Database database = Database::open(file("db"), options_);
-    *ticket = database.update_deferred(
-        [](Transaction& change) { change.put(change.create_table("invoices"), "1", "paid"); });
-    database.wait(*ticket);
-    instrumented::on_step([](std::string_view step) {
-      if (step == "close.notes_progress") raise(SIGSTOP);
-    });
-    database.close();
-  });
-  ASSERT_TRUE(closer.stops());
-  other.reset();
-  std::this_thread::sleep_for(std::chrono::milliseconds(300));  // more than any slack in the time of a close
-  closer.resume();
-  ASSERT_TRUE(closer.succeeds());
-  write("db", "later");
-  EXPECT_NO_THROW(Database::open(file("db"), options_).wait(*ticket));
-}
-
-TEST_F(History, ACopyThatIsPutBackConfirmsNoTicketOfWhatFollowedIt) {
+TEST_F(Histories, ACopyThatIsPutBackConfirmsNoTicketOfWhatFollowedIt) {
   write("db", "first");
   fs::copy_file(file("db"), file("copy"));
   for (int round = 0; round < 2; ++round) {
@@ -113,8 +91,7 @@ TEST_F(History, ACopyThatIsPutBackConfirmsNoTicketOfWhatFollowedIt) {
   }
 }
 
-// A restart, a change of rights and a closer that is paused at each write all look like this.
-TEST_F(History, TicketsOutliveWhatOnlyLooksLikeACopyAndAnyCrashThatKeptThem) {
+TEST_F(Histories, TicketsOutliveEveryCopyAndCrashThatKeptThem) {
   std::vector<Ticket> kept, lost;
   for (int round = 0; round < 3; ++round) {
     kept.push_back(take_ticket("db"));
@@ -131,7 +108,7 @@ TEST_F(History, TicketsOutliveWhatOnlyLooksLikeACopyAndAnyCrashThatKeptThem) {
     EXPECT_THAT([&] { database.wait(ticket); }, FailsWith(Errc::outcome_unknown));
 }
 
-TEST_F(History, ACopyThatIsPutBackContinuesOnlyTheBackupsFromBeforeIt) {
+TEST_F(Histories, ACopyThatIsPutBackContinuesOnlyTheBackupsFromBeforeIt) {
   write("db", "first");
   const Position before = back_up("db", "before").next_since;
   fs::copy_file(file("db"), file("copy"));
@@ -146,7 +123,7 @@ TEST_F(History, ACopyThatIsPutBackContinuesOnlyTheBackupsFromBeforeIt) {
   EXPECT_NO_THROW(verify_backups({file("before"), file("next")}));
 }
 
-TEST_F(History, AnIncrementOnALostHistoryRestoresHoweverOftenTheFileHasChangedSince) {
+TEST_F(Histories, AnIncrementOnALostHistoryIsRefusedHoweverOftenTheFileHasChangedSince) {
   write("db", "first");
   fs::copy_file(file("db"), file("copy"));
   put_rows(Database::open(file("db"), options_), "first", {{"a", "lost"}});
@@ -155,17 +132,14 @@ TEST_F(History, AnIncrementOnALostHistoryRestoresHoweverOftenTheFileHasChangedSi
   write("db", "second");
   put_back("db", "db");
   write("db", "third");
-  back_up("db", "next", since);
-  restore({file("lost"), file("next")}, file("restored"));
-  EXPECT_EQ(contents_of(file("restored")), contents_of(file("db")));
+  expect_no_increment("db", since);
 }
 
-TEST_F(History, ACrashedDatabaseThatIsPutBackKnowsNothingOfWhatFollowedIt) {
+TEST_F(Histories, ACrashedDatabaseThatIsPutBackKnowsNothingOfWhatFollowedIt) {
   crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
   copy_database(file("db"), file("copy"));
   const Ticket ticket = take_ticket("db");
   const Position since = back_up("db", "lost").next_since;
-  std::this_thread::sleep_for(std::chrono::milliseconds(1100));  // two laps of the table of segments
   put_back_with_log("copy", "db");
   Database database = Database::open(file("db"), options_);
   for (const char* table : {"a", "b", "c"}) put_rows(database, table, numbered_rows(100, 100));
@@ -174,7 +148,7 @@ TEST_F(History, ACrashedDatabaseThatIsPutBackKnowsNothingOfWhatFollowedIt) {
               FailsWith(Errc::invalid_argument, "older copy"));
 }
 
-TEST_F(History, ACopyFromDuringABulkLoadContinuesALaterBackupFromDuringIt) {
+TEST_F(Histories, ACopyFromDuringABulkLoadRefusesALaterBackupFromDuringIt) {
   put_rows(db(), "rows", {{"a", "b"}});
   BulkLoader loader = db().bulk_load(table_);
   for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
@@ -183,11 +157,10 @@ TEST_F(History, ACopyFromDuringABulkLoadContinuesALaterBackupFromDuringIt) {
   put_rows(db(), "rows", {{"a", "lost"}});
   const Position since = backup(db(), file("lost")).next_since;
   write("copy", "later");
-  back_up("copy", "next", since);
-  EXPECT_NO_THROW(verify_backups({file("lost"), file("next")}));
+  expect_no_increment("copy", since);
 }
 
-TEST_F(History, ACopyFromBeforeABulkLoadGoesPastABackupFromDuringItToContinueIt) {
+TEST_F(Histories, ACopyFromBeforeABulkLoadRefusesABackupFromDuringIt) {
   put_rows(db(), "rows", {{"a", "b"}});
   db().checkpoint();  // so that nothing is being written during the copy
   copy_database(path(), file("copy"));
@@ -195,12 +168,10 @@ TEST_F(History, ACopyFromBeforeABulkLoadGoesPastABackupFromDuringItToContinueIt)
   for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
   put_rows(db(), "rows", {{"a", "lost"}});
   const Position since = backup(db(), file("lost")).next_since;
-  back_up("copy", "next", since);
-  restore({file("lost"), file("next")}, file("restored"));
-  EXPECT_EQ(contents_of(file("restored")), contents_of(file("copy")));
+  expect_no_increment("copy", since);
 }
 
-TEST_F(History, AReaderContinuesABackupFromDuringABulkLoadAfterABreak) {
+TEST_F(Histories, AReaderContinuesABackupFromDuringABulkLoadAfterABreak) {
   Position since = 0;
   {
     Database database = Database::open(file("db"), options_);
@@ -216,72 +187,25 @@ TEST_F(History, AReaderContinuesABackupFromDuringABulkLoadAfterABreak) {
   EXPECT_EQ(contents_of(file("restored")), contents_of(reader.snapshot()));
 }
 
-// Such a base may lie past any skip, so an empty commit would prove nothing.
-TEST_F(History, ABaseThatNamesNoPositionIsRefusedFromABreakToTheNextCommit) {
-  constexpr Position names_none = 2;
-  write("db", "first");
-  const uint64_t pages = back_up("db", "full").pages;
-  put_back("db", "db");
-  const std::string closed = read_file(file("db"));
-  EXPECT_THAT([&] { back_up("db", "next", names_none); },
-              FailsWith(Errc::invalid_argument, "commit something first"));
-  EXPECT_EQ(read_file(file("db")), closed);
-  write("db", "second");
-  EXPECT_GE(back_up("db", "next", names_none).pages, pages);
-  EXPECT_NO_THROW(verify_backups({file("full"), file("next")}));
-}
-
-TEST_F(History, ACrashedCopyThatIsPutBackAtOnceKnowsNothingOfALostBackup) {
+TEST_F(Histories, ACrashedCopyThatIsPutBackAtOnceKnowsNothingOfALostBackup) {
   crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
   copy_database(file("db"), file("copy"));
   write("db", "lost");
   const Position since = back_up("db", "lost").next_since;
   put_back_with_log("copy", "db");
   Database database = Database::open(file("db"), options_);
-  for (int table = 0; table < 50 && database.stats().durable < since; ++table)
-    put_rows(database, std::to_string(table), numbered_rows(100, 100));
+  for (int table = 0; table < 5; ++table) put_rows(database, std::to_string(table), numbered_rows(100, 100));
   EXPECT_THAT([&] { backup(database, [](Bytes /*bytes*/) {}, {.since = since}); },
               FailsWith(Errc::invalid_argument, "older copy"));
 }
 
-// Or a copy that is put back, and skips by the clock, would land among the positions of those crashes.
-TEST_F(History, CrashesInARowDoNotOutrunTheClock) {
-  const auto crash = [&] {
-    crash_after(file("db"), {}, [](Database& database) {
-      database.update([](Transaction& change) { change.add(change.create_table("t"), "crashes", 1); });
-    });
-  };
-  const platform::Nanos began = platform::now();
-  constexpr int crashes = 10;
-  for (int round = 0; round < crashes; ++round) crash();
-  const uint64_t generation = Database::open(file("db")).stats().generation;
-  const uint64_t by_the_clock = (platform::now() - began) / (250 * platform::microsecond);
-  EXPECT_LT(generation, by_the_clock + 2 * segments_max);
-}
-
-TEST_F(History, NorDoCrashesThatAlternateWithCloses) {
-  const platform::Nanos began = platform::now();
-  for (int round = 0; round < 10; ++round) {
-    crash_after(file("db"), options_, [&](Database& database) {
-      put_rows(database, "t", {{"a", std::to_string(round)}});
-    });
-    write("db", std::to_string(round));
-  }
-  const uint64_t generation = Database::open(file("db")).stats().generation;
-  const uint64_t by_the_clock = (platform::now() - began) / (250 * platform::microsecond);
-  EXPECT_LT(generation, by_the_clock + 2 * segments_max);
-}
-
-TEST_F(History, ACopyOfACrashedDatabaseKeepsClearOfItAtOnce) {
+TEST_F(Histories, ACopyOfACrashedDatabaseKeepsClearOfItAtOnce) {
   crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
-  if (platform::File::open(file("db"), platform::Access::read)->provenance().born == 0)
-    GTEST_SKIP() << "this file system has no times of birth";
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // those go by a coarse clock
   copy_database(file("db"), file("copy"));
   expect_never_confirmed("copy", take_ticket("db"));
 }
 
-TEST_F(History, ACrashedCopyThatIsPutBackAtOnceAgainAndAgainConfirmsNoLostTicket) {
+TEST_F(Histories, ACrashedCopyThatIsPutBackAtOnceAgainAndAgainConfirmsNoLostTicket) {
   crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
   copy_database(file("db"), file("copy"));
   std::vector<Ticket> lost;
@@ -292,65 +216,8 @@ TEST_F(History, ACrashedCopyThatIsPutBackAtOnceAgainAndAgainConfirmsNoLostTicket
   for (const Ticket ticket : lost) expect_never_confirmed("db", ticket);
 }
 
-TEST_F(History, AFileThatWasClosedOnAnotherDiskSkipsGenerations) {
-  write("db", "first");
-  const FileHeader header =
-      read_file_header(*platform::File::open(file("db"), platform::Access::read)).value();
-  const uint64_t hour = uint64_t{1} << 42;  // so that this write does not count as a change
-  std::array<uint64_t, 2> note{0, (wharf::load<uint64_t>(&read_file(file("db"))[296]) + hour) ^ 1};
-  seal(mutable_bytes_of(note), header.closed.checksum);
-  overwrite(file("db"), 416, pack(note));
-  EXPECT_GT(generation_of(LogPosition{take_ticket("db").position}), generation_of(header.floor()) + 1);
-}
-
-// Such a release uses the positions of a lost history again, and vouches for none of its sessions.
-TEST_F(History, NothingIsKnownOfWhatAnOlderReleaseWrote) {
-  put_rows(Database::open(file("db"), options_), "rows", numbered_rows(100, 100));
-  const Ticket ticket = take_ticket("db");
-  const BackupInfo full = back_up("db", "full");
-  pass_off_as_older_releases("db");
-  EXPECT_THAT([&] { Database::open(file("db")).wait(ticket); },
-              FailsWith(Errc::outcome_unknown, "no longer known"));
-  EXPECT_EQ(back_up("db", "next", full.next_since).pages, full.pages);
-  write("db", "later");
-  EXPECT_GE(back_up("db", "after", full.next_since).pages, full.pages);
-  EXPECT_EQ(back_up("db", "last", back_up("db", "again").next_since).pages, 0U);
-}
-
-TEST_F(History, NorOfTheLastCommitBeforeItsCrash) {
-  crash_after(file("db"), options_, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
-  pass_off_as_older_releases("db");
-  Database database = Database::open(file("db"), options_);
-  const Ticket last{database.snapshot().position()};
-  EXPECT_THAT([&] { database.wait(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
-  const Ticket empty = database.update_deferred([](Transaction& /*writes nothing*/) {});
-  EXPECT_NO_THROW(database.wait(empty));
-  EXPECT_NO_THROW(Database::open(file("db")).wait(empty));
-  EXPECT_THAT([&] { database.wait(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
-}
-
-TEST_F(History, NorOfWhatATransactionThatWroteNothingReadInAnotherCopy) {
-  write("db", "first");
-  pass_off_as_older_releases("db");
-  fs::copy_file(file("db"), file("twin"));
-  const Ticket empty =
-      Database::open(file("db"), options_).update_deferred([](Transaction& /*writes nothing*/) {});
-  EXPECT_NO_THROW(Database::open(file("db"), options_).wait(empty));
-  EXPECT_THROW(Database::open(file("twin"), options_).wait(empty), Error);
-}
-
-// An older release that opens the file first takes all that it finds for its own.
-TEST_F(History, NorByOneWhoJoinsASessionThatTrustsIt) {
-  const Ticket ticket = take_ticket("db");
-  Database first = Database::open(file("db"), options_);
-  pass_off_as_older_releases("db");
-  ASSERT_TRUE(first.poll(ticket));
-  Database joiner = Database::open(file("db"), options_);
-  EXPECT_THAT([&] { joiner.wait(ticket); }, FailsWith(Errc::outcome_unknown, "no longer known"));
-  EXPECT_NO_THROW(joiner.wait(joiner.update_deferred([](Transaction& /*writes nothing*/) {})));
-}
-
-TEST_F(History, CrashesAndCopyingLeaveIncrementsAndTheBacklogSmall) {
+TEST_F(Histories, CrashesAndCopyingLeaveIncrementsAndTheBacklogSmall) {
+  instrumented::always_choose(nullptr);
   put_rows(Database::open(file("db")), "rows", numbered_rows(5000, 100));
   const BackupInfo full = back_up("db", "full");
   for (int round = 0; round < 2; ++round) {
@@ -369,12 +236,8 @@ TEST_F(History, CrashesAndCopyingLeaveIncrementsAndTheBacklogSmall) {
   EXPECT_LT(back_up("db", "next", full.next_since).pages, full.pages / 4);
 }
 
-TEST_F(History, AFileThatWasLeftAloneSkipsNothing) {
-  for (int session = 0; session < 4; ++session) write("db", std::to_string(session));
-  EXPECT_EQ(Database::open(file("db")).stats().generation, 9U);
-}
-
-TEST_F(History, WhatACopySkipsIsNoBacklogAndSurvivesACrash) {
+TEST_F(Histories, WhatACopySkipsIsNoBacklogAndSurvivesACrash) {
+  instrumented::always_choose(nullptr);
   write("db", "first");
   put_back("db", "db");
   const std::string closed = read_file(file("db"));
@@ -388,51 +251,128 @@ TEST_F(History, WhatACopySkipsIsNoBacklogAndSurvivesACrash) {
   EXPECT_EQ(contents_of(file("db")).size(), 3U);
 }
 
-TEST_F(History, AnIncrementThatWouldNotRestoreOnTheChainBesideItIsRefused) {
-  write("db", "first");
-  fs::copy_file(file("db"), file("twin"));
-  write("db", "second");
-  const Position since = back_up("db", "monday", back_up("db", "full").next_since).next_since;
-  overwrite(file("full"), 1000, "damage");
-  EXPECT_THAT([&] { back_up("db", "tuesday", since); },
-              FailsWith(Errc::invalid_argument, "take a full backup"));
-  back_up("db", "full");
-  for (const char* table : {"a", "b"}) write("twin", table);
-  EXPECT_THAT([&] { back_up("twin", "tuesday", since); },
-              FailsWith(Errc::invalid_argument, "take a full backup"));
-  EXPECT_FALSE(fs::exists(file("tuesday")));
-}
-
-// All backups beside one bulk load ask for the same changes.
-TEST_F(History, AnIncrementDoesNotTakeABackupThatOvertookItForItsBase) {
+TEST_F(Histories, AnIncrementDoesNotTakeABackupThatOvertookItForItsBase) {
   BulkLoader loader = db().bulk_load(table_);
   for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
   const Position since = backup(db(), path() + "-full").next_since;
   const auto overtake = [&](const Progress&) {
     if (fs::exists(file("later"))) return;
     put_rows(db(), "other", {{"a", "b"}});
-    EXPECT_EQ(backup(db(), file("later")).next_since, since);
+    backup(db(), file("later"));
   };
   backup(db(), file("next"), {.since = since, .pace = {0, overtake}});
   EXPECT_TRUE(fs::exists(file("later")));
   EXPECT_NO_THROW(verify_backups({path() + "-full", file("next")}));
 }
 
-TEST_F(History, AnIncrementIsMadeThoughItsChainIsMovedAwayWhileItIsTried) {
+TEST_F(Histories, ATwinThatWentItsOwnWayContinuesNoLaterBackup) {
   write("db", "first");
-  const Position first = back_up("db", "full").next_since;
+  fs::copy_file(file("db"), file("twin"));
   write("db", "second");
-  const Position since = back_up("db", "monday", first).next_since;
-  const std::string archived = path() + "-monday";
-  const auto archive = [&](const Progress& progress) {
-    if (progress.phase == "verifying" && !fs::exists(archived)) fs::rename(file("monday"), archived);
-  };
-  Database database = Database::open(file("db"), options_);
-  backup(database, file("tuesday"), {.since = since, .pace = {0, archive}});
-  EXPECT_NO_THROW(verify_backups({file("full"), archived, file("tuesday")}));
+  const uint64_t since = back_up("db", "monday", back_up("db", "full").next_since).next_since;
+  for (const char* table : {"a", "b"}) write("twin", table);
+  expect_no_increment("twin", since);
 }
 
-TEST_F(History, AStandbyStaysOneWhenItIsBackedUp) {
+TEST_F(Histories, ACopyFromTheMiddleOfASessionHasOnlyItsStart) {
+  const auto commit = [&](Database& database) {
+    return database.update_deferred([&](Transaction& change) { change.add(table_, "n", 1); });
+  };
+  const Ticket kept = commit(db());
+  db().checkpoint();  // so that nothing is being written during the copy
+  copy_database(path(), file("copy"));
+  const Ticket lost = commit(db());
+  db().wait(lost);
+  const uint64_t since = backup(db(), file("lost")).next_since;
+  EXPECT_EQ(db().point_of(lost).number, db().point_of(kept).number + 1);
+  // Sessions that commit nothing take the log past the lost commit, and must not take its epoch along.
+  crash_after(file("copy"), options_, [](Database& database) { database.checkpoint(); });
+  Database::open(file("copy"), options_).close();
+  for (int session = 0; session < 3; ++session) {
+    expect_no_increment("copy", since);
+    Database copy = Database::open(file("copy"), options_);
+    EXPECT_TRUE(copy.holds(db().point_of(kept)));
+    EXPECT_TRUE(copy.poll({kept.position}));
+    EXPECT_FALSE(copy.holds(db().point_of(lost)));
+    for (const uint64_t number : {lost.token, lost.position})
+      EXPECT_THAT([&] { copy.wait({number}); }, FailsWith(Errc::outcome_unknown, "not recovered"));
+    EXPECT_EQ(copy.point_of(commit(copy)).number, db().point_of(lost).number + session);
+  }
+}
+
+TEST_F(Histories, ACopyContinuesABackupOfItsOwnRowsThatHasAHigherPosition) {
+  crash_after(file("db"), options_, [](Database& database) { put_rows(database, "first", {{"a", "b"}}); });
+  copy_database(file("db"), file("copy"));
+  Database::open(file("db"), options_).close();
+  const BackupInfo full = back_up("db", "full");
+  restore({file("full")}, file("standby"));
+  ASSERT_LT(back_up("copy", "next", full.next_since).position, full.position);
+  EXPECT_NO_THROW(verify_backups({file("full"), file("next")}));
+  EXPECT_NO_THROW(restore({file("next")}, file("standby")));
+}
+
+TEST_F(Histories, ARestoredDatabaseHoldsItsBackupsCommitsAndContinuesNoneOfItsBackups) {
+  const Ticket ticket = take_ticket("db");
+  const BackupInfo full = back_up("db", "full");
+  restore({file("full")}, file("restored"));
+  for (uint64_t session = 0; session < 2; ++session) {
+    expect_no_increment("restored", full.next_since);
+    Database restored = Database::open(file("restored"), options_);
+    EXPECT_EQ(restored.point_of(ticket), full.point);
+    EXPECT_EQ(restored.snapshot().point().number, full.point.number + session);
+    restored.table("later");
+  }
+}
+
+// The number that a backup of release 0.2 gave out when it had tidied in its own memory.
+TEST_F(Histories, ANumberThatNamesNoHistoryGetsEveryPageWithNoCommit) {
+  write("db", "first");
+  const uint64_t pages = back_up("db", "full").pages;
+  const std::string closed = read_file(file("db"));
+  EXPECT_EQ(back_up("db", "next", 2).pages, pages);
+  EXPECT_EQ(read_file(file("db")), closed);
+  EXPECT_NO_THROW(verify_backups({file("full"), file("next")}));
+}
+
+TEST_F(Histories, ARoundedTokenIsRefused) {
+  const auto rounded = [](uint64_t token) { return static_cast<uint64_t>(static_cast<double>(token)); };
+  const Ticket ticket = take_ticket("db");
+  expect_no_increment("db", rounded(back_up("db", "full").next_since));
+  EXPECT_THAT([&] { Database::open(file("db")).wait({rounded(ticket.token)}); },
+              FailsWith(Errc::invalid_argument, "rounded"));
+}
+
+TEST_F(Histories, HundredsOfSessionsAndAKillInAFirstCommitForgetNothing) {
+  put_rows(Database::open(file("db"), options_), "rows", numbered_rows(2000, 100));
+  const BackupInfo full = back_up("db", "full");
+  std::vector<Ticket> tickets(200);
+  for (Ticket& ticket : tickets) ticket = take_ticket("db");
+  stop_child_at("open.before_in_use_mark", [&] { write("db", "killed"); }).reset();
+  write("db", "later");
+  EXPECT_LT(back_up("db", "next", full.next_since).pages, full.pages / 4);
+  Database database = Database::open(file("db"), {.read_only = true});
+  for (const Ticket ticket : tickets) {
+    EXPECT_TRUE(database.poll({ticket.token}));
+    EXPECT_TRUE(database.poll({ticket.position}));
+    EXPECT_TRUE(database.holds(database.point_of(ticket)));
+  }
+}
+
+TEST_F(Histories, AWatcherTakesATicketsToken) {
+  const auto commit = [&] {
+    return db().update_deferred([&](Transaction& change) { change.add(table_, "n", 1); });
+  };
+  const Ticket first = commit(), second = commit();
+  db().wait(second);
+  const Change change = wait_for_change(db(), table_, {}, first.token, {});
+  EXPECT_EQ(change.kind, Change::Kind::certain);
+  EXPECT_EQ(change.position, second.position);
+  db().checkpoint();
+  EXPECT_FALSE(wait_for_commit(db(), second.token, {}));
+  EXPECT_EQ(wait_for_commit(db(), first.token, {}).kind, Change::Kind::possible);
+}
+
+TEST_F(Histories, AStandbyStaysOneWhenItIsBackedUp) {
   BulkLoader loader = db().bulk_load(table_);
   for (const auto& [key, value] : numbered_rows(500, 100)) loader.append(key, value);
   const Position since = backup(db(), file("full")).next_since;
@@ -444,7 +384,7 @@ TEST_F(History, AStandbyStaysOneWhenItIsBackedUp) {
   EXPECT_EQ(contents_of(file("standby")), contents_of(db().snapshot()));
 }
 
-TEST_F(History, ARestoreRemovesTheLogOfWhatItReplacesUnlessThatHasAnotherName) {
+TEST_F(Histories, ARestoreRemovesTheLogOfWhatItReplacesUnlessThatHasAnotherName) {
   backup(db(), file("full"));
   for (const bool kept : {false, true}) {
     crash_after(file("db"), options_, [](Database& database) { put_rows(database, "t", {{"a", "b"}}); });
@@ -454,7 +394,7 @@ TEST_F(History, ARestoreRemovesTheLogOfWhatItReplacesUnlessThatHasAnotherName) {
   }
 }
 
-TEST_F(History, AnIncrementReplacesAFullBackupOnlyIfItRestoresOnAnother) {
+TEST_F(Histories, AnIncrementReplacesAFullBackupOnlyIfItRestoresOnAnother) {
   write("db", "first");
   fs::copy_file(file("db"), file("twin"));
   write("db", "second");

@@ -210,6 +210,7 @@ TEST_F(Mixtures, SoDoesAClosedMarkFromAnotherMoment) {
 TEST(Splices, TheLogsOfTwoCopiesAreNeverJoined) {
   const TempDir dir;
   const Options options = tiny_options();
+  instrumented::always_choose("open.skips_no_generations");
   const std::array<std::string, 4> tables = {"a1", "a2", "b1", "b2"};
   for (const std::string& table : tables)
     put_rows(Database::open(dir.file("a"), options), table, {{"key", "0"}});
@@ -222,6 +223,7 @@ TEST(Splices, TheLogsOfTwoCopiesAreNeverJoined) {
   overwrite(dir.file("a-commits"), 0,
             read_file(dir.file("b-commits")).substr(0, options.geometry.segment_bytes));
   EXPECT_FALSE(works([&] { contents_of(dir.file("a")); }));
+  instrumented::always_choose(nullptr);
 }
 
 }  // namespace

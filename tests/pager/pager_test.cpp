@@ -271,7 +271,7 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
                   if (step == "open.recovering") erase_header();
                 });
                 const Pager pager(path_, tiny_options());
-                EXPECT_EQ(pager.durable(), last.record.previous_end);
+                EXPECT_EQ(pager.durable(), last.opening.previous_end);
                 EXPECT_FALSE(pager.log().segments().find(generation_of(last.record.position)));
                 _exit(HasFailure() ? 1 : 0);
               }).succeeds());

@@ -87,7 +87,8 @@ TEST_P(FlushInDoubt, IsReadAroundAndBackedUp) {
                 FailsWith(Errc::io, "was being flushed"));
     EXPECT_THAT([&] { database.wait({snapshot.position()}); }, FailsWith(Errc::outcome_unknown));
     calls.on_sync = nullptr;
-    EXPECT_LT(backup(database, dir_.file("backup")).next_since, 8);  // so an increment stores every page
+    const Point point = backup(database, dir_.file("backup")).point;
+    EXPECT_THAT([&] { return database.holds(point); }, FailsWith(Errc::outcome_unknown));
   });
   restore({dir_.file("backup")}, dir_.file("restored"));
   EXPECT_EQ(contents_of(dir_.file("restored")), contents_of(path_));

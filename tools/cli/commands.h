@@ -59,6 +59,7 @@ class Program {
 };
 
 std::chrono::nanoseconds duration_of(double seconds);
+std::string point_text(Point point);
 CLI::Validator seconds_check();
 CLI::Validator whole_number_check();
 CLI::Validator path_check();
@@ -71,5 +72,6 @@ void add_dump_command(Program& program);
 void add_load_command(Program& program);
 void add_status_commands(Program& program);
 void add_maintenance_commands(Program& program);
+void add_history_commands(Program& program);
 
 }  // namespace wharf::cli

@@ -276,5 +276,6 @@ int main(int argument_count, char** arguments) {
   add_load_command(program);
   add_status_commands(program);
   add_maintenance_commands(program);
+  add_history_commands(program);
   return program.run(argument_count, arguments);
 }

@@ -20,7 +20,7 @@ struct Arguments {
   std::string file;
   std::vector<std::string> files;
   std::optional<std::string> since_file;
-  Position since = 0;
+  uint64_t since = 0;
   uint64_t read_rate = Pace().bytes_per_second;
   uint64_t move_rate = CompactOptions().pace.bytes_per_second;
   double wait_seconds = std::chrono::duration<double>(CompactOptions().snapshot_wait).count();
@@ -72,9 +72,10 @@ std::vector<fs::path> paths_of(const std::vector<std::string>& names) {
 }
 
 std::string describe(const BackupInfo& info) {
-  return fmt::format("{} at position {}: {} pages, {}; the next increment takes --since-position {}",
+  return fmt::format("{} at position {}{}: {} pages, {}; the next increment takes --since-position {}",
                      info.since == 0 ? "full backup" : fmt::format("increment since {}", info.since),
-                     info.position, info.pages, size_text(static_cast<double>(info.bytes)), info.next_since);
+                     info.position, info.point == Point{} ? "" : ", point " + point_text(info.point),
+                     info.pages, size_text(static_cast<double>(info.bytes)), info.next_since);
 }
 
 Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
@@ -86,11 +87,6 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   }
   if (given.file != "-") program.check_output(given.file);
   Database database = program.open(Use::read);
-  // The library is told only next_since.
-  if (earlier.next_since < earlier.position && database.stats().durable < earlier.position) {
-    reject(fmt::format("{} is an older copy than the backup {}, or another database; take a full backup",
-                       program.path(), *given.since_file));
-  }
   const platform::File& main = Database::State::engine_behind(database).pager().files().main();
   const Stream stream = is_stream(given.file) ? open_stream(given.file, &main) : nullptr;
   const WriteBytes write = [&](Bytes bytes) { write_to(stream.get(), given.file, bytes); };

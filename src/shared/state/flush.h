@@ -65,7 +65,7 @@ struct alignas(128) IoLimitState {
 struct FlushState {
   // Raised to the end of what the flusher wrote and synced itself. Below it, records are read from the log
   // file and their staging buffers may be reused.
-  alignas(128) Atomic<LogPosition> durable;
+  alignas(128) AtomicLogPoint durable;
   // Which run of which log that is about; set by the first opener, and with each in-use mark.
   Atomic<uint64_t> durable_in;
   // Raised just before `durable`, for log/witness.h. A death between the two leaves another to flush the same records.

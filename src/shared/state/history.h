@@ -5,11 +5,14 @@
 
 namespace wharf {
 
-// Every commit that earlier sessions ordered between these two is in the database. Those after `to` were lost,
-// and so may some before `from` have been. Only the first opener writes them. See pager/outcomes.h.
-struct InheritedState {
-  Atomic<LogPosition> from;
-  Atomic<LogPosition> to;
+// history/history.h. Only the first opener writes these, before anyone can join.
+struct alignas(128) HistoryState {
+  Atomic<uint64_t> epoch;        // this session's tag
+  Atomic<uint64_t> first_epoch;  // the tag of commit 0
+  AtomicLogPoint inherited;      // where the last epoch before this session ends
+  // The end of the log as the session found it. It is earlier only if a disk that has turned read-only cannot say
+  // whether it has the last records.
+  AtomicLogPoint certain;
 };
 
 }  // namespace wharf

@@ -13,7 +13,7 @@ struct alignas(128) LogState {
   AtomicPair<LogPosition> head;
   // Every record before this is in the index. Only the last record can be missing from it, and whoever
   // builds on that record or flushes it installs it first.
-  Atomic<LogPosition> indexed;
+  AtomicLogPoint indexed;
   Counter records;        // ordered so far, roughly: each orderer adds its own, unless it dies first
   Counter padding_bytes;  // likewise, by the flusher that orders them
   // No ordered record has a later time. Whoever stages a record raises it first, so a death leaves it ahead.

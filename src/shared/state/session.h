@@ -26,7 +26,6 @@ struct SessionHeader {
   uint32_t index_buckets;
   uint32_t segments_cap;
   uint64_t checkpoint_bytes;
-  LogPosition unbroken_from;  // no commit that was ordered from here on has been lost
 };
 
 // One transaction's, or one background thread's, notice board. Only its owner writes it. A dead owner's

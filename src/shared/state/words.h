@@ -14,6 +14,20 @@ using platform::AtomicPair;
 using platform::Counter;
 using platform::Pair;
 
+// A position that only grows, and that changes in one step with its commit's number.
+class AtomicLogPoint {
+ public:
+  LogPosition load() const { return pair_.key(); }
+  LogPoint point() const {
+    const Pair both = pair_.load();
+    return {both.key, both.value};
+  }
+  bool raise(LogPoint point) { return pair_.raise({point.position, point.commit}); }
+
+ private:
+  AtomicPair<LogPosition, CommitNumber> pair_;
+};
+
 // Names one opening of the database by one process. Never 0, and never used again.
 using Incarnation = uint64_t;
 

@@ -55,7 +55,8 @@ LogPosition BulkLoad::commit() {
     workspace_->put_loaded(table, rows);
   }
   ordered = order(engine_, *workspace_, {.began_at = workspace_->position()}, Wait::until_durable, deadline);
-  if (ordered) return complete(engine_, *workspace_, *ordered, Wait::until_durable, deadline);
+  if (ordered)
+    return LogPosition{complete(engine_, *workspace_, *ordered, Wait::until_durable, deadline).position};
 
   // All that it read is that the tables exist and are empty. If the first has changed, `open` says so.
   workspace_->begin(Mode::writing, Start::ordered);

@@ -4,6 +4,7 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "commit/commit_loop.h"
+#include "history/epoch_opener.h"
 
 namespace wharf::txn {
 namespace {
@@ -34,10 +35,12 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
   check_interrupt();
   uint32_t budget = sometimes("txn.tiny_chunk") ? 1 : budget_pages();
   platform::Nanos built_from = 0;
+  EpochOpener epoch_opener;
   const auto build = [&](PageEditor& pages) {
     built_from = platform::now();
     Chunk chunk(pages, budget);
     work(chunk);
+    epoch_opener.finish_build(lane.committer());
     return true;
   };
   Draft& draft = lane.committer().draft();

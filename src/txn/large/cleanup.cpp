@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "tree/catalog.h"
+#include "tree/epochs.h"
 #include "tree/space.h"
 #include "txn/large/layer_set.h"
 
@@ -100,8 +101,10 @@ Drain Cleanup::finish(Lane& lane, const Deadline& call) {
   }
   lane.pin(Start::ordered);
   const bool must_cut = tree::has_unreadable_list(lane);
+  const bool must_forget = tree::has_unreadable_epochs(lane);
   lane.unpin();
   if (must_cut) chunker.commit(lane, [](Chunk& pages) { tree::cut_unreadable_lists(pages); });
+  if (must_forget) chunker.commit(lane, [](Chunk& pages) { tree::forget_unreadable_epochs(pages); });
   return drain;
 }
 

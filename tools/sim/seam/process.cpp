@@ -181,10 +181,6 @@ uint64_t random_u64() {
   return World::current().random.next();
 }
 
-uint64_t disk_tag(const Path& /*path*/, uint64_t /*device*/) {
-  return 0;
-}
-
 int process_id() {
   return World::current().scheduler.process().id;
 }

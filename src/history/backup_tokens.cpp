@@ -1,0 +1,60 @@
+#include "history/backup_tokens.h"
+
+#include "base/checksum.h"
+#include "history/tokens.h"
+#include "log/record.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint64_t step_bytes = 32;
+static_assert(step_bytes < sizeof(RecordHeader) && step_bytes < sizeof(EntryHeader));
+constexpr uint64_t step_ring = uint64_t{1} << 54;
+constexpr uint8_t reach_none = 1, reach_all = UINT8_MAX;
+
+// From 32 KiB up, with eight steps to each doubling.
+constexpr uint64_t bytes_in_reach(uint8_t reach) {
+  if (reach == reach_none) return 0;
+  if (reach == reach_all) return UINT64_MAX;
+  return (uint64_t{8} + (reach - 2) % 8) << (12 + (reach - 2) / 8);
+}
+
+constexpr uint64_t step_of(LogPosition position) {
+  return round_up(number_of(position), step_bytes) / step_bytes;
+}
+
+// A restored database has its source's epochs, but does not continue its backups.
+uint64_t first_step_of(const Epoch& epoch, uint64_t database_id) {
+  return checksum(bytes_of(epoch.tag), database_id);
+}
+
+}  // namespace
+
+uint64_t backup_token(const Epoch& epoch, uint64_t database_id, LogPosition snapshot,
+                      LogPosition changes_from) {
+  // A session that has committed nothing has positions past the end of the last epoch.
+  const LogPosition taken_at = std::min(snapshot, epoch.end);
+  const uint64_t distance = taken_at - std::min(changes_from, taken_at);
+  uint8_t reach = reach_none;
+  while (bytes_in_reach(reach) < distance) ++reach;
+  return token_bit | (first_step_of(epoch, database_id) + step_of(taken_at)) % step_ring << 8 | reach;
+}
+
+// Should two epochs match, it takes the older, which only makes the increment larger.
+std::optional<BackupBase> find_backup_base(const History& history, uint64_t database_id, uint64_t token) {
+  const auto reach = static_cast<uint8_t>(token);
+  std::optional<BackupBase> base;
+  if (reach == 0) return base;
+  history.search([&](const Epoch& epoch) {
+    const uint64_t begin = step_of(epoch.begin);
+    const uint64_t step = begin + ((token >> 8) - first_step_of(epoch, database_id) - begin) % step_ring;
+    if (step <= step_of(epoch.end)) {
+      const LogPosition earliest{(step - 1) * step_bytes + 1};
+      base = {earliest, earliest - std::min(bytes_in_reach(reach), number_of(earliest))};
+    }
+    return false;
+  });
+  return base;
+}
+
+}  // namespace wharf

@@ -1,0 +1,27 @@
+// The number that a backup gives out for the next increment. It says two things: where in which epoch the backup was
+// taken, and how far before that the increment must start. It counts positions where a ticket's token counts commits
+// (tokens.h), because pages are stamped with positions.
+//
+//   1 << 62  |  (a hash of the tag and the database's id + the position / 32, rounded up) mod 2^54 << 8  |  reach
+//
+// No record is as short as 32 bytes, so the rounding passes no commit. `reach` is a length in one byte, and is never 0,
+// so a token that was rounded to a floating-point number is refused. One from another history passes with a chance of
+// two in a million for each terabyte of log in this one. A restore would then refuse the increment.
+#pragma once
+
+#include "history/history.h"
+
+namespace wharf {
+
+struct BackupBase {
+  LogPosition taken_at{};      // no page changed between this and the earlier backup's position
+  LogPosition changes_from{};  // that backup has every page in use whose stamp is lower
+};
+
+// For a backup of the snapshot at `snapshot`, in `epoch`.
+uint64_t backup_token(const Epoch& epoch, uint64_t database_id, LogPosition snapshot,
+                      LogPosition changes_from);
+// Nullopt unless the history is known to hold that backup.
+std::optional<BackupBase> find_backup_base(const History& history, uint64_t database_id, uint64_t token);
+
+}  // namespace wharf

@@ -1,0 +1,36 @@
+#include "history/epoch_opener.h"
+
+#include "base/hooks.h"
+#include "history/history.h"
+
+namespace wharf {
+
+void EpochOpener::finish_build(Committer& committer) {
+  Draft& draft = committer.draft();
+  const Region& region = committer.region();
+  if (draft.empty() || tree::read_root_record(draft).epoch_tag == region->history.epoch.load()) return;
+  reached("history.opens_epoch");
+  const History history(region, draft);
+  const Epoch own = history.own_epoch();
+  const Epoch ended = history.epoch_of(own.first - 1);
+  tree::set_newest_epoch(draft, own);
+  if (lacked_room_ != 0 || failed_reads_ == tries_max) reached("history.forgets");
+  if (lacked_room_ == tries_max || failed_reads_ == tries_max) return;
+
+  const size_t created_before = draft.created().size();
+  const auto add = [&] {
+    if (lacked_room_ != 0) tree::make_room_for_epoch(draft);
+    tree::add_ended_epoch(draft, ended);
+  };
+  if (caught(add, Errc::corrupt, Errc::io, Errc::limit_exceeded)) {
+    ++failed_reads_;
+    throw Overtaken{};
+  }
+  const auto lacks_room = [&](PageId id) { return draft.lacking_room(id) != 0; };
+  if (std::ranges::any_of(draft.created().subspan(created_before), lacks_room)) {
+    ++lacked_room_;
+    throw Overtaken{};
+  }
+}
+
+}  // namespace wharf

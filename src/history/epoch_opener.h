@@ -1,0 +1,24 @@
+// Makes a session's first commit record the new epoch (history.h). That takes no lock, record or sync of its own: if
+// several commits race to be first, each builds the same edits, and the losers build again without them.
+#pragma once
+
+#include "commit/committer.h"
+
+namespace wharf {
+
+// One for each commit, over all its builds.
+class EpochOpener {
+ public:
+  // Call it at the end of each build. No commit fails for the sake of the history: on a full disk the oldest epochs are
+  // forgotten, and if their tree cannot be read, so is the one that has just ended. To take back edits that led
+  // there it throws Overtaken, and the commit is built again.
+  void finish_build(Committer& committer);
+
+ private:
+  static constexpr uint32_t tries_max = 2;
+
+  uint32_t lacked_room_ = 0;
+  uint32_t failed_reads_ = 0;
+};
+
+}  // namespace wharf

@@ -1,0 +1,71 @@
+// Which commits a database has.
+//
+// Commits are numbered 1, 2, 3 and so on. Numbers are used again after a crash has lost the last commits, or an older
+// copy of the files has been put back. So each session draws a random tag, and its commits form an *epoch*. A *point*
+// is a tag and a number, and names one commit for good.
+//
+// An epoch's first commit stores the tag, and where the epoch before it ended (epoch_opener.h). The list of epochs is
+// thus in the database's own pages, and is lost, copied, backed up and restored only together with the commits that
+// it describes. Whether the database has a commit is looked up there. No clock or file time plays a part.
+//
+// Commit 0 stands for the rows that the database was created or upgraded with. It is an epoch by itself.
+#pragma once
+
+#include "shared/region.h"
+#include "tree/epochs.h"
+#include "wharf/stats.h"
+
+namespace wharf {
+
+using tree::Epoch;
+
+enum class Fate {
+  confirmed,  // the database has it
+  pending,    // it is ordered, and not yet confirmed
+  absent,     // it was lost, or is another database's
+  unknown,    // its epoch may have been forgotten, or a failed disk cannot tell whether it has the commit
+};
+
+struct Finding {
+  Fate fate;
+  // The rest is set only if it is confirmed or pending. A number does not say just where its commit ends. The commit
+  // becomes confirmed at some position from `earliest` to `latest`; once it is, the two are the same.
+  LogPosition earliest{};
+  LogPosition latest{};
+  Point point{};  // not if it was looked up by its position
+};
+
+// The history as a session knows it. It reads pages only for commits of earlier sessions.
+class History {
+ public:
+  // `pages` gives any snapshot of this session, and the same one each time.
+  using Pages = std::function<PageReader&()>;
+  History(const Region& region, Pages pages) : region_(region), pages_(std::move(pages)) {}
+  History(const Region& region, PageReader& pages)
+      : History(region, [&pages]() -> PageReader& { return pages; }) {}
+
+  // Of a commit that a snapshot of this session ends with.
+  Epoch epoch_of(CommitNumber commit) const;
+  Point point_of(CommitNumber commit) const { return {epoch_of(commit).tag, commit}; }
+  Epoch own_epoch() const;  // it may have no commit yet
+
+  bool holds(Point point) const { return find(point).fate == Fate::confirmed; }
+  Finding find(Point point) const;
+  Finding find_token(uint64_t token) const;  // see tokens.h
+  // Within one history a position names one commit. A copy that is put back can use it again: see session_start.h.
+  Finding find_position(LogPosition position) const;
+
+  // Visits the epochs that have commits, newest first, until `is_wanted` accepts one.
+  std::optional<Epoch> search(const std::function<bool(const Epoch&)>& is_wanted) const;
+  bool has_forgotten_any() const;
+
+ private:
+  Epoch inherited_epoch() const;
+  Finding found_in(const Epoch& epoch, CommitNumber commit) const;
+  Finding not_found() const { return {has_forgotten_any() ? Fate::unknown : Fate::absent}; }
+
+  const Region& region_;
+  Pages pages_;
+};
+
+}  // namespace wharf

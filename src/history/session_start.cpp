@@ -1,0 +1,43 @@
+#include "history/session_start.h"
+
+#include "base/hooks.h"
+#include "platform/process.h"
+
+namespace wharf {
+namespace {
+
+constexpr Generation skip_after_close_max = 4096;
+constexpr Generation last_to_skip = Generation{1} << 39;  // positions stay below tokens
+
+// The last commit that ends by `position`, which is in the replay's tail or at its end.
+CommitNumber last_commit_by(const Replay& replay, LogPosition position) {
+  for (const Replay::Record& record : replay.tail) {
+    const auto header = load<RecordHeader>(record.bytes.data());
+    if (header.kind == RecordKind::commit && header.end() > position) return header.commit - 1;
+  }
+  return replay.commit;
+}
+
+}  // namespace
+
+// After a crash, a ticket may name the generation after the last that reached the disk. And a recovered log shares the
+// table of segments with the generations that follow it, so those skip whole laps of that table.
+Generation first_generation_after(const FileHeader& file, const LogSurvey& survey) {
+  const Generation next = survey.highest_generation + (file.needs_log() ? 2 : 1);
+  if (next == 1 || next > last_to_skip || sometimes("open.skips_no_generations")) return next;
+  if (!file.needs_log()) return next + platform::random_u64() % skip_after_close_max;
+  return next + platform::random_u64() % (skip_max / segments_max) * segments_max;
+}
+
+void start_history(const Region& region, const FileHeader& file, const Replay& replay,
+                   LogPosition stored_to) {
+  HistoryState& history = region->history;
+  history.epoch.store(draw_epoch_tag());
+  history.first_epoch.store(file.winner().first_epoch);
+  history.inherited.raise(replay.followed.empty() ? file.winner().history_end
+                                                  : end_of_history(replay.followed.back().opening.inherited,
+                                                                   {replay.end, replay.commit}));
+  history.certain.raise({stored_to, last_commit_by(replay, stored_to)});
+}
+
+}  // namespace wharf

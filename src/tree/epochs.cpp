@@ -1,0 +1,108 @@
+#include "tree/epochs.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "tree/catalog_rows.h"
+#include "tree/leaks.h"
+#include "tree/space.h"
+
+namespace wharf::tree {
+namespace {
+
+// A row takes about 40 bytes. One is kept for each page of the database, within these bounds.
+constexpr uint32_t epochs_kept_min = 1 << 16;
+constexpr uint32_t epochs_kept_max = 1 << 20;
+
+Epoch epoch_at(PageReader& pages, const Cursor& cursor) {
+  catalog_rows::Fields fields(pages, cursor.leaf(), cursor.value());
+  const Epoch epoch{.tag = fields.take<uint64_t>(),
+                    .first = fields.id_in(cursor.key()),
+                    .last = fields.take<CommitNumber>(),
+                    .begin = fields.take<LogPosition>(),
+                    .end = fields.take<LogPosition>()};
+  fields.require(epoch.first <= epoch.last && epoch.begin <= epoch.end);
+  return epoch;
+}
+
+void forget_oldest_epochs(PageEditor& pages, uint64_t count) {
+  const PageId root = read_root_record(pages).epochs_root;
+  for (; count > 0; --count) {
+    Cursor oldest(pages, root);
+    if (!oldest.first()) return;
+    Writer(pages, root).erase(oldest.key());
+    change_root_record(pages, [](RootRecord& record) { --record.ended_epochs; });
+  }
+}
+
+}  // namespace
+
+std::optional<Epoch> newest_epoch(PageReader& pages, LogPoint end) {
+  const RootRecord root = read_root_record(pages);
+  if (root.epoch_tag == 0) return std::nullopt;
+  return Epoch{root.epoch_tag, root.epoch_first, end.commit, root.epoch_begin, end.position};
+}
+
+void set_newest_epoch(PageEditor& pages, const Epoch& epoch) {
+  change_root_record(pages, [&](RootRecord& root) {
+    root.epoch_tag = epoch.tag;
+    root.epoch_first = epoch.first;
+    root.epoch_begin = epoch.begin;
+  });
+}
+
+std::optional<Epoch> find_ended_epoch(PageReader& pages, CommitNumber commit) {
+  const PageId root = read_root_record(pages).epochs_root;
+  if (root == 0) return std::nullopt;
+  Cursor cursor(pages, root);
+  if (!cursor.seek_before(catalog_rows::key_of(commit) + '\0')) return std::nullopt;
+  const Epoch epoch = epoch_at(pages, cursor);
+  return commit <= epoch.last ? std::optional(epoch) : std::nullopt;
+}
+
+std::optional<Epoch> search_ended_epochs(PageReader& pages,
+                                         const std::function<bool(const Epoch&)>& is_wanted) {
+  const PageId root = read_root_record(pages).epochs_root;
+  if (root == 0) return std::nullopt;
+  Cursor cursor(pages, root);
+  for (cursor.last(); cursor.valid(); cursor.previous()) {
+    if (const Epoch epoch = epoch_at(pages, cursor); is_wanted(epoch)) return epoch;
+  }
+  return std::nullopt;
+}
+
+void add_ended_epoch(PageEditor& pages, const Epoch& epoch) {
+  if (epoch.first > epoch.last || epoch.begin > epoch.end)
+    fail_damaged(pages, root_page, "its epoch begins after the last commit");
+  catalog_rows::writer_of(pages, &RootRecord::epochs_root)
+      .put(catalog_rows::key_of(epoch.first), pack(epoch.tag, epoch.last, epoch.begin, epoch.end));
+  change_root_record(pages, [](RootRecord& root) { ++root.ended_epochs; });
+  // Two go for each that comes, so that the tree shrinks after the database has.
+  if (read_root_record(pages).ended_epochs >
+      std::clamp(page_count(pages), epochs_kept_min, epochs_kept_max) + 1)
+    forget_oldest_epochs(pages, 2);
+}
+
+// That frees the first leaf, or half of the only one.
+void make_room_for_epoch(PageEditor& pages) {
+  const RootRecord root = read_root_record(pages);
+  if (root.epochs_root == 0) return;
+  uint64_t in_first_leaf = 0;
+  if (Cursor oldest(pages, root.epochs_root); oldest.first())
+    in_first_leaf = read_node(pages, oldest.leaf().id()).node.count();
+  forget_oldest_epochs(pages, std::min(in_first_leaf, root.ended_epochs / 2 + 1));
+}
+
+bool has_unreadable_epochs(PageReader& pages) {
+  const auto read_all = [&] { search_ended_epochs(pages, [](const Epoch& /*epoch*/) { return false; }); };
+  return caught(read_all, Errc::corrupt, Errc::io).has_value();
+}
+
+void forget_unreadable_epochs(PageEditor& pages) {
+  if (!has_unreadable_epochs(pages)) return;
+  reached("tree.forgot_epochs");
+  change_root_record(pages, [](RootRecord& root) { root.ended_epochs = root.epochs_root = 0; });
+  note_leaks(pages);
+}
+
+}  // namespace wharf::tree
