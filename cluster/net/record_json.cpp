@@ -15,6 +15,13 @@ namespace {
 
 constexpr int record_format = 1;
 
+// Converting any other number would round it, or be undefined.
+bool admit_whole_numbers(int /*depth*/, nlohmann::json::parse_event_t /*event*/, nlohmann::json& value) {
+  if (value.is_number() && !value.is_number_unsigned())
+    throw Refused("the cluster's record is damaged: it has the number " + value.dump());
+  return true;
+}
+
 nlohmann::json json_of(const Record& record) {
   const auto is_member = [&](const Name& name) { return record.members.contains(name); };
   const auto is_from_voter = [&](const auto& report) { return record.voters.contains(report.first); };
@@ -39,12 +46,12 @@ std::string encode_record(const Record& record) try {
 }
 
 Record decode_record(std::string_view text) try {
-  const auto json = nlohmann::json::parse(text);
+  const auto json = nlohmann::json::parse(text, admit_whole_numbers);
   if (const int format = json.at("format"); format != record_format)
     throw Refused("the cluster's record has format " + std::to_string(format) +
                   ", which this release cannot read");
   auto record = json.get<Record>();
-  // Reading alone would pass over an unknown field, take an unknown duty for the first, and round a fraction.
+  // Reading alone would pass over an unknown field, and take an unknown duty for the first.
   if (json_of(record) != json)
     throw Refused("the cluster's record is damaged: it has an unknown field or value");
   return record;

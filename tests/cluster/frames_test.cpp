@@ -102,6 +102,7 @@ TEST(RecordJson, IsReadAsItWasStoredOrRefused) {
   EXPECT_THAT(with("follow", "rest"), HasSubstr("unknown field or value"));
   EXPECT_THAT(with(R"(["a","b"])", R"(["a","q"])"), HasSubstr("not a member"));
   EXPECT_THAT(with(R"("epoch":7)", R"("epoch":4)"), HasSubstr("impossible"));
+  EXPECT_THAT(with(R"("epoch":7)", R"("epoch":7e40)"), HasSubstr("has the number"));
   EXPECT_THAT(with("{", "["), HasSubstr("damaged"));
 }
 

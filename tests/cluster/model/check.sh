@@ -2,7 +2,7 @@
 # Searches every state of failover.pml. A search with no mistake must hold, and one with a mistake must not.
 #   check.sh quick | all                                          the searches of that name in searches.txt
 #   check.sh MISTAKE EPOCHS COMMITS LOSSES MEMORY CHANGES CLIENTS     one search; MISTAKE is 0 for none
-# JOBS says how many run at once. The largest takes 3 GB.
+# JOBS says how many run at once. One may take 3.5 GB.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 
