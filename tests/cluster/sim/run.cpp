@@ -12,10 +12,12 @@ constexpr size_t waiting_clients_max = 40;  // of each kind, on one host
 
 // Some seeds are given to orders of events that a free mixture of faults seldom reaches, since they need sessions
 // that outlast one fault after another.
-enum class Focus { none, elections, restores };
+enum class Focus { none, elections, old_disks, restores };
 
 Focus focus_of(uint64_t seed) {
-  return seed % 8 == 3 ? Focus::elections : seed % 8 == 7 ? Focus::restores : Focus::none;
+  if (seed % 8 == 3) return Focus::elections;
+  if (seed % 8 == 5) return Focus::old_disks;
+  return seed % 8 == 7 ? Focus::restores : Focus::none;
 }
 
 Settings settings_of(uint64_t seed) {
@@ -55,6 +57,7 @@ class Run {
     client_gap_max_ = random_.pick<Time>({20ms, 100ms, 800ms});
     ambush_odds_ = random_.pick<uint64_t>({0, 12, 4});
     if (focus_of(seed) == Focus::elections) focus_on({&Run::depose, &Run::raise_epoch});
+    if (focus_of(seed) == Focus::old_disks) focus_on({&Run::depose, &Run::put_back_disk});
     if (focus_of(seed) == Focus::restores) focus_on({&Run::depose, &Run::restore});
   }
 
