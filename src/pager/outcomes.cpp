@@ -1,6 +1,7 @@
 #include "pager/outcomes.h"
 
 #include "base/hooks.h"
+#include "files/overwriting.h"
 #include "history/tokens.h"
 #include "shared/confirmed.h"
 
@@ -54,6 +55,8 @@ void Outcomes::await(Committer& committer, LogPosition position, LogPosition in_
 
 // Only a handle that writes can checkpoint past it. One that reads can tell a false alarm.
 void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
+  if (const std::optional<Error> error = caught([&] { refuse_if_overwritten(region_); }, Errc::incompatible))
+    fail_outcome_unknown(region_.path(), error->what());
   if (marks_ != nullptr || !Reset(region_).is_behind_damage(position)) return;
   if (const std::optional<Error> damage = log_.find_damage()) fail_behind_damage(region_.path(), *damage);
 }

@@ -10,7 +10,10 @@ struct alignas(128) MarkState {
   Atomic<uint64_t> closing;  // the number of the newest closed mark, which may be yet to be written
   // The newest of those that a durable in-use mark overrides. If its writer stops, another writes it too.
   Atomic<uint64_t> reopened;
-  LeaseWord turn;  // to write that mark
+  // Set for good by whoever finds another file's bytes in the main file (files/overwriting.h). After a death, the next
+  // to look sets it.
+  Atomic<uint64_t> overwritten;
+  LeaseWord turn;  // to write the in-use mark
   // Raised before that generation is noted in the header. A death leaves the note behind by one. A recovery raises it
   // to an end that may be noted.
   Atomic<Generation> noted_generation;

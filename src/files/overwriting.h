@@ -1,0 +1,27 @@
+// Notices that another file's bytes have been written over the main file of a live session, as `cp backup db` does.
+//
+// The name and the inode stay, so only the contents show it. The file is still the session's own if its header has the
+// session's id and tag, and it holds the newest root. Otherwise no later open would follow the session's log, so no commit may
+// be confirmed, and a checkpoint would ruin the file that was put there.
+//
+// Each flush looks after its sync, before any commit is confirmed. So does each writer of the main file, just before its write. Whoever
+// notices says so in the shared state, for every handle and for the rest of the session. A writer that is paused between its look
+// and its write can still harm the copy, since a write cannot be called back.
+#pragma once
+
+#include "files/file_set.h"
+#include "shared/region.h"
+
+namespace wharf {
+
+// Looks at the file, as a rule by two reads from the page cache. A read that fails shows nothing.
+void notice_overwriting(const Region& region, const FileSet& files);
+// Errc::incompatible if anyone has noticed. It makes no system call.
+void refuse_if_overwritten(const Region& region);
+
+inline void check_not_overwritten(const Region& region, const FileSet& files) {
+  notice_overwriting(region, files);
+  refuse_if_overwritten(region);
+}
+
+}  // namespace wharf

@@ -1,0 +1,113 @@
+// An operator puts a copy back with `cp`, which writes in place, and leaves the service running.
+#include "base/fail.h"
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+class Overwriting : public testing::Test {
+ protected:
+  Overwriting() {
+    put_rows(Database::open(path_), "t", numbered_rows(500, 100, 1));
+    yesterday_ = read_file(path_);
+    put_rows(Database::open(path_), "t", numbered_rows(500, 100, 2));
+  }
+
+  void copy_in(const std::string& bytes) const {
+    fs::resize_file(path_, 0);
+    overwrite(path_, 0, bytes);
+  }
+
+  // The first commit may be ordered before its flush notices.
+  void expect_stopped_by(const std::string& bytes, Database database) const {
+    const Table table = database.table("t");
+    Transaction first = database.begin(), second = database.begin();
+    first.put(table, "first", "lost");
+    second.put(table, "second", "lost");
+    copy_in(bytes);
+    EXPECT_THROW(first.commit(), Error);
+    EXPECT_THAT([&] { second.commit(); }, was_overwritten());
+    caught([&] { database.checkpoint(); }, Errc::incompatible);
+  }
+
+  static testing::Matcher<const std::function<void()>&> was_overwritten() {
+    return FailsWith(Errc::incompatible, "was overwritten while in use");
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file("db");
+  std::string yesterday_;
+};
+
+TEST_F(Overwriting, NoLaterCommitIsConfirmedAndTheCopyIsLeftAsItIs) {
+  put_rows(Database::open(dir_.file("other")), "t", {{"a", "b"}});
+  const std::string today = read_file(path_);
+  for (const std::string& bytes :
+       {yesterday_, today, read_file(dir_.file("other")), std::string(), std::string(1 << 20, 'x')}) {
+    for (const bool has_committed : {false, true}) {
+      if (bytes == today && !has_committed) continue;  // that changes nothing
+      copy_in(today);
+      {
+        Database database = Database::open(path_);
+        EXPECT_EQ(contents_of(database.snapshot())["t"].size(), 500U);
+        if (has_committed) put_rows(database, "t", {{"before", ""}});
+        expect_stopped_by(bytes, database);
+      }
+      EXPECT_TRUE(read_file(path_) == bytes);
+    }
+  }
+}
+
+TEST_F(Overwriting, ACopyFromEarlierInTheSameSessionIsNoticedByItsRoot) {
+  Database database = Database::open(path_);
+  put_rows(database, "t", {{"before", ""}});
+  const std::string earlier = read_file(path_);
+  database.checkpoint();
+  put_rows(database, "t", {{"later", ""}});
+  expect_stopped_by(earlier, database);
+}
+
+TEST_F(Overwriting, ACommitThatWasWaitingForItsFlushIsNotConfirmed) {
+  const Database other = Database::open(path_);
+  put_rows(other, "t", {{"before", ""}});
+  const auto committer = stop_child_at("flush.before_sync", [&] {
+    EXPECT_THAT(
+        [&] {
+          put_rows(Database::open(path_), "t", {{"a", "b"}});
+        },
+        FailsWith(Errc::outcome_unknown, "was overwritten"));
+  });
+  copy_in(yesterday_);
+  committer->resume();
+  EXPECT_TRUE(committer->succeeds());
+}
+
+TEST_F(Overwriting, ACheckpointOrACloseThatIsUnderWayWritesNoMore) {
+  for (const char* step : {"piece.before_announce", "checkpoint.before_write", "checkpoint.before_reset",
+                           "close.before_mark", "open.before_in_use_mark", "marks.before_note"}) {
+    SCOPED_TRACE(step);
+    put_rows(Database::open(path_), "t", numbered_rows(500, 100, 2));
+    const auto service = stop_child_at(step, [&] {
+      caught([&] { put_rows(Database::open(path_), "t", numbered_rows(500, 100, 3)); }, Errc::incompatible,
+             Errc::outcome_unknown);
+    });
+    copy_in(yesterday_);
+    service->resume();
+    EXPECT_TRUE(service->succeeds());
+    EXPECT_TRUE(read_file(path_) == yesterday_);
+    EXPECT_TRUE(contents_of(path_, {})["t"] == numbered_rows(500, 100, 1));
+  }
+}
+
+TEST_F(Overwriting, ANewcomerIsRefusedUntilTheOldHandlesHaveClosed) {
+  {
+    const Database database = Database::open(path_);
+    put_rows(database, "t", {{"before", ""}});
+    copy_in(yesterday_);
+    EXPECT_THAT([&] { Database::open(path_, {.read_only = true}); }, was_overwritten());
+  }
+  EXPECT_TRUE(contents_of(path_, {})["t"] == numbered_rows(500, 100, 1));
+}
+
+}  // namespace
+}  // namespace wharf::test
