@@ -104,6 +104,17 @@ TEST_F(Exclusive, CommitAndReadSeesThatCommitAndNoLaterOne) {
   }
 }
 
+// Or it would wait for the next exclusive transaction, however long that is.
+TEST_F(Exclusive, CommitAndReadFinishesALargeCommitBeforeItLetsOthersIn) {
+  load(numbered_rows(10, 100));
+  Transaction writer = db().begin_exclusive();
+  put_all(writer, table_, numbered_rows(5000, 100));
+  size_t left_at_release = SIZE_MAX;
+  at_step("exclusive.line_moved", [&] { left_at_release = hidden_trees(); });
+  std::ignore = writer.commit_and_read();
+  EXPECT_EQ(left_at_release, 0);
+}
+
 TEST_F(Exclusive, OtherTransactionsCanNeitherConfirmNorReadOn) {
   Transaction ordinary = db().begin();
   EXPECT_THAT([&] { return ordinary.confirm(); }, FailsWith(Errc::invalid_argument, "begin_exclusive"));
