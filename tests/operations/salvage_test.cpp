@@ -536,6 +536,16 @@ TEST_F(Salvage, SaysSoWhenTheLogWasCutShortAndTheHeaderIsDamagedToo) {
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("cut short"));
 }
 
+TEST_F(Salvage, ReportsNoLossForSoundFilesThatCrashedBeforeTheSessionsFirstNote) {
+  expected_["late"] = {{"a", "b"}};
+  stop_child_at("marks.before_note", [&] {
+    put_rows(Database::open(path_), "late", expected_["late"]);
+  })->kill();
+  ASSERT_TRUE(fs::remove(path_ + "-note"));
+  EXPECT_THAT(salvage_honestly().losses, testing::IsEmpty());
+  EXPECT_TRUE(rescued_ == expected_);
+}
+
 TEST_F(Salvage, SaysSoWhenNothingIsLeftToShowThatTheLogIsWhole) {
   commit_and_crash(50);
   fs::remove(path_ + "-note");
