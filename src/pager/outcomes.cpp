@@ -30,6 +30,14 @@ void Outcomes::adopt_orphans(uint64_t doubts) {
   doubts_seen_.store(doubts);
 }
 
+LogPosition Outcomes::must_see() {
+  if (const uint64_t doubts = platform::process_counter().load(); doubts != doubts_seen_.load())
+    adopt_orphans(doubts);
+  if (const LogPosition abandoned = deaths_.abandoned(); abandoned > must_see_.load())
+    must_see_.raise(std::min(abandoned, region_->log.head.key()));
+  return must_see_.load();
+}
+
 // The flush spares other processes a commit that turns up much later.
 void Outcomes::note_doubt(LogPosition position) {
   reached("outcome.unknown");

@@ -6,13 +6,14 @@
 //
 // A commit is orphaned when its caller is told outcome_unknown, or dies. The next flush would make it appear,
 // perhaps after someone had looked for it and done its work again. So those who may be looking must see it: the
-// process that was told, and any handle that is opened later. A new handle takes every commit for an orphan. Other
-// handles never wait.
+// process that was told, any handle that is opened later, and every handle once the caller's is gone (death_watch.h).
+// A new handle takes every commit for an orphan.
 #pragma once
 
 #include "commit/committer.h"
 #include "history/history.h"
 #include "log/background_flusher.h"
+#include "pager/death_watch.h"
 #include "wharf/wharf.h"
 
 namespace wharf {
@@ -44,12 +45,9 @@ class Outcomes {
     await(committer, commit.earliest, commit.latest, deadline);
   }
 
-  // A read that begins now must be at this position or later.
-  LogPosition must_see() {
-    if (const uint64_t doubts = platform::process_counter().load(); doubts != doubts_seen_.load())
-      adopt_orphans(doubts);
-    return must_see_.load();
-  }
+  DeathWatch& death_watch() { return deaths_; }
+  // Call it before taking a snapshot, which must then be at this position or later.
+  LogPosition must_see();
   LogPosition ordered_at_open() const { return ordered_at_open_; }
 
  private:
@@ -68,6 +66,7 @@ class Outcomes {
   Atomic<LogPosition> last_deferred_{};
 
   Error out_of_memory_;  // made while there is some. Copying it takes none
+  DeathWatch deaths_{region_};
   BackgroundFlusher background_;
 };
 

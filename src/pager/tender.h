@@ -15,6 +15,7 @@
 #include "attach/handover.h"
 #include "files/log_copy.h"
 #include "files/marks.h"
+#include "pager/death_watch.h"
 #include "shared/worker.h"
 
 namespace wharf {
@@ -26,6 +27,7 @@ class Tender {
 
   // As a handle opens, since others may leave their commits to it while it is idle.
   void start() noexcept;
+  void tie_to(DeathWatch& watch) { worker_.tie_to(*(lifeline_ = &watch.take_seat())); }  // before that
   void before_transaction();
   void stop() noexcept { worker_.stop(); }  // for good
 
@@ -40,6 +42,7 @@ class Tender {
   const FileSet& files_;
   Marks& marks_;
   Handover& handover_;
+  Atomic<uint32_t>* lifeline_ = nullptr;
   platform::Nanos period_;
   Counter next_nudge_{};
   // The thread's own.

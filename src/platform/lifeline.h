@@ -2,6 +2,7 @@
 // seconds for a large heap. A robust futex is marked before that, and works across PID namespaces.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "platform/atomic.h"
@@ -26,6 +27,10 @@ class Lifeline {
   struct State;
   std::unique_ptr<State> state_;
 };
+
+// The same for a thread of Wharf's own: `word` becomes cut if the process dies while that runs `body`. The word is another
+// meanwhile, and whoever sleeps on it is woken. Afterwards it has its old value again.
+void run_on_lifeline(Atomic<uint32_t>& word, const std::function<void()>& body);
 
 // While a process dumps core, which can take minutes, it keeps its lifeline and its locks. Its id means something only to
 // those whose namespace is the same.

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/hooks.h"
+#include "platform/lifeline.h"
 
 namespace wharf {
 namespace {
@@ -25,7 +26,9 @@ bool Worker::raise_to(State wanted) noexcept {
     if (state != unstarted) return true;
     try {
       const std::lock_guard lock(thread_mutex_);
-      thread_.emplace([this] { run(); });
+      thread_.emplace([this] {
+        lifeline_ != nullptr ? platform::run_on_lifeline(*lifeline_, [this] { run(); }) : run();
+      });
       return true;
     } catch (const std::exception&) {
       // Before the work, which therefore covers every nudge that found this one under way and left.

@@ -54,8 +54,9 @@ Engine::WorkspacePtr Engine::workspace() {
 Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
   pager_.before_transaction();
   WorkspacePtr result = workspace();
+  const LogPosition must_see = pager_.outcomes().must_see();
   result->begin(mode, start);
-  if (const LogPosition must_see = pager_.outcomes().must_see(); must_see > result->position()) {
+  if (must_see > result->position()) {
     reached("txn.settles_orphans");
     const Deadline deadline = pager_.deadline();
     const platform::Nanos least =

@@ -184,7 +184,7 @@ TEST_F(Outcome, AnotherProcesssUnknownOutcomeHoldsUpNoEarlierHandle) {
 }
 
 // At the first step the commit is not even in the index.
-TEST_F(Outcome, AHandleOpenedAfterADeathSeesItsLastCommit) {
+TEST_F(Outcome, EveryHandleSeesADeadProcesssLastCommit) {
   Database bystander = open();
   const std::vector<std::function<bool(Database)>> looks = {
       [&](Database database) { return has(database.snapshot(), "orphan"); },
@@ -196,13 +196,15 @@ TEST_F(Outcome, AHandleOpenedAfterADeathSeesItsLastCommit) {
       }};
   for (const char* step : {"commit.after_order", "flush.before_sync"}) {
     for (const auto& look : looks) {
-      bystander.update([&](Transaction& txn) {
-        txn.erase(table_, "orphan");
-        txn.add(table_, "round", 1);
-      });
-      die_committing(step);
-      EXPECT_FALSE(has(bystander.snapshot(), "orphan"));
-      EXPECT_TRUE(look(open())) << step;
+      for (const bool is_kept : {false, true}) {
+        bystander.update([&](Transaction& txn) {
+          txn.erase(table_, "orphan");
+          txn.add(table_, "round", 1);
+        });
+        die_committing(step);
+        EXPECT_LT(bystander.stats().durable, bystander.stats().ordered);
+        EXPECT_TRUE(look(is_kept ? bystander : open())) << step;
+      }
     }
   }
 }
@@ -213,6 +215,25 @@ TEST_F(Outcome, ADeathIsRememberedWhenItsSlotIsTaken) {
   std::vector<Snapshot> holders;
   while (holders.size() < 16) holders.push_back(bystander.snapshot());
   EXPECT_TRUE(has(open().snapshot(), "orphan"));
+}
+
+TEST_F(Outcome, AKeptHandleWaitsForNoPausedCommitterAndNoticesItsDeathBeforeItsLocksGo) {
+  Database bystander = open();
+  Shared<std::atomic<bool>> done;
+  Child writer([&] {
+    instrumented::always_choose("open.keeps_locks_in_descriptor");
+    Database database = open();
+    if (syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0) _exit(eventually([&] { return done->load(); }) ? 0 : 1);
+    stopping_at_ = "commit.after_order";
+    database.update(putting("orphan"));
+  });
+  ASSERT_TRUE(writer.stops());
+  EXPECT_FALSE(has(bystander.snapshot(), "orphan"));
+  writer.signal(SIGKILL);
+  ASSERT_TRUE(writer.is_killed());
+  EXPECT_TRUE(has(bystander.snapshot(), "orphan"));
+  EXPECT_EQ(bystander.attachments().size(), 2) << "the writer's locks had gone";
+  *done = true;
 }
 
 // A dead writer may look the same, since its locks can outlast waitpid.

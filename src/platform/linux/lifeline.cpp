@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "base/fail.h"
+#include "base/scope_exit.h"
 #include "platform/linux/proc.h"
 #include "platform/linux/uncancellable.h"
 #include "platform/process.h"
@@ -22,20 +23,32 @@ namespace wharf::platform {
 
 static_assert(Lifeline::cut == FUTEX_OWNER_DIED);
 
+void run_on_lifeline(Atomic<uint32_t>& word, const std::function<void()>& body) {
+  // The kernel reads these two if the thread ends.
+  robust_list entry{};
+  robust_list_head list{.list = {&entry},
+                        .futex_offset = reinterpret_cast<char*>(&word) - reinterpret_cast<char*>(&entry)};
+  entry.next = &list.list;
+  syscall(SYS_set_robust_list, &list, sizeof list);
+  const ScopeExit untie([&, before = word.load()]() noexcept {
+    word.store(before);
+    syscall(SYS_set_robust_list, nullptr, sizeof list);
+  });
+  word.store(gettid());
+  futex_wake(word);
+  body();
+}
+
 struct Lifeline::State {
   // It leaves when it is not needed, so that it keeps alive no program that ends with its last thread.
   void run() {
     std::unique_lock lock(mutex);
-    entry.next = &list.list;
-    list = {.list = {&entry},
-            .futex_offset = reinterpret_cast<char*>(&word) - reinterpret_cast<char*>(&entry)};
-    word.store(gettid());
-    syscall(SYS_set_robust_list, &list, sizeof list);
-    phase = running;
-    changed.notify_all();
-    while (!changed.wait_for(lock, std::chrono::seconds(1), [&] { return stopping; }) && holds != 0) {
-    }
-    list.list.next = &list.list;
+    run_on_lifeline(word, [&] {
+      phase = running;
+      changed.notify_all();
+      while (!changed.wait_for(lock, std::chrono::seconds(1), [&] { return stopping; }) && holds != 0) {
+      }
+    });
     phase = absent;
   }
 
@@ -45,8 +58,6 @@ struct Lifeline::State {
   enum { absent, starting, running } phase = absent;
   uint32_t holds = 0;
   bool stopping = false;
-  robust_list_head list{};  // the kernel reads these two as the thread ends
-  robust_list entry{};
   std::optional<Thread> thread;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "shared/state/words.h"
+#include "wharf/limits.h"
 
 namespace wharf {
 
@@ -13,6 +14,14 @@ struct alignas(128) HistoryState {
   // The end of the log as the session found it. It is earlier only if a disk that has turned read-only cannot say
   // whether it has the last records.
   AtomicLogPoint certain;
+};
+
+// pager/death_watch.h.
+struct alignas(128) CommitterState {
+  Atomic<LogPosition> abandoned;  // anyone raises it, before freeing the seat of a handle that is gone
+  Atomic<uint32_t> seats_used;    // raised before a seat is taken
+  // 0 if free. Otherwise the low half of a handle's incarnation, above the word of its lifeline.
+  std::array<Atomic<uint64_t>, limits::slots_max> seats;
 };
 
 }  // namespace wharf

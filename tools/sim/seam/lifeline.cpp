@@ -1,6 +1,7 @@
 // The simulator's definition of platform/lifeline.h. Injector::kill cuts those that are held.
 #include "platform/lifeline.h"
 
+#include "platform/process.h"
 #include "world.h"
 
 namespace wharf::platform {
@@ -21,6 +22,17 @@ void Lifeline::hold() {
 
 void Lifeline::release() noexcept {
   state_->held.extract(state_->word);
+}
+
+void run_on_lifeline(Atomic<uint32_t>& word, const std::function<void()>& body) {
+  Lifeline lifeline(word);
+  const uint32_t before = word.load();
+  word.store(1);
+  lifeline.hold();
+  futex_wake(word);
+  body();
+  word.store(before);
+  lifeline.release();
 }
 
 uint32_t process_namespace() {

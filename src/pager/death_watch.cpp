@@ -1,0 +1,67 @@
+#include "pager/death_watch.h"
+
+#include <bit>
+
+#include "base/hooks.h"
+#include "platform/lifeline.h"
+#include "shared/confirmed.h"
+
+namespace wharf {
+namespace {
+
+using platform::Lifeline;
+
+static_assert(std::endian::native == std::endian::little);  // a seat starts with its low half
+
+}  // namespace
+
+// Its lanes have gone by now, and have left their last commits in FlushState::orphaned.
+DeathWatch::~DeathWatch() {
+  if (seat_ == nullptr) return;
+  state_.abandoned.raise(region_->flush.orphaned.load());
+  seat_->compare_exchange(region_.incarnation() << 32 | unwatched, 0);
+}
+
+// Each live handle has a slot, so there is a seat for each.
+Atomic<uint32_t>& DeathWatch::take_seat() {
+  for (uint32_t index = 0;; index = (index + 1) % state_.seats.size()) {
+    Atomic<uint64_t>& seat = state_.seats[index];
+    if (const uint64_t word = seat.load(); (word & (Lifeline::cut | unwatched)) != 0) look_into(seat, word);
+    if (seat.load() != 0) continue;
+    state_.seats_used.raise(index + 1);
+    if (!seat.compare_exchange(0, region_.incarnation() << 32 | unwatched)) continue;
+    seat_ = &seat;
+    return *reinterpret_cast<Atomic<uint32_t>*>(seat_);
+  }
+}
+
+// Whoever frees a slot first moves its note to FlushState::orphaned, so that is read last.
+void DeathWatch::look_into(Atomic<uint64_t>& seat, uint64_t word) const {
+  const Incarnation owner = Incarnation{region_.header().session} << 32 | word >> 32;
+  const bool is_dead = !region_.alive(owner);
+  if (!is_dead && (word & Lifeline::cut) == 0) return;
+  reached("outcome.committer_died");
+  for (const Slot& slot : std::span(region_->slots).first(region_->handles.slot_count.load())) {
+    if (slot.owner.load() == owner) state_.abandoned.raise(LogPosition{slot.ordering.get()});
+  }
+  state_.abandoned.raise(region_->flush.orphaned.load());
+  if (is_dead) seat.compare_exchange(word, 0);
+}
+
+// The seats change only as handles come and go, so they stay in every core's cache. The head does not, so it is read
+// only where that saves more.
+LogPosition DeathWatch::abandoned() const {
+  constexpr uint32_t few_seats = 64;
+  const auto is_all_flushed = [&] { return region_->log.head.key() <= confirmed(region_).position; };
+  const uint32_t used = state_.seats_used.load();
+  if (used > few_seats && is_all_flushed()) return no_position;
+  for (Atomic<uint64_t>& seat : std::span(state_.seats).first(used)) {
+    const uint64_t word = seat.load();
+    if ((word & (Lifeline::cut | unwatched)) == 0) continue;
+    if ((word & unwatched) != 0 && is_all_flushed()) return no_position;
+    look_into(seat, word);
+  }
+  return state_.abandoned.load();
+}
+
+}  // namespace wharf

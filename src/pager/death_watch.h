@@ -1,0 +1,35 @@
+// Lets every snapshot find out, with no system call, whether a committer has died and left a commit unflushed.
+//
+// A handle that may write takes a seat, which holds the lifeline of its tender's thread (platform/lifeline.h). The kernel
+// cuts that before anyone can learn of the death from waitpid. A cut lifeline makes readers wait for a flush, and no more, so
+// it does no harm that it proves no death. The seat is freed only once the handle's lock has gone.
+#pragma once
+
+#include "shared/region.h"
+
+namespace wharf {
+
+// One for each handle. Thread-safe.
+class DeathWatch {
+ public:
+  explicit DeathWatch(const Region& region) : region_(region), state_(region->committers) {}
+  DeathWatch(const DeathWatch&) = delete;
+  DeathWatch& operator=(const DeathWatch&) = delete;
+  ~DeathWatch();
+
+  // Stands in the lifeline's word while no thread is on it. Only the handle's lock then tells of its death.
+  static constexpr uint32_t unwatched = 1U << 31;
+
+  Atomic<uint32_t>& take_seat();  // once, before any commit. Returns the lifeline's word
+  // Every commit of a handle that is gone is confirmed, or begins before this position. It may lie past the head.
+  LogPosition abandoned() const;
+
+ private:
+  void look_into(Atomic<uint64_t>& seat, uint64_t word) const;
+
+  const Region& region_;
+  CommitterState& state_;
+  Atomic<uint64_t>* seat_ = nullptr;
+};
+
+}  // namespace wharf
