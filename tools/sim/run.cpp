@@ -14,6 +14,7 @@
 #include "tree/catalog.h"
 #include "tree/check.h"
 #include "workload/client.h"
+#include "workload/copies.h"
 
 namespace wharf::sim {
 namespace {
@@ -38,6 +39,7 @@ class Director {
         wait();
       }
       end_round(plan_.endings.draw(world_.random));
+      if (created_ && world_.random.one_in(plan_.copy_one_in)) copies_.take_or_put_back();
     }
     world_.injector.stop();
     start([this] { check_last_state(); });
@@ -221,6 +223,7 @@ class Director {
   World& world_;
   const Plan& plan_;
   KeySpace keys_;
+  FileCopies copies_{world_};
   bool created_ = false;
   bool main_file_is_whole_ = false;  // no kill or disk fault hit the last close, or one that overlapped it
   Nanos last_disturbed_close_ = 0;   // when it ended

@@ -35,11 +35,12 @@ struct Backups {
   struct Chain {
     std::string bytes;  // a full backup and its increments
     size_t length = 0;
-    Position next_since = 0;
+    uint64_t next_since = 0;
+    size_t epoch = 0;  // of the last
   };
 
   Chain chain;
-  std::map<Position, Record*> records;
+  std::map<std::pair<Position, uint64_t>, Record*> records;  // by position and next_since
   bool standby_exists = false;
 };
 
@@ -92,7 +93,7 @@ class World {
   Backups backups;
   Upgrades upgrades{*this};
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
-  std::map<Position, Nanos> ticket_times;       // when the call that first gave each began
+  std::map<Position, Nanos> ticket_times;       // when the first call that gave each began
   bool has_ordered_a_commit = false;
   Injector injector;
   LogRot log_rot{*this};

@@ -175,9 +175,12 @@ class EpochChecker {
 
 Verdict judge(const History& history) {
   std::set<Model> states{Model(history.tables(), history.keys())};
+  std::vector<std::set<Model>> after_each;
   for (size_t epoch = 0; epoch < history.durable_by_epoch().size(); ++epoch) {
+    if (epoch != 0) states = after_each[history.parent_of(epoch)];
     Verdict verdict = EpochChecker(history, epoch).run(states);
     if (!verdict.violation.empty() || !verdict.complete) return verdict;
+    after_each.push_back(std::exchange(states, {}));
   }
   return {};
 }

@@ -97,7 +97,8 @@ void History::end_commit(Record& record, Record::Outcome outcome, Position posit
   record.outcome = outcome;
   record.position = position;
   record.commit_ended = ++clock_;
-  if (outcome == Record::undetermined && record.epoch == epoch()) in_doubt_.emplace_back(&record, clock_);
+  if (outcome == Record::undetermined && record.epoch == epoch())
+    in_doubt_.push_back({&record, clock_, false});
   highest_known_ = std::max(highest_known_, position);
 }
 
@@ -116,21 +117,39 @@ void History::process_died(int process) {
     if (record.commit_ended == never) record.commit_ended = ++clock_;
     const bool pending = record.outcome == Record::ordered && record.position > durable();
     if (record.epoch == epoch() && (pending || record.outcome == Record::undetermined))
-      in_doubt_.emplace_back(&record, ++clock_);
+      in_doubt_.push_back({&record, ++clock_, true});
   }
 }
 
 void History::settle(const Record& reader, Tick opened, Tick called) {
-  for (const auto& [record, since] : in_doubt_) {
-    if (since < (record->process == reader.process ? called : opened))
+  for (const auto& [record, since, by_death] : in_doubt_) {
+    if (since < (by_death || record->process == reader.process ? called : opened))
       record->settled_at = std::min(record->settled_at, reader.snapshot.value());
   }
 }
 
-void History::begin_epoch() {
+void History::begin_epoch_after(size_t parent) {
   in_doubt_.clear();
-  highest_known_ = durable();
+  numbers_.clear();
+  highest_known_ = durable_by_epoch_[parent];
   durable_by_epoch_.push_back(highest_known_);
+  parents_.push_back(parent);
+}
+
+bool History::descends_from(size_t earlier_epoch) const {
+  size_t ancestor = epoch();
+  while (ancestor > earlier_epoch) ancestor = parents_[ancestor];
+  return ancestor == earlier_epoch;
+}
+
+bool History::note_number(Position position, uint64_t number, bool is_commit) {
+  const auto at = numbers_.try_emplace(position, number, false).first;
+  at->second.second |= is_commit;
+  const auto rises = [](const auto& from, const auto& to) {
+    return from.first + (to.second ? 1 : 0) <= to.first;
+  };
+  return at->second.first == number && (at == numbers_.begin() || rises(std::prev(at)->second, at->second)) &&
+         (std::next(at) == numbers_.end() || rises(at->second, std::next(at)->second));
 }
 
 bool History::overlapped(const Record& record) const {

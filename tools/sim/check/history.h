@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -72,6 +73,7 @@ struct Record {
 
   Outcome outcome = uncommitted;
   Position position = 0;
+  uint64_t token = 0;           // if it was deferred
   Position position_floor = 0;  // the highest position that anyone knew of when its commit was called
   Tick commit_called = never;
   Tick commit_ended = never;
@@ -85,7 +87,7 @@ bool writes_what_it_read(const Record& writer, const Record& reader);
 bool writes_in_its_courses(const Record& writer, Record reader);
 
 // An epoch lasts from one recovery to the next. Commits that are ordered but not durable may be lost
-// between epochs, and nowhere else.
+// between epochs, and nowhere else. Once a copy has been put back, the epochs form a tree.
 class History {
  public:
   History(int tables, Key keys) : tables_(tables), keys_(keys) {}
@@ -94,6 +96,7 @@ class History {
   Key keys() const { return keys_; }
   const std::deque<Record>& records() const { return records_; }
   size_t epoch() const { return durable_by_epoch_.size() - 1; }
+  size_t parent_of(size_t later_epoch) const { return parents_[later_epoch]; }
   const std::vector<Position>& durable_by_epoch() const { return durable_by_epoch_; }
   // The highest position that a client has been told is durable. No recovery may take it back.
   Position durable() const { return durable_by_epoch_.back(); }
@@ -105,20 +108,33 @@ class History {
   void acknowledge_ticket(const Record& record);  // of any epoch
   void process_died(int process);
   Tick tick() { return ++clock_; }
-  // A read must settle each commit that was left in doubt before its handle was `opened`, or by its own process
-  // before it was `called`.
+  // A read must settle each commit that was left in doubt before its handle was `opened`, or else before it was
+  // `called`, by its own process or by a death.
   void settle(const Record& reader, Tick opened, Tick called);
-  void begin_epoch();
+  void begin_epoch() { begin_epoch_after(epoch()); }
+  void begin_epoch_after(size_t parent);
+  bool descends_from(size_t earlier_epoch) const;
+  // Notes the number of the last commit at a position of this epoch. False unless numbers rise with positions, and a
+  // commit that ends there has a number of its own.
+  bool note_number(Position position, uint64_t number, bool is_commit);
 
   // Whether another transaction may have changed, after the record's snapshot, anything that it touched.
   bool overlapped(const Record& record) const;
   bool drop_attempted(uint64_t table_id) const;
 
  private:
+  struct Doubt {
+    Record* record;
+    Tick since;
+    bool by_death;
+  };
+
   int tables_;
   Key keys_;
   std::deque<Record> records_;
-  std::vector<std::pair<Record*, Tick>> in_doubt_;  // in this epoch, and since when
+  std::vector<Doubt> in_doubt_;                            // in this epoch
+  std::map<Position, std::pair<uint64_t, bool>> numbers_;  // in this epoch
+  std::vector<size_t> parents_{0};
   std::vector<Position> durable_by_epoch_{0};
   Position highest_known_ = 0;
   Tick clock_ = 0;

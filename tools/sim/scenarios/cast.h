@@ -16,6 +16,7 @@ Scenarios checkpoints_scenarios();
 Scenarios snapshots_scenarios();
 Scenarios transactions_scenarios();
 Scenarios operations_scenarios();
+Scenarios history_scenarios();
 
 using Actions = std::initializer_list<std::pair<Action, uint32_t>>;
 

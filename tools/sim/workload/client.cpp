@@ -163,10 +163,17 @@ Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_d
   }
   world_.history.settle(record, handle_.opened, attempt_.called);
   if (is_durable) world_.history.acknowledge(position);
+  if (record.id % 4 == 0) note_number(position, snapshot.point(), false);
   return record;
 }
 
-void Client::commit_record(Position position, bool is_durable) {
+void Client::note_number(Position position, Point point, bool is_commit) {
+  if (!world_.history.note_number(position, point.number, is_commit))
+    world_.violate("commit number ", point.number, " is out of order at ", position_text(position));
+}
+
+void Client::commit_record(Ticket ticket, bool is_durable) {
+  const Position position = ticket.position;
   Record& record = *attempt_.record;
   if (world_.settings.trace) {
     world_.trace("T", record.id, is_durable ? " is committed at " : " is ordered at ",
@@ -180,14 +187,19 @@ void Client::commit_record(Position position, bool is_durable) {
   if (is_durable) {
     world_.history.acknowledge(position);
   } else {
-    ticket_ = {position};
+    ticket_ = ticket;
+    record.token = ticket.token;
     world_.deferred_commits.push_back(&record);
     // With nothing written, the ticket is that of an earlier commit.
-    world_.ticket_times.emplace(position, position == record.snapshot ? 1 : attempt_.start);
+    const Nanos began = position == record.snapshot ? 1 : attempt_.start;
+    if (const auto [known, is_new] = world_.ticket_times.emplace(position, began);
+        !is_new && world_.plan.copy_one_in != 0)
+      known->second = std::min(known->second, began);
     handle_.last_deferred = std::max(handle_.last_deferred, position);
   }
   world_.count("", "commits");
   world_.injector.at_commit();
+  if (!is_durable && position != record.snapshot) note_number(position, database_.point_of(ticket), true);
 }
 
 // Makes an attempt one that any commit in the meantime defeats, unless it has priority.
@@ -218,7 +230,7 @@ void Client::update(const Body& body, bool deferred) {
   };
   try {
     const CallScope call(world_);
-    commit_record(deferred ? database_.update_deferred(run_body).position : database_.update(run_body),
+    commit_record(deferred ? database_.update_deferred(run_body) : Ticket{database_.update(run_body)},
                   !deferred);
   } catch (const ChangeOfMind&) {
     history.acknowledge(attempt_.record->snapshot.value_or(0));
@@ -245,7 +257,7 @@ void Client::transact(const Body& body, bool exclusive) {
   world_.history.call_commit(record);
   const CallScope call(world_);
   world_.progress.commits(record, false);
-  commit_record(deferred ? transaction.commit_deferred().position : transaction.commit(), !deferred);
+  commit_record(deferred ? transaction.commit_deferred() : Ticket{transaction.commit()}, !deferred);
 }
 
 // Through a Table from an earlier transaction, which someone may have dropped since.
@@ -294,7 +306,7 @@ void Client::bulk_load() {
   }
   if (world_.random.one_in(8)) return;
   world_.history.call_commit(record);
-  commit_record(loader.commit(), true);
+  commit_record({loader.commit()}, true);
 }
 
 void Client::read(bool everything) {
@@ -339,9 +351,10 @@ bool Client::becomes_durable_unaided(Ticket ticket) {
 void Client::await_ticket() {
   if (!ticket_) return;
   const Ticket ticket = *ticket_;
+  const Ticket asked = world_.random.one_in(3) ? Ticket{ticket.position} : ticket;
   if (world_.random.one_in(2)) {
-    database_.wait(ticket);
-  } else if (world_.random.one_in(4) ? !becomes_durable_unaided(ticket) : !poll(ticket)) {
+    database_.wait(asked);
+  } else if (world_.random.one_in(4) ? !becomes_durable_unaided(ticket) : !poll(asked, ticket.position)) {
     return;
   }
   world_.trace(position_text(ticket.position), " is durable");
@@ -350,33 +363,45 @@ void Client::await_ticket() {
 }
 
 // The failed flush that it reports may have come long before the call, but not before the commit.
-bool Client::poll(Ticket ticket) {
+bool Client::poll(Ticket asked, Position position) {
   try {
-    return database_.poll(ticket);
+    return database_.poll(asked);
   } catch (const Error& error) {
     if (error.code() != Errc::outcome_unknown ||
-        !world_.injector.io_error_since(world_.ticket_times.at(ticket.position)))
+        !world_.injector.io_error_since(world_.ticket_times.at(position)))
       throw;
     return false;
   }
 }
 
-// Only a recovery can have lost a commit, or the knowledge of one.
+// Only a recovery or a copy can have lost a commit, and only trouble with the disk the knowledge of one. A bare position
+// is not asked about once a copy may have used it again.
 void Client::ask_about_any_ticket() {
   const std::vector<const Record*>& all = world_.deferred_commits;
   const Record& record = *all[all.size() - world_.random.scaled(1, all.size())];
+  History& history = world_.history;
+  const bool is_inherited = history.descends_from(record.epoch);
+  const bool wrote = record.position != record.snapshot;
+  const bool by_position = is_inherited && world_.random.one_in(3);
+  const bool must_be_known =
+      is_inherited && record.position <= history.durable_by_epoch()[record.epoch] && (wrote || !by_position);
+  const Ticket asked{by_position ? record.position : record.token};
   try {
     if (world_.random.one_in(2)) {
-      database_.wait({record.position});
-    } else if (!poll({record.position})) {
+      database_.wait(asked);
+    } else if (!poll(asked, record.position)) {
       return;
     }
   } catch (const Error& error) {
-    if (error.code() != Errc::outcome_unknown || record.epoch == world_.history.epoch()) throw;
+    if (error.code() != Errc::outcome_unknown || record.epoch == history.epoch()) throw;
+    if (must_be_known && !world_.injector.has_had_io_error() && !world_.injector.disk_full_since(1))
+      world_.violate("transaction ", record.id, " is durable, but its ticket was refused: ", error.what());
     return;
   }
   world_.trace("T", record.id, "'s ticket is confirmed");
-  world_.history.acknowledge_ticket(record);
+  if (is_inherited) return history.acknowledge_ticket(record);
+  if (wrote)
+    world_.violate("the ticket of transaction ", record.id, " was confirmed by a copy that lacks it");
 }
 
 }  // namespace wharf::sim

@@ -45,13 +45,14 @@ class Client {
   void use_held_snapshot();
   bool becomes_durable_unaided(Ticket ticket);
   void await_ticket();
-  bool poll(Ticket ticket);
+  bool poll(Ticket asked, Position position);
+  void note_number(Position position, Point point, bool is_commit);
   void ask_about_any_ticket();
 
   // What a write transaction that begins now must see: this client's own deferred commit too.
   Position floor_for_writing() const;
   Record& begin_record(const Snapshot& snapshot, Position floor, bool is_durable);
-  void commit_record(Position position, bool is_durable);
+  void commit_record(Ticket ticket, bool is_durable);
 
   World& world_;
   const KeySpace& keys_;

@@ -91,11 +91,6 @@ bool checkpoint_should_have_had_room(const World& world, const Error& error) {
 
 }  // namespace
 
-bool may_fail_to_commit(const World& world, const Attempt& attempt) {
-  return may_time_out(world, attempt) || disk_trouble(world, attempt) ||
-         world.scheduler.process().may_read_alone;
-}
-
 void require_excuse(World& world, const Error& error, const Attempt& attempt) {
   world.count("error.", to_string(error.code()));
   world.trace("fails with ", to_string(error.code()), ": ", error.what());

@@ -32,9 +32,6 @@ class ExclusiveScope {
   int count_;
 };
 
-// Whether a commit that waits for no exclusive transaction may have failed, for a caller that is not told.
-bool may_fail_to_commit(const World& world, const Attempt& attempt);
-
 // Returns only if the error is justified.
 void require_excuse(World& world, const Error& error, const Attempt& attempt);
 

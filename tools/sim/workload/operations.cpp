@@ -4,7 +4,6 @@
 
 #include "ops/backup_format.h"
 #include "platform/file.h"
-#include "shared/generation.h"
 #include "wharf/operations.h"
 
 namespace wharf::sim {
@@ -48,26 +47,24 @@ void Operations::back_up() {
 
   Backups::Chain chain = world_.backups.chain;
   if (chain.length == chain_length_max) chain = {};
-  world_.trace("backs up since ", position_text(chain.next_since));
+  world_.trace("backs up since ", chain.next_since);
   const Position floor = world_.history.durable();
-  const bool has_committed = std::ranges::any_of(world_.history.records(), [&](const Record& each) {
-    return each.epoch == world_.history.epoch() && each.outcome == Record::ordered &&
-           each.position <= floor && each.position > std::max(each.snapshot.value_or(0), each.position_floor);
-  });
   BackupInfo info;
-  if (!unless(Errc::invalid_argument, "which overlapped unfinished work", [&] {
+  if (!unless(Errc::invalid_argument, "is an older copy of it", [&] {
         info = backup(database_, [&](Bytes bytes) { chain.bytes += bytes; },
                       {.since = chain.next_since, .pace = pace});
       })) {
-    if (has_committed) world_.violate("an increment was refused after a commit of its own session");
-    if (chain.next_since >= number_of(start_of(1)) && !may_fail_to_commit(world_, attempt_))
-      world_.violate("an increment was refused though its base names a position and it could commit");
+    if (world_.history.descends_from(chain.epoch))
+      world_.violate("an increment was refused though the database has its base");
+    world_.backups.chain = {};
     world_.count("", "increments_refused");
     return;
   }
-  world_.backups.records.emplace(info.position, &note_durable_snapshot(info.position, floor));
+  world_.backups.records.emplace(std::pair(info.position, info.next_since),
+                                 &note_durable_snapshot(info.position, floor));
   world_.count("", chain.length == 0 ? "full_backups" : "increments");
   chain.next_since = info.next_since;
+  chain.epoch = world_.history.epoch();
   ++chain.length;
   world_.backups.chain = std::move(chain);
 }
@@ -106,7 +103,7 @@ void Operations::use_standby(bool write) {
   platform::File::open(standby_path, platform::Access::read)
       .value()
       .read(ops::Origin::offset, mutable_bytes_of(origin));
-  const auto found = world_.backups.records.find(origin.position);
+  const auto found = world_.backups.records.find({origin.position, origin.next_since});
   if (found == world_.backups.records.end()) world_.violate("the standby holds no backup that was taken");
   world_.trace("reads the standby, at ", position_text(origin.position));
   Snapshot snapshot = standby->snapshot();
