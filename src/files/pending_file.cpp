@@ -3,9 +3,10 @@
 #include <charconv>
 #include <iomanip>
 
-#include "base/buffer.h"
 #include "base/fail.h"
 #include "base/hooks.h"
+#include "files/side_files.h"
+#include "log/record.h"
 #include "platform/output.h"
 
 namespace wharf {
@@ -58,14 +59,15 @@ bool starts_like_an_output(const File& file) {
 
 // One that cannot be opened stays, since only its lock would tell.
 void remove_if_abandoned(const Path& path, PendingFile::Leftovers& found) {
-  std::optional<File> file;
-  const bool writable = !caught([&] { file = File::open(path, Access::write); }, Errc::read_only);
-  if (!writable) file = File::open(path, Access::read);  // as the umask leaves a teammate's
+  std::optional<File> file = File::open_found(path, Access::write);
+  const bool writable = file.has_value();
+  if (!writable) file = File::open_found(path, Access::read);  // as the umask leaves a teammate's
   if (!file) return;
   reached("pending_file.leftover");
   if (!try_hold(*file, writable ? LockKind::exclusive : LockKind::shared)) {
     found.being_written = true;
   } else if (starts_like_an_output(*file)) {
+    SideFiles::remove(path);  // which a salvage has
     found.removed |= platform::remove_if_permitted(path);
   }
 }
@@ -93,8 +95,7 @@ PendingFile::Leftovers PendingFile::remove_leftovers(const Path& target) {
   std::erase_if(paths, [&](const Path& path) { return !is_random_name(path, target); });
   paths.push_back(usual_name(target));
   Leftovers found;
-  for (const Path& path : paths)
-    caught([&] { remove_if_abandoned(path, found); }, Errc::io, Errc::incompatible, Errc::busy);
+  for (const Path& path : paths) remove_if_abandoned(path, found);
   return found;
 }
 

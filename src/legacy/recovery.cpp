@@ -1,6 +1,7 @@
 #include "legacy/recovery.h"
 
 #include "base/fail.h"
+#include "files/log_file.h"
 #include "files/side_files.h"
 
 namespace wharf::legacy {
@@ -87,7 +88,7 @@ bool Recovery::shared_memory_saw_more() {
 
 void Recovery::refuse_doubts() const {
   if (!doubts_.empty()) fail(doubts_[0].code, main_.path(), doubts_[0].cause, "; ", doubts_[0].remedy);
-  if (const Log* log = followed_log()) refuse_log_closed_to_owner(log->file(), main_);
+  if (const Log* log = followed_log()) refuse_more_private_log(log->file(), main_);
 }
 
 }  // namespace wharf::legacy

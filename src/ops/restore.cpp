@@ -2,7 +2,7 @@
 //
 // The new file is a database of its own, with a new identity, because its history parts from its source's:
 // neither's log or increments may ever be applied to the other. So the rename is the only step that matters:
-// a crash leaves the old database with its log, or the new one, whose first opener sets that log aside.
+// a crash leaves the old database with its log, or the new one, whose first opener leaves that log alone.
 #include <algorithm>
 
 #include "attach/membership.h"
@@ -10,8 +10,8 @@
 #include "checkpoint/room.h"
 #include "files/file_header.h"
 #include "files/file_match.h"
+#include "files/log_file.h"
 #include "files/pending_file.h"
-#include "files/side_files.h"
 #include "files/side_names.h"
 #include "legacy/leftovers.h"
 #include "log/record.h"
@@ -104,7 +104,7 @@ LogPosition first_horizon(Position backup) {
   return LogPosition{backup + number_of(start_of(distance + platform::random_u64() % distance))};
 }
 
-// The log of a crashed database that was replaced would be set aside, and keep rows that are erased later. The name
+// The log of a crashed database that was replaced would stay, and keep rows that are erased later. The name
 // may be the new database's by now, so it is judged under a lock that no holder of side files allows.
 void remove_log_of(const File& replaced, const File& successor) {
   const platform::Path& path = replaced.path();
@@ -115,16 +115,15 @@ void remove_log_of(const File& replaced, const File& successor) {
   }
   const std::optional<FileHeader> header = read_file_header(replaced);
   if (!header || replaced.status().links != 0) return;
-  const std::optional<File> log = File::open(log_path(path), Access::write);
-  if (!log || !log->try_lock(0, INT64_MAX, platform::LockKind::exclusive) || !log->has_its_name()) return;
+  const std::optional<File> log = File::open(log_path(path, header->in_use.log_suffix), Access::write);
+  if (!log || !try_lock_log(*log) || !log->has_its_name()) return;
   if (header->needs_log()) {
     survey_own_log(*header, path, *log);  // which refuses any other
   } else if (kind_of_log(*log, header) != LogKind::spent) {
     return;
   }
   reached("restore.removes_log");
-  SideFiles::discard_log(*log);
-  if (!log->has_its_name()) successor.sync_directory(path);
+  if (remove_log(*log)) successor.sync_directory(path);
 }
 
 class Restore {
@@ -166,7 +165,7 @@ class Restore {
     file.write(Origin::offset, bytes_of(origin));
     allocate_first_reserve(file);
     new_->publish([&] { return claim_target(); });
-    if (old_) succeeds([&] { remove_log_of(*old_, file); });  // or else the first opener sets it aside
+    if (old_) succeeds([&] { remove_log_of(*old_, file); });  // or else `wharf compact` names it
     return info_;
   }
 

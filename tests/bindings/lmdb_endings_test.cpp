@@ -190,7 +190,7 @@ TEST_F(DropInEndings, ATemporaryEnvironmentLeavesTheLogOfItsSuccessor) {
                 env = first;
                 store("key", "value");
               }).succeeds());
-  EXPECT_TRUE(fs::exists(doomed + "/data.mdb-commits"));
+  EXPECT_TRUE(fs::exists(doomed + "/data.mdb-commits-00000001"));
 }
 
 TEST_F(DropInEndings, WithoutProcATemporaryEnvironmentRemovesThoseOfKilledProgramsOnly) {

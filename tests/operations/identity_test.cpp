@@ -31,20 +31,10 @@ class Identity : public testing::Test {
     return open(path).snapshot().table_names();
   }
 
-  void expect_busy() const {
-    EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
-                FailsWith(Errc::busy, "side files"));
-  }
-
   std::set<std::string> names() const {
     std::set<std::string> found;
     for (const auto& entry : fs::directory_iterator(dir_.path())) found.insert(entry.path().filename());
     return found;
-  }
-  std::string log_set_aside() const {
-    const std::set<std::string> all = names();
-    const auto found = all.lower_bound("db-commits-aside-");
-    return found == all.end() || !found->starts_with("db-commits-aside-") ? "" : file(*found);
   }
 
   TempDir dir_;
@@ -70,7 +60,12 @@ TEST_F(Identity, AUsersFileWithTheNameOfASideFileIsNeverChanged) {
            {std::string(5000, 0) + "x", std::string("x"), patterned(100'000, 1), read_file(file("other"))}) {
         write_file(path_ + suffix, bytes);
         fs::permissions(path_ + suffix, fs::perms{0640});
-        EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::incompatible, path_ + suffix));
+        if (suffix == std::string("-note")) {
+          EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::incompatible, path_ + suffix));
+        } else {
+          commit_and_crash(path_, "t");
+          EXPECT_THAT(tables_of(path_), ElementsAre("t"));
+        }
         EXPECT_TRUE(read_file(path_ + suffix) == bytes);
         EXPECT_EQ(fs::status(path_ + suffix).permissions(), fs::perms{0640});
         EXPECT_THAT(names(), ElementsAre("db", std::string("db") + suffix, "other"));
@@ -100,7 +95,7 @@ TEST_F(Identity, ANameMayBeAsLongAsLeavesRoomForTheLog) {
   fs::remove(path);
   commit(open(path), "t");
   EXPECT_THAT(tables_of(path), ElementsAre("t"));
-  EXPECT_EQ(names().size(), 2U);  // with the log that was set aside
+  EXPECT_EQ(names().size(), 2U);  // with the lost database's log
 }
 
 TEST_F(Identity, ACrashedCopyPutBackWithItsLogHasItsOwnRows) {
@@ -112,19 +107,28 @@ TEST_F(Identity, ACrashedCopyPutBackWithItsLogHasItsOwnRows) {
   EXPECT_THAT(tables_of(path_), ElementsAre("early"));
 }
 
-TEST_F(Identity, ALateOpenerSetsAsideNoLogButTheOneThatItSaw) {
-  commit_and_crash(path_, "first");
-  fs::rename(path_, file("saved"));
-  const auto late = stop_child_at("open.setting_aside", [&] { open(path_); });
+TEST_F(Identity, ALateOpenerRemovesNoLogButTheOneThatItSaw) {
+  stop_child_at("close.withdrawn", [&] { commit(open(path_), "first"); })->kill();
+  const auto late = stop_child_at("open.removes_spent_log", [&] { open(path_); });
   commit(open(file("new")), "new");
   fs::rename(file("new"), path_);
-  expect_busy();
+  commit_and_crash(path_, "newer");
   late->resume();
   EXPECT_TRUE(late->succeeds());
-  commit_and_crash(path_, "newer");
   EXPECT_THAT(tables_of(path_), ElementsAre("new", "newer"));
-  fs::rename(log_set_aside(), file("saved-commits"));
-  EXPECT_THAT(tables_of(file("saved")), ElementsAre("first"));
+}
+
+TEST_F(Identity, ASalvageAndARestoreFindALogThatHasAnotherName) {
+  write_file(path_ + "-commits", "mine");
+  crash_after(path_, tiny_options(), [&](Database& database) {
+    backup(database, file("backup"));
+    commit(database, "t");
+  });
+  EXPECT_THAT(salvage(path_, file("rescued")).losses, testing::IsEmpty());
+  EXPECT_THAT(tables_of(file("rescued")), ElementsAre("t"));
+  restore({file("backup")}, path_, {.replace = true});
+  EXPECT_FALSE(fs::exists(path_ + "-commits-00000001"));
+  EXPECT_EQ(read_file(path_ + "-commits"), "mine");
 }
 
 TEST_F(Identity, BackupsRestoresAndSalvagesLeaveTheirNeighboursAlone) {
@@ -154,7 +158,7 @@ TEST_F(Identity, ALogWithCommitsOutlivesWhateverTakesItsMainFilesName) {
     fs::rename(path_, file("saved"));
     write_file(path_, bytes);
     EXPECT_EQ(tables_of(path_), tables);
-    fs::rename(log_set_aside(), file("saved-commits"));
+    fs::rename(path_ + "-commits", file("saved-commits"));
     EXPECT_EQ(contents_of(file("saved"))["late"].size(), 5U);
   }
 }
@@ -294,7 +298,7 @@ TEST_F(Identity, AnOldWriterLeavesItsLogForAMainFileThatWasMovedToAnotherDisk) {
     fs::remove(path_);
     commit(open(path_), "new");
   }
-  fs::rename(log_set_aside(), file("moved-commits"));
+  fs::rename(path_ + "-commits", file("moved-commits"));
   EXPECT_THAT(tables_of(file("moved")), ElementsAre("acknowledged"));
 }
 
@@ -326,13 +330,19 @@ TEST_F(Identity, ASpentLogGoesThoughItNoLongerShowsWhoseItIs) {
   EXPECT_THAT(names(), ElementsAre("db"));
 }
 
-TEST_F(Identity, OpenersWaitForARemoverOnlyWhileItLives) {
+TEST_F(Identity, NobodyWaitsForAPausedRemover) {
   for (const char* step : {"close.locked_side_files", "close.before_removal"}) {
-    const auto closer = stop_child_at(step, [&] { commit(open(path_), step); });
-    expect_busy();
-    closer->kill();
-    EXPECT_TRUE(open(path_).snapshot().find_table(step));
-    EXPECT_THAT(names(), ElementsAre("db"));
+    for (const bool wakes : {true, false}) {
+      const auto closer = stop_child_at(step, [&] { commit(open(path_), "closer's"); });
+      commit(open(path_), "next");
+      commit_and_crash(path_, "third");
+      wakes ? closer->resume() : closer->kill();
+      EXPECT_TRUE(!wakes || closer->succeeds());
+      EXPECT_THAT(tables_of(path_), ElementsAre("closer's", "next", "third"));
+      open(path_);
+      EXPECT_THAT(names(), ElementsAre("db"));
+      fs::remove(path_);
+    }
   }
 }
 

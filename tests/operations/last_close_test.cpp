@@ -7,6 +7,7 @@
 #include "attach/membership.h"
 #include "base/fail.h"
 #include "base/scope_exit.h"
+#include "files/log_file.h"
 #include "operations/fixture.h"
 #include "platform/door.h"
 #include "shared/region.h"
@@ -113,7 +114,8 @@ TEST_F(LastClose, ReportsAnotherProgramsLock) {
   put_rows(database, "t", rows_);
   {
     // A handle's own exclusive locks keep it from going further.
-    const StrangersLock on_main(path_, platform::Door::proof_bytes.offset), on_log(path_ + "-commits");
+    const StrangersLock on_main(path_, platform::Door::proof_bytes.offset),
+        on_log(path_ + "-commits", log_company_bytes + 2);
     EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::busy, "another program"));
   }
   Database::open(path_).close();

@@ -204,8 +204,9 @@ class Privacy : public Place {
 TEST_F(Privacy, AStrangersFileIsNeverTakenForTheLog) {
   const int log = plant_log(0666);
   as(alice, [&] {
-    EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::read_only, "have its owner or root delete it"));
-    EXPECT_THAT(tables_of(path_), ElementsAre("t"));
+    const Database hers = open(path_);
+    store_secret(hers);
+    EXPECT_EQ(size_and_close(log), 0);
   });
   const Database roots = open(path_);  // which could make that file Alice's, and must not
   store_secret(roots);

@@ -5,7 +5,6 @@
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 #include <linux/seccomp.h>
-#include <pwd.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -16,7 +15,7 @@
 #include <fstream>
 
 #include "attach/membership.h"
-#include "files/file_header.h"
+#include "files/log_file.h"
 #include "operations/fixture.h"
 #include "platform/calls.h"
 #include "shared/region.h"
@@ -82,19 +81,35 @@ class Planted : public testing::Test {
   // Returns it open, as its planter could keep it.
   File plant_log(uid_t owner, gid_t group, mode_t mode) const {
     write_file(log_, "");
-    give(log_, owner, group, S_ISVTX | mode);
+    give(log_, owner, group, mode);
     return File::open(log_, platform::Access::write).value();
   }
   // As any writer of the database can.
   void pass_off_as_log(const std::string& path) const {
     fs::rename(path, log_);
-    const uint64_t identity = File::open(log_, platform::Access::read)->status().identity.digest();
+    const uint64_t identity = identity_of_log(File::open(log_, platform::Access::read).value());
     overwrite(memory_path(path_), offsetof(SessionHeader, log_file_identity),
               std::string(bytes_of(identity).data(), sizeof identity));
   }
   void expect_not_joined() const {
     EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
                 FailsWith(Errc::busy, "side files"));
+  }
+  // She commits and is killed, and then finds that commit.
+  void expect_passed_over(const File& planted) const {
+    as(alice, [&] {
+      crash_after(path_, tiny_options(), [](Database& database) {
+        put_rows(database, "hers", {{"a", "b"}});
+      });
+      EXPECT_TRUE(contents_of(path_).contains("hers"));
+    });
+    EXPECT_EQ(planted.status().size, 0U);
+  }
+  // As one who may only read that file can.
+  File hold_as_log() const {
+    File log = File::open(log_, platform::Access::read).value();
+    EXPECT_TRUE(try_hold_log(log, File::open(path_, platform::Access::read).value()));
+    return log;
   }
   void expect_refused_to_alice(const std::string& text) const {
     as(alice, [&] { EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, text)); });
@@ -111,7 +126,7 @@ class Planted : public testing::Test {
 
 TEST_F(Planted, AReadersFileIsNotTakenForTheLog) {
   const File log = plant_log(eve, eve, 0666);
-  expect_refused_to_alice("have its owner or root delete it");
+  expect_passed_over(log);
   const Database roots = open();
   commit(roots);
   EXPECT_EQ(log.status().size, 0U);
@@ -127,18 +142,17 @@ TEST_F(Planted, NorIsOneThatGotTheTeamsGroupThroughTheDirectorysList) {
   give(path_, alice, team, 0660);
   give(dir_.path(), 0, team, 03770);
   if (!list_too(dir_.path(), 7, {ACL_USER, 7, eve})) GTEST_SKIP() << "this file system has no access lists";
-  plant_log(eve, team, 0660);
-  expect_refused_to_alice("have its owner or root delete it");
-  give(log_, bob, team, S_ISVTX | 0660);
+  expect_passed_over(plant_log(eve, team, 0660));
+  give(log_, bob, team, 0660);
   as(alice, [&] { commit(open()); });
 }
 
-TEST_F(Planted, AReadersLogIsNotRecoveredFromUntilThatUserMayWrite) {
+TEST_F(Planted, AReadersLogIsNotRecoveredFromUntilRootGivesItToTheOwner) {
   holder(alice)->kill();
-  give(log_, eve, eve, 01666);
+  give(log_, eve, eve, 0666);
   expect_refused_to_alice("could have forged");
   as(bob, [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "could have forged")); });
-  give(path_, alice, team, 0666);
+  give(log_, alice, team, 0644);
   as(alice, [&] { EXPECT_EQ(contents_of(path_)["t"].size(), 1U); });
 }
 
@@ -152,7 +166,7 @@ class PlantedOldCopy : public Planted {
     fs::copy_file(path_, dir_.file("hers"));
     crash_after(dir_.file("hers"), tiny_options(), commit);
     fs::rename(dir_.file("hers-commits"), log_);
-    give(log_, alice, alice, 01600);
+    give(log_, alice, alice, 0600);
     give(path_, bob, bob, 0666);
     const File main = File::open(path_, platform::Access::write).value();
     const FileHeader header = read_file_header(main).value();
@@ -171,7 +185,7 @@ TEST_F(PlantedOldCopy, ASalvageGrantsNoMoreThanTheLogDoes) {
 TEST_F(PlantedOldCopy, AnOpenerLeavesTheLogAlone) {
   EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "another copy"));
   EXPECT_EQ(owner_of(log_), alice);
-  give(log_, bob, bob, 01600);
+  give(log_, bob, bob, 0666);
   EXPECT_NO_THROW(open());
 }
 
@@ -183,35 +197,89 @@ TEST_F(Planted, ALogThatTheMainFilesOwnerCannotReadIsNotRecoveredFromThoughItHas
   give(dir_.path(), 0, 0, 0777);
   holder(alice)->kill();
   give(path_, bob, team, 0666);
-  give(log_, alice, team, 01600);
+  give(log_, alice, team, 0600);
   const auto refused = FailsWith(Errc::read_only, "another copy");
   EXPECT_THAT([&] { open(); }, refused);
   EXPECT_THAT([&] { contents_of(path_); }, refused);
   expect_refused_to_alice("another copy");
   salvage(path_, dir_.file("rescued"));
   as(bob, [&] { EXPECT_NE(access(dir_.file("rescued").c_str(), R_OK), 0); });
-  give(log_, alice, team, 01660);
+  give(log_, alice, team, 0660);
+  EXPECT_THAT([&] { open(); }, refused);
+  give(log_, alice, team, 0666);
   EXPECT_NO_THROW(open());
 }
 
-TEST_F(Planted, NorIsItsSessionJoined) {
+TEST_F(Planted, NorIsItsSessionJoinedThroughACopy) {
   give(dir_.path(), 0, 0, 0777);
   give(path_, alice, team, 0600);
   const auto alices = holder(alice);
+  fs::rename(path_, dir_.file("hers"));
+  fs::copy_file(dir_.file("hers"), path_);
   give(path_, bob, bob, 0600);
-  expect_not_joined();
+  EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "another copy"));
   EXPECT_EQ(owner_of(log_), alice);
+}
+
+TEST_F(Planted, NorDoesTheOwnersOwnMoreOpenCopyGetHerPrivateLog) {
+  holder(alice)->kill();
+  give(log_, alice, team, 0600);
+  EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "chmod --reference=db db-commits"));
+  expect_refused_to_alice("another copy");
+  EXPECT_EQ(fs::status(log_).permissions(), fs::perms{0600});
+}
+
+TEST_F(Planted, NoNewRowGoesToTheLogOfAKilledTeammateWhoMayHaveLeftTheTeam) {
+  give(path_, alice, team, 0660);
+  holder(bob)->kill();
+  expect_passed_over(File::open(log_, platform::Access::read).value());
+}
+
+TEST_F(Planted, NorToALogThatOthersCouldOpenBeforeTheMainFileWasMadePrivate) {
+  holder(alice)->kill();
+  std::ifstream eves(log_);
+  give(path_, alice, team, 0600);
+  crash_after(path_, tiny_options(), [](Database& database) {
+    put_rows(database, "t", {{"a", "a secret"}});
+  });
+  EXPECT_EQ(std::string(std::istreambuf_iterator(eves), {}).find("a secret"), std::string::npos);
+}
+
+TEST_F(Planted, AContainersRootGivesTheLogToNobodyOnlyIfThatUserIsMapped) {
+  constexpr uid_t first = 700'000, nobody = first + 65'534;
+  give(dir_.path(), first, first, 0777);
+  for (const uid_t owner : {nobody, alice}) {
+    give(path_, owner, owner, owner == nobody ? 0660 : 0666);
+    Child container([&] {
+      become_user(first);
+      if (unshare(CLONE_NEWUSER) != 0) return;
+      raise(SIGSTOP);
+      const Database database = open();
+      raise(SIGSTOP);
+    });
+    if (!container.stops()) GTEST_SKIP() << "user namespaces are not permitted here";
+    for (const char* map : {"/uid_map", "/gid_map"})
+      std::ofstream(concat("/proc/", container.id(), map)) << "0 " << first << " 65536\n";
+    container.resume();
+    ASSERT_TRUE(container.stops());
+    struct stat log {};
+    ASSERT_EQ(stat(log_.c_str(), &log), 0);
+    EXPECT_EQ(log.st_uid, owner == nobody ? nobody : first);
+    EXPECT_EQ(log.st_gid, log.st_uid);
+    container.resume();
+    EXPECT_TRUE(container.succeeds());
+  }
 }
 
 TEST_F(Planted, TheOwnerRecoversFromALogThatOnlyHerGroupOpensToHer) {
   holder(alice)->kill();
   give(dir_.path(), 0, team, 02777);
   give(path_, alice, team, 0660);
-  give(log_, bob, team, 01660);
+  give(log_, bob, team, 0660);
   as(alice, [&] { commit(open()); });
 }
 
-TEST_F(Planted, WithNoAccessListsOnlyRootsLogMayBeClosedToTheOwner) {
+TEST_F(Planted, WithNoAccessListsALogMayBeClosedToTheOwnerOnlyIfItsMakerCouldDoNoBetter) {
   const auto mount_own = [&] {
     if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
         mount("ramfs", dir_.path().c_str(), "ramfs", 0, nullptr) != 0)
@@ -222,17 +290,19 @@ TEST_F(Planted, WithNoAccessListsOnlyRootsLogMayBeClosedToTheOwner) {
     mount_own();
     crash_after(path_, tiny_options(), commit);
     give(path_, alice, alice, 0600);
-    give(log_, bob, bob, 01600);
+    give(log_, bob, bob, 0600);
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "another copy"));
-    give(log_, 0, 0, 01600);
+    give(log_, alice, alice, 0600);
+    open();
+    give(dir_.path(), 0, 0, 0777);
+    give(path_, eve, team, 0640);  // she cannot give her log that group
+    holder(eve)->kill();
     EXPECT_NO_THROW(open());
   });
   EXPECT_TRUE(mounted.succeeds());
 }
 
 TEST_F(Planted, ALogFromANamespaceThatCouldNotNameTheOwnerIsUsedOutside) {
-  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
-    GTEST_SKIP() << "this file system has no attributes";
   give(dir_.path(), 0, team, 02770);
   give(path_, alice, team, 0660);
   Child container([&] {
@@ -261,42 +331,20 @@ class PlantedInTeamsDirectory : public Planted {
     give(path_, alice, team, 0664);
     give(dir_.path(), 0, team, 03777);
   }
-
-  // As if they had been made by release 0.2.0, or the file system kept no attributes.
-  void forget_members() const {
-    removexattr(path_.c_str(), concat("user.wharf.member.", bob, ".", team, ".0").c_str());
-  }
 };
 
 TEST_F(PlantedInTeamsDirectory, TeammatesShareThoughAnyoneCouldGetTheirGroup) {
-  const auto bobs = stop_child_at("open.holds_side_files", [&] {
-    become(bob);
-    const Database database = open();
-    raise(SIGSTOP);
-    sleep_forever();
-  });
-  forget_members();
-  as(alice, [&] {
-    EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
-                FailsWith(Errc::busy, "side files"));
-  });
-  bobs->resume();
-  ASSERT_TRUE(bobs->stops());
-  bobs->resume();
+  const auto bobs = holder(bob);
   as(alice, [&] { commit(open()); });
 }
 
-TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsUsed) {
-  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
-    GTEST_SKIP() << "this file system has no attributes";
+TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsRecovered) {
   holder(bob)->kill();
   for (int round = 0; round < 2; ++round) as(alice, [&] { commit(open()); });
   EXPECT_EQ(owner_of(log_), bob);
 }
 
 TEST_F(PlantedInTeamsDirectory, SoItIsAfterARestore) {
-  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
-    GTEST_SKIP() << "this file system has no attributes";
   back_up(dir_.file("full"));
   holder(bob)->kill();
   as(alice, [&] {
@@ -306,9 +354,8 @@ TEST_F(PlantedInTeamsDirectory, SoItIsAfterARestore) {
 }
 
 TEST_F(PlantedInTeamsDirectory, SoItIsIfASecondGroupMayCreateFiles) {
-  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0 ||
-      !list_too(dir_.path(), 7, {ACL_GROUP, 7, eve}, 5))
-    GTEST_SKIP() << "this file system has no attributes";
+  if (!list_too(dir_.path(), 7, {ACL_GROUP, 7, eve}, 5))
+    GTEST_SKIP() << "this file system has no access lists";
   holder(bob)->kill();
   as(alice, [&] { commit(open()); });
 }
@@ -320,8 +367,6 @@ TEST_F(PlantedInTeamsDirectory, SoItIsIfOnlyASecondGroupMayWrite) {
 }
 
 TEST_F(Planted, AGroupThatIsDeniedDoesNotMakeStrangersOfAllOthers) {
-  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
-    GTEST_SKIP() << "this file system has no attributes";
   give(path_, alice, team, 0646);
   for (const mode_t mode : {0777, 01777}) {
     give(dir_.path(), 0, 0, mode);
@@ -363,8 +408,6 @@ TEST_F(Planted, OneThatCannotBeReadOrRemovedIsLeftAloneAndBlocksNobody) {
 }
 
 TEST_F(Planted, AReaderWhoTookABackupCannotWriteWhatOthersRestoreFromIt) {
-  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
-    GTEST_SKIP() << "this file system has no attributes";
   const std::string full = dir_.file("full"), target = dir_.file("target");
   as(eve, [&] {
     Database database = Database::open(path_, {.read_only = true});
@@ -378,19 +421,9 @@ TEST_F(Planted, AReaderWhoTookABackupCannotWriteWhatOthersRestoreFromIt) {
   }
 }
 
-TEST_F(PlantedInTeamsDirectory, SoIsWhatAMemberByTheGroupDatabaseLeaves) {
-  const passwd* member = getpwnam("daemon");
-  if (member == nullptr) GTEST_SKIP() << "there is no such user";
-  holder(alice)->kill();
-  give(path_, alice, member->pw_gid, 0664);
-  give(dir_.path(), 0, member->pw_gid, 03777);
-  give(log_, member->pw_uid, member->pw_gid, 01664);
-  EXPECT_EQ(contents_of(path_)["t"].size(), 1U);
-}
-
 TEST_F(PlantedInTeamsDirectory, AnOutsidersLogIsNeitherRecoveredFromNorSalvaged) {
   crash_after(path_, tiny_options(), [](Database& database) { put_rows(database, "forged", {{"a", "b"}}); });
-  give(log_, eve, team, 01664);
+  give(log_, eve, team, 0664);
   expect_refused_to_alice("could have forged");
   const SalvageReport report = salvage(path_, dir_.file("rescued"));
   ASSERT_FALSE(report.losses.empty());
@@ -401,14 +434,14 @@ TEST_F(Planted, AFileThatIsRenamedIntoALiveSessionKeepsItsRights) {
   give(dir_.path(), 0, 0, 0777);
   const auto alices = holder(alice);
   write_file(dir_.file("private"), read_file(log_));
-  give(dir_.file("private"), bob, bob, 01600);
+  give(dir_.file("private"), bob, bob, 0600);
   pass_off_as_log(dir_.file("private"));
   succeeds([&] { commit(open()); });
   EXPECT_EQ(owner_of(log_), bob);
-  EXPECT_EQ(fs::status(log_).permissions(), fs::perms{01600});
+  EXPECT_EQ(fs::status(log_).permissions(), fs::perms{0600});
 }
 
-TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAnotherOpenersLocks) {
+TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAReadersLocks) {
   give(dir_.path(), 0, 0, 0777);
   give(path_, alice, team, 0666);
   const auto alices = holder(alice);
@@ -416,9 +449,9 @@ TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAnotherOpenersLocks) {
   for (const std::string& bytes :
        {std::string("a diary"), std::string(), read_file(dir_.file("other-commits"))}) {
     write_file(dir_.file("private"), bytes);
-    give(dir_.file("private"), bob, bob, bytes.empty() ? 0600 : 01600);
+    give(dir_.file("private"), bob, bob, bytes.empty() ? 0600 : 0600);
     pass_off_as_log(dir_.file("private"));
-    const auto roots = stop_child_at("open.holds_side_files", [&] { open(); });
+    const File held = hold_as_log();
     expect_not_joined();
     EXPECT_EQ(owner_of(log_), bob);
     EXPECT_EQ(read_file(log_), bytes);
@@ -430,9 +463,9 @@ TEST_F(Planted, NorIsItJoinedWithTheLogOfAnotherCopy) {
   fs::copy_file(path_, dir_.file("other"));
   const auto alices = holder(alice);
   crash_after(dir_.file("other"), tiny_options(), commit);
-  give(dir_.file("other-commits"), bob, bob, 01600);
+  give(dir_.file("other-commits"), bob, bob, 0600);
   pass_off_as_log(dir_.file("other-commits"));
-  const auto roots = stop_child_at("open.holds_side_files", [&] { open(); });
+  const File held = hold_as_log();
   expect_not_joined();
   EXPECT_EQ(owner_of(log_), bob);
 }
@@ -441,10 +474,10 @@ TEST_F(Planted, ASessionsOwnFilesAreJoinedThoughTheirRightsDiffer) {
   for (const bool blank : {true, false}) {
     const Database first = open();
     if (!blank) put_rows(first, "t", {{"other", "value"}});
-    give(path_ + "-note", alice, team, 01640);
-    give(log_, alice, team, 01600);
+    give(path_ + "-note", alice, team, 0640);
+    give(log_, alice, team, 0600);
     EXPECT_NO_THROW(open());
-    EXPECT_EQ(fs::status(log_).permissions(), fs::perms{01644});
+    EXPECT_EQ(fs::status(log_).permissions(), fs::perms{0644});
   }
 }
 
@@ -465,14 +498,14 @@ TEST_F(Planted, ARestoreEmptiesATeammatesLogThatItCannotRemove) {
   }
 }
 
-TEST_F(Planted, ALogThatCannotBeSetAsideIsKeptAndTheRefusalSaysWhoCanMoveIt) {
+TEST_F(Planted, ATeammatesLogOfAnotherDatabaseIsKeptAndStopsNobody) {
   give(path_, alice, team, 0660);
   commit(Database::open(dir_.file("other"), tiny_options()));
   give(dir_.file("other"), alice, team, 0660);
   holder(bob)->kill();
   const std::string bytes = read_file(log_);
   fs::rename(dir_.file("other"), path_);
-  expect_refused_to_alice("have its owner or root move it");
+  as(alice, [&] { commit(open()); });
   EXPECT_EQ(read_file(log_), bytes);
 }
 
@@ -524,16 +557,21 @@ TEST_F(Planted, NoTeammateIsRefusedWhileRootTakesOverAGuestsFiles) {
 }
 
 TEST_F(Planted, AServiceThatMayNotCallChownOpensADatabaseOfAnotherGroup) {
-  give(path_, eve, team, 0640);
-  as(eve, [&] {
-    std::array<sock_filter, 4> rules{
-        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fchown, 0, 1),
+  const auto serve = [&] {
+    std::array<sock_filter, 5> rules{
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fchownat, 1, 0),
+         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fchown, 0, 1),
          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
     const sock_fprog program{rules.size(), rules.data()};
     ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
     ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
     commit(open());
-  });
+  };
+  // The owner is outside the group; a guest is in it; root is the owner.
+  for (const auto& [owner, user] : {std::pair(eve, eve), {alice, bob}, {0, 0}}) {
+    give(path_, owner, team, 0660);
+    as(user, serve);
+  }
 }
 
 }  // namespace

@@ -98,19 +98,17 @@ TEST_F(OtherUser, ReadsAfterACrashFromADiskWithLargeSectors) {
   read_after_a_crash([] { calls.sector_bytes = 16 << 10; });
 }
 
-TEST_F(OtherUser, WaitsForASideFileThatHasYetToGetItsRights) {
+TEST_F(OtherUser, PassesOverALogWhoseMakerDiedBeforeGivingItRights) {
   put_rows(Database::open(path_), "t", contents_.at("t"));
-  const std::string shared = path_ + "-note";
-  write_file(shared, "");
+  const std::string log = path_ + "-commits";
+  write_file(log, "");
+  chmod(fs::path(path_).parent_path().c_str(), 0777);
   chmod(path_.c_str(), 0666);
-  chmod(shared.c_str(), S_ISVTX | 0600);
-  const std::unique_ptr<Child> opener = stop_child_at("open.awaits_rights", [&] {
-    become_user(alice);
-    EXPECT_EQ(contents_of(path_, {}), contents_);
-  });
-  chmod(shared.c_str(), S_ISVTX | 0666);
-  opener->resume();
-  EXPECT_TRUE(opener->succeeds());
+  chmod(log.c_str(), 0600);
+  EXPECT_TRUE(Child([&] {
+                become_user(alice);
+                EXPECT_EQ(contents_of(path_, {}), contents_);
+              }).succeeds());
 }
 
 TEST_F(UnusualHost, AWriterIsNotServedWhatItCouldNotSync) {

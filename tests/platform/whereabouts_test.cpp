@@ -39,7 +39,7 @@ TEST(Whereabouts, ADaemonKeepsItsOwnDescriptorsOfTheDirectory) {
   EXPECT_TRUE(daemon.succeeds());
 }
 
-TEST(Whereabouts, ALogThatIsSetAsideKeepsItsCommitsButNotItsEmptySpace) {
+TEST(Whereabouts, ALogThatIsPassedOverKeepsItsCommitsButNotItsEmptySpace) {
   const TempDir dir;
   const std::string path = dir.file("db"), moved = dir.file("moved");
   crash_after(path, {}, [](Database& database) { put_rows(database, "t", {{"key", "value"}}); });

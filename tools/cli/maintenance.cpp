@@ -160,23 +160,22 @@ Exit salvage_to(const Program& program, const Arguments& given, ProgressBar& bar
   return report.losses.empty() ? success : damaged;
 }
 
-// Logs that were set aside may hold commits, so only the user can say that they may go.
-void mention_files_set_aside(const std::string& database) {
+// Another log may hold commits, so only the user can say that it may go.
+void mention_files_with_old_rows(const std::string& database, const std::string& own_log) {
   const platform::Path path = platform::resolve_path(database);
   for (const platform::Path& other : platform::neighbours_of(path)) {
-    if (PendingFile::is_unfinished(other, path)) {
-      fmt::print(stderr,
-                 "wharf: {}: is an unfinished copy, and may hold erased rows; delete it unless it is being "
-                 "written\n",
-                 without_controls(other.text()));
-    }
-    for (const char* side : {"-commits", "-wal", "-log", "-shm"}) {
-      if (!other.name().starts_with(concat(path.name(), side, "-aside-"))) continue;
-      fmt::print(
-          stderr,
-          "wharf: {}: was set aside, and may hold erased rows; delete it unless its main file needs it\n",
-          without_controls(other.text()));
-    }
+    const auto is_called = [&](const char* ending) {
+      return other.name().starts_with(concat(path.name(), ending));
+    };
+    const auto mention = [&](const char* what, const char* unless) {
+      fmt::print(stderr, "wharf: {}: {}, and may hold erased rows; delete it unless {}\n",
+                 without_controls(other.text()), what, unless);
+    };
+    std::error_code unknown;
+    if (other.name() == own_log || fs::is_empty(other.text(), unknown)) continue;
+    if (PendingFile::is_unfinished(other, path)) mention("is an unfinished copy", "it is being written");
+    if (std::ranges::any_of(std::array{"-commits", "-wal-aside-", "-log-aside-", "-shm-aside-"}, is_called))
+      mention("was left by another database or session", "its main file needs it");
   }
 }
 
@@ -184,7 +183,9 @@ Exit compact_file(const Program& program, const Arguments& given, ProgressBar& b
   std::error_code unknown;
   const uint64_t length = fs::file_size(program.path(), unknown);
   CompactReport report;
+  std::string own_log;
   program.even_if_full([&](Database& database) {
+    own_log = Database::State::engine_behind(database).pager().files().side().log().path().name();
     report = compact(
         database, {duration_of(given.wait_seconds), !given.keep_length, {given.move_rate, bar.callback()}});
   });
@@ -194,7 +195,7 @@ Exit compact_file(const Program& program, const Arguments& given, ProgressBar& b
   const auto size = [](uint64_t bytes) { return size_text(static_cast<double>(bytes)); };
   print("moved {} pages and gave back {}; the file's length was {} and is {}\n", report.moved_pages,
         size(report.released_bytes), size(report.file_bytes_before), size(report.file_bytes_after));
-  succeeds([&] { mention_files_set_aside(program.path()); });
+  succeeds([&] { mention_files_with_old_rows(program.path(), own_log); });
   return success;
 }
 

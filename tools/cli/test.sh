@@ -608,8 +608,9 @@ test_status() {
 
 test_maintenance() {
   wharf put tidy t k v
-  touch tidy-commits-aside-1
-  exits 0 'tidy-commits-aside-1: was set aside' wharf compact tidy
+  echo rows >tidy-commits
+  exits 0 'tidy-commits: was left by another' wharf compact tidy
+  rm tidy-commits
 
   wharf put hurried t k v
   "$command_path" watch hurried >/dev/null 2>said &

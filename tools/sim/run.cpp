@@ -21,9 +21,14 @@ namespace {
 
 constexpr Nanos run_time_max = 1000 * second;
 constexpr int final_attempts_max = 8;
+constexpr uint32_t log_names_max = 16;
 
-std::array<platform::Path, 3> side_paths() {
-  return {log_path(database_path), note_path(database_path), door_path(database_path)};
+// The log may have another name than its usual one.
+std::vector<platform::Path> side_paths() {
+  std::vector paths{note_path(database_path), door_path(database_path)};
+  for (uint32_t suffix = 0; suffix < log_names_max; ++suffix)
+    paths.push_back(log_path(database_path, suffix));
+  return paths;
 }
 
 class Director {

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "platform/file.h"
+#include "platform/linux/rights.h"
 #include "platform/linux/system_error.h"
 
 namespace wharf::platform {
@@ -67,9 +68,9 @@ void copy_flags(int model, int file, const std::string& path) {
 }  // namespace
 
 void File::copy_attributes(const File& model) const {
-  copy_rights(model);  // which knows when an owner's number means somebody else, as in a user namespace
   const int from = model.checked_descriptor();
   const int to = checked_descriptor();
+  copy_rights_to_successor(from, to);  // which knows when an owner's number means somebody else
   struct stat wanted {
   }, own{};
   if (fstat(from, &wanted) != 0 || fstat(to, &own) != 0) fail_with(errno, path_, "inspect");

@@ -22,10 +22,9 @@ std::optional<Path> hide_new_database(const Path& path, bool with_door) {
   if (!hidden->proc.open([] { return open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC); })) return std::nullopt;
   for (const std::string_view suffix : {"", "-commits"}) {
     const std::string name = concat(found.name(), suffix);
-    const mode_t mode = 0600 | (suffix.empty() ? 0 : S_ISVTX);  // see File::is_flagged
     Description& file = hidden->files.try_emplace(name, Description::InChild::open).first->second;
     if (!file.open([&] {
-          return openat(at.directory, name.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, mode);
+          return openat(at.directory, name.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, 0600);
         }) ||
         unlinkat(at.directory, name.c_str(), 0) != 0)
       return std::nullopt;

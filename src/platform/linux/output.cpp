@@ -107,7 +107,7 @@ class Walk {
     if (!S_ISLNK(status.stx_mode)) return std::nullopt;
     const struct statx around = here();
     // A user namespace shows one owner for all whom it does not map, and root's links, such as /dev/fd, are among theirs.
-    const bool is_unknown = may_be_unmapped_user(status.stx_uid) && status.stx_uid != geteuid();
+    const bool is_unknown = may_be_unmapped(status.stx_uid, directory_->descriptor());
     if (is_unknown && is_shared(around)) refuse_link_of(status.stx_uid);
     const uint32_t owner = is_unknown ? 0 : status.stx_uid;
     has_planted_link_ |= may_have_planted(owner, around);

@@ -1,20 +1,15 @@
 #include "platform/linux/rights.h"
 
 #include <fcntl.h>
-#include <grp.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
-#include <pwd.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <climits>
 #include <map>
 #include <optional>
-#include <string_view>
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -27,6 +22,7 @@ namespace {
 
 constexpr const char* list_attribute = "system.posix_acl_access";
 constexpr uint16_t read_write = ACL_READ | ACL_WRITE;
+constexpr uint32_t overflow_id = 65534;  // how the kernel shows an id that our user namespace does not map
 constexpr uint32_t no_id = ACL_UNDEFINED_ID;  // which stands for overflow_id in a list
 
 // What each class of user may do, by tag and id, which is the order that the kernel wants. It has no mask.
@@ -37,7 +33,6 @@ constexpr Who the_owner{ACL_USER_OBJ, no_id}, the_group{ACL_GROUP_OBJ, no_id}, o
 struct Rights {
   uint32_t uid, gid, mode, links;
   AccessList list;
-  int descriptor = -1;
 };
 
 // One that was opened with O_PATH shows it only through /proc.
@@ -47,15 +42,15 @@ ssize_t read_list(int file, std::span<char> into) {
   return getxattr(concat("/proc/self/fd/", file).c_str(), list_attribute, into.data(), into.size());
 }
 
-// If `only` is given, that right stands for both reading and writing.
-Rights rights_of(int file, std::optional<Right> only = std::nullopt) {
-  const auto of = [&](uint32_t bits) -> uint16_t {
-    if (!only) return bits & read_write;
-    return (bits & static_cast<uint32_t>(*only)) != 0 ? read_write : 0;
-  };
+// For a directory, the right to enter stands for both reading and writing.
+Rights rights_of(int file) {
   struct statx status {};
   statx(file, "", AT_EMPTY_PATH, STATX_UID | STATX_GID | STATX_TYPE | STATX_MODE | STATX_NLINK, &status);
-  std::vector<char> bytes(S_ISLNK(status.stx_mode) ? 0 : std::max<ssize_t>(0, read_list(file, {})));
+  const auto of = [&](uint32_t bits) -> uint16_t {
+    if (!S_ISDIR(status.stx_mode)) return bits & read_write;
+    return (bits & ACL_EXECUTE) != 0 ? read_write : 0;
+  };
+  std::vector<char> bytes(std::max<ssize_t>(0, read_list(file, {})));
   if (!bytes.empty()) bytes.resize(std::max<ssize_t>(0, read_list(file, bytes)));
   // Where there is a list, the group's bits of the mode are its mask.
   const uint16_t group_bits = of(status.stx_mode >> 3);
@@ -68,7 +63,7 @@ Rights rights_of(int file, std::optional<Right> only = std::nullopt) {
   list.try_emplace(the_group, group_bits);
   list[the_owner] = of(status.stx_mode >> 6);
   list[others] = of(status.stx_mode);
-  return {status.stx_uid, status.stx_gid, status.stx_mode, status.stx_nlink, std::move(list), file};
+  return {status.stx_uid, status.stx_gid, status.stx_mode, status.stx_nlink, std::move(list)};
 }
 
 // A list that names nobody becomes a plain mode, and replaces any that the file inherited.
@@ -114,15 +109,31 @@ bool maps_every_id(const char* map_path) {
   return start_of_proc_file(map_path).ends_with(" 4294967295\n");
 }
 
-// The overflow id is a real one only in a namespace that maps every id.
-uint32_t certain(uint32_t id, const char* map_path) {
-  return id != overflow_id || maps_every_id(map_path) ? id : no_id;
+bool is_our_group(uint32_t gid) {
+  return gid == getegid() || group_member(gid) != 0;
 }
 
-Rights certain_rights_of(int file, std::optional<Right> only = std::nullopt) {
-  Rights rights = rights_of(file, only);
-  rights.uid = certain(rights.uid, "/proc/self/uid_map");
-  rights.gid = certain(rights.gid, "/proc/self/gid_map");
+// A container maps the overflow id too, as its user "nobody", so the number does not say which is meant. But the kernel
+// allows O_NOATIME only to a file's owner, or to root if that owner is mapped.
+bool owner_is_mapped(int file, const Rights& rights) {
+  if (rights.uid != overflow_id || maps_every_id("/proc/self/uid_map")) return true;
+  const int flags = fcntl(file, F_GETFL) & ~O_NOATIME;
+  return fcntl(file, F_SETFL, flags | O_NOATIME) == 0 && fcntl(file, F_SETFL, flags) == 0;
+}
+
+// Likewise it lets root write a file that no entry opens to root only if the file's group is mapped too.
+bool group_is_mapped(int file, const Rights& rights) {
+  if (rights.gid != overflow_id || maps_every_id("/proc/self/gid_map")) return true;
+  return getuid() == 0 && rights.uid != 0 && !is_our_group(overflow_id) && rights.list.size() == 3 &&
+         (rights.list.at(others) & ACL_WRITE) == 0 &&
+         access(concat("/proc/self/fd/", file).c_str(), W_OK) == 0;
+}
+
+// With no_id for an owner or group that may be unmapped, who must not be taken for "nobody".
+Rights certain_rights_of(int file) {
+  Rights rights = rights_of(file);
+  if (!group_is_mapped(file, rights)) rights.gid = no_id;
+  if (!owner_is_mapped(file, rights)) rights.uid = no_id;
   drop_unmapped(rights.list);
   return rights;
 }
@@ -137,119 +148,6 @@ AccessList list_for(const Rights& model, const Rights& file) {
   }
   if (file.uid != model.uid) list[{ACL_USER, model.uid}] = model.list.at(the_owner) | ACL_READ;
   return list;
-}
-
-// Each group's id and rights, the file's own among them.
-std::vector<std::pair<uint32_t, uint16_t>> groups_of(const Rights& file) {
-  std::vector<std::pair<uint32_t, uint16_t>> groups{{file.gid, file.list.at(the_group)}};
-  for (const auto& [who, rights] : file.list) {
-    if (who.first == ACL_GROUP) groups.emplace_back(who.second, rights);
-  }
-  return groups;
-}
-
-// Whatever groups that user is in.
-bool surely_may_read(const Rights& file, uint32_t uid) {
-  if (uid == 0 || uid == file.uid) return true;
-  const auto entry = file.list.find({ACL_USER, uid});
-  return ((entry != file.list.end() ? entry->second : least_rights_of_unnamed(file.list)) & ACL_READ) != 0;
-}
-
-// Attributes of the model, which only its writers can set.
-constexpr std::string_view note_prefix = "user.wharf.", member = "member.", nonmember = "nonmember.";
-
-// An id means another user in each namespace, so the name says which that is.
-std::string note(std::string_view kind, uint32_t uid, uint32_t gid) {
-  const char* const map_path = "/proc/self/uid_map";
-  const uint64_t space =
-      maps_every_id(map_path) ? 0 : checksum(std::string_view(start_of_proc_file(map_path)));
-  return concat(note_prefix, kind, uid, ".", gid, ".", std::hex, space);
-}
-
-// On a side file whose maker could not name the main file's owner in its list.
-constexpr const char* owner_unmapped = "user.wharf.owner-unmapped";
-
-bool has_note(const Rights& model, const std::string& name) {
-  return fgetxattr(model.descriptor, name.c_str(), nullptr, 0) >= 0;
-}
-
-void set_note(int model, const char* name) {
-  fsetxattr(model, name, "", 0, XATTR_CREATE);
-}
-
-bool is_our_group(uint32_t gid) {
-  return gid == getegid() || group_member(gid) != 0;
-}
-
-bool group_may_write(const Rights& model, uint32_t gid) {
-  return std::ranges::count(groups_of(model), std::pair(gid, read_write)) != 0;
-}
-
-// Only a member may give a file a group, so the file's group shows that its owner is one.
-bool shows_owner_may_write(const Rights& model, const Rights& file, bool group_is_evidence) {
-  if (file.uid == 0 || file.uid == model.uid) return true;
-  if (const auto entry = model.list.find({ACL_USER, file.uid}); entry != model.list.end())
-    return entry->second == read_write;
-  const auto is_no_bar = [&](const auto& entry) {
-    return entry.second == read_write || has_note(model, note(nonmember, file.uid, entry.first));
-  };
-  return (group_is_evidence && group_may_write(model, file.gid)) ||
-         (model.list.at(others) == read_write && std::ranges::all_of(groups_of(model), is_no_bar));
-}
-
-bool owner_may_write(const Rights& model, const Rights& file, bool group_is_evidence) {
-  return file.uid == geteuid() || shows_owner_may_write(model, file, group_is_evidence);
-}
-
-// Whether a file's owner may have got its group from the directory, and have no right to the model by another.
-bool gives_group_to_outsiders(int directory, const Rights& model, const Rights& file) {
-  Rights around = rights_of(directory);
-  if ((around.mode & S_ISGID) == 0 || around.gid != file.gid) return false;
-  const bool list_is_unknown = fgetxattr(directory, list_attribute, nullptr, 0) < 0 && errno == EBADF;
-  if (list_is_unknown || around.uid == file.uid || (around.list[{ACL_USER, file.uid}] & ACL_WRITE) != 0 ||
-      (around.list[others] & ACL_WRITE) != 0)
-    return true;
-  return std::ranges::any_of(groups_of(around), [&](const auto& entry) {
-    return (entry.second & ACL_WRITE) != 0 && !group_may_write(model, entry.first);
-  });
-}
-
-bool is_in_group_database(uint32_t uid, uint32_t gid) {
-  const Uncancellable uncancellable;
-  std::vector<char> text(16 << 10);
-  passwd user{}, *found = nullptr;
-  if (getpwuid_r(uid, &user, text.data(), text.size(), &found) != 0 || found == nullptr) return false;
-  std::vector<gid_t> groups(NGROUPS_MAX);
-  int count = NGROUPS_MAX;
-  return getgrouplist(user.pw_name, user.pw_gid, groups.data(), &count) > 0 &&
-         std::count(groups.begin(), groups.begin() + count, gid) != 0;
-}
-
-bool is_known_member(const Rights& model, const Rights& file) {
-  return has_note(model, note(member, file.uid, file.gid)) || is_in_group_database(file.uid, file.gid);
-}
-
-// By the group of a file of that user's, unless its directory gives that to outsiders too, or by its being in a directory
-// where only members can create files.
-bool owner_is_in(uint32_t gid, const Rights& file, int directory) {
-  Rights around = rights_of(directory);
-  const bool admits_outsiders =
-      ((around.list[{ACL_USER, file.uid}] | around.list[others]) & ACL_WRITE) != 0 ||
-      std::ranges::any_of(groups_of(around), [&](const auto& entry) {
-        return entry.first != gid && (entry.second & ACL_WRITE) != 0;
-      });
-  if (gid == file.gid && !(admits_outsiders && (around.mode & S_ISGID) != 0 && around.gid == gid))
-    return true;
-  return (!admits_outsiders && around.uid != file.uid && group_may_write(around, gid)) ||
-         is_in_group_database(file.uid, gid);
-}
-
-bool lets_owner_read(const Rights& model, const Rights& file, int directory) {
-  if (surely_may_read(model, file.uid)) return true;
-  return !model.list.contains({ACL_USER, file.uid}) &&
-         std::ranges::any_of(groups_of(model), [&](const auto& entry) {
-           return (entry.second & ACL_READ) != 0 && owner_is_in(entry.first, file, directory);
-         });
 }
 
 // The list with the owner and the group under their ids, so that those of two files can be compared.
@@ -287,22 +185,6 @@ uint16_t rights_beyond(const Rights& model, const Rights& file) {
   return beyond;
 }
 
-// A filter may end a process for this call, so one that has a filter does not make it in vain.
-bool change_owner(int file, uint32_t uid, uint32_t gid) {
-  const bool in_vain = geteuid() != 0 && (uid != no_id || !is_our_group(gid));
-  return !(in_vain && has_call_filter()) && fchown(file, uid, gid) == 0;
-}
-
-// A user who is let in by a group takes that one, as the evidence for owner_may_write.
-void take_group(const Rights& model, int file) {
-  const auto take = [&](uint32_t gid) { return gid != no_id && change_owner(file, no_id, gid); };
-  if (take(model.gid) && model.list.at(the_group) == read_write) return;
-  if (geteuid() == 0 || geteuid() == model.uid) return;
-  for (const auto& [who, rights] : model.list) {
-    if (who.first == ACL_GROUP && rights == read_write && take(who.second)) return;
-  }
-}
-
 void set_list(int file, const Rights& own, AccessList list) {
   drop_unmapped(list);
   if (list == own.list || write_list(file, list)) return;
@@ -337,8 +219,12 @@ void narrow(Rights& file, const Rights& limit) {
   }
 }
 
+// A filter may end a process for any chown, as systemd's "~@privileged" does. So under one an access list serves, unless
+// the file is to stay, or root has made it for another user.
+enum class Chown { if_root_must, if_permitted };
+
 // The owner comes last, since root may lack the right to change the list of another's file.
-void take_rights(int model, const Rights& wanted, int file, uint32_t umask) {
+void take_rights(int model, const Rights& wanted, int file, uint32_t umask, Chown under_a_filter) {
   const auto list_of = [&](const Rights& copy) {
     AccessList list = list_for(wanted, copy);
     for (auto& [who, rights] : list) {
@@ -350,103 +236,79 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask) {
   if (own.links > 1) return;  // under another name it may be somebody else's file
   // Someone who could tell the groups apart has been here.
   if (wanted.gid == no_id && own.gid == overflow_id && own.list == rights_of(model).list) return;
-  // Another user's file loses its owner together with the group that vouches for that owner.
-  if (own.uid != geteuid() && own.uid != wanted.uid && own.gid != wanted.gid && wanted.uid != no_id) {
-    set_list(file, own, list_of(own));
-    change_owner(file, wanted.uid, wanted.gid);
+  const bool other_owner = own.uid != wanted.uid && wanted.uid != no_id;
+  const auto try_chown = [&](uint32_t uid, uint32_t gid) {
+    const bool is_root = geteuid() == 0;
+    const bool is_worth_it = under_a_filter == Chown::if_root_must
+                                 ? is_root && other_owner
+                                 : is_root || (uid == no_id && is_our_group(gid));
+    if ((!is_worth_it && has_call_filter()) || fchown(file, uid, gid) != 0) return false;
     own = rights_of(file);
-  }
-  if (own.gid != wanted.gid || !shows_owner_may_write(wanted, own, true)) {
-    take_group(wanted, file);
-    own = rights_of(file);
-  }
+    return true;
+  };
+  if (own.gid != wanted.gid && wanted.gid != no_id) try_chown(no_id, wanted.gid);
   set_list(file, own, list_of(own));
-  if (own.uid == wanted.uid || wanted.uid == no_id || !change_owner(file, wanted.uid, no_id)) return;
-  own = rights_of(file);
-  set_list(file, own, list_of(own));
+  if (other_owner && try_chown(wanted.uid, no_id)) set_list(file, own, list_of(own));
+}
+
+// Whether the model's list lets that user write it in no group that they might be in.
+bool shuts_out(const Rights& model, uint32_t uid) {
+  if (uid == 0 || uid == geteuid()) return false;
+  const AccessList list = by_id(model);
+  if (const auto entry = list.find({ACL_USER, uid}); entry != list.end()) return entry->second != read_write;
+  return std::ranges::none_of(
+      list, [](const auto& entry) { return entry.first.first != ACL_USER && entry.second == read_write; });
 }
 
 }  // namespace
 
 void copy_rights(int model, int file) {
-  const Rights wanted = certain_rights_of(model);
-  if (wanted.uid == no_id) set_note(file, owner_unmapped);
-  take_rights(model, wanted, file, 0);
+  take_rights(model, certain_rights_of(model), file, 0, Chown::if_root_must);
 }
 
-bool may_be_unmapped_user(uint32_t uid) {
-  return certain(uid, "/proc/self/uid_map") == no_id;
+void copy_rights_to_successor(int model, int file) {
+  take_rights(model, certain_rights_of(model), file, 0, Chown::if_permitted);
 }
 
 void copy_rights_to_output(std::span<const int> sources, std::span<const int> directories, int file,
                            std::optional<int> replaced, GivenTo owner) {
   Rights wanted = certain_rights_of(sources.back());
-  for (const int source : sources) {
+  for (const int source : sources.first(sources.size() - 1)) {
     const Rights limit = certain_rights_of(source);
     if (limit.uid != wanted.uid) owner = GivenTo::caller;
     narrow(wanted, limit);
   }
-  for (const int directory : directories) narrow(wanted, certain_rights_of(directory, Right::enter));
+  for (const int directory : directories) narrow(wanted, certain_rights_of(directory));
   if (replaced) narrow(wanted, certain_rights_of(*replaced));
   if (owner == GivenTo::caller) wanted.uid = rights_of(file).uid;
-  take_rights(sources.back(), wanted, file, current_umask());
+  take_rights(sources.back(), wanted, file, current_umask(),
+              geteuid() == 0 ? Chown::if_permitted : Chown::if_root_must);
 }
 
-bool has_other_readers(int file, int model) {
-  return (rights_beyond(rights_of(model), rights_of(file)) & ACL_READ) != 0;
+// A link has no test like owner_is_mapped's, so it goes by the directory.
+bool may_be_unmapped(uint32_t owner, int directory) {
+  if (owner != overflow_id || owner == geteuid() || maps_every_id("/proc/self/uid_map")) return false;
+  Description probe;
+  return rights_of(directory).uid != overflow_id ||
+         !probe.open([&] { return openat(directory, ".", O_RDONLY | O_NOATIME | O_CLOEXEC); });
 }
 
-bool grants_no_more(int model, int file) {
-  const Rights wanted = rights_of(model), own = rights_of(file);
-  return owner_may_write(wanted, own, true) && rights_beyond(wanted, own) == 0;
+bool File::has_other_readers_than(const File& model) const {
+  return (rights_beyond(rights_of(model.checked_descriptor()), rights_of(checked_descriptor())) & ACL_READ) !=
+         0;
 }
 
-bool owner_may_read(int model, int file, int directory) {
-  const Rights wanted = rights_of(model), own = certain_rights_of(file);
-  if (own.uid == geteuid() || lets_owner_read(wanted, own, directory)) return true;
-  if (own.uid == no_id || has_note(wanted, owner_unmapped)) return true;
-  // With no lists a teammate can grant only the group, and a root that may not give files away grants nothing.
-  const bool has_its_group = wanted.gid == own.gid && (wanted.list.at(the_group) & ACL_READ) != 0;
-  const bool is_roots_side_file = wanted.uid == 0 && (wanted.mode & S_ISVTX) != 0;
-  return (has_its_group || is_roots_side_file) && read_list(file, {}) < 0 && errno == ENOTSUP;
+bool File::is_private_like(const File& model) const {
+  const Rights wanted = rights_of(model.checked_descriptor()), own = rights_of(checked_descriptor());
+  return rights_beyond(wanted, own) == 0 && !shuts_out(wanted, own.uid);
 }
 
-bool owner_has(Right right, int place, int link, int directory) {
-  return lets_owner_read(rights_of(place, right), rights_of(link), directory);
-}
-
-Owner judge_owner(int model, int file, int directory) {
-  const Rights wanted = certain_rights_of(model), own = rights_of(file);
-  if (own.uid == wanted.uid || own.uid == 0) return Owner::same;
-  if (owner_may_write(wanted, own, false)) return Owner::writer;
-  if (!owner_may_write(wanted, own, true)) return Owner::stranger;
-  const bool in_doubt = gives_group_to_outsiders(directory, wanted, own) && !is_known_member(wanted, own);
-  return in_doubt ? Owner::maybe_writer : Owner::writer;
-}
-
-void note_membership(int model, int directory) {
-  const Rights around = rights_of(directory), own{geteuid(), around.gid, 0, 0, {}};
-  const Rights wanted = certain_rights_of(model);
-  if (own.uid == 0 || own.uid == wanted.uid) return;
-  if ((around.mode & S_ISVTX) != 0 && is_our_group(own.gid) &&
-      gives_group_to_outsiders(directory, wanted, own))
-    set_note(model, note(member, own.uid, own.gid).c_str());
-  if (wanted.list.at(others) != read_write) return;
-  for (const auto& [gid, rights] : groups_of(wanted)) {
-    if (rights != read_write && gid != no_id && !is_our_group(gid))
-      set_note(model, note(nonmember, own.uid, gid).c_str());
-  }
-}
-
-void copy_membership_notes(int model, int file) {
-  std::vector<char> names(XATTR_LIST_MAX);
-  const ssize_t size = flistxattr(model, names.data(), names.size());
-  for (ssize_t at = 0; at < size; at += std::ssize(std::string_view(&names[at])) + 1) {
-    const auto is_a = [&](std::string_view kind) {
-      return std::string_view(&names[at]).starts_with(concat(note_prefix, kind));
-    };
-    if (is_a(member) || is_a(nonmember)) set_note(file, &names[at]);
-  }
+// If the model is this user's own, the kernel has answered already, by opening the file.
+bool File::is_open_to_users_of(const File& model, Access access) const {
+  const Rights theirs = rights_of(model.checked_descriptor()), own = rights_of(checked_descriptor());
+  uint16_t lacking = rights_beyond(own, theirs);
+  if (theirs.uid != 0 && theirs.uid != geteuid()) lacking |= ~assured(by_id(own), {}, {ACL_USER, theirs.uid});
+  return (lacking & (access == Access::read ? ACL_READ : read_write)) == 0;
 }
 
 }  // namespace wharf::platform

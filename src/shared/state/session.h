@@ -15,6 +15,7 @@ struct SessionHeader {
   uint32_t layout_version;
   uint32_t session;  // random; the high half of every incarnation. 0 until the state is built
   uint64_t database_id;
+  uint64_t log_suffix;  // see files/side_names.h
   uint64_t log_file_identity;
   uint64_t note_file_identity;          // 0 if there is none
   uint64_t salt;                        // seeds the checksums of this session's log records

@@ -126,7 +126,7 @@ void repeated_mark(Plan& plan) {
                  {.step = "close.before_turn"},
                  {.step = "close.before_turn"},
                  {.step = "close.withdrawn", .fault = Fault::wake},
-                 {.step = "open.holds_side_files", .fault = Fault::kill_all},
+                 {.step = "open.tries", .fault = Fault::kill_all},
                  {.step = "close.before_mark", .fault = Fault::kill, .delay_min = 4, .delay_max = 7},
                  {.step = "close.before_removal", .fault = Fault::cut_power, .delay_max = 12}};
 }
@@ -143,9 +143,8 @@ void closer_turned_away(Plan& plan) {
 void header_changes_mid_read(Plan& plan) {
   cast(plan, {1, 1, 120}, {{update, 1}, {reopen, 1}});
   plan.split_one_in = 1;
-  plan.script = {
-      {.step = "close.before_mark", .fault = Fault::fail_sync},
-      {.step = "open.holds_side_files", .fault = Fault::drop_cache, .delay_min = 10, .delay_max = 30}};
+  plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
+                 {.step = "open.tries", .fault = Fault::drop_cache, .delay_min = 2, .delay_max = 22}};
 }
 
 // A closer cannot drop its locks on the main file, and whoever next removes the side files sleeps half-way.
@@ -209,7 +208,7 @@ void two_lone_readers(Plan& plan) {
   cast(plan, {3, 12, 8}, {{update, 1}, {read, 4}, {reopen, 1}});
   plan.read_only_one_in = 2;
   plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
-                 {.step = "open.holds_side_files", .fault = Fault::fill_disk},
+                 {.step = "open.tries", .fault = Fault::fill_disk},
                  {.step = "open.alone"},
                  {.step = "open.first", .fault = Fault::stall_thread},
                  {.step = "open.alone", .fault = Fault::drop_cache}};

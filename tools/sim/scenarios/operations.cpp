@@ -43,7 +43,7 @@ void two_finish_upgrade(Plan& plan) {
   plan.script = {{.step = "upgrade.removes_log", .fault = Fault::kill},
                  {.step = "upgrade.finds_leftovers", .fault = Fault::pause},
                  {.step = "upgrade.removes_log", .fault = Fault::pause, .delay_min = 2, .delay_max = 4},
-                 {.step = "open.holds_side_files", .fault = Fault::cut_power}};
+                 {.step = "open.tries", .fault = Fault::cut_power}};
 }
 
 void abandoned_commit(Plan& plan) {

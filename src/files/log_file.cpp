@@ -1,0 +1,213 @@
+#include "files/log_file.h"
+
+#include "base/fail.h"
+#include "base/hooks.h"
+#include "files/file_match.h"
+#include "files/side_names.h"
+#include "log/bad_blocks.h"
+#include "log/record.h"
+#include "shared/deadline.h"
+
+namespace wharf {
+namespace {
+
+using platform::Access;
+using platform::File;
+using platform::LockKind;
+
+// A first opener locks the first byte exclusively while it judges a log, and whoever takes a log's name away the second.
+// Which of the later ones a holder shares says for which main file it is held.
+constexpr uint64_t judging_byte = 0, name_byte = 1, holding_bytes = uint64_t{1} << 60;
+// Each main file has a range of these, in which a member takes a byte at random.
+constexpr platform::ByteRange vouching_bytes{uint64_t{5} << 58, uint64_t{1} << 58};
+constexpr uint64_t vouching_bytes_per_main = uint64_t{1} << 24;
+
+// A remover that is running is done well within this, and the log then keeps its usual name.
+constexpr platform::Nanos remover_patience = 50 * platform::millisecond;
+constexpr platform::Nanos remover_nap = 500 * platform::microsecond;
+
+constexpr uint32_t names_searched_max = 10'000;  // for spent logs, past names that are free
+
+uint64_t holding_byte_for(const File& main) {
+  return 2 + main.status().identity.digest() % (holding_bytes - 3);
+}
+
+uint64_t first_vouching_byte_for(const File& main) {
+  const uint64_t ranges = vouching_bytes.size / vouching_bytes_per_main;
+  return vouching_bytes.offset + main.status().identity.digest() % ranges * vouching_bytes_per_main;
+}
+
+bool is_blank(const File& file) {
+  std::vector<char> bytes(std::min<uint64_t>(file.status().size, 64 << 10));
+  for (uint64_t offset = 0; const size_t size = read_what_was_stored(file, offset, bytes); offset += size) {
+    if (!all_zeros(std::span(bytes).first(size))) return false;
+  }
+  return true;
+}
+
+void empty_log(const File& log) {
+  if (const platform::FileStatus status = log.status(); status.links != 1 || status.size == 0) return;
+  reached("close.empties_side_file");
+  log.truncate(0);
+  log.sync();
+}
+
+// Those who still hold it for this main file are not attached, since the caller is the first opener. And nobody holds a
+// log that a remover has locked.
+void remove_if_spent(const File& found, const File& main, const FileHeader& header) {
+  if (!found.try_lock(judging_byte, 1, LockKind::exclusive)) return;
+  const auto is_ours_and_spent = [&] { return is_spent(found, header) && main.has_its_name(); };
+  for (const Deadline patience(remover_patience); !found.try_lock(name_byte, 1, LockKind::exclusive);) {
+    platform::sleep_for(patience.nap(remover_nap));
+    if (!patience.passed()) continue;
+    reached("open.passes_remover");
+    if (is_ours_and_spent()) empty_log(found);  // a later mark may no longer show that it is spent
+    return;
+  }
+  if (is_held_for_another_main(found, main) || !is_ours_and_spent()) return;
+  reached("open.removes_spent_log");
+  // The sync keeps a power cut from bringing back rows that have been erased.
+  if (remove_log(found) && found.status().size != 0) main.sync_directory(main.path());
+}
+
+bool has_trusted_owner(const File& log, const File& main) {
+  const uint32_t owner = log.status().owner;
+  return owner == 0 || owner == platform::own_user() || owner == main.status().owner;
+}
+
+}  // namespace
+
+File create_log(const File& main, const FileHeader& header, uint32_t& suffix) {
+  INVARIANT(!header.needs_log() && header.closed_is_durable);
+  // A session that died before it had recorded its log's name may have left one past the name in the mark.
+  for (suffix = 0;; ++suffix) {
+    const std::optional<File> found = File::open_found(log_path(main.path(), suffix), Access::write);
+    if (found) remove_if_spent(*found, main, header);
+    // The mark is about to name another, so this is done once.
+    if (found && suffix == header.in_use.log_suffix && found->has_its_name() &&
+        kind_of_log(*found, header) == LogKind::unsaved && try_lock_log(*found))
+      give_back_zeros(*found);
+    if (!found && suffix > std::min(header.in_use.log_suffix, names_searched_max)) break;
+  }
+  for (suffix = 0;; ++suffix) {
+    std::optional<File> log = File::create_like(log_path(main.path(), suffix), main);
+    if (log && try_hold_log(*log, main) && !is_held_for_another_main(*log, main) && log->has_its_name())
+      return std::move(*log);
+  }
+}
+
+File open_named_log(const File& main, const FileHeader& header, Access access) {
+  const platform::Path path = log_path(main.path(), header.in_use.log_suffix);
+  std::optional<File> log =
+      header.needs_log() ? File::open(path, access) : File::open_found(path, Access::read);
+  const bool is_forged = log && may_be_forged(*log, main, header.in_use.log_owner);
+  if (!log || (!header.needs_log() && (is_forged || kind_of_log(*log, header) != LogKind::spent)))
+    log = File::anonymous(path);
+  if (!header.needs_log()) return std::move(*log);
+  survey_own_log(header, main.path(), *log);  // which refuses any other file
+  if (is_forged) {
+    fail(Errc::read_only, path, "has commits that the main file needs, but it belongs to user ",
+         log->status().owner, ", who did not create the log and could have forged them; ", to_trust_a_log);
+  }
+  if (!log->is_flagged()) refuse_more_private_log(*log, main);  // see pass_rights_on
+  return std::move(*log);
+}
+
+// No change of its rights shuts out its owner, or anyone who has it open.
+bool may_go_on_with(const File& log, const File& main) {
+  return has_trusted_owner(log, main) && log.is_private_like(main);
+}
+
+void fail_no_place_for_rows(const File& log) {
+  fail(Errc::read_only, log.path(),
+       "is another user's, or is more open than the main file, so it is no place for ",
+       "new rows, and it could not be checkpointed; make room on the disk, or have root give it the main "
+       "file's owner and mode");
+}
+
+// In any other directory, whoever can put a log there can replace the main file too.
+bool may_be_forged(const File& log, const File& main, uint32_t recorded_owner) {
+  return log.status().owner != recorded_owner && !has_trusted_owner(log, main) &&
+         log.is_in_sticky_directory();
+}
+
+// The holder of a copy can rename the original's log beside it, and would get rows that were written after that user was
+// shut out. No tag tells a copy from its original, so the rights must.
+void refuse_more_private_log(const File& log, const File& main) {
+  if (log.is_open_to_users_of(main, Access::read) || log.is_flagged()) return;
+  const std::string_view from = main.path().name(), to = log.path().name();
+  fail(Errc::read_only, log.path(),
+       "is closed to some of the main file's readers, and may be the log of another ",
+       "copy; if it belongs here, give it that file's rights: chown --reference=", from, " ", to,
+       "; chmod --reference=", from, " ", to, " (for an access list: getfacl ", from,
+       " | setfacl --set-file=- ", to, ")");
+}
+
+// A log may have to be more private than its main file: the file system has no access lists, or a container cannot name
+// the owner. The log's flag records that, since the holder of a copy could write anything in the copy's mark.
+void pass_rights_on(const File& log, const File& main) {
+  log.copy_rights(main);
+  const bool is_incomplete = !log.is_open_to_users_of(main, Access::read);
+  if (is_incomplete != log.is_flagged()) log.set_flag(is_incomplete);
+}
+
+uint64_t identity_of_log(const File& log) {
+  return checksum(bytes_of(log.provenance().birthmark), log.status().identity.digest());
+}
+
+bool try_hold_log(const File& log, const File& main) {
+  if (!log.try_lock(holding_byte_for(main), 1, LockKind::shared)) return false;
+  reached("open.holds_log");
+  return log.has_its_name();
+}
+
+bool is_held_for_another_main(const File& log, const File& main) {
+  const uint64_t own = holding_byte_for(main);
+  return log.locked_by_another(judging_byte, own) || log.locked_by_another(own + 1, holding_bytes - own);
+}
+
+// If another program's lock is in the way, joiners must go by the log's rights.
+void vouch_for_log(const File& log, const File& main) {
+  log.try_lock(first_vouching_byte_for(main) + platform::random_u64() % vouching_bytes_per_main, 1,
+               LockKind::exclusive);
+}
+
+bool is_vouched_for(const File& log, const File& main) {
+  const auto lock = log.find_lock(first_vouching_byte_for(main), vouching_bytes_per_main, LockKind::shared);
+  return lock && lock->size == 1;
+}
+
+bool try_lock_log(const File& log) {
+  return log.try_lock(name_byte, holding_bytes - name_byte, LockKind::exclusive);
+}
+
+void unlock_log(const File& log) {
+  log.unlock(0, vouching_bytes.end());
+}
+
+// Without its log, a main file must itself say which positions have been used.
+bool is_spent(const File& log, const std::optional<FileHeader>& main) {
+  if (main && (main->needs_log() || !main->closed_is_durable)) return log.status().size == 0;
+  const LogKind kind = kind_of_log(log, main);
+  if (kind == LogKind::unmarked) return is_blank(log);
+  return kind == LogKind::spent && main && first_unused_position(*main, log) == main->closed.floor;
+}
+
+void give_back_zeros(const File& log) {
+  std::vector<char> bytes(64 << 10);
+  const auto discard = [&] {
+    for (uint64_t offset = 0; log.read(offset, bytes) == bytes.size(); offset += bytes.size()) {
+      if (all_zeros(bytes)) log.discard(offset, bytes.size());
+    }
+  };
+  if (!succeeds(discard)) reached("close.keeps_zeros");  // as on a file system with no holes
+}
+
+bool remove_log(const File& log) {
+  if (!log.has_its_name()) return false;
+  if (platform::remove_if_permitted(log.path())) return true;
+  empty_log(log);
+  return false;
+}
+
+}  // namespace wharf
