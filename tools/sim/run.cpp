@@ -145,10 +145,20 @@ class Director {
     if (main_file_is_whole_ && !injector.has_had_io_error()) check_one_file();
   }
 
+  // A log that was torn or rotted before it had a header might be any file of the user's, and so must stay.
+  bool is_nobodys_log(const StoredFile& file) const {
+    const std::string_view bytes(file.data(), file.size());
+    const char* const header = world_.files.find(database_path)->file.data();
+    const std::string_view id(header + offsetof(Identity, database_id), sizeof(uint64_t));
+    return file.name().find(log_ending) != std::string::npos &&
+           bytes.find_first_not_of('\0') != std::string::npos && bytes.find(id) == std::string::npos;
+  }
+
   void check_one_file() {
     world_.count("", "main_file_alone");
     for (const platform::Path& path : side_paths()) {
-      if (world_.files.find(path) != nullptr) world_.violate("the last close left ", path);
+      const Inode* const left = world_.files.find(path);
+      if (left != nullptr && !is_nobodys_log(left->file)) world_.violate("the last close left ", path);
     }
   }
 
