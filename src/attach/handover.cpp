@@ -120,7 +120,9 @@ void Handover::offer_memory() {
   memory().copy_rights(main_);
   show_address();
   become_member();
-  if (uses_socket_ && !door().make_socket(memory())) reached("door.has_no_name");
+  door_.reset();  // with what it had asked of an earlier session
+  if (uses_socket_ && (sometimes("door.is_late") || !door().make_socket(memory())))
+    reached("door.has_no_name");
 }
 
 bool Handover::try_accept(std::optional<File> memory, const IsVouchedFor& is_vouched_for) {

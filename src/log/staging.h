@@ -13,6 +13,13 @@ class Staging {
  public:
   Staging(const Region& region, Slot& slot);
 
+  Staging(const Staging&) = delete;
+  Staging& operator=(const Staging&) = delete;
+  ~Staging() { give_back_outgrown(); }
+
+  // Gives back the memory of the buffers that have had no record since `durable`, which is a durable position: those of
+  // free slots, and the large ones of the dead and of this handle.
+  static void give_back_idle(const Region& region, LogPosition durable);
   static bool is_large(const Region& region, const Slot& slot);
 
   // Where a record of `bytes` can go, or nullopt until blocking() is durable. If the buffer is too small, it
@@ -24,7 +31,7 @@ class Staging {
 
   // Keeps the bytes from being reused until `end` is durable.
   void keep(StagedAt at, uint32_t bytes, LogPosition end);
-  void forget_last() noexcept { pending_.pop_back(); }  // for a record that was not ordered after all
+  void forget_last() noexcept;  // for a record that was not ordered after all
 
  private:
   struct Pending {
@@ -35,6 +42,8 @@ class Staging {
 
   void inherit(uint64_t word);  // of Slot::staging
   bool trade_with_free_slot(uint32_t bytes);
+  void give_back_outgrown() noexcept;
+  void hold_buffer();
   void grow(uint32_t bytes);
 
   const Region& region_;
@@ -42,6 +51,7 @@ class Staging {
   uint64_t begin_ = 0;
   uint64_t end_ = 0;
   std::deque<Pending> pending_;
+  std::vector<Pending> outgrown_;  // whole buffers
 };
 
 }  // namespace wharf

@@ -2,6 +2,8 @@
 //
 //   passes on the main file's rights              or a user who was shut out could go on reading the log
 //   mends the door                                attach/handover.h
+//   gives back idle staging buffers               or each large commit would keep its memory
+//   puts a large index in huge pages              shared/region.cpp
 //   keeps the times of a file in use fresh        or a cleaner of old files would delete it
 //   flushes a commit that nobody is flushing      or a dead process's would take effect at any later time
 //   notes how far the log has got                 or a log that had lost its last commits would pass for whole
@@ -49,6 +51,7 @@ class Tender {
   platform::Nanos next_round_ = platform::now() + period_;
   LogPosition head_seen_{};
   LogPosition durable_seen_{};
+  LogPosition idle_below_{};
   bool owes_sync_ = false;
   LogCopy log_copy_{files_};
   Worker worker_{[this] { return step(); }};

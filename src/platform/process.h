@@ -41,7 +41,7 @@ std::optional<Nanos> cpu_quota() noexcept;
 
 // Hints.
 void prefer_huge_pages(void* memory, size_t size);
-void prepare_for_stores(void* page);  // takes the fault now, and changes no byte
+void make_huge_page(void* page, size_t size);  // now, and for every process that shares it. No byte changes
 
 // Sleeps while `word` holds `expected`, for at most `timeout`. It may return early for no reason.
 // A wake reaches only waiters whose `channels` share a bit with its own. It returns how many it woke.

@@ -73,9 +73,11 @@ void prefer_huge_pages(void* memory, size_t size) {
   madvise(memory, size, MADV_HUGEPAGE);
 }
 
-void prepare_for_stores(void* page) {
-  constexpr int populate_write = 23;  // which older headers lack
+// The kernel leaves alone a range that has no page yet.
+void make_huge_page(void* page, size_t size) {
+  constexpr int populate_write = 23, collapse = 25;  // which older headers lack
   madvise(page, 1, populate_write);
+  madvise(page, size, collapse);
 }
 
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {

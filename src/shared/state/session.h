@@ -49,6 +49,8 @@ struct alignas(128) Slot {
   Atomic<uint32_t> lifeline_namespace;
 
   Atomic<uint64_t> staging;  // this slot's staging buffer, which outlives owners: offset | log2(size)
+  // The end of the last record in that buffer, or one of the values in log/staging.cpp.
+  Atomic<LogPosition> staged_to;
 
   Counter retained_bytes_max;  // its owner's limit on old versions, or 0 if it has none of its own
 
@@ -66,7 +68,8 @@ struct alignas(128) HandleState {
   Atomic<uint32_t> incarnations;
   Atomic<uint32_t> slot_count;  // slots ever used
   Atomic<uint32_t> next_slot_to_probe;
-  Atomic<uint64_t> staging_bytes;  // handed out so far; never taken back
+  Atomic<uint64_t> staging_bytes;  // of addresses handed out so far; never taken back
+  Atomic<uint64_t> huge_pages;     // raised before each is made, so a death leaves one in small pages
 };
 
 // shared/page_alarms.h. Watchers set them and committers clear them. A death leaves one that rings for nobody.

@@ -4,7 +4,7 @@
 
 #include "base/extent.h"
 #include "log/record.h"
-#include "shared/layout.h"
+#include "shared/region.h"
 
 namespace wharf::sim {
 namespace {
@@ -59,6 +59,21 @@ bool is_truncating(const StoredFile& shared_file, int process) {
     return static_cast<int>(peek(slot.process_id)) == process &&
            Extent::unpack(peek(slot.pages)).end() == UINT32_MAX;
   });
+}
+
+bool has_unflushed_record(const StoredFile& shared_file, uint64_t offset, uint64_t size) {
+  const SharedState& state = state_of(shared_file);
+  const auto head = load<Pair<LogPosition>>(reinterpret_cast<const char*>(&state.log.head));
+  auto staged = static_cast<StagedAt>(head.value);
+  for (LogPosition end = head.key; end > peek_position(state.flush.durable);) {
+    const uint64_t at = Region::fixed_bytes(state.header) + uint64_t{staged} * 8;
+    const auto record = load<RecordHeader>(shared_file.data() + at);
+    if (at < offset + size && offset < at + record.bytes) return true;
+    const bool opens = record.kind == RecordKind::opening;
+    end = opens ? load<Opening>(shared_file.data() + at + sizeof record).previous_end : record.position;
+    staged = record.previous_staged;
+  }
+  return false;
 }
 
 }  // namespace wharf::sim

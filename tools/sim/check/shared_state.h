@@ -15,5 +15,7 @@ uint64_t backlog_bytes(const StoredFile& shared_file);
 std::optional<int> exclusive_holder(const StoredFile& shared_file);
 // Whether that process has announced a truncate, for which checkpoints wait.
 bool is_truncating(const StoredFile& shared_file, int process);
+// Whether a record that is ordered, and not yet durable, is staged in those bytes.
+bool has_unflushed_record(const StoredFile& shared_file, uint64_t offset, uint64_t size);
 
 }  // namespace wharf::sim

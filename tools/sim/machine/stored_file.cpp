@@ -98,6 +98,7 @@ void StoredFile::allocate(uint64_t offset, uint64_t size) {
 void StoredFile::discard(uint64_t offset, uint64_t size) {
   const uint64_t end = std::min(size_, offset + size);
   if (offset >= end) return;
+  if (in_memory_) return void(std::memset(data_ + offset, 0, end - offset));
   for (const auto& range : allocated_& Ranges::interval_type::right_open(offset, end)) {
     before_change(range.lower(), range.upper() - range.lower());
     std::memset(data_ + range.lower(), 0, range.upper() - range.lower());

@@ -10,6 +10,7 @@ namespace wharf::sim {
 using Scenarios = std::map<std::string, void (*)(Plan&)>;
 
 Scenarios opening_scenarios();
+Scenarios handover_scenarios();
 Scenarios log_scenarios();
 Scenarios zeroing_scenarios();
 Scenarios checkpoints_scenarios();

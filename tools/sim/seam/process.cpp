@@ -149,7 +149,7 @@ std::optional<Nanos> cpu_quota() noexcept {
                                                                    : std::nullopt;
 }
 
-void prepare_for_stores(void* /*page*/) {}
+void make_huge_page(void* /*page*/, size_t /*size*/) {}
 
 bool bind_to_core(int /*core*/) noexcept {
   return !World::current().random.one_in(20);

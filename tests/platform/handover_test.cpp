@@ -1,0 +1,298 @@
+// How the shared memory reaches a newcomer, and who does not get it.
+#include "attach/handover.h"
+
+#include <sys/mount.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <ucontext.h>
+
+#include "files/side_names.h"
+#include "operations/fixture.h"
+#include "platform/call_filter.h"
+#include "platform/linux/at.h"
+#include "platform/linux/doorman.h"
+#include "shared/region.h"
+
+namespace wharf::test {
+namespace {
+
+using platform::Access;
+using platform::Door;
+using platform::File;
+
+constexpr uint32_t close_range_call = 436;
+
+class Handing : public testing::Test {
+ protected:
+  static constexpr int alice = 4001, bob = 4002;
+
+  void SetUp() override {
+    put_rows(open(), "t", {{"key", "first"}});
+    ASSERT_EQ(chmod(dir_.path().c_str(), 0777) + chmod(path_.c_str(), 0666), 0);
+  }
+
+  Database open() const { return Database::open(path_, {.timeout = patience}); }
+  void open_briefly() const { Database::open(path_, {.timeout = std::chrono::milliseconds(50)}); }
+  static std::string value_in(Database database) { return contents_of(database.snapshot())["t"]["key"]; }
+  static void as(int user, const std::function<void()>& body) {
+    EXPECT_TRUE(Child([&] { become_user(user), body(); }).succeeds());
+  }
+  // Its commit is in no checkpoint. `then` runs once it has the database open.
+  std::unique_ptr<Child> member(
+      const std::function<void()>& first, const std::function<void()>& then = [] {}) const {
+    return idle_child([&](const auto& idle) {
+      first();
+      const Database database = open();
+      put_rows(database, "t", {{"key", "member's"}});
+      then();
+      idle();
+    });
+  }
+  std::unique_ptr<Child> member(int user) const {
+    return member([user] { become_user(user); });
+  }
+  void expect_to_join() const { EXPECT_EQ(value_in(open()), "member's"); }
+  static void stop(Child& child) {
+    child.signal(SIGSTOP);
+    ASSERT_TRUE(child.stops());
+  }
+  std::string door() const { return door_path(path_); }
+
+  TempDir dir_;
+  std::string path_ = dir_.file("db");
+};
+
+// Between users, only the door leads to the memory.
+class HandingBetweenUsers : public Handing {
+ protected:
+  void SetUp() override {
+    if (!may_change_user()) GTEST_SKIP() << "this process cannot become another user";
+    Handing::SetUp();
+  }
+};
+
+TEST_F(Handing, NoFileBesideTheDatabaseHasANameThatOtherProgramsDeleteOrIsASocketThatAGlobMatches) {
+  Database database = open();
+  put_rows(database, "t", {{"key", "second"}});
+  std::vector<std::string> names;
+  for (const auto& entry : fs::directory_iterator(dir_.path())) names.push_back(entry.path().filename());
+  EXPECT_THAT(names, testing::UnorderedElementsAre("db", "db-commits", "db-note", ".db-door"));
+  EXPECT_TRUE(fs::is_socket(door()));
+  database.close();
+  EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 1);
+}
+
+TEST_F(Handing, APausedMemberHoldsUpNoNewcomerOfItsOwnUser) {
+  const auto paused = member([] {});
+  stop(*paused);
+  expect_to_join();
+}
+
+TEST_F(HandingBetweenUsers, APausedMemberIsNamedToAnotherUserWhoGetsInOnceItRuns) {
+  const auto alices = member(alice);
+  stop(*alices);
+  as(bob, [&] {
+    EXPECT_THAT([&] { open_briefly(); },
+                FailsWith(Errc::busy, concat("process ", alices->id(), " to hand over")));
+  });
+  alices->signal(SIGCONT);
+  as(bob, [&] { expect_to_join(); });
+}
+
+TEST_F(HandingBetweenUsers, OneMemberThatRunsIsEnoughEvenIfItCameWhileAllWerePaused) {
+  const auto first = member([] { become_user(alice), prctl(PR_SET_DUMPABLE, 1); });  // as after an exec
+  stop(*first);
+  const auto second = member(alice);
+  as(bob, [&] { expect_to_join(); });
+}
+
+TEST_F(HandingBetweenUsers, TheDoorOutlivesItsMaker) {
+  const auto first = member(alice), second = member(bob);
+  first->kill();
+  as(alice, [&] { EXPECT_EQ(open().attachments().size(), 2U); });
+}
+
+TEST_F(HandingBetweenUsers, ADoorThatWasDeletedComesBack) {
+  const auto alices = member(alice);
+  ASSERT_TRUE(fs::remove(door()));
+  as(bob, [&] { expect_to_join(); });
+}
+
+TEST_F(HandingBetweenUsers, ALongPathAndALongNameAreNoObstacle) {
+  const fs::path deep = dir_.file(std::string(200, 'd'));
+  fs::create_directory(deep);
+  fs::permissions(deep, fs::perms::all);
+  const std::string short_path = std::exchange(path_, deep / std::string(240, 'n'));
+  fs::rename(short_path, path_);
+  const auto alices = member(alice);
+  as(bob, [&] { expect_to_join(); });
+}
+
+TEST_F(HandingBetweenUsers, AKernelThatGivesNoThreadItsOwnDescriptorsIsNoObstacle) {
+  const auto alices = member([] {
+    become_user(alice);
+    ASSERT_TRUE(filter_calls({close_range_call}, SECCOMP_RET_ERRNO | ENOSYS));
+  });
+  as(bob, [&] { expect_to_join(); });
+  alices->resume();
+  EXPECT_TRUE(alices->succeeds());
+}
+
+TEST_F(HandingBetweenUsers, TheDoorAndTheMemoryFollowTheRightsOfTheMainFile) {
+  ASSERT_EQ(chown(path_.c_str(), alice, alice) + chmod(path_.c_str(), 0644), 0);
+  const auto alices = member(alice);
+  const auto have = [&](int door_mode, int memory_mode) {
+    return fs::status(door()).permissions() == static_cast<fs::perms>(door_mode) &&
+           fs::status(memory_path(path_)).permissions() == static_cast<fs::perms>(memory_mode);
+  };
+  EXPECT_TRUE(have(0200, 0644));
+  ASSERT_EQ(chmod(path_.c_str(), 0666), 0);
+  EXPECT_TRUE(eventually([&] { return have(0222, 0666); }));
+  ASSERT_EQ(chmod(path_.c_str(), 0600), 0);
+  EXPECT_TRUE(eventually([&] { return have(0200, 0600); }));
+}
+
+// Requests are answered in order, so the one that is answered shows that those before it were turned down.
+TEST_F(Handing, OnlyACallerWhoseLockShowsWriteAccessGetsTheMemory) {
+  const Database database = open();
+  platform::Description node;
+  ASSERT_TRUE(node.open([&] { return ::open(door().c_str(), O_PATH); }));
+  const platform::Socket out = platform::connect_to(node, door());
+  const File main = File::open(path_, Access::write).value();
+  const auto knock = [&](std::optional<platform::LockKind> kind) {
+    std::array<platform::Socket, 2> ends = platform::socket_pair(SOCK_SEQPACKET);
+    EXPECT_TRUE(!kind || main.try_lock(platform::proof_byte(ends[1]->descriptor()).value(), 1, *kind));
+    EXPECT_TRUE(platform::send_message(out->descriptor(), 0, {ends[1]->descriptor()}));
+    return ends;
+  };
+  const auto strangers = knock(std::nullopt), readers = knock(platform::LockKind::shared);
+  EXPECT_EQ(send(out->descriptor(), "", 0, 0), 0);
+  const auto writers = knock(platform::LockKind::exclusive);
+  ASSERT_TRUE(eventually([&] { return platform::receive_message(writers[0]->descriptor()).has_value(); }));
+  EXPECT_FALSE(platform::receive_message(strangers[0]->descriptor()));
+  EXPECT_FALSE(platform::receive_message(readers[0]->descriptor()));
+}
+
+// It has a true copy of a session's memory, a door that answers, and every lock that a reader can take.
+TEST_F(Handing, ASessionThatAReaderFeignsIsNotJoined) {
+  const File memory = Door::make_memory(path_);
+  {
+    const Database database = open();
+    memory.write(0, read_file(memory_path(path_)));
+  }
+  const File main = File::open(platform::resolve_path(path_), Access::read).value();
+  const uint64_t first_byte =
+      Region::lock_byte(Incarnation{read_session_header(memory).value().session} << 32);
+  for (const platform::ByteRange bytes :
+       {platform::ByteRange{uint64_t{1} << 61, 1}, {first_byte + 1, 1}, {Door::proof_bytes.end(), 0}})
+    ASSERT_TRUE(main.try_lock(bytes.offset, bytes.size, platform::LockKind::shared));
+  Door feigned(main, door_path(main.path()));
+  ASSERT_TRUE(feigned.make_socket(memory));
+  feigned.answer(memory);
+  EXPECT_THAT([&] { open_briefly(); }, FailsWith(Errc::busy));
+}
+
+// Each newcomer stops a little further on, with the memory of a session whose only member is then killed.
+TEST_F(Handing, ANewcomerThatSleepsThroughLaterSessionsHoldsUpNobodyAndSeesTheirCommits) {
+  for (const std::string step : {"open.accepts_memory", "open.joining", "open.vouched", "open.present"}) {
+    SCOPED_TRACE(step);
+    const auto first = member([] {});
+    const auto sleeper = stop_child_at(step, [&] {
+      const Database database = open();
+      EXPECT_EQ(value_in(database), step);
+      put_rows(database, "t", {{"key", "sleeper's"}});
+    });
+    first->kill();
+    put_rows(open(), "t", {{"key", step}});
+    sleeper->resume();
+    EXPECT_TRUE(sleeper->succeeds());
+    EXPECT_EQ(value_in(open()), "sleeper's");
+  }
+}
+
+TEST_F(Handing, AFileOfTheUsersUnderTheDoorsNameIsLeftAlone) {
+  write_file(door(), "the user's");
+  {
+    const auto first = member([] {});
+    expect_to_join();
+  }
+  open().close();
+  EXPECT_EQ(read_file(door()), "the user's");
+}
+
+TEST_F(Handing, WithoutTheSocketASandboxMayKillForEverySocketCall) {
+  const auto first = member([] {});
+  const auto work = [&] {
+    ASSERT_TRUE(filter_calls({SYS_socket, SYS_socketpair, SYS_bind, SYS_connect, SYS_sendmsg, SYS_recvmsg,
+                              SYS_getsockopt, close_range_call},
+                             SECCOMP_RET_KILL_PROCESS));
+    Database database = Database::open(path_, {.use_socket = false});
+    EXPECT_EQ(value_in(database), "member's");
+    put_rows(Database::open(path_, {.use_socket = false}), "u", {});
+    database.close();
+  };
+  EXPECT_TRUE(Child(work).succeeds());
+  first->kill();
+  EXPECT_TRUE(Child(work).succeeds());
+  EXPECT_FALSE(fs::exists(door()));
+}
+
+TEST_F(Handing, ASandboxThatOnlyRefusesSocketsNeedsNoOption) {
+  const auto forbid = [] { ASSERT_TRUE(filter_calls({SYS_socket}, SECCOMP_RET_ERRNO | EAFNOSUPPORT)); };
+  const auto first = member(forbid);
+  EXPECT_TRUE(Child([&] { forbid(), expect_to_join(); }).succeeds());
+}
+
+TEST_F(Handing, ASandboxThatForbidsSharedMemoryIsNamed) {
+  EXPECT_TRUE(Child([&] {
+                ASSERT_TRUE(filter_calls({SYS_memfd_create}, SECCOMP_RET_ERRNO | EPERM));
+                EXPECT_THAT([&] { open(); }, FailsWith(Errc::incompatible, "memfd_create"));
+              }).succeeds());
+  EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 1);
+}
+
+// The sanitizers need /proc, have threads of their own, or take a main thread that ends for a fault.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+TEST_F(HandingBetweenUsers, ContainersNeedShareNothingButTheDirectory) {
+  if (!may_mount()) GTEST_SKIP() << "this process cannot have namespaces";
+  const auto contain = [](int user) {
+    enter_private_mounts();
+    ASSERT_EQ(unshare(CLONE_NEWNET | CLONE_NEWIPC) + mount("none", "/proc", "tmpfs", 0, nullptr), 0);
+    umask(0);
+    become_user(user);
+  };
+  const auto alices = member([&] { contain(alice); });
+  EXPECT_TRUE(Child([&] { contain(bob), expect_to_join(); }).succeeds());
+}
+
+TEST_F(HandingBetweenUsers, AProgramWhoseMainThreadHasEndedAnswersAndThenExitsWithItsOwnDescriptors) {
+  struct Board {
+    std::atomic<int> rounds;
+    std::atomic<bool> may_end;
+  };
+  const Shared<Board> shared;
+  Board* const board = &*shared;
+  Child program([&] {
+    become_user(alice);
+    instrumented::on_step([board](std::string_view step) { board->rounds += step == "tend.round" ? 1 : 0; });
+    on_exit([](int /*status*/, void* /*database*/) { _exit(fcntl(STDERR_FILENO, F_GETFD) >= 0 ? 0 : 1); },
+            new Database(open()));
+    std::thread([board] { std::ignore = eventually([&] { return board->may_end.load(); }); }).detach();
+    std::vector<char> stack(1 << 20);  // so that it unwinds none of the test's
+    ucontext_t context{};
+    getcontext(&context);
+    context.uc_stack = {.ss_sp = stack.data(), .ss_flags = 0, .ss_size = stack.size()};
+    makecontext(
+        &context, [] { pthread_exit(nullptr); }, 0);
+    setcontext(&context);
+  });
+  ASSERT_TRUE(eventually([&] { return board->rounds >= 2; }));
+  as(bob, [&] { EXPECT_EQ(open().attachments().size(), 2U); });
+  board->may_end = true;
+  EXPECT_TRUE(program.succeeds());
+}
+#endif
+
+}  // namespace
+}  // namespace wharf::test

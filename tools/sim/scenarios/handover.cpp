@@ -1,0 +1,65 @@
+// Handing the shared memory to newcomers, and giving parts of it back.
+#include "scenarios/cast.h"
+
+namespace wharf::sim {
+namespace {
+
+using enum Action;
+
+// A newcomer sleeps with a session's memory in its hands, at any step of joining, while sessions come and go.
+void sleeping_newcomer(Plan& plan) {
+  cast(plan, {2, 1, 60}, {{update, 3}, {read, 1}, {reopen, 3}});
+  plan.script = {{.step = "open.accepts_memory", .fault = Fault::pause, .delay_max = 16},
+                 {.step = "close.withdrawn"},
+                 {.step = "flush.before_publish"},
+                 {.step = "commit.after_order"},
+                 {.step = "close.withdrawn", .fault = Fault::wake}};
+}
+
+// The same, and those who come next cannot reach its memory.
+void sleeping_stranger(Plan& plan) {
+  sleeping_newcomer(plan);
+  plan.containers = 1000;
+}
+
+// Each process is in a container of its own, so only the door leads to the memory. Its maker soon leaves.
+void separate_containers(Plan& plan) {
+  cast(plan, {4, 1, 80}, {{update, 3}, {reopen, 2}});
+  plan.containers = 1000;
+  plan.script = {{.step = "open.parked", .fault = Fault::pause, .one_in = 4},
+                 {.step = "open.knocks", .fault = Fault::kill_another, .one_in = 3, .delay_max = 8},
+                 {.step = "open.parked", .fault = Fault::wake, .one_in = 4}};
+}
+
+// The door cannot be made at first, as on a disk that is full for a moment.
+void late_door(Plan& plan) {
+  cast(plan, {2, 1, 400}, {{update, 1}});
+  plan.containers = 1000;
+  plan.sync_time = 20 * millisecond;
+  plan.unusual_one_in = 1;
+  plan.choices = {"door.is_late"};
+}
+
+// Buffers are given back beside deferred commits, and beside those that the dead have left.
+void idle_buffers(Plan& plan) {
+  cast(plan, {3, 1, 120}, {{update, 1}, {update_deferred, 4}, {read, 2}, {reopen, 1}});
+  plan.value_bytes_max = 600;
+  plan.operations_max = 4;
+  plan.sync_time = 3 * millisecond;
+  plan.unusual_one_in = 1;
+  plan.choices = {"tend.often"};
+  plan.script = {{.step = "commit.after_order", .fault = Fault::kill, .one_in = 10},
+                 {.step = "staging.gives_back", .fault = Fault::stall_thread}};
+}
+
+}  // namespace
+
+Scenarios handover_scenarios() {
+  return {{"sleeping-newcomer", sleeping_newcomer},
+          {"sleeping-stranger", sleeping_stranger},
+          {"separate-containers", separate_containers},
+          {"late-door", late_door},
+          {"idle-buffers", idle_buffers}};
+}
+
+}  // namespace wharf::sim
