@@ -9,6 +9,7 @@
 #include <string>
 #include <type_traits>
 
+#include "lmdb/at_exit.h"
 #include "platform/linux/uncancellable.h"
 
 namespace wharf::lmdb {
@@ -27,6 +28,7 @@ int code_of_current_exception() noexcept;
 template <class Call>
 int guarded(const Call& call) noexcept {
   const platform::Uncancellable uncancellable;
+  const InCall in_call;
   try {
     if constexpr (std::is_void_v<std::invoke_result_t<Call>>) {
       call();

@@ -1,0 +1,20 @@
+// Closes the environments that a program leaves open when it exits, as LMDB allows. Otherwise their rows would stay in
+// logs, which the program's users do not know to copy or delete along with the data file.
+//
+// This comes after the program's exit handlers and destructors, which may still use an environment. Its other threads
+// may too, so each is stopped for good at its next call. If one does not leave its call within a second, or exit() was
+// called from inside one, as by a signal handler, the files stay as after a kill.
+#pragma once
+
+namespace wharf::lmdb {
+
+// Marks the calling thread as inside a call of the program's. They nest.
+class InCall {
+ public:
+  InCall() noexcept;
+  InCall(const InCall&) = delete;
+  InCall& operator=(const InCall&) = delete;
+  ~InCall();
+};
+
+}  // namespace wharf::lmdb

@@ -1,0 +1,89 @@
+// A program that exits with its environment open.
+#include <filesystem>
+
+#include "lmdb_fixture.h"
+#include "platform/calls.h"
+#include "support/child.h"
+
+namespace wharf::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class DropInExit : public DropIn {
+ protected:
+  void SetUp() override {}
+
+  void run_program(const std::function<void()>& body) {
+    Child program([&] {
+      ASSERT_EQ(open(folder.path()), 0);
+      store("key", "value");
+      body();
+      std::exit(HasFailure() ? 1 : 0);
+    });
+    EXPECT_TRUE(program.succeeds()) << program.ending();
+  }
+  bool has_log() const { return fs::exists(folder.file("data.mdb-commits")); }
+  std::string stored(std::string_view key) {
+    EXPECT_EQ(open(folder.path()), 0);
+    return look_up(key);
+  }
+};
+
+TEST_F(DropInExit, LeavesEveryRowInTheDataFile) {
+  run_program([&] {
+    static MDB_txn* const reader = begin(MDB_RDONLY);
+    EXPECT_EQ(get(reader, "key"), "value");
+    put(begin(), "key", "never committed");
+  });
+  std::vector<std::string> names;
+  for (const auto& entry : fs::directory_iterator(folder.path())) names.push_back(entry.path().filename());
+  EXPECT_THAT(names, testing::UnorderedElementsAre("data.mdb", "lock.mdb"));
+  EXPECT_EQ(stored("key"), "value");
+}
+
+TEST_F(DropInExit, ComesAfterAHandlerThatWasRegisteredBeforeTheOpen) {
+  EXPECT_TRUE(Child([&] {
+                on_exit([](int /*status*/, void* test) { static_cast<DropIn*>(test)->store("late", "row"); },
+                        static_cast<DropIn*>(this));
+                run_program([] {});
+              }).succeeds());
+  EXPECT_FALSE(has_log());
+  EXPECT_EQ(stored("late"), "row");
+}
+
+TEST_F(DropInExit, GivesAnotherThreadNoErrorAndLosesNoneOfItsCommits) {
+  const Shared<std::atomic<int>> committed;
+  run_program([&] {
+    std::thread([&] {
+      for (; !HasFailure(); ++*committed) store("count", std::to_string(*committed + 1));
+      _exit(1);
+    }).detach();
+    ASSERT_TRUE(eventually([&] { return *committed > 20; }));
+  });
+  EXPECT_GE(std::stoi(stored("count")), *committed);
+}
+
+TEST_F(DropInExit, FromInsideACallLeavesTheLogToTheNextOpener) {
+  run_program([&] {
+    calls.on_sync = [own = std::this_thread::get_id()](int /*descriptor*/) {
+      if (std::this_thread::get_id() == own) std::exit(0);
+    };
+    store("other", "row");
+  });
+  EXPECT_TRUE(has_log());
+  EXPECT_EQ(stored("key"), "value");
+}
+
+TEST_F(DropInExit, OfAForkedChildLeavesItsParentsEnvironmentOpen) {
+  ASSERT_EQ(open(folder.path()), 0);
+  store("key", "before");
+  EXPECT_TRUE(Child([] { std::exit(0); }).succeeds());
+  EXPECT_TRUE(Child([&] { store("child's", "row"), std::exit(0); }).succeeds());
+  EXPECT_TRUE(has_log());
+  store("key", "after");
+  EXPECT_EQ(look_up("child's"), "row");
+}
+
+}  // namespace
+}  // namespace wharf::test
