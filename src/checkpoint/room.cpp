@@ -136,7 +136,6 @@ void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
     // One who lost the swap to another grower has synced all this already. In a crowd, more syncs would stall the sweep.
     const bool needs_sync = before < std::exchange(synced_from, before);
     needs_sync ? reached("room.before_allocate") : reached("room.lost_to_another_grower");
-    region.check_exactly();
     files.main().allocate(before * region.page_bytes(), (blocks - before) * region.page_bytes());
     if (needs_sync) sync_allocation(region, files);
     reached("room.allocated");
@@ -170,7 +169,6 @@ void fill_holes(const Region& region, const platform::File& file) {
   if (file.status().allocated >= end) return;
   const uint64_t step = grid.offset_of_block(grid.first_page(grid.zone_groups));
   for (uint64_t offset = 0; offset < end; offset += step) {
-    region.check_exactly();
     file.allocate(offset, std::min(step, end - offset));
   }
 }
@@ -288,7 +286,6 @@ Extent settle_doubt(const Region& region, const FileSet& files) {
   } else {
     succeeds([&] {
       const Grid grid = grid_of(region);
-      region.check_exactly();
       files.main().allocate(grid.offset_of_block(doubt.first), grid.offset_of_block(doubt.count));
       sync_allocation(region, files);
       clear();

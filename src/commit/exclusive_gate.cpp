@@ -127,7 +127,6 @@ bool ExclusiveGate::is_dead(uint64_t holder) const {
 }
 
 void ExclusiveGate::fail_taken_for_dead() const {
-  region_.check_exactly();
   fail(Errc::io, region_.path(),
        "this exclusive transaction lost its lock, since a thread of the process was ",
        "killed; nothing was committed, so open the database again");

@@ -134,7 +134,7 @@ CheckReport check_database(Database& database, const Pace& pace) {
   });
   Meter meter(pager.path(), pace, pager.options().interrupted);
   meter.begin("checking", pages_expected * report.page_bytes);
-  LivePages live(*lane, region);
+  LivePages live(*lane);
   MeteredPages pages(live, meter);
   tree::CheckReport found = tree::check(pages);
   meter.report();

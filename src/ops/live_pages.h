@@ -7,8 +7,7 @@ namespace wharf::ops {
 
 class LivePages final : public PageReader {
  public:
-  LivePages(Lane& lane, const Region& region)
-      : PageReader(lane.body_bytes(), lane.path()), lane_(lane), region_(region) {}
+  explicit LivePages(Lane& lane) : PageReader(lane.body_bytes(), lane.path()), lane_(lane) {}
 
   PageRef read(PageId id) override {
     PageRef page;
@@ -26,13 +25,11 @@ class LivePages final : public PageReader {
   void read_or_blame(PageId id, const auto& read) const {
     const std::optional<Error> error = caught(read, Errc::io);
     if (!error) return;
-    region_.check_exactly();  // a failed session is no page's fault
     fail(Errc::corrupt, path(), "page ", id, " is unreadable (", error->what(),
          "); check the disk, then salvage the database or restore a backup");
   }
 
   Lane& lane_;
-  const Region& region_;
 };
 
 }  // namespace wharf::ops

@@ -428,7 +428,7 @@ SalvageReport salvage_in_use(const File& source, const platform::Path& target,
   if (!pager) return salvage_files(source, true, target, on_progress);
   const Pager::LanePtr lane = pager->lane();
   lane->pin(Start::durable);
-  LivePages pages(*lane, pager->log().region());
+  LivePages pages(*lane);
   PageId page_limit = source.status().size / lane->page_bytes();
   undamaged([&] { page_limit = tree::page_count(pages); });
   return copy_out({pages, page_limit, 0, {}}, std::array{&source}, target, on_progress);

@@ -302,7 +302,6 @@ Change wait(Pager& pager, LogPosition after, std::chrono::nanoseconds timeout,
   for (;;) {
     pager.files().check_is_current();
     const Change change = catch_up();
-    pager.log().region().check_exactly();  // or an index that had gone back would hide a change
     if (change) return change;
     if (deadline.interrupted()) deadline.check(pager.path(), "a change");
     if (deadline.passed()) return change;

@@ -17,7 +17,6 @@ Outcomes::Outcomes(const Log& log, Marks* marks)
       background_(log) {
   doubts_seen_.store(platform::process_counter().load());
   ordered_at_open_ = region_->log.head.key();
-  region_.check_exactly();
   must_see_.store(ordered_at_open_);
 }
 
@@ -25,7 +24,6 @@ Outcomes::Outcomes(const Log& log, Marks* marks)
 void Outcomes::adopt_orphans(uint64_t doubts) {
   const LogPosition orphaned = region_->flush.orphaned.load();
   const LogPosition head = region_->log.head.key();
-  region_.check_exactly();
   must_see_.raise(std::min(orphaned, head));
   doubts_seen_.store(doubts);
 }

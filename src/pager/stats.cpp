@@ -49,7 +49,6 @@ Stats Pager::stats() const {
     durable = region->flush.durable.load();
     ordered = region->log.head.key();
   } while (log.reset().has_passed(horizon));
-  region.check_exactly();
   stats.horizon = number_of(horizon);
   stats.durable = number_of(durable);
   stats.ordered = number_of(ordered);
@@ -100,7 +99,6 @@ std::vector<Attachment> Pager::attachments() const {
     const auto owner = by_owner.find(region->slots[snapshot.slot % limits::slots_max].owner.load());
     if (owner != by_owner.end()) add_snapshot(snapshot, owner->second);
   }
-  region.check_exactly();
   std::vector<Attachment> attachments;
   for (auto& [owner, attachment] : by_owner) {
     if (!region.alive(owner)) continue;

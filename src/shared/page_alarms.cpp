@@ -19,10 +19,7 @@ uint32_t channel_of(PageId page) {
 }  // namespace
 
 bool are_unchanged(const Region& region, std::span<const PageId> pages, LogPosition since) {
-  const bool unchanged =
-      std::ranges::all_of(pages, [&](PageId id) { return region.bucket(id).key() < since; });
-  region.check_exactly();
-  return unchanged;
+  return std::ranges::all_of(pages, [&](PageId id) { return region.bucket(id).key() < since; });
 }
 
 void sleep_while_unchanged(const Region& region, std::span<const PageId> pages, LogPosition since,

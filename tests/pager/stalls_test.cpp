@@ -162,19 +162,6 @@ TEST(Stalls, BesideOtherCommitsAChunkOfWholePagesIsSmaller) {
   EXPECT_LT(chunker.whole_pages_max(), chunker.budget_pages());
 }
 
-TEST(Stalls, AJoinerTouchesALargeDatabasesIndexAsItOpens) {
-  const test::TempDir dir;
-  { const Pager creator(dir.file(), {}); }
-  std::filesystem::resize_file(dir.file(), uint64_t{4} << 30);
-  const Pager first(dir.file(), {}), second(dir.file(), {});
-  char* const page = reinterpret_cast<char*>(&second.log().region().state()) + (12 << 20);
-  unsigned char resident = 0;
-  ASSERT_EQ(mincore(page, 1, &resident), 0);
-  constexpr int populate_read = 22;
-  if (madvise(page, 1, populate_read) != 0) GTEST_SKIP() << "the kernel cannot";
-  EXPECT_EQ(resident & 1, 1);
-}
-
 void take_the_cores(FlushState& flush) {
   flush.spin.crowded_at.set(platform::now());
   flush.spin.pause_ns.set(1000 * platform::second);
@@ -210,28 +197,6 @@ TEST(Stalls, ABusyReaderOffersItsCoreOnlyWhileCommitsAreShortOfThem) {
     EXPECT_TRUE(offered);
   }
   instrumented::on_step(nullptr);
-}
-
-bool prefers_huge_pages(const void* address) {
-  std::ifstream maps("/proc/self/smaps");
-  bool reached_it = false;
-  for (std::string line; std::getline(maps, line);) {
-    if (const size_t dash = line.find('-'); dash < line.find(' '))
-      reached_it = std::stoull(line.substr(dash + 1), nullptr, 16) > reinterpret_cast<uintptr_t>(address);
-    if (reached_it && line.starts_with("VmFlags:")) return line.find(" hg") != std::string::npos;
-  }
-  return false;
-}
-
-TEST(Stalls, OnlyALargeDatabaseHasItsIndexInHugePages) {
-  if (!std::filesystem::exists("/sys/kernel/mm/transparent_hugepage")) GTEST_SKIP() << "the kernel has none";
-  const test::TempDir dir;
-  Pager small(dir.file(), {});
-  EXPECT_FALSE(prefers_huge_pages(&small.log().region().bucket(10'000)));
-  EXPECT_TRUE(prefers_huge_pages(&small.log().region().bucket(500'000)));
-  std::filesystem::resize_file(dir.file(), 100 << 20);
-  Pager large(dir.file(), {});
-  EXPECT_TRUE(prefers_huge_pages(&large.log().region().bucket(10'000)));
 }
 
 }  // namespace

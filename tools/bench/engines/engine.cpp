@@ -30,7 +30,9 @@ std::vector<fs::path> side_files(const fs::path& path) {
   std::vector<fs::path> files;
   const std::string prefix = path.filename().string() + "-";
   for (const auto& entry : fs::directory_iterator(path.parent_path())) {
-    if (entry.path().filename().string().starts_with(prefix)) files.push_back(entry);
+    if (entry.path().filename().string().starts_with(prefix) ||
+        entry.path().filename() == "." + prefix + "door")
+      files.push_back(entry);
   }
   return files;
 }
