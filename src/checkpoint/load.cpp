@@ -5,13 +5,19 @@ namespace {
 
 constexpr double swept_scale = 1 << 20;
 constexpr uint64_t widening_share = 16;
+constexpr double windows_per_cap = 2.5;  // with fewer, a sweep that kept to its schedule would delay commits
 
-// Waiting lets more changes share each write, but gains little once the log is as long as the database.
-uint64_t window_of(const Region& region) {
-  const uint64_t longest = region.header().checkpoint_bytes;
+// Waiting lets more changes share each write, but gains little once the log is as long as the database. Padding holds no
+// changes, so it does not count towards checkpoint_bytes, as far as the cap leaves room for that.
+uint64_t window_of(const Log& log, uint64_t cap) {
+  const Region& region = log.region();
+  const uint64_t usual = region.header().checkpoint_bytes;
+  const double with_padding = static_cast<double>(usual) / (1 - log.padding_share());
+  const uint64_t longest = std::max(
+      usual, static_cast<uint64_t>(std::min(with_padding, static_cast<double>(cap) / windows_per_cap)));
   const uint64_t main_bytes = uint64_t{region->checkpoint.room.end.load()} * region.page_bytes();
   const uint64_t limit = region->checkpoint.sweep.window_max.get();
-  return std::min(std::clamp(main_bytes, longest * 3 / 16 + 1, longest), limit == 0 ? longest : limit);
+  return std::min(std::clamp(main_bytes, usual * 3 / 16 + 1, longest), limit == 0 ? longest : limit);
 }
 
 }  // namespace
@@ -27,8 +33,9 @@ Load current_load(const Log& log) {
   const LogPosition end = region->log.indexed.load();
   const uint64_t backlog = log.distance(horizon, end);
   // The horizon's own segment may be all but spent.
-  return {.cap = uint64_t{log.segments().count_for_commits() - 1} * header.segment_bytes,
-          .window = window_of(region),
+  const uint64_t cap = uint64_t{log.segments().count_for_commits() - 1} * header.segment_bytes;
+  return {.cap = cap,
+          .window = window_of(log, cap),
           .backlog = backlog,
           .in_sweep = sweeping ? std::max<uint64_t>(log.distance(horizon, target), 1) : 0,
           .swept = sweeping ? static_cast<double>(sweep.swept.get()) / swept_scale : 0,

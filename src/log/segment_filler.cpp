@@ -28,14 +28,14 @@ SegmentFiller::Outlook SegmentFiller::look() const {
   uint32_t used = offset_of(outlook.head);
   const uint64_t logged = (generation - session.first_generation) * session.segment_bytes + used;
   const uint64_t wanted =
-      std::min(lead_per_logged_byte * logged, uint64_t{segments_zeroed_ahead} * session.segment_bytes);
+      std::min(lead_per_logged_byte * logged, uint64_t{segments_zeroed_ahead} * session.usable_bytes);
   std::vector<uint32_t> ahead = segments_.free_segments();
   ahead.insert(ahead.begin(), *current);
   for (const uint32_t segment : ahead) {
     const uint32_t zeroed = space.zeroed(segment);
     outlook.lead += zeroed - std::min(zeroed, std::exchange(used, 0));
     if (outlook.lead >= wanted) break;
-    if (zeroed == session.segment_bytes || space.is_stalled(segment)) continue;
+    if (zeroed >= session.usable_bytes || space.is_stalled(segment)) continue;
     outlook.segment = segment;
     break;
   }

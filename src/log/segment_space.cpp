@@ -96,7 +96,7 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes) const {
   if (!allocate(segment, needed)) return false;
   // A log that has outgrown a first step will probably fill the segment, which one call gives fewer extents.
   if (!is_disk_tight(region_))
-    caught([&] { allocate(segment, begin == 0 ? step_end : segment_bytes_); }, Errc::no_space);
+    caught([&] { allocate(segment, begin == 0 ? step_end : region_.header().usable_bytes); }, Errc::no_space);
   const uint32_t end = std::clamp(allocated(segment), needed, step_end);
   write_zeros(keeper, segment, begin, end);
   reached("segments.filled");

@@ -28,6 +28,13 @@ constexpr uint64_t segment_offset(uint32_t segment, uint32_t segment_bytes, uint
   return segment * segment_stride(segment_bytes) + uint64_t{copy} * segment_bytes;
 }
 
+// How much of a segment is used if it and its twin may take only `allowed` bytes of the disk. The copies stay as far apart.
+constexpr uint32_t usable_bytes(uint32_t segment_bytes, uint64_t allowed) {
+  constexpr uint32_t parts = 8;
+  const uint32_t part = segment_bytes / parts;
+  return std::clamp<uint64_t>(allowed / log_copies / part, parts / 2, parts) * part;
+}
+
 // From a place in either copy to the same place in the other.
 constexpr uint64_t other_copy(uint64_t file_offset, uint32_t segment_bytes) {
   return file_offset ^ segment_bytes;

@@ -1,5 +1,6 @@
 // The `wharf` command.
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "api/state.h"
 #include "commands.h"
@@ -56,8 +57,10 @@ Exit complain(const std::exception& error, Exit exit) {
   return exit;
 }
 
-// The counts end with the session, so a command that recovered the database may be the only one to see them.
+// The counts end with the session, so a command that recovered the database may be the only one to see them. A script may
+// read both outputs as one, and has `stat` and `check` for this.
 void warn_of_a_failing_disk(Database& database) {
+  if (isatty(STDERR_FILENO) == 0) return;
   const Stats stats = database.stats();
   if (stats.log_repairs != 0)
     std::fputs("wharf: one copy of the log was damaged, and the other made up for it; check the disk\n",

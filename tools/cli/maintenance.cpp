@@ -131,6 +131,9 @@ Exit check_all(const Program& program, const Arguments& given, ProgressBar& bar)
   }
   if (report.log_repairs != 0)
     print("mended: one copy of the log was damaged in {} of its segments\n", report.log_repairs);
+  if (report.log_doubts != 0)
+    print("doubt: one copy of the log could not be read in {} places past its last commit\n",
+          report.log_doubts);
   print("{}: {} tables, {} rows, {} pages of {} bytes, {} of them free\n",
         report.damage.empty() ? "ok" : fmt::format("DAMAGED in {} places", report.damage.size()),
         report.tables, report.rows, report.pages, report.page_bytes, report.free_pages);

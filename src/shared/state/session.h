@@ -26,6 +26,7 @@ struct SessionHeader {
   uint32_t segment_bytes;
   uint32_t index_buckets;
   uint32_t segments_cap;
+  uint64_t usable_bytes;  // of each segment: all, unless the fewest whole segments would pass the log's cap
   uint64_t checkpoint_bytes;
 };
 

@@ -1,0 +1,20 @@
+import unittest
+
+from python_fixture import DatabaseTest
+
+
+class Repairs(DatabaseTest):
+    def test_check_and_stats_count_a_damaged_copy_of_the_log(self) -> None:
+        self.put(b"key", value=b"<the row>")
+        self.assertEqual(self.db.check()["log_repairs"], 0)
+        with open(f"{self.path}-commits", "r+b") as log:
+            log.seek(log.read().index(b"<the row>"))
+            log.write(b"#")
+        report = self.db.check()
+        self.assertEqual((report["log_repairs"], report["log_doubts"], report["damage"]), (1, 0, []))
+        self.assertEqual(self.db.stats()["log_repairs"], 1)
+        self.assertEqual(self.rows(), {b"key": b"<the row>"})
+
+
+if __name__ == "__main__":
+    unittest.main()
