@@ -49,6 +49,10 @@ wharf_status waiting(wharf_position* position, int* certain, const auto& wait) {
   });
 }
 
+RestoreOptions restore_options(int replace, const wharf_observer* observer) {
+  return {(replace & ~WHARF_KEEP_RIGHTS) != 0, progress_of(observer), (replace & WHARF_KEEP_RIGHTS) != 0};
+}
+
 }  // namespace
 
 wharf_status wharf_backup(wharf_db* db, const char* file, uint64_t since, uint64_t database_id,
@@ -92,14 +96,14 @@ wharf_status wharf_restore(const char* const* files, size_t file_count, const ch
                            const wharf_observer* observer) {
   return reporting(observer, [&] {
     return restore(std::vector<std::filesystem::path>(files, files + file_count), target,
-                   {replace != 0, progress_of(observer)});
+                   restore_options(replace, observer));
   });
 }
 
 wharf_status wharf_restore_stream(wharf_input input, void* context, const char* target, int replace,
                                   const wharf_observer* observer) {
   return reporting(observer, [&] {
-    return restore(reader_of(input, context), target, {replace != 0, progress_of(observer)});
+    return restore(reader_of(input, context), target, restore_options(replace, observer));
   });
 }
 

@@ -186,6 +186,8 @@ wharf_status wharf_verify_backup(const char* file, const wharf_observer* observe
 wharf_status wharf_verify_backups(const char* const* files, size_t file_count,
                                   const wharf_observer* observer);
 wharf_status wharf_verify_backup_stream(wharf_input input, void* context, const wharf_observer* observer);
+/* For these two `replace` is 0 or 1, to which this may be added: see RestoreOptions::keep_rights. */
+#define WHARF_KEEP_RIGHTS 0x100
 wharf_status wharf_restore(const char* const* files, size_t file_count, const char* target, int replace,
                            const wharf_observer* observer);
 wharf_status wharf_restore_stream(wharf_input input, void* context, const char* target, int replace,

@@ -28,6 +28,16 @@ class Operations(DatabaseTest):
         wharf.restore(chain, self.folder / "restored")
         self.assertEqual(self.rows_in("restored"), self.rows())
 
+    def test_a_restore_keeps_a_more_open_files_rights_only_on_request(self) -> None:
+        full, copy = self.folder / "full", self.folder / "copy"
+        self.db.backup(full)
+        wharf.restore(full, copy)
+        for path, mode in ((self.folder, 0o777), (full, 0o600), (copy, 0o644)):
+            path.chmod(mode)
+        self.assertRaisesRegex(wharf.Error, "keep_rights", wharf.restore, full, copy, replace=True)
+        wharf.restore(full, copy, keep_rights=True)
+        self.assertEqual(copy.stat().st_mode & 0o777, 0o644)
+
     def test_backups_go_through_files_that_take_a_little_at_a_time(self):
         class Trickle(io.BytesIO):
             def write(self, data):

@@ -139,7 +139,11 @@ def verify_backup(
     source: _Path | list[_Path] | SupportsRead[bytes], progress: _Progress = None
 ) -> dict[str, int]: ...
 def restore(
-    sources: _Path | list[Any] | SupportsRead[bytes], target: _Path, replace: bool = False, progress: _Progress = None
+    sources: _Path | list[Any] | SupportsRead[bytes],
+    target: _Path,
+    replace: bool = False,
+    progress: _Progress = None,
+    keep_rights: bool = False,
 ) -> dict[str, int]: ...
 def salvage(source: _Path, target: _Path, progress: _Progress = None) -> dict[str, Any]: ...
 
