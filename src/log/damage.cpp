@@ -29,8 +29,8 @@ bool has_lost_twin(const Log& log, Generation generation) {
   const std::optional<uint32_t> segment = log.segments().find(generation);
   if (!segment) return false;
   const SessionHeader& session = log.region().header();
-  const std::optional<SegmentHeader> header =
-      read_segment_header(log.file(), *segment, session.segment_bytes, 1);
+  std::optional<SegmentHeader> header;
+  caught([&] { header = read_segment_header(log.file(), *segment, session.segment_bytes, 1); }, Errc::io);
   const bool is_there = header && header->record.position == start_of(generation) &&
                         header->opening.database_id == session.database_id;
   return !is_there && generation >= log.reset().reusable_below();
@@ -39,12 +39,15 @@ bool has_lost_twin(const Log& log, Generation generation) {
 }  // namespace
 
 // The length alone would not do: any later allocation restores it. Nor would the newest header, if this flush wrote it.
+// If only a twin's header is bad, that is a flaw: a cut would also have taken records before it, or headers after it.
 void notice_lost_segments(const Log& log, LogPosition end) {
   bool is_whole = false;
   succeeds([&] {
-    const Generation before = generation_of(log.region()->flush.durable.load());
-    is_whole = !is_cut_short(log, end) && !has_lost_twin(log, generation_of(end)) &&
-               (before >= generation_of(end) || !has_lost_twin(log, before));
+    if (is_cut_short(log, end)) return;
+    const Generation last = generation_of(end);
+    const Generation first = std::min(generation_of(log.region()->flush.durable.load()), last);
+    const bool has_twins = !has_lost_twin(log, last) && (first == last || !has_lost_twin(log, first));
+    is_whole = has_twins || !log.find_damage(end, first);
   });
   if (!is_whole) log.reset().note_damage(end);
 }

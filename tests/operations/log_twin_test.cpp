@@ -148,6 +148,17 @@ TEST_P(LogTwin, CheckFindsOneBadCopyAndACheckpointLeavesItBehind) {
   expect_every_row(database);
 }
 
+TEST_P(LogTwin, ABadHeaderHoldsUpNoCommit) {
+  Database database = open();
+  commit_each(database);
+  instrumented::on_step([](std::string_view step) {
+    if (step == "checkpoint.before_reset") fail(Errc::io, "the test", "lets no checkpoint end");
+  });
+  overwrite(log_, place_of(0) / segment_bytes * segment_bytes, "########");
+  EXPECT_NO_THROW(put_rows(database, "later", {{"key", "value"}}));
+  instrumented::on_step(nullptr);
+}
+
 TEST_P(LogTwin, SalvageLosesNothing) {
   commit_and_crash();
   overwrite(log_, place_of(1), "#");
