@@ -38,15 +38,15 @@ TEST_F(COperations, ABackupAndItsIncrementRestoreTheDatabase) {
 TEST_F(COperations, ARestoreKeepsAMoreOpenFilesRightsOnlyOnRequest) {
   namespace fs = std::filesystem;
   const wharf::test::TempDir shared;
-  const std::string full = shared.file("full"), copy = shared.file("copy");
+  const std::string full = shared.file("full"), target = shared.file("target");
   const char* files[] = {full.c_str()};
   ASSERT_EQ(wharf_backup(db, full.c_str(), 0, 0, 0, nullptr), WHARF_OK);
-  ASSERT_EQ(wharf_restore(files, 1, copy.c_str(), 0, nullptr), WHARF_OK);
+  ASSERT_EQ(wharf_restore(files, 1, target.c_str(), 0, nullptr), WHARF_OK);
   fs::permissions(shared.path(), fs::perms{0777});
   fs::permissions(full, fs::perms{0600});
-  fs::permissions(copy, fs::perms{0644});
-  EXPECT_EQ(wharf_restore(files, 1, copy.c_str(), 1, nullptr), WHARF_INVALID_ARGUMENT);
-  EXPECT_EQ(wharf_restore(files, 1, copy.c_str(), WHARF_KEEP_RIGHTS, nullptr), WHARF_OK);
+  fs::permissions(target, fs::perms{0644});
+  EXPECT_EQ(wharf_restore(files, 1, target.c_str(), 1, nullptr), WHARF_INVALID_ARGUMENT);
+  EXPECT_EQ(wharf_restore(files, 1, target.c_str(), WHARF_KEEP_RIGHTS, nullptr), WHARF_OK);
 }
 
 TEST_F(COperations, BackupsGoThroughCallbacks) {
