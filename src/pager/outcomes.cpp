@@ -78,6 +78,10 @@ Finding Outcomes::find(const History& history, Ticket ticket) const {
     fail(Errc::outcome_unknown, region_.path(), "whether it has the commit with ticket ", name,
          " is no longer known; read the data to find out");
   }
+  // A transaction that wrote nothing may have seen records of the log's own that follow its last commit.
+  const LogPosition position{ticket.position};
+  if (commit.fate == Fate::confirmed && position > confirmed(region_).position && position <= region_->log.head.key())
+    return {Fate::pending, position, position, commit.point};
   if (commit.fate != Fate::absent) return commit;
   if (!is_token(name) && LogPosition{name} >= history.own_epoch().begin) {
     fail(Errc::invalid_argument, region_.path(), "no commit has position ", name,

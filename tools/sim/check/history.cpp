@@ -128,10 +128,10 @@ void History::settle(const Record& reader, Tick opened, Tick called) {
   }
 }
 
-void History::begin_epoch_after(size_t parent) {
+void History::begin_epoch_after(size_t parent, Position durable) {
   in_doubt_.clear();
   numbers_.clear();
-  highest_known_ = durable_by_epoch_[parent];
+  highest_known_ = durable;
   durable_by_epoch_.push_back(highest_known_);
   parents_.push_back(parent);
 }

@@ -111,8 +111,8 @@ class History {
   // A read must settle each commit that was left in doubt before its handle was `opened`, or else before it was
   // `called`, by its own process or by a death.
   void settle(const Record& reader, Tick opened, Tick called);
-  void begin_epoch() { begin_epoch_after(epoch()); }
-  void begin_epoch_after(size_t parent);
+  void begin_epoch() { begin_epoch_after(epoch(), durable()); }
+  void begin_epoch_after(size_t parent, Position durable);
   bool descends_from(size_t earlier_epoch) const;
   // Notes the number of the last commit at a position of this epoch. False unless numbers rise with positions, and a
   // commit that ends there has a number of its own.

@@ -9,7 +9,7 @@ void FileCopies::take_or_put_back() {
   if (!copies_.empty() && world_.random.one_in(2))
     return put_back(copies_[world_.random.below(copies_.size())]);
   world_.trace("the files are copied");
-  Copy& copy = copies_.emplace_back(Copy{.epoch = world_.history.epoch()});
+  Copy& copy = copies_.emplace_back(Copy{.epoch = world_.history.epoch(), .durable = world_.history.durable()});
   for (const Inode& inode : world_.files.inodes()) {
     const StoredFile& file = inode.file;
     if (inode.linked && file.name().starts_with(database_path) && !file.name().ends_with("-note"))
@@ -37,7 +37,7 @@ void FileCopies::put_back(const Copy& copy) {
   }
   files.sync_directory();
   world_.live_blocks = {};
-  world_.history.begin_epoch_after(copy.epoch);
+  world_.history.begin_epoch_after(copy.epoch, copy.durable);
 }
 
 }  // namespace wharf::sim

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "wharf/stats.h"
+
 namespace wharf::sim {
 
 class World;
@@ -24,6 +26,7 @@ class FileCopies {
   struct Copy {
     std::vector<File> files;
     size_t epoch;  // the last that wrote to them
+    Position durable;
   };
 
   void put_back(const Copy& copy);
