@@ -80,7 +80,8 @@ Finding Outcomes::find(const History& history, Ticket ticket) const {
   }
   // A transaction that wrote nothing may have seen records of the log's own that follow its last commit.
   const LogPosition position{ticket.position};
-  if (commit.fate == Fate::confirmed && position > confirmed(region_).position && position <= region_->log.head.key())
+  if (commit.fate == Fate::confirmed && position > confirmed(region_).position &&
+      position <= region_->log.head.key())
     return {Fate::pending, position, position, commit.point};
   if (commit.fate != Fate::absent) return commit;
   if (!is_token(name) && LogPosition{name} >= history.own_epoch().begin) {

@@ -22,5 +22,21 @@ TEST_F(CApi, PollReportsAFailedFlushAndTheNextReadSettlesIt) {
   EXPECT_EQ(wharf_poll(db, ticket), WHARF_OK);
 }
 
+TEST_F(CApi, ATicketsPointFollowsItsSnapshots) {
+  wharf_txn* txn = begin();
+  wharf_point before{}, after{};
+  wharf_ticket ticket = 0;
+  ASSERT_EQ(wharf_txn_point(txn, &before), WHARF_OK);
+  ASSERT_EQ(wharf_put(txn, table, bytes("k"), bytes("v")), WHARF_OK);
+  ASSERT_EQ(wharf_commit_deferred(txn, &ticket), WHARF_OK);
+  ASSERT_EQ(wharf_ticket_point(db, ticket, &after), WHARF_OK);
+  EXPECT_EQ(after.epoch, before.epoch);
+  EXPECT_EQ(after.number, before.number + 1);
+  EXPECT_EQ(wharf_holds(db, after), WHARF_OK);
+  EXPECT_EQ(get("k"), "v");
+  EXPECT_EQ(wharf_holds(db, {after.epoch, after.number + 1}), WHARF_ABSENT);
+  EXPECT_EQ(wharf_holds(db, {after.epoch + 1, after.number}), WHARF_ABSENT);
+}
+
 }  // namespace
 }  // namespace wharf::test

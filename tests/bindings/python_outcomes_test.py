@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import io
 import multiprocessing
 import os
 import resource
@@ -34,6 +35,17 @@ class Outcomes(DatabaseTest):
             self.assertRaises(wharf.OutcomeUnknownError, self.db.update, self.change)
             self.assertRaises(wharf.StorageError, self.db.snapshot)
         self.assertEqual(self.rows(), {b"k": b"new"})
+
+    def test_a_ticket_a_snapshot_and_a_backup_name_the_same_point(self) -> None:
+        _, ticket = self.db.update_deferred(self.change)
+        epoch, number = point = self.db.point_of(ticket)
+        self.assertTrue(self.db.holds(point))
+        with self.db.snapshot() as snapshot:
+            self.assertEqual(snapshot.point(), point)
+        self.assertEqual(self.db.backup(io.BytesIO())["point"], point)
+        self.assertFalse(self.db.holds((epoch ^ 1, number)))
+        self.assertRaises(TypeError, self.db.holds, ticket)
+        self.assertRaisesRegex(wharf.Error, "rounded", self.db.wait, int(float(ticket)))
 
     def test_poll_reports_a_failed_flush(self):
         self.put(b"k")

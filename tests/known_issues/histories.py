@@ -1,9 +1,7 @@
-"""What the reproductions about tickets and increments share. Their database is live/db."""
+"""What the reproductions about increments share. Their database is live/db."""
 import os
-import shutil
 import signal
 import sys
-import time
 
 import wharf
 
@@ -27,33 +25,6 @@ def job(key, crashes=False, **options):
     os.waitpid(child, 0)
     with open(read) as pipe:
         return int(pipe.read())
-
-
-def put_back(copy):
-    shutil.rmtree("live")
-    shutil.copytree(copy, "live")
-
-
-def make_a_break():
-    """Changes the closed file's rights, which has the effect of a restart."""
-    time.sleep(0.02)
-    os.chmod(PATH, 0o600)
-
-
-def is_confirmed(db, ticket):
-    try:
-        db.wait(ticket)
-    except wharf.Error:
-        return False
-    return True
-
-
-def judge(lost):
-    """Ends the script, as wrong if one of these tickets is confirmed."""
-    with wharf.open(PATH) as db:
-        wrong = [ticket for ticket in lost if is_confirmed(db, ticket)]
-    print(f"{len(wrong)} of {len(lost)} tickets of the lost history were confirmed")
-    sys.exit(bool(wrong))
 
 
 def back_up_beside_a_killed_drop(target, can_commit):

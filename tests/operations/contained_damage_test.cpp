@@ -222,6 +222,22 @@ TEST_F(ContainedDamage, SalvageGivesWhatADropHasLeakedToNoOtherTable) {
   EXPECT_TRUE(std::ranges::includes(rows_, rescued["sound"]));
 }
 
+TEST_F(ContainedDamage, ADamagedListOfEpochsStopsNoCommitOrBackup) {
+  create();
+  const Point early = db().snapshot().point();
+  open();
+  put(sound_, "second", "session");
+  const BackupInfo full = backup(db(), dir_.file("full"), {.pace = full_speed});
+  spoil([&] { return look([](Pager&, Lane& lane) { return tree::read_root_record(lane).epochs_root; }); });
+  put(sound_, "third", "session");
+  EXPECT_EQ(check(db(), full_speed).damage.at(0).owner, "the history's epochs");
+  backup(db(), dir_.file("next"), {.since = full.next_since, .pace = full_speed});
+  restore({dir_.file("full"), dir_.file("next")}, dir_.file("restored"));
+  EXPECT_EQ(contents_of(dir_.file("restored")), contents_of(db().snapshot()));
+  EXPECT_THAT([&] { return db().holds(early); }, FailsWith(Errc::outcome_unknown, "no longer known"));
+  EXPECT_THAT(check(db(), full_speed).damage, IsEmpty());
+}
+
 TEST_F(ContainedDamage, AnIncrementBuildsOnABackupThatLeftOutLeaks) {
   create();
   spoil([&] { return pages_to(hit_, key_of(0)).front(); });

@@ -730,4 +730,21 @@ test_neighbours() {
   fi
 }
 
+test_points() {
+  wharf put db t k first
+  local first lost
+  first=$(wharf point db)
+  cp db copy
+  wharf put db t k lost
+  lost=$(wharf point db)
+  exits 0 "point $lost" wharf backup db full
+  cp copy db
+  wharf put db t k other
+  [[ $(wharf point db) == "${lost%@*}"@* ]] || fail "the number was not used again"
+  prints yes wharf holds db "$first"
+  exits 1 no wharf holds db "$lost"
+  exits 2 'older copy' wharf backup db next --since full
+  exits 2 'neither a ticket nor a point' wharf holds db 2@
+}
+
 "test_$2"

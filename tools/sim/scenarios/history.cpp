@@ -22,9 +22,10 @@ void copies_put_back(Plan& plan) {
   plan.choices = {"open.skips_no_generations"};
 }
 
-// Many sessions write to the log and commit nothing, after others that lost their last commits.
+// Many sessions write to the log and commit nothing, or only steps of long work, after others that lost their last commits.
 void sessions_without_commits(Plan& plan) {
-  cast(plan, {1, 12, 5}, {{update_deferred, 3}, {checkpoint, 4}, {reopen, 1}}, Ending::kill_all);
+  cast(plan, {1, 12, 5}, {{update_deferred, 3}, {checkpoint, 4}, {bulk_load, 1}, {compact, 1}, {reopen, 1}},
+       Ending::kill_all);
   plan.script = {{.step = "flush.before_write", .fault = Fault::kill_all, .one_in = 4}};
 }
 

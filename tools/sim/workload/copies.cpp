@@ -9,7 +9,8 @@ void FileCopies::take_or_put_back() {
   if (!copies_.empty() && world_.random.one_in(2))
     return put_back(copies_[world_.random.below(copies_.size())]);
   world_.trace("the files are copied");
-  Copy& copy = copies_.emplace_back(Copy{.epoch = world_.history.epoch(), .durable = world_.history.durable()});
+  Copy& copy =
+      copies_.emplace_back(Copy{.epoch = world_.history.epoch(), .durable = world_.history.durable()});
   for (const Inode& inode : world_.files.inodes()) {
     const StoredFile& file = inode.file;
     if (inode.linked && file.name().starts_with(database_path) && !file.name().ends_with("-note"))
