@@ -78,6 +78,35 @@ TEST_F(HostProgram, IsNotTakenToHaveEndedIfAFilterRefusesTheQuestion) {
   });
 }
 
+// An increment that replaces a backup looks at every file beside it. Closing one would drop the program's lock on it.
+TEST_F(HostProgram, KeepsItsLocksAndReusesABackupsNameInAnOldContainer) {
+  in_child([] {
+    constexpr uint32_t close_range = 436;
+    std::array<sock_filter, 5> steps = {{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, close_range, 1, 0),
+                                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_unshare, 0, 1),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{steps.size(), steps.data()};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
+    const TempDir dir;
+    write_file(dir.file("own"), std::string(1000, 'x'));
+    struct flock lock {
+      .l_type = F_WRLCK
+    };
+    const int own = open(dir.file("own").c_str(), O_RDWR);
+    ASSERT_EQ(fcntl(own, F_SETLK, &lock), 0);
+    Database database = Database::open(dir.file());
+    for (const char* week : {"first", "second"}) {
+      put_rows(database, "t", {{week, "v"}});
+      backup(database, dir.file("monday"), {.since = backup(database, dir.file("sunday")).next_since});
+    }
+    ASSERT_EQ(fcntl(own, F_OFD_GETLK, &lock), 0);
+    EXPECT_EQ(lock.l_type, F_WRLCK);
+  });
+}
+
 // Whether it could be made real-time, on one core.
 bool take_a_core() {
   cpu_set_t core{};
