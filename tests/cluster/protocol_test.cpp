@@ -131,6 +131,15 @@ TEST_F(Protocol, ADiskThatLostOneCommitElectsNobodyWithoutTheThirdVoter) {
   expect_to_wait_for_a();
 }
 
+TEST_F(Protocol, AnOldDiskIsSureOnlyOnceItHasSyncedWhatItLost) {
+  const StandIn old_disk = b.engine;
+  ASSERT_TRUE(commits(a, 5));
+  world.replace_disk(b, old_disk);
+  world.start(b);
+  ASSERT_TRUE(world.run_until([&] { return b.node->status().sure; }));
+  EXPECT_EQ(b.engine.durable(), a.engine.last().number);
+}
+
 TEST_F(Protocol, ARestoredStandbyElectsNobodyWithoutTheThirdVoter) {
   const Machine image = b;
   commit_without_c_and_lose_a();

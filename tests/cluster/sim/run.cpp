@@ -241,6 +241,7 @@ class Run {
 
   bool replace_disk(Host& host, const char* fault, const StandIn& disk) {
     return forget_soon(host, up_to(4s), fault, [this, &host, disk] {
+      if (random_.one_in(2)) world_.kill(host);  // so that its peers need not wait out their links
       world_.replace_disk(host, disk);
       world_.after(up_to(500ms), [this, &host] { world_.start(host); });
     });
