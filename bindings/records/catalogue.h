@@ -22,15 +22,17 @@ struct Layout : Schema {
 std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name);
 void store_schema(Transaction& transaction, const Schema& schema);  // creates the tables that it lacks
 
-class Records::State {
+class [[gnu::visibility("hidden")]] Records::State {
  public:
   State(Table catalogue, std::string_view name) : catalogue_(catalogue), name_(name) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();
 
-  const std::shared_ptr<const Layout>& layout(Snapshot& snapshot);
-  Table catalogue() const { return catalogue_; }
+  const std::shared_ptr<const Layout>& layout(Snapshot & snapshot);
+  Table catalogue() const {
+    return catalogue_;
+  }
 
  private:
   // Each schema that was seen, decoded once. The list takes no lock, so a fork cannot leave one held.

@@ -58,7 +58,7 @@ Range range_of(const Schema& schema, const Wanted& wanted, const std::string& pr
 
 }  // namespace
 
-struct Found::State {
+struct [[gnu::visibility("hidden")]] Found::State {
   Snapshot& snapshot;
   std::shared_ptr<const Layout> layout;
   const Index* index;  // null if it walks the rows

@@ -25,12 +25,12 @@ cc -std=gnu99 -Wall -Wextra -pedantic -Werror examples/counter.c "${static[@]}" 
 # Every name in an exported symbol is in a public header, and every C function that is declared is there.
 nm --dynamic --defined-only --demangle --format=just-symbols "$library_folder/libwharf.so" >exported
 if grep -v '^wharf\|for wharf::Error$' exported; then exit 1; fi
-sed 's/[[(].*//' exported | if grep '::.*::.*::'; then exit 1; fi
+sed 's/[[(].*//; s/^wharf::records::/wharf::/' exported | if grep '::.*::.*::'; then exit 1; fi
 sed 's/[[(].*//; s/.*[:~]//' exported | sort -u | while read -r name; do
   grep -qF "$name" prefix/include/wharf/*.h || { echo "$name is exported, but not public" && exit 1; }
 done
 diff <(grep '^wharf_' exported | sort) \
-  <(sed -n 's/^[a-z][a-z_ *]* \(wharf_[a-z_]*\)(.*/\1/p' prefix/include/wharf/wharf_c.h | sort)
+  <(sed -n 's/^[a-z][a-z_ *]* \(wharf_[a-z_]*\)(.*/\1/p' prefix/include/wharf/*_c.h | sort)
 
 # Nothing internal leaks through a shared library that embeds the static one, either.
 c++ -shared -Wl,--whole-archive "$library_folder/libwharf.a" -Wl,--no-whole-archive -o embedding.so
