@@ -196,8 +196,12 @@ bool is_spent(const File& log, const std::optional<FileHeader>& main) {
 void give_back_zeros(const File& log) {
   std::vector<char> bytes(64 << 10);
   const auto discard = [&] {
-    for (uint64_t offset = 0; log.read(offset, bytes) == bytes.size(); offset += bytes.size()) {
-      if (all_zeros(bytes)) log.discard(offset, bytes.size());
+    for (uint64_t offset = 0, zeros_from = 0;; offset += bytes.size()) {
+      const bool is_whole = log.read(offset, bytes) == bytes.size();
+      if (is_whole && all_zeros(bytes)) continue;
+      if (zeros_from < offset) log.discard(zeros_from, offset - zeros_from);
+      if (!is_whole) return;
+      zeros_from = offset + bytes.size();
     }
   };
   if (!succeeds(discard)) reached("close.keeps_zeros");  // as on a file system with no holes
