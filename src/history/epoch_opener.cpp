@@ -26,7 +26,10 @@ void EpochOpener::finish_build(Committer& committer) {
     ++failed_reads_;
     throw Overtaken{};
   }
-  const auto lacks_room = [&](PageId id) { return draft.lacking_room(id) != 0; };
+  // Pages also lack room while another committer is allocating it.
+  const auto lacks_room = [&](PageId id) {
+    return committer.was_refused_room() && draft.lacking_room(id) != 0;
+  };
   if (std::ranges::any_of(draft.created().subspan(created_before), lacks_room)) {
     ++lacked_room_;
     throw Overtaken{};

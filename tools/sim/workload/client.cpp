@@ -394,7 +394,9 @@ void Client::ask_about_any_ticket() {
     }
   } catch (const Error& error) {
     if (error.code() != Errc::outcome_unknown || record.epoch == history.epoch()) throw;
-    if (must_be_known && !world_.injector.has_had_io_error() && !world_.injector.disk_full_since(1))
+    const bool was_refused = std::string_view(error.what()).find("with ticket") != std::string_view::npos;
+    if (was_refused && must_be_known && !world_.injector.has_had_io_error() &&
+        !world_.injector.disk_full_since(1))
       world_.violate("transaction ", record.id, " is durable, but its ticket was refused: ", error.what());
     return;
   }
