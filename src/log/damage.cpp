@@ -69,4 +69,19 @@ void step_past_damage(const Log& log, Appender& appender, const Deadline& deadli
     throw Error(*error);
 }
 
+void notice_lost_flush(const Log& log, LogPosition end) {
+  const LogPosition position = log.region()->flush.last_synced_record.load();
+  if (position == no_position) return;
+  const std::optional<uint32_t> segment = log.segments().find(generation_of(position));
+  if (!segment) return;
+  for (uint32_t copy = 0; copy < log_copies; ++copy) {
+    RecordHeader record{};
+    const uint64_t offset =
+        segment_offset(*segment, log.region().header().segment_bytes, copy) + offset_of(position);
+    caught([&] { log.file().read_unchecked(offset, mutable_bytes_of(record)); }, Errc::io);
+    if (record.position == position) return;
+  }
+  if (generation_of(position) >= log.reset().reusable_below()) log.reset().note_damage(end);
+}
+
 }  // namespace wharf

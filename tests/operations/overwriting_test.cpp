@@ -67,6 +67,20 @@ TEST_F(Overwriting, ACopyFromEarlierInTheSameSessionIsNoticedByItsRoot) {
   expect_stopped_by(earlier, database);
 }
 
+// With no checkpoint in between, the main file's copy is as good as the original, and only the log has lost commits.
+TEST_F(Overwriting, NoCommitIsConfirmedBehindTheGapThatAnEarlierCopyOfTheLogLeaves) {
+  Database database = Database::open(path_);
+  const Table table = database.table("t");
+  const auto put = [&](uint64_t row) {
+    database.update([&](Transaction& change) { change.put(table, key_of(row), ""); });
+  };
+  put(0);
+  const std::string earlier = read_file(path_ + "-commits");
+  put(250);
+  overwrite(path_ + "-commits", 0, earlier);
+  EXPECT_THAT([&] { put(499); }, FailsWith(Errc::outcome_unknown, "damaged"));
+}
+
 TEST_F(Overwriting, ACommitThatWasWaitingForItsFlushIsNotConfirmed) {
   const Database other = Database::open(path_);
   put_rows(other, "t", {{"before", ""}});

@@ -70,6 +70,8 @@ struct FlushState {
   Atomic<uint64_t> durable_in;
   // Raised just before `durable`, for log/witness.h. A death between the two leaves another to flush the same records.
   Atomic<LogPosition> synced;
+  // Where the last of those records starts, for the next flusher to look at. A death leaves an earlier one here.
+  Atomic<LogPosition> last_synced_record;
   // Commits up to here may have nobody left to wait for them. Anyone raises it. See pager/outcomes.h.
   Atomic<LogPosition> orphaned;
 
