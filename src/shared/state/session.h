@@ -46,7 +46,7 @@ struct alignas(128) Slot {
   // ownership first raises FlushState::orphaned to it.
   Counter ordering;
   Atomic<uint32_t> lifeline;  // see platform::Lifeline. The kernel writes it too
-  // The lifeline's process namespace, xor the low half of the owner, since not every release's owners write it.
+  // The lifeline's process namespace, xor the low half of the owner, so that an earlier owner's does not count.
   Atomic<uint32_t> lifeline_namespace;
 
   Atomic<uint64_t> staging;  // this slot's staging buffer, which outlives owners: offset | log2(size)
