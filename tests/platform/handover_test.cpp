@@ -1,6 +1,7 @@
 // How the shared memory reaches a newcomer, and who does not get it.
 #include "attach/handover.h"
 
+#include <linux/capability.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -139,6 +140,17 @@ TEST_F(HandingBetweenUsers, AKernelThatGivesNoThreadItsOwnDescriptorsIsNoObstacl
   EXPECT_TRUE(alices->succeeds());
 }
 
+TEST_F(HandingBetweenUsers, ARootThatMayGiveFilesAwayButNotChangeThemThenLetsTheGroupIn) {
+  ASSERT_EQ(chown(path_.c_str(), alice, bob) + chmod(path_.c_str(), 0660), 0);
+  const auto roots = member([] {
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+    constexpr uint32_t kept = 1 << CAP_CHOWN | 1 << CAP_DAC_OVERRIDE;
+    std::array<__user_cap_data_struct, 2> rights{{{kept, kept, 0}, {}}};
+    ASSERT_EQ(syscall(SYS_capset, &header, rights.data()), 0);
+  });
+  as(bob, [&] { expect_to_join(); });
+}
+
 TEST_F(HandingBetweenUsers, TheDoorAndTheMemoryFollowTheRightsOfTheMainFile) {
   ASSERT_EQ(chown(path_.c_str(), alice, alice) + chmod(path_.c_str(), 0644), 0);
   const auto alices = member(alice);
@@ -264,6 +276,16 @@ TEST_F(HandingBetweenUsers, ContainersNeedShareNothingButTheDirectory) {
   };
   const auto alices = member([&] { contain(alice); });
   EXPECT_TRUE(Child([&] { contain(bob), expect_to_join(); }).succeeds());
+}
+
+TEST_F(HandingBetweenUsers, AWorkerThatIsForkedAfterAChrootGetsIn) {
+  fs::create_directory(dir_.file("empty"));
+  EXPECT_TRUE(Child([&] {
+                const Database database = open();
+                ASSERT_EQ(chroot(dir_.file("empty").c_str()), 0);
+                EXPECT_TRUE(Child([&] { put_rows(database, "t", {{"key", "worker's"}}); }).succeeds());
+                EXPECT_EQ(value_in(database), "worker's");
+              }).succeeds());
 }
 
 TEST_F(HandingBetweenUsers, AProgramWhoseMainThreadHasEndedAnswersAndThenExitsWithItsOwnDescriptors) {

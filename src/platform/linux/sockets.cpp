@@ -1,5 +1,6 @@
 #include "platform/linux/sockets.h"
 
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
@@ -8,6 +9,7 @@
 #include <cstring>
 
 #include "platform/linux/at.h"
+#include "platform/linux/signals_blocked.h"
 #include "platform/linux/system_error.h"
 
 namespace wharf::platform {
@@ -27,31 +29,45 @@ struct Envelope {
   msghdr header{};
 };
 
-// After a rename or a chroot, the text may lead to another directory than the one that the Path holds.
-bool text_still_leads_there(const Path& name) {
-  const At at(name);
-  const Path text = name.text();
-  const std::optional<FileStatus> held = status_of(at.directory, at.parent().c_str());
-  const std::optional<FileStatus> named = status_of(AT_FDCWD, At(text).parent().c_str());
-  return held && named && held->identity == named->identity;
+bool call_with_address(long call, int socket, std::string_view path) {
+  sockaddr_un address{};
+  address.sun_family = AF_UNIX;
+  if (path.size() >= sizeof address.sun_path) return false;
+  path.copy(address.sun_path, path.size());
+  return syscall(call, socket, &address, sizeof address) == 0;
 }
 
-// An address has room for only 107 bytes, and no call takes a directory with it. So it goes through /proc if that is there.
-Socket new_socket(decltype(&connect) call, const std::string& through_proc, const Path& name) {
+// On a bare thread with a working directory of its own, while this one sleeps. A Thread would have to call unshare,
+// which containers refuse.
+bool call_from_directory(long call, int socket, const At& at) {
+  bool done = false;
+  auto work = [&] {
+    done = (at.directory == AT_FDCWD || syscall(SYS_fchdir, at.directory) == 0) &&
+           call_with_address(call, socket, at.name);
+  };
+  const auto run = [](void* given) {
+    (*static_cast<decltype(work)*>(given))();
+    return 0;
+  };
+  std::vector<char> stack(64 << 10);
+  const SignalsBlocked blocked;
+  constexpr int flags = CLONE_VM | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_VFORK;
+  return clone(run, stack.data() + stack.size(), flags, &work) > 0 && done;
+}
+
+// An address has room for only 107 bytes, and neither `call` takes a directory with it. After a rename or a chroot, the
+// name's text would not lead there anyway. So it goes through /proc if that is there.
+Socket new_socket(long call, const std::string& in_descriptors, const Path& name) {
   const auto made = std::make_shared<Description>();
   if (!made->open([] { return socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0); })) {
     if (errno == EMFILE) fail_with(errno, name, "create a socket");
     return nullptr;
   }
-  const auto call_with = [&](const std::string& path) {
-    sockaddr_un address{};
-    address.sun_family = AF_UNIX;
-    if (path.size() >= sizeof address.sun_path) return false;
-    path.copy(address.sun_path, path.size());
-    const auto* const generic = reinterpret_cast<const sockaddr*>(&address);
-    return uninterrupted([&] { return call(made->descriptor(), generic, sizeof address); }) == 0;
-  };
-  return call_with(through_proc) || (text_still_leads_there(name) && call_with(name)) ? made : nullptr;
+  const std::string descriptors = "/proc/thread-self/fd/";
+  const bool done = status_of(AT_FDCWD, descriptors.c_str())
+                        ? call_with_address(call, made->descriptor(), descriptors + in_descriptors)
+                        : call_from_directory(call, made->descriptor(), At(name));
+  return done ? made : nullptr;
 }
 
 }  // namespace
@@ -93,12 +109,12 @@ std::optional<uint64_t> cookie_of(int socket) {
 }
 
 Socket connect_to(const Description& node, const Path& name) {
-  return new_socket(connect, concat("/proc/thread-self/fd/", node.descriptor()), name);
+  return new_socket(SYS_connect, concat(node.descriptor()), name);
 }
 
 Socket bind_to(const Path& name) {
   const At at(name);
-  return new_socket(bind, concat("/proc/thread-self/fd/", at.directory, "/", at.name), name);
+  return new_socket(SYS_bind, concat(at.directory, "/", at.name), name);
 }
 
 std::array<Socket, 2> socket_pair(int type, Description::InChild in_child) {
