@@ -114,6 +114,22 @@ TEST_F(HandingBetweenUsers, TheDoorOutlivesItsMaker) {
   as(alice, [&] { EXPECT_EQ(open().attachments().size(), 2U); });
 }
 
+TEST_F(HandingBetweenUsers, TheHandlesOfAProcessShareOneThreadThatOutlivesTheFirstOfThem) {
+  const auto alices = idle_child([&](const auto& idle) {
+    become_user(alice);
+    const auto threads = [] { return std::distance(fs::directory_iterator("/proc/self/task"), {}); };
+    std::vector<Database> handles{open()};
+    const auto before = threads();
+    while (handles.size() <= 10) handles.push_back(open());
+    EXPECT_TRUE(eventually([&] { return threads() <= before + 10; }));  // each has one that tends the files
+    handles.erase(handles.begin(), handles.end() - 1);
+    idle();
+  });
+  as(bob, [&] { EXPECT_EQ(open().attachments().size(), 2U); });
+  alices->resume();
+  EXPECT_TRUE(alices->succeeds());
+}
+
 TEST_F(HandingBetweenUsers, ADoorThatWasDeletedComesBack) {
   const auto alices = member(alice);
   ASSERT_TRUE(fs::remove(door()));

@@ -13,11 +13,16 @@ std::optional<uint64_t> proof_byte(int reply);
 
 class Doorman {
  public:
-  // The first two outlive this. With no socket it only keeps the main file open. It throws if it cannot start.
-  Doorman(const Description& main, const Description& memory, Socket socket, const Path& name);
+  // `main` outlives this, unless this has its own table. With no socket it only keeps that file open.
+  // It throws if it cannot start.
+  Doorman(const Description& main, std::shared_ptr<Description> memory, Socket socket, const Path& name);
   Doorman(const Doorman&) = delete;
   Doorman& operator=(const Doorman&) = delete;
   ~Doorman();
+
+  // The handles of one process may share a thread that has its own table. A socket is known by the inode of its name.
+  static void offer(const std::shared_ptr<Doorman>& doorman, uint64_t socket_inode);
+  static std::shared_ptr<Doorman> find(const Description& memory, uint64_t socket_inode);  // or null
 
   bool has_own_table() const { return has_own_table_; }
 
@@ -28,7 +33,7 @@ class Doorman {
   void answer(const Message& request) const;
 
   const Description& main_;
-  const Description& memory_;
+  const std::shared_ptr<Description> memory_;
   Socket socket_;  // null once the thread has its own
   const int socket_number_;
   Description stop_;
