@@ -47,9 +47,8 @@ The first planted bugs for giving staging buffers back survived. The simulated d
 ## What it costs
 
 - While every member is paused, another user or container gets `busy`.
-- A handle has one more thread, two more descriptors and five locks in place of three. Opening 128 handles in one process beside 1,150 others took 4 to 8 s against 0.6 s for 0.2.4, on a busy machine and
-  with a less optimized build. Each lock call walks all of a file's locks. The new thread also closes its copies of the process's other descriptors, which probably walks them again.
-  One thread for each process and session would save that, and was not built.
+- A process has one more thread for each database, and a handle has more descriptors, and five locks in place of three. Each lock call walks all of a file's locks, so opening 128 handles in one process
+  beside 1,150 others took 1.2 s against 0.6 s for 0.2.4, in single runs on a busy machine. With a thread for each handle, as at first, that took 4 to 8 s.
 - Another program can no longer take a shared lock on the whole main file while it is open.
 - Tools that cannot copy a socket report an error for the directory.
 

@@ -138,17 +138,24 @@ TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedReadsNothingStale) {
                 for (const char* name : {"lower", "upper", "work", "merged"}) fs::create_directory(name);
                 ASSERT_EQ(mount("none", "merged", "overlay", 0, "lowerdir=lower,upperdir=upper,workdir=work"),
                           0);
-                Child reader([&] {
-                  Database database = open(path);
-                  commit(database, "before");
-                  closefrom(STDERR_FILENO + 1);
-                  raise(SIGSTOP);
-                  EXPECT_THAT([&] { return database.snapshot().table_names(); }, FailsWith(Errc::io));
-                });
-                ASSERT_TRUE(reader.stops());
-                commit(open(path), "after");
-                reader.resume();
-                EXPECT_TRUE(reader.succeeds());
+                // With a socket, the thread that answers it keeps the handle in its session.
+                for (const bool use_socket : {false, true}) {
+                  const std::string later = concat("after ", use_socket);
+                  Child reader([&] {
+                    Database database = Database::open(path, {.use_socket = use_socket});
+                    commit(database, "before");
+                    closefrom(STDERR_FILENO + 1);
+                    raise(SIGSTOP);
+                    const auto read = [&] {
+                      EXPECT_THAT(database.snapshot().table_names(), testing::Contains(later));
+                    };
+                    EXPECT_TRUE(caught(read, Errc::io) || use_socket);
+                  });
+                  ASSERT_TRUE(reader.stops());
+                  commit(open(path), later);
+                  reader.resume();
+                  EXPECT_TRUE(reader.succeeds());
+                }
               }).succeeds());
 }
 

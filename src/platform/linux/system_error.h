@@ -16,4 +16,11 @@ namespace wharf::platform {
   fail(Errc::io, path, cause);
 }
 
+// The same for memfd_create.
+[[noreturn]] inline void fail_to_make_memory(int error, const std::string& path) {
+  if (error != EPERM && error != EACCES && error != ENOSYS) fail_with(error, path, "create a file in memory");
+  fail(Errc::incompatible, path, "cannot be opened without the system call memfd_create, which this ",
+       "process's sandbox forbids; allow that call");
+}
+
 }  // namespace wharf::platform
