@@ -9,7 +9,7 @@ namespace {
 using platform::Nanos;
 
 constexpr uint64_t looking_interval = 2 * platform::second;
-constexpr uint64_t requests_per_flush = 2;
+constexpr uint64_t requests_per_flush = 3;  // a write for each copy, and the sync
 constexpr uint64_t wait_max = platform::second;
 
 }  // namespace

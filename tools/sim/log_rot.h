@@ -20,6 +20,10 @@ class LogRot {
   void before_power_cut();
   void check_repairs(uint64_t reported) const;  // a sound disk must not get the blame
 
+  // Files that are put back bring their damage with them, so it must be that copy's turn again.
+  uint32_t rotting_copy() const { return copy_; }
+  void put_back(uint32_t rotting_copy) { copy_ = rotting_copy; }
+
  private:
   std::vector<StoredFile*> logs() const;
   void rot(StoredFile& log);

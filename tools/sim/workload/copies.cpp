@@ -9,8 +9,9 @@ void FileCopies::take_or_put_back() {
   if (!copies_.empty() && world_.random.one_in(2))
     return put_back(copies_[world_.random.below(copies_.size())]);
   world_.trace("the files are copied");
-  Copy& copy =
-      copies_.emplace_back(Copy{.epoch = world_.history.epoch(), .durable = world_.history.durable()});
+  Copy& copy = copies_.emplace_back(Copy{.epoch = world_.history.epoch(),
+                                         .durable = world_.history.durable(),
+                                         .rotting_copy = world_.log_rot.rotting_copy()});
   for (const Inode& inode : world_.files.inodes()) {
     const StoredFile& file = inode.file;
     if (inode.linked && file.name().starts_with(database_path) && !file.name().ends_with("-note"))
@@ -38,6 +39,7 @@ void FileCopies::put_back(const Copy& copy) {
   }
   files.sync_directory();
   world_.live_blocks = {};
+  world_.log_rot.put_back(copy.rotting_copy);
   world_.history.begin_epoch_after(copy.epoch, copy.durable);
 }
 

@@ -27,6 +27,7 @@ class FileCopies {
     std::vector<File> files;
     size_t epoch;  // the last that wrote to them
     Position durable;
+    uint32_t rotting_copy;  // of their log
   };
 
   void put_back(const Copy& copy);
