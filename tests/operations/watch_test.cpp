@@ -119,7 +119,7 @@ TEST_F(Watch, MissesNothingAcrossACheckpointOrAReopening) {
 TEST_F(Watch, WakesThoughTheCommitterDiedBeforeItsFlush) {
   const Position before = position();
   stop_child_at("flush.before_write", [&] { put("key", "ordered"); })->kill();
-  ASSERT_EQ(position(), before);
+  ASSERT_EQ(db().stats().durable, before);  // a snapshot would flush it
   EXPECT_TRUE(wait_for_change(db(), table_, {}, before, 60s));
   EXPECT_EQ(rows().at("key"), "ordered");
 }

@@ -657,7 +657,7 @@ test_maintenance() {
   exits 3 incomplete wharf restore other full - </dev/null
   exits 2 'left untouched' wharf backup db copy
 
-  # A backup beside a bulk load names a position before its own. Only the command knows both.
+  # A backup beside a bulk load names a position before its own. Its token holds both.
   wharf put loading t k v
   cp loading behind
   mkfifo bulk
@@ -668,7 +668,7 @@ test_maintenance() {
   wharf backup loading overlapping >/dev/null
   exec 7>&-
   wait $!
-  exits 2 'older copy than the backup' wharf backup behind - --since overlapping
+  exits 2 'older copy' wharf backup behind - --since overlapping
   exits 0 'increment' wharf backup loading following --since overlapping
 
   # The rate makes it long work. Only a terminal gets a bar.
