@@ -55,7 +55,12 @@ LogPosition DeathWatch::abandoned() const {
   const auto is_all_flushed = [&] { return region_->log.head.key() <= confirmed(region_).position; };
   const uint32_t used = state_.seats_used.load();
   if (used > few_seats && is_all_flushed()) return no_position;
-  for (Atomic<uint64_t>& seat : std::span(state_.seats).first(used)) {
+  const std::span seats = std::span(state_.seats).first(used);
+  uint64_t all = 0;
+#pragma GCC unroll 8
+  for (const Atomic<uint64_t>& seat : seats) all |= seat.load();
+  if ((all & (Lifeline::cut | unwatched)) == 0) return state_.abandoned.load();
+  for (Atomic<uint64_t>& seat : seats) {
     const uint64_t word = seat.load();
     if ((word & (Lifeline::cut | unwatched)) == 0) continue;
     if ((word & unwatched) != 0 && is_all_flushed()) return no_position;
