@@ -12,6 +12,7 @@
 
 #include <fstream>
 
+#include "base/fail.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
