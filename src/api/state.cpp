@@ -6,7 +6,6 @@
 #include "platform/faults.h"
 #include "platform/lifeline.h"
 #include "platform/output.h"
-#include "txn/shedding.h"
 
 namespace wharf {
 namespace {
@@ -108,7 +107,7 @@ struct Database::State::Attached {
 
 Database::State::State(const Location& location, const Options& options)
     : home_(location), reopen_options_(options) {
-  auto engine = txn::open_making_room(location, options);
+  auto engine = std::make_unique<txn::Engine>(location, options);
   home_ = Location(engine->pager().files().main());
   home_.path = platform::keep_across_forks(home_.path);
   reopen_options_.create = false;

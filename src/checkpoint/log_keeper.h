@@ -15,10 +15,8 @@ class LogKeeper {
   LogKeeper(const Log& log, const FileSet& files, Marks& marks, platform::Nanos timeout);
   ~LogKeeper();
 
-  // Call it after the file is marked in use, which gives the side files their room.
-  void before_commit(const Deadline& deadline);
-  // A checkpoint, if the log is there (txn/shedding.h).
-  void store_what_is_in_memory(const Deadline& deadline);
+  // Call it after the file is marked in use, which gives the log its room.
+  void before_commit();
   // Before each commit is ordered, so that a checkpoint will have room for its new pages. Errc::no_space.
   void allocate_for(std::span<const PageId> created, const HasGroupOf& has_group_of) const;
   void await_shortening(const Deadline& deadline) const;  // after that gave Errc::busy

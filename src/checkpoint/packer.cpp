@@ -49,12 +49,12 @@ struct Plan {
 
 // What lies past the goal goes into the holes below. But holes that are too short for an image only close if
 // everything after them slides down, so that begins where they add up to the slack.
-std::optional<Plan> plan_moves(Piece& piece, bool may_slide, std::optional<uint32_t> goal) {
+std::optional<Plan> plan_moves(Piece& piece, bool may_slide) {
   const Grid& grid = piece.grid();
   const std::vector<Extent> free = piece.free_extents();
   const uint32_t used = piece.root().end - ExtentSet(free).block_count();
   const uint32_t slack = used / slack_share + slack_images * grid.group_pages;
-  Plan plan{goal ? std::max(*goal, used + slack_images * grid.group_pages) : used + slack};
+  Plan plan{used + slack};
   if (piece.root().end <= plan.goal) return std::nullopt;
   uint32_t from = plan.goal;
   uint32_t wasted = 0;
@@ -97,26 +97,36 @@ uint32_t Packer::piece_blocks() const {
 void Packer::with_piece(const std::function<void(Piece&)>& work) {
   Deadline deadline = caller_.deadline();
   for (bool first = true;; first = false) {
-    Load load = current_load(log_);
-    const bool due = pace(load).due;
+    const bool due = pace(current_load(log_)).due;
     const LogPosition horizon = log_.reset().horizon_position();
     if (log_.reset().target() > horizon || (first && due && horizon < region_->flush.durable.load())) {
       keeper_.raise_horizon(horizon + 1, deadline);
       deadline.restart();
     }
-    load.awaited = true;  // by our caller, so a holder that has stopped gets little patience
-    if (tools_.fence.try_take(pace(load).patience)) {
-      const ScopeExit release([&]() noexcept { tools_.fence.release(); });
-      try {
-        Piece piece(tools_, deadline);
-        if (piece.root().target == piece.root().horizon) return work(piece);
-      } catch (const Overtaken&) {
-        reached("compact.overtaken");
-      }
-    }
-    deadline.check(region_.path(), "a checkpoint");
-    platform::sleep_for(deadline.nap(platform::millisecond));
+    const auto work_between_sweeps = [&](Piece& piece) {
+      if (piece.root().target != piece.root().horizon) return false;
+      work(piece);
+      return true;
+    };
+    if (try_piece(deadline, work_between_sweeps)) return;
   }
+}
+
+// False, after a nap, if another has the turn, or `work` says so.
+bool Packer::try_piece(const Deadline& deadline, const std::function<bool(Piece&)>& work) {
+  Load load = current_load(log_);
+  load.awaited = true;  // by our caller, so a holder that has stopped gets little patience
+  if (tools_.fence.try_take(pace(load).patience)) {
+    const ScopeExit release([&]() noexcept { tools_.fence.release(); });
+    try {
+      if (Piece piece(tools_, deadline); work(piece)) return true;
+    } catch (const Overtaken&) {
+      reached("compact.overtaken");
+    }
+  }
+  deadline.check(region_.path(), "a checkpoint");
+  platform::sleep_for(deadline.nap(platform::millisecond));
+  return false;
 }
 
 // On a full disk it is made as a sweep's would be. False if it would move things up into the reserve.
@@ -149,6 +159,7 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
     });
   };
   while (const std::optional<Error> error = caught(attempt, Errc::no_space)) {
+    if (log_.segments().lacks_space() && lend_spare()) continue;
     if (!std::exchange(may_try_again, false)) throw Error(*error);
     lacked_room_at = tried_at;
   }
@@ -244,16 +255,11 @@ void Packer::rewrite_groups() {
 
 void Packer::move_down() {
   publish_piece(Change::move, [](Piece& piece, bool) { piece.mend_sheets(); });
-  move_rounds(std::nullopt);
-}
-
-// With a goal for the end, it does no more than that takes.
-void Packer::move_rounds(std::optional<uint32_t> goal) {
   for (int round = 0; round < rounds_max; ++round) {
     std::optional<Plan> plan;
     uint64_t sheets = 0;
     with_piece([&](Piece& piece) {
-      plan = plan_moves(piece, !goal && round < sliding_rounds, goal);
+      plan = plan_moves(piece, round < sliding_rounds);
       sheets = map_leaves(grid(), groups_of(piece));
     });
     if (!plan) return;
@@ -266,28 +272,29 @@ void Packer::move_rounds(std::optional<uint32_t> goal) {
   }
 }
 
-void Packer::shed(std::vector<uint32_t> groups) {
-  const SessionHeader& header = region_.header();
-  uint32_t wanted =
-      grid().blocks_for(Region::fixed_bytes(header) + side_segments * segment_stride(header.segment_bytes));
-  uint32_t goal = 0;
-  with_piece([&](Piece& piece) {
-    const uint64_t kept = blocks_to_keep(region_, piece.root());
-    wanted += kept - std::min<uint64_t>(kept, file_blocks());  // a restored file lacks its reserve
-    goal = piece.root().end - std::min(piece.root().end, wanted);
-    std::erase_if(groups, [&](uint32_t group) {
-      return group >= groups_of(piece) || piece.map().line(group).image.page_count() != grid().group_pages;
-    });
-  });
-  std::ranges::reverse(groups);  // a compaction will move rows into the low ones
-  groups.resize(std::min<size_t>(groups.size(), wanted / grid().group_pages + 1));
-  change_groups(Change::drop, groups);
-  reached("open.shed_groups");
-  const auto count_room = [&](Piece& piece) { recover_room_alone(region_, tools_.writer, piece.root()); };
-  with_piece(count_room);
-  move_rounds(goal);
-  with_piece(count_room);
-  shorten();
+bool Packer::lend_spare() {
+  if (!has_spare(region_, tools_.files)) return false;
+  narrow_window(log_);  // or the log would take more than it needs
+  const uint64_t had = tools_.writer.status().allocated;
+  bool is_lent = false;
+  const auto give_up_spare = [&](Piece& piece) {
+    const uint32_t length = file_blocks();
+    const auto kept =
+        static_cast<uint32_t>(std::min<uint64_t>(blocks_to_keep(region_, piece.root()), length));
+    if (kept == length) return true;
+    reached("room.lends_spare");
+    const Piece::Punch punch = piece.punch({kept, length - kept});
+    is_lent = punch == Piece::Punch::done || (punch == Piece::Punch::failed && piece.truncate(kept));
+    return true;
+  };
+  for (const Deadline deadline = caller_.deadline(); !try_piece(deadline, give_up_spare);)
+    region_->checkpoint.sweep.awaited.raise(log_.reset().target());  // or a sweep could rest with the turn
+  if (!is_lent) return false;
+  Counter& was_lent = region_->checkpoint.room.spare_is_lent;
+  if (was_lent.get() != 0 && tools_.writer.status().allocated >= had) return false;
+  was_lent.set(1);
+  tools_.writer.sync();  // some file systems reuse no block until its freeing is durable
+  return true;
 }
 
 bool Packer::has_late_writer() {
@@ -348,7 +355,7 @@ uint64_t Packer::clear_free_blocks() {
 void Packer::shorten() {
   region_->checkpoint.shortening_wanted.set(1);
   with_piece([&](Piece& piece) {
-    const uint64_t blocks = blocks_to_keep(region_, piece.root());
+    const uint64_t blocks = blocks_to_keep(region_, piece.root()) + grid().blocks_for(spare_bytes(region_));
     if (blocks < file_blocks()) {
       reached("compact.looks_for_others");
       if (!(cannot_punch_ || caller_.is_alone()) || !piece.truncate(blocks)) return;

@@ -45,14 +45,13 @@ class Packer {
   // handles it is left to the last close.
   void shorten();
 
-  // For a first opener that is alone with a closed file: forgets enough of these groups, whose pages are all free,
-  // to shorten the file by the room that side files need.
-  void shed(std::vector<uint32_t> groups);
+  // For a log that lacks disk space: gives up the file's spare (checkpoint/room.h). False if there was none.
+  bool lend_spare();
 
  private:
   enum class Change { drop, rewrite, move };
 
-  void move_rounds(std::optional<uint32_t> goal);
+  bool try_piece(const Deadline& deadline, const std::function<bool(Piece&)>& work);
   void with_piece(const std::function<void(Piece&)>& work);
   bool publish_piece(Change change, const std::function<void(Piece&, bool tight)>& work);
   bool change_groups(Change change, std::span<const uint32_t> groups);

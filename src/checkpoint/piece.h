@@ -41,7 +41,7 @@ struct PieceTools {
   uint64_t cost = 0;  // of all that its pieces have sent to the disk; see request_cost
   // For a first opener whom nobody has joined yet. No late write can come
   // then, so its roots can be named in the file's header, and need no room in the log.
-  bool alone;
+  bool alone = false;
   std::vector<Extent> bad_blocks;  // where writes have failed. Its pieces go around them
 };
 

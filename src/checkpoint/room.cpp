@@ -1,6 +1,7 @@
 #include "checkpoint/room.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 #include <utility>
 
@@ -18,6 +19,7 @@ constexpr uint32_t growth_share = 64;                    // of the file, up to a
 constexpr uint32_t recent_growth_share = 4;              // or of what it has grown by in this session
 constexpr platform::Nanos slow_sync = platform::second;  // after which it grows by a zone
 constexpr uint64_t unused_segments_max = 2;
+constexpr uint64_t bytes_for_a_name = 512 << 10;  // left free for the rename of a new file
 
 uint32_t groups_below(const Grid& grid, PageId page_limit) {
   return grid.group_of(page_limit - 1) + 1;
@@ -173,6 +175,13 @@ void fill_holes(const Region& region, const platform::File& file) {
   }
 }
 
+// An image's worth more is for the file system's own records, and for the page or two that an erase can add.
+uint64_t spare_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId pages) {
+  const Grid grid(page_bytes, segment_bytes);
+  return grid.offset_of_block(grid.blocks_for(least_log_bytes(page_bytes, segment_bytes, pages)) +
+                              grid.group_pages);
+}
+
 }  // namespace
 
 // A call that fails may keep what it got, and so leave no room for the file's name.
@@ -181,9 +190,11 @@ void allocate_first_reserve(const platform::File& file) {
     const FileHeader header = read_file_header(file).value();
     const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
     const Root root = read_root(file, grid, header.closed.root).value();
-    const uint64_t bytes = grid.offset_of_block(
-        blocks_needed(grid, root.full_images, root.end, root.used_groups, root.page_limit) - root.end);
-    if (file.disk_room() / 2 >= bytes) file.allocate(grid.offset_of_block(root.end), bytes);
+    const uint64_t bytes =
+        grid.offset_of_block(
+            blocks_needed(grid, root.full_images, root.end, root.used_groups, root.page_limit) - root.end) +
+        spare_bytes_for(grid.page_bytes, header.identity.segment_bytes, root.page_limit);
+    if (file.disk_room() >= bytes + bytes_for_a_name) file.allocate(grid.offset_of_block(root.end), bytes);
   });
 }
 
@@ -205,15 +216,9 @@ void recover_room(const Region& region, const platform::File& file, const Root& 
   room.blocks_at_start.set(std::min(file_blocks, blocks_needed(region)));
 }
 
-void recover_room_alone(const Region& region, const platform::File& file, const Root& root) {
-  region->checkpoint.room.groups_wanted.store(0);
-  recover_room(region, file, root);
-}
-
 bool should_empty(const Log& log) {
   const Region& region = log.region();
   try {
-    region.allocate_staging(0);
     if (!log.segments().can_open_for_commits()) return true;
   } catch (const Error& error) {
     if (error.code() != Errc::no_space) throw;
@@ -226,9 +231,33 @@ bool should_empty(const Log& log) {
   return spans.size() * segment_bytes - used > std::max(used, unused_segments_max * segment_bytes);
 }
 
-void require_side_room(const Log& log) {
-  if (log.file().disk_room() >= side_segments * log.segments().stride()) return;
-  if (log.segments().can_open_for_commits()) log.region().allocate_staging(0);
+uint64_t spare_bytes(const Region& region) {
+  return spare_bytes_for(region.page_bytes(), region.header().segment_bytes,
+                         pages_covered(region->checkpoint.room));
+}
+
+platform::ByteRange spare_range(const Region& region, const FileSet& files) {
+  return {std::min(grid_of(region).offset_of_block(blocks_needed(region)), files.main().status().size),
+          spare_bytes(region)};
+}
+
+void allocate_spare(const platform::File& file, platform::ByteRange range) {
+  for (uint64_t at = range.offset, step = range.size; at < range.end() && step >= cache_page_bytes;) {
+    const uint64_t bytes = std::min(step, range.end() - at);
+    if (caught([&] { file.allocate(at, bytes); }, Errc::no_space)) {
+      step = std::bit_floor(bytes - 1);
+    } else {
+      at += bytes;
+    }
+  }
+}
+
+// The last session's closer may be late, and put the spare back after this one has taken it.
+bool has_spare(const Region& region, const FileSet& files) {
+  const platform::FileStatus status = files.main().status();
+  const bool is_lent = region->checkpoint.room.spare_is_lent.get() != 0;
+  return spare_range(region, files).offset <
+         (is_lent ? std::min(status.size, status.allocated) : status.size);
 }
 
 // A commit may have gone by the words as they were. After the fence it is either in the page count, or starts
@@ -266,7 +295,6 @@ bool try_give_up(const Region& region, Extent blocks) {
     lower<uint64_t>(allocated, doubt.first);
   }
   if (!region->checkpoint.doubt.compare_exchange(last, {last.key + 1, blocks.pack()})) return false;
-  lower<uint64_t>(allocated, blocks.first);  // for Wharf 0.2.0, which knows of no doubt
   return blocks_needed(region) <= blocks.first;
 }
 
@@ -314,8 +342,7 @@ uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& h
   return grid_of(region).group_pages - grid_of(region).index_of(id);
 }
 
-// A group got room for a whole image with its first page, unless the database was smaller than that. Then the page or two
-// that an erase from memory needs may come out of the reserve, since no paused writer can hold any of it.
+// A group got room for a whole image with its first page, unless the database was smaller than that.
 void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,
                          const HasGroupOf& has_group_of) {
   const Grid grid = grid_of(region);
@@ -327,7 +354,7 @@ void make_room_for_pages(const Region& region, const FileSet& files, std::span<c
   for (const PageId page : created) groups.insert(grid.group_of(page));
   std::erase_if(groups, [&](uint32_t group) { return has_group_of(grid.first_page(group)); });
   const PageId covered = pages_covered(room);
-  const bool has_room_in_group = covered >= grid.group_pages || files.is_in_memory();
+  const bool has_room_in_group = covered >= grid.group_pages;
   if (groups.empty() && (last < covered || (is_short(room) && has_room_in_group)))
     return void(room.pages_wanted.raise(last + 1));
 

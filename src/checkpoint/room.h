@@ -1,6 +1,6 @@
 // Disk space. There is one rule: each file has a *reserve* that only a checkpoint may use, and a commit is
-// ordered only once there is room for its checkpoint too. log/segments.h and shared/region.h keep the reserves of
-// the side files, and this the main file's.
+// ordered only once there is room for its checkpoint too. log/segments.h keeps the log's reserve,
+// and this the main file's.
 //
 // A checkpoint writes before it frees, and the log cannot be reset without one. So on a full disk it must
 // still have room, and in long enough extents. Holes between other things promise no length, so all that is
@@ -19,6 +19,9 @@
 // Blocks that a compaction has set out to give back are *doubtful*: its call may come at any time, and it may die just
 // after. They count as no room, and no piece takes them, until that is over and they have been allocated again.
 //
+// A closed database has no log, and the disk may fill before its next commit. So past the reserve the file has a *spare*: as
+// much allocated space as the smallest log needs. A log that finds no room takes that space, and the last closer puts it back.
+//
 // An allocation counts once it has been synced. Otherwise a power cut could undo it. And on ext4 with no journal,
 // a flush of the log can store the main file's inode without the block of extents that it has come to lead to.
 #pragma once
@@ -32,21 +35,14 @@
 
 namespace wharf {
 
-// What the side files need beside the fixed part of "-shm": the log and the staging space, with two to spare.
-inline constexpr uint32_t side_segments = 8;
-
-// For a restored or upgraded file that is whole, and that nobody can open yet. Only if the disk can easily spare it.
+// For a restored or upgraded file that is whole, and that nobody can open yet. It adds the spare too, if the disk has room.
 void allocate_first_reserve(const platform::File& file);
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
-// Again, if it is still alone, has no log, and has made pieces.
-void recover_room_alone(const Region& region, const platform::File& file, const Root& root);
-// Allocates what a first commit needs in the side files, before a checkpoint can take that room. Returns whether
-// the opener should checkpoint alone: they lack it, or the log is mostly the unused ends of segments, as when one
+// Allocates what a first commit needs in the log, before a checkpoint can take that room. Returns whether
+// the opener should checkpoint alone: the log lacks it, or is mostly the unused ends of segments, as when one
 // session after another commits a little and dies.
 bool should_empty(const Log& log);
-// For the first opener of a closed file. If the disk is nearly full, allocates that room or throws Errc::no_space.
-void require_side_room(const Log& log);
 // For a compaction that holds the fence, and has that root: asks only for what it and the pages below the page
 // count need. `page_count` gives that after every commit that has been ordered.
 void lower_room(const Region& region, const Root& root, const std::function<PageId()>& page_count);
@@ -58,6 +54,12 @@ uint64_t blocks_to_keep(const Region& region, const Root& root);
 Extent settle_doubt(const Region& region, const FileSet& files);
 // Whether a live compaction has announced a truncate.
 bool is_being_shortened(const Region& region);
+
+uint64_t spare_bytes(const Region& region);
+// Where the last closer allocates it. That harms nothing, however late it comes.
+platform::ByteRange spare_range(const Region& region, const FileSet& files);
+void allocate_spare(const platform::File& file, platform::ByteRange range);  // or as much of it as fits
+bool has_spare(const Region& region, const FileSet& files);                  // perhaps
 
 // Whether the main file or the log has any page in that page's group.
 using HasGroupOf = std::function<bool(PageId)>;

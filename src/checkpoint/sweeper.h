@@ -11,9 +11,6 @@
 //
 // A piece that finds no room, even once the log has given back what it can, is made again as a *tight* one.
 // That lets the snapshots expire and rewrites a few groups, and it may use the reserve (checkpoint/room.h).
-//
-// If the log is in memory, a sweep is one piece, and may have more groups than the reserve can rewrite at once. It then
-// *borrows* from the reserve: it stores bundles, and leaves room to rewrite their groups afterwards, a few at a time.
 #pragma once
 
 #include <utility>
@@ -45,8 +42,6 @@ class Sweeper {
   // By the clock, in all its steps so far, but for listing pages and publishing pieces.
   platform::Nanos time_worked() const { return time_worked_; }
 
-  bool take_debt() { return std::exchange(has_borrowed_, false); }  // the caller then rewrites those groups
-
   // Raises the horizon to the end of the log, without adding to it. See PieceTools::alone.
   void sweep_all_alone();
 
@@ -71,7 +66,7 @@ class Sweeper {
   bool sweep_group(Work& work);
   std::optional<uint32_t> next_zone(Work& work);
   void make_do(LogPosition target, const Deadline& deadline);
-  void make_tight_piece(LogPosition target, uint32_t groups, const Deadline& deadline, bool borrows = false);
+  void make_tight_piece(LogPosition target, uint32_t groups, const Deadline& deadline);
   void publish(Work& work, const Deadline& deadline);
 
   const Log& log_;
@@ -86,7 +81,6 @@ class Sweeper {
   bool trimmed_ = false;  // the log, since our last piece
   bool leaving_ = false;
   bool ending_ = false;
-  bool has_borrowed_ = false;
   std::unique_ptr<Work> work_;
   GroupVersions versions_;  // empty between groups
 };

@@ -19,10 +19,6 @@ struct Location {
     location.is_judged = true;
     return location;
   }
-  static Location in_memory(Location location) {
-    location.way = Way::in_memory;
-    return location;
-  }
 
   bool admits(const platform::File& file) const { return !only || only == fingerprint(file); }
 
@@ -35,12 +31,6 @@ struct Location {
   platform::Path path;
   std::optional<Fingerprint> only;
   bool is_judged = false;
-  // See txn/shedding.h.
-  enum class Way {
-    usual,
-    with_room,  // a first opener of a closed file gives Errc::no_space unless a commit would have room too
-    in_memory,  // alone with a closed file, which it may change, and with no side files on the disk
-  } way = Way::usual;
 };
 
 }  // namespace wharf

@@ -67,7 +67,8 @@ void remove_if_spent(const File& found, const File& main, const FileHeader& head
   if (is_held_for_another_main(found, main) || !is_ours_and_spent()) return;
   reached("open.removes_spent_log");
   // The sync keeps a power cut from bringing back rows that have been erased.
-  if (remove_log(found) && found.status().size != 0) main.sync_directory(main.path());
+  const bool had_rows = found.status().size != 0;
+  if (remove_spent_log(found) && had_rows) main.sync_directory(main.path());
 }
 
 bool has_trusted_owner(const File& log, const File& main) {
@@ -212,6 +213,12 @@ bool remove_log(const File& log) {
   if (platform::remove_if_permitted(log.path())) return true;
   empty_log(log);
   return false;
+}
+
+bool remove_spent_log(const File& log) {
+  if (!remove_log(log)) return false;
+  if (log.status().links == 0) succeeds([&] { log.truncate(0); });  // or else its last close frees it
+  return true;
 }
 
 }  // namespace wharf

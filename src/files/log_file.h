@@ -61,5 +61,7 @@ void give_back_zeros(const platform::File& log);
 // For a log that nobody needs, which the caller has locked. False if it keeps its name, as another user's does in a
 // sticky directory. It is then emptied.
 bool remove_log(const platform::File& log);
+// The same, and its space is free at once, though others have it open. On a full disk the next log needs that space.
+bool remove_spent_log(const platform::File& log);
 
 }  // namespace wharf

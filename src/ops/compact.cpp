@@ -74,7 +74,6 @@ class Compaction {
     }
 
     meter_.begin("packing", 0);
-    if (pager_.files().is_in_memory()) pager_.checkpoint(pager_.deadline());  // its close makes none
     packer_.lower_room();
     packer_.rewrite_groups();
     packer_.move_down();

@@ -42,12 +42,6 @@ Place RootWriter::write(Buffer& bytes) {
   return {grid().offset_of_block(blocks.first), size};
 }
 
-void RootWriter::keep_free(uint32_t count) {
-  const Extent blocks = free_.take(count);
-  make_room(root_.end);
-  free_.release(blocks);
-}
-
 uint64_t RootWriter::sheet_bytes_due() const {
   return grid().offset_of_block(2 * map_.tree().changed_count());
 }

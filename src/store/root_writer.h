@@ -33,8 +33,6 @@ class RootWriter {
 
   // Pads the bytes to whole blocks, and writes them to free ones.
   Place write(Buffer& bytes);
-  void keep_free(
-      uint32_t count);  // so many blocks in a row, which have disk space, stay free in the next root
   uint64_t sheet_bytes_due() const;  // of the map
   uint64_t bytes_written() const { return bytes_written_ + sheet_bytes_due(); }
   // For blocks that the last root reaches and the next does not. They are free for the writer after this one.

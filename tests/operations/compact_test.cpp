@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/fail.h"
 #include "base/scope_exit.h"
 #include "operations/fixture.h"
 
@@ -75,7 +76,7 @@ TEST_F(Compact, ShrinksTheFileAndKeepsEveryRow) {
   const CompactReport report = run();
   const uint64_t size = fs::file_size(path());  // a background sweep may have added a little since
   EXPECT_THAT(report.file_bytes_after, testing::AllOf(testing::Le(size), testing::Gt(size * 9 / 10)));
-  EXPECT_LT(size, size_before_ / 2);
+  EXPECT_LT(less_spare(size, path()), size_before_ / 2);
   const CheckReport checked = check(db());
   EXPECT_LT(checked.free_pages, checked.pages / 10);
   expect_intact();
@@ -110,7 +111,7 @@ TEST_F(Compact, CanLeaveTheLengthAndStillGiveTheSpaceBack) {
   reopen();
   EXPECT_GE(fs::file_size(path()), size_before_);
   expect_intact();
-  EXPECT_LT(run().file_bytes_after, size_before_ / 2);
+  EXPECT_LT(less_spare(run().file_bytes_after, path()), size_before_ / 2);
 }
 
 TEST_F(Compact, WorksBesideLiveWriters) {
@@ -132,7 +133,7 @@ TEST_F(Compact, LeavesAnOlderSnapshotItsPages) {
     EXPECT_THAT([&] { run({.snapshot_wait = 20ms}); }, FailsWith(Errc::busy, "older snapshot"));
     EXPECT_TRUE(contents_of(std::move(old)) == expected_);
   }
-  EXPECT_LT(run().file_bytes_after, size_before_ / 2);
+  EXPECT_LT(less_spare(run().file_bytes_after, path()), size_before_ / 2);
   expect_intact();
 }
 
@@ -174,7 +175,7 @@ TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingOldBytes) {
   EXPECT_THAT([&] { run({.snapshot_wait = 50ms}); }, FailsWith(Errc::busy, "paused checkpointer"));
   checkpointer->resume();
   EXPECT_TRUE(checkpointer->succeeds());
-  EXPECT_LT(run().file_bytes_after, size_before_ / 2);
+  EXPECT_LT(less_spare(run().file_bytes_after, path()), size_before_ / 2);
   bulk_load("loaded", 6000);
   expect_intact();
 }
@@ -191,7 +192,7 @@ TEST_F(Compact, BesideAnotherHandleGivesTheSpaceBackAndLeavesTheTruncateToTheLas
   EXPECT_GE(fs::file_size(path()), size_before_);
   put(key_of(599), expected_["main"][key_of(599)] = "changed");
   db().close();
-  EXPECT_LT(fs::file_size(path()), size_before_ / 2);
+  EXPECT_LT(less_spare(fs::file_size(path()), path()), size_before_ / 2);
   EXPECT_FALSE(fs::exists(path() + "-commits"));
   reopen();
   expect_intact();
@@ -216,7 +217,7 @@ TEST_F(Compact, TheLastCloserShortensTheFileOnceAPassingUserHasGone) {
   db().close();
   instrumented::on_step(nullptr);
   EXPECT_EQ(moves, 2);
-  EXPECT_LT(fs::file_size(path()), size_before_ / 2);
+  EXPECT_LT(less_spare(fs::file_size(path()), path()), size_before_ / 2);
   EXPECT_FALSE(fs::exists(path() + "-commits"));
   reopen();
   expect_intact();
@@ -235,9 +236,15 @@ TEST_F(Compact, ANewcomersCommitsGoOnWhileItIsPausedBeforeTheTruncateAndOutlastT
 TEST_F(Compact, NoCommitCountsOnRoomThatItsTruncateWillTake) {
   const auto compactor = stop_lone_compactor_at("compact.before_truncate");
   Options impatient = options_;
-  impatient.timeout = 100ms;
-  EXPECT_THAT([&] { put_rows(Database::open(path(), impatient), "more", numbered_rows(150, 900)); },
-              FailsWith(Errc::busy, "a compaction to shorten the file"));
+  impatient.timeout = 1s;
+  const auto outgrow_the_spare = [&] {
+    const Database database = Database::open(path(), impatient);
+    for (int table = 0; table < 100; ++table) {
+      put_rows(database, concat("early ", table), numbered_rows(20, 900));
+      expected_[concat("early ", table)] = numbered_rows(20, 900);
+    }
+  };
+  EXPECT_THAT(outgrow_the_spare, FailsWith(Errc::busy, "a compaction to shorten the file"));
   const auto writer =
       stop_child_at("commit.waits_for_truncate", [&] { put_rows(db(), "more", numbered_rows(150, 900)); });
   expected_["more"] = numbered_rows(150, 900);
@@ -277,7 +284,7 @@ TEST_F(Compact, StillShrinksTheFileIfWritersAddPagesPastItsTail) {
   EXPECT_TRUE(compactor->succeeds());
   EXPECT_LT(space_taken(), size_before_ * 2 / 3);
   reopen();
-  EXPECT_LT(fs::file_size(path()), size_before_ * 2 / 3);
+  EXPECT_LT(less_spare(fs::file_size(path()), path()), size_before_ * 2 / 3);
   expect_intact();
 }
 
@@ -362,7 +369,7 @@ class CompactOnAFullDisk : public Compact {
         database.update([&](Transaction& change) { change.erase(change.create_table("t"), key_of(row)); });
     }
     const CompactReport report = compact(database, {.pace = full_speed});
-    EXPECT_LT(report.file_bytes_after, report.file_bytes_before / 2);
+    EXPECT_LT(less_spare(report.file_bytes_after, small.file()), report.file_bytes_before / 2);
     EXPECT_TRUE(contents_of(database.snapshot()).at("t") == kept);
     expect_sound(database);
     return was_tight;
@@ -404,7 +411,7 @@ TEST_P(CompactAtStep, OthersGrowTheFileWhileItIsPausedAndItWakesHarmlessly) {
 TEST_P(CompactAtStep, KilledItLosesNoPage) {
   stop_child_at(GetParam(), [&] { run(); })->kill();
   expect_intact();
-  EXPECT_LT(run().file_bytes_after, size_before_ / 2);
+  EXPECT_LT(less_spare(run().file_bytes_after, path()), size_before_ / 2);
   grow();
   expect_intact();
 }

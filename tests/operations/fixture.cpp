@@ -11,6 +11,7 @@
 #include <random>
 
 #include "attach/handover.h"
+#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -46,6 +47,11 @@ void put_rows(Database database, const std::string& table, const Rows& rows) {
 
 void expect_sound(Database database) {
   for (const Damage& damage : check(database, full_speed).damage) ADD_FAILURE() << damage.cause;
+}
+
+uint64_t less_spare(uint64_t file_bytes, const std::string& path) {
+  const Pager pager(path, {.read_only = true, .read_alone_if_full = true});
+  return file_bytes - std::min(file_bytes, spare_bytes(pager.log().region()));
 }
 
 std::string read_file(const std::string& path) {

@@ -5,7 +5,6 @@
 #include <deque>
 #include <fstream>
 
-#include "api/state.h"
 #include "log/twin.h"
 #include "operations/fixture.h"
 #include "pager/pager.h"
@@ -263,7 +262,7 @@ TEST_F(SmallDisk, ThatFillsAfterASparseCopyTakesOverwrites) {
     expect_overwrites_on_a_disk_that_fills();
     struct stat status {};
     ASSERT_EQ(stat(path_.c_str(), &status), 0);
-    EXPECT_GE(status.st_blocks * 512, status.st_size);
+    EXPECT_GE(status.st_blocks * 512, less_spare(status.st_size, path_));
   });
 }
 
@@ -404,9 +403,8 @@ class SmallDiskThatIsFull : public SmallDisk {
     overwrite(database, 0);
   }
 
-  Database open_in_memory() const { return Database::State::open(Location::in_memory(path_), options_); }
-  CompactReport compact_in_memory() const {
-    Database database = open_in_memory();
+  CompactReport open_and_compact() const {
+    Database database = open();
     return compact(database, {.pace = full_speed});
   }
 
@@ -422,18 +420,22 @@ class SmallDiskThatIsFull : public SmallDisk {
   uint64_t size_before_ = 0;
 };
 
-TEST_F(SmallDiskThatIsFull, GetsRoomForSideFilesFromFreePages) {
+TEST_F(SmallDiskThatIsFull, GetsRoomForItsLogFromTheSpare) {
   on_full_disk([&] { expect_compaction(); });
 }
 
-TEST_F(SmallDiskThatIsFull, KeepsItsRowsWhereverOpenersDieInMakingThatRoom) {
+TEST_F(SmallDiskThatIsFull, KeepsItsRowsWhereverWritersDieInMakingThatRoom) {
   on_full_disk([&] {
-    for (int steps = 1; fs::file_size(path_) == size_before_; steps += 1 + steps / 8) {
+    for (int steps = 1; steps < 60; steps += 1 + steps / 8) {
       ASSERT_TRUE(Child([&] {
                     instrumented::on_step([left = steps](std::string_view) mutable {
                       if (--left == 0) raise(SIGKILL);
                     });
-                    const Database database = open();
+                    open().update([&](Transaction& txn) {
+                      txn.put(txn.create_table("t"), "passing", "v");
+                      txn.erase(txn.create_table("t"), "passing");
+                      txn.drop_table(txn.create_table("passing"));
+                    });
                     raise(SIGKILL);
                   }).is_killed());
       ASSERT_TRUE(contents_of(path_, {.read_only = true, .read_alone_if_full = true}) == before_);
@@ -442,12 +444,9 @@ TEST_F(SmallDiskThatIsFull, KeepsItsRowsWhereverOpenersDieInMakingThatRoom) {
   });
 }
 
-TEST_F(SmallDiskThatIsFull, GetsRoomForTheLogTooIfTheIndexFits) {
+TEST_F(SmallDiskThatIsFull, GetsRoomForTheLogThoughAPartOfItFits) {
   on_full_disk([&] {
-    const SessionHeader header{.page_bytes = options_.geometry.page_bytes,
-                               .segment_bytes = options_.geometry.segment_bytes,
-                               .index_buckets = options_.geometry.index_buckets};
-    free_some(Region::fixed_bytes(header) + header.segment_bytes);
+    free_some(options_.geometry.segment_bytes);
     expect_compaction();
   });
 }
@@ -464,39 +463,39 @@ TEST_F(SmallDiskThatIsFull, GetsThatRoomFromARestoredFile) {
   });
 }
 
-TEST_F(SmallDiskThatIsFull, LetsAnOpenerWaitForAnotherWhoIsMakingRoom) {
-  on_full_disk([&] {
-    Child late([&] {
-      instrumented::on_step([stops = 0](std::string_view step) mutable {
-        if (stops < 2 && step == (stops == 0 ? "close.withdrawn" : "open.waits_for_room"))
-          ++stops, raise(SIGSTOP);
-      });
-      overwrite(open(), 0);
-    });
-    ASSERT_TRUE(late.stops());  // it has found no room
-    const auto early = stop_child_at("open.shed_groups", [&] { open(); });
-    late.resume();
-    ASSERT_TRUE(late.stops());
-    early->resume();
-    late.resume();
-    EXPECT_TRUE(late.succeeds());
-    EXPECT_TRUE(early->succeeds());
-  });
+TEST_F(SmallDiskThatIsFull, TakesAnEraseFromEachSessionThoughItFillsAgainBetweenThem) {
+  const auto body = [&] {
+    for (uint64_t row = 0; row < 10; ++row) {
+      open().update([&](Transaction& txn) { txn.erase(txn.create_table("t"), key_of(row)); });
+      before_["t"].erase(key_of(row));
+      fill_disk();
+    }
+    expect_rows_as_before();
+  };
+  on_full_disk(body, 0);
 }
 
-TEST_F(SmallDiskThatIsFull, KeepsItsTicketsThroughACompactionInMemory) {
+TEST_F(SmallDiskThatIsFull, TakesAnOverwriteBesideAReaderThatOpenedFirst) {
+  const auto body = [&] {
+    const Database reader = Database::open(path_, {.read_only = true});
+    overwrite(open(), 0);
+  };
+  on_full_disk(body, 0);
+}
+
+TEST_F(SmallDiskThatIsFull, KeepsItsTicketsThroughACompaction) {
   on_full_disk([&] {
     fs::remove(dir_.file("other"));
     const Ticket ticket = open().update_deferred([](Transaction& txn) { txn.create_table("new"); });
     fill_disk();
-    compact_in_memory();
+    open_and_compact();
     overwrite(open(), 0);
     EXPECT_TRUE(open().poll(ticket));
   });
 }
 
-// Its free pages are fewer than the side files need. Each process but the last dies on the way.
-TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
+// Each process but the last dies on the way.
+TEST_F(SmallDiskThatIsFull, IsCompactedThoughItHasFewFreePages) {
   const auto body = [&] {
     const auto has_erased_bytes = [&] {
       const std::string file = read_file(path_);
@@ -506,7 +505,7 @@ TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
       return false;
     };
     EXPECT_TRUE(has_erased_bytes());
-    const auto run = [&] { return compact_in_memory(); };
+    const auto run = [&] { return open_and_compact(); };
     for (int steps = 1; steps < 2000; steps += 1 + steps / 4) {
       ASSERT_TRUE(Child([&] {
                     instrumented::on_step([left = steps](std::string_view) mutable {
@@ -526,11 +525,10 @@ TEST_F(SmallDiskThatIsFull, IsCompactedWithTheLogInMemory) {
   on_full_disk(body, 50);
 }
 
-TEST_F(SmallDiskThatIsFull, StoresAnEraseFromMemoryBeforeItIsAcknowledged) {
+TEST_F(SmallDiskThatIsFull, KeepsAnEraseWhoseProcessIsKilled) {
   const auto body = [&] {
-    EXPECT_THAT([&] { overwrite(open(), 0); }, FailsWith(Errc::no_space));
     EXPECT_TRUE(Child([&] {
-                  Database database = open_in_memory();
+                  Database database = open();
                   database.update([](Transaction& txn) { txn.erase(txn.create_table("t"), key_of(7)); });
                   raise(SIGKILL);
                 }).is_killed());
@@ -542,7 +540,7 @@ TEST_F(SmallDiskThatIsFull, StoresAnEraseFromMemoryBeforeItIsAcknowledged) {
 }
 
 // It has no hole and only its reserve, and the tables' pages alternate. Each compaction but the last dies on the way.
-TEST_F(SmallDiskThatIsFull, StoresCommitsFromMemoryThatChangeMoreGroupsThanTheReserveHolds) {
+TEST_F(SmallDiskThatIsFull, TakesCommitsThatChangeMoreGroupsThanTheReserveHolds) {
   on_disk("size=24m", [&] {
     {
       Database database = open();
@@ -554,31 +552,31 @@ TEST_F(SmallDiskThatIsFull, StoresCommitsFromMemoryThatChangeMoreGroupsThanTheRe
       compact(database, {.pace = full_speed});
       before_ = contents_of(database.snapshot());
     }
-    size_before_ = fs::file_size(path_);
+    size_before_ = less_spare(fs::file_size(path_), path_);
     fill_disk();
-    open_in_memory().update([](Transaction& txn) {
+    open().update([](Transaction& txn) {
       for (uint64_t row = 0; row < 600; row += 30) txn.erase(txn.create_table("kept"), key_of(row));
     });
     for (uint64_t row = 0; row < 600; row += 30) before_["kept"].erase(key_of(row));
-    open_in_memory().update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+    open().update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
     before_.erase("old");
     for (int steps = 1; steps < 2000; steps += 1 + steps / 2) {
       ASSERT_TRUE(Child([&] {
                     instrumented::on_step([left = steps](std::string_view) mutable {
                       if (--left == 0) raise(SIGKILL);
                     });
-                    compact_in_memory();
+                    open_and_compact();
                     raise(SIGKILL);
                   }).is_killed());
       expect_rows_as_before();
     }
-    EXPECT_LT(compact_in_memory().file_bytes_after, size_before_ * 3 / 4);
+    EXPECT_LT(less_spare(open_and_compact().file_bytes_after, path_), size_before_ * 3 / 4);
     expect_rows_as_before();
     fs::remove(dir_.file("other"));
   });
 }
 
-TEST_F(SmallDisk, ThatIsFullLetsAFileOfLessThanOneGroupDropATableFromMemory) {
+TEST_F(SmallDisk, ThatIsFullLetsAFileOfLessThanOneGroupDropATable) {
   on_disk("size=80m", [&] {
     const std::string path = dir_.file("small");
     const Rows rows = numbered_rows(2000, 20);
@@ -591,9 +589,7 @@ TEST_F(SmallDisk, ThatIsFullLetsAFileOfLessThanOneGroupDropATableFromMemory) {
       ASSERT_EQ(check(database).free_pages, 0);
     }
     fill_disk();
-    Database::State::open(Location::in_memory(path), {}).update([](Transaction& txn) {
-      txn.drop_table(txn.create_table("old"));
-    });
+    Database::open(path).update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
     fs::remove(dir_.file("other"));
     EXPECT_TRUE(contents_of(path, {}) == (Contents{{"kept", rows}}));
   });

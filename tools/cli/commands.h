@@ -34,8 +34,6 @@ class Program {
 
   const std::string& path() const { return path_; }
   Database open(Use use) const;
-  // For work that gives space back. If a closed database has no room for side files, it runs again with those in memory.
-  void even_if_full(const std::function<void(Database&)>& work) const;
   void check_output(const std::string& name) const;  // refuses a file of the database
 
   int run(int argument_count, char** arguments);

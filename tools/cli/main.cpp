@@ -6,7 +6,6 @@
 #include "commands.h"
 #include "formats/bytes.h"
 #include "platform/output.h"
-#include "txn/shedding.h"
 
 namespace wharf::cli {
 namespace {
@@ -150,26 +149,6 @@ Database Program::open(Use use) const {
   opened_.push_back(Database::State::open(locate(path_), options(use)));
   if (opened_.size() == 1) opened_file_ = file_at_path();
   return opened_.back();
-}
-
-// If the session has not even begun a log, whoever has the database now is probably failing too, and will soon be gone.
-void Program::even_if_full(const std::function<void(Database&)>& work) const {
-  const Options to_change = options(Use::change);
-  const Deadline deadline(to_change.timeout.count(), &to_change.interrupted);
-  for (std::optional<Database> database;; txn::pause_for_room(deadline, path_)) {
-    const std::optional<Error> error =
-        caught([&] { work(database.emplace(open(Use::change))); }, Errc::no_space);
-    if (!error) return;
-    const bool has_log =
-        database && Database::State::engine_behind(*database).pager().log().file().status().size != 0;
-    database.reset();
-    opened_.clear();
-    const std::optional<Error> refusal =
-        caught([&] { database = Database::State::open(Location::in_memory(locate(path_)), to_change); },
-               Errc::busy, Errc::no_space, Errc::incompatible);
-    if (!refusal) return work(*database);
-    if (has_log || refusal->code() != Errc::busy || deadline.passed()) throw Error(*error);
-  }
 }
 
 // A last close ends at the timeout, however well it is getting on. With nobody else attached there is nobody to wait

@@ -183,17 +183,11 @@ void mention_files_with_old_rows(const std::string& database, const std::string&
 }
 
 Exit compact_file(const Program& program, const Arguments& given, ProgressBar& bar) {
-  std::error_code unknown;
-  const uint64_t length = fs::file_size(program.path(), unknown);
-  CompactReport report;
-  std::string own_log;
-  program.even_if_full([&](Database& database) {
-    own_log = Database::State::engine_behind(database).pager().files().side().log().path().name();
-    report = compact(
-        database, {duration_of(given.wait_seconds), !given.keep_length, {given.move_rate, bar.callback()}});
-  });
-  if (!unknown && length > report.file_bytes_before)  // opening it on a full disk has shortened it
-    report.released_bytes += length - std::exchange(report.file_bytes_before, length);
+  Database database = program.open(Use::change);
+  const std::string own_log(
+      Database::State::engine_behind(database).pager().files().side().log().path().name());
+  const CompactReport report = compact(
+      database, {duration_of(given.wait_seconds), !given.keep_length, {given.move_rate, bar.callback()}});
   bar.wipe();
   const auto size = [](uint64_t bytes) { return size_text(static_cast<double>(bytes)); };
   print("moved {} pages and gave back {}; the file's length was {} and is {}\n", report.moved_pages,

@@ -68,12 +68,13 @@ test_full() {
     "$0" drop disk/db old
     "$0" compact disk/db --rate 0
     cp disk/db after' "$command_path"
-  (($(stat -c %s after) < $(stat -c %s before) / 2)) || fail "the file is still long"
+  local spare=$((2816 << 10)) # which both keep for the log
+  (($(stat -c %s after) - spare < ($(stat -c %s before) - spare) / 2)) || fail "the file is still long"
   prints Borealis wharf scan after ships --keys
   exits 1 'old' wharf scan after old
 }
 
-# Neither a log in memory nor a file of format 1 may hide that the disk is full.
+# Each close leaves room for the next erase. A file of format 1 has none, and says that the disk is full.
 test_still_full() {
   mkdir disk
   unshare --map-root-user --mount mount -t tmpfs none disk || exit 77
@@ -113,7 +114,7 @@ test_restored_and_full() {
   prints 4999 wharf scan after t --count
 }
 
-# As under a supervisor that keeps restarting them.
+# Short sessions follow each other closely, and each needs the space that the last one had.
 test_failing_openers() {
   mkdir disk
   unshare --map-root-user --mount mount -t tmpfs none disk || exit 77
@@ -123,12 +124,15 @@ test_failing_openers() {
     mount -t tmpfs -o size=80m none disk
     "$0" load disk/db <rows
     cat /dev/zero >disk/other || touch running
-    trap "rm running; wait" EXIT
+    trap "rm -f running; wait" EXIT
     for _ in 1 2 3 4; do
       while [ -e running ]; do "$0" put disk/db t key value 2>/dev/null || :; done &
     done
     for row in $(seq -f %06g 30); do "$0" del disk/db t "$row" --timeout 200; done
     "$0" compact disk/db --rate 0 --timeout 200
+    rm running
+    wait
+    "$0" del disk/db t key
     cp disk/db after' "$command_path"
   prints 1970 wharf scan after t --count
 }

@@ -109,7 +109,6 @@ struct Plan {
   uint32_t containers = 1;
   int threads_max = 1;  // clients on each handle
   uint32_t read_only_one_in = 0;
-  uint32_t in_memory_one_in = 0;  // processes that first try a compaction with no side files
   uint32_t interrupt_one_in = 0;  // times that the engine asks Options::interrupted
   int rounds = 1;
   int actions_per_round = 100;

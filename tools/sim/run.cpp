@@ -162,31 +162,8 @@ class Director {
     }
   }
 
-  // It may be refused for want of room, or if the file is not closed. It holds up others as a lone reader does.
-  void work_in_memory() {
-    Process& process = world_.scheduler.process();
-    const Attempt attempt{.start = world_.now(), .opening = true};
-    world_.trace("opens with the log in memory");
-    main_file_is_whole_ = false;
-    process.opening = process.may_read_alone = process.asked_to_read_alone = true;
-    try {
-      const Tick called = world_.history.tick();
-      Handle handle{Database::State::open(Location::in_memory(database_path), plan_.options), false, called};
-      const Action action = world_.random.pick({Action::compact, Action::compact, Action::update,
-                                                Action::change_tables, Action::large_transaction});
-      if (Client(world_, keys_, handle).perform(action)) world_.count("", "calls_in_memory");
-    } catch (const Error& error) {
-      const std::string_view text = error.what();
-      if (!text.ends_with("is in use") && text.find("was not closed") == text.npos)
-        require_excuse(world_, error, attempt);
-    }
-    process.opening = process.may_read_alone = false;
-    last_disturbed_close_ = world_.now();
-  }
-
   void serve() {
     while (world_.actions_left > 0) {
-      if (created_ && world_.random.one_in(plan_.in_memory_one_in)) work_in_memory();
       const bool read_only = created_ && world_.random.one_in(plan_.read_only_one_in);
       std::optional<Handle> handle = open(read_only, false);
       if (!handle) {

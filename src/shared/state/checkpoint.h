@@ -18,6 +18,7 @@ struct RoomState {
   // Hints.
   Counter blocks_at_start;  // what the file had and needed when the session began
   Counter growth_wanted;
+  Counter spare_is_lent;
   Counter growth_is_slow;  // the sync after the last allocation was
 };
 
@@ -43,8 +44,7 @@ struct alignas(128) CheckpointState {
   LeaseWord turn;
   SweepState sweep;
   RoomState room;
-  Counter
-      purge_mark;  // a hint, from the holder of the fence; see checkpoint/retention.h. Wharf 0.2.0 leaves it alone
+  Counter purge_mark;  // a hint, from the holder of the fence; see checkpoint/retention.h
   // Likewise these. The first is a count of its changes, and the blocks that are doubtful; see checkpoint/room.h. A
   // compaction sets it, and anyone clears it.
   AtomicPair<> doubt;

@@ -63,10 +63,6 @@ std::optional<std::string> LiveBlocks::owner(const StoredFile& main_file, const 
   if ((closed.number >= in_use.number || marked.serial > newest.key) && hits(reach_of(main_file, marked)))
     return concat("root ", marked.serial, ", which the header names");
   if (shared_file == nullptr) return std::nullopt;
-  // A first opener that failed has left that state, and another has shed pages since.
-  if (closed.number >= in_use.number && marked.serial > newest.key &&
-      peek<SessionHeader>(*shared_file, 0).session == 0)
-    return std::nullopt;
 
   const auto sum =
       peek<Pair<>>(*shared_file, state + offsetof(RootState, checksums) + newest.key % 2 * sizeof newest);

@@ -33,12 +33,6 @@ bool compaction_met_leaks(const World& world, const Error& error, const Attempt&
          world.hold_ups.leaks_since(attempt.start) >= 3;
 }
 
-bool lacked_room_from_memory(const World& world, const Error& error, const Attempt& attempt) {
-  return std::string_view(error.what()).find("stored in the main file") != std::string_view::npos &&
-         (world.injector.disk_full_since(attempt.start) ||
-          world.scheduler.process().sync_lacked_space_at >= attempt.start);
-}
-
 bool excused(const World& world, const Error& error, const Attempt& attempt) {
   const Injector& injector = world.injector;
   const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
@@ -51,7 +45,7 @@ bool excused(const World& world, const Error& error, const Attempt& attempt) {
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
              held_up_by_truncate(world, attempt);
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
-      return may_time_out(world, attempt) || interrupted || lacked_room_from_memory(world, error, attempt);
+      return may_time_out(world, attempt) || interrupted;
     case Errc::interrupted:
       return interrupted;
     case Errc::conflict:
