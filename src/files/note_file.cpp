@@ -37,10 +37,11 @@ std::optional<Note> contents_of_note(const File& file) {
   return note.magic == Note::signature ? std::optional(note) : std::nullopt;
 }
 
-// After a power cut it may hold anything. A copy has lost the flag, and `chmod -R +t` gives that to users' files.
+// After a power cut it may hold anything, and may end where a flusher's shorter write did. A copy has lost the flag, and
+// `chmod -R +t` gives that to users' files.
 bool is_a_note(const File& file) {
   const uint64_t size = file.status().size;
-  return size == 0 || (size == sizeof(Note) && file.is_flagged()) || contents_of_note(file);
+  return size == 0 || ((size == sizeof(Note) || size == sizeof(Witness)) && file.is_flagged()) || contents_of_note(file);
 }
 
 bool may_be_planted(const File& note, const File& main, const File& log) {

@@ -1,5 +1,6 @@
 // Damage to one copy of the log loses nothing, is mended, and is reported. log_damage_test.cpp harms both.
 #include "log/scanner.h"
+#include "log/witness.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
 
@@ -165,6 +166,14 @@ TEST_P(LogTwin, SalvageLosesNothing) {
   EXPECT_TRUE(salvage(path_, dir_.file("rescued")).losses.empty());
   Database rescued = Database::open(dir_.file("rescued"));
   expect_every_row(rescued);
+}
+
+TEST(LogFlush, LeavesANoteThatAPowerCutMayShorten) {
+  const TempDir dir;
+  const Rows rows{{"key", "value"}};
+  crash_after(dir.file(), {}, [&](Database& database) { put_rows(database, "t", rows); });
+  for (const size_t size : {size_t{0}, sizeof(Witness)}) fs::resize_file(dir.file() + "-note", size);
+  EXPECT_EQ(contents_of(dir.file(), {})["t"], rows);
 }
 
 TEST(LogFlush, ThatStoppedBetweenTheCopiesIsNotReportedAsDamage) {
