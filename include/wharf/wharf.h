@@ -113,7 +113,7 @@ class WHARF_API Snapshot {
   [[nodiscard]] std::optional<Table> find_table(std::string_view name);
   [[nodiscard]] std::vector<std::string> table_names();  // in order
 
-  // It sees exactly the commits whose positions are at or below this one.
+  // It sees exactly the commits whose positions are at or below this one. It is usually a little above the last one's.
   [[nodiscard]] Position position() const;
   [[nodiscard]] Point point() const;  // of the last commit that it sees
 

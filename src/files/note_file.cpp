@@ -41,7 +41,8 @@ std::optional<Note> contents_of_note(const File& file) {
 // `chmod -R +t` gives that to users' files.
 bool is_a_note(const File& file) {
   const uint64_t size = file.status().size;
-  return size == 0 || ((size == sizeof(Note) || size == sizeof(Witness)) && file.is_flagged()) || contents_of_note(file);
+  return size == 0 || ((size == sizeof(Note) || size == sizeof(Witness)) && file.is_flagged()) ||
+         contents_of_note(file);
 }
 
 bool may_be_planted(const File& note, const File& main, const File& log) {

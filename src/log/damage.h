@@ -1,4 +1,4 @@
-// Damage to the log while it is in use.
+// Damage to both copies of the log while it is in use, as when its file is cut short or overwritten.
 //
 // A recovery ends at the first damaged record, so it would reach no commit that follows one. Whoever meets damage
 // therefore notes it (Reset::note_damage), and no commit is admitted or acknowledged until a recovery would start

@@ -72,6 +72,16 @@ TEST_F(LogDamage, AFlushThatWasNeverSyncedCountsAsTorn) {
   EXPECT_TRUE(contents_of(path_) == (Contents{{"t", rows_}}));
 }
 
+TEST_F(LogDamage, ACutIsRefusedThoughNoNoteShowsIt) {
+  crash_after(path_, options_, [](Database& database) { put_rows(database, "earlier", {{"key", "value"}}); });
+  const std::string main = read_file(path_);
+  commit_and_crash();
+  write_file(path_, main);
+  fs::remove(path_ + "-note");
+  fs::resize_file(log_path_, offset_of_text(rows_.at(key_of(10)).substr(380)));
+  EXPECT_THAT([&] { open(); }, FailsWith(Errc::corrupt, "cut short"));
+}
+
 TEST_F(LogDamage, ACutDuringAFlushIsNoticed) {
   Database database = open();
   const Table table = database.table("t");
