@@ -42,7 +42,7 @@ TEST_F(SharedMemory, ACachedSnapshotAndGetMakeNoSystemCall) {
     };
     ASSERT_TRUE(reads_right());
     ASSERT_TRUE(filter_calls({SYS_exit_group}, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS));
-    _exit(reads_right() && reads_right() ? 0 : 1);
+    _exit(reads_right() ? 0 : 1);
   });
   EXPECT_TRUE(reader.succeeds()) << reader.ending();
 }

@@ -727,9 +727,9 @@ test_neighbours() {
   wharf put private/db t k v
   ln -s private/db planted
   if ((EUID == 0)) && chown -h 4002 planted; then
-    exits 2 'closed to that user' wharf backup planted copy
-    exits 2 'closed to that user' wharf put planted t k changed
-    chmod 770 private
+    exits 2 'symbolic link of user 4002' wharf backup planted copy
+    exits 2 'symbolic link of user 4002' wharf put planted t k changed
+    chown 4002 private/db
     prints v wharf get planted t k
   fi
 }

@@ -12,6 +12,9 @@
 #include "platform/linux/signals_blocked.h"
 #include "platform/linux/system_error.h"
 
+// The C library's clone, by the name that the sanitizers do not wrap. They would take the new thread for a forked child.
+extern "C" int bare_clone(int (*run)(void*), void* stack, int flags, void* argument, ...) __asm__("__clone");
+
 namespace wharf::platform {
 namespace {
 
@@ -52,7 +55,7 @@ bool call_from_directory(long call, int socket, const At& at) {
   std::vector<char> stack(64 << 10);
   const SignalsBlocked blocked;
   constexpr int flags = CLONE_VM | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_VFORK;
-  return clone(run, stack.data() + stack.size(), flags, &work) > 0 && done;
+  return bare_clone(run, stack.data() + stack.size(), flags, &work) > 0 && done;
 }
 
 // An address has room for only 107 bytes, and neither `call` takes a directory with it. After a rename or a chroot, the
