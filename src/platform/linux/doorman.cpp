@@ -48,6 +48,7 @@ std::optional<uint64_t> proof_byte(int reply) {
 Doorman::Doorman(const Description& main, std::shared_ptr<Description> memory, Socket socket,
                  const Path& name)
     : main_(main),
+      main_number_(main.descriptor()),
       memory_(std::move(memory)),
       socket_(std::move(socket)),
       socket_number_(socket_ ? socket_->checked_descriptor(name) : -1) {
@@ -90,7 +91,7 @@ Doorman::~Doorman() {
 void Doorman::run() noexcept {
   has_own_table_ = try_take_own_table();
   // A table goes some time after its thread has been joined. These would keep locks, and the file system busy.
-  const BareDescriptor own_main(has_own_table_ ? main_.descriptor() : -1);
+  const BareDescriptor own_main(has_own_table_ ? main_number_ : -1);
   const BareDescriptor own_socket(has_own_table_ ? socket_number_ : -1);
   BareDescriptor waits(syscall(SYS_epoll_create1, EPOLL_CLOEXEC));
   const bool listens = waits.number() >= 0 && watch(waits, stop_.descriptor(), EPOLLIN) &&
@@ -108,7 +109,7 @@ void Doorman::run() noexcept {
 
 bool Doorman::try_take_own_table() const {
   constexpr long close_range = 436, and_unshare = 2;  // which older headers lack
-  std::array kept{main_.descriptor(), memory_->descriptor(), stop_.descriptor(), socket_number_};
+  std::array kept{main_number_, memory_->descriptor(), stop_.descriptor(), socket_number_};
   std::ranges::sort(kept);
   if (syscall(close_range, kept.back() + 1, ~0U, and_unshare) != 0) return false;
   int from = 0;
@@ -133,7 +134,7 @@ void Doorman::answer(const Message& request) const {
   lock.l_type = F_RDLCK;
   lock.l_start = static_cast<off_t>(*byte);
   lock.l_len = 1;
-  if (syscall(SYS_fcntl, main_.descriptor(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_WRLCK &&
+  if (syscall(SYS_fcntl, main_number_, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_WRLCK &&
       static_cast<uint64_t>(lock.l_start) >= Door::proof_bytes.offset)
     send_message(reply, request.word, {memory_->descriptor(), socket_number_});
 }

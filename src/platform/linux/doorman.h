@@ -32,7 +32,8 @@ class Doorman {
   bool has_lost_a_descriptor() const;
   void answer(const Message& request) const;
 
-  const Description& main_;
+  const Description& main_;  // it may be gone if the thread has its own table
+  const int main_number_;
   const std::shared_ptr<Description> memory_;
   Socket socket_;  // null once the thread has its own
   const int socket_number_;
