@@ -27,11 +27,23 @@ file with another owner, comparing two lists, and the locks that fence a paused 
 The rule on outputs, as first written, would have dropped the limit that a private directory puts on a backup. That would have opened backups which 0.2.4 kept
 closed, so it stays.
 
+## Once for each flush
+
+Names and rights are checked by the flush (`files/file_checks.h`). These are `statx` calls for each of 3,200 commits from Python, by strace, in one run each:
+
+| writers | each commit looks | each flush looks |
+|---|--:|--:|
+| 32 threads | 8.3 | 2.8 |
+| 1 | 13.6 | 14.8 |
+
+A lone commit still looks at the names first, so that it is refused outright and not left in doubt. So does every commit in a session with a member who does not own the log.
+
 ## What went wrong on the way
 
 - The first version swallowed I/O errors while removing an unfinished file, and went on under a random name. The simulator found the leftover.
 - With the log's usual name taken at random, 7 of 3,000 simulated runs left a log behind, under a name that the mark did not have. A first opener now looks one name past the mark's.
 - A log that tears or rots before its first header cannot be told from a user's file, and so stays. The simulator's check of leftovers had never seen those, since they used to be renamed.
+- Every log of 0.2 has the sticky bit, for another reason, and at first that switched rule 2 off for upgrades. The upgrade's test cleared the bit, and so passed. A fault script found it.
 - A kept log's zeros were given back 64 KiB at a time. With two copies of the log, forty swaps of a database made 94,000 calls in 9 s, and timed a script out. One call for each run does it.
 
 ## What it costs

@@ -505,8 +505,7 @@ TEST_F(Rights, AChangeUnderARunningWriterIsPassedOn) {
   const Database database = open(path_);
   expect_files_open_to({owner, guest, member});
   fs::permissions(path_, fs::perms{0600});
-  while ((fs::status(path_ + "-commits").permissions() & fs::perms::all) != fs::perms{0600})
-    commit(database, "t");
+  commit(database, "next");
   expect_files_open_to({owner});
 }
 

@@ -145,13 +145,16 @@ class Director {
     if (main_file_is_whole_ && !injector.has_had_io_error()) check_one_file();
   }
 
-  // A log that was torn or rotted before it had a header might be any file of the user's, and so must stay.
+  // A log that was torn or rotted before it had a header might be any file of the user's, and so must stay. An
+  // empty one stays until the next open if its remover died.
   bool is_nobodys_log(const StoredFile& file) const {
     const std::string_view bytes(file.data(), file.size());
     const char* const header = world_.files.find(database_path)->file.data();
     const std::string_view id(header + offsetof(Identity, database_id), sizeof(uint64_t));
     return file.name().find(log_ending) != std::string::npos &&
-           bytes.find_first_not_of('\0') != std::string::npos && bytes.find(id) == std::string::npos;
+           file.name() !=
+               log_path(database_path, load<InUseMark>(header + InUseMark::offset).log_suffix).text() &&
+           bytes.find(id) == std::string::npos;
   }
 
   void check_one_file() {

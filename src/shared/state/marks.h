@@ -13,6 +13,9 @@ struct alignas(128) MarkState {
   // Set for good by whoever finds another file's bytes in the main file (files/overwriting.h). After a death, the next
   // to look sets it.
   Atomic<uint64_t> overwritten;
+  // These two are set for good (files/file_checks.h): by a handle that does not own the log, before it flushes, and by a
+  // flush, before it publishes. After a death, the next flush looks again.
+  Atomic<uint32_t> has_guest, files_in_doubt;
   LeaseWord turn;  // to write the in-use mark
   // Raised before that generation is noted in the header. A death leaves the note behind by one. A recovery raises it
   // to an end that may be noted.

@@ -1,0 +1,30 @@
+// Makes sure that a later open would find a commit, and that nobody could read it who cannot read the main file.
+//
+// Each flush looks at the files' names and rights once, for all its commits, before any is confirmed. If it finds something
+// wrong, it says so in the shared state, and from then on each commit looks for itself and so gets an error of its own.
+#pragma once
+
+#include "files/file_set.h"
+#include "shared/region.h"
+
+namespace wharf {
+
+// Thread-safe.
+class FileChecks {
+ public:
+  FileChecks(const Region& region, const FileSet& files);
+
+  void before_ordering();  // it makes no system call for a commit that has to queue for its flush
+  void in_flush() noexcept;
+  void after_flush() const;
+
+ private:
+  void check_rights(const platform::FileStatus& main);
+  void tend();
+
+  const Region& region_;
+  const FileSet& files_;
+  Counter rights_seen_{}, change_seen_{};  // the main file's, when the log was last found private
+};
+
+}  // namespace wharf
