@@ -135,7 +135,7 @@ bool may_be_forged(const File& log, const File& main, uint32_t recorded_owner) {
 // The holder of a copy can rename the original's log beside it, and would get rows that were written after that user was
 // shut out. No tag tells a copy from its original, so the rights must.
 void refuse_more_private_log(const File& log, const File& main) {
-  if (log.is_open_to_users_of(main, Access::read) || log.is_flagged()) return;
+  if (log.is_open_to_users_of(main, Access::read)) return;
   const std::string_view from = main.path().name(), to = log.path().name();
   fail(Errc::read_only, log.path(),
        "is closed to some of the main file's readers, and may be the log of another ",

@@ -88,7 +88,9 @@ bool Recovery::shared_memory_saw_more() {
 
 void Recovery::refuse_doubts() const {
   if (!doubts_.empty()) fail(doubts_[0].code, main_.path(), doubts_[0].cause, "; ", doubts_[0].remedy);
-  if (const Log* log = followed_log()) refuse_more_private_log(log->file(), main_);
+  // Release 0.2 flagged every log, so here the flag does not show that its maker could give it no more rights.
+  if (const Log* log = followed_log(); log != nullptr && log->file().status().owner != main_.status().owner)
+    refuse_more_private_log(log->file(), main_);
 }
 
 }  // namespace wharf::legacy
