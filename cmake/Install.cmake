@@ -14,7 +14,7 @@ install(DIRECTORY include/wharf TYPE INCLUDE COMPONENT development)
 install(FILES LICENSE CHANGELOG.md TYPE DOC)
 
 install(EXPORT wharf-targets NAMESPACE wharf:: DESTINATION ${config_directory} COMPONENT development)
-write_basic_package_version_file(wharf-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(wharf-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/wharf-config.cmake ${PROJECT_BINARY_DIR}/wharf-config-version.cmake
         DESTINATION ${config_directory} COMPONENT development)
 

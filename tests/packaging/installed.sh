@@ -13,6 +13,9 @@ library_folder=$(dirname "$(find "$work/prefix" -name libwharf.so)")
 for library in wharf::wharf wharf::shared; do
   build_and_test examples -DCMAKE_PREFIX_PATH="$work/prefix" -DEXAMPLES_LIBRARY=$library
 done
+# A project that was written for release 0.2 still finds it.
+sed -i 's/find_package(wharf [0-9.]*/find_package(wharf 0.2/' examples/CMakeLists.txt
+cmake -S examples -B for-0.2 -DCMAKE_PREFIX_PATH="$work/prefix"
 
 export PKG_CONFIG_PATH=$library_folder/pkgconfig
 read -ra shared <<<"$(pkg-config --cflags --libs wharf)"
