@@ -59,6 +59,15 @@ class LogDamage : public testing::Test {
   Rows rows_ = numbered_rows(25, 400);
 };
 
+TEST_F(LogDamage, ToBothCopiesOfTheLastFlushIsRefusedAtOnce) {
+  crash_after(path_, options_, [&](Database& database) {
+    put_rows(database, "t", rows_);
+    put_rows(database, "t", {{"key", marker}});
+  });
+  spoil_marker();
+  EXPECT_THAT([&] { return open(); }, FailsWith(Errc::corrupt));
+}
+
 TEST_F(LogDamage, AFlushThatWasNeverSyncedCountsAsTorn) {
   crash_after(path_, options_, [&](Database& database) {
     put_rows(database, "t", rows_);

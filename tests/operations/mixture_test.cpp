@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "files/file_header.h"
+#include "log/twin.h"
 #include "operations/fixture.h"
 #include "platform/instrumented/hooks.h"
 
@@ -221,7 +222,7 @@ TEST(Splices, TheLogsOfTwoCopiesAreNeverJoined) {
     });
   }
   overwrite(dir.file("a-commits"), 0,
-            read_file(dir.file("b-commits")).substr(0, options.geometry.segment_bytes));
+            read_file(dir.file("b-commits")).substr(0, segment_stride(options.geometry.segment_bytes)));
   EXPECT_FALSE(works([&] { contents_of(dir.file("a")); }));
   instrumented::always_choose(nullptr);
 }

@@ -188,7 +188,7 @@ TEST_P(ShortLived, ThousandsOfProcessesThatCloseOrAreKilledLeaveNothingBehind) {
   Database database = Database::open(other, options_);
   EXPECT_EQ(count_in(database), processes);
   EXPECT_EQ(database.attachments().size(), anchors.size() + 1);
-  EXPECT_LT(fs::file_size(other + "-note") + fs::file_size(other + "-commits"), 16U << 20);
+  EXPECT_LT(fs::file_size(memory_path(other)) + fs::file_size(other + "-commits"), 16U << 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(BesideALongLivedOneOrNot, ShortLived, testing::Bool());

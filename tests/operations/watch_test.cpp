@@ -45,10 +45,11 @@ TEST_F(Watch, ReadsNoMoreOfABacklogThanItNeeds) {
   for (uint64_t index = 0; index < 50; ++index) set(key_of(index), patterned(100, index));
   set("key", "<the far end>");
   const std::string log = path() + "-commits";
-  const uint64_t far_end = read_file(log).find("the far end");
-  overwrite(log, far_end, "#");
+  const std::array copies{read_file(log).find("the far end"), read_file(log).rfind("the far end")};
+  ASSERT_NE(copies[0], copies[1]);
+  for (const uint64_t far_end : copies) overwrite(log, far_end, "#");
   const Change seen = wait_for_commit(db(), before, 0s);
-  overwrite(log, far_end, "t");
+  for (const uint64_t far_end : copies) overwrite(log, far_end, "t");
   EXPECT_EQ(seen.kind, Kind::certain);
   EXPECT_EQ(seen.position, first);
 }

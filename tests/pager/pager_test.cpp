@@ -238,7 +238,7 @@ TEST_F(PagerTest, ALaneWhoseSlotWasTakenStoresNothingMoreInIt) {
   EXPECT_EQ(slot.snapshot.load(), position);
 }
 
-TEST_F(PagerTest, SoDoesAHorizonThatHasGoneBack) {
+TEST_F(PagerTest, AHorizonThatHasGoneBackIsAnError) {
   Pager pager(path_, tiny_options());
   EXPECT_EQ(error_of([&] { pager.log().reset().note_durable(last_position); }), Errc::io);
 }

@@ -449,7 +449,7 @@ TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAReadersLocks) {
   for (const std::string& bytes :
        {std::string("a diary"), std::string(), read_file(dir_.file("other-commits"))}) {
     write_file(dir_.file("private"), bytes);
-    give(dir_.file("private"), bob, bob, bytes.empty() ? 0600 : 0600);
+    give(dir_.file("private"), bob, bob, 0600);
     pass_off_as_log(dir_.file("private"));
     const File held = hold_as_log();
     expect_not_joined();
