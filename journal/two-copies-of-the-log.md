@@ -65,6 +65,9 @@ The gateway on 0.1 GB, with 48 processes that were offered 25,000/s for 15 s, un
 
 A flush makes two writes and one sync. At 25,000/s and 40 commits in each, that is 1,900 of the disk's 3,000 requests a second, and 60 of its 125 MB with the zeros of a young log.
 
+We had also blamed the second sync for slow commits after a large erase was killed. That was wrong: with one sync the script passed once at a load of 40, and failed three times of three at 87.
+By reading, each scan of the queue then steps over the erased keys, and its commit helps to merge them for at most 100 ms (`Cleanup::help`). So on a slow processor the merge gets a small share of the time.
+
 ## An older log, put back with no note
 
 If a copy of the log from the last second is put back and `db-note` is deleted, the database opens without the later commits. The files are then byte for byte those of a power cut at the moment
