@@ -103,7 +103,7 @@ class Director {
   std::optional<Handle> open(bool read_only, bool patient) {
     Options options = plan_.options;
     options.read_only = read_only;
-    options.read_alone_if_full = read_only && world_.random.one_in(2);
+    options.read_alone_if_full = read_only && (plan_.thin_disk || world_.random.one_in(2));
     if (patient) options.timeout = std::chrono::nanoseconds(patient_timeout);
     if (!patient) options.interrupted = [this] { return interrupt(); };
     const Attempt attempt{.start = world_.now(), .opening = true};

@@ -127,7 +127,7 @@ void repeated_mark(Plan& plan) {
                  {.step = "close.before_turn"},
                  {.step = "close.withdrawn", .fault = Fault::wake},
                  {.step = "open.tries", .fault = Fault::kill_all},
-                 {.step = "close.before_mark", .fault = Fault::kill, .delay_min = 4, .delay_max = 7},
+                 {.step = "close.before_mark", .fault = Fault::kill, .delay_min = 5, .delay_max = 12},
                  {.step = "close.before_removal", .fault = Fault::cut_power, .delay_max = 12}};
 }
 
@@ -202,15 +202,18 @@ void reader_after_failed_close(Plan& plan) {
                  {.step = "read.mid_copy", .fault = Fault::drop_cache}};
 }
 
-// The same on a full disk, with two readers. The mark is evicted after one has read it, and before the other
+// The same with two readers. The mark is evicted after one has read it, and before the other
 // does.
 void two_lone_readers(Plan& plan) {
   cast(plan, {3, 12, 8}, {{update, 1}, {read, 4}, {reopen, 1}});
+  plan.thin_disk = true;
   plan.read_only_one_in = 2;
   plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
-                 {.step = "open.tries", .fault = Fault::fill_disk},
+                 {.step = "open.first", .fault = Fault::fail_sync},
+                 {.step = "open.cannot_share", .fault = Fault::pause},
+                 {.step = "open.first", .fault = Fault::fail_sync},
                  {.step = "open.alone"},
-                 {.step = "open.first", .fault = Fault::stall_thread},
+                 {.step = "open.first", .fault = Fault::wake},
                  {.step = "open.alone", .fault = Fault::drop_cache}};
 }
 
