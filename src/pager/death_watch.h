@@ -5,6 +5,7 @@
 // it does no harm that it proves no death. The seat is freed only once the handle's lock has gone.
 #pragma once
 
+#include "platform/lifeline.h"
 #include "shared/region.h"
 
 namespace wharf {
@@ -18,7 +19,7 @@ class DeathWatch {
   ~DeathWatch();
 
   // Stands in the lifeline's word while no thread is on it. Only the handle's lock then tells of its death.
-  static constexpr uint32_t unwatched = 1U << 31;
+  static constexpr uint32_t unwatched = platform::Lifeline::untied;
 
   Atomic<uint32_t>& take_seat();  // once, before any commit. Returns the lifeline's word
   // Every commit of a handle that is gone is confirmed, or begins before this position. It may lie past the head.

@@ -22,6 +22,8 @@ class Lifeline {
   void release() noexcept;
 
   static constexpr uint32_t cut = 1U << 30;  // a bit of the word
+  static constexpr uint32_t untied =
+      1U << 31;  // another: a sandbox has refused the futex, so it will never be cut
 
  private:
   struct State;

@@ -1,4 +1,7 @@
 // Commits that were ordered, and that nobody saw become durable.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -215,6 +218,25 @@ TEST_F(Outcome, ADeathIsRememberedWhenItsSlotIsTaken) {
   std::vector<Snapshot> holders;
   while (holders.size() < 16) holders.push_back(bystander.snapshot());
   EXPECT_TRUE(has(open().snapshot(), "orphan"));
+}
+
+TEST_F(Outcome, AKeptHandleNoticesADeathInASandboxThatRefusesRobustFutexes) {
+  Database bystander = open();
+  ASSERT_TRUE(Child([&] {
+                std::array<sock_filter, 4> steps = {
+                    {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_set_robust_list, 0, 1),
+                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+                const sock_fprog filter{steps.size(), steps.data()};
+                prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+                prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
+                Database database = open();
+                dying_at_ = "commit.after_order";
+                database.update(putting("orphan"));
+              }).is_killed());
+  ASSERT_TRUE(eventually([&] { return bystander.attachments().size() == 1; }));
+  EXPECT_TRUE(has(bystander.snapshot(), "orphan"));
 }
 
 TEST_F(Outcome, AKeptHandleWaitsForNoPausedCommitterAndNoticesItsDeathBeforeItsLocksGo) {

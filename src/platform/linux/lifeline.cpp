@@ -29,12 +29,12 @@ void run_on_lifeline(Atomic<uint32_t>& word, const std::function<void()>& body) 
   robust_list_head list{.list = {&entry},
                         .futex_offset = reinterpret_cast<char*>(&word) - reinterpret_cast<char*>(&entry)};
   entry.next = &list.list;
-  syscall(SYS_set_robust_list, &list, sizeof list);
+  const bool is_tied = syscall(SYS_set_robust_list, &list, sizeof list) == 0;
   const ScopeExit untie([&, before = word.load()]() noexcept {
     word.store(before);
     syscall(SYS_set_robust_list, nullptr, sizeof list);
   });
-  word.store(gettid());
+  word.store(gettid() | (is_tied ? 0 : Lifeline::untied));
   futex_wake(word);
   body();
 }
