@@ -401,7 +401,13 @@ void Client::ask_about_any_ticket() {
     return;
   }
   world_.trace("T", record.id, "'s ticket is confirmed");
-  if (is_inherited) return history.acknowledge_ticket(record);
+  if (is_inherited && (wrote || by_position)) return history.acknowledge_ticket(record);
+  // The token of a transaction that wrote nothing stands for the commits that it saw, and not for its position.
+  for (const Record& seen : history.records()) {
+    if (is_inherited && seen.epoch == record.epoch && seen.outcome == Record::ordered &&
+        seen.position != seen.snapshot && seen.position <= record.position)
+      history.acknowledge_ticket(seen);
+  }
   if (wrote)
     world_.violate("the ticket of transaction ", record.id, " was confirmed by a copy that lacks it");
 }
