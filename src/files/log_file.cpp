@@ -39,7 +39,7 @@ uint64_t first_vouching_byte_for(const File& main) {
 
 bool is_blank(const File& file) {
   std::vector<char> bytes(std::min<uint64_t>(file.status().size, 64 << 10));
-  for (uint64_t offset = 0; const size_t size = read_what_was_stored(file, offset, bytes); offset += size) {
+  for (uint64_t offset = 0; const size_t size = file.read(offset, bytes); offset += size) {
     if (!all_zeros(std::span(bytes).first(size))) return false;
   }
   return true;

@@ -19,8 +19,7 @@ BadBlocks read_by_blocks(const platform::File& file, uint64_t offset, MutableByt
   file.drop_cached(offset, into.size());
   for (uint64_t at = offset, end = offset + into.size(); at < end;) {
     const uint64_t next = std::min(end, round_up(at + 1, cache_page_bytes));
-    if (!try_read(file, at, into.subspan(at - offset, next - at)) && !file.was_never_stored(at, next - at))
-      bad.push_back({at, next - at});
+    if (!try_read(file, at, into.subspan(at - offset, next - at))) bad.push_back({at, next - at});
     at = next;
   }
   return bad;
@@ -38,18 +37,6 @@ void write_over_bad_blocks(const platform::File& file, uint64_t offset, ByteSpan
   read_around_bad_blocks(file, begin, blocks);
   std::memcpy(&blocks[offset - begin], bytes.data(), bytes.size());
   file.write(begin, blocks);
-}
-
-size_t read_what_was_stored(const platform::File& file, uint64_t offset, MutableBytes into) {
-  size_t count = 0;
-  const std::optional<Error> error = caught([&] { count = file.read(offset, into); }, Errc::io);
-  if (!error) return count;
-  const uint64_t first_block = offset / cache_page_bytes * cache_page_bytes;
-  bool has_cause = false;  // a failure that passes is still an error
-  for (uint64_t at = first_block; at < offset + into.size(); at += cache_page_bytes)
-    has_cause = has_cause || file.was_never_stored(at, cache_page_bytes);
-  if (!has_cause || !read_by_blocks(file, offset, into).empty()) throw Error(*error);
-  return std::clamp(file.status().size, offset, offset + into.size()) - offset;
 }
 
 }  // namespace wharf

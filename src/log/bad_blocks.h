@@ -14,8 +14,7 @@ using BadBlocks = std::vector<platform::ByteRange>;  // in the order of the file
 // False, and all zeros, if the read fails. What lies past the end of the file is zeros too.
 bool try_read(const platform::File& file, uint64_t offset, MutableBytes into);
 
-// Reads past the page cache, block by block. What cannot be read is zeros, and is returned unless it is known to
-// hide nothing.
+// Reads past the page cache, block by block. What cannot be read is zeros, and is returned.
 BadBlocks read_by_blocks(const platform::File& file, uint64_t offset, MutableBytes into);
 
 // The first, and if that fails the second.
@@ -24,8 +23,5 @@ BadBlocks read_around_bad_blocks(const platform::File& file, uint64_t offset, Mu
 // File::write. To write part of a block the system must first read it, so if that fails this writes the whole block, with
 // zeros for what cannot be read. That mends it.
 void write_over_bad_blocks(const platform::File& file, uint64_t offset, ByteSpan bytes);
-
-// File::read, but a block that is known to hide nothing is zeros, and no error.
-size_t read_what_was_stored(const platform::File& file, uint64_t offset, MutableBytes into);
 
 }  // namespace wharf

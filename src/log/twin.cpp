@@ -7,7 +7,7 @@ namespace {
 
 std::optional<SegmentHeader> read_header_at(const platform::File& file, uint64_t offset, uint32_t segment) {
   std::array<char, disk_sector_bytes + 1> bytes{};  // no opening, of any release, is longer than a sector
-  read_what_was_stored(file, offset, MutableBytes(bytes).first(disk_sector_bytes));
+  file.read(offset, MutableBytes(bytes).first(disk_sector_bytes));
   const SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
                              load<Opening>(&bytes[sizeof(RecordHeader)])};
   const bool intact =

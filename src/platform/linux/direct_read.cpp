@@ -1,12 +1,7 @@
 #include <fcntl.h>
-#include <linux/fiemap.h>
-#include <linux/fs.h>
-#include <linux/magic.h>
-#include <sys/ioctl.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <vector>
 
@@ -40,21 +35,6 @@ bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
   char* blocks = memory.data() + -reinterpret_cast<uintptr_t>(memory.data()) % alignment;
   return read(offset - lead, {blocks, size}) >= lead + bytes.size() &&
          std::equal(bytes.begin(), bytes.end(), blocks + lead);
-}
-
-// When the first write to a block fails, ext4 can leave it with no place on the disk, and fail its reads until it is
-// mounted again. A file system that copies on write says the same of a block whose older bytes are stored.
-bool File::was_never_stored(uint64_t offset, uint64_t size) const {
-  struct statfs mount {};
-  if (fstatfs(descriptor_, &mount) != 0 || mount.f_type != EXT4_SUPER_MAGIC) return false;
-  alignas(fiemap) std::array<char, sizeof(fiemap) + sizeof(fiemap_extent)> request{};
-  store(request.data() + offsetof(fiemap, fm_start), offset);
-  store(request.data() + offsetof(fiemap, fm_length), size);
-  store(request.data() + offsetof(fiemap, fm_extent_count), uint32_t{1});
-  if (ioctl(descriptor_, FS_IOC_FIEMAP, request.data()) != 0) return false;
-  const auto extent = load<fiemap_extent>(request.data() + sizeof(fiemap));
-  return (extent.fe_flags & FIEMAP_EXTENT_DELALLOC) != 0 && extent.fe_logical <= offset &&
-         extent.fe_logical + extent.fe_length >= offset + size;
 }
 
 }  // namespace wharf::platform

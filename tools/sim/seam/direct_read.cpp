@@ -14,8 +14,4 @@ bool File::is_on_disk(uint64_t /*offset*/, ByteSpan /*bytes*/) const {
   return false;
 }
 
-bool File::was_never_stored(uint64_t /*offset*/, uint64_t /*size*/) const {
-  return false;
-}
-
 }  // namespace wharf::platform
