@@ -193,7 +193,8 @@ void allocate_first_reserve(const platform::File& file) {
     const uint64_t bytes =
         grid.offset_of_block(
             blocks_needed(grid, root.full_images, root.end, root.used_groups, root.page_limit) - root.end) +
-        spare_bytes_for(grid.page_bytes, header.identity.segment_bytes, root.page_limit);
+        spare_bytes_for(grid.page_bytes, header.identity.segment_bytes,
+                        std::min<uint64_t>(root.page_limit, uint64_t{root.used_groups} * grid.group_pages));
     if (file.disk_room() >= bytes + bytes_for_a_name) file.allocate(grid.offset_of_block(root.end), bytes);
   });
 }
@@ -232,8 +233,7 @@ bool should_empty(const Log& log) {
 }
 
 uint64_t spare_bytes(const Region& region) {
-  return spare_bytes_for(region.page_bytes(), region.header().segment_bytes,
-                         pages_covered(region->checkpoint.room));
+  return spare_bytes_for(region.page_bytes(), region.header().segment_bytes, stored_pages(region));
 }
 
 platform::ByteRange spare_range(const Region& region, const FileSet& files) {

@@ -52,6 +52,8 @@ awkward_database() {
   head -c 100000 /dev/urandom | wharf put "$1" ships photo --stdin
 }
 
+spare=$((2816 << 10)) # what a closed database of a few megabytes keeps for its log
+
 # The database is closed, and has neither free pages nor room for its side files.
 test_full() {
   mkdir disk
@@ -68,7 +70,6 @@ test_full() {
     "$0" drop disk/db old
     "$0" compact disk/db --rate 0
     cp disk/db after' "$command_path"
-  local spare=$((2816 << 10)) # which both keep for the log
   (($(stat -c %s after) - spare < ($(stat -c %s before) - spare) / 2)) || fail "the file is still long"
   prints Borealis wharf scan after ships --keys
   exits 1 'old' wharf scan after old
@@ -682,7 +683,7 @@ test_maintenance() {
   local before
   before=$(stat -c %s db)
   exits 0 'gave back' wharf compact db
-  (($(stat -c %s db) < before / 2)) || fail 'the file did not shrink'
+  (($(stat -c %s db) - spare < (before - spare) / 2)) || fail 'the file did not shrink'
   exits 0 'holds everything' wharf checkpoint db
   exits 0 'ok: 2 tables, 2999 rows' wharf check db
 
