@@ -55,6 +55,7 @@ void add_entry(Transaction& transaction, const Layout& layout, size_t place, con
 
 void remove_entry(Transaction& transaction, const Layout& layout, size_t place, const Entry& entry) {
   const Table table = layout.index_tables[place];
+  if (entry.key.size() > limits::key_bytes_max) return;  // a build has yet to meet this record and refuse it
   // While a unique index is being built, the entry may be that of a duplicate which the build has passed.
   const bool may_be_anothers = !layout.indexes[place].ready && !entry.value.empty();
   if (!may_be_anothers || transaction.peek(table, entry.key) == entry.value)

@@ -55,7 +55,7 @@ struct Gap {
   Defined wanted;
 };
 
-// Takes one step. If that shows a unique index to be impossible, it removes the index and returns why.
+// Takes one step. If that shows an index to be impossible, it removes the index and returns why.
 std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
   const Schema& schema = gap.wanted.schema;
   if (!gap.stored && transaction.find_table(rows_table_name(schema)))
@@ -66,9 +66,13 @@ std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
     try {
       build_some(transaction, gap.stored.value(), *index);
     } catch (const Error& error) {
-      if (error.code() != Errc::constraint) throw;
+      if (error.code() != Errc::constraint && error.code() != Errc::limit_exceeded) throw;
       remove_index(transaction, gap.stored.value(), *index);
-      return Error(error.code(), std::string(error.what()) + ", so that unique index was not added");
+      if (error.code() == Errc::constraint)
+        return Error(error.code(), std::string(error.what()) + ", so that unique index was not added");
+      return Error(error.code(), "records " + quoted_name(schema.name) + ": the index on " +
+                                     column_list(schema, schema.indexes[*index].columns) +
+                                     " was not added, because a record does not fit in it: " + error.what());
     }
   }
   return std::nullopt;

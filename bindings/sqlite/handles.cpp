@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "common/sandbox.h"
 #include "sqlite/errors.h"
 
 namespace wharf::sqlite {
@@ -50,8 +51,10 @@ std::optional<Handle::Entry> find_open(const std::string& path, bool read_only) 
 Handle::Handle(const std::string& path, bool read_only, bool create) {
   std::optional<Entry> entry = find_open(path, read_only);
   if (!entry) {
-    const Database database =
-        Database::open(path, {.create = create, .read_only = read_only, .timeout = disk_timeout});
+    const Database database = Database::open(path, {.create = create,
+                                                    .read_only = read_only,
+                                                    .timeout = disk_timeout,
+                                                    .use_socket = sandbox_allows_sockets()});
     entry = {path, file_at(path), read_only, database};
   }
   const std::lock_guard lock(registry().mutex);

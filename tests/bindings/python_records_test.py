@@ -51,6 +51,54 @@ class Calls(DatabaseTest):
         self.assertRaisesRegex(wharf.InvalidArgumentError, "ended", next, found)
         self.assertEqual(len(list(ships.find(self.db.snapshot()))), 1)
 
+    def test_an_index_that_a_record_does_not_fit_is_not_added(self):
+        self.db.update(lambda txn: self.ships.insert(txn, id=1, photo=b"x" * 3000))
+        with self.assertRaises(wharf.LimitExceededError) as refusal:
+            wharf.Records(self.db, "ships", "index(photo)")
+        with self.db.begin() as txn:
+            self.assertTrue(self.ships.erase(txn, 1))
+            self.ships.insert(txn, photo=b"y" * 3000)
+        self.assertIn("the index on (photo) was not added", str(refusal.exception))
+
+    def test_a_record_that_an_unfinished_index_cannot_hold_can_be_shortened(self):
+        with self.db.begin() as txn:
+            self.ships.insert(txn, id=1, photo=b"x" * 3000)
+            # This is what a killed build leaves: an index on one column, number 3, not unique and not built.
+            catalogue = txn.create_table("records/")
+            txn.put(catalogue, b"ships", txn.get(catalogue, b"ships", b"") + bytes.fromhex("1901 1903 18 18"))
+            txn.create_table("records/ships/index-3")
+        ship = self.db.update(lambda txn: self.ships.update(txn, 1, photo=b"x"))
+        indexed = wharf.Records(self.db, "ships", "index(photo)")
+        self.assertEqual(list(indexed.find(self.db.snapshot(), {"photo": b"x"})), [ship])
+
+
+class Loads(DatabaseTest):
+    def setUp(self):
+        super().setUp()
+        self.ships = wharf.Records(self.db, "ships", "id integer primary key, name text unique")
+
+    def command(self, name, *words, given="", status=0):
+        command = [os.environ["WHARF_COMMAND"], name, str(self.path), *words]
+        done = subprocess.run(command, input=given, capture_output=True, text=True)
+        self.assertEqual(done.returncode, status, done.stderr)
+        return done.stderr if status else done.stdout
+
+    def test_a_dump_is_not_merged_with_records(self):
+        ship = self.db.update(lambda txn: self.ships.insert(txn, id=1, name="a"))
+        dump = self.command("dump")
+        self.db.update(lambda txn: self.ships.update(txn, 1, id=2))
+        self.assertIn("exist already", self.command("load", given=dump, status=2))
+        self.db.update(lambda txn: self.ships.erase(txn, 2))
+        self.assertEqual(list(self.ships.find(self.db.snapshot())), [])
+        self.command("load", given=dump)
+        self.assertEqual(list(self.ships.find(self.db.snapshot(), {"name": "a"})), [ship])
+
+    def test_rows_for_records_do_not_go_to_a_plain_table(self):
+        for way in "--format=csv", "--bulk":
+            message = self.command("load", "-t", "ships", "-k", "id", way, given="id,name\n1,a\n", status=2)
+            self.assertIn("is a table of records", message)
+            self.assertNotIn("ships", self.db.snapshot().table_names())
+
 
 class Sql(DatabaseTest):
     def sql(self, *words, status=0):
@@ -87,7 +135,12 @@ class Sql(DatabaseTest):
             forms = [f"{sign} {one}" for sign in ("=", "=", "=", "<", "<=", ">", ">=", "is")]
             return f"{name} " + draw.choice(forms + [f"in ({one}, {other})", f"between {one} and {other}"])
 
-        queries = []
+        queries = [
+            "select n v from x where s in (select i from x) order by n",
+            "select n v from x where s in ('7', 'absent', 'a', null) and r >= 0 order by n",
+            "select key v from t where key in (select r from x) order by key",
+            "select key v from t where key in (select s from x) order by key",
+        ]
         for _ in range(200):
             where = draw.choice([" and ", " and ", " or "]).join(condition("irsb") for _ in range(2))
             way, names = draw.choice(["", " desc"]), draw.sample("nirsb", draw.choice([1, 1, 2]))

@@ -23,6 +23,8 @@ loading() {
   same "$(sqlite3 :memory: ".load $extension" '.open file:new.db?vfs=wharf' 'select count(*) from t')" 5
   same "$(sqlite3 :memory: ".load $extension sqlite3_wharf_default" '.open new.db' .vfsname)" wharf
   same "$(sqlite3 :memory: ".load $extension" '.open plain.db' "$fill" .vfsname)" unix
+  same "$(preloaded sqlite3 open.db "$fill" '.system find . -type s')" ./.open.db-door
+  same "$(WHARF_NO_SOCKET=1 preloaded sqlite3 sandboxed.db "$fill" '.system find . -type s')" ""
 
   # SQLite's own files stay its own, and a program without the extension does a live database no harm.
   preloaded sqlite3 plain.db 'delete from t where id > 9; pragma journal_mode = wal; delete from t where id > 7'

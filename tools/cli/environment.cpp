@@ -4,6 +4,7 @@
 
 #include "common/lmdb_layout.h"
 #include "formats/bytes.h"
+#include "records/catalogue.h"
 
 namespace wharf::cli {
 namespace {
@@ -46,6 +47,11 @@ void create_shared_tables(Database& database, const std::filesystem::path& path)
   for (const Bytes name : {notes_table_name, Bytes()}) database.table(name);
 }
 
+bool has_records_called(Snapshot& snapshot, std::string_view name) {
+  const std::optional<Table> catalogue = snapshot.find_table(records::catalogue_name);
+  return catalogue && snapshot.peek(*catalogue, name);
+}
+
 void LoadedTables::admit(Snapshot& before, const std::string& name, unsigned order) {
   const auto check = [&](unsigned existing) {
     if (order == existing) return;
@@ -59,6 +65,14 @@ void LoadedTables::admit(Snapshot& before, const std::string& name, unsigned ord
   const unsigned noted = as_stored ? 0 : lmdb::read_order(before, name);
   const std::optional<Table> table = before.find_table(name);
   if (table && (noted != 0 || (order != 0 && before.scan(*table).first()))) check(noted);
+  if (table && name.starts_with(records::catalogue_name)) {
+    const std::string owner = name.substr(records::catalogue_name.size());
+    if (has_records_called(before, owner) && before.scan(*table).first()) {
+      reject(fmt::format(
+          R"(the records "{}" exist already, and a load cannot merge their indexes; drop them first, or use a new database)",
+          escaped(owner)));
+    }
+  }
   orders_.emplace(name, Order{order, order == noted});
 }
 

@@ -15,6 +15,8 @@ void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSin
 // with whoever did so meanwhile.
 void create_shared_tables(Database& database, const std::filesystem::path& path);
 
+bool has_records_called(Snapshot& snapshot, std::string_view name);
+
 // The tables that one load fills.
 class LoadedTables {
  public:

@@ -51,6 +51,16 @@ class Loader : public RowSink {
     return tables_.missing(snapshot);
   }
 
+  // Whoever names a table of records expects to fill that, and not a new plain table beside it.
+  void refuse_name_of_records(const std::string& name) {
+    Snapshot snapshot = database().snapshot();
+    const std::optional<Table> plain = snapshot.find_table(name);
+    if (has_records_called(snapshot, name) && !(plain && snapshot.scan(*plain).first()))
+      reject(
+          fmt::format(R"("{}" is a table of records, and --table names a plain table; choose another name)",
+                      escaped(name)));
+  }
+
   virtual void commit() = 0;
 
   std::string summary() const {
@@ -225,6 +235,7 @@ Exit load(const Program& program, const Arguments& given) {
     };
     const Coverage coverage = read_dump(read, given.reading, *loader);
     check_nothing_is_left_out(coverage, loader->missing(), given);
+    if (given.reading.table) loader->refuse_name_of_records(*given.reading.table);
   } catch (const Error& error) {
     throw Error(error.code(), fmt::format("{}. Nothing was loaded", error.what()));
   }

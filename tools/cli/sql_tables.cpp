@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <span>
+#include <utility>
 
 #include "formats/bytes.h"
 #include "formats/dump.h"
@@ -28,6 +29,7 @@ struct Name {
 struct Condition {
   size_t column;
   int comparison;
+  bool is_list = false;  // the argument holds all the values of an IN
 };
 
 struct Plan {
@@ -44,13 +46,50 @@ struct SqlTable : sqlite3_vtab {
   std::deque<Plan> plans;
 };
 
+Range plain_range(const Query& query) {
+  const auto text = [](const Value& value) { return value == Value() ? "" : std::get<std::string>(value); };
+  if (!query.where.empty()) return {text(query.where[0].value), text(query.where[0].value) + '\0'};
+  Range range;
+  if (query.begin) range.begin = text(*query.begin);
+  if (query.through) range.end = std::max(range.begin, text(*query.through) + '\0');
+  return range;
+}
+
 struct SqlCursor : sqlite3_vtab_cursor {
   SqlTable& table() const { return *static_cast<SqlTable*>(pVtab); }
-  void step() {
-    if (rows) return void(reverse ? rows->previous() : rows->next());
-    record = found.value().next();
+  bool has_row() const { return record || (rows && rows->valid()); }
+
+  void start(std::vector<Query> queries) {
+    record.reset();
+    rows.reset();
+    waiting = std::move(queries);
+    run_waiting();
   }
 
+  void step() {
+    if (rows) {
+      reverse ? rows->previous() : rows->next();
+    } else {
+      record = found.value().next();
+    }
+    run_waiting();
+  }
+
+  void run_waiting() {
+    SqlTable& from = table();
+    for (; !has_row() && !waiting.empty(); waiting.pop_back()) {
+      Query& query = waiting.back();
+      if (from.records) {
+        record = found.emplace(from.records->find(from.source->snapshot, std::move(query))).next();
+      } else {
+        Cursor& scan = rows.emplace(from.source->snapshot.scan(from.plain, plain_range(query)));
+        reverse = query.reverse;
+        reverse ? scan.last() : scan.first();
+      }
+    }
+  }
+
+  std::vector<Query> waiting;  // a plan that gives several promises no order
   std::optional<Found> found;
   std::optional<Record> record;
   std::optional<Cursor> rows;
@@ -167,7 +206,13 @@ void choose_plan(SqlTable& table, sqlite3_index_info& info) {
     info.estimatedCost = cost(way, 3);
     best = std::move(way);
   }
-  for (int argument = 0; const int at : best.used) info.aConstraintUsage[at].argvIndex = ++argument;
+  for (int argument = 0; const int at : best.used) {
+    Condition& condition = best.plan.conditions[argument];
+    info.aConstraintUsage[at].argvIndex = ++argument;
+    // If SQLite passes the values of an IN one at a time, its own check compares text with a number as text.
+    condition.is_list =
+        schema.columns[condition.column].type == Type::text && sqlite3_vtab_in(&info, at, 1) != 0;
+  }
   info.estimatedRows = std::llround(std::ceil(best.rows));
   info.orderByConsumed = best.is_sorted ? 1 : 0;
   info.idxNum = static_cast<int>(table.plans.size());
@@ -200,53 +245,46 @@ std::optional<Value> exactly(Type type, sqlite3_value* given) {
   return type == Type::integer ? Value(whole) : Value(real);
 }
 
-// Nothing if no row can match.
-std::optional<Query> query_for(const Schema& schema, const Plan& plan, sqlite3_value** arguments) {
-  Query query{.order_by = plan.next ? schema.columns[*plan.next].name : "", .reverse = plan.reverse};
-  for (const auto [place, comparison] : plan.conditions) {
-    const Column& column = schema.columns[place];
-    sqlite3_value* given = *arguments++;
-    if (comparison == SQLITE_INDEX_CONSTRAINT_ISNULL) {
-      query.where.push_back({column.name, Null()});
-      continue;
-    }
-    const std::optional<Value> value = exactly(column.type, given);
-    if (comparison == SQLITE_INDEX_CONSTRAINT_EQ) {
-      // Text may be compared with a number as a number, and then '07' equals 7.
-      if (!value && column.type == Type::text && sqlite3_value_type(given) <= SQLITE_FLOAT) return Query();
-      if (!value) return std::nullopt;
-      query.where.push_back({column.name, *value});
-    } else {
-      (comparison == SQLITE_INDEX_CONSTRAINT_GE || comparison == SQLITE_INDEX_CONSTRAINT_GT ? query.begin
-                                                                                            : query.through) =
-          value;
-    }
+// The values that a column can have if it meets an equality. Nothing if they cannot be listed.
+std::optional<std::vector<Value>> values_meeting(const Condition& condition, Type type,
+                                                 sqlite3_value* argument) {
+  if (condition.comparison == SQLITE_INDEX_CONSTRAINT_ISNULL) return std::vector<Value>(1);
+  std::vector<Value> values;
+  sqlite3_value* given = argument;
+  int status = condition.is_list ? sqlite3_vtab_in_first(argument, &given) : SQLITE_OK;
+  for (; status == SQLITE_OK;
+       status = condition.is_list ? sqlite3_vtab_in_next(argument, &given) : SQLITE_DONE) {
+    // Text may be compared with a number as a number, and then '07' equals 7.
+    if (type == Type::text && sqlite3_value_type(given) <= SQLITE_FLOAT) return std::nullopt;
+    if (std::optional<Value> value = exactly(type, given)) values.push_back(std::move(*value));
   }
-  return query;
+  if (status != SQLITE_DONE) throw Error(Errc::io, sqlite3_errstr(status));
+  return values;
 }
 
-Range plain_range(const Query& query) {
-  const auto text = [](const Value& value) { return value == Value() ? "" : std::get<std::string>(value); };
-  if (!query.where.empty()) return {text(query.where[0].value), text(query.where[0].value) + '\0'};
-  Range range;
-  if (query.begin) range.begin = text(*query.begin);
-  if (query.through) range.end = std::max(range.begin, text(*query.through) + '\0');
-  return range;
+std::vector<Query> queries_for(const Schema& schema, const Plan& plan, sqlite3_value** arguments) {
+  std::vector queries{
+      Query{.order_by = plan.next ? schema.columns[*plan.next].name : "", .reverse = plan.reverse}};
+  for (const Condition& condition : plan.conditions) {
+    const Column& column = schema.columns[condition.column];
+    sqlite3_value* given = *arguments++;
+    if (condition.column == plan.next) {
+      const bool is_lower = condition.comparison == SQLITE_INDEX_CONSTRAINT_GE ||
+                            condition.comparison == SQLITE_INDEX_CONSTRAINT_GT;
+      for (Query& query : queries) (is_lower ? query.begin : query.through) = exactly(column.type, given);
+      continue;
+    }
+    const std::optional<std::vector<Value>> values = values_meeting(condition, column.type, given);
+    if (!values) return {Query()};
+    for (const Query& query : std::exchange(queries, {})) {
+      for (const Value& value : *values) queries.emplace_back(query).where.push_back({column.name, value});
+    }
+  }
+  return queries;
 }
 
 void start(SqlCursor& cursor, int plan, sqlite3_value** arguments) {
-  SqlTable& table = cursor.table();
-  cursor.record.reset();
-  cursor.rows.reset();
-  std::optional<Query> query = query_for(*table.schema, table.plans.at(plan), arguments);
-  if (query && table.records) {
-    cursor.record =
-        cursor.found.emplace(table.records->find(table.source->snapshot, std::move(*query))).next();
-  } else if (query) {
-    cursor.rows.emplace(table.source->snapshot.scan(table.plain, plain_range(*query)));
-    cursor.reverse = query->reverse;
-    cursor.reverse ? cursor.rows->last() : cursor.rows->first();
-  }
+  cursor.start(queries_for(*cursor.table().schema, cursor.table().plans.at(plan), arguments));
 }
 
 void give_column(SqlCursor& cursor, sqlite3_context* result, int place) {
@@ -288,11 +326,7 @@ constexpr sqlite3_module module{
         },
     .xNext =
         [](sqlite3_vtab_cursor* base) { return with_cursor(base, [](SqlCursor& cursor) { cursor.step(); }); },
-    .xEof =
-        [](sqlite3_vtab_cursor* base) {
-          const auto& cursor = *static_cast<SqlCursor*>(base);
-          return cursor.record || (cursor.rows && cursor.rows->valid()) ? 0 : 1;
-        },
+    .xEof = [](sqlite3_vtab_cursor* base) { return static_cast<SqlCursor*>(base)->has_row() ? 0 : 1; },
     .xColumn =
         [](sqlite3_vtab_cursor* base, sqlite3_context* result, int place) {
           return with_cursor(base, [&](SqlCursor& cursor) { give_column(cursor, result, place); });

@@ -357,6 +357,10 @@ test_columns() {
   refused 'the row from line 2 has a quote that is never closed' 'id,v\n1,"a\n2,b\n'
   refused 'line 2: the row has nothing under "id"' 'id,v\n,a\n'
   refused 'line 3: the header appears again' 'id,v\n1,a\nid,v\n'
+  refused 'line 3: the header appears again' '\xef\xbb\xbfid,v\n1,a\n\xef\xbb\xbfid,v\n'
+  refused 'line 2: this looks like the header' 'ID\nid\tv\n1\ta\n'
+  printf 'id,"last, first"\n1, a\n' | wharf load db --table unspaced --key id --value 'last, first'
+  cmp <(wharf scan db unspaced) <(printf '1\t a\n')
   for bytes in '\xed\xa0\x80' '\xc0\x80' '\xf4\x90\x80\x80' '\xe2\x82'; do
     refused 'line 2: it is not UTF-8' "id,v\n1,$bytes\n"
   done

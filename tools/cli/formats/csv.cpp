@@ -15,6 +15,8 @@ namespace {
 
 using Fields = std::vector<std::string>;
 
+constexpr const char* usual_delimiters = ",\t;|";
+
 // Splits the lines of one row. As in a spreadsheet, a quote is special only at the start of a field.
 class Splitter {
  public:
@@ -23,8 +25,9 @@ class Splitter {
   // False if something other than the delimiter follows a closing quote.
   bool take(std::string_view text) {
     for (const char next : text) {
-      if (is_spaced_ && state_ == State::start && next == ' ' && delimiter_ != ' ') continue;
-      if (state_ == State::quoted) {
+      if (is_spaced_ && state_ == State::start && next == ' ' && delimiter_ != ' ') {
+        has_spaced_delimiter |= fields.size() > 1;
+      } else if (state_ == State::quoted) {
         next == '"' ? void(state_ = State::closed) : fields.back().push_back(next);
       } else if (next == delimiter_) {
         fields.emplace_back();
@@ -43,6 +46,7 @@ class Splitter {
   bool is_in_quotes() const { return state_ == State::quoted; }
 
   Fields fields{1};
+  bool has_spaced_delimiter = false;
 
  private:
   enum class State { start, plain, quoted, closed };
@@ -57,7 +61,10 @@ Fields read_row(Lines& lines, Splitter row) {
   for (;;) {
     lines.read_rest();
     if (!is_utf8(lines.text())) reject("it is not UTF-8; name its encoding, as in --encoding windows-1252");
-    if (!row.take(lines.text()))
+    std::string_view text = lines.text();
+    // Files that were joined have one each.
+    if (!row.is_in_quotes() && text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+    if (!row.take(text))
       reject("text follows a closing quote; a quote inside a quoted field is written twice");
     if (!row.is_in_quotes()) return std::move(row.fields);
     row.take(lines.ending());
@@ -97,9 +104,7 @@ std::optional<Header> as_header(std::string_view line, std::string_view delimite
     for (std::string& name : row.fields) name = trimmed(name);
     if (!find_column(row.fields, key)) continue;
     if (found && found->names != row.fields) reject("the header can be split in two ways; use --delimiter");
-    if (!found)
-      found = {delimiter, std::move(row.fields),
-               line.find(std::string{delimiter, ' '}) != std::string_view::npos};
+    if (!found) found = {delimiter, std::move(row.fields), row.has_spaced_delimiter};
   }
   return found;
 }
@@ -107,7 +112,7 @@ std::optional<Header> as_header(std::string_view line, std::string_view delimite
 Header read_header(Lines& lines, const std::string& key, std::optional<char> delimiter) {
   constexpr int title_lines_max = 10;
   constexpr size_t quoted_bytes_max = 200;
-  const std::string delimiters = delimiter ? std::string(1, *delimiter) : ",\t;|";
+  const std::string delimiters = delimiter ? std::string(1, *delimiter) : usual_delimiters;
   const std::string first(lines.text().substr(0, quoted_bytes_max));
   std::vector<std::string> titles;
   do {
@@ -164,7 +169,11 @@ void read_csv(Lines& lines, const ReadOptions& options, RowSink& sink) {
   const size_t key = header.column(*options.key);
   const size_t value = header.column(options.value.value_or(*options.key));
   sink.begin_table(options.table.value_or(""), 0);
+  bool may_be_title = header.names.size() == 1 && !options.delimiter;
   while (lines.advance() && lines.skip_blanks()) {
+    if (std::exchange(may_be_title, false) && as_header(lines.text(), usual_delimiters, *options.key))
+      reject(
+          "this looks like the header, but so does the line before it; remove that one, or use --delimiter");
     const Fields row = read_row(lines, Splitter(header.delimiter, header.is_spaced));
     if (std::ranges::all_of(row, &std::string::empty)) continue;
     if (std::ranges::equal(row, header.names, {}, trimmed))

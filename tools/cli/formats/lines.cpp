@@ -9,7 +9,6 @@
 namespace wharf::cli {
 namespace {
 
-constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 constexpr uint64_t blank_lines_max = 1 << 20;
 
 // In either format a byte takes at most two characters, or six if the first is a backslash.
