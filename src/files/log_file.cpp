@@ -53,22 +53,30 @@ void empty_log(const File& log) {
 }
 
 // Those who still hold it for this main file are not attached, since the caller is the first opener. And nobody holds a
-// log that a remover has locked.
-void remove_if_spent(const File& found, const File& main, const FileHeader& header) {
-  if (!found.try_lock(judging_byte, 1, LockKind::exclusive)) return;
+// log that a remover has locked. False if it was left to such a remover.
+bool remove_if_spent(const File& found, const File& main, const FileHeader& header) {
+  if (!found.try_lock(judging_byte, 1, LockKind::exclusive)) return true;
   const auto is_ours_and_spent = [&] { return is_spent(found, header) && main.has_its_name(); };
   for (const Deadline patience(remover_patience); !found.try_lock(name_byte, 1, LockKind::exclusive);) {
     platform::sleep_for(patience.nap(remover_nap));
     if (!patience.passed()) continue;
     reached("open.passes_remover");
     if (is_ours_and_spent()) empty_log(found);  // a later mark may no longer show that it is spent
-    return;
+    return false;
   }
-  if (is_held_for_another_main(found, main) || !is_ours_and_spent()) return;
+  if (is_held_for_another_main(found, main) || !is_ours_and_spent()) return true;
   reached("open.removes_spent_log");
-  // The sync keeps a power cut from bringing back rows that have been erased.
-  const bool had_rows = found.status().size != 0;
-  if (remove_spent_log(found) && had_rows) main.sync_directory(main.path());
+  remove_spent_log(found, main);
+  return true;
+}
+
+// A session that died before it had recorded its log's name may have left one past the name that is `recorded`.
+void for_each_log(const File& main, uint32_t recorded, const auto& visit) {
+  for (uint32_t suffix = 0;; ++suffix) {
+    const std::optional<File> found = File::open_found(log_path(main.path(), suffix), Access::write);
+    if (found) visit(*found, suffix);
+    if (!found && suffix > std::min(recorded, names_searched_max)) return;
+  }
 }
 
 bool has_trusted_owner(const File& log, const File& main) {
@@ -80,21 +88,30 @@ bool has_trusted_owner(const File& log, const File& main) {
 
 File create_log(const File& main, const FileHeader& header, uint32_t& suffix) {
   INVARIANT(!header.needs_log() && header.closed_is_durable);
-  // A session that died before it had recorded its log's name may have left one past the name in the mark.
-  for (suffix = 0;; ++suffix) {
-    const std::optional<File> found = File::open_found(log_path(main.path(), suffix), Access::write);
-    if (found) remove_if_spent(*found, main, header);
+  suffix = 0;
+  for_each_log(main, header.in_use.log_suffix, [&](const File& found, uint32_t its_suffix) {
+    // If its remover dies, it must lie among the names that are searched.
+    if (!remove_if_spent(found, main, header)) suffix = its_suffix;
     // The mark is about to name another, so this is done once.
-    if (found && suffix == header.in_use.log_suffix && found->has_its_name() &&
-        kind_of_log(*found, header) == LogKind::unsaved && try_lock_log(*found))
-      give_back_zeros(*found);
-    if (!found && suffix > std::min(header.in_use.log_suffix, names_searched_max)) break;
-  }
-  for (suffix = 0;; ++suffix) {
+    if (its_suffix == header.in_use.log_suffix && found.has_its_name() &&
+        kind_of_log(found, header) == LogKind::unsaved && try_lock_log(found))
+      give_back_zeros(found);
+  });
+  for (;; ++suffix) {
     std::optional<File> log = File::create_like(log_path(main.path(), suffix), main);
     if (log && try_hold_log(*log, main) && !is_held_for_another_main(*log, main) && log->has_its_name())
       return std::move(*log);
   }
+}
+
+void remove_empty_logs(const File& main, uint32_t own_suffix) {
+  const auto remove = [&](const File& found, uint32_t suffix) {
+    const auto is_empty = [&] { return found.status().size == 0; };
+    if (suffix == own_suffix || !is_empty() || !try_lock_log(found) || !is_empty()) return;
+    reached("close.removes_empty_log");
+    remove_log(found);
+  };
+  succeeds([&] { for_each_log(main, own_suffix, remove); });  // or the next first opener does it
 }
 
 File open_named_log(const File& main, const FileHeader& header, Access access) {
@@ -215,10 +232,12 @@ bool remove_log(const File& log) {
   return false;
 }
 
-bool remove_spent_log(const File& log) {
-  if (!remove_log(log)) return false;
+// The sync keeps a power cut from bringing back rows that have been erased, or a part of the log that no longer shows that
+// it is spent.
+void remove_spent_log(const File& log, const File& main) {
+  if (!remove_log(log) || log.status().size == 0) return;
+  if (main.has_its_name()) main.sync_directory(main.path());
   if (log.status().links == 0) succeeds([&] { log.truncate(0); });  // or else its last close frees it
-  return true;
 }
 
 }  // namespace wharf

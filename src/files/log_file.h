@@ -23,6 +23,8 @@ namespace wharf {
 // For a first opener whose main file is closed, durably, by `header`. It returns a new log, which it holds, and sets
 // `suffix`.
 platform::File create_log(const platform::File& main, const FileHeader& header, uint32_t& suffix);
+// For the last holder of a log. Processes that died while creating or removing another may have left it empty.
+void remove_empty_logs(const platform::File& main, uint32_t own_suffix);
 
 // The log that the in-use mark names, or an empty file in memory if there is none. If the main file needs it, this throws
 // unless the rules above allow a recovery from it. If not, the log is only for reading which
@@ -61,7 +63,7 @@ void give_back_zeros(const platform::File& log);
 // For a log that nobody needs, which the caller has locked. False if it keeps its name, as another user's does in a
 // sticky directory. It is then emptied.
 bool remove_log(const platform::File& log);
-// The same, and its space is free at once, though others have it open. On a full disk the next log needs that space.
-bool remove_spent_log(const platform::File& log);
+// The same, durably, and its space is free at once, though others have it open. On a full disk the next log needs that space.
+void remove_spent_log(const platform::File& log, const platform::File& main);
 
 }  // namespace wharf

@@ -145,16 +145,24 @@ class Director {
     if (main_file_is_whole_ && !injector.has_had_io_error()) check_one_file();
   }
 
-  // A log that was torn or rotted before it had a header might be any file of the user's, and so must stay. An
-  // empty one stays until the next open if its remover died.
+  // A log that was torn or rotted before it had a header might be any file of the user's, and so must stay.
   bool is_nobodys_log(const StoredFile& file) const {
     const std::string_view bytes(file.data(), file.size());
     const char* const header = world_.files.find(database_path)->file.data();
-    const std::string_view id(header + offsetof(Identity, database_id), sizeof(uint64_t));
     return file.name().find(log_ending) != std::string::npos &&
            file.name() !=
                log_path(database_path, load<InUseMark>(header + InUseMark::offset).log_suffix).text() &&
-           bytes.find(id) == std::string::npos;
+           bytes.find_first_not_of('\0') != std::string::npos && !has_segment_header(bytes);
+  }
+
+  bool has_segment_header(ByteSpan log) const {
+    const size_t step = plan_.options.geometry.segment_bytes;
+    for (size_t at = 0; at + opening_record_bytes < log.size(); at += step) {
+      const LogPosition start = start_of(generation_of(load<RecordHeader>(&log[at]).position));
+      if (parse_record(log.subspan(at), start, load<Opening>(&log[at + sizeof(RecordHeader)]).salt))
+        return true;
+    }
+    return false;
   }
 
   void check_one_file() {
