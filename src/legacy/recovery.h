@@ -26,7 +26,9 @@ class Recovery {
   // Whatever has the log's name, and the same only if it holds this file's latest commits. Either may be null.
   const Log* found_log() const { return log_ ? &*log_ : nullptr; }
   const Log* followed_log() const { return followed_ ? found_log() : nullptr; }
-  bool log_seems_whole() const { return log_seems_whole_; }  // it was followed, and nothing shows that it went on
+  bool log_seems_whole() const {
+    return log_seems_whole_;
+  }  // it was followed, and nothing shows that it went on
 
   LogPosition horizon() const { return horizon_; }  // no commit came after this
   LogPosition floor() const { return floor_; }      // above every position that was used

@@ -26,7 +26,7 @@ class SegmentSpace::Keeper {
   Keeper(const Region& region, Block& block) : word_(block.keeper) {
     const Pair seen = word_.load();
     if (seen.value != 0 && region.alive(seen.value)) return;
-    const Pair own{seen.key + 1, region.incarnation()};
+    const Pair<> own{seen.key + 1, region.incarnation()};
     if (word_.compare_exchange(seen, own)) own_ = own;
   }
   Keeper(const Keeper&) = delete;
