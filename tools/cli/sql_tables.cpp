@@ -140,17 +140,14 @@ int connect(sqlite3* connection, void* context, int /*count*/, const char* const
 
 // One way to run a statement's part: by the primary key, or by an index.
 struct Candidate {
-  Candidate(const Schema& schema, const std::vector<size_t>& order, sqlite3_index_info& info) {
+  Candidate(const SqlTable& on, const std::vector<size_t>& order, sqlite3_index_info& info) : table(&on) {
+    const Schema& schema = *on.schema;
     bool is_certain = true;  // that the search will use every equality
     size_t fixed = 0;
     for (; fixed < order.size() &&
            take(info, order[fixed], SQLITE_INDEX_CONSTRAINT_EQ, SQLITE_INDEX_CONSTRAINT_ISNULL);
          ++fixed) {
-      sqlite3_value* known = nullptr;
-      if (schema.columns[order[fixed]].type == Type::text &&
-          plan.conditions.back().comparison == SQLITE_INDEX_CONSTRAINT_EQ)
-        is_certain &= sqlite3_vtab_rhs_value(&info, used.back(), &known) == SQLITE_OK &&
-                      sqlite3_value_type(known) == SQLITE_TEXT;
+      is_certain &= !may_equate_text_and_number(info, used.back());
       rows = fixed == 0 ? 20 : rows / 2;
     }
     if (fixed == order.size()) {
@@ -170,6 +167,15 @@ struct Candidate {
     plan.reverse = is_sorted && info.aOrderBy[0].desc != 0;
   }
 
+  bool may_equate_text_and_number(sqlite3_index_info& info, int at) const {
+    const auto& offered = info.aConstraint[at];
+    sqlite3_value* known = nullptr;
+    return offered.op == SQLITE_INDEX_CONSTRAINT_EQ &&
+           table->schema->columns[offered.iColumn].type == Type::text &&
+           (sqlite3_vtab_rhs_value(&info, at, &known) != SQLITE_OK ||
+            sqlite3_value_type(known) != SQLITE_TEXT);
+  }
+
   bool take(sqlite3_index_info& info, size_t column, int one, int other) {
     for (int at = 0; at < info.nConstraint; ++at) {
       const auto& offered = info.aConstraint[at];
@@ -178,6 +184,7 @@ struct Candidate {
           sqlite3_stricmp(sqlite3_vtab_collation(&info, at), "binary") != 0 ||
           std::ranges::count(used, at) > 0)
         continue;
+      if (table->source->may_have_row_in && may_equate_text_and_number(info, at)) continue;
       const auto is_same = [&](const Condition& taken) { return taken.column == column; };
       if (one == SQLITE_INDEX_CONSTRAINT_EQ && std::ranges::any_of(plan.conditions, is_same)) return false;
       plan.conditions.push_back({column, offered.op});
@@ -187,6 +194,7 @@ struct Candidate {
     return false;
   }
 
+  const SqlTable* table;
   Plan plan;
   std::vector<int> used;
   double rows = 1e6;  // no table's size is known, so these only rank the ways
@@ -198,10 +206,10 @@ void choose_plan(SqlTable& table, sqlite3_index_info& info) {
   const auto cost = [&](const Candidate& way, double per_row) {
     return way.rows * (per_row + (info.nOrderBy > 0 && !way.is_sorted ? 3 : 0));
   };
-  Candidate best(schema, schema.key, info);
+  Candidate best(table, schema.key, info);
   info.estimatedCost = cost(best, 1);
   for (const Index& index : schema.indexes) {
-    Candidate way(schema, schema.order_of(index), info);
+    Candidate way(table, schema.order_of(index), info);
     if (!index.ready || cost(way, 3) >= info.estimatedCost) continue;
     info.estimatedCost = cost(way, 3);
     best = std::move(way);

@@ -13,6 +13,8 @@ namespace wharf::cli {
 struct SqlSource {
   Snapshot snapshot;
   std::exception_ptr failure;  // why a statement was stopped, since no exception may pass through SQLite
+  // SQLite passes the values of "(a, b) in (...)" as it does a join's, but then compares text with a number as text.
+  bool may_have_row_in = false;
 };
 
 // Gives each table of records its columns, and each plain table the columns `key` and `value`.
