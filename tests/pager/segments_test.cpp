@@ -70,6 +70,21 @@ TEST_F(SegmentsTest, OneThatHasLostItsSpaceGetsItAgainBeforeItIsTaken) {
             log_copies * space_.zeroed(segments_.find(first).value()));
 }
 
+// The commit that made the database larger found room in the main file, and the disk filled before the log had followed.
+TEST_F(SegmentsTest, ACheckpointUsesAReserveThatCannotGrowWithTheDatabase) {
+  open_generation();
+  region_->checkpoint.room.pages_wanted.raise(1 << 20);
+  region_->checkpoint.room.pages_covered.raise(1 << 20);
+  region_->checkpoint.room.groups_covered.raise(1 << 14);
+  instrumented::on_step([](std::string_view step) {
+    if (step == "segments.allocated") fail(Errc::no_space, "test", "stands for a full disk");
+  });
+  const Generation current = generation_of(pager_.ordered());
+  EXPECT_THROW(open_generation(), Error);
+  Appender(pager_.log(), slot_).leave_generation(current, Room::reserve, pager_.deadline());
+  EXPECT_EQ(generation_of(pager_.ordered()), current + 1);
+}
+
 TEST_F(SegmentsTest, ZerosWhoseSyncFailedDoNotCount) {
   ASSERT_TRUE(segments_.has_whole_reserve());
   instrumented::on_step([](std::string_view step) {
