@@ -103,7 +103,7 @@ bool Outcomes::is_confirmed(const Finding& commit) {
 
 bool Outcomes::poll(const Finding& commit) {
   if (is_confirmed(commit)) return true;
-  const std::optional<std::string> failure = background_.failure(commit.earliest);
+  const std::optional<std::string> failure = background_.failure({commit.earliest, commit.point.number});
   if (failure && confirmed(region_).position < commit.earliest) {
     note_doubt(commit.latest);
     fail_outcome_unknown(region_.path(), concat("its flush failed (", *failure, ")"));

@@ -19,6 +19,8 @@ namespace {
 // What the processes of one test share.
 struct Board {
   std::atomic<bool> failing;
+  std::atomic<bool> holds_flush;
+  std::atomic<bool> flush_is_held;
   std::atomic<Position> ticket;
 };
 
@@ -31,6 +33,7 @@ class Outcome : public testing::Test {
       if (step == "tend.flushes") fail(Errc::busy, "the test", "it decides who flushes");
       if (step == dying_at_) raise(SIGKILL);
       if (step == stopping_at_) raise(SIGSTOP);
+      for (; step == "flush.before_write" && board_->holds_flush; usleep(100)) board_->flush_is_held = true;
       if (step == "flush.before_write" && board_->failing) fail(Errc::io, "the log", "the disk is failing");
       while (step == "flush.before_write" && never_flushes_) pause();
     });
@@ -159,6 +162,22 @@ TEST_F(Outcome, PollReportsAFailedFlushUntilOneSucceeds) {
   board_->failing = false;
   database.wait(ticket);
   EXPECT_TRUE(database.poll(ticket));
+}
+
+TEST_F(Outcome, PollReportsNoFailureFromBeforeItsCommit) {
+  Database database = open();
+  database.update(putting("before"));
+  board_->failing = true;
+  const Ticket earlier = database.update_deferred(putting("earlier"));
+  EXPECT_THAT([&] { return eventually([&] { return database.poll(earlier); }); },
+              FailsWith(Errc::outcome_unknown));
+  board_->holds_flush = true;
+  EXPECT_TRUE(eventually([&] { return board_->flush_is_held.load(); }));
+  board_->failing = false;
+  const Ticket later = database.update_deferred(putting("later"));
+  EXPECT_NO_THROW(EXPECT_FALSE(database.poll(later)));
+  board_->holds_flush = false;
+  EXPECT_EQ(database.wait(later), later.position);
 }
 
 TEST_F(Outcome, AReadAfterAnUnknownOutcomeSettlesItOrFails) {
