@@ -69,6 +69,8 @@ bool mend_log(const Log& log, const Replay& replay) {
   const Stored twin = CopyMender(log, 1).with_faults(replay).with_tail(replay).store();
   const Stored tail = CopyMender(log, 0).with_tail(replay).store();
   if (twin.error && tail.error) throw Error(*tail.error);
+  if (tail.error) reached("recovery.lacks_first_copy");
+  if (twin.error) reached("recovery.lacks_twin");
   // A sync that failed may also have dropped the repairs of a recovery that was killed, which read as sound.
   if (!first.at_first_try || !twin.at_first_try || !tail.at_first_try) return false;
   reached("recovery.mended");

@@ -18,6 +18,9 @@ std::vector<StoredFile*> LogRot::logs() const {
 void LogRot::at_named_step(std::string_view name) {
   if (world_.plan.rot_one_in == 0) return;
   const bool is_ours = world_.scheduler.process().opening;  // standbys and upgrades have recoveries too
+  if (is_ours && name == (copy_ == 0 ? "recovery.lacks_twin" : "recovery.lacks_first_copy"))
+    is_only_copy_ = true;
+  if (is_only_copy_) return;
   if (is_ours && name == "recovery.begins") may_have_hidden_damage_ = world_.injector.has_had_io_error();
   const bool changes_copy = is_ours && name == "recovery.mended" && !may_have_hidden_damage_;
   if (changes_copy) copy_ = 1 - copy_;

@@ -32,6 +32,8 @@ class LogRot {
   Random random_;
   uint32_t copy_;
   bool has_rotted_ = false;
+  bool is_only_copy_ =
+      false;  // the disk has failed to store the other for a recovery, so rot would make both bad
   // From the last recovery: it came after the read, or the cache has an earlier repair that the disk failed to store.
   bool may_have_hidden_damage_ = false;
 };
