@@ -20,10 +20,19 @@ void sleeping_zeroer(Plan& plan) {
                  {.step = "flush.before_publish", .fault = Fault::wake}};
 }
 
+// The disk is full for a moment, and one who sets out to trim a segment for that sleeps until it is in use again.
+void late_trim(Plan& plan) {
+  sleeping_zeroer(plan);
+  open_generations_often(plan);
+  plan.script = {{.step = "commit.before_order", .fault = Fault::fill_disk, .one_in = 10},
+                 {.step = "pool.chose_block_to_trim", .fault = Fault::pause},
+                 {.step = "log.before_new_generation", .fault = Fault::wake, .one_in = 12}};
+}
+
 }  // namespace
 
 Scenarios zeroing_scenarios() {
-  return {{"sleeping-zeroer", sleeping_zeroer}};
+  return {{"sleeping-zeroer", sleeping_zeroer}, {"late-trim", late_trim}};
 }
 
 }  // namespace wharf::sim
