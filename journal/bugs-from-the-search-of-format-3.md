@@ -1,0 +1,23 @@
+# What the first wide search of format 3 found
+
+About one general seed in a thousand broke a promise. None lost an acknowledged commit or gave a wrong row.
+
+| seen as | cause | fix | guarded by |
+|---|---|---|---|
+| A snapshot's position went back | A first opener wrote its log's new name, and its sync failed. The receipt still vouched for the header, so the next opener used that name without a sync. The page was evicted, and a third opener looked for used positions in the wrong log | The name is stored by `rewrite_marks`, which withdraws the receipt until its sync has succeeded | `receipt_vouches_for_new_log_name` |
+| An open was refused for "other side files" | A newcomer whom nobody answered looked for the log under its usual name. A session with another name and no note, as on a full disk, passed for one under a hard link | It uses the name in the mark | `joiner_ignores_log_name` |
+| The last close left an empty log | Its remover was paused, passed by and killed. Only the opener of a closed file looked for such logs | The last holder of a log looks too | `last_close_leaves_empty_log` |
+| A spent log stayed for good | It was unlinked and truncated, and the power failed before the directory's sync. It came back without some of its headers, and so could not be shown to be spent | The sync comes before the truncate | `log_cut_before_removal_is_durable` |
+| `poll` gave `outcome_unknown` with no fault | A token gives only a lower bound for its commit's position, and a flush that had failed before the commit covered that bound | A failure records the last commit that it concerned | `Outcome.PollReportsNoFailureFromBeforeItsCommit` |
+| A checkpoint had no room in the log | The database grew, and the disk filled before the reserve had followed. The checkpoint then refused a segment with 12 of the 16 KiB that it wanted | It uses what the segment has | `SegmentsTest.ACheckpointUsesAReserveThatCannotGrowWithTheDatabase` |
+
+The first try at the first fix damaged the header of every new database whose log had another name: `rewrite_marks` left an in-use mark
+with the number 0 unsealed. The new scenario found that at its second seed. With the receipt withdrawn, the planted bug `closers_overlap`
+could no longer do harm, so its patch now removes that guard too.
+
+## Where the simulator was wrong
+
+- A recovery's sync of one copy of the tail failed, so it went on with the other, which then rotted. That is two bad copies. To refuse the
+  open instead would let one bad block lock a database for good, so the rot now stops in that case.
+- A log whose first write was torn must stay, since it might be a user's file. The check knew such a log by its lack of the database's id, but
+  a write can be torn after the id. It now looks for an intact segment header, and again accepts no blank log.
