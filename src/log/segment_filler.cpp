@@ -27,6 +27,7 @@ SegmentFiller::Outlook SegmentFiller::look() const {
 
   uint32_t used = offset_of(outlook.head);
   const uint64_t logged = (generation - session.first_generation) * session.segment_bytes + used;
+  if (logged <= SegmentSpace::first_step_bytes) return outlook;
   const uint64_t wanted =
       std::min(lead_per_logged_byte * logged, uint64_t{segments_zeroed_ahead} * session.usable_bytes);
   std::vector<uint32_t> ahead = segments_.free_segments();

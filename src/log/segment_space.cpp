@@ -92,7 +92,8 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes) const {
   if (!keeper) return false;
   const uint32_t begin = zeroed(segment);
   if (begin >= bytes) return true;
-  const uint32_t needed = round_up(bytes, cache_page_bytes), step_end = round_up(bytes, step_bytes());
+  const uint32_t step = segment == 0 && begin == 0 ? std::min(first_step_bytes, step_bytes()) : step_bytes();
+  const uint32_t needed = round_up(bytes, cache_page_bytes), step_end = round_up(bytes, step);
   if (!allocate(segment, needed)) return false;
   // A log that has outgrown a first step will probably fill the segment, which one call gives fewer extents.
   if (!is_disk_tight(region_))

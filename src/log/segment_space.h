@@ -21,6 +21,9 @@ inline bool is_disk_tight(const Region& region) {
 
 class SegmentSpace {
  public:
+  // Many sessions commit only once or twice, so a log starts with no more zeros than that takes.
+  static constexpr uint32_t first_step_bytes = 16 << 10;
+
   SegmentSpace(const Region& region, const platform::File& file, const BlockPool& pool);
 
   uint32_t allocated(uint32_t segment) const { return pool_[segment].allocated.load() & UINT32_MAX; }

@@ -102,6 +102,7 @@ class SegmentReader {
 
   void move_to(uint32_t segment, uint32_t begin_offset, uint32_t end_offset);
   void move_to(uint32_t segment) { move_to(segment, 0, segment_bytes_); }
+  bool is_at(uint32_t segment) const { return segment_ == segment && begin_ == 0 && end_ == segment_bytes_; }
 
   // The record that was written for `position`, if it lies within the stretch and either copy is intact.
   std::optional<StoredRecord> record_at(LogPosition position, uint64_t salt);

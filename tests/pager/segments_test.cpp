@@ -28,9 +28,9 @@ class SegmentsTest : public testing::Test {
   const OwnSlot slot_{region_};
 };
 
-TEST_F(SegmentsTest, AFirstGenerationZeroesOneStepOfEachCopy) {
+TEST_F(SegmentsTest, AFirstGenerationZeroesOneSmallStepOfEachCopy) {
   open_generation();
-  EXPECT_EQ(space_.zeroed(0), 256 << 10);
+  EXPECT_EQ(space_.zeroed(0), 16 << 10);
   EXPECT_EQ(space_.zeroed(1), 0);
   EXPECT_LT(pager_.log().file().status().allocated, 3 << 20);
 }
