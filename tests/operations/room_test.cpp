@@ -428,7 +428,8 @@ TEST_F(SmallDiskThatIsFull, KeepsItsRowsWhereverWritersDieInMakingThatRoom) {
   on_full_disk([&] {
     for (int steps = 1; steps < 60; steps += 1 + steps / 8) {
       ASSERT_TRUE(Child([&] {
-                    instrumented::on_step([left = steps](std::string_view) mutable {
+                    std::atomic left = steps;
+                    instrumented::on_step([&](std::string_view) {
                       if (--left == 0) raise(SIGKILL);
                     });
                     open().update([&](Transaction& txn) {
@@ -508,7 +509,8 @@ TEST_F(SmallDiskThatIsFull, IsCompactedThoughItHasFewFreePages) {
     const auto run = [&] { return open_and_compact(); };
     for (int steps = 1; steps < 2000; steps += 1 + steps / 4) {
       ASSERT_TRUE(Child([&] {
-                    instrumented::on_step([left = steps](std::string_view) mutable {
+                    std::atomic left = steps;
+                    instrumented::on_step([&](std::string_view) {
                       if (--left == 0) raise(SIGKILL);
                     });
                     run();
@@ -562,7 +564,8 @@ TEST_F(SmallDiskThatIsFull, TakesCommitsThatChangeMoreGroupsThanTheReserveHolds)
     before_.erase("old");
     for (int steps = 1; steps < 2000; steps += 1 + steps / 2) {
       ASSERT_TRUE(Child([&] {
-                    instrumented::on_step([left = steps](std::string_view) mutable {
+                    std::atomic left = steps;
+                    instrumented::on_step([&](std::string_view) {
                       if (--left == 0) raise(SIGKILL);
                     });
                     open_and_compact();
