@@ -12,8 +12,8 @@ About one general seed in a thousand broke a promise. None lost an acknowledged 
 | A checkpoint had no room in the log | The database grew, and the disk filled before the reserve had followed. The checkpoint then refused a segment with 12 of the 16 KiB that it wanted | It uses what the segment has | `SegmentsTest.ACheckpointUsesAReserveThatCannotGrowWithTheDatabase` |
 
 The first try at the first fix damaged the header of every new database whose log had another name: `rewrite_marks` left an in-use mark
-with the number 0 unsealed. The new scenario found that at its second seed. With the receipt withdrawn, the planted bug `closers_overlap`
-could no longer do harm, so its patch now removes that guard too.
+with the number 0 unsealed. The new scenario found that at its second seed. The second try withdrew a crashed file's receipt too, so an
+open that was then refused had changed the header.
 
 ## Where the simulator was wrong
 
