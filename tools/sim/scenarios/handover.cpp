@@ -6,14 +6,21 @@ namespace {
 
 using enum Action;
 
-// A newcomer sleeps with a session's memory in its hands, at any step of joining, while sessions come and go.
+// A newcomer sleeps with a session's memory in its hands, while sessions come and go. After a clean close the log is
+// another file, which turns it away by itself. So twice its session ends in a crash, and the next one keeps the log.
 void sleeping_newcomer(Plan& plan) {
   cast(plan, {2, 1, 60}, {{update, 3}, {read, 1}, {reopen, 3}});
-  plan.script = {{.step = "open.accepts_memory", .fault = Fault::pause, .delay_max = 16},
-                 {.step = "close.withdrawn"},
-                 {.step = "flush.before_publish"},
-                 {.step = "commit.after_order"},
-                 {.step = "close.withdrawn", .fault = Fault::wake}};
+  for (const char* step : {"open.vouched", "open.joining"}) {
+    plan.script.insert(plan.script.end(), {{.step = step, .fault = Fault::pause},
+                                           {.step = "flush.before_publish", .fault = Fault::kill},
+                                           {.step = "flush.before_publish", .fault = Fault::wake}});
+  }
+  plan.script.insert(plan.script.end(),
+                     {{.step = "open.accepts_memory", .fault = Fault::pause, .delay_max = 32},
+                      {.step = "close.withdrawn"},
+                      {.step = "flush.before_publish"},
+                      {.step = "commit.after_order"},
+                      {.step = "close.withdrawn", .fault = Fault::wake}});
 }
 
 // The same, and those who come next cannot reach its memory.

@@ -25,6 +25,42 @@ void sleeping_flusher(Plan& plan) {
                  {.step = "commit.before_order", .fault = Fault::wake, .one_in = 12}};
 }
 
+// One late write spoils only one copy. So two flushers of the same records sleep, one before each copy, until their
+// segment could be in use again.
+void two_sleeping_flushers(Plan& plan) {
+  cast(plan, {3, 1, 120}, {{blind_write, 4}, {checkpoint, 1}});
+  open_generations_often(plan);
+  plan.script = {{.step = "flush.before_twin", .fault = Fault::pause},
+                 {.step = "flush.before_write", .fault = Fault::pause},
+                 {.step = "checkpoint.after_reset"},
+                 {.step = "segments.taken", .one_in = 3},
+                 {.step = "flush.before_publish"},
+                 {.step = "commit.before_order", .fault = Fault::wake},
+                 {.step = "flush.before_publish", .fault = Fault::kill_all}};
+}
+
+// A reader sleeps on its way to an entry that is still staged, until that buffer has been filled again.
+void sleeping_staging_reader(Plan& plan) {
+  cast(plan, {3, 1, 120}, {{update, 1}});
+  plan.script = {{.step = "commit.after_order"},
+                 {.step = "read.has_root", .fault = Fault::pause, .delay_max = 12},
+                 {.step = "flush.before_publish"},
+                 {.step = "commit.after_order"},
+                 {.step = "commit.after_order", .fault = Fault::wake}};
+}
+
+// A reader sleeps with a root through one reset, and through commits that drop its page's link from their bucket.
+void reader_across_reset(Plan& plan) {
+  cast(plan, {2, 1, 120}, {{blind_write, 4}, {read, 2}, {checkpoint, 1}});
+  plan.keys = 24;
+  plan.value_bytes_max = 200;
+  plan.script = {{.step = "commit.after_order"},
+                 {.step = "read.has_root", .fault = Fault::pause, .one_in = 2},
+                 {.step = "checkpoint.after_reset"},
+                 {.step = "commit.after_order"},
+                 {.step = "flush.before_publish", .fault = Fault::wake, .one_in = 2}};
+}
+
 // Resident flushers come and go. One after another is paused, is killed or has its sync fail.
 void troubled_residents(Plan& plan) {
   cast(plan, {4, 1, 150}, {{update, 6}, {update_deferred, 1}, {reopen, 1}}, Ending::cut_power);
@@ -58,6 +94,18 @@ void cut_after_reset(Plan& plan) {
                  {.step = "flush.before_sync", .fault = Fault::cut_power}};
 }
 
+// A header that names a new horizon is not yet synced when the next segment is taken and written. The power cut garbles
+// both copies of both, since an ordinary one would seldom treat the copies alike.
+void garbled_after_reset(Plan& plan) {
+  cut_after_reset(plan);
+  plan.garbles_in_flight = true;
+  plan.script = {{.step = "checkpoint.after_reset", .one_in = 2},
+                 {.step = "log.before_new_generation"},
+                 {.step = "flush.before_sync", .fault = Fault::pause},
+                 {.step = "log.before_new_generation"},
+                 {.step = "flush.before_sync", .fault = Fault::cut_power}};
+}
+
 // One copy of the log goes bad, and after a recovery the other. Many sessions end before they have committed.
 void rotting_log(Plan& plan) {
   cast(plan, {2, 8, 12}, {{update, 6}, {checkpoint, 1}, {reopen, 1}, {read, 1}}, Ending::cut_power);
@@ -84,9 +132,13 @@ Scenarios log_scenarios() {
   return {
       {"evicted-tail", evicted_tail},
       {"sleeping-flusher", sleeping_flusher},
+      {"two-sleeping-flushers", two_sleeping_flushers},
+      {"sleeping-staging-reader", sleeping_staging_reader},
+      {"reader-across-reset", reader_across_reset},
       {"troubled-residents", troubled_residents},
       {"troubled-company", troubled_company},
       {"cut-after-reset", cut_after_reset},
+      {"garbled-after-reset", garbled_after_reset},
       {"rotting-log", rotting_log},
       {"garbled-in-flight", garbled_in_flight},
   };
