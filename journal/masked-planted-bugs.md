@@ -1,0 +1,20 @@
+# Planted bugs that format 3 masked
+
+After the change to format 3, three planted bugs survived 20,000 seeds, and four took thousands. Each can still do harm,
+so none was deleted, and the engine did not change.
+
+| bug | what hid it | what catches it now |
+|---|---|---|
+| `earlier_session_is_not_ended` | The pause was counted in steps from `open.accepts_memory`, and did not reach the place that matters | `sleeping-newcomer` pauses at `open.joining` and `open.vouched` by name |
+| `first_opener_ignores_joiner` | After a clean close the next session has another log, and a late joiner notices that | The sleeper's session ends in a crash, so the next one keeps the log |
+| `position_without_generation`, `flush_without_recheck` | A second recheck guards the twin, so the late write spoiled one copy only | The patches break both rechecks |
+| `flush_unannounced` | One sleeper spoils one copy only | `two-sleeping-flushers` pauses one before each copy |
+| `staging_read_without_recheck` | The try at the twin was a second try, which the patch was meant to remove | The patch allows one try at a staged entry, and `sleeping-staging-reader` aims at it |
+| `reuse_before_horizon_durable` | A power cut must lose the new headers in both copies, and keep an overwrite in both | `garbled-after-reset` garbles all that is in flight |
+| `root_read_without_recheck` | It needs a pause of about one reset, which `sleepers` seldom gives | `reader-across-reset` |
+
+Two first tries failed, each for 400 seeds. Pausing the newcomer by name but with clean closes caught neither
+`first_opener_ignores_joiner` nor `newcomer_out_of_reach_is_ignored`. Larger records in `cut-after-reset` did not catch
+`reuse_before_horizon_durable`.
+
+No planted bug removes only one of the flusher's two rechecks.
