@@ -14,7 +14,7 @@ or damages the log. A failure that might be the busy machine's was run on 0.2.4 
 | `killed-close-rereads-file` | A recovery read 50 MB, against 25 MB. It reads both copies of every free segment, and read the last segment twice | It reads that one once: 41 MB. `BriefSession.ThatCrashedHasItsLogReadOnlyOnce`. Skipping holes would save more, and was not built, since the search for damage would then rest on `SEEK_DATA` |
 | `copied-database-has-no-reserve` | On a full disk 4 of 19,000 overwrites passed a timeout of 2 s, twice. 0.2.4 had none beside it | **Open**, as `commit-waits-for-a-whole-sweep-on-a-full-disk`. The first guess was load, but a slow commit waits for 100 to 160 flushes. Padding fills the log far sooner, and `current_load` paces by the cap, which a log on a full disk cannot reach |
 | `older-log-of-the-last-second-opens-quietly` | It cannot be tried as written. With `-note` for `-shm`, 10 of 110 rows are there | Open, and a known issue, as in 0.2.4 |
-| `unreadable-map-stops-every-commit` | Commits stopped in one run. On 0.2.4 they did in two of three | Not new. Probably a checkpoint writes a leaf of the map to the very two blocks that never read back; that was not traced |
+| `unreadable-map-stops-every-commit` | Commits stopped in five of six runs, and on 0.2.4 in five of seven | Not new. Probably a checkpoint writes a leaf of the map to the very two blocks that never read back; that was not traced |
 | `forked-worker-commits-to-another-database`, `way-back-loses-key-order` | A worker in a chroot could not join, and the page on upgrading lacked a whole command | Both were mended, and are right |
 
 Reading the changed tests found a leak that no script did. In format 3 the sticky bit says that a log's maker could give it no more rights, and lifts the refusal
@@ -30,6 +30,8 @@ which 0.2.4 refuses. The test had cleared the bit by its `chmod`, and now keeps 
 | `exits-without-close-grow-shm` | It measures `-shm` | Measuring the memory instead gives 2 MB after 100 programs and after 1,000. `UnusualHost.ProgramsThatNeverCloseLeaveFewSlotsBehind` |
 | `joiner-gives-away-a-renamed-file` | It writes to `-shm` | `Planted.AFileThatIsRenamedIntoALiveSessionKeepsItsRights` and `NorIsItJoined*` write the same to the memory |
 | `failed-write-past-log-end-blocks-reopening` | It needs a flush that fails in blocks that were never stored | Flushes go only to zeroed blocks, which the simulator checks at each write. `LogDamage.ABadSectorPastTheEndCostsARecoveryNothing` |
+| `python-body-exception-outruns-its-read` | Its failing commit is the one that outgrows the first 16 KiB of zeros, so it fails before it is ordered | It is right with six more commits first. `test_a_bodys_exception_does_not_outrun_what_it_read` |
+| `aged-reads-beyond-memory`, `bad-block-loses-many-rows` | They ran out of time on a busy machine | So did 0.2.4 beside them |
 | `load-key-orders` | It loads `mdb_dump -a` alone, which is now refused on purpose | `command.orders`, with `--named-only` |
 
 ## Scripts that pass, but had lost their aim
