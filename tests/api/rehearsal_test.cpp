@@ -23,6 +23,7 @@ class Rehearsal : public Api {
 };
 
 TEST_F(Rehearsal, OnlyTheTableThatARivalChangedIsBuiltAgain) {
+  put("a", patterned(20'000, 1));  // outgrows the log's first zeros, since a wait for more is another try
   overtake(
       [&](Transaction& writer) {
         writer.put(table_, "a", "1");

@@ -6,6 +6,8 @@ namespace wharf::test {
 namespace {
 
 TEST_F(CApi, PollReportsAFailedFlushAndTheNextReadSettlesIt) {
+  put("k",
+      std::string(20'000, 'x'));  // outgrows the log's first zeros, so that the write that fails is a flush
   put("k", "old");
   wharf_txn* txn = begin();
   ASSERT_EQ(wharf_put(txn, table, bytes("k"), bytes("new")), WHARF_OK);

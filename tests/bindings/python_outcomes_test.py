@@ -26,6 +26,11 @@ def failing_writes():
 
 
 class Outcomes(DatabaseTest):
+    def setUp(self) -> None:
+        super().setUp()
+        # This outgrows the log's first zeros, so that the write that fails is a flush.
+        self.db.update(lambda txn: txn.put(txn.create_table("earlier"), b"k", b"x" * 20_000))
+
     def change(self, txn):
         txn.put(self.table, b"k", b"new")
 
