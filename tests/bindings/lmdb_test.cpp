@@ -462,6 +462,8 @@ TEST_F(DropIn, ACopyThatCouldNotBeClosedFailsAndLeavesNothing) {
 }
 
 TEST_F(DropIn, AReadAfterACommitThatFailedToFlushSettlesItOrFails) {
+  // This outgrows the log's first zeros, so that the write that fails is a flush.
+  store("earlier", std::string(20'000, 'x'));
   store("k", "old");
   MDB_txn* txn = begin();
   put(txn, "k", "new");
