@@ -114,6 +114,17 @@ TEST_F(HandingBetweenUsers, TheDoorOutlivesItsMaker) {
   as(alice, [&] { EXPECT_EQ(open().attachments().size(), 2U); });
 }
 
+TEST_F(HandingBetweenUsers, DoorsThatCrashesLeftInAStickyDirectoryKeepNobodyOut) {
+  constexpr int carol = 4003;
+  ASSERT_EQ(chmod(dir_.path().c_str(), 01777), 0);
+  for (const int user : {alice, bob}) member(user)->kill();
+  const auto carols = member([] { become_user(carol), umask(077); });
+  for (const int user : {alice, bob}) as(user, [&] { expect_to_join(); });
+  carols->kill();
+  open().close();
+  for (const auto& entry : fs::directory_iterator(dir_.path())) EXPECT_FALSE(entry.is_socket()) << entry;
+}
+
 TEST_F(HandingBetweenUsers, TheHandlesOfAProcessShareOneThreadThatOutlivesTheFirstOfThem) {
   const auto alices = idle_child([&](const auto& idle) {
     become_user(alice);
