@@ -12,8 +12,6 @@
 
 namespace wharf::platform {
 
-class Path;
-
 using Nanos = int64_t;
 inline constexpr Nanos microsecond = 1000;
 inline constexpr Nanos millisecond = 1000 * microsecond;

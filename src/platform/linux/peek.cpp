@@ -26,7 +26,7 @@ struct Peek {
 
 // It borrows the caller's thread-local storage. It makes bare calls, since whatever wraps the C library would take its
 // descriptors for the process's.
-[[gnu::no_sanitize("address", "thread", "undefined")]] int read_start(void* argument) {
+__attribute__((no_sanitize("address", "thread", "undefined"))) int read_start(void* argument) {
   Peek& peek = *static_cast<Peek*>(argument);
   const long file =
       syscall(SYS_openat, peek.at.directory, peek.at.name, O_RDONLY | O_NOCTTY | O_NOFOLLOW | O_NONBLOCK);
