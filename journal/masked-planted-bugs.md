@@ -18,3 +18,7 @@ Two first tries failed, each for 400 seeds. Pausing the newcomer by name but wit
 `reuse_before_horizon_durable`.
 
 No planted bug removes only one of the flusher's two rechecks.
+
+Two more survived the next full run. `reuse_announced_block` needs a late write to each copy, so it now uses `two-sleeping-flushers`, and ignores every announcement.
+`joiner_needs_no_voucher` (once `trust_stale_shared_file`) is harmless beside a dead first opener, who offers the memory only when it is whole. It does harm
+when a newcomer sleeps before it has shown its address, and its session crashes, so `sleeping-newcomer` now does that too.

@@ -7,10 +7,10 @@ namespace {
 using enum Action;
 
 // A newcomer sleeps with a session's memory in its hands, while sessions come and go. After a clean close the log is
-// another file, which turns it away by itself. So twice its session ends in a crash, and the next one keeps the log.
+// another file, which turns it away by itself. So three times its session ends in a crash, and the next one keeps the log.
 void sleeping_newcomer(Plan& plan) {
   cast(plan, {2, 1, 60}, {{update, 3}, {read, 1}, {reopen, 3}});
-  for (const char* step : {"open.vouched", "open.joining"}) {
+  for (const char* step : {"open.vouched", "open.joining", "open.accepts_memory"}) {
     plan.script.insert(plan.script.end(), {{.step = step, .fault = Fault::pause},
                                            {.step = "flush.before_publish", .fault = Fault::kill},
                                            {.step = "flush.before_publish", .fault = Fault::wake}});
