@@ -467,3 +467,27 @@ So were those of 0.2.3, commit ed2c195 in turn with 0.2.2. Each get there has a 
 | `reads --gb 1 --seconds 3`, thousands of gets/s | 424, 405, 390 | 294, 298, 311 |
 
 The trailer of 0.2.4 alone, commit 478773f in turn with 8dc70d3: `gateway --gb 1 --seconds 6` made 52, 60 and 47 thousand commits/s against 97, 92 and 94. At 25,000/s with faults, p99 was 2.5, 2.8 and 3.3 ms against 1.25, 1.20 and 1.18.
+
+## What the fixes of 0.2.4 cost
+
+Commit 386f9cf (0.2.0) and commit cffcfff (0.2.4) ran in turn, three times each, on a 32-core guest with nothing else running. They shared one 40 GB file. These are short bursts.
+
+| `wharf-bench` | 0.2.0 | 0.2.4 |
+|---|---|---|
+| `gateway --gb 40 --rate 25000 --faults --seconds 25`, p99 | 1.25, 1.16, 1.18 | 3.21, 2.69, 3.08 |
+| the same, p99.9 | 4.1, 3.5, 2.9 | 8.3, 10.0, 7.9 |
+| `gateway --gb 40 --seconds 8`, thousands of commits/s | 90, 107, 86 | 56, 54, 54 |
+| `reads --gb 1 --seconds 3`, thousands of gets/s | 711, 707, 659 | 246, 230, 249 |
+| `open-commit-close --gb 0.1`, p50 | 4.2, 3.9, 4.3 | 5.8, 5.6, 5.2 |
+
+Most of the commits' cost is the second sync of each flush. Where the disk's syncs set the pace, as on a cloud volume, expect up to twice the wait and half the rate.
+The first row's workload also ran for 600 s on cffcfff: 14.5 million commits and 54 log resets, with every answer right.
+
+## Format 3 on a busy host
+
+Before the figures in docs/performance.md, commit 74becbe0 ran three times on 2 GB while the guest's processors waited 71, 198 and 293 s for the host's. The main job had a p99 of 141, 2,550 and
+7,650 ms, the cloud volume did not hold the rate, and saturation gave 32,000, 14,000 and 65,000 commits/s. No other release ran beside it, so this does not show whether format 3 suffers more from steal.
+Commit e9feb0f8 then held the rate on the cloud volume twice, with a p99 of 22 and 20 ms, and fell behind in a third run that had 68 s of steal.
+
+The main job's p99 is set by its first 15 s or so, while the log is still growing: 2 to 4 ms then, and about 1.2 ms afterwards. The likely cause is that a flush's sync also carries the zeros for the next
+segment, which are no longer written directly. Smaller steps, or direct writes again, are the next things to try.
