@@ -1,0 +1,105 @@
+// What a relay does to the database on its own host. docs/protocol.md, "Standbys", explains the whole.
+//
+// A *node* is a database that belongs to a cluster. Its files say so, and no worker may write to it unless it leads.
+// Always kept <= confirmed <= durable <= last. Other processes may raise `kept` and `durable` at any time, and `last`
+// while writes are allowed. Whatever is ordered gets synced without being asked.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "pager/pager.h"
+
+namespace wharf::replica {
+
+// One commit, and the history that ends with it. It is the same on every node.
+struct Place {
+  uint64_t epoch = 0;  // the cluster's: one primary's reign. It is 0 until the first begins
+  CommitNumber number = 0;
+  uint64_t digest = 0;  // of the commit and of its parent's digest
+
+  bool operator==(const Place&) const = default;
+};
+
+struct Shipped {
+  Place place;
+  std::string bytes;  // under 4 MiB, and sealed to `place` and its parent
+};
+
+enum class Holds {
+  no,
+  yes,
+  too_old,  // the number is below `kept`
+};
+
+// What a commit waits for before it is acknowledged or seen.
+enum class Confirming {
+  // Only the primary's own disk. It goes on without a relay, also after a restart, and standbys may lag.
+  alone,
+  // Replica::confirm. Once every handle has closed, the node is a standby again.
+  by_quorum,
+};
+
+// One at a time for each database, which the caller must see to. For one thread at a time, but for await_news.
+// Every call may throw Error, and one that orders records waits for room for at most the pager's timeout.
+class Replica {
+ public:
+  // Finishes an undo that was interrupted. A database that is in no cluster becomes a primary that confirms alone.
+  explicit Replica(Pager& pager);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+  ~Replica();
+
+  Place last();
+  CommitNumber durable() const;
+  // Snapshots, answers and checkpoints go no further. After a crash it may be lower than it was, never higher.
+  Place confirmed();
+  Place kept();  // the log has every commit after this one
+  Holds holds(const Place& place);
+  std::optional<Place> place_of(CommitNumber number);  // from `kept` to `last`
+
+  // The commits after a number, synced or not: as many as fit, but at least one. None if there is none, or if the
+  // first is no longer kept.
+  std::vector<Shipped> read_commits(CommitNumber after, size_t bytes_max);
+  // The first follows `last`. Errc::corrupt, with nothing appended, if one is damaged or follows another history.
+  // After any other error some of them may have been. Writes must not be allowed.
+  void append(std::span<const Shipped> commits);
+  // Takes back the commits after a number, which is at least the confirmed one. It waits for a sync.
+  void undo_to(CommitNumber number);
+  // Says that nothing can take back the commits up to a number, which is at most the last. Each is confirmed as soon as
+  // it is also durable here, so the caller need not wait for that. A lower number than before changes nothing.
+  void confirm(CommitNumber number);
+
+  // Orders an epoch's first commit. Writes must not be allowed. With Confirming::alone this is a promotion: it confirms
+  // the whole log, waits for a sync, and allows writes.
+  Place begin_epoch(uint64_t epoch, Confirming confirming);
+  // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused. Writers wait through
+  // a short ban. A primary that confirmed alone stops doing so for good, and the call waits for a sync.
+  void allow_writes(bool allowed);
+  bool confirms_alone() const;
+
+  // How many bytes of commits the log keeps after checkpoints have passed them. The files remember it. It starts at 0,
+  // and a full disk takes these first.
+  void set_log_keep_bytes(uint64_t bytes);
+  // The log after that commit is kept as well, whatever its size, until the next call or this handle's end.
+  void hold_log_after(std::optional<CommitNumber> number);
+
+  // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.
+  uint64_t read_ticket() const;
+  void release_reads(uint64_t ticket);  // a lower one than before changes nothing
+
+  // For Database::role and the stats. Call it whenever the primary is heard from.
+  void note_primary(std::string_view address, CommitNumber confirmed_there);
+
+  // Sleeps until a flush has begun or ended or a reader has taken a ticket, or for at most `longest`. Pass the last
+  // result, or 0. Any thread may call it.
+  uint32_t await_news(uint32_t seen, platform::Nanos longest) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace wharf::replica
