@@ -49,4 +49,10 @@ A lone commit still looks at the names first, so that it is refused outright and
 ## What it costs
 
 Three new refusals, and a checkpoint when a user recovers a teammate's log. An empty or all-zero file under the log's name is deleted, whoever made it.
-`chmod -R +t` on a crashed database turns off the refusal of a more private log.
+
+## The sticky bit, replaced
+
+`chmod -R +t` on a crashed database turned off the refusal of a more private log. The bit also said too little: a log that had it honestly could be recovered into any copy.
+The log now has an extended attribute with its main file's birthmark, which is a digest of the inode number and the time of birth. No `chmod` sets it, only a writer of the log can, and it fits no copy.
+A field in the log's segment headers would work with no attributes too, but rights change while a segment is in use, and it would need a feature flag. Where there are neither access lists nor attributes,
+such a recovery is refused, and its message has the commands that let it go on.

@@ -50,3 +50,11 @@ the log's end as confirmed. The session's tag is written once, and must change w
 - An empty transaction's token names the last commit that it saw, but its position can lie past padding that is not durable. `wait` then returned a position that a later snapshot was below.
 - "This page lacks room" is also true while another committer allocates it. A session took that for a full disk and forgot old epochs, at seed 605 of `copies-put-back`. Now the committer itself must have been refused.
 - The planted bug in which steps of large work open no epoch survived under the focus on large transactions. It needs a session whose only commits are such steps.
+
+## Bare positions, again
+
+The random skips made a wrong answer rare, and not impossible. Two narrower rules were considered. To answer only for positions of the live session fails
+when the copy's new session lands on the lost one's generations. To answer only for positions that this very handle gave out fails too, since a program that does the same
+work again produces the same offsets. The number is the same in both histories, so no rule that sees only the number is right. `wait` and `poll` now refuse every
+bare position, and `History::find_position` and its planted bug are gone. A forked child settles its parent's last deferred commit by its token too.
+The skips stay, for watchers that store a position.

@@ -131,8 +131,8 @@ struct Savepoint {
 // A commit that has its place in the order and may not be durable yet. Any handle on the database can
 // be asked about it; see Database::wait.
 //
-// To keep one as a number, keep its token, and ask with Ticket{token}. Ticket{position} works too, but a position
-// does not name its history: an older copy of the database that is put back may use it for another commit.
+// To keep one as a number, keep its token, and ask with Ticket{token}. Ticket{position} is refused, since an
+// older copy of the database that is put back may use that position for another commit.
 struct Ticket {
   Position position = 0;
   uint64_t token = 0;
@@ -257,7 +257,7 @@ class WHARF_API Database {
   [[nodiscard]] Transaction begin_exclusive(const ExclusiveOptions& options);
 
   // Returns once the ticket's commit is durable. Errc::outcome_unknown if its flush fails or takes too long,
-  // if the database lacks it, or if it is too old to be known. Returns the ticket's `position`.
+  // if the database lacks it, if it is too old to be known, or if it has no token. Returns the ticket's `position`.
   Position wait(Ticket ticket);
   // Whether it is durable by now, which it becomes without anyone waiting. It fails as `wait` does, but has no
   // timeout.

@@ -50,10 +50,10 @@ void await_death(const Pager& pager, Incarnation opener) {
 }
 
 // As Database::wait does.
-Pager::CloseFailure settle(Pager& pager, LogPosition deferred) {
+Pager::CloseFailure settle(Pager& pager, std::optional<Ticket> deferred) {
   try {
-    if (deferred != no_position && !pager.outcomes().is_confirmed(pager.find({number_of(deferred)})))
-      pager.outcomes().await(pager.lane()->committer(), deferred, pager.deadline());
+    if (deferred && !pager.outcomes().is_confirmed(pager.find(*deferred)))
+      pager.outcomes().await(pager.lane()->committer(), LogPosition{deferred->position}, pager.deadline());
     return {};
   } catch (const std::exception&) {
     return {std::current_exception(), false};
@@ -148,7 +148,7 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
   for (; opener != nullptr && opener->has_ended(); opener = opener->forked_from)
     ended.push_back(opener->engine.get());
   const bool has_deferred =
-      std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_unconfirmed() != no_position; });
+      std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_unconfirmed().has_value(); });
   try {
     const platform::Path log = log_path(platform::resolve_path(home_.path));
     if (is_unused && !has_deferred && !platform::File::open(log, platform::Access::read)) return {};

@@ -127,7 +127,7 @@ File open_named_log(const File& main, const FileHeader& header, Access access) {
     fail(Errc::read_only, path, "has commits that the main file needs, but it belongs to user ",
          log->status().owner, ", who did not create the log and could have forged them; ", to_trust_a_log);
   }
-  if (!log->is_flagged()) refuse_more_private_log(*log, main);  // see pass_rights_on
+  if (log->label() != main.provenance().birthmark) refuse_more_private_log(*log, main);  // see pass_rights_on
   return std::move(*log);
 }
 
@@ -162,11 +162,12 @@ void refuse_more_private_log(const File& log, const File& main) {
 }
 
 // A log may have to be more private than its main file: the file system has no access lists, or a container cannot name
-// the owner. The log's flag records that, since the holder of a copy could write anything in the copy's mark.
+// the owner. The log's label then names the one file that it may be recovered into. The holder of a copy could write
+// anything in the copy's mark, and a careless chmod anything in the log's mode.
 void pass_rights_on(const File& log, const File& main) {
   log.copy_rights(main);
-  const bool is_incomplete = !log.is_open_to_users_of(main, Access::read);
-  if (is_incomplete != log.is_flagged()) log.set_flag(is_incomplete);
+  const uint64_t label = log.is_open_to_users_of(main, Access::read) ? 0 : main.provenance().birthmark;
+  if (label != log.label()) log.set_label(label);
 }
 
 uint64_t identity_of_log(const File& log) {

@@ -35,21 +35,21 @@ bool lacks_newest_root(const Region& region, const platform::File& file) {
 
 }  // namespace
 
-// Whoever needs a header or a root that is damaged or unreadable reports that.
+// A header that is damaged, or of no format that we know, would keep out a later open just as another's does.
 void notice_overwriting(const Region& region, const FileSet& files) {
-  const auto holds = [&](bool (*test)(const Region&, const platform::File&)) {
-    bool result = false;
-    caught([&] { result = test(region, files.main_reader()); }, Errc::io, Errc::corrupt, Errc::incompatible);
-    return result;
-  };
-  if (holds(looks_like_own_file)) return;
-  if (holds(has_anothers_header) || holds(lacks_newest_root)) region->marks.overwritten.store(1);
+  const platform::File& file = files.main_reader();
+  bool is_own = false;
+  caught([&] { is_own = looks_like_own_file(region, file); }, Errc::io);  // the root has a second copy
+  if (is_own) return;
+  caught([&] { is_own = !has_anothers_header(region, file) && !lacks_newest_root(region, file); },
+         Errc::corrupt, Errc::incompatible);
+  if (!is_own) region->marks.overwritten.store(1);
 }
 
 void refuse_if_overwritten(const Region& region) {
   if (region->marks.overwritten.load() == 0) return;
   fail(Errc::incompatible, region.path(),
-       "was overwritten while in use, as by a copy that was put back, or its root ",
+       "was overwritten while in use, as by a copy that was put back, or its header or root ",
        "is damaged; close every handle, and open the database again");
 }
 

@@ -14,7 +14,8 @@
 
 namespace wharf {
 
-// Looks at the file, as a rule by two reads from the page cache. A read that fails shows nothing.
+// Looks at the file, as a rule by two reads from the page cache. Errc::io if its header cannot be read: the caller
+// must then neither confirm nor write, but may look again.
 void notice_overwriting(const Region& region, const FileSet& files);
 // Errc::incompatible if anyone has noticed. It makes no system call.
 void refuse_if_overwritten(const Region& region);

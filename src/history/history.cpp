@@ -70,19 +70,4 @@ Finding History::find_token(uint64_t token) const {
   return epoch ? found_in(*epoch, commit) : not_found();
 }
 
-// A transaction that writes nothing has its snapshot's position, which may be the one at which the session began.
-Finding History::find_position(LogPosition position) const {
-  const LogPosition certain = region_->history.certain.load();
-  if (position == no_position || position == certain) return {Fate::confirmed, position, position};
-  if (position >= own_epoch().begin) {
-    if (position > region_->log.head.key()) return {Fate::absent};
-    return {position <= confirmed(region_).position ? Fate::confirmed : Fate::pending, position, position};
-  }
-  const std::optional<Epoch> epoch =
-      search([&](const Epoch& candidate) { return candidate.begin <= position; });
-  if (!epoch) return {Fate::unknown};  // it may be from before an upgrade
-  if (position > epoch->end) return not_found();
-  return position <= certain ? Finding{Fate::confirmed, position, position} : Finding{Fate::unknown};
-}
-
 }  // namespace wharf

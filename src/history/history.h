@@ -32,7 +32,7 @@ struct Finding {
   // becomes confirmed at some position from `earliest` to `latest`; once it is, the two are the same.
   LogPosition earliest{};
   LogPosition latest{};
-  Point point{};  // not if it was looked up by its position
+  Point point{};
 };
 
 // The history as a session knows it. It reads pages only for commits of earlier sessions.
@@ -52,8 +52,6 @@ class History {
   bool holds(Point point) const { return find(point).fate == Fate::confirmed; }
   Finding find(Point point) const;
   Finding find_token(uint64_t token) const;  // see tokens.h
-  // Within one history a position names one commit. A copy that is put back can use it again: see session_start.h.
-  Finding find_position(LogPosition position) const;
 
   // Visits the epochs that have commits, newest first, until `is_wanted` accepts one.
   std::optional<Epoch> search(const std::function<bool(const Epoch&)>& is_wanted) const;

@@ -73,7 +73,14 @@ Finding Outcomes::find(const History& history, Ticket ticket) const {
     fail(Errc::invalid_argument, region_.path(), name,
          " is no ticket; it may have been rounded, so keep tickets as 64-bit integers or as text");
   }
-  const Finding commit = is_token(name) ? history.find_token(name) : history.find_position(LogPosition{name});
+  if (name == 0) return {Fate::confirmed};
+  if (!is_token(name)) {
+    fail(LogPosition{name} > region_->log.head.key() ? Errc::invalid_argument : Errc::outcome_unknown,
+         region_.path(), name,
+         " is no ticket; if it is a position, a copy of the database may have used it for ",
+         "another commit, so read the data, and from now on keep the whole ticket or its token");
+  }
+  const Finding commit = history.find_token(name);
   if (commit.fate == Fate::unknown) {
     fail(Errc::outcome_unknown, region_.path(), "whether it has the commit with ticket ", name,
          " is no longer known; read the data to find out");
@@ -84,10 +91,6 @@ Finding Outcomes::find(const History& history, Ticket ticket) const {
       position <= region_->log.head.key())
     return {Fate::pending, position, position, commit.point};
   if (commit.fate != Fate::absent) return commit;
-  if (!is_token(name) && LogPosition{name} >= history.own_epoch().begin) {
-    fail(Errc::invalid_argument, region_.path(), "no commit has position ", name,
-         "; the ticket is another database's, or an older copy of this one was put back");
-  }
   reached("outcome.ticket_lost");
   fail(Errc::outcome_unknown, region_.path(), "the commit with ticket ", name,
        " was not recovered: every process that had the database open ended before it was flushed, an older "
@@ -113,7 +116,8 @@ bool Outcomes::poll(const Finding& commit) {
 }
 
 // A transaction that wrote nothing can get here before the session has left any trace on the disk.
-bool Outcomes::defer(LogPosition position) {
+bool Outcomes::defer(Ticket ticket) {
+  const LogPosition position{ticket.position};
   const LogPosition durable = region_->flush.durable.load();
   if (position > durable) {
     if (generation_of(position) > generation_of(durable) + 1 ||
@@ -123,7 +127,7 @@ bool Outcomes::defer(LogPosition position) {
     }
     background_.flush(position);
   }
-  if (position > region_->history.certain.load()) last_deferred_.raise(position);
+  if (position > region_->history.certain.load()) last_deferred_.raise({position, ticket.token});
   return true;
 }
 

@@ -1,8 +1,7 @@
 // What became of commits that were ordered, and that nobody saw become durable.
 //
-// The history says whether the database has a ticket's commit (history/history.h). A ticket's position names one commit
-// too, since no later session uses it again: each starts two generations above the durable log of one that crashed,
-// and no ticket is given out further ahead than one.
+// The history says whether the database has a ticket's commit (history/history.h). It goes by the token. A bare position is
+// refused, since a copy that is put back can use it for another commit.
 //
 // A commit is orphaned when its caller is told outcome_unknown, or dies. The next flush would make it appear,
 // perhaps after someone had looked for it and done its work again. So those who may be looking must see it: the
@@ -23,9 +22,13 @@ class Outcomes {
  public:
   Outcomes(const Log& log, Marks* marks);
 
-  // Has `position` made durable with nobody waiting. False if it cannot serve as a ticket: wait for it instead.
-  [[nodiscard]] bool defer(LogPosition position);
-  LogPosition last_deferred() const { return last_deferred_.load(); }
+  // Has its commit made durable with nobody waiting. False if it cannot serve as a ticket: wait for it instead.
+  [[nodiscard]] bool defer(Ticket ticket);
+  LogPosition last_deferred() const { return last_deferred_.key(); }
+  Ticket last_ticket() const {
+    const Pair last = last_deferred_.load();
+    return {number_of(last.key), last.value};
+  }
   // Flushes what was deferred, and stops the background thread for good.
   void finish() { background_.finish(); }
 
@@ -63,7 +66,7 @@ class Outcomes {
 
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
   Atomic<LogPosition> must_see_{};
-  Atomic<LogPosition> last_deferred_{};
+  AtomicPair<LogPosition> last_deferred_{};  // and its token
 
   Error out_of_memory_;  // made while there is some. Copying it takes none
   DeathWatch deaths_{region_};

@@ -28,13 +28,14 @@ class Engine {
   WorkspacePtr begin_writing();
   WorkspacePtr begin_exclusive(const ExclusiveOptions& options);
 
-  // Has the position made durable with nobody waiting, and shows it to this handle's later writers. False
+  // Has the commit made durable with nobody waiting, and shows it to this handle's later writers. False
   // if the caller must wait for it after all.
-  [[nodiscard]] bool defer(LogPosition position) { return pager_.outcomes().defer(position); }
+  [[nodiscard]] bool defer(Ticket ticket) { return pager_.outcomes().defer(ticket); }
   LogPosition last_deferred() { return pager_.outcomes().last_deferred(); }
   // For a forked child, which cannot see the shared state: the same, unless the application has been told that it is durable.
-  LogPosition last_unconfirmed() {
-    return last_deferred() > confirmed_.load() ? last_deferred() : no_position;
+  std::optional<Ticket> last_unconfirmed() {
+    if (last_deferred() <= confirmed_.load()) return std::nullopt;
+    return pager_.outcomes().last_ticket();
   }
   void note_confirmed(LogPosition ticket) {
     pager_.before_confirming();

@@ -21,7 +21,7 @@ struct Board {
   std::atomic<bool> failing;
   std::atomic<bool> holds_flush;
   std::atomic<bool> flush_is_held;
-  std::atomic<Position> ticket;
+  Ticket ticket;
 };
 
 // It keeps no handle open, so a test can end a session.
@@ -52,10 +52,10 @@ class Outcome : public testing::Test {
                   Database database = open();
                   database.update(putting("before"));
                   prepare(database);
-                  board_->ticket = database.update_deferred(putting("deferred", 2000)).position;
+                  board_->ticket = database.update_deferred(putting("deferred", 2000));
                   raise(SIGKILL);
                 }).is_killed());
-    return {board_->ticket};
+    return board_->ticket;
   }
   Ticket unflushed_ticket() {
     return ticket_of_the_dead([&](Database& /*database*/) { never_flushes_ = true; });
@@ -128,11 +128,11 @@ TEST_F(Outcome, TheTicketOfAnEmptyCommitIsNotTakenForMadeUp) {
   ASSERT_TRUE(Child([&] {
                 Database database = open();
                 die_committing("flush.before_write");
-                board_->ticket = database.update_deferred([](Transaction& /*txn*/) {}).position;
-                _exit(database.stats().durable >= board_->ticket ? 0 : 1);
+                board_->ticket = database.update_deferred([](Transaction& /*txn*/) {});
+                _exit(database.stats().durable >= board_->ticket.position ? 0 : 1);
               }).succeeds());
   Database database = open();
-  EXPECT_NO_THROW(caught([&] { database.wait({board_->ticket}); }, Errc::outcome_unknown));
+  EXPECT_NO_THROW(caught([&] { database.wait(board_->ticket); }, Errc::outcome_unknown));
 }
 
 TEST_F(Outcome, ATicketOutlivesCleanClosesAndTheCrashThatKeptItsCommit) {

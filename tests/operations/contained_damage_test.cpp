@@ -757,7 +757,10 @@ TEST_F(UnreadableMap, NoTwoEqualBlocksThatSpareATableStopItsCommits) {
 TEST_F(ContainedDamage, CheckpointsGoAroundASectorThatRefusesSmallWrites) {
   create();
   for (int turn = 0; turn < 8; ++turn) {
-    const BadSector bad(path_, uint64_t{stored(tree::root_page).root.first} * 1024);
+    const auto root =
+        stored(tree::root_page).root;  // no commit is confirmed while the header's sector is bad
+    const BadSector bad(path_,
+                        uint64_t{root.first < BadSector::bytes / 1024 ? root.second : root.first} * 1024);
     for (int change = 0; change < 6; ++change) {
       put(sound_, key_of(0), patterned(100, turn * 10 + change));
       db().checkpoint();

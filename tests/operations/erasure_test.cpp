@@ -175,7 +175,7 @@ class Erasure : public testing::Test {
         transaction.drop_table(transaction.create_table("dropped"));
       });
     })->kill();
-    database.wait({database.stats().ordered});
+    wait_for_commit(database, database.stats().ordered, {});
     return contents_of(database.snapshot());
   }
 

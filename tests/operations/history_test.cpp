@@ -292,10 +292,10 @@ TEST_F(Histories, ACopyFromTheMiddleOfASessionHasOnlyItsStart) {
     expect_no_increment("copy", since);
     Database copy = Database::open(file("copy"), options_);
     EXPECT_TRUE(copy.holds(db().point_of(kept)));
-    EXPECT_TRUE(copy.poll({kept.position}));
+    EXPECT_TRUE(copy.poll({kept.token}));
     EXPECT_FALSE(copy.holds(db().point_of(lost)));
-    for (const uint64_t number : {lost.token, lost.position})
-      EXPECT_THAT([&] { copy.wait({number}); }, FailsWith(Errc::outcome_unknown, "not recovered"));
+    for (const Ticket asked : {Ticket{lost.token}, lost})
+      EXPECT_THAT([&] { copy.wait(asked); }, FailsWith(Errc::outcome_unknown, "not recovered"));
     EXPECT_EQ(copy.point_of(commit(copy)).number, db().point_of(lost).number + session);
   }
 }
@@ -334,6 +334,17 @@ TEST_F(Histories, ANumberThatNamesNoHistoryGetsEveryPageWithNoCommit) {
   EXPECT_NO_THROW(verify_backups({file("full"), file("next")}));
 }
 
+// It cannot be told from one that a copy gave out for another commit.
+TEST_F(Histories, ABarePositionIsNeverConfirmed) {
+  const Ticket earlier = take_ticket("db");
+  Database database = Database::open(file("db"), options_);
+  const Position own = database.update([](Transaction& change) { change.create_table("later"); });
+  for (const Position position : {earlier.position, own}) {
+    EXPECT_THAT([&] { database.wait({position}); }, FailsWith(Errc::outcome_unknown, "token"));
+    EXPECT_THAT([&] { return database.poll({position}); }, FailsWith(Errc::outcome_unknown, "token"));
+  }
+}
+
 TEST_F(Histories, ARoundedTokenIsRefused) {
   const auto rounded = [](uint64_t token) { return static_cast<uint64_t>(static_cast<double>(token)); };
   const Ticket ticket = take_ticket("db");
@@ -353,7 +364,7 @@ TEST_F(Histories, HundredsOfSessionsAndAKillInAFirstCommitForgetNothing) {
   Database database = Database::open(file("db"), {.read_only = true});
   for (const Ticket ticket : tickets) {
     EXPECT_TRUE(database.poll({ticket.token}));
-    EXPECT_TRUE(database.poll({ticket.position}));
+    EXPECT_TRUE(database.poll(ticket));
     EXPECT_TRUE(database.holds(database.point_of(ticket)));
   }
 }

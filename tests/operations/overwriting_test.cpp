@@ -1,5 +1,6 @@
 // An operator puts a copy back with `cp`, which writes in place, and leaves the service running.
 #include "base/fail.h"
+#include "operations/bad_sector.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -56,6 +57,22 @@ TEST_F(Overwriting, NoLaterCommitIsConfirmedAndTheCopyIsLeftAsItIs) {
       EXPECT_TRUE(read_file(path_) == bytes);
     }
   }
+}
+
+TEST_F(Overwriting, AHeaderThatMakesNoSenseStopsCommitsThoughTheRootIsThere) {
+  const Database database = Database::open(path_);
+  put_rows(database, "t", {{"before", ""}});
+  expect_stopped_by(read_file(path_).replace(0, 512, 512, 'x'), database);
+}
+
+TEST_F(Overwriting, NoCommitIsConfirmedWhileTheHeaderCannotBeRead) {
+  const Database database = Database::open(path_);
+  put_rows(database, "t", {{"before", ""}});
+  {
+    const BadSector header(path_, 0);
+    EXPECT_THAT([&] { put_rows(database, "t", {{"before", "in doubt"}}); }, FailsWith(Errc::outcome_unknown));
+  }
+  put_rows(database, "t", {{"after", ""}});
 }
 
 TEST_F(Overwriting, ACopyFromEarlierInTheSameSessionIsNoticedByItsRoot) {

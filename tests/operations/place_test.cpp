@@ -263,6 +263,39 @@ TEST_F(Privacy, NoCommitEntersTheLogOfAGuestWhoHasBeenShutOut) {
   EXPECT_THAT(tables_of(path_), ElementsAre("holder's", "shared", "t"));
 }
 
+TEST_F(Privacy, TheStickyBitLetsNoLogIntoAMoreOpenFile) {
+  crash_after(path_, {}, [&](Database& database) { store_secret(database); });
+  allow(0644);
+  ASSERT_EQ(chmod((path_ + "-commits").c_str(), S_ISVTX | 0600), 0);
+  EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::read_only, "closed to some"));
+}
+
+// The container cannot name the main file's group.
+TEST_F(Privacy, ALogThatHadToBeMorePrivateIsRecoveredIntoItsOwnFileOnly) {
+  allow(0660);
+  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0)
+    GTEST_SKIP() << "this file system has no attributes";
+  Child container([&] {
+    become(alice);
+    if (unshare(CLONE_NEWUSER) != 0) return;
+    raise(SIGSTOP);
+    const Database database = open(path_);
+    commit(database, "kept");
+    raise(SIGKILL);
+  });
+  if (!container.stops()) GTEST_SKIP() << "user namespaces are not permitted here";
+  for (const char* map : {"/uid_map", "/gid_map"})
+    std::ofstream("/proc/" + std::to_string(container.id()) + map) << "0 " << alice << " 1\n";
+  container.resume();
+  ASSERT_TRUE(container.is_killed());
+  fs::rename(path_, file("original"));
+  fs::copy_file(file("original"), path_);
+  ASSERT_EQ(chown(path_.c_str(), alice, team), 0);
+  EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::read_only, "closed to some"));
+  fs::rename(file("original"), path_);
+  EXPECT_THAT(open(path_).snapshot().table_names(), ElementsAre("kept", "t"));
+}
+
 TEST_F(Privacy, AGuestsFilesThatCannotBeRemovedAreEmptiedAndUsedAgain) {
   allow(0660);
   holder(bob)->kill();

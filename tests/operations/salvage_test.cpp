@@ -156,7 +156,7 @@ class Damaged : public testing::Test {
     stop_child_at("txn.published", [&] {
       database.update([&](Transaction& transaction) { change(transaction, first); });
     })->kill();
-    database.wait({database.stats().ordered});
+    wait_for_commit(database, database.stats().ordered, {});
     expected_ = contents_of(database.snapshot());
   }
 
@@ -857,7 +857,7 @@ TEST_F(Salvage, IncludesALargeTransactionThatWasNotYetMerged) {
   };
   Database database = Database::open(path_, tiny_options());
   stop_child_at("txn.drained_chunk", [&] { database.update(change); })->kill();
-  database.wait({database.stats().ordered});
+  wait_for_commit(database, database.stats().ordered, {});
   EXPECT_TRUE(salvage(path_, target_).losses.empty());
   EXPECT_TRUE(contents_of(target_) == contents_of(database.snapshot()));
   EXPECT_EQ(contents_of(target_).count("third"), 1U);

@@ -168,7 +168,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
     _exit(1);
   });
   child.join();
-  ASSERT_TRUE(pager->outcomes().defer(pager->ordered()));
+  ASSERT_TRUE(pager->outcomes().defer({number_of(pager->ordered())}));
   pager.reset();
 
   std::filesystem::remove(path_ + "-commits");

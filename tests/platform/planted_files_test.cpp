@@ -279,7 +279,7 @@ TEST_F(Planted, TheOwnerRecoversFromALogThatOnlyHerGroupOpensToHer) {
   as(alice, [&] { commit(open()); });
 }
 
-TEST_F(Planted, WithNoAccessListsALogMayBeClosedToTheOwnerOnlyIfItsMakerCouldDoNoBetter) {
+TEST_F(Planted, WithNoAttributesAMorePrivateLogIsRefusedUntilItHasTheMainFilesRights) {
   const auto mount_own = [&] {
     if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
         mount("ramfs", dir_.path().c_str(), "ramfs", 0, nullptr) != 0)
@@ -297,6 +297,8 @@ TEST_F(Planted, WithNoAccessListsALogMayBeClosedToTheOwnerOnlyIfItsMakerCouldDoN
     give(dir_.path(), 0, 0, 0777);
     give(path_, eve, team, 0640);  // she cannot give her log that group
     holder(eve)->kill();
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "chown --reference"));
+    give(log_, eve, team, 0640);
     EXPECT_NO_THROW(open());
   });
   EXPECT_TRUE(mounted.succeeds());

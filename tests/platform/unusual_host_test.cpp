@@ -85,7 +85,6 @@ TEST_P(FlushInDoubt, IsReadAroundAndBackedUp) {
     EXPECT_EQ(snapshot.get(snapshot.find_table("t").value(), "key"), "value");
     EXPECT_THAT([&] { std::ignore = snapshot.get(snapshot.find_table("doubt").value(), "key"); },
                 FailsWith(Errc::io, "was being flushed"));
-    EXPECT_THAT([&] { database.wait({snapshot.position()}); }, FailsWith(Errc::outcome_unknown));
     calls.on_sync = nullptr;
     const Point point = backup(database, dir_.file("backup")).point;
     EXPECT_THAT([&] { return database.holds(point); }, FailsWith(Errc::outcome_unknown));

@@ -1,4 +1,4 @@
-// File::copy_attributes. Unlike copy_rights, which does what it can for a side file, this is exact or fails.
+// Extended attributes. Unlike copy_rights, which does what it can for a side file, File::copy_attributes is exact or fails.
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -16,6 +16,7 @@ namespace wharf::platform {
 namespace {
 
 constexpr size_t attribute_bytes_max = 64 << 10;  // the kernel's limit on a value, and on the list of names
+constexpr const char* label_name = "user.wharf";
 // Those of chattr that a file which is open for writing can have, and that its owner chooses.
 constexpr int chosen_flags = FS_SECRM_FL | FS_UNRM_FL | FS_COMPR_FL | FS_NOCOMP_FL | FS_SYNC_FL |
                              FS_NODUMP_FL | FS_NOATIME_FL | FS_NOCOW_FL | FS_JOURNAL_DATA_FL;
@@ -66,6 +67,15 @@ void copy_flags(int model, int file, const std::string& path) {
 }
 
 }  // namespace
+
+uint64_t File::label() const {
+  uint64_t label = 0;
+  return fgetxattr(checked_descriptor(), label_name, &label, sizeof label) == sizeof label ? label : 0;
+}
+
+void File::set_label(uint64_t label) const {
+  fsetxattr(checked_descriptor(), label_name, &label, sizeof label, 0);
+}
 
 void File::copy_attributes(const File& model) const {
   const int from = model.checked_descriptor();

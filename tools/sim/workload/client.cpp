@@ -351,13 +351,15 @@ bool Client::becomes_durable_unaided(Ticket ticket) {
 void Client::await_ticket() {
   if (!ticket_) return;
   const Ticket ticket = *ticket_;
-  const Ticket asked = world_.random.one_in(3) ? Ticket{ticket.position} : ticket;
+  const Ticket asked = world_.random.one_in(3) ? Ticket{ticket.token} : ticket;
   if (world_.random.one_in(2)) {
     database_.wait(asked);
   } else if (world_.random.one_in(4) ? !becomes_durable_unaided(ticket) : !poll(asked, ticket.position)) {
     return;
   }
   world_.trace(position_text(ticket.position), " is durable");
+  // The token of a transaction that wrote nothing stands for the commits that it saw, and not for its position.
+  if (asked.token == 0) database_.wait(ticket);
   world_.history.acknowledge(ticket.position);
   ticket_.reset();
 }
@@ -374,18 +376,17 @@ bool Client::poll(Ticket asked, Position position) {
   }
 }
 
-// Only a recovery or a copy can have lost a commit, and only trouble with the disk the knowledge of one. A bare position
-// is not asked about once a copy may have used it again.
+// Only a recovery or a copy can have lost a commit, and only trouble with the disk the knowledge of one.
 void Client::ask_about_any_ticket() {
   const std::vector<const Record*>& all = world_.deferred_commits;
   const Record& record = *all[all.size() - world_.random.scaled(1, all.size())];
   History& history = world_.history;
   const bool is_inherited = history.descends_from(record.epoch);
   const bool wrote = record.position != record.snapshot;
-  const bool by_position = is_inherited && world_.random.one_in(3);
-  const bool must_be_known =
-      is_inherited && record.position <= history.durable_by_epoch()[record.epoch] && (wrote || !by_position);
-  const Ticket asked{by_position ? record.position : record.token};
+  const bool is_whole = world_.random.one_in(3);
+  const bool must_be_known = is_inherited && record.position <= history.durable_by_epoch()[record.epoch];
+  const Ticket asked =
+      is_whole && is_inherited && wrote ? Ticket{record.position, record.token} : Ticket{record.token};
   try {
     if (world_.random.one_in(2)) {
       database_.wait(asked);
@@ -401,7 +402,7 @@ void Client::ask_about_any_ticket() {
     return;
   }
   world_.trace("T", record.id, "'s ticket is confirmed");
-  if (is_inherited && (wrote || by_position)) return history.acknowledge_ticket(record);
+  if (is_inherited && wrote) return history.acknowledge_ticket(record);
   // The token of a transaction that wrote nothing stands for the commits that it saw, and not for its position.
   for (const Record& seen : history.records()) {
     if (is_inherited && seen.epoch == record.epoch && seen.outcome == Record::ordered &&
