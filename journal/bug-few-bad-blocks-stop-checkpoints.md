@@ -36,6 +36,11 @@ No byte is given up. An error that passes costs some free pages until the next c
 a checkpoint had written and synced both copies of a new leaf there. A disk mends a sector that is written whole, or fails the write. With the shim mending such blocks, the unchanged engine passed with all six pairs.
 `UnreadableMap.NoTwoEqualBlocksThatSpareATableStopItsCommits` replaces it. It tries every pair, writes the log's cap twice over, and demands a checkpoint too.
 
+**Its disk was served after all.** A trace confirmed the cause: the two blocks that a sheet leaves are the smallest holes, so a later sheet gets the same two, and on that disk the write does not mend them.
+A piece now reads the blocks that it has taken for its sheets before it writes them, and goes around a pair of which neither can be read (`Piece::inspect`). The script was right in 6 of 6 runs, against 0 of 3.
+It costs one read for each row of first copies, which is from the cache as a rule. Reading back after the sync was not built: through the cache it proves nothing, and past the cache it would add
+a wait for the disk to every close. So a block that goes bad while it is cached is still not noticed, and nor is one that takes an image or a bundle. The test is `UnreadableMap.NoSheetGoesToTwo*`.
+
 **Bundles.** Two sound bundles between damaged ones were not joined, since the search began at the oldest and ended at the first damage (`ContainedDamage.SoundBundlesBetween*`).
 Three damaged bundles still stop checkpoints if the sound one lies between them, as do four. Moving its versions above a damaged bundle is wrong for each page that both have.
 

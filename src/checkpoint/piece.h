@@ -87,6 +87,7 @@ class Piece final : public RootWriter {
   bool give_back(Extent blocks, const std::function<void()>& call);
   bool call_announced(Extent blocks, const std::function<void()>& call);
   void make_room(uint32_t end) override;
+  void inspect(std::span<const Copies> places) override;
   void log_root(const RootRef& ref, const Deadline& deadline);
 
   PieceTools& tools_;

@@ -95,6 +95,7 @@ std::vector<Copies> RootWriter::take_blocks_for_sheets() {
 RootRef RootWriter::write_root() {
   const std::vector<Copies> places = take_blocks_for_sheets();
   make_room(root_.end);
+  inspect(places);
   Buffer sheets;
   const auto place = [&](ByteSpan sheet) {
     sheets.append(sheet);

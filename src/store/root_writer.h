@@ -55,7 +55,8 @@ class RootWriter {
   bool is_tight() const { return !source_.mends; }
 
  private:
-  virtual void make_room(uint32_t /*end*/) {}  // before blocks that were taken are written
+  virtual void make_room(uint32_t /*end*/) {}                  // before blocks that were taken are written
+  virtual void inspect(std::span<const Copies> /*places*/) {}  // the same, for those of the sheets
   size_t move_sheets_if(const std::function<bool(Copies)>& wanted, size_t most);
   std::vector<Copies> take_blocks_for_sheets();
   void write_sheets(const std::vector<Copies>& places, ByteSpan sheets);

@@ -14,6 +14,7 @@ namespace wharf::test {
 namespace {
 
 struct Place {
+  std::atomic<bool> beyond_mending = false;
   std::atomic<ino_t> inode;  // 0 if there is none
   std::atomic<off_t> offset;
 
@@ -28,10 +29,11 @@ size_t places_taken = 0;
 
 }  // namespace
 
-BadSector::BadSector(const std::string& path, uint64_t offset) : place_(places_taken) {
+BadSector::BadSector(const std::string& path, uint64_t offset, bool beyond_mending) : place_(places_taken) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category(), path);
   places.at(place_).offset = static_cast<off_t>(offset) / bytes * bytes;
+  places.at(place_).beyond_mending = beyond_mending;
   places.at(place_).inode = status.st_ino;
   ++places_taken;
 }
@@ -56,7 +58,7 @@ extern "C" ssize_t pwrite(int descriptor, const void* from, size_t size, off_t o
       errno = EIO;
       return -1;
     }
-    bad.inode = 0;
+    if (!bad.beyond_mending) bad.inode = 0;
   }
   return syscall(SYS_pwrite64, descriptor, from, size, offset);
 }

@@ -754,6 +754,31 @@ TEST_F(UnreadableMap, NoTwoEqualBlocksThatSpareATableStopItsCommits) {
   EXPECT_GE(tried, 2);
 }
 
+TEST_F(UnreadableMap, NoSheetGoesToTwoFreeBlocksThatNeverReadBack) {
+  const auto change = [&](int turn) {
+    put(sound_, key_of(0), rows_[key_of(0)] = patterned(900, turn));
+    db().checkpoint();
+  };
+  change(0);
+  database_.reset();
+  const std::string file = read_file(path_);
+  open();
+  change(1);
+  const Copies taken = stored(tree::root_page).root;
+  database_.reset();
+
+  write_file(path_, file);
+  const BadSector first(path_, uint64_t{taken.first} * 4096, true);
+  const BadSector second(path_, uint64_t{taken.second} * 4096, true);
+  open();
+  change(1);
+  EXPECT_EQ(db().stats().damaged_reads, 1);
+  database_.reset();
+  open();
+  Snapshot snapshot = db().snapshot();
+  EXPECT_EQ(rows_of(snapshot, sound_, {}), rows_);
+}
+
 TEST_F(ContainedDamage, CheckpointsGoAroundASectorThatRefusesSmallWrites) {
   create();
   for (int turn = 0; turn < 8; ++turn) {
