@@ -73,6 +73,7 @@ void for_each_field(const Stats& stats, auto&& visit) {
   visit("damaged_reads", stats.damaged_reads);
   visit("log_repairs", stats.log_repairs);
   visit("log_doubts", stats.log_doubts);
+  visit("note_failures", stats.note_failures);
 }
 
 void for_each_field(const Attachment& attachment, auto&& visit) {
@@ -116,6 +117,7 @@ void for_each_field(const CheckReport& report, auto&& visit) {
   visit("free_pages", report.free_pages);
   visit("log_repairs", report.log_repairs);
   visit("log_doubts", report.log_doubts);
+  visit("note_failures", report.note_failures);
   visit("damage", report.damage);
 }
 

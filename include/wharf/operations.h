@@ -111,9 +111,10 @@ struct CheckReport {
   uint64_t page_bytes = 0;
   uint64_t pages = 0;
   uint64_t free_pages = 0;
-  // As in Stats, with what this check found when it compared the log's copies. Neither counts as damage.
+  // As in Stats, with what this check found when it compared the log's copies. None counts as damage.
   uint64_t log_repairs = 0;
   uint64_t log_doubts = 0;
+  uint64_t note_failures = 0;
 };
 
 // Verifies every page in use and the whole structure, in one snapshot. Damage is reported, not thrown.

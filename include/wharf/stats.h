@@ -65,6 +65,9 @@ struct Stats {
   // Places past the log's end at which the recovery could read only one copy. If the other was damaged as well, commits
   // from the last two seconds before a power cut may have been lost.
   uint64_t log_doubts = 0;
+  // Handles that could not open or create the file "-note", and flushes that could not write it. Commits are as durable
+  // without it. But after a crash, a log that lacks the last of them could then pass for whole.
+  uint64_t note_failures = 0;
 };
 
 }  // namespace wharf

@@ -3,8 +3,9 @@
 //   how far its log had got           log/witness.h
 //   whether it came through an overlay  since its locks cannot be seen from the other side of one
 //
-// A note can only make an open fail that might have gone wrong, so a session goes on without one if it must. In a
-// sticky directory anyone can plant a note, so there only root's, or that of the main file's or the log's owner, counts.
+// A note can only make an open fail that might have gone wrong, so a session goes on without one if it must, and counts
+// that in Stats::note_failures. In a sticky directory anyone can plant a note, so there only root's, or that of the main
+// file's or the log's owner, counts.
 #pragma once
 
 #include "files/file_header.h"

@@ -10,9 +10,14 @@ void write_witness(const Region& region, const platform::File& note, LogPosition
   state.synced.raise(end);
   for (Witness witness; witness.durable != state.synced.load();) {
     witness = {state.synced.load(), state.durable_in.load()};
-    reached("flush.before_note");
+    const auto write = [&] {
+      reached("flush.before_note");
+      note.write(0, bytes_of(witness));
+    };
+    if (succeeds(write)) continue;
     // The records are durable without it.
-    if (!succeeds([&] { note.write(0, bytes_of(witness)); })) return reached("flush.note_failed");
+    region->counters.note_failures.add();
+    return reached("flush.note_failed");
   }
 }
 

@@ -126,6 +126,7 @@ CheckReport check_database(Database& database, const Pace& pace) {
   }
   report.log_repairs = region->counters.log_repairs.get();
   report.log_doubts = region->counters.log_doubts.get();
+  report.note_failures = region->counters.note_failures.get();
 
   uint64_t pages_expected = 0;
   succeeds([&] {  // with leaks, to count them would take a check of its own

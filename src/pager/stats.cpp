@@ -67,6 +67,7 @@ Stats Pager::stats() const {
   stats.damaged_reads = counters.damaged_reads.get();
   stats.log_repairs = counters.log_repairs.get();
   stats.log_doubts = counters.log_doubts.get();
+  stats.note_failures = counters.note_failures.get();
   stats.commit_takeovers = counters.commit_takeovers.get();
   stats.flush_takeovers = counters.flush_takeovers.get();
   stats.checkpoint_takeovers = counters.checkpoint_takeovers.get();

@@ -63,7 +63,7 @@ Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
         must_see == pager_.outcomes().ordered_at_open() ? first_read_patience_min : 0;
     const Deadline step = deadline.for_step(std::max(deadline.left(), least));
     const std::optional<Error> error =
-        caught([&] { await_read_durable(result->lane(), must_see, step); }, Errc::io);
+        caught([&] { await_read_durable(result->lane(), must_see, step); }, Errc::io, Errc::no_space);
     if (error && !is_flushed_by_another(pager_, must_see, Deadline(least))) throw Error(*error);
     result->begin(mode, start);
   }
@@ -98,12 +98,15 @@ Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
   if (position <= pager_.confirmed() && !pager_.log().reset().is_behind_damage(position)) return;
   reached("txn.await_read_durable");
-  const std::optional<Error> error =
-      caught([&] { lane.committer().await_durable(position, deadline); }, Errc::outcome_unknown);
-  if (!error) return;
-  deadline.check(pager_.path(), "the commits that this transaction must see to become durable");
-  fail(Errc::io, pager_.path(), "this transaction committed nothing, and the commits that it must see could ",
-       "not be made durable: ", error->what());
+  try {
+    lane.committer().await_durable(position, deadline);
+  } catch (const Error& error) {
+    if (error.code() != Errc::outcome_unknown) throw;
+    deadline.check(pager_.path(), "the commits that this transaction must see to become durable");
+    fail(dynamic_cast<const DoubtOnFullDisk*>(&error) != nullptr ? Errc::no_space : Errc::io, pager_.path(),
+         "this transaction committed nothing, and the commits that it must see could not be made durable: ",
+         error.what());
+  }
 }
 
 void check_position(const Pager& pager, LogPosition position) {

@@ -5,8 +5,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "api/state.h"
+#include "checkpoint/load.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
+#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -143,6 +146,19 @@ TEST_F(Mounts, AClosedMainFileAloneIsReadableOnAReadOnlyOne) {
 TEST_F(Mounts, ACrashedDatabaseIsReadableOnAReadOnlyOneWithAllItsCommits) {
   crash_after(path_, {}, [&](Database& database) { put_rows(database, "t", expected_["t"]); });
   expect_readable_on_a_read_only_mount();
+}
+
+TEST_F(Mounts, CheckpointsKeepThePaceThatASmallDiskAllows) {
+  with_own_mounts([&] {
+    constexpr uint32_t segment_bytes = 256 << 10;
+    ASSERT_EQ(mount("tmpfs", dir_.path().c_str(), "tmpfs", 0, "size=8m"), 0);
+    Database database = Database::open(path_, {.geometry = {.segment_bytes = segment_bytes}});
+    put_rows(database, "t", expected_["t"]);
+    const Load load = current_load(Database::State::engine_behind(database).pager().log());
+    EXPECT_GE(load.cap, segment_bytes);
+    EXPECT_LT(log_copies * load.cap, 8 << 20);
+    EXPECT_LE(2 * load.window, load.cap);
+  });
 }
 
 // FUSE stands for them all: sshfs and the like are built on it.

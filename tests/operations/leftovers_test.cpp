@@ -1,6 +1,7 @@
 // Files under the side files' names that are not what the last session left.
 #include "operations/fixture.h"
 #include "platform/file.h"
+#include "platform/instrumented/hooks.h"
 
 namespace wharf::test {
 namespace {
@@ -36,6 +37,27 @@ TEST_F(Leftovers, AfterAPowerCutTheNoteMayHoldAnything) {
   write_file(path_ + "-note", patterned(fs::file_size(path_ + "-note"), 1));
   EXPECT_TRUE(contents_of(path_) == expected_);
   EXPECT_EQ(file_count(), 1U);
+}
+
+TEST_F(Leftovers, AHandleThatGoesWithoutTheNoteIsReported) {
+  Database database = Database::open(path_, tiny_options());
+  put_rows(database, "u", numbered_rows(5, 10));
+  EXPECT_EQ(database.stats().note_failures, 0U);
+  fs::remove(path_ + "-note");
+  const Database newcomer = Database::open(path_, tiny_options());
+  EXPECT_EQ(database.stats().note_failures, 1U);
+  EXPECT_EQ(check(database).note_failures, 1U);
+}
+
+TEST_F(Leftovers, SoIsAFlushThatCannotWriteIt) {
+  Database database = Database::open(path_, tiny_options());
+  const Table table = database.table("u");
+  instrumented::on_step([](std::string_view step) {
+    if (step == "flush.before_note") fail(Errc::io, "test", "stands for a failed write");
+  });
+  database.update([&](Transaction& change) { change.put(table, "key", "value"); });
+  instrumented::on_step(nullptr);
+  EXPECT_EQ(database.stats().note_failures, 1U);
 }
 
 TEST_F(Leftovers, ALogWhoseFirstWriteWasTornIsPassedOver) {

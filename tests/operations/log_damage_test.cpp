@@ -5,6 +5,7 @@
 #include "log/scanner.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
+#include "platform/instrumented/hooks.h"
 
 namespace wharf::test {
 namespace {
@@ -152,6 +153,23 @@ TEST_F(LogDamage, SoDoesTheNextCommitOnceDamageHasBeenSeen) {
     expect_sound(database);
   });
   EXPECT_TRUE(contents_of(path_) == (Contents{{"t", {{"key", "last"}, {"later", "value"}}}}));
+}
+
+TEST_F(LogDamage, OnAFullDiskATransactionThatWroteNothingNamesThatCause) {
+  Database database = open();
+  bury_marker(database);
+  const Table table = database.table("t");
+  spoil_marker();
+  EXPECT_FALSE(check(database).damage.empty());
+  const auto read = [&] {
+    database.update([&](Transaction& change) { EXPECT_TRUE(change.get(table, "key")); });
+  };
+  instrumented::on_step([](std::string_view step) {
+    if (step == "log.steps_past_damage") fail(Errc::no_space, "test", "stands for a full disk");
+  });
+  EXPECT_THAT(read, FailsWith(Errc::no_space, "committed nothing"));
+  instrumented::on_step(nullptr);
+  read();
 }
 
 TEST_F(LogDamage, CommitsAreRefusedWhileNoCheckpointCanGetPastIt) {

@@ -134,6 +134,11 @@ Exit check_all(const Program& program, const Arguments& given, ProgressBar& bar)
   if (report.log_doubts != 0)
     print("doubt: one copy of the log could not be read in {} places past its last commit\n",
           report.log_doubts);
+  if (report.note_failures != 0)
+    print(
+        "no note: the file -note could not be opened or written {} times, so after a crash an older copy of "
+        "the log could pass for the right one; check the disk's room and that file's rights\n",
+        report.note_failures);
   print("{}: {} tables, {} rows, {} pages of {} bytes, {} of them free\n",
         report.damage.empty() ? "ok" : fmt::format("DAMAGED in {} places", report.damage.size()),
         report.tables, report.rows, report.pages, report.page_bytes, report.free_pages);

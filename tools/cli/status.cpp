@@ -42,6 +42,7 @@ constexpr auto figures = std::to_array<Figure>({
     {"damaged_reads", "Failed or wrong reads by checkpoints", &Stats::damaged_reads, true},
     {"log_repairs", "Damaged segments of the log that were mended", &Stats::log_repairs, true},
     {"log_doubts", "Unreadable places past the end of the log", &Stats::log_doubts, true},
+    {"note_failures", "Failures to open or write the note of the log's end", &Stats::note_failures, true},
     {"commit_takeovers", "Turns taken from a stalled committer", &Stats::commit_takeovers, true},
     {"flush_takeovers", "Turns taken from a stalled flusher", &Stats::flush_takeovers, true},
     {"checkpoint_takeovers", "Turns taken from a stalled checkpointer", &Stats::checkpoint_takeovers, true},

@@ -9,7 +9,7 @@ namespace wharf {
 struct Counters {
   Counter flushes, flush_ns, log_resets, checkpointed_pages, damaged_reads;
   Counter commit_takeovers, flush_takeovers, checkpoint_takeovers;
-  Counter log_repairs, log_doubts;
+  Counter log_repairs, log_doubts, note_failures;
   Atomic<uint64_t> longest_sync_ns;
 };
 

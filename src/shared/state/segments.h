@@ -26,6 +26,7 @@ struct alignas(128) SegmentState {
   Counter next_look;       // a hint: the position from which a committer sees whether more should be zeroed
   Atomic<uint64_t> queued_in;  // a hint: the last period of the clock in which a waiter tested a keeper
   Counter lacks_space;         // a hint, from whoever last tried to get disk space for segments
+  Counter disk_holds;  // a hint, from whoever last opened a generation: how many the disk has room for, or 0
   Atomic<Generation> open_to_commits;  // raised by any committer who finds the reserve whole
   // Entry (generation % segments_max): the generation, and the segment that holds it. Set once for each
   // generation, by the first who is ready to open it and before its first record is ordered.
