@@ -15,6 +15,24 @@ The first try at the first fix damaged the header of every new database whose lo
 with the number 0 unsealed. The new scenario found that at its second seed. The second try withdrew a crashed file's receipt too, so an
 open that was then refused had changed the header.
 
+## Four that were mended later
+
+| seen as | cause | fix | guarded by |
+|---|---|---|---|
+| An old log of zeros outlasted the last close (seed 308001820 at b7d8875e) | A kill tore its first write, so the next opener had to take it for a user's file. A power cut then lost the torn bytes. The last closer removed only logs of no length | It removes any that is blank, as a first opener does | `Handing.TheLastCloseRemovesAnEarlierLogOfWhichAPowerCutLeftOnlyZeros` |
+| `busy` named the wrong process (seed 309019765 at 4ba754e1) | The only member was paused. The message named whoever had the oldest address, a newcomer asleep with an earlier session's memory. The simulator made the same mistake when it looked for an excuse | A member's byte follows from its address, so a member can be named | `HandingBetweenUsers.ANewcomerThatSleepsWithAnEarlierSessionsMemoryIsNotNamedInPlaceOfAMember` |
+| A paused mender, or a paused last closer, deleted a later socket | Each looked at the name and unlinked it in two calls | Each name has a byte lock, others take a spare name meanwhile, and a second knock goes to every name | two tests `Handing*.A*ThatIsPausedBeforeItsRemoval*` |
+
+The fourth, a busy `umount` after an exit without a close, has no cure. The guess had been a socket in flight. These are the busy ones of 200 unmounts:
+
+| the end was learnt from | one process | eight | one, with `use_socket` off | eight |
+|---|--:|--:|--:|--:|
+| `waitpid`, after `_exit`, `exit` or a kill, on tmpfs; none of 80 on ext4 either | 0 | 0 | | 0 |
+| the end of a pipe that they held | 181 | 125 | 0 | 4 |
+
+A pipe closes with the last thread that shares the program's descriptors. The answering thread has a table of its own, so it may end later, and it then takes up to 6 ms
+to free the mappings. Linux kills the threads in no order that a program can choose, and even without that thread a pipe is no proof. The table stays, since it keeps a program's own locks safe from what a caller sends.
+
 ## Where the simulator was wrong
 
 - A recovery's sync of one copy of the tail failed, so it went on with the other, which then rotted. That is two bad copies. To refuse the

@@ -15,11 +15,11 @@ using platform::File;
 using platform::Holder;
 using platform::LockKind;
 
-// Each memory has a range of the first two, in which a holder takes a byte at random.
-constexpr ByteRange member_bytes{uint64_t{26} << 58, uint64_t{1} << 58};
+// Each memory has a range of the first two, in which a holder takes a byte that follows from its address.
+constexpr ByteRange member_bytes = Door::member_bytes;
 constexpr ByteRange newcomer_bytes{uint64_t{27} << 58, member_bytes.size};
 constexpr ByteRange holder_bytes{uint64_t{28} << 58, uint64_t{1} << 59};
-constexpr uint64_t bytes_per_memory = uint64_t{1} << 20;
+constexpr uint64_t bytes_per_memory = Handover::bytes_per_memory;
 constexpr int bytes_to_try = 8;
 
 constexpr platform::Nanos mending_patience = 50 * platform::millisecond;
@@ -28,8 +28,13 @@ uint64_t range_of(const File& memory) {
   return memory.status().identity.digest() % (member_bytes.size / bytes_per_memory) * bytes_per_memory;
 }
 
+uint64_t usual_byte_of(const Holder& holder) {
+  return checksum(bytes_of(holder.pack())) % bytes_per_memory;
+}
+
 bool try_take_byte(const File& main, ByteRange whole, const File& memory) {
   const uint64_t first = whole.offset + range_of(memory);
+  if (main.try_lock(first + usual_byte_of(Door::own_address(memory)), 1, LockKind::exclusive)) return true;
   for (int tries = 0; tries < bytes_to_try; ++tries) {
     if (main.try_lock(first + platform::random_u64() % bytes_per_memory, 1, LockKind::exclusive)) return true;
   }
@@ -152,8 +157,14 @@ bool Handover::try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouche
   return find_holder(gives_it) || (patience == patience_max && find_holder(has_heir));
 }
 
+// A newcomer may sleep with an earlier session's memory. It is in the way only if there is no member, and it is out of reach.
 std::optional<std::string> Handover::name_a_holder() const {
-  const std::optional<Holder> holder = any_holder();
+  std::set<uint64_t> members;
+  any_locked_byte(main_, member_bytes,
+                  [&](uint64_t byte) { return members.insert(byte % bytes_per_memory), false; });
+  const std::optional<Holder> holder = find_holder([&](const Holder& one) {
+    return members.empty() ? !Door::take_from(one, main_.path()) : members.contains(usual_byte_of(one));
+  });
   if (!holder) return std::nullopt;
   return concat("process ", holder->process,
                 Door::is_in_own_namespace(*holder) ? "" : " of another container");

@@ -19,6 +19,7 @@ class Handover {
   // For an answer at the door. A joiner doubles its patience with each try, and a late answer still counts.
   static constexpr platform::Nanos first_patience = 2 * platform::millisecond;
   static constexpr platform::Nanos patience_max = 32 * platform::millisecond;
+  static constexpr uint64_t bytes_per_memory = uint64_t{1} << 20;  // of the main file, for its holders' locks
 
   // `main` must be open for writing whenever a method but the first two is called.
   Handover(const platform::File& main, bool uses_socket) : main_(main), uses_socket_(uses_socket) {}
@@ -34,7 +35,7 @@ class Handover {
   bool try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouched_for);
   void become_member();                                // once the joiner is attached
   std::optional<platform::Holder> any_holder() const;  // but this handle
-  // For an error message: a process that has the memory, if any has.
+  // For an error message: a process that a newcomer is waiting for, if one can be told.
   std::optional<std::string> name_a_holder() const;
   void let_go() noexcept;  // once the handle's locks are dropped
 

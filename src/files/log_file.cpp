@@ -104,10 +104,9 @@ File create_log(const File& main, const FileHeader& header, uint32_t& suffix) {
   }
 }
 
-void remove_empty_logs(const File& main, uint32_t own_suffix) {
+void remove_blank_logs(const File& main, uint32_t own_suffix) {
   const auto remove = [&](const File& found, uint32_t suffix) {
-    const auto is_empty = [&] { return found.status().size == 0; };
-    if (suffix == own_suffix || !is_empty() || !try_lock_log(found) || !is_empty()) return;
+    if (suffix == own_suffix || !is_blank(found) || !try_lock_log(found) || !is_blank(found)) return;
     reached("close.removes_empty_log");
     remove_log(found);
   };

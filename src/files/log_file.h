@@ -23,8 +23,9 @@ namespace wharf {
 // For a first opener whose main file is closed, durably, by `header`. It returns a new log, which it holds, and sets
 // `suffix`.
 platform::File create_log(const platform::File& main, const FileHeader& header, uint32_t& suffix);
-// For the last holder of a log. Processes that died while creating or removing another may have left it empty.
-void remove_empty_logs(const platform::File& main, uint32_t own_suffix);
+// For the last holder of a log. Processes that died while creating or removing another may have left it empty, and a
+// power cut may have left only zeros of one that a first opener had to pass by.
+void remove_blank_logs(const platform::File& main, uint32_t own_suffix);
 
 // The log that the in-use mark names, or an empty file in memory if there is none. If the main file needs it, this throws
 // unless the rules above allow a recovery from it. If not, the log is only for reading which

@@ -101,6 +101,57 @@ TEST_F(HandingBetweenUsers, APausedMemberIsNamedToAnotherUserWhoGetsInOnceItRuns
   as(bob, [&] { expect_to_join(); });
 }
 
+TEST_F(HandingBetweenUsers, ANewcomerThatSleepsWithAnEarlierSessionsMemoryIsNotNamedInPlaceOfAMember) {
+  const auto first = member([] {});
+  const auto sleeper = stop_child_at("open.joining", [&] { open(); });
+  first->kill();
+  const auto paused = member([] {});
+  stop(*paused);
+  as(bob, [&] {
+    EXPECT_THAT([&] { open_briefly(); },
+                FailsWith(Errc::busy, concat("process ", paused->id(), " to hand over")));
+  });
+}
+
+// It joins beside a paused member, and so has no socket until it has replaced that one's.
+TEST_F(HandingBetweenUsers, AMenderThatIsPausedBeforeItsRemovalTakesAwayNoLaterSocket) {
+  const auto first = member([] {});
+  stop(*first);
+  const auto mender = stop_child_at("door.before_removal", [&] {
+    const Database database = open();
+    pause();
+  });
+  const auto second = member([] {});
+  as(bob, [&] { expect_to_join(); });
+  ASSERT_TRUE(fs::remove(door()));  // as the mender does next
+  as(bob, [&] { Database::open(path_, {.timeout = std::chrono::milliseconds(300)}); });
+}
+
+TEST_F(Handing, ALastCloserThatIsPausedBeforeItsRemovalLeavesTheNextSessionsSocket) {
+  for (const char* step : {"close.locked_side_files", "door.before_removal"}) {
+    const auto closer = stop_child_at(step, [&] { open().close(); });
+    const auto next = member([] {});
+    stop(*next);  // so that it mends nothing
+    closer->resume();
+    EXPECT_TRUE(closer->succeeds());
+    EXPECT_EQ(std::ranges::count_if(fs::directory_iterator(dir_.path()),
+                                    [](auto& entry) { return entry.is_socket(); }),
+              1)
+        << step;
+    next->kill();
+    open().close();
+  }
+}
+
+TEST_F(Handing, TheLastCloseRemovesAnEarlierLogOfWhichAPowerCutLeftOnlyZeros) {
+  const std::string zeros(8192, '\0');
+  write_file(log_path(path_), "a torn header" + zeros);
+  member([] {})->kill();
+  write_file(log_path(path_), zeros);
+  open().close();
+  EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 1);
+}
+
 TEST_F(HandingBetweenUsers, OneMemberThatRunsIsEnoughEvenIfItCameWhileAllWerePaused) {
   const auto first = member([] { become_user(alice), prctl(PR_SET_DUMPABLE, 1); });  // as after an exec
   stop(*first);
@@ -226,7 +277,8 @@ TEST_F(Handing, ASessionThatAReaderFeignsIsNotJoined) {
   for (const platform::ByteRange bytes :
        {platform::ByteRange{uint64_t{1} << 61, 1}, {first_byte + 1, 1}, {Door::proof_bytes.end(), 0}})
     ASSERT_TRUE(main.try_lock(bytes.offset, bytes.size, platform::LockKind::shared));
-  Door feigned(main, door_path(main.path()));
+  const File for_the_name = File::open(main.path(), Access::write).value();  // a reader would just bind it
+  Door feigned(for_the_name, door_path(main.path()));
   ASSERT_TRUE(feigned.make_socket(memory));
   feigned.answer(memory);
   EXPECT_THAT([&] { open_briefly(); }, FailsWith(Errc::busy));

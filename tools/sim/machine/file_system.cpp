@@ -96,13 +96,14 @@ bool FileSystem::locks_exclusively(const Process& owner, std::string_view suffix
   });
 }
 
-std::vector<const Process*> FileSystem::lockers_from(const std::string& path, uint64_t offset) {
-  std::vector<const Process*> owners;
+std::vector<std::pair<const Process*, uint64_t>> FileSystem::locks_in(const std::string& path,
+                                                                      platform::ByteRange range) {
+  std::vector<std::pair<const Process*, uint64_t>> found;
   for (const Lock& lock : locks_) {
-    if (lock.inode->file.name() == path && lock.begin >= offset)
-      owners.push_back(description(lock.descriptor).owner);
+    if (lock.inode->file.name() == path && lock.begin >= range.offset && lock.begin < range.end())
+      found.emplace_back(description(lock.descriptor).owner, lock.begin);
   }
-  return owners;
+  return found;
 }
 
 bool FileSystem::try_lock(int descriptor, uint64_t offset, uint64_t size, LockKind kind) {

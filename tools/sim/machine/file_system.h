@@ -61,7 +61,9 @@ class FileSystem {
   std::vector<const Process*> sharers(int descriptor, uint64_t offset);
   // On a file so named. The locks that only show who has the shared memory do not count.
   bool locks_exclusively(const Process& owner, std::string_view suffix);
-  std::vector<const Process*> lockers_from(const std::string& path, uint64_t offset);
+  // The owner and the first byte of each lock that starts in that range.
+  std::vector<std::pair<const Process*, uint64_t>> locks_in(const std::string& path,
+                                                            platform::ByteRange range);
 
   void rename(const std::string& from, const std::string& to);
   void unlink(const std::string& path);

@@ -4,11 +4,30 @@
 
 #include <algorithm>
 
+#include "attach/handover.h"
 #include "world.h"
 
 namespace wharf::platform {
 
 using sim::World;
+
+namespace {
+
+// While a session has members, a newcomer who sleeps with an earlier one's memory is of no use to anyone.
+std::vector<const sim::Process*> holders_that_count(World& world, const Path& main) {
+  const auto members = world.files.locks_in(main, Door::member_bytes);
+  std::vector<const sim::Process*> holders;
+  for (const auto& [owner, byte] :
+       world.files.locks_in(main, {Door::member_bytes.offset, 2 * Door::member_bytes.size})) {
+    const auto memory_at = [](uint64_t at) {
+      return at % Door::member_bytes.size / Handover::bytes_per_memory;
+    };
+    if (members.empty() || memory_at(byte) == memory_at(members[0].second)) holders.push_back(owner);
+  }
+  return holders;
+}
+
+}  // namespace
 
 struct Door::State {
   std::optional<File> answer;  // on its way
@@ -77,6 +96,10 @@ void Door::remove(const Path& name) {
   if (World::current().files.find(name) != nullptr) remove_file(name);
 }
 
+void Door::remove_unless_in_use(const File& main, const Path& name) {
+  if (!main.find_lock(member_bytes.offset, member_bytes.size, LockKind::shared)) remove(name);
+}
+
 File Door::make_memory(const Path& label) {
   return File::anonymous(label.text() + sim::memory_ending);
 }
@@ -99,7 +122,7 @@ std::optional<File> Door::take_from(const Holder& holder, const Path& label) {
   const auto is_out_of_reach = [&](const sim::Process* other) {
     return other == &process || (other->container != process.container && other->paused_until > world.now());
   };
-  if (std::ranges::all_of(world.files.lockers_from(label, proof_bytes.offset), is_out_of_reach))
+  if (std::ranges::all_of(holders_that_count(world, label), is_out_of_reach))
     process.found_all_paused_at = world.now();
   return std::nullopt;
 }
