@@ -12,6 +12,7 @@ namespace {
 // Failures pass through by number, so the engine must keep its numbers.
 static_assert(static_cast<int>(Errc::conflict) == WHARF_CONFLICT);
 static_assert(static_cast<int>(Errc::constraint) == WHARF_CONSTRAINT);
+static_assert(static_cast<int>(Errc::feed_expired) == WHARF_FEED_EXPIRED);
 
 // Fixed in size, so that running out of memory can be reported too.
 thread_local std::array<char, 1024> last_message;
@@ -68,6 +69,10 @@ wharf_status wharf_options_set_interrupted(wharf_options* options, int (*interru
 wharf_status wharf_options_set_current_fiber(wharf_options* options, uint64_t (*current_fiber)(void*),
                                              void* context) {
   return guarded([&] { options->current_fiber = [=] { return current_fiber(context); }; });
+}
+
+wharf_status wharf_options_set_label(wharf_options* options, const char* label) {
+  return guarded([&] { options->label = label; });
 }
 
 void wharf_options_destroy(wharf_options* options) {

@@ -53,23 +53,47 @@ RestoreOptions restore_options(int replace, const wharf_observer* observer) {
   return {(replace & ~WHARF_KEEP_RIGHTS) != 0, progress_of(observer), (replace & WHARF_KEEP_RIGHTS) != 0};
 }
 
+WriteBytes writer_of(wharf_output output, void* context) {
+  return [=](Bytes bytes) { go_on_if_ok(output(context, to_c(bytes))); };
+}
+
+// `target()` gives a path or a WriteBytes.
+wharf_status back_up(wharf_db* db, const auto& target, BackupOptions options, uint64_t bytes_per_second,
+                     const wharf_observer* observer) {
+  return reporting(observer, [&] {
+    options.pace = pace_of(bytes_per_second, observer);
+    return backup(*db, target(), options);
+  });
+}
+
 }  // namespace
 
 wharf_status wharf_backup(wharf_db* db, const char* file, uint64_t since, uint64_t database_id,
                           uint64_t bytes_per_second, const wharf_observer* observer) {
-  return reporting(observer, [&] {
-    return backup(*db, std::filesystem::path(file),
-                  {since, pace_of(bytes_per_second, observer), database_id});
-  });
+  const auto path = [&] { return std::filesystem::path(file); };
+  return back_up(db, path, {.since = since, .database_id = database_id}, bytes_per_second, observer);
 }
 
 wharf_status wharf_backup_stream(wharf_db* db, wharf_output output, void* context, uint64_t since,
                                  uint64_t database_id, uint64_t bytes_per_second,
                                  const wharf_observer* observer) {
-  const auto write = [=](Bytes bytes) { go_on_if_ok(output(context, to_c(bytes))); };
-  return reporting(observer, [&] {
-    return backup(*db, write, {since, pace_of(bytes_per_second, observer), database_id});
-  });
+  const auto writer = [&] { return writer_of(output, context); };
+  return back_up(db, writer, {.since = since, .database_id = database_id}, bytes_per_second, observer);
+}
+
+wharf_status wharf_backup_with_feed(wharf_db* db, const char* file, uint64_t since, uint64_t database_id,
+                                    uint64_t bytes_per_second, const wharf_observer* observer) {
+  const auto path = [&] { return std::filesystem::path(file); };
+  return back_up(db, path, {.since = since, .database_id = database_id, .with_feed = true}, bytes_per_second,
+                 observer);
+}
+
+wharf_status wharf_backup_stream_with_feed(wharf_db* db, wharf_output output, void* context, uint64_t since,
+                                           uint64_t database_id, uint64_t bytes_per_second,
+                                           const wharf_observer* observer) {
+  const auto writer = [&] { return writer_of(output, context); };
+  return back_up(db, writer, {.since = since, .database_id = database_id, .with_feed = true},
+                 bytes_per_second, observer);
 }
 
 wharf_status wharf_describe_backup(const char* file, const wharf_observer* observer) {

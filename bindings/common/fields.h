@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "common/feed_names.h"
 #include "wharf/operations.h"
 
 namespace wharf::bindings {
@@ -89,6 +90,22 @@ void for_each_field(const Attachment& attachment, auto&& visit) {
 void for_each_field(const Point& point, auto&& visit) {
   visit("epoch", point.epoch);
   visit("number", point.number);
+}
+
+void for_each_field(const FedTable& table, auto&& visit) {
+  visit("table", table.name);
+  visit("detail", name_of(table.detail));
+}
+
+// But for its two points, whose fields would have the same names.
+void for_each_field(const FeedStatus& status, auto&& visit) {
+  visit("other_tables", name_of(status.other_tables));
+  visit("keep_age_ms", status.retention.age.count());
+  visit("keep_bytes", status.retention.bytes);
+  visit("bytes", status.bytes);
+  visit("start_time_ms", status.start_time.time_since_epoch().count());
+  visit("last_time_ms", status.last_time.time_since_epoch().count());
+  visit("tables", status.tables);
 }
 
 void for_each_field(const BackupInfo& info, auto&& visit) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/label.h"
 #include "common/sandbox.h"
 #include "wharf/options.h"
 
@@ -9,7 +10,8 @@ namespace wharf::lmdb {
 inline Options engine_options(bool read_only = false) {
   return {.read_only = read_only,
           .timeout = std::chrono::nanoseconds::max(),
-          .use_socket = sandbox_allows_sockets()};
+          .use_socket = sandbox_allows_sockets(),
+          .label = label_from_environment()};
 }
 
 }  // namespace wharf::lmdb

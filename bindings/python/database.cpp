@@ -1,4 +1,5 @@
 // wharf.Database
+#include "python/feed.h"
 #include "python/objects.h"
 #include "python/operations.h"
 #include "python/reports.h"
@@ -17,7 +18,11 @@ Options options_of(PyObject* settings) {
   PyObject* name = nullptr;
   PyObject* value = nullptr;
   for (Py_ssize_t place = 0; PyDict_Next(settings, &place, &name, &value) != 0;) {
-    bindings::set_option(options, text_of(name), number_of(value));
+    if (const std::string setting = text_of(name); setting == "label") {
+      options.label = text_of(value);
+    } else {
+      bindings::set_option(options, setting, number_of(value));
+    }
   }
   return options;
 }
@@ -137,10 +142,7 @@ Ref point_of(DatabaseObject& self, const Arguments& arguments) {
 }
 
 Ref holds(DatabaseObject& self, const Arguments& arguments) {
-  const Ref pair = own(PySequence_Tuple(arguments.match({"point"})[0]));
-  PyObject *epoch = nullptr, *number = nullptr;
-  if (PyArg_ParseTuple(pair.get(), "OO;a point is (epoch, number)", &epoch, &number) == 0) throw Raised{};
-  const Point point{number_of(epoch), number_of(number)};
+  const Point point = parse_point(arguments.match({"point"})[0]);
   return to_bool(waiting(self, [&](Database& database) { return database.holds(point); }));
 }
 
@@ -246,6 +248,15 @@ void add_database_type(PyObject* module) {
       method<await_commit>("wait_for_commit",
                            "Sleep until a commit after the position. See wait_for_change."),
       method<await_change>("wait_for_change", "Sleep until keys change. Returns (kind or None, position)."),
+      method<start_feed>("enable_feed",
+                         "Record the changes of those tables, or of all. Returns a point to read after."),
+      method<stop_feed>("disable_feed",
+                        "Leave those tables out of the feed. With none, end the feed and erase it."),
+      method<shorten_feed>("expire_feed", "Erase that commit, and all before it, from the feed."),
+      method<describe_feed>("feed_status", "What the feed has, and its settings; None if there is none."),
+      method<find_feed_point>("feed_point_before",
+                              "The point after which the commits are from that time on."),
+      method<open_feed>("feed", "Read the feed's commits after that point."),
       method<close>("close",
                     "Close this handle, and end its waits. Open transactions go on working. A RuntimeWarning "
                     "says if the log had to stay."),

@@ -1,3 +1,4 @@
+#include "python/feed.h"
 #include "python/operations.h"
 
 using namespace wharf::python;
@@ -12,6 +13,7 @@ PyMODINIT_FUNC PyInit__wharf() {  // NOLINT(bugprone-reserved-identifier): CPyth
     add_transaction_types(module.get());
     add_cursor_type(module.get());
     add_records_types(module.get());
+    add_feed_type(module.get());
     add_file_operations(module.get());
     return module;
   });

@@ -9,11 +9,11 @@ namespace {
 
 // In the order of Errc.
 constexpr std::array exception_names = {
-    "ConflictError",        "BusyError",      "NoSpaceError",       "OutcomeUnknownError",
-    "SnapshotExpiredError", "CorruptError",   "LimitExceededError", "InvalidArgumentError",
-    "NotFoundError",        "ReadOnlyError",  "IncompatibleError",  "WaitInterruptedError",
-    "StorageError",         "ConstraintError"};
-static_assert(exception_names.size() == static_cast<size_t>(Errc::constraint));
+    "ConflictError",        "BusyError",       "NoSpaceError",       "OutcomeUnknownError",
+    "SnapshotExpiredError", "CorruptError",    "LimitExceededError", "InvalidArgumentError",
+    "NotFoundError",        "ReadOnlyError",   "IncompatibleError",  "WaitInterruptedError",
+    "StorageError",         "ConstraintError", "FeedExpiredError"};
+static_assert(exception_names.size() == static_cast<size_t>(Errc::feed_expired));
 
 std::array<PyObject*, exception_names.size()> exception_types;
 

@@ -92,6 +92,13 @@ inline uint64_t number_of(PyObject* object) {
   return number;
 }
 
+inline Point parse_point(PyObject* object) {
+  const Ref pair = own(PySequence_Tuple(object));
+  PyObject *epoch = nullptr, *number = nullptr;
+  if (PyArg_ParseTuple(pair.get(), "OO;a point is (epoch, number)", &epoch, &number) == 0) throw Raised{};
+  return {number_of(epoch), number_of(number)};
+}
+
 inline Table table_of(PyObject* object) {
   return {number_of(object)};
 }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "common/label.h"
 #include "common/sandbox.h"
 #include "sqlite/errors.h"
 
@@ -54,7 +55,8 @@ Handle::Handle(const std::string& path, bool read_only, bool create) {
     const Database database = Database::open(path, {.create = create,
                                                     .read_only = read_only,
                                                     .timeout = disk_timeout,
-                                                    .use_socket = sandbox_allows_sockets()});
+                                                    .use_socket = sandbox_allows_sockets(),
+                                                    .label = label_from_environment()});
     entry = {path, file_at(path), read_only, database};
   }
   const std::lock_guard lock(registry().mutex);

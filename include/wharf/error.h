@@ -24,6 +24,7 @@ enum class Errc {
   interrupted,   // Options::interrupted ended a wait
   io,            // any other refusal by the operating system
   constraint,    // a record would repeat a key or a unique value, or lack a value that it needs
+  feed_expired,  // the feed no longer has what comes next; start again from a snapshot
 };
 
 // The enumerator's name, such as "conflict".

@@ -53,6 +53,9 @@ struct BackupOptions {
   uint64_t since = 0;  // an earlier backup's next_since, to store only what has changed
   Pace pace;
   uint64_t database_id = 0;  // that backup's, if known, so that a mix-up is refused now and not by restore
+  // Off because the feed holds rows that have been erased, and makes each increment larger. Turn it on if consumers must
+  // go on from their points after a restore (journal/feed.md).
+  bool with_feed = false;
 };
 
 // Writes one snapshot. A stream that was cut short is refused by verify_backup and restore.

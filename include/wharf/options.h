@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <string>
 
 namespace wharf {
 
@@ -62,6 +63,9 @@ struct Options {
   // For programs that switch fibers inside the body of an update: a number for the one that is running, or 0
   // if unknown. Without it, a commit by another fiber of that thread is refused as if the body had made it.
   std::function<uint64_t()> current_fiber;
+
+  // Says whose commits these are, such as "billing 4.2". The feed gives it with each. See limits::label_bytes_max.
+  std::string label;
 };
 
 }  // namespace wharf

@@ -218,6 +218,8 @@ concept CoroutineBody = requires {
   typename std::coroutine_traits<std::invoke_result_t<Body&, Transaction&>, Transaction&>::promise_type;
 };
 
+class Feed;
+
 // A handle on one database. Copies share it; it closes when the last copy and transaction are gone.
 class WHARF_API Database {
  public:
@@ -269,6 +271,9 @@ class WHARF_API Database {
   [[nodiscard]] bool holds(Point point);
 
   [[nodiscard]] BulkLoader bulk_load(Table table);
+
+  // Reads the commits after that one; see wharf/feed.h. Errc::invalid_argument if the point is from another history.
+  [[nodiscard]] Feed feed(Point after);
 
   // Finishes what large transactions and dead processes left to do, copies every commit so far into the
   // main file and resets the log. Never needed; it happens by itself.

@@ -34,6 +34,7 @@ enum {
   WHARF_INTERRUPTED = 12,
   WHARF_IO = 13,
   WHARF_CONSTRAINT = 14,
+  WHARF_FEED_EXPIRED = 15,
   WHARF_NO_MEMORY = 100
 };
 
@@ -75,6 +76,7 @@ wharf_status wharf_options_set_interrupted(wharf_options* options, int (*interru
                                            void* context);
 wharf_status wharf_options_set_current_fiber(wharf_options* options, uint64_t (*current_fiber)(void* context),
                                              void* context);
+wharf_status wharf_options_set_label(wharf_options* options, const char* label);
 void wharf_options_destroy(wharf_options* options); /* accepts NULL */
 
 /* `options` may be NULL, and may be destroyed afterwards. */
@@ -181,6 +183,12 @@ wharf_status wharf_backup(wharf_db* db, const char* file, uint64_t since, uint64
 wharf_status wharf_backup_stream(wharf_db* db, wharf_output output, void* context, uint64_t since,
                                  uint64_t database_id, uint64_t bytes_per_second,
                                  const wharf_observer* observer);
+/* The same two, with BackupOptions::with_feed. */
+wharf_status wharf_backup_with_feed(wharf_db* db, const char* file, uint64_t since, uint64_t database_id,
+                                    uint64_t bytes_per_second, const wharf_observer* observer);
+wharf_status wharf_backup_stream_with_feed(wharf_db* db, wharf_output output, void* context, uint64_t since,
+                                           uint64_t database_id, uint64_t bytes_per_second,
+                                           const wharf_observer* observer);
 wharf_status wharf_describe_backup(const char* file, const wharf_observer* observer);
 wharf_status wharf_verify_backup(const char* file, const wharf_observer* observer);
 wharf_status wharf_verify_backups(const char* const* files, size_t file_count,
@@ -207,6 +215,64 @@ wharf_status wharf_wait_for_change(wharf_db* db, wharf_table table, const wharf_
                                    int* certain);
 wharf_status wharf_wait_for_prefix(wharf_db* db, wharf_table table, wharf_bytes prefix, uint64_t timeout_ns,
                                    wharf_position* position, int* certain);
+
+/* The feed; see feed.h. Times are milliseconds since 1970. `tables` may be NULL if `table_count` is 0, a limit of 0 is
+ * left as it is, and any point to be filled in may be NULL. */
+enum { WHARF_FEED_NONE, WHARF_FEED_KEYS, WHARF_FEED_VALUES, WHARF_FEED_OLD_VALUES };
+wharf_status wharf_feed_enable(wharf_db* db, const char* const* tables, size_t table_count, int detail,
+                               uint64_t keep_age_ms, uint64_t keep_bytes, wharf_point* start);
+wharf_status wharf_feed_disable(wharf_db* db, const char* const* tables, size_t table_count);
+wharf_status wharf_feed_expire(wharf_db* db, wharf_point through);
+/* WHARF_ABSENT if there is no feed. `visit` may be NULL. */
+wharf_status wharf_feed_status(wharf_db* db, wharf_point* start, wharf_point* last, wharf_field_visitor visit,
+                               void* context);
+wharf_status wharf_feed_point_before(wharf_db* db, int64_t time_ms, wharf_point* point);
+
+typedef struct wharf_feed wharf_feed;
+
+typedef struct wharf_feed_commit {
+  wharf_point point;
+  int64_t time_ms;
+  wharf_bytes label; /* lasts until the next commit is asked for */
+} wharf_feed_commit;
+
+enum {
+  WHARF_CHANGE_PUT,
+  WHARF_CHANGE_ERASE,
+  WHARF_CHANGE_ADD,
+  WHARF_CHANGE_ERASE_RANGE,
+  WHARF_CHANGE_CREATE_TABLE,
+  WHARF_CHANGE_DROP_TABLE,
+  WHARF_CHANGE_SET_DETAIL
+};
+enum {
+  WHARF_HAS_VALUE = 1,
+  WHARF_HAS_END = 2,
+  WHARF_KNOWS_OLD = 4,
+  WHARF_HAS_OLD_VALUE = 8,
+  WHARF_ALL_TABLES = 16
+};
+
+/* Its bytes last until the next call on the feed. */
+typedef struct wharf_row_change {
+  int kind;
+  unsigned flags;
+  wharf_bytes table;
+  wharf_bytes key;
+  wharf_bytes value;
+  wharf_bytes end;
+  wharf_bytes old_value;
+  int64_t amount;
+  int detail;
+} wharf_row_change;
+
+/* A feed keeps its database open. The two that move return WHARF_ABSENT if there is nothing to move to. */
+wharf_status wharf_feed_open(wharf_db* db, wharf_point after, wharf_feed** feed);
+wharf_status wharf_feed_next(wharf_feed* feed, uint64_t timeout_ns, wharf_feed_commit* commit);
+wharf_status wharf_feed_next_change(wharf_feed* feed, wharf_row_change* change);
+wharf_status wharf_feed_rewind(wharf_feed* feed); /* to the first change of its commit */
+wharf_status wharf_feed_position(wharf_feed* feed, wharf_position* position);
+void wharf_feed_close(wharf_feed* feed); /* accepts NULL */
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

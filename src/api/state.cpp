@@ -107,6 +107,10 @@ struct Database::State::Attached {
 
 Database::State::State(const Location& location, const Options& options)
     : home_(location), reopen_options_(options) {
+  if (options.label.size() > limits::label_bytes_max) {
+    fail(Errc::limit_exceeded, location.path, "a label of ", options.label.size(),
+         " bytes is over the limit of ", limits::label_bytes_max, "; use a shorter one");
+  }
   auto engine = std::make_unique<txn::Engine>(location, options);
   home_ = Location(engine->pager().files().main());
   home_.path = platform::keep_across_forks(home_.path);

@@ -84,11 +84,11 @@ bool BackupReader::next_backup() {
          " a Wharf backup; check the path");
   }
   read_all(bytes.subspan(count));
-  if (header_.version == 0 || header_.version > backup_version ||
-      header_.database_version != page_format_version) {
+  if (header_.version == 0 || header_.version > backup_version || header_.database_version == 0 ||
+      header_.database_version > fed_page_format_version) {
     fail(Errc::incompatible, name_, "has backup format ", header_.version, " and page format ",
-         header_.database_version, ", but this Wharf reads ", backup_version, " and ", page_format_version,
-         "; upgrade Wharf");
+         header_.database_version, ", but this Wharf reads ", backup_version, " and ",
+         fed_page_format_version, "; upgrade Wharf");
   }
   if (header_.version == 1) {
     complete_old_header(header_);

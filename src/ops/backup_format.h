@@ -18,7 +18,8 @@ namespace wharf::ops {
 
 inline constexpr std::array<char, 8> backup_magic = {'W', 'h', 'a', 'r', 'f', 'B', 'a', 'k'};
 inline constexpr uint32_t backup_version = 2;
-inline constexpr uint32_t page_format_version = 1;  // the tree's pages are the same in every file format
+inline constexpr uint32_t page_format_version = 1;      // the tree's pages are the same in every file format
+inline constexpr uint32_t fed_page_format_version = 2;  // the same, with a feed
 
 struct BackupHeader {
   uint64_t checksum;

@@ -156,10 +156,12 @@ class Restore {
     reached("restore.has_pages");
     const uint64_t database_id = platform::random_u64();
     const LogPosition horizon = first_horizon(last_.position);
-    finish_database(file, {last_.page_bytes, last_.segment_bytes}, database_id,
-                    start_of(generation_of(horizon) + 1), horizon,
-                    whole_.value().finish(chain_.page_limit(), database_id, horizon),
-                    {.history_end = last_.history_end});
+    finish_database(
+        file, {last_.page_bytes, last_.segment_bytes}, database_id, start_of(generation_of(horizon) + 1),
+        horizon,
+        whole_.value().finish(chain_.page_limit(), database_id, horizon,
+                              last_.database_version == fed_page_format_version ? feed_feature : 0),
+        {.history_end = last_.history_end});
     Origin origin = origin_of(last_);
     seal(mutable_bytes_of(origin), database_id);
     file.write(Origin::offset, bytes_of(origin));

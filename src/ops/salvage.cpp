@@ -23,6 +23,7 @@
 #include "tree/catalog.h"
 #include "tree/leaks.h"
 #include "tree/space.h"
+#include "tree/volumes.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf {
@@ -274,7 +275,13 @@ class Salvage {
     skip_tree(root.names_root);
     skip_tree(root.hidden_root);
     skip_tree(root.epochs_root);
+    skip_tree(root.volumes_root);
+    skip_tree(root.fed_tables_root);
     const bool hidden_known = undamaged([&] {
+      for (const tree::Volume& volume : tree::list_volumes(pages_)) {
+        skip_tree(volume.commits);
+        skip_tree(volume.pieces);
+      }
       for (const tree::HiddenTree& hidden : tree::list_hidden(pages_)) {
         skip_tree(hidden.root);
         for (const tree::Run& run : hidden.reserved) walk_.mark_unused(run);

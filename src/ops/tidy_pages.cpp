@@ -2,8 +2,10 @@
 
 #include "base/hooks.h"
 #include "base/page_image.h"
+#include "feed/shelf.h"
 #include "ops/metered_pages.h"
 #include "ops/page_runs.h"
+#include "tree/destroy.h"
 #include "txn/large/drain.h"
 
 namespace wharf::ops {
@@ -32,15 +34,35 @@ void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& 
       meter.check_interrupted();
     }
   }
-  for (const uint64_t id : hidden_trees_with_rows(*this)) {
-    if (may_be_published(*this, id)) continue;
-    has_touched_tables_ |=
-        tree::find_hidden(*this, id).value_or(tree::HiddenTree{}).owner == tree::HiddenTree::garbage;
-    while (do_step([&](txn::Chunk& pages) { tree::free_hidden_chunk(pages, id); })) {
+  for (const tree::HiddenTree& hidden : tree::list_hidden(*this, tree::Loans::left_out)) {
+    // Even an empty one may be from a feed that the earlier backup left out.
+    const bool is_garbage = hidden.owner == tree::HiddenTree::garbage;
+    if (hidden.root == 0 || (!is_garbage && tree::is_empty(*this, hidden.root))) continue;
+    if (may_be_published(*this, hidden.id)) continue;
+    has_touched_tables_ |= is_garbage;
+    while (do_step([&](txn::Chunk& pages) { tree::free_hidden_chunk(pages, hidden.id); })) {
       reached("backup.freed_privately");
       meter.check_interrupted();
     }
   }
+}
+
+// Under a ceiling, freeing would change the list of parked pages, which a later increment may take from this backup.
+void TidyPages::remove_feed(const Meter& meter) {
+  std::vector<PageId> roots;
+  PageId ceiling = 0;
+  do_step([&](txn::Chunk& pages) {
+    feed::remove(pages, [&](PageId root) { roots.push_back(root); });
+    tree::change_root_record(pages,
+                             [&](tree::RootRecord& root) { ceiling = std::exchange(root.ceiling, 0); });
+  });
+  for (const PageId root : roots) {
+    for (bool is_gone = false; !is_gone; meter.check_interrupted())
+      do_step([&](txn::Chunk& pages) { is_gone = tree::destroy_chunk(pages, root); });
+  }
+  do_step([&](txn::Chunk& pages) {
+    tree::change_root_record(pages, [&](tree::RootRecord& root) { root.ceiling = ceiling; });
+  });
 }
 
 LogPosition TidyPages::oldest_left_out(Meter& meter) {

@@ -25,6 +25,8 @@ class TidyPages final : public PageEditor {
   // Frees the hidden trees that no layer set needs: in a restored file their owners are dead. If the layer sets keep
   // any of the `earlier` ones, it drains them first.
   void tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& meter);
+  // Frees the feed. Unlike the pages that `tidy` leaves out, its pages come into other use only by being written.
+  void remove_feed(const Meter& meter);
   bool differs() const { return !copies_.empty() || !spilled_.empty(); }
   // The lowest stamp among the snapshot's pages in use that it has changed or freed, which the database may go on using.
   // It is no_position if those may be of any age, as a table's are. The snapshot must have no leaks.

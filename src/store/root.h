@@ -18,7 +18,8 @@ inline Grid grid_of(const Region& region) {
 
 // A later change to the format takes a bit of RootHeader::features. A root with that bit must be durable
 // before any block that needs it is written, so an older release never meets such a block.
-inline constexpr uint64_t known_features = 0;
+inline constexpr uint64_t feed_feature = 1;  // the pages may hold a feed, which every writer must keep up
+inline constexpr uint64_t known_features = feed_feature;
 
 struct RootHeader {
   static constexpr uint64_t magic_number = 0x6F6F'5266'7261'6857;  // "WharfRoo"

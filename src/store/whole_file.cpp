@@ -62,7 +62,7 @@ void WholeFile::store_image() {
   write_(image.place.offset(), image_.span());
 }
 
-RootRef WholeFile::finish(PageId page_limit, uint64_t database_id, LogPosition horizon) {
+RootRef WholeFile::finish(PageId page_limit, uint64_t database_id, LogPosition horizon, uint64_t features) {
   INVARIANT(page_limit > first_user_page);
   const uint32_t last_group = grid_.group_of(page_limit - 1);
   open_group(last_group);
@@ -72,6 +72,7 @@ RootRef WholeFile::finish(PageId page_limit, uint64_t database_id, LogPosition h
   file_.truncate(offset_of(page_limit));
 
   const RootHeader header{.database_id = database_id,
+                          .features = features,
                           .horizon = horizon,
                           .target = horizon,
                           .end = grid_.blocks_for(offset_of(page_limit)),

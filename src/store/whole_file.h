@@ -23,7 +23,7 @@ class WholeFile {
   void blank(PageId id);
 
   // Keeps the pages below `page_limit`, which hold every change before `horizon`. It does not sync.
-  RootRef finish(PageId page_limit, uint64_t database_id, LogPosition horizon);
+  RootRef finish(PageId page_limit, uint64_t database_id, LogPosition horizon, uint64_t features = 0);
 
  private:
   PageId first_in(uint32_t group) const { return std::max(grid_.first_page(group), first_user_page); }

@@ -8,6 +8,7 @@
 #include "tree/leaks.h"
 #include "tree/run_page.h"
 #include "tree/value_pages.h"
+#include "tree/volumes.h"
 
 namespace wharf::tree {
 namespace {
@@ -57,6 +58,7 @@ class Checker {
     check_tree("the history's epochs", root.epochs_root);
     check_tables(root, names);
     check_hidden_trees(root);
+    check_feed(root);
     if (root.has_space_page != 0) {
       for (const PageId head : {space_page, root.unsorted, root.parked}) check_free_list(head);
     }
@@ -132,6 +134,16 @@ class Checker {
       for (const Run& run : hidden.reserved) {
         if (guarded(run.first, [&] { own(run); })) report_.reserved_pages += run.count;
       }
+    }
+  }
+
+  void check_feed(const RootRecord& root) {
+    check_tree(owner_of_feed, root.fed_tables_root);
+    check_tree(owner_of_feed, root.volumes_root);
+    std::vector<Volume> volumes;
+    guarded(root.volumes_root, [&] { volumes = list_volumes(pages_); });
+    for (const Volume& volume : volumes) {
+      for (const PageId tree : {volume.commits, volume.pieces}) check_tree(owner_of_feed, tree);
     }
   }
 

@@ -22,6 +22,8 @@ inline std::string owner_of_hidden(uint64_t id) {
   return concat("hidden tree ", id);
 }
 
+inline constexpr const char* owner_of_feed = "the feed";
+
 struct TreeSummary {
   std::string owner;
   uint64_t table_id = 0;  // 0 for a hidden tree or one of the catalogue's

@@ -6,11 +6,20 @@ namespace wharf::tree {
 
 PageId ListedTree::root(PageReader& pages) const {
   if (field != nullptr) return read_root_record(pages).*field;
+  if (volume_field != nullptr) {
+    const std::optional<Volume> volume = find_volume_after(pages, volume_after);
+    return volume ? (*volume).*volume_field : 0;
+  }
   const std::optional<TableRecord> table = find_table(pages, table_id);
   return table ? table->root : 0;
 }
 
 void ListedTree::set_root(PageEditor& pages, PageId root) const {
+  if (volume_field != nullptr) {
+    Volume volume = find_volume_after(pages, volume_after).value();
+    volume.*volume_field = root;
+    return put_volume(pages, volume);
+  }
   if (field == nullptr) {
     TableRecord table = find_table(pages, table_id).value();
     table.root = root;
@@ -20,11 +29,14 @@ void ListedTree::set_root(PageEditor& pages, PageId root) const {
 }
 
 std::vector<ListedTree> list_trees(PageReader& pages) {
-  std::vector<ListedTree> trees{{0, &RootRecord::names_root},
-                                {0, &RootRecord::tables_root},
-                                {0, &RootRecord::hidden_root},
-                                {0, &RootRecord::epochs_root}};
+  std::vector<ListedTree> trees{{0, &RootRecord::names_root},   {0, &RootRecord::tables_root},
+                                {0, &RootRecord::hidden_root},  {0, &RootRecord::epochs_root},
+                                {0, &RootRecord::volumes_root}, {0, &RootRecord::fed_tables_root}};
   for (const TableRecord& table : list_tables(pages)) trees.push_back({table.id});
+  for (const Volume& volume : list_volumes(pages)) {
+    for (PageId Volume::*const tree : {&Volume::commits, &Volume::pieces})
+      trees.push_back({.volume_field = tree, .volume_after = volume.after.number});
+  }
   return trees;
 }
 

@@ -3,14 +3,16 @@
 
 #include <vector>
 
-#include "tree/root_record.h"
+#include "tree/volumes.h"
 
 namespace wharf::tree {
 
-// A table, or one of the catalogue's trees.
+// A table, one of the catalogue's trees, or one of a volume's.
 struct ListedTree {
   uint64_t table_id = 0;
   PageId RootRecord::*field = nullptr;
+  PageId Volume::*volume_field = nullptr;
+  CommitNumber volume_after = 0;
 
   PageId root(PageReader& pages) const;  // 0 if it is gone
   void set_root(PageEditor& pages, PageId root) const;

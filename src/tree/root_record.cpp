@@ -8,7 +8,7 @@ namespace wharf::tree {
 RootRecord read_root_record(PageReader& pages) {
   const auto root = load<RootRecord>(pages.read(root_page).body());
   for (const PageId id : {root.names_root, root.tables_root, root.hidden_root, root.epochs_root, root.ceiling,
-                          root.unsorted, root.parked}) {
+                          root.unsorted, root.parked, root.volumes_root, root.fed_tables_root}) {
     if (id != 0 && (root.has_space_page == 0 || !is_within({id, 1}, limits::pages_max))) {
       fail_damaged(pages, root_page, "the catalogue's pages are out of range");
     }

@@ -22,6 +22,9 @@ struct RootRecord {
   uint64_t epoch_tag;     // of the newest epoch; 0 before the first commit
   CommitNumber epoch_first;
   LogPosition epoch_begin;
+  PageId volumes_root;       // 0 unless there is a feed; see volumes.h
+  PageId fed_tables_root;    // see feed/settings.h
+  uint64_t volumes_version;  // raised so that the page changes with every volume's record
 };
 // The rest of root_page, from here on, belongs to the layer above.
 inline constexpr uint32_t root_record_bytes_max = 128;

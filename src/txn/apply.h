@@ -21,6 +21,7 @@ uint64_t apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, uint
 // Adds one to the count of commits, if there is one and the writes leave it alone. `apply` does so itself. It must come
 // before other edits.
 void count_commit(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
+uint64_t counted_table(PageReader& pages, Catalog& catalog, const WriteSet& writes);  // where it would, or 0
 
 // A commit that is built again keeps the parts that nobody has disturbed, so a table with many rows makes several.
 // Ask once, since every build must cut them alike.

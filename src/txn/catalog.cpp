@@ -49,7 +49,12 @@ void Catalog::refresh(PageReader& pages) {
   const LogPosition stamp = pages.read(tree::root_page).stamp();
   if (stamp == stamp_ && shapes_.size() <= limits::tables_max) return;
   published_ = PublishedSets::read(pages);
-  leaks_version_ = tree::read_root_record(pages).leaks_version;
+  const tree::RootRecord root = tree::read_root_record(pages);
+  leaks_version_ = root.leaks_version;
+  has_feed_ = root.volumes_root != 0;
+  feed_settings_version_ = feed::Settings::read(pages).version;
+  shelf_.reset();
+  fed_.clear();
   shapes_.clear();
   recent_ = {};
   table_of_commit_count_.reset();
@@ -73,6 +78,17 @@ uint64_t Catalog::table_named(PageReader& pages, Bytes name) const {
 uint64_t Catalog::table_of_commit_count(PageReader& pages) {
   if (!table_of_commit_count_) table_of_commit_count_ = table_named(pages, commit_count_table);
   return *table_of_commit_count_;
+}
+
+const feed::Shelf& Catalog::shelf(PageReader& pages) {
+  if (!shelf_) shelf_ = feed::Shelf::read(pages);
+  return *shelf_;
+}
+
+const FedTable& Catalog::fed(PageReader& pages, uint64_t table) {
+  if (const auto found = fed_.find(table); found != fed_.end()) return found->second;
+  const std::string name = name_of(pages, table);
+  return fed_[table] = {name, feed::detail_of(pages, name)};
 }
 
 std::string Catalog::name_of(PageReader& pages, uint64_t table) const {

@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "feed/shelf.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf::txn {
@@ -47,6 +48,12 @@ class Catalog {
   uint64_t table_count(PageReader& pages) const;
   uint64_t table_of_commit_count(PageReader& pages);  // 0 if there is none
 
+  bool has_feed() const { return has_feed_; }
+  uint64_t feed_settings_version() const { return feed_settings_version_; }
+  // These two are only for a database that has one.
+  const feed::Shelf& shelf(PageReader& pages);
+  const FedTable& fed(PageReader& pages, uint64_t table);
+
  private:
   struct Recent {
     uint64_t table = 0;
@@ -60,6 +67,10 @@ class Catalog {
   std::unordered_map<uint64_t, Shape> shapes_;
   std::array<Recent, 64> recent_;
   std::optional<uint64_t> table_of_commit_count_;
+  bool has_feed_ = false;
+  uint64_t feed_settings_version_ = 0;
+  std::optional<feed::Shelf> shelf_;
+  std::unordered_map<uint64_t, FedTable> fed_;
 };
 
 // The whole database at one position.

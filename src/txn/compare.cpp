@@ -45,10 +45,12 @@ bool same_rows(const View& before, const View& after, uint64_t table, KeyRange k
   bool had_row = old.seek(keys.begin, Direction::forward);
   bool has_row = now.seek(keys.begin, Direction::forward);
   for (; had_row && has_row; had_row = old.step(), has_row = now.step()) {
-    if (old.key() != now.key()) return false;
-    if (!same_value(before.pages, old.stored(), after.pages, now.stored())) return false;
+    if (old.key() != now.key() || !same_value(before.pages, old.stored(), after.pages, now.stored())) break;
   }
-  return had_row == has_row;
+  const bool are_same = !had_row && !has_row;
+  // Such a read outlasts a difference, so it needs all its leaves.
+  while (has_row && notes != nullptr && notes->for_feed) has_row = now.step();
+  return are_same;
 }
 
 }  // namespace wharf::txn

@@ -34,6 +34,7 @@ struct Read {
   bool operator==(const Read&) const = default;
   bool is_point() const { return kind == Kind::point || kind == Kind::counter; }
   KeyRange range() const { return {begin, kind == Kind::bounded ? std::optional<Bytes>(end) : std::nullopt}; }
+  bool is_made_up_for() const { return kind == Kind::counter || for_feed; }
   void served_by(PageId leaf) {
     // A leaf listed twice is harmless, and repeats are nearly always recent.
     constexpr size_t recent = 16;
@@ -43,6 +44,8 @@ struct Read {
 
   uint64_t table;
   Kind kind;
+  bool for_feed =
+      false;  // old rows of a large transaction's events. A change is made up for, as in a counter
   std::pmr::string begin;
   std::pmr::string end;
   std::pmr::vector<PageId> leaves;
@@ -74,6 +77,12 @@ class ReadSet {
     read.end.clear();
     read.leaves.clear();
     repeats_.pop_back();
+    return read;
+  }
+  Read& add_for_feed(uint64_t table, Read::Kind kind, Bytes begin) {  // always at the end
+    by_leaf.reset();
+    Read& read = keys.emplace_back(table, kind, begin, arena_.memory());
+    read.for_feed = true;
     return read;
   }
   size_t index_of(const Read& read) const { return &read - keys.data(); }

@@ -57,10 +57,11 @@ Verdict Validation::check(ReadSet& reads, uint32_t index) {
 
   reached("txn.validate_by_value");
   Read again(read.table, read.kind, {}, std::pmr::new_delete_resource());
+  again.for_feed = read.for_feed;
   Read* const notes = adopt ? &again : nullptr;
   if (read.is_point() ? !same_row(before, after, read.table, read.begin, notes)
                       : !same_rows(before, after, read.table, read.range(), notes)) {
-    if (read.kind != Read::Kind::counter) return Verdict::conflict;
+    if (!read.is_made_up_for()) return Verdict::conflict;
     changed_counters.push_back(index);
   }
   if (adopt && again.leaves != read.leaves) {

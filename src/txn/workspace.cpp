@@ -38,6 +38,8 @@ void Workspace::begin(Mode mode, Start start) {
   if (mode != Mode::reading) began_at_ = platform::now();
   position_ = lane_->pin(start);
   catalog_->refresh(*lane_);
+  if (catalog_->has_feed())
+    pager_.require_features(feed_feature);  // a standby gets the feed without the flag
 }
 
 void Workspace::forget() noexcept {

@@ -49,6 +49,35 @@ TEST_F(COperations, ARestoreKeepsAMoreOpenFilesRightsOnlyOnRequest) {
   EXPECT_EQ(wharf_restore(files, 1, target.c_str(), WHARF_KEEP_RIGHTS, nullptr), WHARF_OK);
 }
 
+TEST_F(COperations, TheFeedGivesCommitsAndTheirChanges) {
+  EXPECT_EQ(wharf_feed_status(db, nullptr, nullptr, nullptr, nullptr), WHARF_ABSENT);
+  wharf_point start{};
+  const char* tables[] = {"t"};
+  ASSERT_EQ(wharf_feed_enable(db, tables, 1, WHARF_FEED_OLD_VALUES, 0, 1 << 30, &start), WHARF_OK);
+  put("a", "1");
+  put("a", "2");
+  wharf_feed* feed = nullptr;
+  ASSERT_EQ(wharf_feed_open(db, start, &feed), WHARF_OK);
+  wharf_feed_commit commit{};
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(wharf_feed_next(feed, 0, &commit), WHARF_OK);
+  for (int run = 0; run < 2; ++run) {
+    wharf_row_change change{};
+    ASSERT_EQ(wharf_feed_rewind(feed), WHARF_OK);
+    ASSERT_EQ(wharf_feed_next_change(feed, &change), WHARF_OK);
+    EXPECT_EQ(change.flags, WHARF_HAS_VALUE | WHARF_KNOWS_OLD | WHARF_HAS_OLD_VALUE);
+    EXPECT_EQ(text(change.table) + text(change.key) + text(change.old_value) + text(change.value), "ta12");
+    EXPECT_EQ(wharf_feed_next_change(feed, &change), WHARF_ABSENT);
+  }
+  EXPECT_EQ(wharf_feed_next(feed, 1000, &commit), WHARF_ABSENT);
+  wharf_feed_close(feed);
+
+  ASSERT_EQ(wharf_feed_expire(db, commit.point), WHARF_OK);
+  EXPECT_EQ(wharf_feed_open(db, start, &feed), WHARF_FEED_EXPIRED);
+  ASSERT_EQ(wharf_feed_status(db, &start, nullptr, Fields::add, &fields), WHARF_OK);
+  EXPECT_EQ(start.number, commit.point.number);
+  EXPECT_EQ(fields["detail"], "old_values");
+}
+
 TEST_F(COperations, BackupsGoThroughCallbacks) {
   put("a", "1");
   std::string stream;

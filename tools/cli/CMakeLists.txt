@@ -32,7 +32,7 @@ if(WHARF_BUILD_TESTS)
   set_target_properties(wharf-command-faults PROPERTIES CXX_VISIBILITY_PRESET default)
   foreach(part rows words stops transfer columns objects renames other_files endless
                orders peers status maintenance neighbours full still_full
-               restored_and_full failing_openers points)
+               restored_and_full failing_openers points feed)
     add_test(NAME command.${part} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/test.sh $<TARGET_FILE:wharf-command> ${part}
                                           $<TARGET_FILE:wharf-command-faults>)
     set_tests_properties(command.${part} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)

@@ -16,6 +16,7 @@ enum Exit {
   incompatible = 6,
   outcome_unknown = 7,
   left_log = 8,
+  feed_expired = 9,
   interrupted = 130,
   output_closed = 141,
 };
@@ -31,6 +32,7 @@ class Program {
   // added to the result.
   CLI::App& add(const std::string& name, const std::string& summary, const std::string& examples,
                 std::function<Exit()> run, bool with_database = true);
+  void add_group(const std::string& name, const std::string& summary);  // for commands such as "feed read"
 
   const std::string& path() const { return path_; }
   Database open(Use use) const;
@@ -58,6 +60,7 @@ class Program {
 
 std::chrono::nanoseconds duration_of(double seconds);
 std::string point_text(Point point);
+Point parse_point(std::string_view text);
 CLI::Validator seconds_check();
 CLI::Validator whole_number_check();
 CLI::Validator path_check();
@@ -71,5 +74,6 @@ void add_load_command(Program& program);
 void add_status_commands(Program& program);
 void add_maintenance_commands(Program& program);
 void add_history_commands(Program& program);
+void add_feed_commands(Program& program);
 
 }  // namespace wharf::cli

@@ -13,15 +13,21 @@ std::optional<uint64_t> parse_whole(std::string_view text, int base) {
   return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
 }
 
-Exit holds(const Program& program, std::string_view text) {
+std::optional<Point> try_parse_point(std::string_view text) {
   const size_t at = text.find('@');
+  if (at == std::string_view::npos) return std::nullopt;
   const std::optional<uint64_t> number = parse_whole(text.substr(0, at), 10);
-  const bool is_ticket = at == std::string_view::npos;
-  const std::optional<uint64_t> epoch = is_ticket ? 0 : parse_whole(text.substr(at + 1), 16);
-  if (!number || !epoch)
+  const std::optional<uint64_t> epoch = parse_whole(text.substr(at + 1), 16);
+  return number && epoch ? std::optional(Point{*epoch, *number}) : std::nullopt;
+}
+
+Exit holds(const Program& program, std::string_view text) {
+  const std::optional<Point> point = try_parse_point(text);
+  const std::optional<uint64_t> ticket = parse_whole(text, 10);
+  if (!point && !ticket)
     reject(fmt::format("\"{}\" is neither a ticket nor a point, such as 52@1f3a90c27be4d508", text));
   Database database = program.open(Program::Use::read);
-  const bool held = database.holds(is_ticket ? database.point_of({*number}) : Point{*epoch, *number});
+  const bool held = database.holds(point ? *point : database.point_of({ticket.value_or(0)}));
   print("{}\n", held ? "yes" : "no");
   return held ? success : absent;
 }
@@ -30,6 +36,11 @@ Exit holds(const Program& program, std::string_view text) {
 
 std::string point_text(Point point) {
   return fmt::format("{}@{:016x}", point.number, point.epoch);
+}
+
+Point parse_point(std::string_view text) {
+  if (const std::optional<Point> point = try_parse_point(text)) return *point;
+  reject(fmt::format("\"{}\" is not a whole point, such as 52@1f3a90c27be4d508", text));
 }
 
 void add_history_commands(Program& program) {

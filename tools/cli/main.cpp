@@ -4,6 +4,7 @@
 
 #include "api/state.h"
 #include "commands.h"
+#include "common/label.h"
 #include "formats/bytes.h"
 #include "platform/output.h"
 
@@ -23,6 +24,7 @@ Exit codes:
   2  bad arguments or input, or a refusal      6  not a database, or files that do not match
   3  damage was found                          7  the commit may or may not have happened
   8  done, but the close failed: keep DB-commits with DB, and run `wharf checkpoint` once the cause is gone
+  9  the feed no longer has what comes next; start again from a snapshot
   130  stopped by Ctrl-C or SIGTERM            141  the reader of its output has gone)";
 
 Exit exit_for(Errc code) {
@@ -43,6 +45,8 @@ Exit exit_for(Errc code) {
       return incompatible;
     case Errc::outcome_unknown:
       return outcome_unknown;
+    case Errc::feed_expired:
+      return feed_expired;
     case Errc::interrupted:
       return interrupted;
     default:
@@ -77,10 +81,12 @@ std::string describe_mistake(const CLI::App* app, const CLI::Error& error) {
         words.empty() ? error.what() : fmt::format("there is no command \"{}\"", escaped(words.front()));
     return fmt::format("wharf: {}; `wharf --help` lists the commands\n", cause);
   }
-  const std::string name = "wharf " + commands.front()->get_name();
+  const CLI::App* command = app;
+  std::string name = "wharf";
+  while (!command->get_subcommands().empty())
+    name += ' ' + (command = command->get_subcommands().front())->get_name();
   return fmt::format("wharf: {}\n{}`{} --help` has the options, and examples.\n",
-                     without_controls(error.what()), CLI::Formatter().make_usage(commands.front(), name),
-                     name);
+                     without_controls(error.what()), CLI::Formatter().make_usage(command, name), name);
 }
 
 }  // namespace
@@ -92,9 +98,15 @@ Program::Program() : app_("Reads, changes and looks after a Wharf database.", "w
   app_.failure_message(describe_mistake);
 }
 
+void Program::add_group(const std::string& name, const std::string& summary) {
+  app_.add_subcommand(name, summary)->group("Commands")->footer("")->require_subcommand(1);
+}
+
 CLI::App& Program::add(const std::string& name, const std::string& summary, const std::string& examples,
                        std::function<Exit()> run, bool with_database) {
-  CLI::App& command = *app_.add_subcommand(name, summary);
+  const size_t blank = name.find(' ');
+  CLI::App& group = blank == std::string::npos ? app_ : *app_.get_subcommand(name.substr(0, blank));
+  CLI::App& command = *group.add_subcommand(name.substr(blank + 1), summary);
   command.group("Commands")->footer("Examples:\n" + examples);
   command.callback([this, run = std::move(run)] {
     check_output("/dev/stdout");
@@ -137,7 +149,8 @@ Options Program::options(Use use) const {
           .timeout = duration_of(timeout_seconds_),
           .interrupted = stop_requested,
           .read_alone_if_full = use != Use::follow,
-          .use_socket = !no_socket_};
+          .use_socket = !no_socket_,
+          .label = label_from_environment()};
 }
 
 static Location locate(const std::string& path) {
@@ -259,5 +272,6 @@ int main(int argument_count, char** arguments) {
   add_status_commands(program);
   add_maintenance_commands(program);
   add_history_commands(program);
+  add_feed_commands(program);
   return program.run(argument_count, arguments);
 }

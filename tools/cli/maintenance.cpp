@@ -27,6 +27,7 @@ struct Arguments {
   bool replace = false;
   bool keep_rights = false;
   bool keep_length = false;
+  bool with_feed = false;
 };
 
 using Stream = std::shared_ptr<std::FILE>;
@@ -79,7 +80,8 @@ std::string describe(const BackupInfo& info) {
 }
 
 Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
-  BackupOptions options{.since = given.since, .pace = {given.read_rate, bar.callback()}};
+  BackupOptions options{
+      .since = given.since, .pace = {given.read_rate, bar.callback()}, .with_feed = given.with_feed};
   const BackupInfo earlier = given.since_file ? describe_backup(*given.since_file) : BackupInfo{};
   if (given.since_file) {
     options.since = earlier.next_since;
@@ -242,6 +244,7 @@ void add_maintenance_commands(Program& program) {
   backer.add_option("--since-position", given->since, "The same, by the number that the backup printed")
       ->check(whole_number_check())
       ->excludes(since);
+  backer.add_flag("--with-feed", given->with_feed, "Keep the feed, which holds rows that have been erased");
   add_rate_option(backer, given->read_rate);
 
   CLI::App& verifier =

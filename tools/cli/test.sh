@@ -756,4 +756,54 @@ test_points() {
   exits 2 'neither a ticket nor a point' wharf holds db 2@
 }
 
+# Without their points and times.
+changes() {
+  wharf feed read db "$@" | sed -E 's/"point":"[0-9]+@[0-9a-f]{16}",("time":"[-0-9]{10}T[:.0-9]{12}Z",)?//'
+}
+
+test_feed() {
+  wharf put db t before first
+  exits 1 'has no feed' wharf feed read db
+  exits 2 'or else give --all' wharf feed disable db
+  exits 2 'wharf feed enable --help' wharf feed enable db t --keep 7
+  local start middle
+  start=$(wharf feed enable db t 'odd=' --old-values --keep 7d --keep-size 1GB)
+  exits 0 'odd=: old_values' wharf feed status db
+  exits 0 '168 hours' wharf feed status db
+  WHARF_LABEL='deploy "7"' wharf put db t before second
+  middle=$(wharf point db)
+  wharf put db other k unfed
+  wharf put db t --hex ff 00
+  wharf del db t --prefix b
+  local first='{"label":"deploy \"7\"","op":"put","table":"t","key":"before","value":"second","old_value":"first","last":true}'
+  local rest='{"op":"put","table":"t","key_hex":"ff","value":"\u0000","old_value":null,"last":true}
+{"op":"erase","table":"t","key":"before","old_value":"second"}
+{"op":"erase_range","table":"t","key":"b","end":"c","rows_listed":true,"last":true}'
+  prints "$first"$'\n'"$rest" changes --after "$start"
+  prints "$first" changes --label 'deploy "7"'
+  prints "$rest" changes --after "$middle"
+  prints '' changes --since '2999-01-01 00:00+01:00'
+  prints '' changes --until 2001-01-01T00:00:00.5Z
+  exits 9 'does not reach back' wharf feed read db --since 2001-01-01T00:00Z
+  exits 2 'no time zone' wharf feed read db --since '2027-01-08 14:02'
+  exits 2 'not a time' wharf feed read db --since 2027-02-30T14:02Z
+  exits 2 'not a whole point' wharf feed read db --after 3
+  exits 2 "another database's" wharf feed read db --after "${middle%@*}@1"
+
+  "$command_path" feed read db --snapshot --follow --limit 1 >followed &
+  until_file_has followed '"key_hex":"ff"'
+  wharf put db t later v
+  wait $!
+  prints 3 grep -c . followed
+  until_file_has followed '"key":"later"'
+
+  wharf feed expire db --through "$middle"
+  exits 9 'start again from a snapshot' wharf feed read db --after "$start"
+  wharf backup db full --with-feed
+  wharf restore copy full
+  exits 0 '"key":"later"' wharf feed read copy --after "$middle"
+  wharf feed disable db --all
+  exits 1 'has no feed' wharf feed status db
+}
+
 "test_$2"

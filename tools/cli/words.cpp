@@ -37,6 +37,16 @@ void check_no_value_is_missing(const CLI::App& command, const std::vector<std::s
   }
 }
 
+// `depth` counts the words that name `group`.
+void prepare_commands(CLI::App& group, const std::vector<std::string>& words, size_t depth) {
+  for (CLI::App* command : group.get_subcommands({})) {
+    const bool is_named = depth < words.size() && command->get_name() == words[depth];
+    if (is_named) check_no_value_is_missing(*command, words);
+    for (CLI::Option* option : command->get_options()) option->transform(unguarded);
+    if (is_named) prepare_commands(*command, words, depth + 1);
+  }
+}
+
 }  // namespace
 
 CLI::Option* add_word(CLI::App& command, const std::string& name, std::optional<std::string>& word,
@@ -56,10 +66,7 @@ CLI::Option* add_words(CLI::App& command, const std::string& name, std::vector<s
 }
 
 void parse_literally(CLI::App& app, std::vector<std::string> words) {
-  for (CLI::App* command : app.get_subcommands({})) {
-    if (!words.empty() && command->get_name() == words.front()) check_no_value_is_missing(*command, words);
-    for (CLI::Option* option : command->get_options()) option->transform(unguarded);
-  }
+  prepare_commands(app, words, 0);
   for (std::string& word : words) {
     if (needs_guard(word)) word += guard;
   }

@@ -54,6 +54,8 @@ enum class Action {
   count_one,
   tally,
   visit_old_database,
+  follow_feed,
+  tend_feed,
   count
 };
 

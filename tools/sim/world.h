@@ -15,6 +15,7 @@
 #include "machine/file_system.h"
 #include "machine/scheduler.h"
 #include "plan.h"
+#include "workload/follower.h"
 #include "workload/upgrades.h"
 
 namespace wharf::sim {
@@ -92,6 +93,7 @@ class World {
   LiveBlocks live_blocks;
   Backups backups;
   Upgrades upgrades{*this};
+  Follower follower{*this};
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
   std::map<Position, Nanos> ticket_times;       // when the first call that gave each began
   bool has_ordered_a_commit = false;

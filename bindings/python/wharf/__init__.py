@@ -10,6 +10,7 @@
 import os
 from typing import NewType
 
+from ._feed import Feed as Feed, FeedCommit as FeedCommit, RowChange as RowChange  # noqa: F401
 from ._wharf import *  # noqa: F401, F403
 from ._wharf import Database, __version__ as __version__  # noqa: F401
 
@@ -31,13 +32,14 @@ def open(
     allow_network_file_system: bool = False,
     read_alone_if_full: bool = False,
     use_socket: bool = True,
+    label: str = "",
     **sizes: int,
 ) -> Database:
     """Open a database, recovering it if need be.
 
     `timeout` is the longest that any one call waits, in seconds; None is no limit. `sizes` are any of
     log_bytes_max, retained_bytes_max, cache_pages, checkpoint_bytes, index_buckets, page_bytes and
-    segment_bytes.
+    segment_bytes. The feed gives `label` with each of this handle's commits.
     """
     if timeout is not None and not timeout >= 0:
         raise ValueError(f"timeout must be 0 or more seconds, or None, not {timeout!r}")
@@ -49,4 +51,4 @@ def open(
         "read_alone_if_full": read_alone_if_full,
         "use_socket": use_socket,
     }
-    return Database(path, {"timeout_ns": timeout_ns, **switches, **sizes})
+    return Database(path, {"timeout_ns": timeout_ns, "label": label, **switches, **sizes})

@@ -49,6 +49,7 @@ struct alignas(128) CheckpointState {
   // compaction sets it, and anyone clears it.
   AtomicPair<> doubt;
   Counter shortening_wanted;  // a hint, from a compaction to the last closer
+  Atomic<uint64_t> features;  // each new root takes these on; see Pager::require_features
 };
 static_assert(sizeof(CheckpointState) == 256);
 

@@ -6,7 +6,7 @@
 namespace wharf::txn {
 
 Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expected_pages)
-    : engine_(engine), lane_(lane), chunker_(chunker), expected_pages_(expected_pages) {
+    : engine_(engine), lane_(&lane), chunker_(chunker), expected_pages_(expected_pages) {
   // The id tells a backup how old the pages that it leaves out can be.
   const uint64_t start = number_of(engine.pager().ordered());
   chunker_.commit(lane, [&](Chunk& pages) {
@@ -15,7 +15,7 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expect
 }
 
 Aside::~Aside() {
-  if (hidden_id_ != 0) engine_.cleanup().abandon(lane_, hidden_id_);
+  if (hidden_id_ != 0) engine_.cleanup().abandon(*lane_, hidden_id_);
 }
 
 // Past what is expected, each request adds half to those before it, which bounds both their number and the
@@ -37,7 +37,7 @@ tree::Run Aside::take(uint32_t wanted) {
 void Aside::acquire(uint32_t count) {
   std::vector<tree::Run> runs;
   bool lent = false;
-  chunker_.commit(lane_, [&](Chunk& pages) {
+  chunker_.commit(*lane_, [&](Chunk& pages) {
     runs = tree::lend_to_hidden(pages, hidden_id_, loans_, count);
     lent = !runs.empty();
     if (!lent) runs = {tree::reserve_for_hidden(pages, hidden_id_, count)};
@@ -51,16 +51,16 @@ void Aside::acquire(uint32_t count) {
 }
 
 void Aside::write(PageId id, ByteSpan body) {
-  char* const copy = pending_bodies_.extend(lane_.body_bytes()).data();
-  std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_.body_bytes(), '\0');
+  char* const copy = pending_bodies_.extend(lane_->body_bytes()).data();
+  std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_->body_bytes(), '\0');
   pending_ids_.push_back(id);
   if (pending_ids_.size() >= chunker_.whole_pages_max()) sync();
 }
 
 void Aside::sync() {
   if (pending_ids_.empty()) return;
-  const size_t size = lane_.body_bytes();
-  chunker_.commit(lane_, [&](Chunk& pages) {
+  const size_t size = lane_->body_bytes();
+  chunker_.commit(*lane_, [&](Chunk& pages) {
     for (size_t i = 0; i < pending_ids_.size(); ++i)
       std::memcpy(pages.create(pending_ids_[i]), pending_bodies_.data() + i * size, size);
   });
@@ -71,11 +71,19 @@ void Aside::sync() {
 }
 
 void Aside::finish(const std::function<void(PageEditor&)>& adopt) {
-  chunker_.commit(lane_, [&](Chunk& pages) {
-    tree::spend_hidden(pages, hidden_id_, {unused_.begin(), unused_.end()});
+  chunker_.commit(*lane_, [&](Chunk& pages) {
+    spend(pages);
     adopt(pages);
   });
-  hidden_id_ = 0;
+  note_spent();
+}
+
+void Aside::spend(PageEditor& pages) const {
+  tree::spend_hidden(pages, hidden_id_, {unused_.begin(), unused_.end()});
+}
+
+void Aside::give_up() noexcept {
+  if (hidden_id_ != 0) engine_.cleanup().abandon(std::exchange(hidden_id_, 0));
 }
 
 Hidden Aside::finish_as_tree(PageId root) {

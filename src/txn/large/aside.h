@@ -25,12 +25,18 @@ class Aside : public tree::PageSink {
   // After `sync`: one commit gives back the unused pages, and calls `adopt` to find the others an owner.
   void finish(const std::function<void(PageEditor&)>& adopt);
   Hidden finish_as_tree(PageId root);  // a hidden tree of this handle's
+  // The same in two steps, for a caller that makes that commit itself. The second is for once it is ordered.
+  void spend(PageEditor& pages) const;
+  void note_spent() noexcept { hidden_id_ = 0; }
+
+  void use(Lane& lane) { lane_ = &lane; }  // from now on
+  void give_up() noexcept;                 // see Cleanup::abandon. Unlike the destructor, it uses no lane
 
  private:
   void acquire(uint32_t count);
 
   Engine& engine_;
-  Lane& lane_;
+  Lane* lane_;
   Chunker chunker_;
   uint32_t expected_pages_;
   uint32_t acquired_pages_ = 0;

@@ -7,6 +7,7 @@
 #include "tree/catalog.h"
 #include "tree/epochs.h"
 #include "tree/space.h"
+#include "txn/changes.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf::txn {
@@ -37,6 +38,16 @@ void add_trees_of(PageReader& pages, const LayerSet& set, std::set<uint64_t>& hi
     const LayerEntry layer = LayerEntry::parse(pages, tree::read_value(pages, directory.value(), buffer));
     hidden_ids.insert({layer.rows.id, layer.erased.id});
   }
+}
+
+// A damaged feed holds up no other cleanup. A check reports it.
+void trim_feed(Lane& lane, Chunker& chunker) {
+  const uint64_t now = feed_time_now();
+  bool is_due = false;
+  lane.pin(Start::ordered);
+  caught([&] { is_due = feed::needs_trimming(lane, now); }, Errc::corrupt, Errc::io);
+  lane.unpin();
+  if (is_due) chunker.commit(lane, [&](Chunk& pages) { feed::trim(pages, now); });
 }
 
 // The call that abandons may have used up its time, or been interrupted.
@@ -96,6 +107,7 @@ Drain Cleanup::finish(Lane& lane, const Deadline& call) {
   Chunker chunker(pager_, call);
   while (drain.chunk(lane, chunker, &sets)) {
   }
+  trim_feed(lane, chunker);
   for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
     free_chunk(lane, chunker, garbage);
   }

@@ -48,6 +48,7 @@ bool LayerSetWriter::build() {
       return false;
     }
   }
+  events_.catch_up({});
   return true;
 }
 
@@ -214,6 +215,7 @@ bool LayerSetWriter::still_holds() {
 
 void LayerSetWriter::abandon() noexcept {
   for (const Plan& plan : std::span(plans_).first(built_)) engine_.cleanup().abandon(plan.tree->id);
+  events_.abandon();
 }
 
 uint64_t LayerSetWriter::amount_of(const Read& counter) const {
@@ -227,7 +229,9 @@ void LayerSetWriter::put_counter(PageEditor& pages, const Read& counter, const S
 
 bool LayerSetWriter::advance() {
   if (!workspace_.advance(stale_counters_, catch_up_)) return false;
+  events_.catch_up(stale_counters_);
   const std::vector<Read>& reads = workspace_.reads().keys;
+  std::erase_if(stale_counters_, [&](size_t index) { return reads[index].for_feed; });
   sums_.clear();
   for (const size_t index : stale_counters_) {
     catch_up_.pace(workspace_.lane());
@@ -248,11 +252,13 @@ bool LayerSetWriter::advance() {
   return true;
 }
 
-void LayerSetWriter::publish(PageEditor& pages, const View& now,
+bool LayerSetWriter::publish(PageEditor& pages, const View& now,
                              const std::vector<size_t>& changed_counters) {
+  if (!events_.prepare(now, changed_counters)) return false;
   count_commit(pages, now.catalog, workspace_.writes());
   for (const size_t index : changed_counters) {
     const Read& counter = workspace_.reads().keys[index];
+    if (counter.for_feed) continue;
     const tree::Found found = find_committed(pages, now.shape(counter.table), counter.begin);
     put_counter(pages, counter, Sum(pages, found.value, amount_of(counter)));
   }
@@ -266,6 +272,8 @@ void LayerSetWriter::publish(PageEditor& pages, const View& now,
                                        .names_id = names_.id,
                                        .owner = engine_.pager().incarnation()};
   published.write(pages);
+  events_.publish(pages);
+  return true;
 }
 
 }  // namespace wharf::txn

@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "txn/engine.h"
+#include "txn/large/large_events.h"
 
 namespace wharf::txn {
 
@@ -23,8 +23,10 @@ class LayerSetWriter {
   // Moves the workspace's snapshot forward, with the counters. Returns false on a conflict.
   bool advance();
 
-  // Makes the layer set visible, within the commit that has validated the transaction at `now`.
-  void publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters);
+  // Makes the layer set visible, within the commit that has validated the transaction at `now`. Returns false, with
+  // nothing edited, if it must advance again first.
+  [[nodiscard]] bool publish(PageEditor& pages, const View& now, const std::vector<size_t>& changed_counters);
+  void note_published() noexcept { events_.note_published(); }  // once that commit is ordered
   // Has its trees freed, if it is not to be published.
   void abandon() noexcept;
 
@@ -54,6 +56,7 @@ class LayerSetWriter {
   Workspace& workspace_;
   CatchUp& catch_up_;
   Chunker chunker_;
+  LargeEvents events_{engine_, workspace_, catch_up_, chunker_};
   std::vector<Plan> plans_;
   size_t built_ = 0;  // so many of the plans are hidden trees by now
   Hidden directory_;

@@ -153,6 +153,7 @@ ClaimedKeys::ClaimedKeys(const ReadSet& reads, Breadth breadth) {
   if (reads.listing) add_range(names_table, {});
   for (const auto& [name, table] : reads.names) add_point(names_table, name);
   for (const Read& read : reads.keys) {
+    if (read.for_feed) continue;
     if (read.kind == Read::Kind::point) {
       add_point(read.table, read.begin);
     } else if (!read.is_point() && !read.range().empty()) {

@@ -87,6 +87,8 @@ Coverage read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& 
 // Such as "integer". Empty for the order of bytes.
 std::string order_name(unsigned order);
 
+std::string json_member(const char* name, Bytes bytes);  // under NAME_hex unless they are UTF-8
+
 [[noreturn]] void reject(const std::string& cause);
 
 }  // namespace wharf::cli

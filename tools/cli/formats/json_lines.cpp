@@ -23,24 +23,18 @@ std::string json_escape(std::string_view control) {
   return "\\u00" + to_hex(control.substr(control.size() - 1));
 }
 
-std::string member(const char* name, Bytes bytes) {
-  if (is_utf8(bytes))
-    return fmt::format("\"{}\":{}", name, without_controls(json_string(bytes), json_escape));
-  return fmt::format(R"("{}_hex":"{}")", name, to_hex(bytes));
-}
-
 class Writer final : public DumpWriter {
  public:
   using DumpWriter::DumpWriter;
 
   void begin_table(const std::string& name, unsigned order) override {
-    table_ = member("table", name);
-    if (order != 0) table_ += ',' + member("order", order_name(order));
+    table_ = json_member("table", name);
+    if (order != 0) table_ += ',' + json_member("order", order_name(order));
     empty_ = true;
   }
 
   void row(Bytes key, Bytes value) override {
-    write_line(fmt::format("{},{},{}", table_, member("key", key), member("value", value)));
+    write_line(fmt::format("{},{},{}", table_, json_member("key", key), json_member("value", value)));
     empty_ = false;
   }
 
@@ -123,6 +117,12 @@ unsigned take_order(JsonObject& object) {
 }
 
 }  // namespace
+
+std::string json_member(const char* name, Bytes bytes) {
+  if (is_utf8(bytes))
+    return fmt::format("\"{}\":{}", name, without_controls(json_string(bytes), json_escape));
+  return fmt::format(R"("{}_hex":"{}")", name, to_hex(bytes));
+}
 
 std::unique_ptr<DumpWriter> json_lines_writer(WriteText write) {
   return std::make_unique<Writer>(std::move(write));

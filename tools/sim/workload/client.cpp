@@ -41,7 +41,7 @@ bool only_reads(Action action) {
   return action == Action::read || action == Action::read_everything || action == Action::hold_snapshot ||
          action == Action::inspect || action == Action::back_up || action == Action::restore ||
          action == Action::read_standby || action == Action::visit_old_database ||
-         action == Action::wait_for_change;
+         action == Action::wait_for_change || action == Action::follow_feed;
 }
 
 }  // namespace
@@ -142,6 +142,10 @@ void Client::dispatch(Action action) {
       return operations.compact();
     case Action::wait_for_change:
       return operations.wait_for_change();
+    case Action::follow_feed:
+      return world_.follower.follow(database_);
+    case Action::tend_feed:
+      return world_.follower.tend(database_);
     case Action::reopen:
     case Action::count:
       return;

@@ -49,10 +49,11 @@ void Operations::back_up() {
   if (chain.length == chain_length_max) chain = {};
   world_.trace("backs up since ", chain.next_since);
   const Position floor = world_.history.durable();
+  const bool with_feed = world_.plan.actions[Action::tend_feed] != 0 && world_.random.one_in(3);
   BackupInfo info;
   if (!unless(Errc::invalid_argument, "is an older copy of it", [&] {
         info = backup(database_, [&](Bytes bytes) { chain.bytes += bytes; },
-                      {.since = chain.next_since, .pace = pace});
+                      {.since = chain.next_since, .pace = pace, .with_feed = with_feed});
       })) {
     if (world_.history.descends_from(chain.epoch))
       world_.violate("an increment was refused though the database has its base");

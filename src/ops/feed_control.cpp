@@ -1,0 +1,201 @@
+// Starting, setting, expiring and ending the feed, and describing it.
+#include "api/running_body.h"
+#include "api/state.h"
+#include "base/hooks.h"
+#include "ops/feed_points.h"
+#include "store/root.h"
+#include "tree/hidden.h"
+#include "tree/tables.h"
+#include "txn/changes.h"
+
+namespace wharf {
+namespace ops {
+namespace {
+
+constexpr uint64_t keep_pages_min = 256;
+
+class FeedControl {
+ public:
+  explicit FeedControl(Database& database)
+      : engine_(Database::State::engine_behind(database)), pager_(engine_.pager()), lane_(pager_.lane()) {
+    pager_.check_writable();
+    check_outside_update(engine_);
+  }
+
+  void enable(const std::vector<std::string>& tables, const FeedOptions& options) {
+    check(tables, options);
+    flag_the_file();
+    set_details(tables, options.detail, [&](PageEditor& pages) { return start_or_limit(pages, options); });
+    finish();
+  }
+
+  void leave_out(const std::vector<std::string>& tables) {
+    check(tables, {});
+    set_details(tables, FeedDetail::none, [&](PageEditor& pages) {
+      if (!feed::is_enabled(pages)) fail_no_feed(pager_.path());
+      return false;
+    });
+    finish();
+  }
+
+  void end() {
+    commit([&](PageEditor& pages) {
+      if (feed::is_enabled(pages)) feed::remove(pages, [&](PageId root) { tree::discard_tree(pages, root); });
+    });
+    finish();
+  }
+
+  void expire(CommitNumber through) {
+    txn::Chunker chunker(pager_);
+    for (bool is_done = false; !is_done;) {
+      last_ = chunker.commit(*lane_, [&](txn::Chunk& pages) {
+        if (!feed::is_enabled(pages)) fail_no_feed(pager_.path());
+        is_done = feed::expire_through(pages, through);
+      });
+    }
+    finish();
+  }
+
+ private:
+  void check(const std::vector<std::string>& tables, const FeedOptions& options) const {
+    for (const std::string& table : tables) tree::check_table_name(*lane_, table);
+    if (options.detail < FeedDetail::none || options.detail > FeedDetail::old_values)
+      fail(Errc::invalid_argument, pager_.path(), "the feed has no detail ",
+           static_cast<int>(options.detail));
+    if (options.keep_age && options.keep_age->count() <= 0)
+      fail(Errc::invalid_argument, pager_.path(), "the feed must keep commits for at least a millisecond");
+    if (const uint64_t least = keep_pages_min * lane_->page_bytes();
+        options.keep_bytes.value_or(least) < least)
+      fail(Errc::invalid_argument, pager_.path(), "the feed must be allowed at least ", least, " bytes");
+  }
+
+  // The flag is durable before the feed begins, so no release that would write without feeding can open the file.
+  void flag_the_file() {
+    pager_.require_features(feed_feature);
+    const Region& region = pager_.log().region();
+    const std::optional<Root> root =
+        read_root(pager_.files().main_reader(), grid_of(region), newest_root(region));
+    if (root && (root->features & feed_feature) != 0) return;
+    commit([&](PageEditor& /*pages*/) { lane_->committer().draft().require_record(); });
+    pager_.checkpoint(pager_.deadline());
+  }
+
+  // Returns whether it started the feed.
+  bool start_or_limit(PageEditor& pages, const FeedOptions& options) {
+    const feed::Settings old = feed::Settings::read(pages);
+    feed::Settings settings = old;
+    const bool starts = !feed::is_enabled(pages);
+    if (starts) {
+      const FeedRetention usual;
+      settings.keep_milliseconds = usual.age.count();
+      settings.keep_bytes = usual.bytes;
+      feed::start_after(pages, txn::sign(lane_->committer(), pager_.options()));
+    }
+    if (options.keep_age) settings.keep_milliseconds = options.keep_age->count();
+    if (options.keep_bytes) settings.keep_bytes = *options.keep_bytes;
+    if (settings.keep_milliseconds != old.keep_milliseconds || settings.keep_bytes != old.keep_bytes)
+      settings.write(pages);
+    return starts;
+  }
+
+  // Each table takes a commit, which calls `start` first. Consumers are told, or they would take a table that was left
+  // out for a while for one that did not change. A feed that is only starting has none.
+  void set_details(const std::vector<std::string>& tables, FeedDetail detail,
+                   const std::function<bool(PageEditor&)>& start) {
+    std::vector<std::optional<Bytes>> names(tables.begin(), tables.end());
+    if (names.empty()) names.emplace_back();
+    for (const std::optional<Bytes>& table : names) {
+      feed::EventBuffer event;
+      event.write({.kind = RowChange::Kind::set_detail,
+                   .table = table.value_or(""),
+                   .detail = detail,
+                   .all_tables = !table});
+      commit([&](PageEditor& pages) {
+        const bool is_starting = start(pages);
+        if (!feed::set_detail(pages, table, detail) || is_starting) return;
+        feed::append(pages, feed::Shelf::read(pages), txn::sign(lane_->committer(), pager_.options()),
+                     {.events = event.bytes()});
+      });
+    }
+  }
+
+  void commit(const std::function<void(PageEditor&)>& edit) {
+    last_ = txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk& pages) { edit(pages.whole_commit()); });
+  }
+
+  // What cleanup cannot do now, a later commit does.
+  void finish() {
+    pager_.outcomes().await(lane_->committer(), last_, pager_.deadline());
+    if (!succeeds([&] { engine_.cleanup().finish(*lane_); })) reached("txn.cleanup_left");
+  }
+
+  txn::Engine& engine_;
+  Pager& pager_;
+  Pager::LanePtr lane_;
+  LogPosition last_{};
+};
+
+}  // namespace
+}  // namespace ops
+
+Point enable_feed(Database& database, const std::vector<std::string>& tables, const FeedOptions& options) {
+  ops::FeedControl(database).enable(tables, options);
+  return database.snapshot().point();
+}
+
+void disable_feed(Database& database, const std::vector<std::string>& tables) {
+  ops::FeedControl control(database);
+  tables.empty() ? control.end() : control.leave_out(tables);
+}
+
+void expire_feed(Database& database, Point through) {
+  txn::Engine& engine = Database::State::engine_behind(database);
+  if (ops::is_known(engine, database, through)) ops::FeedControl(database).expire(through.number);
+}
+
+FeedStatus feed_status(Database& database) {
+  const txn::Engine::WorkspacePtr snapshot = Database::State::engine_behind(database).begin_snapshot();
+  PageReader& pages = snapshot->lane();
+  if (!feed::is_enabled(pages)) return {};
+  const feed::Shelf shelf = feed::Shelf::read(pages);
+  const feed::FeedMark start = tree::list_volumes(pages).front().after;
+  const feed::FeedMark last = feed::last_mark(pages, shelf.newest);
+  return {
+      .enabled = true,
+      .tables = feed::list_fed_tables(pages),
+      .other_tables = static_cast<FeedDetail>(shelf.settings.other_tables),
+      .retention = {std::chrono::milliseconds(shelf.settings.keep_milliseconds), shelf.settings.keep_bytes},
+      .bytes = last.bytes - start.bytes,
+      .start = ops::point_of(start),
+      .start_time = ops::time_of(start),
+      .last = ops::point_of(last),
+      .last_time = ops::time_of(last)};
+}
+
+// Times never fall, so it halves the range of numbers.
+Point feed_point_before(Database& database, FeedTime time) {
+  const txn::Engine::WorkspacePtr snapshot = Database::State::engine_behind(database).begin_snapshot();
+  PageReader& pages = snapshot->lane();
+  if (!feed::is_enabled(pages)) ops::fail_no_feed(pages.path());
+  const auto mark_at = [&](CommitNumber number) {
+    return feed::last_mark(pages, tree::find_volume_after(pages, number).value(), number);
+  };
+  const feed::FeedMark last = feed::last_mark(pages, feed::Shelf::read(pages).newest);
+  feed::FeedMark before = tree::list_volumes(pages).front().after;
+  if (ops::time_of(before) >= time) {
+    fail(Errc::feed_expired, pages.path(), "its feed does not reach back to that time; it starts ",
+         (ops::time_of(before) - time).count() + 1, " ms later, after commit ", before.number);
+  }
+  for (CommitNumber low = before.number, high = last.number; low < high;) {
+    const CommitNumber middle = high - (high - low) / 2;
+    if (const feed::FeedMark mark = mark_at(middle); ops::time_of(mark) < time) {
+      before = mark;
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
+  }
+  return ops::point_of(before);
+}
+
+}  // namespace wharf

@@ -1,0 +1,39 @@
+// The points that callers give to the feed, and get from it.
+#pragma once
+
+#include "feed/shelf.h"
+#include "txn/engine.h"
+
+namespace wharf::ops {
+
+inline Point point_of(const feed::FeedMark& mark) {
+  return {mark.epoch, mark.number};
+}
+inline FeedTime time_of(const feed::FeedMark& mark) {
+  return FeedTime(std::chrono::milliseconds(mark.time));
+}
+
+[[noreturn]] inline void fail_no_feed(std::string_view path) {
+  fail(Errc::feed_expired, path, "has no feed; enable one, and start from a snapshot");
+}
+
+// False if the point is from before the feed's start, and Errc::invalid_argument if it is from another history. The feed
+// can vouch for its own commits when the history has forgotten their epoch.
+inline bool is_known(txn::Engine& engine, Database& database, Point point) {
+  bool is_in_reach = false;
+  {
+    const txn::Engine::WorkspacePtr snapshot = engine.begin_snapshot();
+    if (!feed::is_enabled(snapshot->lane())) fail_no_feed(engine.pager().path());
+    const std::optional<feed::Volume> volume = tree::find_volume_after(snapshot->lane(), point.number);
+    if (volume && point_of(feed::last_mark(snapshot->lane(), *volume, point.number)) == point) return true;
+    is_in_reach = volume.has_value();
+  }
+  bool holds = false;
+  const std::optional<Error> doubt = caught([&] { holds = database.holds(point); }, Errc::outcome_unknown);
+  if (doubt && is_in_reach) throw Error(*doubt);
+  if (doubt || holds) return is_in_reach;
+  fail(Errc::invalid_argument, engine.pager().path(), "does not have that point's commit ", point.number,
+       ", so the point is another database's, or this one was rolled back; start again from a snapshot");
+}
+
+}  // namespace wharf::ops

@@ -1,0 +1,24 @@
+#include "txn/small_events.h"
+
+namespace wharf::txn {
+
+// The large path also deals with events that are more than the feed may keep.
+void SmallEvents::gather(PageEditor& pages, Catalog& catalog, const WriteSet& writes) {
+  const feed::Shelf& shelf = catalog.shelf(pages);
+  const uint64_t room = uint64_t{pages.pages_left()} / 2 * pages.body_bytes();
+  Changes changes({pages, catalog}, writes, std::min(room, shelf.settings.keep_bytes / 2));
+  if (!changes.are_any()) return;
+  try {
+    changes.write_count(events_);
+    changes.write_all(events_);
+  } catch (const Changes::TooMany&) {
+    throw EditorFull{};
+  }
+  shelf_ = shelf;
+}
+
+void SmallEvents::append_to(const feed::Shelf& shelf, Committer& committer, const Options& options) const {
+  feed::append(committer.draft(), shelf, sign(committer, options), {.events = events_.bytes()});
+}
+
+}  // namespace wharf::txn

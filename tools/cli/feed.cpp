@@ -1,0 +1,236 @@
+// feed enable, disable, status, read and expire.
+#include "commands.h"
+#include "common/feed_names.h"
+#include "formats/bytes.h"
+#include "formats/dump.h"
+#include "formats/times.h"
+
+namespace wharf::cli {
+namespace {
+
+using Use = Program::Use;
+using bindings::name_of;
+using Word = std::optional<std::string>;
+
+struct Arguments {
+  std::vector<std::string> tables;
+  bool all = false;
+  bool keys_only = false;
+  bool old_values = false;
+  std::optional<double> keep_seconds;
+  std::optional<uint64_t> keep_bytes;
+  Word after, since, until, through, before, table, label;
+  bool snapshot = false;
+  bool follow = false;
+  uint64_t limit = UINT64_MAX;
+};
+
+// One line of JSON for each change. The last of a commit says so, so a line is held until the next is known.
+class ChangeLines {
+ public:
+  void begin_commit(Point point, const FeedCommit* commit) {
+    head_ = fmt::format(R"({{"point":"{}")", point_text(point));
+    if (commit == nullptr) return;
+    head_ += fmt::format(R"(,"time":"{}")", time_text(commit->time));
+    if (!commit->label.empty()) head_ += ',' + json_member("label", commit->label);
+  }
+
+  void add(const RowChange& change) {
+    if (!held_.empty()) write_out(held_ + "}\n");
+    held_ = fmt::format(R"({},"op":"{}")", head_, name_of(change.kind));
+    const auto add_bytes = [&](const char* name, std::optional<Bytes> bytes) {
+      if (bytes) held_ += ',' + json_member(name, *bytes);
+    };
+    using enum RowChange::Kind;
+    if (!change.all_tables) add_bytes("table", change.table);
+    if (change.kind <= erase_range) add_bytes("key", change.key);
+    add_bytes("value", change.value);
+    add_bytes("end", change.end);
+    add_bytes("old_value", change.old_value);
+    if (change.kind == RowChange::Kind::add && change.value)
+      held_ += fmt::format(R"(,"amount":{})", change.amount);
+    if (change.kind == set_detail) add_bytes("detail", name_of(change.detail));
+    if (change.knows_old && !change.old_value)
+      held_ += change.kind < erase_range ? R"(,"old_value":null)" : R"(,"rows_listed":true)";
+  }
+
+  bool end_commit() {
+    if (held_.empty()) return false;
+    write_out(std::exchange(held_, {}) + ",\"last\":true}\n");
+    return true;
+  }
+
+ private:
+  std::string head_;
+  std::string held_;
+};
+
+FeedStatus status_of_feed(const Program& program, Database& database) {
+  FeedStatus status = feed_status(database);
+  if (status.enabled) return status;
+  throw Error(Errc::not_found,
+              fmt::format("{}: has no feed; `wharf feed enable` starts one", program.path()));
+}
+
+void check_tables_or_all(const Arguments& given) {
+  if (given.tables.empty() != given.all) reject("name the tables, or else give --all");
+}
+
+Exit enable(const Program& program, const Arguments& given) {
+  check_tables_or_all(given);
+  FeedOptions options{.detail = given.keys_only    ? FeedDetail::keys
+                                : given.old_values ? FeedDetail::old_values
+                                                   : FeedDetail::values,
+                      .keep_bytes = given.keep_bytes};
+  if (given.keep_seconds)
+    options.keep_age = std::chrono::floor<std::chrono::milliseconds>(duration_of(*given.keep_seconds));
+  Database database = program.open(Use::change);
+  report_done(point_text(enable_feed(database, given.tables, options)) + '\n');
+  return success;
+}
+
+Exit disable(const Program& program, const Arguments& given) {
+  check_tables_or_all(given);
+  Database database = program.open(Use::change);
+  disable_feed(database, given.tables);
+  return success;
+}
+
+Exit status(const Program& program, const Arguments& /*given*/) {
+  Database database = program.open(Use::read);
+  const FeedStatus feed = status_of_feed(program, database);
+  print("starts after  {}  {}\n", point_text(feed.start), time_text(feed.start_time));
+  print("last commit   {}  {}\n", point_text(feed.last), time_text(feed.last_time));
+  print("size          {} of {}\n", size_text(static_cast<double>(feed.bytes)),
+        size_text(static_cast<double>(feed.retention.bytes)));
+  print("keeps         {:g} hours\n",
+        std::chrono::duration<double, std::ratio<3600>>(feed.retention.age).count());
+  for (const FedTable& table : feed.tables)
+    print("table         {}: {}\n", escaped(table.name), name_of(table.detail));
+  print("other tables  {}\n", name_of(feed.other_tables));
+  return success;
+}
+
+// Returns the snapshot's point.
+Point print_snapshot(const Program& program, Database& database, const Arguments& given) {
+  const FeedStatus feed = status_of_feed(program, database);
+  Snapshot snapshot = database.snapshot();
+  ChangeLines lines;
+  lines.begin_commit(snapshot.point(), nullptr);
+  for (const std::string& name : snapshot.table_names()) {
+    const auto own = std::ranges::find(feed.tables, name, &FedTable::name);
+    const FeedDetail detail = own != feed.tables.end() ? own->detail : feed.other_tables;
+    if (detail == FeedDetail::none || given.table.value_or(name) != name) continue;
+    lines.add({.kind = RowChange::Kind::create_table, .table = name});
+    Cursor rows = snapshot.scan(existing_table(program, snapshot, name));
+    for (rows.first(); rows.valid(); rows.next()) {
+      check_not_stopped();
+      lines.add({.table = name,
+                 .key = rows.key(),
+                 .value = detail == FeedDetail::keys ? std::nullopt : std::optional(rows.value())});
+    }
+  }
+  lines.end_commit();
+  return snapshot.point();
+}
+
+Exit read(const Program& program, const Arguments& given) {
+  const std::optional<Point> after = given.after ? std::optional(parse_point(*given.after)) : std::nullopt;
+  const std::optional<FeedTime> since = given.since ? std::optional(parse_time(*given.since)) : std::nullopt;
+  const FeedTime until = given.until ? parse_time(*given.until) : FeedTime::max();
+  Database database = program.open(given.follow ? Use::follow : Use::read);
+  Feed feed = database.feed(after            ? *after
+                            : since          ? feed_point_before(database, *since)
+                            : given.snapshot ? print_snapshot(program, database, given)
+                                             : status_of_feed(program, database).start);
+  // Without --follow it ends, however fast others commit.
+  const uint64_t last = given.follow ? UINT64_MAX : database.snapshot().point().number;
+  ChangeLines lines;
+  for (uint64_t count = 0; count < given.limit;) {
+    const FeedCommit* commit = feed.next();
+    if (commit == nullptr && given.follow) {
+      flush_out();
+      commit = feed.next(no_timeout);
+    }
+    if (commit == nullptr || commit->point.number > last || commit->time >= until) break;
+    if (given.label.value_or(commit->label) != commit->label) continue;
+    lines.begin_commit(commit->point, commit);
+    for (const RowChange& change : *commit) {
+      check_not_stopped();
+      if (!given.table || change.all_tables || change.table == *given.table) lines.add(change);
+    }
+    count += lines.end_commit() ? 1 : 0;
+  }
+  return success;
+}
+
+Exit expire(const Program& program, const Arguments& given) {
+  if (!given.through && !given.before) reject("give --through POINT or --before TIME");
+  std::optional<Point> through = given.through ? std::optional(parse_point(*given.through)) : std::nullopt;
+  const FeedTime before = given.before ? parse_time(*given.before) : FeedTime();
+  Database database = program.open(Use::change);
+  const FeedStatus feed = status_of_feed(program, database);
+  if (!through) through = before > feed.start_time ? feed_point_before(database, before) : feed.start;
+  expire_feed(database, *through);
+  return success;
+}
+
+}  // namespace
+
+void add_feed_commands(Program& program) {
+  const auto given = std::make_shared<Arguments>();
+  program.add_group("feed", "Record and read every change to the chosen tables");
+  const auto add = [&](const char* name, const char* summary, const char* examples,
+                       Exit (*run)(const Program&, const Arguments&)) -> CLI::App& {
+    return program.add(std::string("feed ") + name, summary, examples,
+                       [&program, given, run] { return run(program, *given); });
+  };
+
+  CLI::App& enabler = add("enable", "Record those tables' changes, and print the point from which they are",
+                          "  wharf feed enable port.db ships berths --old-values\n"
+                          "  wharf feed enable port.db --all --keep 7d --keep-size 20GB",
+                          enable);
+  add_words(enabler, "TABLE", given->tables, "Tables, which need not exist yet");
+  enabler.add_flag("--all", given->all, "Every table that has no setting of its own, now or later");
+  enabler.add_flag("--keys-only", given->keys_only, "Leave out the values")
+      ->excludes(enabler.add_flag("--old-values", given->old_values, "Also record what each row was"));
+  const std::map<std::string, double> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+  enabler
+      .add_option("--keep", given->keep_seconds, "How long to keep commits, in s, m, h or d [24h at first]")
+      ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description("AGE"))
+      ->check(seconds_check().description(""));
+  enabler.add_option("--keep-size", given->keep_bytes, "The most that the feed may take [4GB at first]")
+      ->transform(CLI::AsSizeValue(false).description("SIZE"));
+
+  CLI::App& disabler =
+      add("disable", "Leave tables out from now on, or end the feed",
+          "  wharf feed disable port.db sessions\n  wharf feed disable port.db --all", disable);
+  add_words(disabler, "TABLE", given->tables, "Tables to leave out");
+  disabler.add_flag("--all", given->all, "End the feed, and erase all of it");
+
+  add("status", "Show what the feed has, and its settings", "  wharf feed status port.db", status);
+
+  CLI::App& reader = add("read", "Print the changes as JSON Lines, by default all that the feed has",
+                         "  wharf feed read port.db --snapshot --follow\n"
+                         "  wharf feed read port.db --after 1200@1f3a90c27be4d508\n"
+                         "  wharf feed read port.db --since 2027-01-08T14:02Z --label 'billing 4.2'",
+                         read);
+  CLI::Option* after = add_word(reader, "--after", given->after, "Start after this point");
+  CLI::Option* since = add_word(reader, "--since", given->since, "Start at this time")->excludes(after);
+  reader.add_flag("--snapshot", given->snapshot, "Start with the rows as they are now")
+      ->excludes(after, since);
+  add_word(reader, "--until", given->until, "Stop at the first commit from this time on");
+  add_word(reader, "--table", given->table, "Only this table's changes");
+  add_word(reader, "--label", given->label, "Only commits with this label");
+  reader.add_flag("-f,--follow", given->follow, "Wait for more");
+  reader.add_option("-n,--limit", given->limit, "Stop after this many commits")->check(whole_number_check());
+
+  CLI::App& expirer = add("expire", "Erase the feed's oldest commits now",
+                          "  wharf feed expire port.db --before 2027-01-08T00:00+01:00\n"
+                          "  wharf feed expire port.db --through \"$(wharf point port.db)\"",
+                          expire);
+  add_word(expirer, "--through", given->through, "Up to and with this point")
+      ->excludes(add_word(expirer, "--before", given->before, "Those made before this time"));
+}
+
+}  // namespace wharf::cli
