@@ -607,7 +607,7 @@ TEST_F(SmallDisk, DoesNotHaveACompactionCallItsOutcomeUnknown) {
     instrumented::on_step([](std::string_view step) {
       if (step == "flush.before_sync") throw Error(Errc::no_space, "a flush has no room");
     });
-    EXPECT_THAT([&] { compact(database); }, FailsWith(Errc::no_space, "a flush has no room"));
+    EXPECT_THAT([&] { compact(database); }, FailsWith(Errc::io, "a flush has no room"));
     instrumented::on_step(nullptr);
     fs::remove(dir_.file("other"));
   });
