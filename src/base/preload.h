@@ -3,8 +3,6 @@
 #include <cstddef>
 
 namespace wharf {
-inline unsigned trial = 0;
-
 
 inline constexpr size_t cache_line_bytes = 64;
 

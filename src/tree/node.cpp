@@ -47,22 +47,9 @@ uint32_t Node::count_heads_below(uint32_t head) const {
     return load<uint32_t>(heads + index * sizeof(CellPointer)) < head;
   };
   // The lowest branches are too many to stay in the processor's cache.
+  if (level_ == 1) preload(heads, count_ * sizeof(CellPointer));
   size_t low = 0;
   size_t size = count_;
-  if ((trial & 32) && level_ > 0 && count_ >= 64) {
-    auto* hints = reinterpret_cast<uint32_t*>(const_cast<char*>(body_) - sizeof(PageHeader) - 64);
-    const size_t part = count_ / 17;
-    size_t n = 0;
-    for (size_t i = 0; i < 16; ++i) n += hints[i] < head;
-    low = n * part;
-    size = n == 16 ? count_ - low : part;
-    preload(heads + low * 8, size * 8);
-    if ((n > 0 && !is_below(low - 1)) || (n < 16 && is_below(low + part - 1))) {
-      for (size_t i = 0; i < 16; ++i) hints[i] = load<uint32_t>(heads + ((i + 1) * part - 1) * 8);
-      low = 0;
-      size = count_;
-    }
-  } else if (level_ == 1 && !(trial & 4)) preload(heads, count_ * sizeof(CellPointer));
   while (size >= ways) {
     const size_t part = size / ways;
     size_t parts_below = 0;

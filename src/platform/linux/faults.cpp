@@ -2,7 +2,6 @@
 
 #include <csignal>
 #include <utility>
-#include "base/preload.h"
 
 namespace wharf::platform {
 namespace {
@@ -17,7 +16,6 @@ void expect_faults() {
 
 void before_mapped_read() {
   if (std::exchange(is_unblocked, true)) return;
-  if (trial & 8) return;
   sigset_t bus_error;
   sigemptyset(&bus_error);
   sigaddset(&bus_error, SIGBUS);

@@ -3,7 +3,6 @@
 #include "harness/store_crew.h"
 #include "measures/measures.h"
 
-namespace wharf { inline unsigned trial = 0; }
 namespace bench {
 
 using gateway::Container;
@@ -12,8 +11,6 @@ using gateway::Dataset;
 // A wait covers the whole snapshot: opening it, drawing the keys, the gets and their checks.
 void read_points(Connection& connection, const PointReadSettings& reads, uint64_t container_count,
                  uint64_t seed, uint64_t end_ns, Histogram& waits) {
-  const unsigned variants[] = {0, 1, 4, 8, 16, 16 + 128, 16 + 256, 512, 96, 97, 113, 121};
-  uint64_t counts[std::size(variants)] = {};
   const Zipf zipf(container_count);
   Random random = stream_for(seed);
   const ReadBody gets = [&](Reader& reader) {
@@ -22,16 +19,10 @@ void read_points(Connection& connection, const PointReadSettings& reads, uint64_
     }
   };
   for (uint64_t time_ns = now_ns(); time_ns < end_ns;) {
-    const size_t v = time_ns / 50000000 % std::size(variants);
-    wharf::trial = variants[v];
-    if (end_ns - time_ns < 12e9) ++counts[v];
     connection.read(gets);
     const uint64_t begin_ns = std::exchange(time_ns, now_ns());
     waits.record(time_ns - begin_ns);
   }
-  std::string line = "V";
-  for (auto c : counts) line += " " + std::to_string(c);
-  puts(line.c_str()); fflush(stdout);
 }
 
 Json point_read_figures(const PointReadSettings& reads, const Histogram& waits, uint64_t duration_ns) {
