@@ -18,6 +18,7 @@ struct wharf_txn {
   // At most one of these is set. Neither is in the body of an update, whose transaction is borrowed.
   std::optional<wharf::Snapshot> snapshot;
   std::optional<wharf::Transaction> transaction;
+  std::vector<std::optional<std::string>> many;  // what wharf_get_many last gave
 };
 
 namespace wharf::c {

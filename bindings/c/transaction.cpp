@@ -1,4 +1,6 @@
 // Snapshots, transactions and cursors.
+#include <algorithm>
+
 #include "c/handles.h"
 
 using namespace wharf;
@@ -126,6 +128,16 @@ wharf_status wharf_get(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf
     const std::optional<Bytes> found = txn->reader->peek({table}, from_c(key));
     if (found) *value = to_c(*found);
     return found.has_value();
+  });
+}
+
+wharf_status wharf_get_many(wharf_txn* txn, wharf_table table, const wharf_bytes* keys, size_t count,
+                            wharf_bytes* values) {
+  return guarded([&] {
+    std::vector<Bytes> wanted(count);
+    std::transform(keys, keys + count, wanted.begin(), [](wharf_bytes key) { return from_c(key); });
+    txn->many = txn->reader->get_many({table}, wanted);
+    std::ranges::transform(txn->many, values, [](const auto& value) { return value ? to_c(*value) : wharf_bytes{}; });
   });
 }
 

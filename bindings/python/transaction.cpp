@@ -1,4 +1,6 @@
 // wharf.Snapshot and wharf.Transaction
+#include <deque>
+
 #include "python/objects.h"
 #include "python/reports.h"
 
@@ -17,6 +19,21 @@ Ref get(TransactionObject& self, const Arguments& arguments) {
   NewBytes value;
   const bool found = self.read([&](Snapshot& reader) { return reader.get_into(from, key_bytes, value); });
   return found ? value.take() : share(fallback);
+}
+
+Ref get_many(TransactionObject& self, const Arguments& arguments) {
+  const auto [table, keys, fallback] = arguments.match({"table", "keys", "default"}, 2);
+  const Ref tuple = own(PySequence_Tuple(keys));  // it keeps the keys while the GIL is released
+  std::deque<BytesArgument> held;
+  for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(tuple.get()); ++at) held.emplace_back(PyTuple_GET_ITEM(tuple.get(), at));
+  const std::vector<Bytes> wanted(held.begin(), held.end());
+  const Table from = table_of(table);
+  const auto values = self.read([&](Snapshot& reader) { return reader.get_many(from, wanted); });
+  Ref list = own(PyList_New(0));
+  for (const std::optional<std::string>& value : values) {
+    if (PyList_Append(list.get(), (value ? to_bytes(*value) : share(fallback)).get()) != 0) throw Raised{};
+  }
+  return list;
 }
 
 Ref find_table(TransactionObject& self, const Arguments& arguments) {
@@ -188,6 +205,7 @@ Ref run_body(PyObject* body, Transaction& transaction) {
 void add_transaction_types(PyObject* module) {
   static PyMethodDef reading[] = {
       method<get>("get", "The value under the key, or the default if there is none."),
+      method<get_many>("get_many", "A list of what get gives for each key. Cold rows are read together."),
       method<open_cursor>("scan", "A cursor over the keys that have the prefix, from begin up to end."),
       method<find_table>("find_table", "The table of that name, or None."),
       method<table_names>("table_names", "The names of all tables, in order."),

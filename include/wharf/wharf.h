@@ -12,6 +12,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -108,6 +109,8 @@ class WHARF_API Snapshot {
   [[nodiscard]] std::optional<Bytes> peek(Table table, Bytes key);
   // The same into the caller's memory. Returns whether there was a value.
   [[nodiscard]] bool get_into(Table table, Bytes key, ValueSink& sink);
+  // What `get` gives for each key, in the same order. Rows that are not in memory are read from the disk together.
+  [[nodiscard]] std::vector<std::optional<std::string>> get_many(Table table, std::span<const Bytes> keys);
   [[nodiscard]] Cursor scan(Table table, Range range = {});
 
   [[nodiscard]] std::optional<Table> find_table(std::string_view name);

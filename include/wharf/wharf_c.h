@@ -116,6 +116,9 @@ wharf_status wharf_holds(wharf_db* db, wharf_point point); /* WHARF_ABSENT if it
 
 /* Reading. The bytes of `value` last until the next call on `txn`. */
 wharf_status wharf_get(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes* value);
+/* Fills `count` values. One that is absent gets NULL as its data, and an empty one does not. */
+wharf_status wharf_get_many(wharf_txn* txn, wharf_table table, const wharf_bytes* keys, size_t count,
+                            wharf_bytes* values);
 wharf_status wharf_find_table(wharf_txn* txn, const char* name, wharf_table* table);
 wharf_status wharf_list_tables(wharf_txn* txn, wharf_field_visitor visit, void* context); /* name, id */
 wharf_status wharf_txn_position(wharf_txn* txn, wharf_position* position);

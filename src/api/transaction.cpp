@@ -79,6 +79,10 @@ std::optional<std::string> Snapshot::get(Table table, Bytes key) {
   return reading(state_).get(table, key);
 }
 
+std::vector<std::optional<std::string>> Snapshot::get_many(Table table, std::span<const Bytes> keys) {
+  return reading(state_).get_many(table, keys);
+}
+
 std::optional<Bytes> Snapshot::peek(Table table, Bytes key) {
   return reading(state_).peek(table, key);
 }

@@ -75,6 +75,8 @@ class PageReader {
   virtual void read_into(PageId id, MutableBytes body) = 0;
   // A hint that these pages will be read soon.
   virtual void prefetch(PageId first, uint32_t count) = 0;
+  // Whether reads have lately waited for the disk, so that such hints pay even for single pages.
+  virtual bool waits_for_disk() const { return false; }
 
   uint32_t body_bytes() const { return body_bytes_; }
   uint32_t page_bytes() const { return body_bytes_ + sizeof(PageHeader); }

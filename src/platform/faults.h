@@ -8,4 +8,13 @@ namespace wharf::platform {
 void expect_faults();       // call it whenever the program's own code may have run on this thread
 void before_mapped_read();  // unblocks SIGBUS, unless it has done so since
 
+// While this lives, none of the program's code may run on the thread, so that one system call serves all its reads.
+class OwnCodeOnly {
+ public:
+  OwnCodeOnly();
+  OwnCodeOnly(const OwnCodeOnly&) = delete;
+  OwnCodeOnly& operator=(const OwnCodeOnly&) = delete;
+  ~OwnCodeOnly();
+};
+
 }  // namespace wharf::platform

@@ -1,10 +1,13 @@
 #include "txn/workspace.h"
 
+#include <numeric>
 #include <set>
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "platform/faults.h"
 #include "tree/catalog.h"
+#include "tree/lookahead.h"
 #include "tree/writer.h"
 
 namespace wharf::txn {
@@ -99,6 +102,7 @@ Sum Workspace::sum(uint64_t table, Bytes key, uint64_t amount, std::optional<Rea
 }
 
 std::optional<tree::Value> Workspace::find(Table table, Bytes key) {
+  const platform::OwnCodeOnly own_code;
   check_key(key);
   const Shape& shape = open(table);
   if (const TableWrites* written = writes_.find(table.id)) {
@@ -117,6 +121,7 @@ std::optional<tree::Value> Workspace::find(Table table, Bytes key) {
 }
 
 std::optional<std::string> Workspace::get(Table table, Bytes key) {
+  const platform::OwnCodeOnly own_code;
   const auto value = find(table, key);
   if (!value) return std::nullopt;
   if (!value->is_large()) return std::string(value->local);
@@ -125,7 +130,25 @@ std::optional<std::string> Workspace::get(Table table, Bytes key) {
   return bytes;
 }
 
+std::vector<std::optional<std::string>> Workspace::get_many(Table table, std::span<const Bytes> keys) {
+  const platform::OwnCodeOnly own_code;
+  const Shape shape = open(table);
+  std::vector<size_t> order(keys.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto key_at = [&](size_t index) { return keys[index]; };
+  std::ranges::sort(order, {}, key_at);
+
+  std::vector<std::optional<std::string>> values(keys.size());
+  tree::Lookahead ahead(*lane_, shape.base);
+  for (auto next = order.begin(); next != order.end(); ++next) {
+    if (shape.exists()) ahead.before_key(next, order.end(), key_at);
+    values[*next] = get(table, keys[*next]);
+  }
+  return values;
+}
+
 std::optional<Bytes> Workspace::peek(Table table, Bytes key) {
+  const platform::OwnCodeOnly own_code;
   const auto value = find(table, key);
   if (!value) return std::nullopt;
   return tree::read_value(*lane_, *value, found_bytes_);
@@ -133,6 +156,7 @@ std::optional<Bytes> Workspace::peek(Table table, Bytes key) {
 
 void Workspace::copy_into(const tree::Value& value, ValueSink& sink) {
   char* const bytes = sink.allocate(value.size());
+  const platform::OwnCodeOnly own_code;
   if (value.size() != 0) tree::copy_value(*lane_, value, {bytes, value.size()});
 }
 

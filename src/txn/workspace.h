@@ -31,6 +31,7 @@ class Workspace {
   void forget() noexcept;
 
   std::optional<std::string> get(Table table, Bytes key);
+  std::vector<std::optional<std::string>> get_many(Table table, std::span<const Bytes> keys);
   std::optional<Bytes> peek(Table table, Bytes key);
   bool get_into(Table table, Bytes key, ValueSink& sink);
   std::optional<Table> find_table(Bytes name);

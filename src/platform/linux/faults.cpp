@@ -1,17 +1,28 @@
 #include "platform/faults.h"
 
 #include <csignal>
+#include <cstdint>
 #include <utility>
 
 namespace wharf::platform {
 namespace {
 
 thread_local bool is_unblocked = false;
+thread_local uint32_t own_code_depth = 0;
 
 }  // namespace
 
 void expect_faults() {
-  is_unblocked = false;
+  if (own_code_depth == 0) is_unblocked = false;
+}
+
+OwnCodeOnly::OwnCodeOnly() {
+  expect_faults();
+  ++own_code_depth;
+}
+
+OwnCodeOnly::~OwnCodeOnly() {
+  --own_code_depth;
 }
 
 void before_mapped_read() {

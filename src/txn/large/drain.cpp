@@ -4,6 +4,7 @@
 #include "tree/catalog.h"
 #include "tree/cursor.h"
 #include "tree/leaks.h"
+#include "tree/lookahead.h"
 #include "tree/warm.h"
 #include "tree/writer.h"
 
@@ -156,6 +157,7 @@ uint32_t warm_layer(PageReader& pages, const Entry& entry, uint32_t budget_pages
   const bool erasing = first_range(pages, layer).has_value();
   tree::Cursor cursor(pages, erasing ? layer.erased.root : layer.rows.root);
   tree::Path path(pages, table->root);
+  tree::Lookahead ahead(pages, table->root);
   PageId last_leaf = 0;
   std::string buffer;
   for (cursor.first(); cursor.valid() && count < Chunk::rows_max && leaves < budget_pages; cursor.next()) {
@@ -165,6 +167,10 @@ uint32_t warm_layer(PageReader& pages, const Entry& entry, uint32_t budget_pages
       leaves += tree::warm_range(pages, table->root, range.begin, range.end, budget_pages);
       continue;
     }
+    ahead.before_key([&](const auto& add) {
+      tree::Cursor later(pages, layer.rows.root);
+      for (later.seek(cursor.key()); later.valid() && add(later.key());) later.next();
+    });
     const tree::Value value = cursor.value();
     path.seek(cursor.key());
     if (std::exchange(last_leaf, path.leaf().page.id()) == path.leaf().page.id()) continue;

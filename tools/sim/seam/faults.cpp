@@ -7,4 +7,8 @@ void expect_faults() {}
 
 void before_mapped_read() {}
 
+OwnCodeOnly::OwnCodeOnly() = default;
+
+OwnCodeOnly::~OwnCodeOnly() = default;
+
 }  // namespace wharf::platform
