@@ -137,7 +137,8 @@ wharf_status wharf_get_many(wharf_txn* txn, wharf_table table, const wharf_bytes
     std::vector<Bytes> wanted(count);
     std::transform(keys, keys + count, wanted.begin(), [](wharf_bytes key) { return from_c(key); });
     txn->many = txn->reader->get_many({table}, wanted);
-    std::ranges::transform(txn->many, values, [](const auto& value) { return value ? to_c(*value) : wharf_bytes{}; });
+    std::ranges::transform(txn->many, values,
+                           [](const auto& value) { return value ? to_c(*value) : wharf_bytes{}; });
   });
 }
 

@@ -25,7 +25,8 @@ Ref get_many(TransactionObject& self, const Arguments& arguments) {
   const auto [table, keys, fallback] = arguments.match({"table", "keys", "default"}, 2);
   const Ref tuple = own(PySequence_Tuple(keys));  // it keeps the keys while the GIL is released
   std::deque<BytesArgument> held;
-  for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(tuple.get()); ++at) held.emplace_back(PyTuple_GET_ITEM(tuple.get(), at));
+  for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(tuple.get()); ++at)
+    held.emplace_back(PyTuple_GET_ITEM(tuple.get(), at));
   const std::vector<Bytes> wanted(held.begin(), held.end());
   const Table from = table_of(table);
   const auto values = self.read([&](Snapshot& reader) { return reader.get_many(from, wanted); });

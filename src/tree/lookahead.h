@@ -14,32 +14,29 @@ class Lookahead {
  public:
   static constexpr size_t keys_max = 256;  // in a batch
 
-  Lookahead(PageReader& pages, PageId root) : pages_(pages), root_(root) {}
-
   // Call it before the read of each key, in rising order. If a batch is due, `list` gets a function to call with that key
   // and those after it, until it returns false. A page that cannot be read is left for the read that needs it to report.
-  void before_key(const auto& list) {
+  void before_key(PageReader& pages, PageId root, const auto& list) {
     if (covered_ > 0 && --covered_ > 0) return;
-    if (!pages_.waits_for_disk()) return;
+    if (!pages.waits_for_disk()) return;
     std::vector<std::string> keys;
     list([&](std::string_view key) {
       keys.emplace_back(key);
       return keys.size() < keys_max;
     });
-    covered_ = ask(keys);
+    covered_ = ask(pages, root, keys);
   }
   // The same for the key at `from`.
-  void before_key(auto from, auto end, const auto& key_of) {
-    before_key([&](const auto& add) {
+  void before_key(PageReader& pages, PageId root, auto from, auto end, const auto& key_of) {
+    before_key(pages, root, [&](const auto& add) {
       while (from != end && add(key_of(*from))) ++from;
     });
   }
 
  private:
-  size_t ask(const std::vector<std::string>& keys);  // returns for how many
+  // Returns for how many keys it asked.
+  static size_t ask(PageReader& pages, PageId root, const std::vector<std::string>& keys);
 
-  PageReader& pages_;
-  PageId root_;
   size_t covered_ = 0;
 };
 

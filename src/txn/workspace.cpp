@@ -139,9 +139,9 @@ std::vector<std::optional<std::string>> Workspace::get_many(Table table, std::sp
   std::ranges::sort(order, {}, key_at);
 
   std::vector<std::optional<std::string>> values(keys.size());
-  tree::Lookahead ahead(*lane_, shape.base);
+  tree::Lookahead ahead;
   for (auto next = order.begin(); next != order.end(); ++next) {
-    if (shape.exists()) ahead.before_key(next, order.end(), key_at);
+    if (shape.exists()) ahead.before_key(*lane_, shape.base, next, order.end(), key_at);
     values[*next] = get(table, keys[*next]);
   }
   return values;

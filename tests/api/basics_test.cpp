@@ -16,6 +16,21 @@ TEST_F(Basics, CommitsSurviveReopeningInGrowingPositions) {
   EXPECT_GT(db().update([&](Transaction& next) { next.erase(table_, ""); }), first);
 }
 
+TEST_F(Basics, GetManyGivesWhatGetDoesInTheCallersOrderAndItsReadsConflict) {
+  const std::string large = patterned(100'000, 1);
+  load({{"a", "1"}, {"b", large}, {"c", ""}, {"d", "4"}});
+  Transaction transaction = db().begin();
+  transaction.erase(table_, "d");
+  transaction.put(table_, "e", "5");
+  const std::vector<Bytes> keys{"e", "b", "absent", "a", "d", "c", "a"};
+  EXPECT_THAT(transaction.get_many(table_, keys),
+              testing::ElementsAre("5", large, std::nullopt, "1", std::nullopt, "", "1"));
+  EXPECT_THAT(transaction.get_many(transaction.create_table("new"), keys), testing::Each(std::nullopt));
+  EXPECT_THAT([&] { std::ignore = transaction.get_many(Table{99}, {}); }, FailsWith(Errc::not_found));
+  put("absent", "now present");
+  EXPECT_THAT([&] { transaction.commit(); }, FailsWith(Errc::conflict));
+}
+
 TEST_F(Basics, NobodySeesWritesBeforeTheCommitOrAfterARollback) {
   {
     Transaction transaction = db().begin();

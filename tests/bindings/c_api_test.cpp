@@ -23,6 +23,20 @@ TEST_F(CApi, ReadsBackWhatItCommitted) {
   wharf_end(txn);
 }
 
+TEST_F(CApi, GetManyTellsAnEmptyValueFromAnAbsentOne) {
+  put("empty", "");
+  put("k", "value");
+  const wharf_bytes keys[] = {bytes("k"), bytes("absent"), bytes("empty")};
+  wharf_bytes values[3];
+  wharf_txn* txn = snapshot();
+  ASSERT_EQ(wharf_get_many(txn, table, keys, 3, values), WHARF_OK);
+  EXPECT_EQ(std::string_view(static_cast<const char*>(values[0].data), values[0].size), "value");
+  EXPECT_EQ(values[1].data, nullptr);
+  EXPECT_NE(values[2].data, nullptr);
+  EXPECT_EQ(values[2].size, 0);
+  wharf_end(txn);
+}
+
 TEST_F(CApi, ReportsAConflictWithItsMessage) {
   wharf_txn* loser = begin();
   wharf_bytes value{};

@@ -19,6 +19,14 @@ class Reading(DatabaseTest):
             self.assertIsNone(snap.get(self.table, b"absent"))
             self.assertEqual(snap.get(key=bytearray(b"absent"), table=self.table, default=7), 7)
 
+    def test_get_many_takes_any_iterable_and_keeps_its_order(self):
+        self.put(b"a", value=b"1")
+        self.put(b"b", value=b"2")
+        with self.db.snapshot() as snap:
+            self.assertEqual(snap.get_many(self.table, [b"b", b"x", bytearray(b"a")]), [b"2", None, b"1"])
+            self.assertEqual(snap.get_many(self.table, iter([b"x"]), default=7), [7])
+            self.assertRaises(TypeError, snap.get_many, self.table, b"a")
+
     def test_a_close_that_leaves_the_log_warns(self):
         self.put(b"k")
         os.remove(self.path)

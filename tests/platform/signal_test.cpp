@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "platform/faults.h"
 #include "platform/file.h"
 #include "platform/process.h"
 
@@ -91,6 +92,27 @@ TEST_F(SignalCalls, NewsOfFailedMemoryEndsAProcessThatHasNoHandler) {
     syscall(SYS_rt_tgsigqueueinfo, getpid(), gettid(), SIGBUS, &news);
   };
   EXPECT_EXIT(body(), KilledBySignal(SIGBUS), "");
+}
+
+TEST_F(SignalCalls, OneCallUnblocksTheBusSignalOnceAndTheNextCallDoesAgain) {
+  const auto read_unblocks = [] {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGBUS);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    platform::expect_faults();
+    platform::before_mapped_read();
+    sigset_t blocked;
+    pthread_sigmask(SIG_UNBLOCK, &signals, &blocked);
+    return sigismember(&blocked, SIGBUS) == 0;
+  };
+  for (int call = 0; call < 2; ++call) {
+    const platform::OwnCodeOnly outer;
+    EXPECT_TRUE(read_unblocks());
+    const platform::OwnCodeOnly inner;
+    EXPECT_FALSE(read_unblocks());
+  }
+  EXPECT_TRUE(read_unblocks());
 }
 
 // The kernel kills a thread that has them blocked when it meets a breakpoint or a trapping seccomp filter.

@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include "one_table.h"
+#include "tree/lookahead.h"
 
 namespace {
 uint64_t allocations = 0;
@@ -215,6 +216,29 @@ TEST_F(TreeCost, ReadsAndPutsWithoutASplitAllocateNothing) {
   EXPECT_EQ(pages.pages_edited(), 1);
   EXPECT_TRUE(found);
   EXPECT_EQ(walked, 8000 - 255 - 2);
+}
+
+TEST(Lookahead, LeavesOnlyTheFirstDescentToWaitForTheDiskAndAsksForNothingInMemory) {
+  OneTable table(512);
+  for (uint64_t row = 0; row < rows; ++row) table.put(number_key(row), std::string(100, 'v'));
+  std::vector<std::string> keys;
+  for (uint64_t row = 0; row < rows; row += 17) keys.push_back(number_key(row));
+  const auto get_all = [&] {
+    table.pages.counts = {};
+    Lookahead ahead;
+    for (auto key = keys.begin(); key != keys.end(); ++key) {
+      ahead.before_key(table.pages, table.record.root, key, keys.end(), std::identity());
+      EXPECT_TRUE(table.get(*key));
+    }
+  };
+  get_all();
+  EXPECT_EQ(table.pages.counts.prefetched, 0);
+  const uint64_t depth = table.pages.counts.reads / keys.size();
+
+  for (PageId id = 0; id < rows; ++id) table.pages.on_disk.insert(id);
+  get_all();
+  EXPECT_EQ(table.pages.counts.waits, depth);
+  EXPECT_LT(table.pages.counts.prefetched, 2 * keys.size());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/fail.h"
@@ -15,6 +16,7 @@ class MemoryPages final : public PageEditor {
   struct Counts {
     uint64_t reads = 0;
     uint64_t prefetched = 0;
+    uint64_t waits = 0;           // for pages in `on_disk`
     uint64_t edited = 0;          // pages, summed over commits
     uint64_t edited_in_vain = 0;  // of those, the ones whose bytes ended up the same
     uint64_t changed_bytes = 0;   // in 8-byte words that differ
@@ -27,6 +29,7 @@ class MemoryPages final : public PageEditor {
 
   PageRef read(PageId id) override {
     ++counts.reads;
+    if (on_disk.erase(id) != 0) ++counts.waits;
     return PageRef(existing(id).frame);
   }
   void read_into(PageId id, MutableBytes body) override {
@@ -34,7 +37,11 @@ class MemoryPages final : public PageEditor {
     INVARIANT(body.size() <= body_bytes());
     std::memcpy(body.data(), existing(id).body(), body.size());
   }
-  void prefetch(PageId /*first*/, uint32_t count) override { counts.prefetched += count; }
+  void prefetch(PageId first, uint32_t count) override {
+    counts.prefetched += count;
+    on_disk.erase(on_disk.lower_bound(first), on_disk.lower_bound(first + count));
+  }
+  bool waits_for_disk() const override { return counts.waits != 0; }
 
   char* edit(PageId id) override {
     Page& old = existing(id);
@@ -80,6 +87,7 @@ class MemoryPages final : public PageEditor {
 
   Counts counts;
   PageId unreadable = 0;
+  std::set<PageId> on_disk;  // until they are read or prefetched
 
  private:
   struct Page {

@@ -157,7 +157,7 @@ uint32_t warm_layer(PageReader& pages, const Entry& entry, uint32_t budget_pages
   const bool erasing = first_range(pages, layer).has_value();
   tree::Cursor cursor(pages, erasing ? layer.erased.root : layer.rows.root);
   tree::Path path(pages, table->root);
-  tree::Lookahead ahead(pages, table->root);
+  tree::Lookahead ahead;
   PageId last_leaf = 0;
   std::string buffer;
   for (cursor.first(); cursor.valid() && count < Chunk::rows_max && leaves < budget_pages; cursor.next()) {
@@ -167,7 +167,7 @@ uint32_t warm_layer(PageReader& pages, const Entry& entry, uint32_t budget_pages
       leaves += tree::warm_range(pages, table->root, range.begin, range.end, budget_pages);
       continue;
     }
-    ahead.before_key([&](const auto& add) {
+    ahead.before_key(pages, table->root, [&](const auto& add) {
       tree::Cursor later(pages, layer.rows.root);
       for (later.seek(cursor.key()); later.valid() && add(later.key());) later.next();
     });

@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "tree/builder.h"
 #include "tree/catalog.h"
+#include "tree/lookahead.h"
 #include "tree/value_pages.h"
 #include "tree/writer.h"
 #include "txn/apply.h"
@@ -81,6 +82,7 @@ bool LayerSetWriter::read_base(uint64_t id, const TableWrites& table) {
     if (erases_everything(workspace_.lane(), layer.erased)) return true;
   }
   std::optional<tree::Path> path;
+  tree::Lookahead ahead;
   PageId last_leaf = 0;
   uint32_t leaves = 0;
   const auto seek = [&](Bytes key) {
@@ -103,7 +105,12 @@ bool LayerSetWriter::read_base(uint64_t id, const TableWrites& table) {
       if (!path->step_leaf(Direction::forward)) break;
     }
   }
-  return std::ranges::all_of(table.rows, [&](const auto& row) { return seek(row.first); });
+  for (auto row = table.rows.begin(); row != table.rows.end(); ++row) {
+    ahead.before_key(workspace_.lane(), workspace_.view().shape(id).base, row, table.rows.end(),
+                     [](const auto& later) -> Bytes { return later.first; });
+    if (!seek(row->first)) return false;
+  }
+  return true;
 }
 
 void LayerSetWriter::plan_tree(Hidden& tree, Rows rows) {
