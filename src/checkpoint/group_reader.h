@@ -16,6 +16,11 @@ class GroupReader {
   // A bit for each page of which `newer` leaves a reader in need of older versions.
   uint64_t pages_needed(const GroupVersions& newer) const;
 
+  // These two have the disk start on what will be read soon.
+  void ask_for_rewrite(const Line& line, uint64_t pages) const;
+  // The bundles from `level` up, of the first of these lines and of some that follow.
+  void ask_for_runs(std::span<const Line> lines, uint32_t level);
+
   // These read the `pages` that the part has, and are false if it is damaged.
 
   // Puts their versions in front of those in `versions`, or changes nothing.
@@ -32,6 +37,7 @@ class GroupReader {
     Buffer bytes;
   };
 
+  void ask_for(uint64_t offset, uint64_t bytes) const;
   std::optional<ByteSpan> read_ahead(Window& window, Place place);
   bool read(uint64_t offset, uint64_t size, const std::function<bool()>& is_sound);
 
@@ -39,6 +45,12 @@ class GroupReader {
   const Snapshots& snapshots_;
   Buffer bytes_;
   std::array<Window, level_count> windows_;
+  // What has been asked for of one level: the bundles before this line, of which so many bytes are yet to be read.
+  struct Asked {
+    const Line* end = nullptr;
+    uint64_t bytes_ahead = 0;
+  };
+  std::array<Asked, level_count> asked_;
   GroupVersions older_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "base/preload.h"
+#include "log/bad_blocks.h"
 
 namespace wharf {
 namespace {
@@ -16,6 +17,10 @@ constexpr uint32_t sampled_buckets_max = 4096;
 constexpr size_t preloaded_pages = 32;  // with the longest chains, they still fit in a core's own cache
 constexpr uint32_t preloaded_depth_max = 40;
 constexpr size_t preloaded_entry_bytes_max = 1024;
+// To watch the disk takes two system calls. One wait for it costs as much as sorting a hundred entries.
+constexpr uint32_t groups_per_watched = 16;
+constexpr uint64_t waits_min = 16;
+constexpr uint64_t entries_per_wait_max = 64;
 
 bool is_commit(ByteSpan record) {
   return load<RecordHeader>(record.data()).kind == RecordKind::commit;
@@ -36,14 +41,30 @@ LogChanges::LogChanges(const Log& log, const Grid& grid, LogPosition begin, LogP
       end_(end),
       show_progress_(std::move(show_progress)),
       range_pages_(sometimes("sweep.short_range") ? grid.group_pages : grid.first_page(grid.zone_groups)),
-      overlay_(grid.page_bytes - sizeof(PageHeader)) {
+      joiner_(grid.page_bytes - sizeof(PageHeader)) {
   const uint64_t index_bytes = uint64_t{log.region().header().index_buckets} * sizeof(platform::Pair<>);
   const bool is_short = log.distance(begin, end) < index_bytes / 2;
-  if (is_short == sometimes("sweep.lists_the_other_way") ||
-      log.noting_damage(end, [&] { list_from_log(); })) {
-    pages_.clear();
+  reads_in_order_ = is_short != sometimes("sweep.lists_the_other_way");
+  if (!reads_in_order_ || !list_more_from_log() || listed_to_ != UINT64_MAX) {
     sample_index();
+    return;
   }
+  const size_t stride = pages_.size() / sampled_buckets_max + 1;
+  for (size_t index = 0; index < pages_.size(); index += stride) sample_.push_back(pages_[index].page);
+}
+
+void LogChanges::watch_disk() {
+  watched_from_.emplace(platform::bytes_from_disk(), entries_read_);
+}
+
+void LogChanges::count_waits() {
+  if (!watched_from_) return;
+  const auto [bytes, entries] = watched_from_.value();
+  watch_disk();
+  waits_ += (watched_from_.value().first - bytes) / cache_page_bytes;
+  entries_watched_ += entries_read_ - entries;
+  const bool is_cold = waits_ >= waits_min && waits_ * entries_per_wait_max >= entries_watched_;
+  if (is_cold || sometimes("sweep.finds_log_cold")) reads_in_order_ = !met_damage_;
 }
 
 Entry LogChanges::read_entry(const Link& link) {
@@ -52,24 +73,35 @@ Entry LogChanges::read_entry(const Link& link) {
   return log_.read_entry(link, buffer_);
 }
 
-void LogChanges::list_from_log() {
-  log_.scan(log_.spans(begin_, end_), [&](ByteSpan record) {
-    if (!is_commit(record)) return;
-    const LogPosition position = load<RecordHeader>(record.data()).position;
-    for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
-      pages_.push_back({.position = position + offset, .page = entry.page()});
-      if (pages_.size() % entries_per_progress == 0) show_progress_();
-    });
-  });
-  std::ranges::sort(pages_, [&](const Link& left, const Link& right) {
-    if (++entries_read_ % buckets_per_progress == 0) show_progress_();
-    return std::pair(left.page, right.position) < std::pair(right.page, left.position);
-  });
-  const auto same_page = [](const Link& left, const Link& right) { return left.page == right.page; };
-  pages_.erase(std::unique(pages_.begin(), pages_.end(), same_page), pages_.end());
-  listed_to_ = UINT64_MAX;
-  const size_t stride = pages_.size() / sampled_buckets_max + 1;
-  for (size_t index = 0; index < pages_.size(); index += stride) sample_.push_back(pages_[index].page);
+// False, with nothing listed, if the next group has to be found by the index.
+bool LogChanges::list_more_from_log() {
+  pages_.clear();
+  uint64_t end = listed_to_;
+  if (log_.noting_damage(end_, [&] { end = sorted_.read_from(listed_to_); })) {
+    met_damage_ = true;
+    reads_in_order_ = false;
+    return false;
+  }
+  if (end == listed_to_) return false;
+  for (size_t index = 0; index < sorted_.size(); ++index) {
+    if (const PageId page = sorted_.page_at(index); pages_.empty() || pages_.back().page != page)
+      pages_.push_back({.staged = static_cast<StagedAt>(index), .page = page});
+  }
+  are_sorted_ = true;
+  listed_to_ = end;
+  return true;
+}
+
+// A listing that finds the log cold is given up, unless it has just been found that sorting will not do.
+void LogChanges::list_more() {
+  const bool was_in_order = reads_in_order_;
+  if (was_in_order && list_more_from_log()) return;
+  sorted_.clear();
+  are_sorted_ = false;
+  if (reads_in_order_) range_pages_ = grid_.group_pages;
+  watched_from_.reset();
+  if (!was_in_order) watch_disk();
+  list_more_from_index();
 }
 
 void LogChanges::sample_index() {
@@ -90,6 +122,7 @@ void LogChanges::for_each_page_in(uint32_t index, const Visit& visit) {
   const Bucket bucket = load_bucket(log_.region(), index);
   visit(bucket.newest);
   if (!bucket.has_neighbours) return;
+  if (entries_read_ % entries_per_progress == 0) count_waits();
   const Entry entry = read_entry(bucket.newest);
   for (size_t neighbour = 0; neighbour < entry.header.neighbours; ++neighbour) {
     if (const Link link = entry.neighbour(buffer_, neighbour); link.position >= begin_) visit(link);
@@ -107,6 +140,7 @@ void LogChanges::list_more_from_index() {
   const uint64_t end = listed_to_ + range_pages_;
   std::vector<Link> pages;  // aside, or an error would leave a list that ends within a group
   for (uint64_t page = listed_to_; page < end; ++page) {
+    if (watched_from_ && reads_in_order_) return;
     if ((page & (buckets - 1)) >= used) continue;
     for_each_page_in(page & (buckets - 1), [&](const Link& link) {
       if (link.page == page) pages.push_back(link);
@@ -138,7 +172,10 @@ void LogChanges::list_laps() {
       count -= laps.rbegin()->second.size();
   };
 
-  for (uint32_t index = 0, used = buckets_used(region); index < used; ++index) for_each_page_in(index, add);
+  for (uint32_t index = 0, used = buckets_used(region); index < used; ++index) {
+    if (watched_from_ && reads_in_order_) return;
+    for_each_page_in(index, add);
+  }
   pages_.reserve(count);
   for (; !laps.empty(); laps.erase(laps.begin())) {
     pages_.insert(pages_.end(), laps.begin()->second.begin(), laps.begin()->second.end());
@@ -150,13 +187,13 @@ void LogChanges::list_laps() {
 // A list is cut only between groups.
 std::vector<Link>::const_iterator LogChanges::first_page_from(uint32_t group) {
   const uint64_t page = uint64_t{group} * grid_.group_pages;
-  if (page < listed_from_ || page > listed_to_) {
+  if (page < listed_from_ || page > listed_to_ || std::exchange(has_turned_cold_, false)) {
     pages_.clear();
     listed_to_ = page;
   }
   while (listed_to_ != UINT64_MAX && (pages_.empty() || pages_.back().page < page)) {
     listed_from_ = page;
-    list_more_from_index();
+    list_more();
   }
   return std::ranges::lower_bound(pages_, page, {}, &Link::page);
 }
@@ -195,22 +232,9 @@ void LogChanges::preload_chains(size_t first) {
   }
 }
 
-// It goes from the newest entry back. A *series* is entries that no snapshot falls within, and makes one
-// version.
-Versions LogChanges::versions_of(Link link, const Snapshots& snapshots) {
-  Versions versions;
-  const auto end_series = [&] {
-    if (series_.empty()) return;
-    std::ranges::reverse(series_);
-    join_versions(series_, {}, overlay_);
-    versions.push_back(std::move(series_.front()));
-    series_.clear();
-  };
-  series_.clear();
-  VersionHeader last;  // the entry that was taken last
+void LogChanges::follow_chain(Link link) {
   const auto is_needless = [&](LogPosition position) {
-    return position >= end_ ||
-           (last.kind == VersionHeader::whole && !snapshots.any_between(position, last.stamp));
+    return position >= end_ || joiner_.is_replaced(position);
   };
   while (link.position >= begin_ && !is_needless(begin_)) {
     const Entry entry = read_entry(link);
@@ -221,27 +245,41 @@ Versions LogChanges::versions_of(Link link, const Snapshots& snapshots) {
         link.position = base;
       continue;
     }
-    if (snapshots.any_between(entry.position, last.stamp)) end_series();
-    last = {entry.header.whole() ? VersionHeader::whole : VersionHeader::delta, entry.position,
-            entry.header.page_checksum};
-    const ByteSpan delta = entry.delta(buffer_);
-    series_.push_back({last, {delta.data(), delta.size()}});
+    joiner_.add({entry.header.whole() ? VersionHeader::whole : VersionHeader::delta, entry.position,
+                 entry.header.page_checksum},
+                entry.delta(buffer_));
   }
-  end_series();
-  std::ranges::reverse(versions);
-  return versions;
+}
+
+void LogChanges::take_sorted(Link link) {
+  size_t end = link.staged;
+  while (end < sorted_.size() && sorted_.page_at(end) == link.page) ++end;
+  while (end > link.staged && !joiner_.is_replaced(begin_)) {
+    const SortedLog::Change change = sorted_.change_at(--end);
+    if (!joiner_.is_replaced(change.header.stamp)) joiner_.add(change.header, change.delta);
+  }
 }
 
 uint32_t LogChanges::find_versions(uint32_t group, const Snapshots& snapshots, GroupVersions& versions) {
   platform::expect_faults();
+  const auto is_in_group = [&](auto link) {
+    return link != pages_.end() && grid_.group_of(link->page) == group;
+  };
+  auto link = first_page_from(group);
+  watched_from_.reset();
+  if (is_in_group(link) && !reads_in_order_ && groups_found_++ % groups_per_watched == 0) watch_disk();
   uint32_t pages = 0;
-  for (auto link = first_page_from(group); link != pages_.end() && grid_.group_of(link->page) == group;
-       ++link) {
-    if (const size_t index = link - pages_.begin(); index >= preloaded_to_) preload_chains(index);
+  for (; is_in_group(link); ++link) {
     Versions& of_page = versions[grid_.index_of(link->page)];
-    of_page = versions_of(*link, snapshots);
+    joiner_.begin(snapshots, of_page);
+    if (const size_t index = link - pages_.begin(); !are_sorted_ && index >= preloaded_to_)
+      preload_chains(index);
+    are_sorted_ ? take_sorted(*link) : follow_chain(*link);
+    joiner_.finish();
     pages += of_page.empty() ? 0 : 1;
   }
+  count_waits();
+  has_turned_cold_ = watched_from_ && reads_in_order_;
   return pages;
 }
 

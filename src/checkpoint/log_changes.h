@@ -1,11 +1,15 @@
 // What a durable stretch of the log has changed, group by group.
 //
-// Neither the time before the first group nor the memory grows with the stretch. The pages are listed from the
-// index, unless the stretch is sound and the shorter to read. A page's entries are then found as a reader finds
-// them, so those that a later whole entry replaces are never read.
+// While the log is in the kernel's cache, neither the time before the first group nor the memory grows with the stretch.
+// The pages are listed from the index. A page's entries are then found as a reader finds them, so those that a later
+// whole entry replaces are never read.
+//
+// Once that has had to wait for the disk often, it reads the stretch in order instead (checkpoint/sorted_log.h). So it
+// does from the start if that is shorter than the index. Only the first way gets round damage.
 #pragma once
 
-#include "log/log.h"
+#include "checkpoint/joiner.h"
+#include "checkpoint/sorted_log.h"
 #include "store/bundle.h"
 
 namespace wharf {
@@ -29,14 +33,18 @@ class LogChanges {
 
  private:
   std::vector<Link>::const_iterator first_page_from(uint32_t group);
-  void list_from_log();
+  bool list_more_from_log();
+  void list_more();
   void sample_index();
   void list_more_from_index();
   void list_laps();
   template <class Visit>
   void for_each_page_in(uint32_t index, const Visit& visit);  // each in that bucket that has changed
   void preload_chains(size_t first);
-  Versions versions_of(Link link, const Snapshots& snapshots);
+  void follow_chain(Link link);
+  void take_sorted(Link link);
+  void watch_disk();
+  void count_waits();
   Entry read_entry(const Link& link);
 
   const Log& log_;
@@ -47,14 +55,24 @@ class LogChanges {
   uint64_t range_pages_;  // to list next
   // The newest entry of each changed page from `listed_from_` up to `listed_to_`, by page.
   std::vector<Link> pages_;
-  size_t preloaded_to_ = 0;  // in that
+  bool are_sorted_ = false;  // so that `staged` is where its oldest change lies in `sorted_`
+  size_t preloaded_to_ = 0;  // in that list
   uint64_t listed_from_ = 0;
   uint64_t listed_to_ = 0;
   std::vector<PageId> sample_;  // of all the changed pages, in order
   uint32_t entries_read_ = 0;
   Buffer buffer_;
-  Versions series_;
-  Overlay overlay_;
+  Joiner joiner_;
+  SortedLog sorted_{log_, grid_, begin_, end_, show_progress_};
+  bool reads_in_order_ = false;
+  bool has_turned_cold_ = false;  // since the list was made
+  bool met_damage_ = false;
+  // Of the reads that were watched.
+  uint64_t waits_ = 0;
+  uint64_t entries_watched_ = 0;
+  std::optional<std::pair<uint64_t, uint32_t>>
+      watched_from_;  // the bytes from the disk, and the entries read
+  uint32_t groups_found_ = 0;
 };
 
 // Whether any commit lies in that stretch, or damage that may hide one.

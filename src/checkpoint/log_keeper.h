@@ -69,6 +69,7 @@ class LogKeeper {
   platform::Atomic<uint32_t> wants_reuse_{};
   platform::Atomic<uint32_t> has_committed_{};
   bool was_refused_ = false;
+  bool has_stopped_ = false;
   platform::Counter own_commits_{};  // since it took the turn
   uint64_t records_before_ = 0;      // that
   Stint stint_;

@@ -9,11 +9,19 @@
 
 namespace wharf {
 
-// A line's last level is left for a group whose bundle below it is damaged, and has to stay.
+// A line's last level is left for a closing sweep, and for a group whose bundle below it is damaged and has to stay.
 inline constexpr uint32_t run_count = level_count - 1;
 
+// Rewrites make readers quicker and the file shorter, but commits do not need them. So they get the time that is left.
+enum class Effort {
+  full,
+  brisk,    // the sweep has fallen behind: it does as much, but reads ahead, and so may write in short bursts
+  hurried,  // commits are being delayed: bundles may also take a larger share
+  least,    // the last handle is closing: they are not merged either, but go in the last level
+};
+
 struct ZoneSizes {
-  std::array<uint64_t, run_count> run_bytes{};
+  std::array<uint64_t, level_count> run_bytes{};
   uint64_t rewrite_cost = 0;  // of all its groups
   uint32_t groups = 0;        // that have pages
 };
@@ -23,12 +31,13 @@ uint64_t rewrite_cost(const Grid& grid, uint64_t pages, const Part& past);
 ZoneSizes measure_zone(std::span<const Line> lines, const Grid& grid);
 // Whether its runs outgrow their share, if each group adds so many bytes. Waiting for the next sweep to see
 // that would let them reach a whole sweep more.
-bool is_crowded(const ZoneSizes& zone, uint64_t added_per_group);
+bool is_crowded(const ZoneSizes& zone, uint64_t added_per_group, Effort effort = Effort::full);
 
 // While a level is unused, that. Then all runs gain credit alike, and the first whose credit reaches its size
 // is merged with the newer ones: so a run is copied only once the newer ones have cost as much. `noise` keeps
 // zones of one size from all making their large merges in one sweep.
-uint32_t choose_level(const ZoneSizes& zone, std::array<uint32_t, level_count>& credits, uint64_t noise);
+uint32_t choose_level(const ZoneSizes& zone, std::array<uint32_t, level_count>& credits, uint64_t noise,
+                      Effort effort = Effort::full);
 
 // Each counts the bundle that would be written now.
 struct GroupSizes {
@@ -38,6 +47,6 @@ struct GroupSizes {
   uint64_t longest_bytes = 0;  // of one page's versions before its last, which only snapshots keep apart
 };
 
-bool should_rewrite(const GroupSizes& group, uint32_t level, bool crowded);
+bool should_rewrite(const GroupSizes& group, uint32_t level, bool crowded, Effort effort = Effort::full);
 
 }  // namespace wharf

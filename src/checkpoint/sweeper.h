@@ -38,6 +38,7 @@ class Sweeper {
   void abandon() noexcept;
   bool has_turn() const { return changes_ != nullptr; }  // as far as it knows
   bool is_between_pieces() const { return has_turn() && !work_; }
+  void close_soon() { closing_ = true; }     // the last handle waits for its sweeps, so they do the least
   void end_piece_soon() { ending_ = true; }  // at its next step
   // By the clock, in all its steps so far, but for listing pages and publishing pieces.
   platform::Nanos time_worked() const { return time_worked_; }
@@ -59,6 +60,7 @@ class Sweeper {
   };
 
   CheckpointStep take_step(const Deadline& deadline);
+  Effort choose_effort(const Load& load, const Pacing& pacing) const;
   bool begin_piece(const Deadline& deadline);
   void choose_snapshots(Work& work);
   uint64_t piece_bytes() const;
@@ -81,6 +83,8 @@ class Sweeper {
   bool trimmed_ = false;  // the log, since our last piece
   bool leaving_ = false;
   bool ending_ = false;
+  bool closing_ = false;
+  Effort effort_ = Effort::full;
   std::unique_ptr<Work> work_;
   GroupVersions versions_;  // empty between groups
 };

@@ -8,6 +8,7 @@
 // stay as if they were damaged, and new ones get blocks of their own.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "checkpoint/group_reader.h"
@@ -26,11 +27,14 @@ class ZoneWriter {
   bool has_bundles_from(uint32_t group, uint32_t level) const;
   bool has_past(uint32_t group) const { return !lines_.at(group - first_group_).past.empty(); }
 
+  uint64_t bytes_put_off() const { return put_off_.size() * grid_.offset_of_block(grid_.group_pages); }
+
   // Each takes a group at most once, with its versions that are newer than all stored ones, and uses those
   // up.
 
-  // Joins them with its bundles of that level and above into one, or rewrites it if the policy says so.
-  void merge(uint32_t group, uint32_t level, GroupVersions& versions);
+  // Joins them with its bundles of that level and above into one, or rewrites it if the policy says so. With
+  // less than full effort, a few rewrites are put off while the disk reads for them.
+  void merge(uint32_t group, uint32_t level, GroupVersions& versions, Effort effort = Effort::full);
   // Adds them as one more bundle, which takes the least room for now, and frees none.
   void add_above(uint32_t group, GroupVersions& versions);
   // Writes a new image with each page's newest state, and a new past if snapshots see older ones. No other
@@ -59,6 +63,7 @@ class ZoneWriter {
   void add_bundle(uint32_t group, uint32_t level, GroupVersions& versions);
   uint64_t checked_bytes(const GroupVersions& versions) const;
   void write_run();
+  void rewrite_put_off(size_t left);
 
   RootWriter& piece_;
   const Grid& grid_;
@@ -73,6 +78,7 @@ class ZoneWriter {
   uint64_t added_bytes_ = 0;
   Overlay overlay_;
   GroupReader reader_;
+  std::deque<std::pair<uint32_t, GroupVersions>> put_off_;
   Buffer image_;
   Buffer run_;                   // bundles that are yet to be written
   std::vector<Part*> unplaced_;  // their parts, with places within run_

@@ -37,6 +37,9 @@ void lower_priority() noexcept;  // a little, and for good
 // core. It may be seconds old.
 std::optional<Nanos> cpu_quota() noexcept;
 
+// The bytes that the calling thread has had the disk read. Only a hint.
+uint64_t bytes_from_disk() noexcept;
+
 // Hints.
 void prefer_huge_pages(void* memory, size_t size);
 void make_huge_page(void* page, size_t size);  // now, and for every process that shares it. No byte changes

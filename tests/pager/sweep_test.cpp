@@ -49,6 +49,55 @@ TEST(Sweep, ReadsOnlyTheLastEntriesOfAHotPage) {
   EXPECT_LE(signs_of_progress, 3);
 }
 
+// With a short list, a pass holds a few groups, and none holds the hot one.
+TEST(Sweep, FindsTheSameVersionsInOrderAsByTheIndex) {
+  constexpr uint32_t groups = 40;
+  const test::TempDir dir;
+  Options options{.geometry = Geometry::tiny()};
+  options.geometry.checkpoint_bytes = 128 << 20;
+  options.geometry.index_buckets = 1 << 16;  // so that the log is the shorter to read
+  Pager pager(dir.file(), options);
+  const Pager::LanePtr lane = pager.lane();
+  const Log& log = pager.log();
+  const Grid grid = grid_of(log.region());
+  std::vector<LogPosition> ends;
+  for (uint32_t commit = 0; commit < 1500; ++commit) {
+    const PageId id = grid.first_page(1 + (commit % 2 == 0 ? 7 : commit / 2 % groups)) + commit % 3;
+    const auto touch = [&](PageEditor& editor) {
+      (commit < 6 * groups ? editor.create(id) : editor.edit(id))[commit % 100] =
+          static_cast<char>(commit | 1);
+      return true;
+    };
+    ends.push_back(order_edits(lane->committer(), touch, pager.deadline()).value());
+  }
+  lane->committer().await_durable(ends.back(), pager.deadline());
+
+  const Snapshots snapshots({ends[300], ends[900]});
+  const auto versions_with = [&](const char* first_choice, const char* later_choice) {
+    instrumented::always_choose(first_choice);
+    LogChanges changes(log, grid, log.reset().horizon_position(), ends[1400], [] {});
+    instrumented::always_choose(later_choice);
+    std::vector<Versions> all;
+    for (uint32_t group = 1; group <= groups; ++group) {
+      GroupVersions versions;
+      changes.find_versions(group, snapshots, versions);
+      for (const uint32_t index : indexes_of(versions.pages())) all.push_back(versions[index]);
+    }
+    instrumented::always_choose(nullptr);
+    return all;
+  };
+  int passes = 0;
+  instrumented::on_step([&](std::string_view step) { passes += step == "sweep.sorts_log" ? 1 : 0; });
+  const std::vector<Versions> by_index = versions_with("sweep.lists_the_other_way", nullptr);
+  EXPECT_EQ(by_index.size(), 3 * groups);
+  EXPECT_EQ(passes, 0);
+  EXPECT_EQ(versions_with("sweep.lists_the_other_way", "sweep.finds_log_cold"), by_index);
+  EXPECT_EQ(passes, 1);
+  EXPECT_EQ(versions_with("sweep.short_list", "sweep.short_list"), by_index);
+  EXPECT_GT(passes, 5);
+  instrumented::on_step({});
+}
+
 // As a large transaction's chunks are. They count towards its delays, which only a sweep can end.
 TEST(Sweep, BeginsForCommitsThatNobodyFlushes) {
   const test::TempDir dir;

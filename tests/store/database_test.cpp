@@ -70,6 +70,25 @@ TEST_F(Store, RowsSurviveMergesRewritesAndReopening) {
   }
 }
 
+TEST_F(Store, ALongLastCheckpointRewritesNoGroupThatHasSmallChanges) {
+  options_.geometry.checkpoint_bytes = 16 << 20;
+  reopen();
+  Rows model = numbered_rows(20'000, 40);
+  load(model);
+  db().checkpoint();
+  for (uint64_t row = 0; row < model.size(); row += 10) {
+    std::string& value = model[key_of(row)] = patterned(40, row + 1);
+    (void)db().update_deferred([&](Transaction& change) { change.put(table_, key_of(row), value); });
+  }
+  ASSERT_GT(db().stats().backlog_bytes, 4 * options_.geometry.segment_bytes);
+  std::atomic<int> rewrites = 0;
+  instrumented::on_step([&](std::string_view step) { rewrites += step == "sweep.rewrites" ? 1 : 0; });
+  reopen();
+  instrumented::on_step({});
+  EXPECT_EQ(rewrites, 0);
+  EXPECT_EQ(rows(), model);
+}
+
 TEST_F(Store, FreedBlocksAreUsedAgain) {
   Rows model = numbered_rows(4000, 40);
   load(model);

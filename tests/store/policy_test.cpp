@@ -138,6 +138,16 @@ TEST(MergePolicy, AZoneIsCrowdedAsSoonAsThisSweepWouldMakeItSo) {
   EXPECT_TRUE(is_crowded(zone, 5));
 }
 
+TEST(MergePolicy, WithLessEffortBundlesTakeALargerShare) {
+  std::array<uint32_t, level_count> credits{};
+  EXPECT_EQ(choose_level({{390, 10, 0}, 1600}, credits, 0, Effort::brisk), 0);
+  EXPECT_EQ(choose_level({{390, 10, 0}, 1600}, credits, 0, Effort::hurried), 2);
+  EXPECT_EQ(choose_level({{390, 10, 0, 1}, 1600}, credits, 0, Effort::hurried), 0);
+  EXPECT_EQ(choose_level({{790, 10, 0}, 1600}, credits, 0, Effort::least), level_count - 1);
+  EXPECT_FALSE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 400}, 0, true, Effort::hurried));
+  EXPECT_TRUE(should_rewrite({.rewrite_cost = 3200, .bundle_bytes = 401}, 0, true, Effort::hurried));
+}
+
 // Merging everything each time would copy each byte 500 times on average. With three runs, the best that any
 // policy can do is 12.17, even if it knows the number of sweeps.
 TEST(MergePolicy, AThousandSweepsCopyEachByteFewTimes) {

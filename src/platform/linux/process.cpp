@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -96,6 +97,13 @@ uint64_t random_u64() {
     fail(Errc::io, "getentropy", std::generic_category().message(errno));
   }
   return value;
+}
+
+uint64_t bytes_from_disk() noexcept {
+  constexpr uint64_t block_bytes = 512;
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_inblock * block_bytes;
 }
 
 int process_id() {

@@ -143,6 +143,10 @@ int usable_cores() noexcept {
   return static_cast<int>((world.plan.seed + world.scheduler.process().id) % 4 * 4);
 }
 
+uint64_t bytes_from_disk() noexcept {
+  return 0;
+}
+
 std::optional<Nanos> cpu_quota() noexcept {
   World& world = World::current();
   return (world.plan.seed + world.scheduler.process().id) % 8 == 0 ? std::optional(millisecond)
