@@ -15,6 +15,7 @@ PyMODINIT_FUNC PyInit__wharf() {  // NOLINT(bugprone-reserved-identifier): CPyth
     add_records_types(module.get());
     add_feed_type(module.get());
     add_file_operations(module.get());
+    add_notifier_type(module.get());
     return module;
   });
 }

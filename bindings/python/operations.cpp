@@ -91,11 +91,6 @@ std::vector<std::filesystem::path> paths_of(PyObject* sources) {
   return paths;
 }
 
-Ref to_tuple(const Change& change) {
-  const char* kind = change.kind == Change::Kind::certain ? "certain" : "possible";
-  return own(Py_BuildValue("zk", change ? kind : nullptr, change.position));
-}
-
 Ref describe(PyObject& /*module*/, const Arguments& arguments) {
   const std::filesystem::path path = path_of(arguments.match({"source"})[0]);
   return to_python(without_gil([&] { return describe_backup(path); }));
@@ -133,6 +128,20 @@ Ref salvage_file(PyObject& /*module*/, const Arguments& arguments) {
 }
 
 }  // namespace
+
+Ref to_tuple(const Change& change) {
+  const char* kind = change.kind == Change::Kind::certain ? "certain" : "possible";
+  return own(Py_BuildValue("zk", change ? kind : nullptr, change.position));
+}
+
+Range watched_range(PyObject* begin, PyObject* end, PyObject* prefix, PyObject* key) {
+  Range keys = range_of(begin, end, prefix);
+  if (key == Py_None) return keys;
+  if (!keys.begin.empty() || keys.end) throw Error(Errc::invalid_argument, "give a key or a range, not both");
+  keys.begin = BytesArgument(key);
+  keys.end = keys.begin + '\0';
+  return keys;
+}
 
 std::chrono::nanoseconds duration_of(PyObject* seconds, std::chrono::nanoseconds usual) {
   if (seconds == Py_None) return usual;
@@ -185,13 +194,7 @@ Ref await_change(DatabaseObject& self, const Arguments& arguments) {
   const Table table = table_of(table_object);
   const Position position = number_of(after);
   const auto longest = duration_of(timeout, no_timeout);
-  Range keys = range_of(begin, end, prefix);
-  if (key != Py_None) {
-    if (!keys.begin.empty() || keys.end)
-      throw Error(Errc::invalid_argument, "give a key or a range, not both");
-    keys.begin = BytesArgument(key);
-    keys.end = keys.begin + '\0';
-  }
+  const Range keys = watched_range(begin, end, prefix, key);
   return to_tuple(waiting(
       self, [&](Database& database) { return wait_for_change(database, table, keys, position, longest); }));
 }

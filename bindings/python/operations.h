@@ -2,10 +2,14 @@
 #pragma once
 
 #include "python/objects.h"
+#include "wharf/operations.h"
 
 namespace wharf::python {
 
 std::chrono::nanoseconds duration_of(PyObject* seconds, std::chrono::nanoseconds usual);  // for None
+
+Range watched_range(PyObject* begin, PyObject* end, PyObject* prefix, PyObject* key);
+Ref to_tuple(const Change& change);
 
 // Methods of Database.
 Ref back_up(DatabaseObject& self, const Arguments& arguments);
@@ -16,5 +20,6 @@ Ref await_change(DatabaseObject& self, const Arguments& arguments);
 
 // The functions that need no open database.
 void add_file_operations(PyObject* module);
+void add_notifier_type(PyObject* module);  // after Database
 
 }  // namespace wharf::python

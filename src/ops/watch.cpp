@@ -6,6 +6,8 @@
 // does. For such a commit it compares the rows under those leaves before and after. So a neighbour's change
 // does not wake the caller, and a change that was undone does. Where a checkpoint has got there first, the
 // leaves' stamps decide, and may raise a false alarm.
+#include "ops/watch.h"
+
 #include <algorithm>
 #include <deque>
 
@@ -15,7 +17,6 @@
 #include "shared/confirmed.h"
 #include "shared/page_alarms.h"
 #include "txn/compare.h"
-#include "wharf/operations.h"
 
 namespace wharf {
 namespace ops {
@@ -24,7 +25,6 @@ namespace {
 using platform::Nanos;
 using txn::KeyRange;
 
-constexpr Nanos abandoned_after = 50 * platform::millisecond;
 constexpr size_t few_pages = 256;  // for more, asking the index costs more than reading a flush's records
 
 struct Commit {
@@ -86,24 +86,6 @@ class Commits {
   uint32_t stretch_bytes_ = 1024;
   bool is_lost_ = false;
 };
-
-// Sleeps until the durable position is past `seen`. False at the deadline.
-bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
-  const Region& region = pager.log().region();
-  while (pager.confirmed() <= seen) {
-    if (deadline.interrupted()) deadline.check(pager.path(), "a change");
-    if (deadline.passed()) return false;
-    pager.files().check_is_current();
-    const LogPosition ordered = region->log.head.key();
-    const Nanos start = platform::now();
-    pager.await_commit_after(seen, deadline.nap(abandoned_after));
-    if (ordered <= pager.confirmed() || platform::now() - start < abandoned_after / 2) continue;
-    reached("watch.flushes_abandoned_commit");
-    succeeds(
-        [&] { pager.lane()->committer().await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
-  }
-  return true;
-}
 
 using VisitLeaf = std::function<void(PageId, KeyRange)>;
 
@@ -190,23 +172,36 @@ class Sight {
   txn::Catalog catalog_;
 };
 
-class Watch {
+class CommitWatch final : public Watch {
  public:
-  Watch(Pager& pager, Table table, KeyRange keys, LogPosition after)
-      : pager_(pager),
-        table_(table),
-        before_(std::make_unique<Sight>(pager, table, keys)),
-        after_(std::make_unique<Sight>(pager, table, keys)),
-        seen_(after) {}
+  CommitWatch(Pager& pager, LogPosition after) : pager_(pager), seen_(after) {}
 
-  // Accounts for the commits that are durable now.
-  Change catch_up() {
+  Change catch_up() override {
+    const LogPosition since = std::exchange(seen_, pager_.confirmed());
+    Commits commits(pager_.log(), since, seen_);
+    if (const std::optional<Commit> first = commits.next())
+      return {Change::Kind::certain, number_of(first->end)};
+    return {commits.is_lost() ? Change::Kind::possible : Change::Kind::none, number_of(seen_)};
+  }
+
+ private:
+  Pager& pager_;
+  LogPosition seen_;
+};
+
+class RowWatch final : public Watch {
+ public:
+  RowWatch(Pager& pager, Table table, Range keys, LogPosition after)
+      : pager_(pager), table_(table), keys_(std::move(keys)), seen_(after) {}
+
+  Change catch_up() override {
     try {
       if (const std::optional<Change> change = follow_log()) return *change;
     } catch (const Error& error) {
       if (error.code() != Errc::snapshot_expired) throw;
     }
     reached("watch.falls_back_on_stamps");
+    if (!before_) open_sights();
     after_->let_go();
     const LogPosition since = std::exchange(seen_, before_->move_to_newest());
     const bool possible = before_->touched_since(since);
@@ -214,13 +209,28 @@ class Watch {
     return {possible ? Change::Kind::possible : Change::Kind::none, number_of(seen_)};
   }
 
-  // Spares the waiter the flushes that cannot concern it.
-  void doze(const Deadline& deadline) {
-    if (has_few_telltales())
-      sleep_while_unchanged(pager_.log().region(), telltales_, seen_, deadline.nap(abandoned_after));
+  std::span<const PageId> telltales() const override {
+    return has_few_telltales() ? telltales_ : std::span<const PageId>();
+  }
+
+  void travel_light() override {
+    before_.reset();
+    after_.reset();
   }
 
  private:
+  void open_sights() {
+    after_ = std::make_unique<Sight>(pager_, table_, txn::view_of(keys_));
+    before_ = std::make_unique<Sight>(pager_, table_, txn::view_of(keys_));
+  }
+
+  // Whether `before_` has the rows as they are at `seen_`.
+  bool try_see_rows() {
+    if (before_) return true;
+    open_sights();
+    return before_->move_to(seen_);
+  }
+
   bool has_few_telltales() const { return !telltales_.empty() && telltales_.size() <= few_pages; }
 
   // The table may be newer than the position.
@@ -239,13 +249,13 @@ class Watch {
     std::optional<Commit> commit = commits.next();
     if (commits.is_lost()) return std::nullopt;
     if (telltales_.empty()) {
-      if (!before_->move_to(seen_)) return std::nullopt;
+      if (!try_see_rows()) return std::nullopt;
       take_stock();
     }
     for (; commit; commit = commits.next()) {
       const auto is_telltale = [&](PageId id) { return std::ranges::binary_search(telltales_, id); };
       if (std::ranges::any_of(commit->pages, is_telltale)) {
-        if (!after_->move_to(commit->end)) return std::nullopt;
+        if (!try_see_rows() || !after_->move_to(commit->end)) return std::nullopt;
         if (before_->changed_by(*commit, *after_))
           return Change{Change::Kind::certain, number_of(commit->end)};
         before_.swap(after_);
@@ -256,14 +266,17 @@ class Watch {
     if (commits.is_lost()) return std::nullopt;
     seen_ = durable;
     // An old snapshot would serve as well, but would keep old versions and hold up compaction.
-    if (after_->move_to(seen_)) before_.swap(after_);
-    after_->let_go();
+    if (before_) {
+      if (after_->move_to(seen_)) before_.swap(after_);
+      after_->let_go();
+    }
     return Change{Change::Kind::none, number_of(seen_)};
   }
 
   Pager& pager_;
   Table table_;
-  std::unique_ptr<Sight> before_;  // has the rows as they are at seen_, once there are telltales
+  Range keys_;
+  std::unique_ptr<Sight> before_;  // null, or it has the rows as they are at seen_
   std::unique_ptr<Sight> after_;
   std::vector<PageId> telltales_;
   LogPosition seen_;
@@ -286,54 +299,74 @@ LogPosition position_after(const Log& log, CommitNumber number) {
   return next && next->number == number + 1 ? next->begin : no_position;
 }
 
-// The C and Python interfaces give out a ticket as its token.
-Position as_position(Database& database, Position after) {
-  if (!is_token(after)) return after;
-  database.wait({after});
-  const Log& log = Database::State::engine_behind(database).pager().log();
-  return number_of(position_after(log, database.point_of({after}).number));
-}
-
-Change wait(Pager& pager, LogPosition after, std::chrono::nanoseconds timeout,
-            const std::function<Change()>& catch_up, Watch* watch = nullptr) {
-  txn::check_position(pager, after);
+Change wait(Database& database, Position from, std::chrono::nanoseconds timeout, const auto& make_watch) {
+  Pager& pager = Database::State::engine_behind(database).pager();
+  if (is_token(from)) database.wait({from});
+  const LogPosition after = position_for(database, from);
+  const std::unique_ptr<Watch> watch = make_watch(pager, after);
   const Deadline deadline(timeout.count(), &pager.options().interrupted);
   if (after > pager.confirmed()) pager.lane()->committer().await_durable(after, pager.deadline());
   for (;;) {
     pager.files().check_is_current();
-    const Change change = catch_up();
+    const Change change = watch->catch_up();
     if (change) return change;
     if (deadline.interrupted()) deadline.check(pager.path(), "a change");
     if (deadline.passed()) return change;
-    if (watch != nullptr) watch->doze(deadline);
-    if (!await_progress(pager, LogPosition{change.position}, deadline)) return change;
+    const LogPosition seen{change.position};
+    if (!watch->telltales().empty())  // this spares it the flushes that cannot concern it
+      sleep_while_unchanged(pager.log().region(), watch->telltales(), seen, deadline.nap(abandoned_after));
+    if (!await_progress(pager, seen, deadline)) return change;
   }
 }
 
 }  // namespace
+
+std::unique_ptr<Watch> watch_commits(Pager& pager, LogPosition after) {
+  txn::check_position(pager, after);
+  return std::make_unique<CommitWatch>(pager, after);
+}
+
+std::unique_ptr<Watch> watch_rows(Pager& pager, Table table, const Range& keys, LogPosition after) {
+  if (txn::view_of(keys).empty())
+    fail(Errc::invalid_argument, pager.path(), "the range to watch holds no key");
+  txn::check_position(pager, after);
+  return std::make_unique<RowWatch>(pager, table, keys, after);
+}
+
+// The C and Python interfaces give out a ticket as its token.
+LogPosition position_for(Database& database, Position after) {
+  if (!is_token(after)) return LogPosition{after};
+  const Log& log = Database::State::engine_behind(database).pager().log();
+  return position_after(log, database.point_of({after}).number);
+}
+
+bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
+  const Region& region = pager.log().region();
+  while (pager.confirmed() <= seen) {
+    if (deadline.interrupted()) deadline.check(pager.path(), "a change");
+    if (deadline.passed()) return false;
+    pager.files().check_is_current();
+    const LogPosition ordered = region->log.head.key();
+    const Nanos start = platform::now();
+    pager.await_commit_after(seen, deadline.nap(abandoned_after));
+    if (ordered <= pager.confirmed() || platform::now() - start < abandoned_after / 2) continue;
+    reached("watch.flushes_abandoned_commit");
+    succeeds(
+        [&] { pager.lane()->committer().await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
+  }
+  return true;
+}
+
 }  // namespace ops
 
 Change wait_for_commit(Database& database, Position after, std::chrono::nanoseconds timeout) {
-  Pager& pager = Database::State::engine_behind(database).pager();
-  after = ops::as_position(database, after);
-  return ops::wait(pager, LogPosition{after}, timeout, [&, seen = LogPosition{after}]() mutable -> Change {
-    const LogPosition since = std::exchange(seen, pager.confirmed());
-    ops::Commits commits(pager.log(), since, seen);
-    if (const std::optional<ops::Commit> first = commits.next())
-      return {Change::Kind::certain, number_of(first->end)};
-    return {commits.is_lost() ? Change::Kind::possible : Change::Kind::none, number_of(seen)};
-  });
+  return ops::wait(database, after, timeout, ops::watch_commits);
 }
 
 Change wait_for_change(Database& database, Table table, const Range& keys, Position after,
                        std::chrono::nanoseconds timeout) {
-  Pager& pager = Database::State::engine_behind(database).pager();
-  after = ops::as_position(database, after);
-  if (txn::view_of(keys).empty())
-    fail(Errc::invalid_argument, pager.path(), "the range to watch holds no key");
-  ops::Watch watch(pager, table, txn::view_of(keys), LogPosition{after});
-  return ops::wait(
-      pager, LogPosition{after}, timeout, [&] { return watch.catch_up(); }, &watch);
+  return ops::wait(database, after, timeout,
+                   [&](Pager& pager, LogPosition from) { return ops::watch_rows(pager, table, keys, from); });
 }
 
 }  // namespace wharf

@@ -11,9 +11,12 @@ Atomic<uint8_t>& alarm_of(const Region& region, PageId page) {
   return region->alarms.is_set[page % region->alarms.is_set.size()];
 }
 
+// Only those who sleep until any alarm listen on the last.
+constexpr uint32_t last_channel = 31;
+
 // Pages that share an alarm share a channel.
 uint32_t channel_of(PageId page) {
-  return 1U << page % 32;
+  return 1U << std::min(page % 32, last_channel - 1);
 }
 
 }  // namespace
@@ -24,17 +27,28 @@ bool are_unchanged(const Region& region, std::span<const PageId> pages, LogPosit
 
 void sleep_while_unchanged(const Region& region, std::span<const PageId> pages, LogPosition since,
                            platform::Nanos longest) {
-  if (!are_unchanged(region, pages, since)) return;
-  AlarmState& state = region->alarms;
-  const uint32_t signal = state.signal.load();
-  state.ever_set.raise(1);
+  const uint32_t signal = alarm_signal(region);
+  if (!set_alarms(region, pages, since)) return;
   uint32_t channels = 0;
-  for (const PageId page : pages) {
-    alarm_of(region, page).raise(1);
-    channels |= channel_of(page);
-  }
+  for (const PageId page : pages) channels |= channel_of(page);
+  platform::futex_wait(region->alarms.signal, signal, longest, channels);
+}
+
+bool set_alarms(const Region& region, std::span<const PageId> pages, LogPosition since) {
+  if (!are_unchanged(region, pages, since)) return false;
+  region->alarms.ever_set.raise(1);
+  for (const PageId page : pages) alarm_of(region, page).raise(1);
   reached("watch.alarms_set");
-  if (are_unchanged(region, pages, since)) platform::futex_wait(state.signal, signal, longest, channels);
+  return are_unchanged(region, pages, since);
+}
+
+void sleep_until_any_alarm(const Region& region, uint32_t signal, platform::Nanos longest) {
+  platform::futex_wait(region->alarms.signal, signal, longest);
+}
+
+void wake_sleepers_for_any_alarm(const Region& region) noexcept {
+  region->alarms.signal.fetch_add(1);
+  platform::futex_wake(region->alarms.signal, platform::all_waiters, 1U << last_channel);
 }
 
 void ring_alarm(const Region& region, PageId page) noexcept {

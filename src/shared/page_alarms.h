@@ -19,6 +19,15 @@ bool are_unchanged(const Region& region, std::span<const PageId> pages, LogPosit
 void sleep_while_unchanged(const Region& region, std::span<const PageId> pages, LogPosition since,
                            platform::Nanos longest);
 
+// The same in steps, for a sleeper whose pages other threads add to. It reads the signal before anyone sets the alarms.
+inline uint32_t alarm_signal(const Region& region) {
+  return region->alarms.signal.load();
+}
+bool set_alarms(const Region& region, std::span<const PageId> pages,
+                LogPosition since);  // are_unchanged, after
+void sleep_until_any_alarm(const Region& region, uint32_t signal, platform::Nanos longest);
+void wake_sleepers_for_any_alarm(const Region& region) noexcept;
+
 // For a committer, once its change to the page is in the index.
 void ring_alarm(const Region& region, PageId page) noexcept;
 

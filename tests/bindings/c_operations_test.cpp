@@ -1,4 +1,7 @@
+#include <poll.h>
+
 #include "bindings/c_fixture.h"
+#include "wharf/wharf_events_c.h"
 
 namespace wharf::test {
 namespace {
@@ -131,6 +134,46 @@ TEST_F(COperations, AWaitMovesItsPositionOn) {
   position = start;
   EXPECT_EQ(wharf_wait_for_commit(db, WHARF_NO_TIMEOUT, &position), WHARF_OK);
   EXPECT_GE(position, second);
+}
+
+TEST_F(COperations, ANotifierReportsThroughItsDescriptor) {
+  wharf_notifier* notifier = nullptr;
+  ASSERT_EQ(wharf_notifier_open(db, &notifier), WHARF_OK);
+  pollfd events{.events = POLLIN};
+  ASSERT_EQ(wharf_notifier_descriptor(notifier, &events.fd), WHARF_OK);
+  uint64_t wait = 0;
+  wharf_position position = 0;
+  const auto await = [&](uint64_t expected) {
+    EXPECT_EQ(poll(&events, 1, 60'000), 1);
+    const wharf_status status = wharf_notifier_next(notifier, &wait, &position, nullptr);
+    EXPECT_EQ(wait, expected);
+    return status;
+  };
+  const wharf_position start = put("a", "1");
+  const wharf_bytes begin_key = bytes("b");
+  uint64_t change = 0, other = 0;
+  ASSERT_EQ(wharf_expect_change(notifier, table, &begin_key, nullptr, start, &change), WHARF_OK);
+  ASSERT_EQ(wharf_expect_commit(notifier, start, &other), WHARF_OK);
+  ASSERT_EQ(wharf_notifier_cancel(notifier, other), WHARF_OK);
+
+  wharf_txn* txn = begin();
+  wharf_ticket ticket = 0;
+  ASSERT_EQ(wharf_put(txn, table, bytes("a"), bytes("2")), WHARF_OK);
+  ASSERT_EQ(wharf_commit_deferred(txn, &ticket), WHARF_OK);
+  ASSERT_EQ(wharf_expect_durable(notifier, ticket, &other), WHARF_OK);
+  EXPECT_EQ(await(other), WHARF_OK);
+  EXPECT_EQ(get("a"), "2");
+
+  const wharf_position changed = put("b", "1");
+  EXPECT_EQ(await(change), WHARF_OK);
+  EXPECT_EQ(position, changed);
+
+  ASSERT_EQ(wharf_expect_durable(notifier, ticket + 1, &other), WHARF_OK);
+  EXPECT_EQ(await(other), WHARF_INVALID_ARGUMENT);
+  EXPECT_THAT(wharf_error_message(), testing::HasSubstr("no ticket"));
+  EXPECT_EQ(wharf_notifier_next(notifier, &wait, nullptr, nullptr), WHARF_ABSENT);
+  EXPECT_EQ(wait, 0);
+  wharf_notifier_close(notifier);
 }
 
 }  // namespace

@@ -1,0 +1,181 @@
+"""Wharf for asyncio. No call blocks the loop for a flush or for another process, and each can be cancelled.
+
+    async with await wharf.aio.open("yard.db") as db:
+        boxes = await db.table("boxes")
+        await db.update(lambda txn: txn.put(boxes, b"k", b"v"))
+"""
+
+import asyncio
+import contextvars
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Literal, TypeVar
+
+import wharf
+
+_T = TypeVar("_T")
+_Bytes = bytes | bytearray | memoryview
+Change = tuple[Literal["certain", "possible"], int]
+
+
+async def open(path: str | bytes | os.PathLike[str] | os.PathLike[bytes], **options: Any) -> "Database":
+    """Open a database for the running loop, with the options of wharf.open."""
+
+    def open_and_settle() -> wharf.Database:
+        blocking = wharf.open(path, **options)
+        blocking.snapshot().close()  # a handle's first may wait for a flush
+        return blocking
+
+    return Database(await asyncio.to_thread(open_and_settle))
+
+
+class Database:
+    """A handle for the loop that opened it, from `open`.
+
+    One thread of its own orders its commits, in the order of the calls. It does not wait for their flushes,
+    so they share them.
+    """
+
+    def __init__(self, blocking: wharf.Database) -> None:
+        self.blocking = blocking
+        """The same database, for wharf.Records, and for long work through asyncio.to_thread."""
+        self._loop = asyncio.get_running_loop()
+        self._notifier = wharf.Notifier(blocking)
+        self._writer = ThreadPoolExecutor(1, "wharf")
+        self._waits: dict[int, asyncio.Future[Change]] = {}
+        self._commits: set[asyncio.Future[None]] = set()
+        self._closing: asyncio.Task[None] | None = None
+        self._loop.add_reader(self._notifier.fileno(), self._take_events)
+
+    def snapshot(self) -> wharf.Snapshot:
+        """An unchanging view that holds every commit which has been awaited."""
+        return self.blocking.snapshot()
+
+    def begin(self) -> wharf.Transaction:
+        """A transaction that may span awaits. Pass it to `commit`, and run it again on ConflictError."""
+        return self.blocking.begin()
+
+    async def table(self, name: str) -> wharf.Table:
+        """The table of that name, created if there is none and the handle can write."""
+        self._check_usable()
+        return await asyncio.to_thread(self.blocking.table, name)
+
+    async def update(self, body: Callable[[wharf.Transaction], _T]) -> _T:
+        """Run body(txn) on the handle's thread and commit, again on each conflict. Returns what body did.
+
+        If it is cancelled before the body has ended, nothing is committed. After that, the commit goes on.
+        """
+        is_wanted = True
+        failure: Exception | None = None
+
+        # What the body raises may rest on commits that are not durable yet, so it too waits for the ticket.
+        def attempt(txn: wharf.Transaction) -> Any:
+            nonlocal failure
+            failure = result = None
+            try:
+                result = body(txn)
+            except Exception as raised:
+                failure = raised
+            if failure is not None or not is_wanted:
+                txn.rollback()
+            return result
+
+        try:
+            result: _T = await self._commit(lambda: self.blocking.update_deferred(attempt))
+        finally:
+            is_wanted = False
+        if failure is not None:
+            raise failure
+        return result
+
+    async def commit(self, txn: wharf.Transaction) -> None:
+        """Commit a transaction from `begin`, durably."""
+        await self._commit(lambda: (None, txn.commit_deferred()))
+
+    async def wait(self, ticket: int) -> None:
+        """Wait until a deferred commit of any handle is durable."""
+        self._check_usable()
+        await self._await(self._notifier.expect_durable(ticket))
+
+    async def wait_for_commit(self, after: int) -> Change:
+        """Wait for a commit after the position. See wait_for_change."""
+        self._check_usable()
+        return await self._await(self._notifier.expect_commit(after))
+
+    async def wait_for_change(
+        self,
+        table: wharf.Table,
+        after: int,
+        begin: _Bytes | None = None,
+        end: _Bytes | None = None,
+        prefix: _Bytes | None = None,
+        key: _Bytes | None = None,
+    ) -> Change:
+        """Wait until keys change after the position. Returns (kind, position)."""
+        self._check_usable()
+        return await self._await(self._notifier.expect_change(table, after, begin, end, prefix, key))
+
+    async def close(self) -> None:
+        """Finish the commits that have begun, end other waits with WaitInterruptedError, and close."""
+        if self._closing is None:
+            self._check_usable()
+            self._closing = self._loop.create_task(self._close())
+        await asyncio.shield(self._closing)
+
+    async def __aenter__(self) -> "Database":
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    def _check_usable(self) -> None:
+        if asyncio.get_running_loop() is not self._loop:
+            raise wharf.InvalidArgumentError("this handle belongs to another event loop; open one for each")
+        if self._closing is not None:
+            raise wharf.InvalidArgumentError("this handle is closed; open the database again")
+
+    async def _commit(self, order: Callable[[], tuple[_T, int]]) -> _T:
+        self._check_usable()
+        under_way = self._loop.create_future()
+        self._commits.add(under_way)
+        try:
+            run = contextvars.copy_context().run
+            result, ticket = await self._loop.run_in_executor(self._writer, lambda: run(order))
+            await self._await(self._notifier.expect_durable(ticket))
+            return result
+        finally:
+            self._commits.remove(under_way)
+            under_way.set_result(None)
+
+    async def _await(self, wait: int) -> Change:
+        future = self._waits[wait] = self._loop.create_future()
+        try:
+            return await future
+        finally:
+            if self._waits.pop(wait, None) is not None:
+                self._notifier.cancel(wait)
+
+    def _end_wait(self, wait: int, outcome: Change | BaseException) -> None:
+        future = self._waits.pop(wait)
+        if future.cancelled():
+            return
+        if isinstance(outcome, BaseException):
+            future.set_exception(outcome)
+        else:
+            future.set_result(outcome)
+
+    def _take_events(self) -> None:
+        while event := self._notifier.next():
+            self._end_wait(*event)
+
+    async def _close(self) -> None:
+        if self._commits:
+            await asyncio.wait(self._commits)
+        self._loop.remove_reader(self._notifier.fileno())
+        for wait in list(self._waits):
+            self._end_wait(wait, wharf.WaitInterruptedError("the handle was closed"))
+        self._writer.submit(self._notifier.close)
+        closed = self._writer.submit(self.blocking.close)
+        self._writer.shutdown(wait=False)
+        await asyncio.wrap_future(closed)

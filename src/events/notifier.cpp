@@ -1,0 +1,148 @@
+#include "api/state.h"
+#include "events/vigil.h"
+#include "history/tokens.h"
+
+namespace wharf {
+namespace {
+
+using MakeWatch = std::function<std::unique_ptr<ops::Watch>(LogPosition after)>;
+
+class TicketWatch final : public ops::Watch {
+ public:
+  TicketWatch(Database& database, Pager& pager, Ticket ticket)
+      : database_(database), pager_(pager), ticket_(ticket) {}
+
+  Change catch_up() override {
+    const Position seen = number_of(pager_.confirmed());
+    return database_.poll(ticket_) ? Change{Change::Kind::certain, ticket_.position}
+                                   : Change{Change::Kind::none, seen};
+  }
+
+ private:
+  Database& database_;
+  Pager& pager_;
+  Ticket ticket_;
+};
+
+// A watch cannot begin before its starting point is confirmed.
+class LaterWatch final : public ops::Watch {
+ public:
+  LaterWatch(Database& database, Pager& pager, Position after, MakeWatch make)
+      : database_(database), pager_(pager), after_(after), make_(std::move(make)) {}
+
+  Change catch_up() override {
+    if (!watch_) {
+      const LogPosition seen = pager_.confirmed();
+      if (!is_token(after_)) txn::check_position(pager_, LogPosition{after_});
+      if (is_token(after_) ? !database_.poll({after_}) : LogPosition{after_} > seen)
+        return {Change::Kind::none, number_of(seen)};
+      watch_ = make_(ops::position_for(database_, after_));
+    }
+    return watch_->catch_up();
+  }
+  std::span<const PageId> telltales() const override {
+    return watch_ ? watch_->telltales() : std::span<const PageId>();
+  }
+  void travel_light() override {
+    if (watch_) watch_->travel_light();
+  }
+
+ private:
+  Database& database_;
+  Pager& pager_;
+  Position after_;
+  MakeWatch make_;
+  std::unique_ptr<ops::Watch> watch_;
+};
+
+}  // namespace
+
+struct [[gnu::visibility("hidden")]] Notifier::State {
+  explicit State(const Database& of) : database(of) {}
+
+  uint64_t begin(const std::shared_ptr<ops::Watch>& watch) {
+    const uint64_t wait = mailbox.open_wait();
+    try {
+      if (const std::optional<LogPosition> seen = events::look(pager, mailbox, wait, *watch))
+        (watch->telltales().empty() ? for_every_flush : for_few_pages).add(wait, watch, *seen);
+    } catch (const std::exception&) {
+      cancel(wait);
+      throw;
+    }
+    return wait;
+  }
+
+  uint64_t begin_after(Position after, MakeWatch make) {
+    return begin(std::make_shared<LaterWatch>(database, pager, after, std::move(make)));
+  }
+
+  void cancel(uint64_t wait) {
+    mailbox.cancel(wait);
+    for_every_flush.remove(wait);
+    for_few_pages.remove(wait);
+  }
+
+  Database database;
+  txn::Engine& engine = Database::State::engine_behind(database);
+  Pager& pager = engine.pager();
+  events::Mailbox mailbox{pager.path()};
+  events::Vigil for_every_flush{pager, mailbox, false};
+  events::Vigil for_few_pages{pager, mailbox, true};
+};
+
+namespace {
+
+Notifier::State& live(const std::unique_ptr<Notifier::State>& state) {
+  if (!state) fail_ended("notifier");
+  if (state->engine.inherited()) fail_inherited("notifier", state->engine);
+  return *state;
+}
+
+}  // namespace
+
+Notifier::Notifier(const Database& database) : state_(std::make_unique<State>(database)) {}
+Notifier::Notifier(Notifier&&) noexcept = default;
+
+Notifier& Notifier::operator=(Notifier&& other) noexcept {
+  const Notifier old(std::move(*this));
+  state_ = std::move(other.state_);
+  return *this;
+}
+
+// A child's copy of the Database must go, or it would keep the child's own engine open.
+Notifier::~Notifier() {
+  if (!state_ || !state_->engine.inherited()) return;
+  const Database copy = std::move(state_.release()->database);
+}
+
+int Notifier::descriptor() const {
+  return live(state_).mailbox.descriptor();
+}
+
+std::optional<Event> Notifier::next() {
+  return live(state_).mailbox.take();
+}
+
+uint64_t Notifier::expect_durable(Ticket ticket) {
+  State& state = live(state_);
+  return state.begin(std::make_shared<TicketWatch>(state.database, state.pager, ticket));
+}
+
+uint64_t Notifier::expect_commit(Position after) {
+  State& state = live(state_);
+  return state.begin_after(after,
+                           [&state](LogPosition from) { return ops::watch_commits(state.pager, from); });
+}
+
+uint64_t Notifier::expect_change(Table table, const Range& keys, Position after) {
+  State& state = live(state_);
+  return state.begin_after(after, [&state, table, keys](LogPosition from) {
+    return ops::watch_rows(state.pager, table, keys, from);
+  });
+}
+
+void Notifier::cancel(uint64_t wait) {
+  live(state_).cancel(wait);
+}
+
+}  // namespace wharf

@@ -1,0 +1,92 @@
+#include "events/vigil.h"
+
+#include <mutex>
+
+#include "shared/page_alarms.h"
+
+namespace wharf::events {
+
+std::optional<LogPosition> look(Pager& pager, Mailbox& mailbox, uint64_t wait, ops::Watch& watch) noexcept {
+  Event event{wait};
+  try {
+    pager.files().check_is_current();
+    event.change = watch.catch_up();
+  } catch (const std::exception&) {
+    event.failure = std::current_exception();
+  }
+  watch.travel_light();
+  if (!event.change && !event.failure) return LogPosition{event.change.position};
+  mailbox.end_wait(std::move(event));
+  return std::nullopt;
+}
+
+Vigil::~Vigil() {
+  {
+    const std::lock_guard lock(mutex_);
+    watches_.clear();
+  }
+  if (dozes_ && worker_.has_started()) wake_sleepers_for_any_alarm(pager_.log().region());
+}
+
+void Vigil::add(uint64_t wait, const std::shared_ptr<ops::Watch>& watch, LogPosition seen) {
+  for (std::optional<LogPosition> at = seen; !try_add(wait, watch, *at);) {
+    if (at = look(pager_, mailbox_, wait, *watch); !at) return;
+  }
+  if (!worker_.try_nudge())
+    fail(Errc::io, pager_.path(),
+         "cannot start a thread to wait on; raise the limit on processes (ulimit -u)");
+}
+
+// A thread that has yet to see this watch read the signal before we had the mutex.
+bool Vigil::try_add(uint64_t wait, const std::shared_ptr<ops::Watch>& watch, LogPosition seen) {
+  const std::lock_guard lock(mutex_);
+  if (seen < looked_at_) return false;
+  const Region& region = pager_.log().region();
+  if (dozes_ && (watch->telltales().empty() || !set_alarms(region, watch->telltales(), seen)))
+    wake_sleepers_for_any_alarm(region);
+  watches_.emplace(wait, watch);
+  has_arrivals_ = true;
+  return true;
+}
+
+void Vigil::remove(uint64_t wait) noexcept {
+  const std::lock_guard lock(mutex_);
+  watches_.erase(wait);
+}
+
+bool Vigil::has_news() {
+  const std::lock_guard lock(mutex_);
+  return has_arrivals_ || watches_.empty();
+}
+
+std::optional<platform::Nanos> Vigil::step() {
+  const Region& region = pager_.log().region();
+  const uint32_t signal = alarm_signal(region);
+  std::unique_lock lock(mutex_);
+  if (watches_.empty()) return std::nullopt;
+  const std::vector<Watches::value_type> watches(watches_.begin(), watches_.end());
+  const LogPosition looked_at = looked_at_ = pager_.confirmed();
+  has_arrivals_ = false;
+  lock.unlock();
+
+  bool may_doze = dozes_;
+  size_t left = 0;
+  for (const auto& [wait, watch] : watches) {
+    if (const std::optional<LogPosition> seen = look(pager_, mailbox_, wait, *watch)) {
+      may_doze = may_doze && !watch->telltales().empty() && set_alarms(region, watch->telltales(), *seen);
+      ++left;
+    } else {
+      remove(wait);
+    }
+  }
+  if (left == 0) return 0;
+  if (may_doze) sleep_until_any_alarm(region, signal, ops::abandoned_after);
+  // Any failure that matters to a watch is met again when it looks.
+  const std::function<bool()> has_news = [this] { return this->has_news(); };
+  const bool went_well = succeeds([&] {
+    if (!has_news()) ops::await_progress(pager_, looked_at, Deadline(2 * ops::abandoned_after, &has_news));
+  });
+  return went_well || has_news() ? 0 : platform::millisecond;
+}
+
+}  // namespace wharf::events

@@ -1,0 +1,145 @@
+"""wharf.aio."""
+import asyncio
+import os
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+
+import wharf
+import wharf.aio
+
+
+class Aio(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        asyncio.get_running_loop().set_debug(False)
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.path = Path(folder.name) / "test.db"
+        self.db = await wharf.aio.open(self.path, timeout=120)
+        self.addAsyncCleanup(self.db.close)
+        self.table = await self.db.table("t")
+
+    def put(self, key, value=b"v"):
+        return self.db.update(lambda txn: txn.put(self.table, key, value))
+
+    def rows(self):
+        return dict(self.db.snapshot().scan(self.table))
+
+    async def start(self, call):
+        task = asyncio.create_task(call)
+        await asyncio.sleep(0)
+        return task
+
+    async def test_many_updates_of_one_key_each_count_once_and_are_seen_when_they_return(self):
+        def count(txn):
+            number = int(txn.get(self.table, b"n", b"0")) + 1
+            txn.put(self.table, b"n", b"%d" % number)
+            return number
+
+        async def count_and_look():
+            number = await self.db.update(count)
+            self.assertGreaterEqual(int(self.rows()[b"n"]), number)
+            return number
+
+        self.assertEqual(await asyncio.gather(*(count_and_look() for _ in range(500))), [*range(1, 501)])
+
+    async def test_a_body_that_raises_or_is_a_coroutine_commits_nothing(self):
+        def fail(txn):
+            txn.put(self.table, b"k", b"v")
+            raise KeyError("mine")
+
+        async def later(txn):
+            txn.put(self.table, b"k", b"v")
+
+        with self.assertRaisesRegex(KeyError, "mine"):
+            await self.db.update(fail)
+        with self.assertRaises(TypeError):
+            await self.db.update(later)
+        self.assertEqual(self.rows(), {})
+
+    async def test_a_transaction_may_span_awaits(self):
+        winner, loser = self.db.begin(), self.db.begin()
+        for txn in winner, loser:
+            txn.put(self.table, b"k", txn.get(self.table, b"k", b"first"))
+        await self.db.commit(winner)
+        with self.assertRaises(wharf.ConflictError):
+            await self.db.commit(loser)
+        self.assertEqual(self.rows(), {b"k": b"first"})
+
+    async def test_the_loop_runs_while_a_commit_is_held_up(self):
+        with wharf.open(self.path) as other, other.begin_exclusive():
+            held = await self.start(self.put(b"k"))
+            await asyncio.sleep(0.05)
+            self.assertFalse(held.done())
+        await held
+        self.assertEqual(self.rows(), {b"k": b"v"})
+
+    async def test_an_update_that_is_cancelled_before_its_body_ends_commits_nothing(self):
+        began, go_on = threading.Event(), threading.Event()
+
+        def slow(txn):
+            txn.put(self.table, b"running", b"v")
+            began.set()
+            go_on.wait()
+
+        tasks = [await self.start(self.db.update(slow)), await self.start(self.put(b"queued"))]
+        await asyncio.to_thread(began.wait)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        go_on.set()
+        await self.put(b"later")
+        self.assertEqual(list(self.rows()), [b"later"])
+
+    async def test_more_waiters_than_a_database_has_slots_need_no_threads_and_wake_singly(self):
+        keys = [b"%05d" % number for number in range(5000)]
+        await self.db.update(lambda txn: [txn.put(self.table, key, b"old") for key in keys])
+        after = self.db.snapshot().position()
+        threads = len(os.listdir("/proc/self/task"))
+        tasks = [asyncio.create_task(self.db.wait_for_change(self.table, after, key=key)) for key in keys]
+        await asyncio.sleep(0)
+        self.assertLess(len(os.listdir("/proc/self/task")), threads + 4)
+        await self.put(keys[7])
+        self.assertEqual((await tasks[7])[0], "certain")
+        await self.put(keys[4000])
+        await tasks[4000]
+        self.assertEqual(sum(task.done() for task in tasks), 2)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    async def test_a_wait_that_times_out_leaves_the_next_one_working(self):
+        after = self.db.snapshot().position()
+        with self.assertRaises(asyncio.TimeoutError):
+            await asyncio.wait_for(self.db.wait_for_commit(after), 0.01)
+        waiter = await self.start(self.db.wait_for_commit(after))
+        with wharf.open(self.path) as other:
+            _, ticket = other.update_deferred(lambda txn: txn.put(self.table, b"k", b"v"))
+            await self.db.wait(ticket)
+        self.assertEqual(self.rows(), {b"k": b"v"})
+        self.assertEqual((await waiter)[0], "certain")
+
+    async def test_a_bad_wait_raises_its_cause(self):
+        with self.assertRaisesRegex(wharf.NotFoundError, "no table"):
+            await self.db.wait_for_change(wharf.Table(12345), self.db.snapshot().position())
+        with self.assertRaisesRegex(wharf.InvalidArgumentError, "no commit has position"):
+            await self.db.wait_for_commit(1 << 61)
+
+    async def test_closing_finishes_commits_and_ends_waits(self):
+        after = self.db.snapshot().position()
+        waiter = await self.start(self.db.wait_for_change(self.table, after, key=b"no"))
+        commit = await self.start(self.put(b"k"))
+        await self.db.close()
+        await commit
+        with self.assertRaises(wharf.WaitInterruptedError):
+            await waiter
+        with self.assertRaisesRegex(wharf.InvalidArgumentError, "closed"):
+            await self.put(b"late")
+        self.assertEqual(os.listdir(self.path.parent), ["test.db"])
+        with wharf.open(self.path) as again:
+            self.assertEqual(dict(again.snapshot().scan(self.table)), {b"k": b"v"})
+
+
+if __name__ == "__main__":
+    unittest.main()
