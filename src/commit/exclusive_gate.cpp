@@ -60,7 +60,7 @@ uint32_t HandleLifeline::hold() {
 ExclusiveGate::ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot)
     : region_(region), lifeline_(lifeline), name_(region.incarnation() << 32 | (slot + 1)) {}
 
-void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively, const WarmUp& warm_up) {
+void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively) {
   if (held_as_ != 0) return;
   const uint64_t name = name_ | lifeline_.hold() << 16 | (tentatively ? tentative_bit : 0);
   const ScopeExit unless_held([&]() noexcept {
@@ -70,7 +70,7 @@ void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively, const Wa
     lifeline_.release();
   });
   if (tentatively) outwaits_tentative_until_ = platform::now() + 2 * tentative_hold_max;
-  wait_in_line(place_.emplace(region_), deadline, warm_up);
+  wait_in_line(place_.emplace(region_), deadline);
   do {
     wait_until_open(deadline);
     make_way_for_heir(deadline);
@@ -84,28 +84,18 @@ void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively, const Wa
 
 // Staying awake pays only behind quick transactions, and we take those ahead to be like our own. One whose time is up
 // tries an open gate out of turn, since those ahead may all be dead.
-void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline, const WarmUp& warm_up) {
+void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline) {
   const Spinner spinner(region_->flush.spin);
-  const bool is_eager = sometimes("exclusive.eager");
-  for (bool may_spin = typical_hold_ < line_spin_max / 2 || is_eager; !place.is_at_front();) {
+  const auto is_at_front = [&] { return place.is_at_front(); };
+  for (bool may_spin = typical_hold_ < line_spin_max / 2; !is_at_front();) {
     const uint64_t holder = region_->gate.holder.load();
     if (holder == 0 && deadline.passed()) return;
     if (holder != 0 && !try_evict(holder, deadline.passed())) check(deadline, holder);
-    if (place.is_near_front() && std::exchange(may_spin, false) && (spinner.is_allowed() || is_eager)) {
-      stay_awake(place, warm_up);
+    if (place.is_near_front() && std::exchange(may_spin, false) && spinner.is_allowed()) {
+      spinner.until(is_at_front, line_spin_max);
     } else {
       place.rest(std::max(deadline.left(), probe_after));
     }
-  }
-}
-
-// It warms up again after each of those ahead, since they change pages.
-void ExclusiveGate::stay_awake(const GatePlace& place, const WarmUp& warm_up) const {
-  const Spinner spinner(region_->flush.spin);
-  const Nanos end = platform::now() + line_spin_max;
-  for (uint64_t ahead = 0; (ahead = place.count_ahead()) != 0;) {
-    if (warm_up) warm_up([&] { return place.is_at_front(); });
-    if (!spinner.until([&] { return place.count_ahead() < ahead; }, end - platform::now())) return;
   }
 }
 

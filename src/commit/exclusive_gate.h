@@ -38,12 +38,9 @@ class ExclusiveGate {
 
   static constexpr platform::Nanos tentative_hold_max = 250 * platform::millisecond;
 
-  // Work that shortens the turn, for one who would otherwise spin for it. It is to stop once the turn `is_due`.
-  using WarmUp = std::function<void(const std::function<bool()>& is_due)>;
-
   // Once this returns, and until `release` or this process's death, no other lane orders a commit.
   // No caller starves. Errc::busy names the holder.
-  void acquire(const Deadline& deadline, bool tentatively, const WarmUp& warm_up);
+  void acquire(const Deadline& deadline, bool tentatively = false);
   // Makes a tentative hold firm. False if it has been lost, or there is no hold.
   bool confirm();
   void release() noexcept;
@@ -60,8 +57,7 @@ class ExclusiveGate {
   static std::optional<uint32_t> holder(const Region& region);
 
  private:
-  void wait_in_line(GatePlace& place, const Deadline& deadline, const WarmUp& warm_up);
-  void stay_awake(const GatePlace& place, const WarmUp& warm_up) const;
+  void wait_in_line(GatePlace& place, const Deadline& deadline);
   void sleep_while_held(uint64_t holder, const Deadline& deadline);
   bool try_evict(uint64_t holder, bool probes_at_once);
   void check(const Deadline& deadline, uint64_t holder);

@@ -5,8 +5,6 @@
 // who was passed over counts as being at the front from then on.
 #pragma once
 
-#include <algorithm>
-
 #include "shared/region.h"
 #include "shared/sighting.h"
 
@@ -20,9 +18,8 @@ class GatePlace {
   GatePlace& operator=(const GatePlace&) = delete;
   ~GatePlace();
 
-  uint64_t count_ahead() const { return ticket_ - std::min(ticket_, line_.front.load()); }
-  bool is_at_front() const { return count_ahead() == 0; }
-  bool is_near_front() const { return count_ahead() <= awake_behind_front; }
+  bool is_at_front() const { return ticket_ <= line_.front.load(); }
+  bool is_near_front() const { return ticket_ <= line_.front.load() + awake_behind_front; }
   // Sleeps until the line may have moved, or moves it. The caller then looks again.
   void rest(platform::Nanos longest);
 

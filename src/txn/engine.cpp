@@ -89,8 +89,7 @@ Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
   if (options.more_time) deadline.extend_by(options.more_time);
   // It may write any key, and cannot give way later: nobody else can commit until it ends.
   claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline);
-  result->lane().committer().begin_exclusive(deadline, options.tentative,
-                                             [&](const auto& is_due) { result->warm_up(is_due); });
+  result->lane().committer().begin_exclusive(deadline, options.tentative);
   result->begin(Mode::exclusive, Start::ordered);
   if (options.sees == Sees::durable) await_read_durable(result->lane(), result->position(), usual);
   return result;

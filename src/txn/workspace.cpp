@@ -53,25 +53,6 @@ void Workspace::forget() noexcept {
   reads_.clear();
 }
 
-// If the transaction needs what could not be read here, it meets that error itself.
-void Workspace::warm_up(const std::function<bool()>& is_due) {
-  const ScopeExit let_go([&]() noexcept {
-    forget();
-    lane_->unpin();
-  });
-  const auto read = [&](Table table, Bytes key) {
-    reached("exclusive.warms_up");
-    const std::optional<tree::Value> value = find(table, key);
-    if (value && value->paged_bytes <= lane_->body_bytes()) tree::read_value(*lane_, *value, found_bytes_);
-    return !is_due();
-  };
-  const bool worked = succeeds([&] {
-    begin(Mode::reading, Start::ordered);
-    usual_keys_.for_each(read);
-  });
-  if (!worked) usual_keys_.forget();
-}
-
 void Workspace::become_reader() noexcept {
   forget();
   lane_->committer().end_exclusive();  // whatever the mode: beginning may have failed half-way
@@ -124,7 +105,6 @@ std::optional<tree::Value> Workspace::find(Table table, Bytes key) {
   const platform::OwnCodeOnly own_code;
   check_key(key);
   const Shape& shape = open(table);
-  if (mode_ == Mode::exclusive) usual_keys_.note(table, key);
   if (const TableWrites* written = writes_.find(table.id)) {
     if (const auto row = written->rows.find(key); row != written->rows.end()) {
       const Write& write = row->second;

@@ -4,7 +4,6 @@
 #include "txn/catch_up.h"
 #include "txn/counter.h"
 #include "txn/merge.h"
-#include "txn/usual_keys.h"
 #include "txn/validation.h"
 
 namespace wharf::txn {
@@ -30,8 +29,6 @@ class Workspace {
   void become_reader() noexcept;  // of its snapshot, without its writes
   // Lets go of the writes and the notes, but not of the snapshot.
   void forget() noexcept;
-  // Between transactions: reads its usual keys, for the sake of its caches, until `is_due`.
-  void warm_up(const std::function<bool()>& is_due);
 
   std::optional<std::string> get(Table table, Bytes key);
   std::vector<std::optional<std::string>> get_many(Table table, std::span<const Bytes> keys);
@@ -91,7 +88,6 @@ class Workspace {
   std::unique_ptr<Catalog> later_catalog_ = std::make_unique<Catalog>();
   WriteSet writes_;
   ReadSet reads_;
-  UsualKeys usual_keys_;
   uint64_t last_savepoint_;
   // What the last lookup's bytes lie in.
   PageRef found_leaf_;

@@ -37,34 +37,6 @@ TEST_F(Exclusive, WaitersGetTheirTurnsInTheOrderOfTheirComing) {
   EXPECT_EQ(rows()["order"], "abcde");
 }
 
-TEST_F(Exclusive, OneWhoWarmedUpSeesTheCommitsThatCameSince) {
-  instrumented::always_choose("exclusive.eager");
-  Database waiter = Database::open(path(), options_);
-  const Table doomed = db().table("doomed");
-  // Returns whether the waiter warmed up, which it has done or not by the time that it sleeps.
-  const auto wait_behind = [&](const std::function<void(Transaction&)>& change, Table reads) {
-    const uint64_t warm_ups = times_reached("exclusive.warms_up");
-    const uint64_t sleeps = times_reached("exclusive.sleeps_in_line");
-    Transaction holder = db().begin_exclusive();
-    std::jthread next([&] {
-      Transaction writer = waiter.begin_exclusive();
-      for (int count = 0; count < 3; ++count) EXPECT_EQ(writer.get(reads, "key"), std::to_string(sleeps));
-    });
-    EXPECT_TRUE(eventually([&] { return times_reached("exclusive.sleeps_in_line") > sleeps; }));
-    holder.put(reads, "key", std::to_string(sleeps));
-    change(holder);
-    holder.commit();
-    return times_reached("exclusive.warms_up") > warm_ups;
-  };
-  const auto nothing = [](Transaction&) {};
-  EXPECT_FALSE(wait_behind(nothing, doomed));
-  EXPECT_TRUE(wait_behind(nothing, doomed));
-  EXPECT_TRUE(wait_behind([&](Transaction& holder) { holder.drop_table(doomed); }, table_));
-  wait_behind(nothing, table_);  // which finds that table gone
-  EXPECT_TRUE(wait_behind(nothing, table_));
-  instrumented::always_choose(nullptr);
-}
-
 TEST_F(Exclusive, PausedAndDeadWaitersHoldUpNobody) {
   std::vector<std::unique_ptr<Child>> waiters;
   waiters.reserve(8);
