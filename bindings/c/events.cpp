@@ -34,6 +34,10 @@ wharf_status wharf_expect_change(wharf_notifier* notifier, wharf_table table, co
   return guarded([&] { *wait = notifier->expect_change({table}, range_of(begin, end), after); });
 }
 
+wharf_status wharf_expect_feed(wharf_notifier* notifier, wharf_point after, uint64_t* wait) {
+  return guarded([&] { *wait = notifier->expect_feed({after.epoch, after.number}); });
+}
+
 wharf_status wharf_notifier_cancel(wharf_notifier* notifier, uint64_t wait) {
   return guarded([&] { notifier->cancel(wait); });
 }

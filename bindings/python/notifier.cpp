@@ -56,6 +56,11 @@ Ref expect_change(NotifierObject& self, const Arguments& arguments) {
   return to_int(self.open().expect_change(table, keys, position));
 }
 
+Ref expect_feed(NotifierObject& self, const Arguments& arguments) {
+  const Point after = parse_point(arguments.match({"after"})[0]);
+  return to_int(self.open().expect_feed(after));
+}
+
 Ref cancel(NotifierObject& self, const Arguments& arguments) {
   const uint64_t wait = number_of(arguments.match({"wait"})[0]);
   self.open().cancel(wait);
@@ -94,6 +99,7 @@ void add_notifier_type(PyObject* module) {
       method<expect_durable>("expect_durable", "Begin to wait for a ticket. Returns the wait's number."),
       method<expect_commit>("expect_commit", "The same for a commit after the position."),
       method<expect_change>("expect_change", "The same for a change of keys."),
+      method<expect_feed>("expect_feed", "The same for a commit in the feed after the point."),
       method<cancel>("cancel", "Have next give no event for that wait."),
       method<next>("next", "None, or a wait's number with its (kind, position) or its exception."),
       method<close>("close", "Cancel every wait, and let go of the database."),

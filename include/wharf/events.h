@@ -31,6 +31,8 @@ class WHARF_API Notifier {
   uint64_t expect_durable(Ticket ticket);                                  // see Database::poll
   uint64_t expect_commit(Position after);                                  // see wait_for_commit
   uint64_t expect_change(Table table, const Range& keys, Position after);  // see wait_for_change
+  // Until a Feed whose `point` is `after` has a commit to give, or a failure. Commits to other tables do not end it.
+  uint64_t expect_feed(Point after);
 
   // From then on `next` gives no event for it. The commit that a ticket names goes on.
   void cancel(uint64_t wait);

@@ -20,6 +20,7 @@ wharf_status wharf_expect_durable(wharf_notifier* notifier, wharf_ticket ticket,
 wharf_status wharf_expect_commit(wharf_notifier* notifier, wharf_position after, uint64_t* wait);
 wharf_status wharf_expect_change(wharf_notifier* notifier, wharf_table table, const wharf_bytes* begin,
                                  const wharf_bytes* end, wharf_position after, uint64_t* wait);
+wharf_status wharf_expect_feed(wharf_notifier* notifier, wharf_point after, uint64_t* wait);
 wharf_status wharf_notifier_cancel(wharf_notifier* notifier, uint64_t wait);
 
 /* Takes one event, sets `*wait` to its number, and returns how that wait ended. With no event, `*wait` is 0 and the

@@ -141,6 +141,11 @@ uint64_t Notifier::expect_change(Table table, const Range& keys, Position after)
   });
 }
 
+uint64_t Notifier::expect_feed(Point after) {
+  State& state = live(state_);
+  return state.begin(ops::watch_feed(state.pager, after.number));
+}
+
 void Notifier::cancel(uint64_t wait) {
   live(state_).cancel(wait);
 }

@@ -120,6 +120,19 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.rows(), {b"k": b"v"})
         self.assertEqual((await waiter)[0], "certain")
 
+    async def test_a_feed_gives_its_backlog_and_then_each_new_commit_until_it_ends(self):
+        feed = self.db.feed(self.db.blocking.enable_feed("t"))
+        await self.put(b"old")
+        self.assertEqual([change.key for change in await anext(feed)], [b"old"])
+        waiter = await self.start(anext(feed))
+        await self.db.table("another")
+        await self.put(b"new")
+        self.assertEqual([change.key for change in await waiter], [b"new"])
+        waiter = await self.start(anext(feed))
+        await asyncio.to_thread(self.db.blocking.disable_feed)
+        with self.assertRaisesRegex(wharf.Error, "feed"):
+            await waiter
+
     async def test_a_bad_wait_raises_its_cause(self):
         with self.assertRaisesRegex(wharf.NotFoundError, "no table"):
             await self.db.wait_for_change(wharf.Table(12345), self.db.snapshot().position())

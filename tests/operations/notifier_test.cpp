@@ -5,6 +5,7 @@
 
 #include "operations/fixture.h"
 #include "wharf/events.h"
+#include "wharf/feed.h"
 
 namespace wharf::test {
 namespace {
@@ -131,6 +132,19 @@ TEST_F(Notifying, WaitsThatBeginBesideAWriterMissNoChangeOfTheirKeys) {
   writer.join();
   while (seen != made && is_readable(patience)) take(await_event());
   EXPECT_EQ(seen, made);
+}
+
+TEST_F(Notifying, AFeedWakesForEachOfItsCommitsAndForNoOther) {
+  const Table other = db().table("other");
+  Feed feed = db().feed(enable_feed(db(), {"main"}, {.keep_bytes = 1 << 20}));
+  for (uint64_t round = 0; round < 200; ++round) {  // enough for new leaves and volumes
+    const uint64_t wait = notifier_->expect_feed(feed.point());
+    db().update([&](Transaction& writer) { writer.put(other, "key", key_of(round)); });
+    ASSERT_FALSE(is_readable(round % 50 == 0 ? 5ms : 0ms));
+    put("key", patterned(900, round));
+    ASSERT_EQ(await_event().wait, wait);
+    ASSERT_NE(feed.next(), nullptr);
+  }
 }
 
 TEST_F(Notifying, StaysWithTheParentOfAFork) {

@@ -8,7 +8,8 @@
 import asyncio
 import contextvars
 import os
-from collections.abc import Callable
+import weakref
+from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal, TypeVar
 
@@ -45,6 +46,7 @@ class Database:
         self._writer = ThreadPoolExecutor(1, "wharf")
         self._waits: dict[int, asyncio.Future[Change]] = {}
         self._commits: set[asyncio.Future[None]] = set()
+        self._feeds: weakref.WeakSet[wharf.Feed] = weakref.WeakSet()
         self._closing: asyncio.Task[None] | None = None
         self._loop.add_reader(self._notifier.fileno(), self._take_events)
 
@@ -116,6 +118,19 @@ class Database:
         self._check_usable()
         return await self._await(self._notifier.expect_change(table, after, begin, end, prefix, key))
 
+    async def feed(self, after: tuple[int, int]) -> AsyncGenerator[wharf.FeedCommit, None]:
+        """The feed's commits after the point, for ever. It sleeps while there are none."""
+        self._check_usable()
+        with await asyncio.to_thread(self.blocking.feed, after) as feed:
+            self._feeds.add(feed)
+            while True:
+                self._check_usable()
+                if commit := feed.next():
+                    yield commit
+                    await asyncio.sleep(0)  # or a backlog would keep the loop to itself
+                else:
+                    await self._await(self._notifier.expect_feed(feed.point()))
+
     async def close(self) -> None:
         """Finish the commits that have begun, end other waits with WaitInterruptedError, and close."""
         if self._closing is None:
@@ -149,7 +164,8 @@ class Database:
             under_way.set_result(None)
 
     async def _await(self, wait: int) -> Change:
-        future = self._waits[wait] = self._loop.create_future()
+        future: asyncio.Future[Change] = self._loop.create_future()
+        self._waits[wait] = future
         try:
             return await future
         finally:
@@ -175,6 +191,8 @@ class Database:
         self._loop.remove_reader(self._notifier.fileno())
         for wait in list(self._waits):
             self._end_wait(wait, wharf.WaitInterruptedError("the handle was closed"))
+        for feed in self._feeds:
+            feed.close()
         self._writer.submit(self._notifier.close)
         closed = self._writer.submit(self.blocking.close)
         self._writer.shutdown(wait=False)

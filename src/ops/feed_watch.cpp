@@ -1,0 +1,63 @@
+#include <algorithm>
+
+#include "feed/shelf.h"
+#include "ops/watch.h"
+#include "shared/page_alarms.h"
+
+namespace wharf::ops {
+namespace {
+
+class NotingReader final : public PageReader {
+ public:
+  NotingReader(Lane& lane, std::vector<PageId>& noted)
+      : PageReader(lane.body_bytes(), lane.path()), lane_(lane), noted_(noted) {}
+
+  PageRef read(PageId id) override { return lane_.read(noted_.emplace_back(id)); }
+  void read_into(PageId id, MutableBytes body) override { lane_.read_into(noted_.emplace_back(id), body); }
+  void prefetch(PageId first, uint32_t count) override { lane_.prefetch(first, count); }
+
+ private:
+  Lane& lane_;
+  std::vector<PageId>& noted_;
+};
+
+// Its telltales are the pages that told it that there was nothing to read.
+class FeedWatch final : public Watch {
+ public:
+  FeedWatch(Pager& pager, CommitNumber after) : pager_(pager), after_(after) {}
+
+  Change catch_up() override {
+    const LogPosition since = std::exchange(seen_, pager_.confirmed());
+    if (!telltales_.empty() && are_unchanged(pager_.log().region(), telltales_, since))
+      return {Change::Kind::none, number_of(seen_)};
+    const Pager::LanePtr lane = pager_.lane();
+    seen_ = lane->pin(Start::durable);
+    telltales_.clear();
+    NotingReader pages(*lane, telltales_);
+    return {has_news(pages) ? Change::Kind::certain : Change::Kind::none, number_of(seen_)};
+  }
+  std::span<const PageId> telltales() const override { return telltales_; }
+
+ private:
+  // A feed that has ended or moved on is news too: the consumer's next read says so.
+  bool has_news(PageReader& pages) const {
+    const auto volume = feed::is_enabled(pages) ? tree::find_volume_after(pages, after_) : std::nullopt;
+    if (!volume) return true;
+    const auto cursor = std::make_unique<tree::Cursor>(pages, volume->commits);
+    cursor->seek(feed::commit_key(after_ + 1));
+    return cursor->valid();
+  }
+
+  Pager& pager_;
+  CommitNumber after_;
+  LogPosition seen_{};
+  std::vector<PageId> telltales_;
+};
+
+}  // namespace
+
+std::unique_ptr<Watch> watch_feed(Pager& pager, CommitNumber after) {
+  return std::make_unique<FeedWatch>(pager, after);
+}
+
+}  // namespace wharf::ops
