@@ -31,10 +31,11 @@ wharf_status commit_and_free(wharf_txn* txn, wharf_position* out, const auto& co
   return status;
 }
 
-auto as_body(wharf_update_body body, void* context) {
-  return [=](Transaction& transaction) {
+auto as_body(auto body, void* context) {
+  return [=](Transaction& transaction, auto... index) -> void {
     wharf_txn borrowed{&transaction, &transaction};
-    if (const wharf_status status = body(context, &borrowed); status != WHARF_OK) throw Stopped{status};
+    if (const wharf_status status = body(context, &borrowed, index...); status != WHARF_OK)
+      throw Stopped{status};
   };
 }
 
@@ -121,6 +122,15 @@ wharf_status wharf_update(wharf_db* db, wharf_update_body body, void* context, w
 wharf_status wharf_update_deferred(wharf_db* db, wharf_update_body body, void* context,
                                    wharf_ticket* ticket) {
   return guarded([&] { deliver(db->update_deferred(as_body(body, context)).token, ticket); });
+}
+
+wharf_status wharf_update_many(wharf_db* db, size_t count, wharf_indexed_body body, void* context,
+                               wharf_ticket* tickets, size_t* ordered) {
+  std::vector<Ticket> whole;
+  const wharf_status status = guarded([&] { db->update_many(count, as_body(body, context), whole); });
+  if (tickets != nullptr) std::ranges::transform(whole, tickets, &Ticket::token);
+  if (ordered != nullptr) *ordered = whole.size();
+  return status;
 }
 
 wharf_status wharf_get(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes* value) {

@@ -229,6 +229,7 @@ void add_database_type(PyObject* module) {
       method<table>("table", "The table of that name, created if there is none and the handle can write."),
       method<snapshot>("snapshot", "An unchanging view that holds every commit which has returned."),
       method<update>("update", "Run body(txn) and commit, again on each conflict. Returns what body did."),
+      method<update_many>("update_many", "update_deferred of body(txn, item) for each item, but faster."),
       method<update_deferred>("update_deferred", "update, without the wait. Returns (result, ticket)."),
       method<begin>("begin", "A transaction that the caller commits, and retries on ConflictError."),
       method<begin_exclusive>("begin_exclusive", "A transaction that other commits wait for."),

@@ -89,8 +89,9 @@ struct CursorObject {
 
 Ref wrap_snapshot(Snapshot snapshot);
 Ref wrap_transaction(Transaction transaction);
-// Calls `body` with a Transaction object that ends when the call does.
-Ref run_body(PyObject* body, Transaction& transaction);
+// Calls `body` with a Transaction object that ends when the call does, and with `item` if there is one.
+Ref run_body(PyObject* body, Transaction& transaction, PyObject* item = nullptr);
+Ref update_many(DatabaseObject& self, const Arguments& arguments);
 Ref open_cursor(PyObject& transaction, const Arguments& arguments);
 
 void add_database_type(PyObject* module);

@@ -189,7 +189,7 @@ Ref wrap_transaction(Transaction transaction) {
   return object;
 }
 
-Ref run_body(PyObject* body, Transaction& transaction) {
+Ref run_body(PyObject* body, Transaction& transaction, PyObject* item) {
   struct Loan {
     ~Loan() {
       ExitGuard::sleep_if_ended();
@@ -200,7 +200,7 @@ Ref run_body(PyObject* body, Transaction& transaction) {
   // Moved off the stack, since the body may hand it to another greenlet.
   const Loan loan{wrap_transaction(std::move(transaction))};
   Holder::of(loan.object.get()).in_update = true;
-  return call_back(body, {loan.object.get()});
+  return item != nullptr ? call_back(body, {loan.object.get(), item}) : call_back(body, {loan.object.get()});
 }
 
 void add_transaction_types(PyObject* module) {

@@ -216,9 +216,10 @@ struct ExclusiveOptions {
 };
 
 // A body that may return before its work is done.
-template <class Body>
+template <class Body, class... More>
 concept CoroutineBody = requires {
-  typename std::coroutine_traits<std::invoke_result_t<Body&, Transaction&>, Transaction&>::promise_type;
+  typename std::coroutine_traits<std::invoke_result_t<Body&, Transaction&, More...>, Transaction&,
+                                 More...>::promise_type;
 };
 
 class Feed;
@@ -248,9 +249,15 @@ class WHARF_API Database {
   Position update(const std::function<void(Transaction&)>& body);
   // The same without the wait for the disk. Trust nothing that `body` read until the ticket is durable.
   [[nodiscard]] Ticket update_deferred(const std::function<void(Transaction&)>& body);
+  // Does what update_deferred would do for `body` with each index from 0 to `count` - 1, in that order, and appends their
+  // tickets. It is several times as fast, since it orders many at once. Any body may be run again after later ones. If it
+  // throws, those that have a ticket are ordered, and the rest are not, but for the next after Errc::outcome_unknown.
+  void update_many(size_t count, const std::function<void(Transaction&, size_t index)>& body,
+                   std::vector<Ticket>& tickets);
   // A coroutine would be committed before it had run. Pass a plain function.
   Position update(CoroutineBody auto&& body) = delete;
   Ticket update_deferred(CoroutineBody auto&& body) = delete;
+  void update_many(size_t count, CoroutineBody<size_t> auto&& body, std::vector<Ticket>& tickets) = delete;
 
   // A transaction that the caller commits, and retries on Errc::conflict. It sees only durable commits,
   // unless this handle has deferred ones pending: then it sees all that are ordered, and what it read

@@ -109,6 +109,10 @@ wharf_status wharf_commit_and_read(wharf_txn* txn, wharf_txn** snapshot);
 typedef wharf_status (*wharf_update_body)(void* context, wharf_txn* txn);
 wharf_status wharf_update(wharf_db* db, wharf_update_body body, void* context, wharf_position* position);
 wharf_status wharf_update_deferred(wharf_db* db, wharf_update_body body, void* context, wharf_ticket* ticket);
+/* Database::update_many. `tickets` has room for `count`. Whatever it returns, `*ordered` says how many are filled in. */
+typedef wharf_status (*wharf_indexed_body)(void* context, wharf_txn* txn, size_t index);
+wharf_status wharf_update_many(wharf_db* db, size_t count, wharf_indexed_body body, void* context,
+                               wharf_ticket* tickets, size_t* ordered);
 wharf_status wharf_wait(wharf_db* db, wharf_ticket ticket);
 wharf_status wharf_poll(wharf_db* db, wharf_ticket ticket); /* WHARF_ABSENT if it is not durable yet */
 wharf_status wharf_ticket_point(wharf_db* db, wharf_ticket ticket, wharf_point* point);

@@ -35,6 +35,8 @@ class PendingCommit {
   virtual bool is_quick() { return false; }
   // Whether, if it is not, it sleeps in the queue. The steps of long work do not: others wait for the whole.
   virtual bool queues() const { return false; }
+  // Whether, at the front of the queue, it goes on building until it gets the turn, as a quick one does.
+  virtual bool keeps_up() const { return false; }
   virtual bool will_wait() const { return false; }  // for its flush
   virtual Committer& committer() = 0;               // `prepare` may change it
 };

@@ -36,6 +36,7 @@ void QueuePlace::await_front(const Deadline& deadline) const {
 }
 
 QueuePlace::~QueuePlace() {
+  if (platform::fork_count() != forks_) return;
   const uint64_t first_asleep = state_.left.load() + awake_max;
   if (!state_.left.raise(ticket_ + 1) || state_.tickets.load() <= first_asleep) return;
   const uint64_t admitted = std::min(ticket_ + 1 + awake_max - first_asleep, channel_count);

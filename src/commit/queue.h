@@ -27,6 +27,7 @@ class QueuePlace {
   const Region& region_;
   QueueState& state_;
   uint64_t ticket_;
+  uint64_t forks_ = platform::fork_count();
 };
 
 }  // namespace wharf

@@ -11,9 +11,11 @@ constexpr Generation last_to_skip = Generation{1} << 39;  // positions stay belo
 
 // The last commit that ends by `position`, which is in the replay's tail or at its end.
 CommitNumber last_commit_by(const Replay& replay, LogPosition position) {
+  CommitNumber last = replay.commit_before_tail;
   for (const Replay::Record& record : replay.tail) {
     const auto header = load<RecordHeader>(record.bytes.data());
-    if (header.kind == RecordKind::commit && header.end() > position) return header.commit - 1;
+    if (header.kind == RecordKind::commit && header.end() > position) return last;
+    last = header.commit;
   }
   return replay.commit;
 }

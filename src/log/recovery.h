@@ -27,6 +27,7 @@ struct Replay {
   bool ends_with_file = false;          // see LogScanner
   std::vector<SegmentHeader> followed;  // from the horizon's segment to the end's
   std::deque<Record> tail;              // the records that no later one proves durable
+  CommitNumber commit_before_tail = 0;  // if any record comes before it
   std::vector<Record> with_one_copy;    // those whose other copy is torn, damaged or unreadable
   std::set<Generation> flawed;          // where that is not explained by a flush that had not finished
   std::vector<uint64_t> unread;         // where in the file one copy of a later record may lie in a bad block

@@ -305,7 +305,7 @@ class Compaction {
     meter_.begin("waiting for older snapshots", 0);
     Committer& committer = lane_->committer();
     const LogPosition marked_at =
-        txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk&) { committer.draft().require_record(); });
+        txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk&) { committer.draft().add_commit(); });
     engine_.await_read_durable(*lane_, marked_at);  // after which no snapshot starts before that
     await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(marked_at); });
   }

@@ -76,7 +76,7 @@ class FeedControl {
     const std::optional<Root> root =
         read_root(pager_.files().main_reader(), grid_of(region), newest_root(region));
     if (root && (root->features & feed_feature) != 0) return;
-    commit([&](PageEditor& /*pages*/) { lane_->committer().draft().require_record(); });
+    commit([&](PageEditor& /*pages*/) { lane_->committer().draft().add_commit(); });
     pager_.checkpoint(pager_.deadline());
   }
 

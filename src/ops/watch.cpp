@@ -282,7 +282,7 @@ class RowWatch final : public Watch {
   LogPosition seen_;
 };
 
-// A position between that commit and the next, or no_position if the log no longer has one.
+// A position between that commit and the next, or no_position if the log no longer has one, or they share a record.
 LogPosition position_after(const Log& log, CommitNumber number) {
   const LogPoint end = confirmed(log.region());
   if (end.commit == number) return end.position;
@@ -295,8 +295,9 @@ LogPosition position_after(const Log& log, CommitNumber number) {
   }
   Commits commits(log, begin, end.position);
   std::optional<Commit> next = commits.next();
-  while (next && next->number <= number) next = commits.next();
-  return next && next->number == number + 1 ? next->begin : no_position;
+  bool ends_a_record = false;
+  for (; next && next->number <= number; next = commits.next()) ends_a_record = next->number == number;
+  return next && (ends_a_record || next->number == number + 1) ? next->begin : no_position;
 }
 
 Change wait(Database& database, Position from, std::chrono::nanoseconds timeout, const auto& make_watch) {

@@ -119,16 +119,19 @@ bool Outcomes::poll(const Finding& commit) {
 bool Outcomes::defer(Ticket ticket) {
   const LogPosition position{ticket.position};
   const LogPosition durable = region_->flush.durable.load();
-  if (position > durable) {
-    if (generation_of(position) > generation_of(durable) + 1 ||
-        durable < start_of(region_.header().first_generation)) {
-      reached("outcome.ticket_too_far_ahead");
-      return false;
-    }
-    background_.flush(position);
+  if (position > durable && (generation_of(position) > generation_of(durable) + 1 ||
+                             durable < start_of(region_.header().first_generation))) {
+    reached("outcome.ticket_too_far_ahead");
+    return false;
   }
-  if (position > region_->history.certain.load()) last_deferred_.raise({position, ticket.token});
+  see_through(ticket);
   return true;
+}
+
+void Outcomes::see_through(Ticket ticket) {
+  const LogPosition position{ticket.position};
+  if (position > region_->flush.durable.load()) background_.flush(position);
+  if (position > region_->history.certain.load()) last_deferred_.raise({position, ticket.token});
 }
 
 }  // namespace wharf

@@ -22,8 +22,9 @@ class Outcomes {
  public:
   Outcomes(const Log& log, Marks* marks);
 
-  // Has its commit made durable with nobody waiting. False if it cannot serve as a ticket: wait for it instead.
+  // Has its commit made durable with nobody waiting. False if it is too far ahead of the disk: wait for it instead.
   [[nodiscard]] bool defer(Ticket ticket);
+  void see_through(Ticket ticket);  // the same, however far ahead it is
   LogPosition last_deferred() const { return last_deferred_.key(); }
   Ticket last_ticket() const {
     const Pair last = last_deferred_.load();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "txn/catalog.h"
+#include "txn/read_set.h"
 #include "txn/write_set.h"
 
 namespace wharf::txn {
@@ -14,9 +15,19 @@ namespace wharf::txn {
 // into the cache for `apply`.
 bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages_max);
 
+// Whether they can be validated and applied in microseconds.
+bool is_quick(const WriteSet& writes, const ReadSet& reads);
+
+// How the writes are cut into the draft's parts, and which names those may have.
+struct Parts {
+  uint64_t rows = 8;
+  uint64_t first = 0;
+  uint64_t end = UINT64_MAX;
+};
+
 // Throws EditorFull if the writes do not fit. They may create or drop tables only if no layer set is
 // published. Returns the id of the first hidden tree that it left to be freed, or 0.
-uint64_t apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, uint64_t part_rows);
+uint64_t apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, Parts parts);
 
 // Adds one to the count of commits, if there is one and the writes leave it alone. `apply` does so itself. It must come
 // before other edits.

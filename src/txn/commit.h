@@ -5,6 +5,7 @@
 // loading the pages to be written. Whatever would make the section long sends the commit back out.
 #pragma once
 
+#include "txn/apply.h"
 #include "txn/engine.h"
 
 namespace wharf::txn {
@@ -17,6 +18,9 @@ struct Ordered {
 };
 
 enum class Wait { until_durable, deferred };
+
+// Puts a small transaction in the draft of the workspace's lane, with the next number. Returns what `apply` does.
+uint64_t add_small_commit(Workspace& workspace, Catalog& catalog, const WriteSet& writes, Parts parts);
 
 // Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
 // The workspace keeps its reads and writes. Pass the same `wait` to `complete`.

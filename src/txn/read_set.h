@@ -85,6 +85,12 @@ class ReadSet {
     read.for_feed = true;
     return read;
   }
+  bool has_at_most(size_t leaves_max) const {
+    size_t leaves = 0;
+    return std::ranges::all_of(keys, [&](const Read& read) {
+      return (leaves += std::max<size_t>(read.leaves.size(), 1)) <= leaves_max;
+    });
+  }
   size_t index_of(const Read& read) const { return &read - keys.data(); }
   // Call it at most once, when the read will not grow. If it repeats an earlier one exactly, the next takes its place.
   // Remembering every read would double its cost. So until repeats are common, only a sample is remembered.

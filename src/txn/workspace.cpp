@@ -45,11 +45,28 @@ void Workspace::begin(Mode mode, Start start) {
     pager_.require_features(feed_feature);  // a standby gets the feed without the flag
 }
 
+bool Workspace::begin_on_draft() {
+  if (!lane_->pin_on_draft()) return false;
+  position_ = lane_->committer().position();
+  catalog_->refresh(*lane_);
+  return true;
+}
+
+void Workspace::begin_member(size_t member) {
+  if (member == members_writes_.size()) members_writes_.push_back(std::make_unique<WriteSet>());
+  members_used_ = std::max(members_used_, member + 1);
+  writes_ = members_writes_[member].get();
+  writes_->clear();
+  reads_.clear();
+}
+
 void Workspace::forget() noexcept {
   found_leaf_ = {};
   if (found_bytes_.capacity() > kept_buffer_bytes) std::string().swap(found_bytes_);
   if (mode_ == Mode::reading) return;
-  writes_.clear();
+  for (; members_used_ > 0; --members_used_) members_writes_[members_used_ - 1]->clear();
+  writes_ = &own_writes_;
+  writes_->clear();
   reads_.clear();
 }
 
@@ -66,7 +83,7 @@ void Workspace::end() noexcept {
 
 const Shape& Workspace::open(Table table) {
   static constexpr Shape uncommitted;
-  if (const TableWrites* written = writes_.find(table.id)) {
+  if (const TableWrites* written = writes_->find(table.id)) {
     if (written->dropped) fail_no_such_table(pager_.path(), table);
     if (written->created) return uncommitted;
   }
@@ -81,7 +98,7 @@ void Workspace::check_key(Bytes key) const {
 }
 
 void Workspace::check_room(uint64_t more_bytes) const {
-  if (writes_.totals().bytes + more_bytes <= limits::transaction_bytes_max) return;
+  if (writes_->totals().bytes + more_bytes <= limits::transaction_bytes_max) return;
   fail(Errc::limit_exceeded, pager_.path(), "a transaction writes at most ", limits::transaction_bytes_max,
        " bytes (limits::transaction_bytes_max); split it, or use a bulk load");
 }
@@ -105,7 +122,7 @@ std::optional<tree::Value> Workspace::find(Table table, Bytes key) {
   const platform::OwnCodeOnly own_code;
   check_key(key);
   const Shape& shape = open(table);
-  if (const TableWrites* written = writes_.find(table.id)) {
+  if (const TableWrites* written = writes_->find(table.id)) {
     if (const auto row = written->rows.find(key); row != written->rows.end()) {
       const Write& write = row->second;
       if (write.kind == Write::Kind::erase) return std::nullopt;
@@ -169,7 +186,7 @@ bool Workspace::get_into(Table table, Bytes key, ValueSink& sink) {
 std::optional<Table> Workspace::find_table(Bytes name) {
   tree::check_table_name(*lane_, name);
   uint64_t table = 0;
-  if (const auto written = writes_.names().find(name); written != writes_.names().end()) {
+  if (const auto written = writes_->names().find(name); written != writes_->names().end()) {
     table = written->second;
   } else {
     table = catalog_->table_named(*lane_, name);
@@ -182,7 +199,7 @@ std::vector<std::string> Workspace::table_names() {
   std::vector<std::string> committed = catalog_->names(*lane_);
   if (notes_reads()) reads_.listing = committed;
   std::set<Bytes> names(committed.begin(), committed.end());
-  for (const auto& [name, table] : writes_.names()) {
+  for (const auto& [name, table] : writes_->names()) {
     if (table != 0) {
       names.insert(name);
     } else {
@@ -196,14 +213,14 @@ void Workspace::put(Table table, Bytes key, Bytes value) {
   tree::check_row_size(*lane_, key.size(), value.size());
   check_room(key.size() + value.size());
   open(table);
-  writes_.put(table.id, key, value);
+  writes_->put(table.id, key, value);
 }
 
 void Workspace::erase(Table table, Bytes key) {
   check_key(key);
   check_room(key.size());
   open(table);
-  writes_.erase(table.id, key);
+  writes_->erase(table.id, key);
 }
 
 // A bound that is no longer than a key and has the same keys on each side, unless all are before it.
@@ -218,41 +235,41 @@ void Workspace::erase(Table table, const Range& range) {
   const auto end = range.end ? storable_bound(*range.end) : std::nullopt;
   if (!begin || (end && *end <= *begin)) return;
   check_room(begin->size() + (end ? end->size() : 0));
-  writes_.erase(table.id, KeyRange{*begin, end});
+  writes_->erase(table.id, KeyRange{*begin, end});
 }
 
 void Workspace::add(Table table, Bytes key, uint64_t amount) {
   check_key(key);
   check_room(key.size() + counter_bytes);
   open(table);
-  if (!writes_.add(table.id, key, amount)) fail_not_a_counter(*lane_);
+  if (!writes_->add(table.id, key, amount)) fail_not_a_counter(*lane_);
 }
 
 // The id is needed before the commit, and a counter would make creations conflict. Hence a random one.
 Table Workspace::create_table(Bytes name) {
   if (const auto existing = find_table(name)) return *existing;
-  check_table_count(pager_.path(), catalog_->table_count(*lane_) + writes_.totals().tables_added + 1);
+  check_table_count(pager_.path(), catalog_->table_count(*lane_) + writes_->totals().tables_added + 1);
   Table table;
   while (table.id == 0) table.id = platform::random_u64() >> 1;
-  writes_.create_table(table.id, name);
+  writes_->create_table(table.id, name);
   return table;
 }
 
 void Workspace::drop_table(Table table) {
   if (open(table).exists()) {
-    writes_.drop_table(table.id, catalog_->name_of(*lane_, table.id));
+    writes_->drop_table(table.id, catalog_->name_of(*lane_, table.id));
   } else {
-    writes_.drop_table(table.id, writes_.find(table.id)->name);
+    writes_->drop_table(table.id, writes_->find(table.id)->name);
   }
 }
 
 Savepoint Workspace::savepoint() {
-  writes_.savepoint(++last_savepoint_);
+  writes_->savepoint(++last_savepoint_);
   return {last_savepoint_};
 }
 
 void Workspace::rollback_to(Savepoint savepoint) {
-  if (writes_.rollback_to(savepoint.id)) return;
+  if (writes_->rollback_to(savepoint.id)) return;
   fail(Errc::invalid_argument, pager_.path(),
        "the savepoint is not this transaction's, or was undone by a rollback to an earlier one");
 }

@@ -30,6 +30,14 @@ class Workspace {
   // Lets go of the writes and the notes, but not of the snapshot.
   void forget() noexcept;
 
+  // For a batch (batch.h), after `begin`. Reads then see the lane's draft, which must have no edits yet. False if a
+  // checkpoint has passed it.
+  [[nodiscard]] bool begin_on_draft();
+  // Each member has writes of its own, which last until it begins again. Its notes last until any member does.
+  void begin_member(size_t member);
+  void end_member() noexcept { found_leaf_ = {}; }
+  const WriteSet& writes_of(size_t member) const { return *members_writes_[member]; }
+
   std::optional<std::string> get(Table table, Bytes key);
   std::vector<std::optional<std::string>> get_many(Table table, std::span<const Bytes> keys);
   std::optional<Bytes> peek(Table table, Bytes key);
@@ -41,7 +49,7 @@ class Workspace {
   void erase(Table table, Bytes key);
   void erase(Table table, const Range& range);
   void add(Table table, Bytes key, uint64_t amount);
-  void put_loaded(Table table, Hidden rows) { writes_.put_loaded(table.id, rows); }  // a load's only write
+  void put_loaded(Table table, Hidden rows) { writes_->put_loaded(table.id, rows); }  // a load's only write
   Table create_table(Bytes name);
   void drop_table(Table table);
   Savepoint savepoint();
@@ -66,8 +74,8 @@ class Workspace {
   Mode mode() const { return mode_; }
   LogPosition position() const { return position_; }
   platform::Nanos began_at() const { return began_at_; }  // of the last transaction that could write
-  const WriteSet& writes() const { return writes_; }
-  WriteSet::Loans& loans() { return writes_.loans(); }
+  const WriteSet& writes() const { return *writes_; }
+  WriteSet::Loans& loans() { return writes_->loans(); }
   ReadSet& reads() { return reads_; }
   bool notes_reads() const { return mode_ == Mode::writing; }
 
@@ -86,7 +94,10 @@ class Workspace {
   platform::Nanos began_at_ = 0;
   std::unique_ptr<Catalog> catalog_ = std::make_unique<Catalog>();
   std::unique_ptr<Catalog> later_catalog_ = std::make_unique<Catalog>();
-  WriteSet writes_;
+  WriteSet own_writes_;
+  std::vector<std::unique_ptr<WriteSet>> members_writes_;
+  size_t members_used_ = 0;
+  WriteSet* writes_ = &own_writes_;
   ReadSet reads_;
   uint64_t last_savepoint_;
   // What the last lookup's bytes lie in.

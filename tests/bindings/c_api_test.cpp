@@ -92,6 +92,21 @@ TEST_F(CApi, UpdateRerunsItsBodyAfterAConflict) {
   EXPECT_EQ(get("k"), "other+");
 }
 
+TEST_F(CApi, UpdateManyStopsAtABodysOwnStatusAndSaysHowFarItGot) {
+  const wharf_indexed_body body = [](void* context, wharf_txn* txn, size_t index) {
+    const wharf_status status =
+        wharf_put(txn, *static_cast<wharf_table*>(context), bytes("k"), bytes(std::to_string(index)));
+    return index == 2 ? 1234 : status;
+  };
+  std::array<wharf_ticket, 4> tickets{};
+  size_t ordered = 0;
+  EXPECT_EQ(wharf_update_many(db, tickets.size(), body, &table, tickets.data(), &ordered), 1234);
+  EXPECT_EQ(ordered, 2U);
+  EXPECT_NE(tickets[0], tickets[1]);
+  EXPECT_EQ(wharf_wait(db, tickets[1]), WHARF_OK);
+  EXPECT_EQ(get("k"), "1");
+}
+
 TEST_F(CApi, OnlyAnotherFiberCommitsFromInsideAnUpdate) {
   uint64_t fiber = 1;
   wharf_options* options = nullptr;

@@ -117,6 +117,21 @@ class Writing(DatabaseTest):
         self.assertTrue(self.db.poll(first))
         self.assertEqual(self.rows(), {b"c": b"c", b"n": (-2).to_bytes(8, "little", signed=True)})
 
+    def test_many_updates_run_in_order_and_stop_at_the_first_exception(self):
+        def append(txn, item):
+            txn.put(self.table, b"k", txn.get(self.table, b"k", b"") + bytes(item))
+            return len(item)
+
+        done = self.db.update_many(append, iter([b"a", b"bc"]))
+        self.assertEqual([result for result, _ in done], [1, 2])
+        self.assertRaises(TypeError, self.db.update_many, append, [b"d", None, b"e"], into=done)
+        numbers = [self.db.point_of(ticket)[1] for _, ticket in done]
+        self.assertEqual(numbers, list(range(numbers[0], numbers[0] + 3)))
+        self.assertEqual(self.rows(), {b"k": b"abcd"})
+        self.assertRaises(TypeError, self.db.update_many, append, [b"x"], into=())
+        self.assertRaises(KeyboardInterrupt, self.db.update_many, lambda txn, item: item(),
+                          [int, lambda: (_ for _ in ()).throw(KeyboardInterrupt)])
+
     def test_tables_are_created_listed_and_dropped(self):
         with self.db.begin() as txn:
             created = txn.create_table("n\udcffé")

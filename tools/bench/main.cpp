@@ -99,6 +99,9 @@ class Program {
                      "Life of a report's snapshot; 0 for no report")
         ->check(day);
     CLI::Option* faults = command->add_flag("--faults", settings_.faults, "Stop and kill random workers");
+    command
+        ->add_option("--batch", settings_.batch, "Transactions in each call, at saturation with --deferred")
+        ->check(CLI::PositiveNumber);
     command->add_option("--deferred", settings_.deferred,
                         "Commits that a worker may have waiting for the disk");
     command->add_option("--timeline", settings_.timeline, "Write one CSV row a second to this file");

@@ -41,6 +41,7 @@ void choose_workload(Plan& plan, Random& random) {
   plan.actions_per_round = static_cast<int>(random.scaled(40, 300)) / plan.rounds;
   plan.actions = vary<Action>(random, {{Action::update, 20},
                                        {Action::update_deferred, 10},
+                                       {Action::update_many, 4},
                                        {Action::begin_and_commit, 20},
                                        {Action::exclusive, 3},
                                        {Action::blind_write, 20},

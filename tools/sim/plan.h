@@ -33,6 +33,7 @@ struct Weights {
 enum class Action {
   update,
   update_deferred,
+  update_many,
   begin_and_commit,
   exclusive,
   blind_write,

@@ -252,6 +252,13 @@ bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& dea
   return waited;
 }
 
+bool Claims::has_elder(const WriteSet& writes, Rank rank, bool are_new, uint64_t& long_claims_seen) {
+  const uint64_t made = shared_.long_claims_made.load();
+  if (std::exchange(long_claims_seen, made) == made && !are_new) return false;
+  Cleared cleared;
+  return nearest_elder(&writes, rank, cleared).has_value();
+}
+
 bool Claims::has_new_elder(const WriteSet& writes, Rank rank, Cleared& cleared) {
   return shared_.long_claims_made.load() != cleared.long_claims_made &&
          nearest_elder(&writes, rank, cleared).has_value();

@@ -64,6 +64,8 @@ class Claims {
   // For the serial section: whether to go back to await_elders. As a rule it is one load. It looks only after
   // a new claim for longer than duration_min, since losing again would cost such a holder dearly.
   bool has_new_elder(const WriteSet& writes, Rank rank, Cleared& cleared);
+  // For one that does not wait, and keeps only the count of long claims. It looks at every claim if the writes `are_new`.
+  bool has_elder(const WriteSet& writes, Rank rank, bool are_new, uint64_t& long_claims_seen);
 
  private:
   struct Shared;

@@ -57,6 +57,10 @@ Ticket Connection::try_update_deferred(const WriteBody& /*body*/) {
   wharf_only("deferred waits");
 }
 
+void Connection::try_update_many(std::span<const WriteBody> /*bodies*/, std::vector<Ticket>& /*tickets*/) {
+  wharf_only("batches");
+}
+
 bool Connection::is_durable(Ticket /*ticket*/) {
   wharf_only("deferred waits");
 }

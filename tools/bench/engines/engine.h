@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -73,6 +74,8 @@ class Connection {
   // Only Wharf has the rest. The defaults throw, apart from stats.
   virtual std::optional<wharf::Stats> stats() { return std::nullopt; }
   virtual Ticket try_update_deferred(const WriteBody& body);
+  // Appends a ticket for each that it has ordered, even if it throws.
+  virtual void try_update_many(std::span<const WriteBody> bodies, std::vector<Ticket>& tickets);
   virtual bool is_durable(Ticket ticket);
   virtual void await_durable(Ticket ticket);
   virtual void update_exclusively(const WriteBody& body);

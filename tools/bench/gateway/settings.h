@@ -13,6 +13,7 @@ struct Settings : CommonSettings {
   double report_seconds = 60;
   bool faults = false;
   size_t deferred = 0;
+  size_t batch = 1;
   std::filesystem::path timeline;
   std::filesystem::path record;
   double memory_gb = 0;

@@ -77,7 +77,7 @@ void Progress::at_step(std::string_view step) {
   Call* call = current();
   if (call == nullptr || call->committing == nullptr) return;
   const size_t id = call->committing->id;
-  if (step == "txn.chunk_ordered") {
+  if (step == "txn.chunk_ordered" || step == "batch.begins") {
     call->waited = 0;
   } else if (step == "txn.claims_courses") {
     call->claims_courses = true;

@@ -42,6 +42,9 @@ class Progress {
   void end_call();
   // The call is about to commit this attempt. It may claim the reads afterwards if it `retries`.
   void commits(const Record& record, bool retries);
+  void has_new_timeout() {
+    if (Call* call = current()) call->waited = 0;
+  }
 
   void at_step(std::string_view step);
   void waited(Nanos time);

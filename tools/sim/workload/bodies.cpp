@@ -46,11 +46,11 @@ void Bodies::read(Reader& reader) {
   for (uint64_t reads = random_.between(1, 6); table && reads > 0; --reads) read_once(reader, *table);
 }
 
-void Bodies::read_and_write(Writer& writer) {
+void Bodies::read_and_write(Writer& writer, bool may_roll_back) {
   // Both are opened before any savepoint, which could otherwise take a new table away again.
   const NamedTable first = open_table(writer);
   const NamedTable other = random_.one_in(3) ? open_table(writer) : first;
-  const bool with_savepoints = random_.one_in(8);
+  const bool with_savepoints = may_roll_back && random_.one_in(8);
   for (uint64_t left = random_.between(1, plan_.operations_max); left > 0; --left) {
     const NamedTable table = random_.pick({first, other});
     if (with_savepoints && random_.one_in(2)) writer.savepoint();

@@ -10,7 +10,7 @@ class Bodies {
   explicit Bodies(World& world) : world_(world), plan_(world.plan), random_(world.random) {}
 
   void read(Reader& reader);
-  void read_and_write(Writer& writer);
+  void read_and_write(Writer& writer, bool may_roll_back = true);
   void write_only(Writer& writer, NamedTable table);
   void write_much(Writer& writer);  // often more than one pager commit holds
   void change_tables(Writer& writer);

@@ -14,29 +14,6 @@ constexpr uint32_t slow_attempts_max = 24;
 
 struct ChangeOfMind {};  // thrown from the body of an update
 
-// Counts a call that may order a deferred commit.
-class DeferringScope {
- public:
-  DeferringScope(Handle& handle, bool deferred) : handle_(handle), count_(deferred ? 1 : 0) {
-    handle_.deferring += count_;
-  }
-  ~DeferringScope() { handle_.deferring -= count_; }
-
- private:
-  Handle& handle_;
-  uint32_t count_;
-};
-
-// Has the progress of a call that commits checked.
-class CallScope {
- public:
-  explicit CallScope(World& world) : progress_(world.progress) { progress_.begin_call(); }
-  ~CallScope() { progress_.end_call(); }
-
- private:
-  Progress& progress_;
-};
-
 bool only_reads(Action action) {
   return action == Action::read || action == Action::read_everything || action == Action::hold_snapshot ||
          action == Action::inspect || action == Action::back_up || action == Action::restore ||
@@ -95,6 +72,8 @@ void Client::dispatch(Action action) {
     case Action::update:
     case Action::update_deferred:
       return update(ordinary, action == Action::update_deferred);
+    case Action::update_many:
+      return update_many();
     case Action::begin_and_commit:
       return transact(ordinary, false);
     case Action::exclusive:
@@ -192,6 +171,7 @@ void Client::commit_record(Ticket ticket, bool is_durable) {
     world_.history.acknowledge(position);
   } else {
     ticket_ = ticket;
+    ticket_wrote_ = position != record.snapshot;
     record.token = ticket.token;
     world_.deferred_commits.push_back(&record);
     // With nothing written, the ticket is that of an earlier commit.
@@ -355,6 +335,7 @@ bool Client::becomes_durable_unaided(Ticket ticket) {
 void Client::await_ticket() {
   if (!ticket_) return;
   const Ticket ticket = *ticket_;
+  attempt_.asks_about_what_was_seen = !ticket_wrote_;
   const Ticket asked = world_.random.one_in(3) ? Ticket{ticket.token} : ticket;
   if (world_.random.one_in(2)) {
     database_.wait(asked);
@@ -387,6 +368,7 @@ void Client::ask_about_any_ticket() {
   History& history = world_.history;
   const bool is_inherited = history.descends_from(record.epoch);
   const bool wrote = record.position != record.snapshot;
+  attempt_.asks_about_what_was_seen = !wrote;
   const bool is_whole = world_.random.one_in(3);
   const bool must_be_known = is_inherited && record.position <= history.durable_by_epoch()[record.epoch];
   const Ticket asked =

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <span>
 
 #include "workload/bodies.h"
 #include "workload/excuses.h"
@@ -16,6 +17,29 @@ struct Handle {
   // While a deferred commit is pending, begin may see commits that are not durable.
   uint32_t deferring = 0;  // calls in progress
   Position last_deferred = 0;
+};
+
+// Has the progress of a call that commits checked.
+class CallScope {
+ public:
+  explicit CallScope(World& world) : progress_(world.progress) { progress_.begin_call(); }
+  ~CallScope() { progress_.end_call(); }
+
+ private:
+  Progress& progress_;
+};
+
+// Counts a call that may order a deferred commit.
+class DeferringScope {
+ public:
+  DeferringScope(Handle& handle, bool deferred) : handle_(handle), count_(deferred ? 1 : 0) {
+    handle_.deferring += count_;
+  }
+  ~DeferringScope() { handle_.deferring -= count_; }
+
+ private:
+  Handle& handle_;
+  uint32_t count_;
 };
 
 class Client {
@@ -37,6 +61,8 @@ class Client {
 
   void dispatch(Action action);
   void update(const Body& body, bool deferred);
+  void update_many();
+  void note_batch(std::span<Record* const> members, std::span<const Ticket> tickets);
   void dawdle(Writer& writer, uint32_t attempts);
   void transact(const Body& body, bool exclusive);
   void write_blindly();
@@ -62,6 +88,7 @@ class Client {
   Attempt attempt_;
   std::optional<NamedTable> remembered_table_;
   std::optional<Ticket> ticket_;
+  bool ticket_wrote_ = false;
   std::list<HeldSnapshot> held_;
 };
 

@@ -45,6 +45,10 @@ bool excused(const World& world, const Error& error, const Attempt& attempt) {
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
              held_up_by_truncate(world, attempt);
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
+      // It may have seen only an earlier epoch, which a full or failing disk can make the history forget.
+      if (attempt.asks_about_what_was_seen &&
+          std::string_view(error.what()).find("no longer known") != std::string_view::npos)
+        return injector.disk_full_since(1) || injector.has_had_io_error();
       return may_time_out(world, attempt) || interrupted;
     case Errc::interrupted:
       return interrupted;

@@ -14,6 +14,7 @@ struct Attempt {
   Record* record = nullptr;
   bool opening = false;
   bool starting_bulk_load = false;
+  bool asks_about_what_was_seen = false;  // by the ticket of a transaction that wrote nothing
   bool may_conflict = false;
   bool may_wait_for_exclusive = false;
   uint64_t remembered_table = 0;  // an id from an earlier transaction

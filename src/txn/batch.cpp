@@ -1,0 +1,232 @@
+#include "txn/batch.h"
+
+#include <bit>
+
+#include "base/hooks.h"
+#include "commit/commit_loop.h"
+#include "history/epoch_opener.h"
+#include "history/tokens.h"
+#include "txn/update.h"
+
+namespace wharf::txn {
+namespace {
+
+using platform::Nanos;
+
+constexpr size_t members_max = 32;
+constexpr uint32_t parts_per_member = Draft::parts_max / members_max;
+// The first members wait for the last ones' bodies, so none is added after this long.
+constexpr Nanos gathering_max = 2 * platform::millisecond;
+// A rerun may come in the turn, which others take over from a holder that shows no progress.
+constexpr Nanos slow_rerun = 2 * Turn::patience;
+constexpr uint32_t slow_reruns_max = 2;
+
+// What a body's last run did, besides its writes.
+struct Run {
+  LogPosition at{};  // no_position if it must be run again in any case
+  size_t first_leaf = 0, leaves_end = 0;
+  bool writes = false;
+  std::exception_ptr thrown;
+};
+
+// Carries a body's exception past the engine's handlers, in a child that the body has forked.
+struct Forked {
+  std::exception_ptr thrown;
+};
+
+class Batch final : public PendingCommit {
+ public:
+  Batch(Engine& engine, Workspace& workspace, size_t first, size_t count, const IndexedBody& body)
+      : engine_(engine),
+        workspace_(workspace),
+        body_(body),
+        first_(first),
+        size_(std::min(count, members_max)) {}
+
+  // It may append no ticket.
+  void run(std::vector<Ticket>& tickets) {
+    reached("batch.begins");
+    workspace_.begin(Mode::writing, Start::ordered);
+    rank_.began_at = workspace_.position();
+    workspace_.lane().unpin();
+    tickets.reserve(std::bit_ceil(tickets.size() + size_));
+    std::optional<LogPosition> position;
+    try {
+      // `update` knows more ways to make room.
+      if (caught([&] { position = wharf::order(*this, deadline_); }, Errc::no_space)) cut_before(0);
+    } catch (const Forked& forked) {
+      std::rethrow_exception(forked.thrown);
+    }
+    if (size_ == 0) return;
+
+    const std::exception_ptr thrown = runs_[size_ - 1].thrown;
+    Ordered last{.position = position.value_or(workspace_.position()), .wrote = position.has_value()};
+    const Point seen = last.wrote ? seen_ : workspace_.lane().point();
+    Point point = seen;
+    for (const Run& run : std::span(runs_).first(size_ - (thrown ? 1 : 0))) {
+      if (run.writes) point = {committer().region()->history.epoch.load(), point.number + 1};
+      tickets.push_back({number_of(point == seen ? workspace_.position() : last.position), token_of(point)});
+    }
+    last.token = token_of(point);
+    if (size_ > 1 || !thrown) engine_.pager().outcomes().see_through(tickets.back());  // a wait may fail
+    complete(engine_, workspace_, last, thrown ? Wait::until_durable : Wait::deferred, deadline_);
+    if (thrown) std::rethrow_exception(thrown);
+  }
+
+  // How many of the following transactions should each go by themselves.
+  size_t loners() const { return loners_; }
+
+ private:
+  Committer& committer() override { return workspace_.lane().committer(); }
+  bool queues() const override { return true; }
+  bool keeps_up() const override { return true; }
+
+  Retry prepare(Retry last) override {
+    if (last == Retry::too_large) cut_before(std::min(building_, size_ / 2));
+    return size_ == 0 ? Retry::conflict : Retry::none;
+  }
+
+  void cut_before(size_t member, size_t loners = 1) {
+    reached("batch.cut");
+    size_ = member;
+    loners_ = loners;
+  }
+
+  // Retry::conflict if there is nothing to order.
+  Retry build(PageEditor& /*pages*/) override {
+    Draft& draft = committer().draft();
+    if (!workspace_.begin_on_draft()) return Retry::displaced;
+    if (caught([&] { build_members(draft); }, Errc::corrupt, Errc::io, Errc::invalid_argument,
+               Errc::limit_exceeded)) {
+      cut_before(building_);  // by itself, it gets that error
+      return size_ == 0 ? Retry::conflict : Retry::displaced;
+    }
+    if (draft.commits() == 0) return Retry::conflict;
+    epoch_opener_.finish_build(committer());
+    return Retry::none;
+  }
+
+  void build_members(Draft& draft) {
+    // Only a member that comes before any write needs the epoch of what was seen.
+    seen_ = {0, committer().seen_commit()};
+    for (building_ = 0; building_ < size_; ++building_) {
+      const bool is_fresh = !still_holds(runs_[building_], draft);
+      if (is_fresh && !run_body(draft)) return;
+      const Run& run = runs_[building_];
+      if (run.thrown) return cut_before(building_ + 1, 0);
+      if (!run.writes) {
+        if (building_ == 0) seen_ = workspace_.lane().point();
+        continue;
+      }
+      const WriteSet& writes = workspace_.writes_of(building_);
+      if (engine_.claims().has_elder(writes, rank_, is_fresh, claims_seen_[building_]))
+        return cut_before(building_);
+      add_small_commit(workspace_, workspace_.view().catalog, writes,
+                       {.first = first_part(), .end = first_part() + parts_per_member});
+      // The catalogue is as of the draft's start.
+      if (draft.edited(tree::root_page) != nullptr) return cut_before(building_ + 1, 0);
+    }
+  }
+
+  uint64_t first_part() const { return building_ * parts_per_member; }
+
+  bool still_holds(const Run& run, const Draft& draft) const {
+    const Lane& lane = workspace_.lane();
+    return run.at != no_position && lane.unchanged_since(tree::root_page, run.at) &&
+           std::all_of(leaves_.begin() + run.first_leaf, leaves_.begin() + run.leaves_end, [&](PageId leaf) {
+             return lane.unchanged_since(leaf, run.at) && draft.edited(leaf) == nullptr;
+           });
+  }
+
+  // False if the batch now ends before this member.
+  bool run_body(Draft& draft) {
+    const bool is_rerun = building_ < ever_run_;
+    const Nanos began = platform::now();
+    if (!is_rerun && building_ != 0 && began - workspace_.began_at() > gathering_max) {
+      cut_before(building_, 0);
+      return false;
+    }
+    if (is_rerun) reached("batch.rerun");
+    ever_run_ = std::max(ever_run_, building_ + 1);
+    draft.forget_parts(first_part(), parts_per_member);
+    Run& run = runs_[building_] = {};
+    workspace_.begin_member(building_);
+    try {
+      run.writes = body_(first_ + building_) && workspace_.writes().row_count() != 0;
+    } catch (...) {
+      run.thrown = std::current_exception();  // none if the thread is being cancelled
+      if (!run.thrown) throw;
+      if (engine_.inherited()) throw Forked{run.thrown};
+    }
+    workspace_.end_member();
+    committer().turn().renew();
+    const Nanos took = platform::now() - began;
+    deadline_.discount(took);
+    const bool plain = is_plain(workspace_.writes(), workspace_.reads());
+    if (plain) note_leaves(run, draft);
+    const bool slow = is_rerun && took > slow_rerun && ++slow_reruns_ > slow_reruns_max;
+    if (run.thrown || (plain && !slow)) return true;
+    cut_before(building_, slow ? size_ - building_ : 1);
+    return false;
+  }
+
+  static bool is_plain(const WriteSet& writes, const ReadSet& reads) {
+    return txn::is_quick(writes, reads) && writes.names().empty() &&
+           std::ranges::all_of(writes.tables(),
+                               [](const auto& table) { return table.second.erased.empty(); });
+  }
+
+  // What an earlier member has edited may come out otherwise in the next build.
+  void note_leaves(Run& run, const Draft& draft) {
+    run.first_leaf = leaves_.size();
+    for (const Read& read : workspace_.reads().keys) {
+      for (const PageId leaf : read.leaves) {
+        if (draft.edited(leaf) != nullptr) return reached("batch.reads_earlier_member");
+        leaves_.push_back(leaf);
+      }
+    }
+    run.leaves_end = leaves_.size();
+    run.at = workspace_.position();
+  }
+
+  Engine& engine_;
+  Workspace& workspace_;
+  const IndexedBody& body_;
+  size_t first_;
+  size_t size_;  // it only shrinks
+  size_t loners_ = 0;
+  size_t building_ = 0;
+  size_t ever_run_ = 0;  // so many members
+  uint32_t slow_reruns_ = 0;
+  Deadline deadline_ = engine_.pager().deadline();
+  Claims::Rank rank_;
+  EpochOpener epoch_opener_;
+  Point seen_;  // the last commit before this build
+  std::array<Run, members_max> runs_{};
+  std::array<uint64_t, members_max> claims_seen_{};
+  std::vector<PageId> leaves_;
+};
+
+}  // namespace
+
+void update_many(Engine& engine, Workspace& workspace, size_t count, const IndexedBody& body,
+                 std::vector<Ticket>& tickets) {
+  const size_t before = tickets.size();
+  const auto next = [&] { return tickets.size() - before; };
+  while (next() < count) {
+    size_t loners = 1;
+    if (count - next() > 1) {
+      engine.pager().before_transaction();
+      const auto batch = std::make_unique<Batch>(engine, workspace, next(), count - next(), body);
+      batch->run(tickets);
+      loners = batch->loners();
+    }
+    for (; loners > 0; --loners) {
+      tickets.reserve(std::bit_ceil(tickets.size() + 1));
+      tickets.push_back(update(
+          engine, workspace, [&] { return body(next()); }, Wait::deferred));
+    }
+  }
+}
+
+}  // namespace wharf::txn
