@@ -9,6 +9,7 @@
 namespace wharf {
 namespace {
 
+using platform::ByteLock;
 using platform::ByteRange;
 using platform::Door;
 using platform::File;
@@ -21,6 +22,7 @@ constexpr ByteRange newcomer_bytes{uint64_t{27} << 58, member_bytes.size};
 constexpr ByteRange holder_bytes{uint64_t{28} << 58, uint64_t{1} << 59};
 constexpr uint64_t bytes_per_memory = Handover::bytes_per_memory;
 constexpr int bytes_to_try = 8;
+constexpr int addresses_wanted = 16;
 
 constexpr platform::Nanos mending_patience = 50 * platform::millisecond;
 
@@ -113,9 +115,13 @@ void Handover::show_address() const {
   main_.try_lock(holder_bytes.offset + Door::own_address(memory()).pack(), 1, LockKind::exclusive);
 }
 
-void Handover::become_member() {
+void Handover::take_members_byte() const {
   if (!try_take_byte(main_, member_bytes, memory()))
     fail(Errc::busy, main_.path(), "another program has locked the file");
+}
+
+void Handover::become_member() {
+  take_members_byte();
   main_.unlock(newcomer_bytes.offset, newcomer_bytes.size);
   mappings_keep_locks_ = main_.mappings_keep_locks();
   note_who_keeps_locks();
@@ -150,11 +156,13 @@ bool Handover::try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouche
   const auto gives_it = [&](const Holder& holder) {
     return try_accept(Door::take_from(holder, main_.path()), is_vouched_for);
   };
-  // Where locks cannot be parked (attach/membership.h), a dead member's child may keep its session from ending.
-  const auto has_heir = [&](const Holder& holder) {
-    return std::ranges::any_of(Door::heirs_of(holder), gives_it);
-  };
-  return find_holder(gives_it) || (patience == patience_max && find_holder(has_heir));
+  // The program may have closed that descriptor, while the door's thread has another. Most of a crowd show no address.
+  // And where locks cannot be parked, a dead member's child may keep its session from ending.
+  const auto has_it_elsewhere = [&](const Holder& holder) { return Door::search(holder, gives_it); };
+  return find_holder(gives_it) || find_holder(has_it_elsewhere) ||
+         (patience == patience_max &&
+          main_.find_lock(member_bytes.offset, member_bytes.size, LockKind::shared) &&
+          Door::search(std::nullopt, gives_it));
 }
 
 // A newcomer may sleep with an earlier session's memory. It is in the way only if there is no member, and it is out of reach.
@@ -197,6 +205,39 @@ void Handover::stop_answering() noexcept {
   is_answering_.store(0);
   note_who_keeps_locks();
   if (door_) door_->stop_answering();
+}
+
+bool Handover::try_park_locks(std::vector<ByteLock> on_main, const File& log,
+                              std::span<const ByteLock> on_log) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t byte = member_bytes.offset + range_of(memory()) + platform::random_u64() % bytes_per_memory;
+  on_main.push_back({{byte, 1}, LockKind::exclusive});
+  return is_answering() && door().park(on_main, log, on_log);
+}
+
+// Enough members keep their own locks that one with no door seldom has to search for the memory.
+bool Handover::try_borrow_locks(const File& log, bool is_crowded) {
+  const std::lock_guard lock(mutex_);
+  int addresses = 0;
+  const auto are_enough = [&](const Holder& /*holder*/) { return ++addresses == addresses_wanted; };
+  if (!is_answering() || !(sometimes("open.borrows_locks") || (is_crowded && find_holder(are_enough))))
+    return false;
+  return door().borrow(log, mending_patience);
+}
+
+void Handover::unpark_locks() noexcept {
+  const std::lock_guard lock(mutex_);
+  if (door_) door_->unpark();
+}
+
+void Handover::leave_to_parked() const {
+  reached("open.borrowed_locks");
+  main_.unlock(member_bytes.offset, holder_bytes.end() - member_bytes.offset);
+}
+
+void Handover::take_back_from_parked() const {
+  show_address();
+  take_members_byte();
 }
 
 void Handover::tend() {

@@ -45,6 +45,13 @@ class Handover {
   void stop_answering() noexcept;
   bool is_answering() const { return is_answering_.load() != 0; }
   bool should_answer() const { return uses_socket_ && !is_answering(); }
+  // For attach/parking.h. The first adds a member's byte to those locks. After the second, the handle may drop its two.
+  bool try_park_locks(std::vector<platform::ByteLock> on_main, const platform::File& log,
+                      std::span<const platform::ByteLock> on_log);
+  bool try_borrow_locks(const platform::File& log, bool is_crowded);
+  void unpark_locks() noexcept;
+  void leave_to_parked() const;
+  void take_back_from_parked() const;
   // Passes on the main file's rights, and mends a door that was deleted or replaced.
   void tend();
 
@@ -59,6 +66,7 @@ class Handover {
   std::optional<platform::Holder> find_holder(
       const std::function<bool(const platform::Holder&)>& is_wanted) const;
   void show_address() const;
+  void take_members_byte() const;
   bool try_accept(std::optional<platform::File> memory, const IsVouchedFor& is_vouched_for);
   platform::Door& door();
   void mend_door();

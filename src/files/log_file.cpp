@@ -184,10 +184,19 @@ bool is_held_for_another_main(const File& log, const File& main) {
   return log.locked_by_another(judging_byte, own) || log.locked_by_another(own + 1, holding_bytes - own);
 }
 
+platform::ByteLock holding_lock(const File& main) {
+  return {{holding_byte_for(main), 1}, LockKind::shared};
+}
+
+platform::ByteLock vouching_lock(const File& main) {
+  return {{first_vouching_byte_for(main) + platform::random_u64() % vouching_bytes_per_main, 1},
+          LockKind::exclusive};
+}
+
 // If another program's lock is in the way, joiners must go by the log's rights.
 void vouch_for_log(const File& log, const File& main) {
-  log.try_lock(first_vouching_byte_for(main) + platform::random_u64() % vouching_bytes_per_main, 1,
-               LockKind::exclusive);
+  const platform::ByteLock lock = vouching_lock(main);
+  log.try_lock(lock.bytes.offset, lock.bytes.size, lock.kind);
 }
 
 bool is_vouched_for(const File& log, const File& main) {

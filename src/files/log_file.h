@@ -52,6 +52,8 @@ bool is_held_for_another_main(const platform::File& log, const platform::File& m
 // Only a process that may write the log can vouch for it, and a member does so once it knows the log for the session's.
 void vouch_for_log(const platform::File& log, const platform::File& main);
 bool is_vouched_for(const platform::File& log, const platform::File& main);
+platform::ByteLock holding_lock(const platform::File& main);  // the locks that those two take
+platform::ByteLock vouching_lock(const platform::File& main);
 // Two bytes that none of those locks touch; see SideFiles::company.
 inline constexpr uint64_t log_company_bytes = (uint64_t{1} << 60) + 1;
 

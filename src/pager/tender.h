@@ -14,7 +14,7 @@
 // The thread that answers the door must not be the last of its process, so it runs only while this one does.
 #pragma once
 
-#include "attach/handover.h"
+#include "attach/parking.h"
 #include "files/log_copy.h"
 #include "files/marks.h"
 #include "pager/death_watch.h"
@@ -25,7 +25,7 @@ namespace wharf {
 // Thread-safe.
 class Tender {
  public:
-  Tender(const Log& log, const FileSet& files, Marks& marks, Handover& handover);
+  Tender(const Log& log, const FileSet& files, Marks& marks, Handover& handover, Parking& parking);
 
   // As a handle opens, since others may leave their commits to it while it is idle.
   void start() noexcept;
@@ -44,6 +44,7 @@ class Tender {
   const FileSet& files_;
   Marks& marks_;
   Handover& handover_;
+  Parking& parking_;
   Atomic<uint32_t>* lifeline_ = nullptr;
   platform::Nanos period_;
   Counter next_nudge_{};

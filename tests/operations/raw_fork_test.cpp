@@ -57,6 +57,21 @@ TEST_F(RawFork, ADeadParentsCommitsAreRecoveredBesideItsChild) {
   EXPECT_EQ(contents_of(dir_.file("copy")), (Contents{{"t", rows_}, {"later", rows_}, {"last", rows_}}));
 }
 
+// Its lock would be dropped if Wharf closed a descriptor of that file.
+TEST_F(RawFork, AParentWithALockOfItsOwnLeavesNothingToItsChild) {
+  Child parent([&] {
+    struct flock lock {};
+    lock.l_type = F_WRLCK;
+    lock.l_len = 1;
+    ASSERT_EQ(fcntl(open(path_.c_str(), O_RDWR), F_SETLK, &lock), 0);
+    run_parent();
+  });
+  ASSERT_TRUE(parent.stops());
+  parent.kill();
+  Database::open(path_).close();
+  EXPECT_FALSE(fs::exists(path_ + "-commits"));
+}
+
 TEST_F(RawFork, GuardingAgainstOneCostsTheProgramNoLockOfItsOwn) {
   struct flock lock {};
   lock.l_type = F_WRLCK;

@@ -8,11 +8,14 @@
 #include <sys/syscall.h>
 #include <ucontext.h>
 
+#include <deque>
+#include <fstream>
+
 #include "files/side_names.h"
 #include "operations/fixture.h"
 #include "platform/call_filter.h"
 #include "platform/linux/at.h"
-#include "platform/linux/doorman.h"
+#include "platform/linux/porter.h"
 #include "shared/region.h"
 
 namespace wharf::test {
@@ -300,6 +303,62 @@ TEST_F(Handing, ANewcomerThatSleepsThroughLaterSessionsHoldsUpNobodyAndSeesTheir
     EXPECT_TRUE(sleeper->succeeds());
     EXPECT_EQ(value_in(open()), "sleeper's");
   }
+}
+
+class HandingInACrowd : public Handing {
+ protected:
+  void SetUp() override {
+    Handing::SetUp();
+    instrumented::take_unusual_paths(0);
+    if (!File::open(path_, Access::read)->mappings_keep_locks())
+      GTEST_SKIP() << "here locks cannot be parked";
+  }
+
+  // It has only a share in the locks of one who has gone.
+  std::unique_ptr<Child> borrower() const {
+    const auto lender = member([] {});
+    return member([] { instrumented::always_choose("open.borrows_locks"); });
+  }
+  static int count_locks(const std::string& path) {
+    const File file = File::open(path, Access::read).value();
+    const std::string label = concat(":", file.status().identity.inode, " ");
+    std::ifstream all("/proc/locks");
+    int count = 0;
+    for (std::string line; std::getline(all, line);) count += line.find(label) != std::string::npos ? 1 : 0;
+    return count;
+  }
+};
+
+// The list of locks is not read in one step, and other tests change it.
+TEST_F(HandingInACrowd, MoreHandlesAddNoLocksToTheFilesAndTheLastOfThemClosesTheDatabase) {
+  std::deque<Database> handles;
+  while (handles.size() < 300) handles.push_back(open());
+  put_rows(handles.back(), "t", {{"key", "last"}});
+  EXPECT_LT(count_locks(path_) + count_locks(log_path(path_)), 600);  // each had eight
+  EXPECT_EQ(handles.back().attachments().size(), 300U);
+  for (; handles.size() > 1; handles.pop_front()) handles.front().close();
+  EXPECT_TRUE(fs::exists(log_path(path_).text()));
+  handles.back().close();
+  EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 1);
+  EXPECT_EQ(value_in(open()), "last");
+}
+
+TEST_F(HandingInACrowd, APausedBorrowerKeepsItsSessionAndHoldsUpNoNewcomer) {
+  const auto paused = borrower();
+  stop(*paused);
+  ASSERT_FALSE(Handover(File::open(path_, Access::read).value(), false).any_holder());
+  EXPECT_EQ(open().attachments().size(), 2U);
+  EXPECT_TRUE(fs::exists(log_path(path_).text()));
+  paused->resume();
+  EXPECT_TRUE(paused->succeeds());
+  EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 1);
+}
+
+TEST_F(HandingInACrowd, SharedLocksGoWithTheirLastHolder) {
+  borrower()->kill();
+  EXPECT_TRUE(eventually([&] { return !File::open(path_, Access::read)->locked_by_another(0, INT64_MAX); }));
+  EXPECT_FALSE(File::open(log_path(path_), Access::read)->locked_by_another(0, INT64_MAX));
+  expect_to_join();
 }
 
 TEST_F(Handing, AFileOfTheUsersUnderTheDoorsNameIsLeftAlone) {

@@ -50,7 +50,8 @@ struct Doorman {
   const void* door;
   const Process* process;
   uint64_t socket;
-  int memory;  // its descriptor
+  int memory;               // its descriptor
+  std::vector<int> parked;  // those of the main file and the log, if it has locks to lend
 };
 
 class World {

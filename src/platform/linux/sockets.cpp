@@ -6,7 +6,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-#include <cstring>
+#include <algorithm>
 
 #include "platform/linux/at.h"
 #include "platform/linux/signals_blocked.h"
@@ -85,7 +85,8 @@ bool send_message(int socket, uint64_t word, std::initializer_list<int> files) {
   rights->cmsg_len = CMSG_LEN(files.size() * sizeof(int));
   rights->cmsg_level = SOL_SOCKET;
   rights->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(rights), files.begin(), files.size() * sizeof(int));
+  std::ranges::copy(files, reinterpret_cast<int*>(CMSG_DATA(rights)));
+  envelope.header.msg_controllen = CMSG_SPACE(files.size() * sizeof(int));
   return syscall(SYS_sendmsg, socket, &envelope.header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
 }
 

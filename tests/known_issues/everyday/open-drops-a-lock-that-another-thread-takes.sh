@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One thread opens a database while another takes an fcntl lock on the main file's first byte. Right: the program has that lock
+# One thread opens a database with no socket while another takes an fcntl lock on the main file's first byte. Right: the program has that lock
 # while the handle is open. CONTROL=1 takes the lock before the open.
 source "$(dirname "$0")/../lib.sh"
 needs g++ g++
@@ -17,7 +17,7 @@ int main(int, char** words) {
     struct flock lock = {.l_type = F_WRLCK, .l_len = 1};
     std::thread locker([&] { usleep(rand() % 500), fcntl(file, F_SETLKW, &lock); });
     if (*words[1] == '1') locker.join();
-    const wharf::Database database = wharf::Database::open("port.db");
+    const wharf::Database database = wharf::Database::open("port.db", {.use_socket = false});
     if (locker.joinable()) locker.join();
     fcntl(file, F_OFD_GETLK, &lock);
     if (lock.l_type == F_UNLCK) return printf("round %d: the lock is gone\n", round), 1;

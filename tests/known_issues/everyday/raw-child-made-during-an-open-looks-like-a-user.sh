@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One thread opens a database and commits while another starts helpers by _Fork, which never touch it.
+# One thread opens a database with no socket, and commits, while another starts helpers by _Fork, which never touch it.
 # Right: the close succeeds while the helpers live. CONTROL=1 starts the helpers after the open.
 source "$(dirname "$0")/../lib.sh"
 needs g++ g++
@@ -23,7 +23,7 @@ int main(int, char** words) {
   };
   std::thread starter;
   if (*words[1] != '1') starter = std::thread(start_helpers);
-  wharf::Database database = wharf::Database::open("port.db");
+  wharf::Database database = wharf::Database::open("port.db", {.use_socket = false});
   is_open = true;
   starter.joinable() ? starter.join() : start_helpers();
   const wharf::Table ships = database.table("ships");

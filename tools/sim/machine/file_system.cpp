@@ -56,6 +56,14 @@ int FileSystem::open_again(int descriptor) {
   return describe(*old.inode, *old.owner, old.writable);
 }
 
+int FileSystem::share(int descriptor, Process& owner) {
+  const int copy = open_again(descriptor, owner);
+  for (Lock lock : std::vector(locks_)) {
+    if (std::exchange(lock.descriptor, copy) == descriptor) locks_.push_back(lock);
+  }
+  return copy;
+}
+
 void FileSystem::close(int descriptor) {
   std::erase_if(locks_, [&](const Lock& lock) { return lock.descriptor == descriptor; });
   descriptions_.erase(descriptor);

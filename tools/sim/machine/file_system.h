@@ -48,6 +48,7 @@ class FileSystem {
   }
   bool is_open(int descriptor) const { return descriptions_.contains(descriptor); }
   int open_again(int descriptor);
+  int share(int descriptor, Process& owner);  // the same, with copies of its locks
   void close(int descriptor);
   void close_all(const Process& owner);
   Description& description(int descriptor) { return descriptions_.at(descriptor); }

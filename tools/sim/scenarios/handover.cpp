@@ -47,6 +47,26 @@ void late_door(Plan& plan) {
   plan.choices = {"door.is_late"};
 }
 
+// Every joiner takes a share in another's parked locks. Their makers die or leave, and sleepers must still be found.
+void shared_locks(Plan& plan) {
+  cast(plan, {4, 3, 40}, {{update, 3}, {read, 1}, {reopen, 2}});
+  plan.unusual_one_in = 1;
+  plan.choices = {"open.borrows_locks"};
+  plan.script = {{.step = "open.borrowed_locks", .fault = Fault::kill_another, .one_in = 2, .delay_max = 16},
+                 {.step = "commit.before_order", .fault = Fault::pause, .one_in = 4},
+                 {.step = "close.unparks", .fault = Fault::stall_thread, .one_in = 2},
+                 {.step = "open.parked", .fault = Fault::wake, .one_in = 4}};
+}
+
+// The same with one other process, which sleeps with nothing but its share.
+void sleeping_borrower(Plan& plan) {
+  shared_locks(plan);
+  plan.processes = 2;
+  plan.script = {{.step = "open.borrowed_locks", .fault = Fault::pause, .delay_min = 8, .delay_max = 64},
+                 {.step = "close.withdrawn"},
+                 {.step = "open.parked", .fault = Fault::wake}};
+}
+
 // Buffers are given back beside deferred commits, and beside those that the dead have left.
 void idle_buffers(Plan& plan) {
   cast(plan, {3, 1, 120}, {{update, 1}, {update_deferred, 4}, {read, 2}, {reopen, 1}});
@@ -66,6 +86,8 @@ Scenarios handover_scenarios() {
           {"sleeping-stranger", sleeping_stranger},
           {"separate-containers", separate_containers},
           {"late-door", late_door},
+          {"shared-locks", shared_locks},
+          {"sleeping-borrower", sleeping_borrower},
           {"idle-buffers", idle_buffers}};
 }
 

@@ -27,12 +27,21 @@ std::vector<const sim::Process*> holders_that_count(World& world, const Path& ma
   return holders;
 }
 
+sim::Doorman* doorman_of(const Door* door) {
+  World& world = World::current();
+  const auto found = std::ranges::find_if(world.doormen, [&](const sim::Doorman& doorman) {
+    return doorman.door == door && doorman.process == &world.scheduler.process();
+  });
+  return found == world.doormen.end() ? nullptr : &*found;
+}
+
 }  // namespace
 
 struct Door::State {
   std::optional<File> answer;  // on its way
   uint64_t offered = 0;        // a socket is known by the inode of its name
   uint64_t chosen = 0;
+  std::vector<File> parked;  // the main file and the log
 };
 
 Door::Door(const File& main, Path name) : main_(main), name_(std::move(name)), state_(new State) {}
@@ -71,13 +80,54 @@ bool Door::make_socket(const File& /*memory*/) {
 }
 
 void Door::answer(const File& memory) {
-  stop_answering();
   World& world = World::current();
-  world.doormen.push_back({this, &world.scheduler.process(), state_->chosen, memory.descriptor_});
+  if (doorman_of(this) == nullptr)
+    world.doormen.push_back({this, &world.scheduler.process(), 0, memory.descriptor_, {}});
+  doorman_of(this)->socket = state_->chosen;
   world.step(sim::Step::call);
 }
 
+bool Door::park(std::span<const ByteLock> on_main, const File& log, std::span<const ByteLock> on_log) {
+  std::vector<File> parked;
+  for (const auto& [file, locks] : {std::pair{&log, on_log}, std::pair{&main_, on_main}}) {
+    const File& fresh = *parked.insert(parked.begin(), file->open_afresh().value());
+    for (const ByteLock& lock : locks) {
+      if (!fresh.try_lock(lock.bytes.offset, lock.bytes.size, lock.kind)) return false;
+    }
+  }
+  state_->parked = std::move(parked);
+  doorman_of(this)->parked = {state_->parked[0].descriptor_, state_->parked[1].descriptor_};
+  return true;
+}
+
+// A share in a description is a copy that has the same locks.
+bool Door::borrow(const File& log, Nanos patience) {
+  World& world = World::current();
+  world.step(sim::Step::call);
+  const auto lender = std::ranges::find_if(world.doormen, [&](const sim::Doorman& doorman) {
+    return doorman.process->alive && doorman.process->paused_until <= world.now() &&
+           !doorman.parked.empty() &&
+           world.files.description(doorman.parked[1]).inode == world.files.description(log.descriptor_).inode;
+  });
+  if (lender == world.doormen.end()) return sleep_for(world.random.one_in(8) ? patience : 0), false;
+  std::vector<int> shares;
+  for (const int descriptor : lender->parked)
+    shares.push_back(world.files.share(descriptor, world.scheduler.process()));
+  state_->parked.push_back(File(shares[0], main_.path()));
+  state_->parked.push_back(File(shares[1], log.path()));
+  doorman_of(this)->parked = shares;
+  world.step(sim::Step::call);
+  return true;
+}
+
+void Door::unpark() noexcept {
+  if (sim::Doorman* const doorman = doorman_of(this)) doorman->parked.clear();
+  for (File& file : state_->parked) const File closed = std::move(file);
+  state_->parked.clear();
+}
+
 void Door::stop_answering() noexcept {
+  unpark();
   std::erase_if(World::current().doormen, [&](const sim::Doorman& doorman) { return doorman.door == this; });
 }
 
@@ -127,8 +177,12 @@ std::optional<File> Door::take_from(const Holder& holder, const Path& label) {
   return std::nullopt;
 }
 
-std::vector<Holder> Door::heirs_of(const Holder& /*holder*/) {
-  return {};
+bool Door::search(const std::optional<Holder>& near, const std::function<bool(const Holder&)>& visit) {
+  if (near) return false;
+  std::vector<Holder> holders;
+  for (const sim::Doorman& doorman : World::current().doormen)
+    holders.push_back({doorman.process->container, doorman.process->id, doorman.memory});
+  return std::ranges::any_of(holders, visit);
 }
 
 }  // namespace wharf::platform

@@ -1,0 +1,86 @@
+#include "attach/parking.h"
+
+#include <mutex>
+
+#include "base/hooks.h"
+
+namespace wharf {
+
+using platform::File;
+using platform::LockKind;
+
+void Parking::park(const Region& region) noexcept {
+  const std::lock_guard lock(mutex_);
+  voucher_ = region.incarnation();
+  if (sometimes("open.keeps_locks_in_descriptor")) return;
+  succeeds([&] { park_incarnation(region); });
+  succeeds([&] { place_ = park_the_rest(region); });
+  if (place_ == Place::own) return;
+  reached("open.parked");
+  // If this fails, both places keep the rest.
+  succeeds([&] {
+    membership_.leave_to_parked();
+    if (place_ != Place::mapping) files_.side().leave_to_parked();
+    if (place_ == Place::borrowed) handover_.leave_to_parked();
+  });
+}
+
+// Region::alive looks at the main file first.
+void Parking::park_incarnation(const Region& region) {
+  std::optional<File> memory = handover_.memory().open_afresh();
+  if (!memory || sometimes("open.keeps_incarnation_on_main") ||
+      !memory->try_lock(Region::lock_byte(voucher_), 1, LockKind::shared))
+    return;
+  incarnation_ = std::move(*memory).leave_locks_to_mapping();
+  const Incarnation first = Incarnation{region.header().session} << 32;
+  Membership::take_as_user(files_.main(), first);
+  files_.main().unlock(Region::lock_byte(std::exchange(voucher_, first)), 1);
+  reached("open.parked_incarnation");
+}
+
+Parking::Place Parking::park_the_rest(const Region& region) {
+  if (!files_.main().mappings_keep_locks()) return Place::own;
+  if (voucher_ != region.incarnation()) {
+    const File& log = files_.side().log();
+    if (handover_.try_borrow_locks(log, region.is_crowded())) return Place::borrowed;
+    if (handover_.try_park_locks(Membership::locks_of_user(voucher_), log, files_.side().locks_of_user()))
+      return Place::door;
+  }
+  return try_leave_to_mapping() ? Place::mapping : Place::own;
+}
+
+// The close of a descriptor would drop any lock that the program itself has on the file.
+bool Parking::try_leave_to_mapping() {
+  if (membership_.program_has_locks()) return false;
+  std::optional<File> file = File::open(files_.path(), platform::Access::read);
+  if (!file || file->status().identity != files_.main().status().identity) return false;
+  Membership::take_as_user(*file, voucher_);
+  mapping_ = std::move(*file).leave_locks_to_mapping();
+  return true;
+}
+
+void Parking::unpark() {
+  const std::lock_guard lock(mutex_);
+  if (place_ == Place::own) return;
+  if (place_ != Place::mapping) files_.side().take_back_from_parked();
+  if (place_ == Place::borrowed) handover_.take_back_from_parked();
+  Membership::take_as_user(files_.main(), voucher_);
+  reached("close.unparks");
+  mapping_.reset();
+  handover_.unpark_locks();
+  place_ = Place::own;
+}
+
+// If its locks cannot be taken back, the program has closed the descriptors, and the handle can write nothing more.
+void Parking::stop_answering() noexcept {
+  if (handover_.is_answering()) succeeds([&] { unpark(); });
+  handover_.stop_answering();
+}
+
+void Parking::let_go() noexcept {
+  mapping_.reset();
+  incarnation_.reset();
+  place_ = Place::own;
+}
+
+}  // namespace wharf

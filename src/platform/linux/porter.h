@@ -1,0 +1,68 @@
+// The one thread of a process that answers the doors of all its databases, and keeps their parked locks; see
+// platform/door.h.
+//
+// It takes a table of descriptors of its own, which Linux allows since 5.9. Then the program cannot close them, and no
+// child inherits them. And what it closes drops none of the program's own locks.
+#pragma once
+
+#include "platform/linux/sockets.h"
+
+namespace wharf::platform {
+
+// The byte of the main file that the owner of a reply socket must have locked. Nullopt if it is no socket.
+std::optional<uint64_t> proof_byte(int reply);
+
+// The word of a request for parked locks. Any other asks for the memory.
+inline constexpr uint64_t asks_for_locks = ~uint64_t{0};
+
+class Porter;
+
+// What the porter does for one handle. For one thread at a time.
+class Lodge {
+ public:
+  // `main` is kept open, and `memory` is given to those who knock. It throws if no thread can do that.
+  Lodge(std::shared_ptr<Description> main, std::shared_ptr<Description> memory, const Path& name);
+  Lodge(const Lodge&) = delete;
+  Lodge& operator=(const Lodge&) = delete;
+  ~Lodge();
+
+  bool has_own_table() const;
+  void listen_to(Socket socket, const Path& name);  // in place of any other
+
+  // These need a table of its own. The first takes the locks in new descriptions. The second takes those in the
+  // answer that has come to `reply`, if any has, and no later one.
+  bool park(std::span<const ByteLock> on_main, const Description& log, std::span<const ByteLock> on_log);
+  bool take_parked(const Description& reply, const Description& log);
+  void unpark() noexcept;
+
+ private:
+  friend class Porter;
+
+  // By its number in the porter's table.
+  struct Held {
+    Held() = default;
+    Held(BareDescriptor copy, std::shared_ptr<Description> original);
+    int number() const { return shared ? shared->descriptor() : own.number(); }
+    bool is_lost() const { return shared && shared->is_lost(); }
+
+    BareDescriptor own;
+    std::shared_ptr<Description> shared;  // if there is only the program's table
+  };
+
+  // The porter's thread calls these.
+  void answer();
+  bool keep(BareDescriptor main, BareDescriptor log);
+  void stop_listening();
+  void drop_parked();
+
+  std::shared_ptr<Porter> porter_;
+  FileIdentity main_identity_;
+  bool has_parked_ = false;
+  // The rest are that thread's.
+  Held main_, memory_, socket_;
+  BareDescriptor parked_main_, parked_log_;
+  Mapping parked_mapping_;  // which outlasts a dying process's last write, as this thread may not
+  bool parked_are_shared_ = false;
+};
+
+}  // namespace wharf::platform
