@@ -12,8 +12,9 @@ void abandon(MDB_txn& txn, const char* cause) {
 }
 
 void end_writers_of_this_thread() {
-  const std::lock_guard lock(tracked().mutex);
-  for (MDB_txn* txn : tracked().transactions) {
+  TrackedTransactions& own = tracked().transactions.own();
+  const std::lock_guard lock(own.mutex);
+  for (MDB_txn* txn : own.all) {
     Family& family = txn->family;
     if (txn->read_only || (txn->env.flags & MDB_NOLOCK) != 0 || family.began_on != pthread_self()) continue;
     family.began_on.reset();  // a later thread may get the same id
@@ -48,24 +49,31 @@ void track(MDB_env& env) {
 
 void track(MDB_txn& txn) {
   if (!txn.read_only) watch_this_thread();
-  const std::lock_guard lock(tracked().mutex);
-  tracked().transactions.insert(&txn);
+  TrackedTransactions& own = tracked().transactions.own();
+  const std::lock_guard lock(own.mutex);
+  own.all.insert(&txn);
+  txn.family.tracked_in = &own;
 }
 
 void untrack(MDB_txn& txn) noexcept {
-  const std::lock_guard lock(tracked().mutex);
-  tracked().transactions.erase(&txn);
+  TrackedTransactions& some = *txn.family.tracked_in;
+  const std::lock_guard lock(some.mutex);
+  some.all.erase(&txn);
 }
 
 void untrack(MDB_env& env) {
   const std::lock_guard lock(tracked().mutex);
   tracked().environments.erase(&env);
-  std::erase_if(tracked().transactions, [&](MDB_txn* txn) {
+  const auto ends = [&](MDB_txn* txn) {
     if (&txn->env != &env) return false;
     const std::lock_guard own_lock(*txn->family.mutex);
     abandon(*txn, "its environment was closed");
     for (MDB_txn* member = txn; member != nullptr; member = member->child) member->opened_handles.clear();
     return true;
+  };
+  tracked().transactions.for_each([&](TrackedTransactions& some) {
+    const std::lock_guard some_lock(some.mutex);
+    std::erase_if(some.all, ends);
   });
 }
 

@@ -12,20 +12,15 @@
 namespace wharf::lmdb {
 namespace {
 
-// Threads that are inside a call. There are several counts, so that readers share no cache line.
-struct alignas(128) CallerCount {
-  std::atomic<uint32_t> threads;
-};
-std::array<CallerCount, 64> callers;
-std::atomic<uint32_t> counts_given;
-thread_local CallerCount* own_count = nullptr;
+platform::PerThread<std::atomic<uint32_t>> callers;  // threads that are inside a call
 thread_local uint32_t call_depth = 0;
 
 std::atomic<bool> is_exiting;
 pid_t owning_process = getpid();  // not a child of vfork or _Fork, which ran no fork handler
 
 void forget_other_threads_calls() {
-  for (CallerCount& count : callers) count.threads = &count == own_count && call_depth != 0 ? 1 : 0;
+  callers.for_each([](std::atomic<uint32_t>& count) { count = 0; });
+  callers.own() = call_depth != 0 ? 1 : 0;
   is_exiting = false;
   owning_process = getpid();
 }
@@ -35,11 +30,13 @@ void forget_other_threads_calls() {
 bool try_stop_other_threads() {
   is_exiting = true;
   const platform::Nanos until = platform::now() + platform::second;
-  while (std::ranges::any_of(callers, [](const CallerCount& count) { return count.threads != 0; })) {
+  for (;;) {
+    uint32_t inside = 0;
+    callers.for_each([&](const std::atomic<uint32_t>& count) { inside += count; });
+    if (inside == 0) return true;
     if (platform::now() > until) return false;
     platform::sleep_for(platform::millisecond);
   }
-  return true;
 }
 
 // It frees none of the memory that rows were returned in, since other threads may still be reading that.
@@ -50,12 +47,12 @@ void close_environments(int /*status*/, void* /*argument*/) {
   ++call_depth;  // so that this thread is never stopped
   if (!try_stop_other_threads()) return;
   // It needs no mutex now, and a thread that was about to fork may have been stopped with that.
-  for (MDB_txn* txn : tracked().transactions) {
+  tracked().for_each_transaction([](MDB_txn* txn) {
     txn->family.abandoned_because = "the program is exiting";
     txn->family.reader = nullptr;
     txn->family.snapshot.reset();
     txn->family.transaction.reset();
-  }
+  });
   for (MDB_env* env : tracked().environments) {
     try {
       env->database = nullptr;
@@ -75,15 +72,14 @@ void close_environments(int /*status*/, void* /*argument*/) {
 
 InCall::InCall() noexcept {
   if (call_depth++ != 0) return;
-  if (own_count == nullptr) own_count = &callers[counts_given++ % callers.size()];
-  ++own_count->threads;
+  ++callers.own();
   if (!is_exiting) return;
-  --own_count->threads;
+  --callers.own();
   for (;;) platform::sleep_for(platform::second);
 }
 
 InCall::~InCall() {
-  if (call_depth == 1) --own_count->threads;
+  if (call_depth == 1) --callers.own();
   --call_depth;
 }
 

@@ -8,6 +8,7 @@
 #include "lmdb/real_lmdb.h"
 #include "lmdb/scratch.h"
 #include "lmdb/space.h"
+#include "platform/per_thread.h"
 
 namespace wharf::lmdb {
 
@@ -67,7 +68,9 @@ struct MDB_env : wharf::lmdb::OwnHandle {
   std::atomic<bool> map_awaits_counts = false;  // it could not be rounded up to rows that nobody had counted
   std::atomic<wharf::Position> counts_exact_at = 0;
 
-  std::atomic<size_t> readers = 0;  // read transactions that are not reset
+  // Read transactions that are not reset. A thread counts one apart, so that threads share no cache line.
+  std::atomic<size_t> readers = 0;
+  wharf::platform::PerThread<std::atomic<size_t>> first_readers;
 
   std::mutex handles_mutex;  // also for the move to scratch files, and for Files::descriptor
   std::vector<wharf::lmdb::Handle> handles;

@@ -14,23 +14,25 @@ void before_fork() {
       if (env->is_unused && env->files->is_deleted()) move_if_temporary(*env);
     });
   }
-  for (MDB_txn* txn : all.transactions) txn->family.mutex->lock();
+  all.transactions.for_each([](TrackedTransactions& some) { some.mutex.lock(); });
+  all.for_each_transaction([](MDB_txn* txn) { txn->family.mutex->lock(); });
   for (MDB_env* env : all.environments) env->handles_mutex.lock();
 }
 
 void unlock_the_rest() {
   for (MDB_env* env : tracked().environments) env->handles_mutex.unlock();
+  tracked().transactions.for_each([](TrackedTransactions& some) { some.mutex.unlock(); });
   tracked().mutex.unlock();
 }
 
 void in_parent() {
-  for (MDB_txn* txn : tracked().transactions) txn->family.mutex->unlock();
+  tracked().for_each_transaction([](MDB_txn* txn) { txn->family.mutex->unlock(); });
   unlock_the_rest();
 }
 
 void in_child() {
   ++fork_depth;
-  std::erase_if(tracked().transactions, [](MDB_txn* txn) {
+  const auto stays_behind = [](MDB_txn* txn) {
     // The C library refuses the unlock, since this thread has a new id. It is for ThreadSanitizer.
     txn->family.mutex->unlock();
     std::construct_at(txn->family.mutex.get());
@@ -38,7 +40,8 @@ void in_child() {
     txn->family.lent.disown();
     txn->family.returned.stop_sharing();
     return true;
-  });
+  };
+  tracked().transactions.for_each([&](TrackedTransactions& some) { std::erase_if(some.all, stays_behind); });
   unlock_the_rest();
 }
 

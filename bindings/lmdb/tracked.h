@@ -4,17 +4,29 @@
 // The child keeps the readers. The writers stay the parent's, and the child is cut off from their memory.
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "lmdb/transaction.h"
+#include "platform/per_thread.h"
 
 namespace wharf::lmdb {
 
-// Its mutex comes before a transaction's, and that before an environment's.
+// Those that some threads began.
+struct TrackedTransactions {
+  std::mutex mutex;
+  std::set<MDB_txn*> all;
+};
+
+// Its mutex comes before those of its transactions' lists, they before a transaction's, and that before an environment's.
 struct Tracked {
+  void for_each_transaction(const auto& visit) {
+    transactions.for_each([&](TrackedTransactions& some) { std::ranges::for_each(some.all, visit); });
+  }
+
   std::mutex mutex;
   std::set<MDB_env*> environments;
-  std::set<MDB_txn*> transactions;
+  platform::PerThread<TrackedTransactions> transactions;
 };
 
 Tracked& tracked();

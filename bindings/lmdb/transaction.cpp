@@ -44,8 +44,9 @@ void start_reading(MDB_txn& txn) {
   Snapshot snapshot = take_snapshot(txn.env);
   txn.env.check_map(snapshot);
   read_from(txn.family, std::move(snapshot));
-  txn.family.is_counted = true;
-  ++txn.env.readers;
+  std::atomic<size_t>& first = txn.env.first_readers.own();
+  txn.family.counted_in = first == 0 ? &first : &txn.env.readers;
+  ++*txn.family.counted_in;
 }
 
 // Only what is durable: a reader that begins under this lock must see all that the writer sees.
@@ -175,7 +176,7 @@ void MDB_txn::retake_if_inherited() const {
 void MDB_txn::stop_reading() noexcept {
   family.reader = nullptr;
   family.snapshot.reset();
-  if (std::exchange(family.is_counted, false)) --env.readers;
+  if (family.counted_in != nullptr) --*std::exchange(family.counted_in, nullptr);
 }
 
 void MDB_txn::refuse_use() const {

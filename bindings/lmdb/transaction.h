@@ -25,6 +25,8 @@ inline Bytes key_from_lmdb(const MDB_val* key) {
 // One more in a forked child than in its parent, once any transaction has begun.
 inline std::atomic<uint64_t> fork_depth = 0;
 
+struct TrackedTransactions;
+
 // What a transaction shares with those nested in it.
 struct Family {
   // After an MDB_APPEND, and until any other write, the last key is known without looking.
@@ -49,9 +51,10 @@ struct Family {
   Snapshot* reader = nullptr;  // null while reset, or once abandoned
   const char* abandoned_because = nullptr;
   std::optional<Snapshot> snapshot;
-  Position position = 0;                 // the snapshot's
-  uint64_t taken_at_depth = fork_depth;  // which tells an inherited snapshot
-  bool is_counted = false;               // among the environment's readers
+  Position position = 0;                      // the snapshot's
+  uint64_t taken_at_depth = fork_depth;       // which tells an inherited snapshot
+  std::atomic<size_t>* counted_in = nullptr;  // one of the environment's counts of readers
+  TrackedTransactions* tracked_in = nullptr;
   std::optional<Transaction> transaction;
   Database* database = nullptr;  // the snapshot's or the transaction's
   uint64_t renewals = 0;

@@ -6,6 +6,7 @@
 #include "platform/faults.h"
 #include "platform/lifeline.h"
 #include "platform/output.h"
+#include "platform/per_thread.h"
 
 namespace wharf {
 namespace {
@@ -89,10 +90,18 @@ struct Database::State::Attached {
           last->pager().report_close_to(ending->failure);
           delete last;
           ending->is_over.store(1);
-        }) {}
+        }) {
+    shares.for_each([&](EnginePtr& share) {
+      struct alignas(128) Apart {
+        EnginePtr engine;
+      };
+      share = EnginePtr(std::make_shared<Apart>(Apart{engine}), engine.get());
+    });
+  }
 
   std::shared_ptr<Ending> ending = std::make_shared<Ending>();
   EnginePtr engine;
+  platform::PerThread<EnginePtr> shares;  // of that, each with a count of its own for transactions to raise
   int process = platform::process_id();
   uint32_t process_namespace = platform::process_namespace();
   const Attached* forked_from = nullptr;
@@ -176,10 +185,11 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
 const EnginePtr& Database::State::engine() {
   platform::expect_faults();
   Attached* current = attached_.load();
-  if (!current->engine->inherited()) return current->engine;
+  if (!current->engine->inherited()) return current->shares.own();
   auto fresh = std::make_unique<Attached>(open_in_child(home_, reopen_options_));
   fresh->forked_from = current;
-  return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())->engine;
+  return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())
+      ->shares.own();
 }
 
 // Of several threads that close their copies at once, the one that ends the engine is sure to report it.
@@ -188,15 +198,15 @@ void Database::State::close(std::shared_ptr<State> state) {
   const std::string path = state->home_.path;
   const Pager::CloseFailure adoption =
       state.use_count() == 1 ? state->adopt_if_orphaned() : Pager::CloseFailure{};
-  Attached attached = *state->attached_.load();
-  if (attached.engine->inherited()) return report(path, adoption);
+  EnginePtr engine = state->attached_.load()->engine;
+  const std::shared_ptr<Ending> ending = state->attached_.load()->ending;
+  if (engine->inherited()) return report(path, adoption);
   platform::expect_faults();
   state.reset();
-  const Pager::CloseFailure flush =
-      attached.engine.use_count() == 1 ? Pager::CloseFailure{} : flush_deferred(*attached.engine);
-  attached.engine.reset();
+  const Pager::CloseFailure flush = engine.use_count() == 1 ? Pager::CloseFailure{} : flush_deferred(*engine);
+  engine.reset();
   report(path, adoption);
-  report(path, attached.ending->is_over.load() != 0 ? attached.ending->failure : flush);
+  report(path, ending->is_over.load() != 0 ? ending->failure : flush);
 }
 
 }  // namespace wharf

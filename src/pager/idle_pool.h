@@ -4,6 +4,9 @@
 // long as the handle lived. Hence all but one go within two periods of their last use. A paused process
 // cannot do even that, so only the first quarter of the slots may ever be held idle. And only a few are kept
 // for the sake of one with a large staging buffer, which others can take once its slot is free.
+//
+// While several threads use it in turn, each also has a *seat* for one item. That spares them the lock, and keeps each
+// item in one processor's cache.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +14,7 @@
 #include <mutex>
 #include <vector>
 
+#include "platform/per_thread.h"
 #include "shared/worker.h"
 #include "wharf/limits.h"
 
@@ -21,11 +25,29 @@ template <class Item>
 class IdlePool {
  public:
   explicit IdlePool(size_t items_max) : items_max_(items_max) { items_.reserve(items_max); }
+  IdlePool(const IdlePool&) = delete;
+  IdlePool& operator=(const IdlePool&) = delete;
+  ~IdlePool() { close(); }
 
-  // The one that was used last, or null.
+  std::unique_ptr<Item> take_from_own_seat() { return has_seats_.load() ? take_from(seats_.own()) : nullptr; }
+
+  // Whether it took the item.
+  bool try_seat(Item* item, uint32_t slot) noexcept {
+    if (slot >= idle_slots_max || (!has_seats_.load() && !opens_seats())) return false;
+    Seat& seat = seats_.own();
+    if (!seat.compare_exchange(nullptr, item)) return false;
+    return has_seats_.load() || !seat.compare_exchange(item, nullptr);  // a trim may have passed this seat
+  }
+
+  // The one that was used last, or else another thread's, or null.
   std::unique_ptr<Item> take() {
     const std::lock_guard lock(mutex_);
-    if (items_.empty()) return nullptr;
+    if (items_.empty()) {
+      std::unique_ptr<Item> seated;
+      if (has_seats_.load())
+        seats_.for_each([&](Seat& seat) { seated = seated ? std::move(seated) : take_from(seat); });
+      return seated;
+    }
     std::unique_ptr<Item> item = std::move(items_.back());
     items_.pop_back();
     unused_ = std::min(unused_, items_.size());
@@ -46,6 +68,7 @@ class IdlePool {
   // For good.
   void close() noexcept {
     trimmer_.stop();
+    if (has_seats_.load()) seats_.for_each(take_from);
     items_.clear();
   }
 
@@ -53,10 +76,39 @@ class IdlePool {
   static constexpr uint32_t idle_slots_max = limits::slots_max / 4;
   static constexpr size_t few = 8;
   static constexpr platform::Nanos period = 500 * platform::millisecond;
+  static constexpr uint64_t turns_for_seats = 64;
+
+  using Seat = platform::Atomic<Item*>;
+
+  static std::unique_ptr<Item> take_from(Seat& seat) {
+    Item* item = seat.load();
+    return std::unique_ptr<Item>(item != nullptr && seat.compare_exchange(item, nullptr) ? item : nullptr);
+  }
+
+  // They last for a period, and only the trimmer's thread can end them.
+  bool opens_seats() noexcept {
+    const uint32_t thread = platform::thread_number();
+    if (last_thread_.get() == thread) return false;
+    last_thread_.set(thread);
+    turns_.add();
+    if (turns_.get() < turns_for_seats) return false;
+    turns_.set(0);
+    const std::lock_guard lock(mutex_);
+    if (!trimmer_.try_nudge()) return false;
+    if (has_seats_.compare_exchange(false, true)) seats_until_ = platform::now() + period;
+    return true;
+  }
 
   std::optional<platform::Nanos> trim() {
     std::vector<std::unique_ptr<Item>> surplus;  // destroyed after the unlock, since caches are large
     const std::lock_guard lock(mutex_);
+    if (has_seats_.load()) {
+      if (const platform::Nanos left = seats_until_ - platform::now(); left > 0) return left;
+      has_seats_.store(false);
+      seats_.for_each([&](Seat& seat) {
+        if (std::unique_ptr<Item> item = take_from(seat)) items_.push_back(std::move(item));
+      });
+    }
     const auto end = items_.begin() + (unused_ > 0 && unused_ == items_.size() ? unused_ - 1 : unused_);
     surplus.assign(std::make_move_iterator(items_.begin()), std::make_move_iterator(end));
     items_.erase(items_.begin(), end);
@@ -65,7 +117,12 @@ class IdlePool {
   }
 
   size_t items_max_;
-  platform::Mutex mutex_;                     // for the next two
+  platform::PerThread<Seat> seats_;
+  platform::Atomic<bool> has_seats_{};
+  platform::Counter last_thread_{};
+  platform::Counter turns_{};           // from one thread to another
+  alignas(128) platform::Mutex mutex_;  // for the next three
+  platform::Nanos seats_until_ = 0;
   std::vector<std::unique_ptr<Item>> items_;  // a stack
   size_t unused_ = 0;                         // those at its bottom that nobody has taken since the last trim
   Worker trimmer_{[this] { return trim(); }};

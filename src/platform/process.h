@@ -56,7 +56,8 @@ uint64_t random_u64();  // unpredictable, and different in a forked child
 
 // For reports and hints only: a process id proves nothing across namespaces.
 int process_id();
-int parent_process_id();  // it changes when the parent ends
+uint32_t thread_number();  // a process's threads get 0, 1, 2 and so on, as each first asks
+int parent_process_id();   // it changes when the parent ends
 std::string program_name();
 
 // Changes in the child of a fork, and only there.

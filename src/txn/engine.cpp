@@ -39,12 +39,14 @@ Engine::~Engine() {
 
 void Engine::ReturnWorkspace::operator()(Workspace* workspace) const noexcept {
   workspace->end();
-  if (engine->spare_.compare_exchange(nullptr, workspace)) return;
   const Lane& lane = workspace->lane();
+  if (!lane.has_large_buffer() && engine->idle_.try_seat(workspace, lane.slot())) return;
+  if (engine->spare_.compare_exchange(nullptr, workspace)) return;
   engine->idle_.put(std::unique_ptr<Workspace>(workspace), lane.slot(), lane.has_large_buffer());
 }
 
 Engine::WorkspacePtr Engine::workspace() {
+  if (std::unique_ptr<Workspace> own = idle_.take_from_own_seat()) return {own.release(), {this}};
   Workspace* spare = spare_.load();
   if (spare != nullptr && spare_.compare_exchange(spare, nullptr)) return {spare, {this}};
   if (std::unique_ptr<Workspace> idle = idle_.take()) return {idle.release(), {this}};

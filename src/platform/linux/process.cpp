@@ -106,6 +106,12 @@ uint64_t bytes_from_disk() noexcept {
   return usage.ru_inblock * block_bytes;
 }
 
+uint32_t thread_number() {
+  static std::atomic<uint32_t> given;
+  static thread_local const uint32_t number = given++;
+  return number;
+}
+
 int process_id() {
   return getpid();
 }

@@ -185,6 +185,11 @@ uint64_t random_u64() {
   return World::current().random.next();
 }
 
+// Each call seems to come from another thread, which is the harder case.
+uint32_t thread_number() {
+  return now() / microsecond;
+}
+
 int process_id() {
   return World::current().scheduler.process().id;
 }
