@@ -1,6 +1,8 @@
 // A process that may start no more threads: whatever a background thread would do still gets done.
 #include "api/threadless.h"
 
+#include <thread>
+
 #include "pager/idle_pool.h"
 
 namespace wharf::test {
@@ -36,6 +38,24 @@ TEST_F(Threadless, WhatABurstLeavesIdleIsLetGo) {
     for (uint32_t slot = 0; slot < 100; ++slot) pool.put(std::make_unique<Item>(shared), slot);
     EXPECT_LE(shared.use_count() - 1, 3);
   });
+}
+
+TEST(IdlePool, SeatsOpenOnlyForSeveralThreadsAndAreEmptiedAgain) {
+  using Item = std::shared_ptr<int>;
+  const Item shared = std::make_shared<int>();
+  IdlePool<Item> pool(256);
+  const auto seat = [&] {
+    auto item = std::make_unique<Item>(shared);
+    return pool.try_seat(item.get(), 0) && item.release() != nullptr;
+  };
+  for (int turn = 0; turn < 1000; ++turn) ASSERT_FALSE(seat());
+
+  int seated = 0;
+  for (int turn = 0; turn < 200 && seated < 10; ++turn) std::jthread([&] { seated += seat() ? 1 : 0; });
+  EXPECT_EQ(seated, 10);
+  for (int wait = 0; wait < 6000 && shared.use_count() > 2; ++wait)
+    platform::sleep_for(10 * platform::millisecond);
+  EXPECT_EQ(shared.use_count() - 1, 1);
 }
 
 }  // namespace
