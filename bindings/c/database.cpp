@@ -13,6 +13,7 @@ namespace {
 static_assert(static_cast<int>(Errc::conflict) == WHARF_CONFLICT);
 static_assert(static_cast<int>(Errc::constraint) == WHARF_CONSTRAINT);
 static_assert(static_cast<int>(Errc::feed_expired) == WHARF_FEED_EXPIRED);
+static_assert(static_cast<int>(Errc::not_primary) == WHARF_NOT_PRIMARY);
 
 // Fixed in size, so that running out of memory can be reported too.
 thread_local std::array<char, 1024> last_message;

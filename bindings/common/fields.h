@@ -16,6 +16,7 @@ void for_each_setting(Options& options, auto&& visit) {
   visit("allow_network_file_system", options.allow_network_file_system);
   visit("read_alone_if_full", options.read_alone_if_full);
   visit("use_socket", options.use_socket);
+  visit("local_reads", options.local_reads);
   visit("log_bytes_max", options.log_bytes_max);
   visit("retained_bytes_max", options.retained_bytes_max);
   visit("page_bytes", options.geometry.page_bytes);
@@ -75,6 +76,9 @@ void for_each_field(const Stats& stats, auto&& visit) {
   visit("log_repairs", stats.log_repairs);
   visit("log_doubts", stats.log_doubts);
   visit("note_failures", stats.note_failures);
+  visit("confirmed", stats.confirmed);
+  visit("lag_commits", stats.lag_commits);
+  visit("kept_log_bytes", stats.kept_log_bytes);
 }
 
 void for_each_field(const Attachment& attachment, auto&& visit) {

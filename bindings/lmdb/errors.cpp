@@ -71,6 +71,7 @@ int code_of(Errc code) {
     case Errc::not_found:
       return ENOENT;
     case Errc::read_only:
+    case Errc::not_primary:
       return EACCES;
     case Errc::incompatible:  // not MDB_INVALID, for which programs delete the file
       return ENOTSUP;

@@ -12,8 +12,8 @@ constexpr std::array exception_names = {
     "ConflictError",        "BusyError",       "NoSpaceError",       "OutcomeUnknownError",
     "SnapshotExpiredError", "CorruptError",    "LimitExceededError", "InvalidArgumentError",
     "NotFoundError",        "ReadOnlyError",   "IncompatibleError",  "WaitInterruptedError",
-    "StorageError",         "ConstraintError", "FeedExpiredError"};
-static_assert(exception_names.size() == static_cast<size_t>(Errc::feed_expired));
+    "StorageError",         "ConstraintError", "FeedExpiredError",   "NotPrimaryError"};
+static_assert(exception_names.size() == static_cast<size_t>(Errc::not_primary));
 
 std::array<PyObject*, exception_names.size()> exception_types;
 

@@ -17,6 +17,7 @@ int code_for(Errc cause, int io_error) {
     case Errc::corrupt:
       return SQLITE_CORRUPT;
     case Errc::read_only:
+    case Errc::not_primary:
       return SQLITE_READONLY;
     case Errc::incompatible:
       return SQLITE_NOTADB;

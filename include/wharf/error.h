@@ -25,6 +25,7 @@ enum class Errc {
   io,            // any other refusal by the operating system
   constraint,    // a record would repeat a key or a unique value, or lack a value that it needs
   feed_expired,  // the feed no longer has what comes next; start again from a snapshot
+  not_primary,   // the database is a standby in its cluster; nothing was committed
 };
 
 // The enumerator's name, such as "conflict".

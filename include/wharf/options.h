@@ -60,6 +60,11 @@ struct Options {
   // user, or any if it is root, and in the same PID namespace. It passes it on in that way too.
   bool use_socket = true;
 
+  // In a cluster that commits by a quorum, lets this handle's snapshots be Freshness::local unless they ask for more. That
+  // saves a round trip, and works on a node that is cut off. It is off because their answers may be out of date, so turn it on
+  // only for reports and the like (journal/standby-engine.md).
+  bool local_reads = false;
+
   // For programs that switch fibers inside the body of an update: a number for the one that is running, or 0
   // if unknown. Without it, a commit by another fiber of that thread is refused as if the body had made it.
   std::function<uint64_t()> current_fiber;

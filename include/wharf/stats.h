@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,22 @@ struct Point {
       0;  // random, and new each time that the database is opened while no other handle has it open
   uint64_t number = 0;
   bool operator==(const Point&) const = default;
+};
+
+enum class Role {
+  lone,     // it belongs to no cluster
+  primary,  // it takes writes
+  standby,  // it takes none. So is a node during an election, and one that needs a quorum and has had no relay yet
+};
+
+struct RoleInfo {
+  Role role = Role::lone;
+  uint64_t epoch = 0;      // counts the cluster's primaries, as of this node's last commit
+  bool by_quorum = false;  // commits wait for a majority of the nodes
+  // The rest is what this node's relay last heard, and is empty if it has heard nothing.
+  std::string primary_address{};
+  uint64_t lag_commits = 0;  // which the primary had confirmed, and this standby has not
+  std::optional<std::chrono::nanoseconds> primary_silence{};  // on a standby, the time since then
 };
 
 // One open handle.
@@ -68,6 +85,11 @@ struct Stats {
   // Handles that could not open or create the file "-note", and flushes that could not write it. Commits are as durable
   // without it. But after a crash, a log that lacks the last of them could then pass for whole.
   uint64_t note_failures = 0;
+
+  // For a node of a cluster. Elsewhere the first is `durable`, and the others are 0.
+  Position confirmed = 0;       // snapshots go no further
+  uint64_t lag_commits = 0;     // as in RoleInfo
+  uint64_t kept_log_bytes = 0;  // of the log's file, which only standbys need
 };
 
 }  // namespace wharf

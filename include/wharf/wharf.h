@@ -141,6 +141,21 @@ struct Ticket {
   uint64_t token = 0;
 };
 
+// How new a snapshot must be, on a node of a cluster. In a lone database every snapshot is the latest.
+struct Freshness {
+  // Whatever this node has confirmed, which may be out of date. It needs no other node, and no relay.
+  static Freshness local() { return {Kind::local}; }
+  // It sees that commit, which may have been made on another node. The ticket must have its token.
+  static Freshness at_least(Ticket ticket) { return {Kind::at_least, ticket}; }
+  static Freshness at_least(Point point) { return {Kind::at_least, {}, point}; }
+  // It sees all that anybody, on any node, had seen when it was asked for. That takes a round trip.
+  static Freshness latest() { return {Kind::latest}; }
+
+  enum class Kind { local, at_least, latest } kind;
+  Ticket ticket{};
+  std::optional<Point> point{};
+};
+
 // A snapshot plus its own writes, which nobody else sees until it commits. Strictly serializable: it
 // commits only if everything it read, ranges included, is still the same. Destroying it rolls it back.
 class WHARF_API Transaction : public Snapshot {
@@ -239,7 +254,10 @@ class WHARF_API Database {
   // The table of that name, created if there is none and the handle can write.
   Table table(std::string_view name);
 
+  // In a cluster that commits by a quorum it is the latest, unless Options::local_reads is set. In any other it is local.
   [[nodiscard]] Snapshot snapshot();
+  // Errc::busy if this node is not that fresh by the timeout. Errc::outcome_unknown if the commit is not in its history.
+  [[nodiscard]] Snapshot snapshot(const Freshness& freshness);
 
   // Runs `body` in a transaction and commits it, again and again until there is no conflict. So `body`
   // must have no effect outside the transaction that a rerun does not replace. A commit to this database
@@ -288,6 +306,11 @@ class WHARF_API Database {
   // Finishes what large transactions and dead processes left to do, copies every commit so far into the
   // main file and resets the log. Never needed; it happens by itself.
   void checkpoint();
+
+  // What this database is in its cluster. On a standby, every write fails with Errc::not_primary.
+  [[nodiscard]] RoleInfo role();
+  // False if it is still a standby at the timeout. The handle need not be opened again.
+  [[nodiscard]] bool wait_until_primary(std::chrono::nanoseconds timeout);
 
   [[nodiscard]] Stats stats();
   [[nodiscard]] std::vector<Attachment> attachments();

@@ -3,6 +3,7 @@
 
 #include "base/hooks.h"
 #include "files/side_names.h"
+#include "pager/standby.h"
 #include "platform/faults.h"
 #include "platform/lifeline.h"
 #include "platform/output.h"
@@ -34,7 +35,11 @@ Pager::CloseFailure flush_deferred(txn::Engine& engine) {
     const auto await = [&](const Deadline& deadline) {
       pager.outcomes().await(pager.lane()->committer(), last, deadline);
     };
-    if (last > pager.durable()) await(Deadline(Deadline::forever));
+    if (is_node(pager.log().region()) && last != no_position) {
+      await_deferred(pager, pager.deadline());
+    } else if (last > pager.durable()) {
+      await(Deadline(Deadline::forever));
+    }
     if (pager.log().reset().is_behind_damage(last)) await(pager.deadline());
     return {};
   } catch (const std::exception&) {

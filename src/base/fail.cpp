@@ -10,8 +10,8 @@ std::string_view to_string(Errc code) noexcept {
   static constexpr auto names = std::to_array<std::string_view>(
       {"conflict", "busy", "no_space", "outcome_unknown", "snapshot_expired", "corrupt", "limit_exceeded",
        "invalid_argument", "not_found", "read_only", "incompatible", "interrupted", "io", "constraint",
-       "feed_expired"});
-  static_assert(names.size() == static_cast<size_t>(Errc::feed_expired));
+       "feed_expired", "not_primary"});
+  static_assert(names.size() == static_cast<size_t>(Errc::not_primary));
   const size_t index = static_cast<size_t>(code) - 1;
   return index < names.size() ? names[index] : "unknown";
 }

@@ -23,10 +23,11 @@ class LogKeeper {
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
   void nudge_if_needed(Lease& watch) noexcept;
 
-  // Returns once everything ordered so far is in the main file.
+  // Returns once everything ordered so far is in the main file, but for a node's tail.
   void checkpoint(Deadline deadline);
   // Returns once a recovery would meet no damage that is known (log/damage.h). Errc::corrupt if that cannot be.
   void get_past_damage(const Deadline& deadline);
+  bool can_make_room() const;  // false if only more confirmed commits could free a segment
   // Does one thing that frees log segments.
   void make_room(const Deadline& deadline);
   // The same in the background, for a commit that has no time left.
@@ -34,8 +35,12 @@ class LogKeeper {
   // For a commit that got Errc::no_space: makes the log as short as it can be. False if it was already.
   bool free_disk_space(const Deadline& deadline);
 
-  // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it.
+  // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it. On a node it
+  // may stop short, at the confirmed position.
   void raise_horizon(LogPosition wanted, const Deadline& deadline);
+
+  // For the last close of a node that keeps its log. It stores what is confirmed, and spares the next opener its replay.
+  void checkpoint_confirmed(const Deadline& deadline);
 
   // Flushes the log, and returns its end unless a commit lies between `horizon` and there.
   std::optional<LogPoint> end_without_commits(LogPosition horizon, const Deadline& deadline);
@@ -50,6 +55,7 @@ class LogKeeper {
   std::optional<platform::Nanos> background_step();
   CheckpointStep sweep_step(Sweeper& sweeper, const Deadline& deadline);
   platform::Nanos time_to_stand_back(platform::Nanos now);
+  LogPosition reachable(LogPosition wanted, const Deadline& deadline);
   void trim(Tools& tools, bool idle);
   bool trim_all(const Deadline& deadline);
   bool force_reuse(const Deadline& deadline);

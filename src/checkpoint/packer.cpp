@@ -217,6 +217,7 @@ void Packer::drop_pages(PageId first, PageId end) {
   size_t done = 0;
   for (std::span left(groups); !left.empty(); left = left.subspan(done)) {
     publish_piece(Change::drop, [&](Piece& piece, bool tight) {
+      if (caller_.before_drop) caller_.before_drop();
       done = change_some(Change::drop, left, piece, tight);
       PageId& limit = piece.root().page_limit;
       if (limit <= end) limit = std::min(limit, grid().first_page(left[done - 1]));

@@ -18,6 +18,7 @@ class Packer {
     std::function<PageId()> page_count;            // after every commit that has been ordered
     std::function<void()> await_late_writers;      // until has_late_writer is false
     std::function<bool()> is_alone;                // whether no other handle has the database open
+    std::function<void()> before_drop;  // with the turn. It throws if the pages may no longer be its own
   };
 
   Packer(const Log& log, const FileSet& files, Marks& marks, LogKeeper& keeper, Caller caller);

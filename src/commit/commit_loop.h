@@ -3,6 +3,7 @@
 //
 //   for                        in                        at most
 //   an older claim             PendingCommit::prepare    until the claim ends
+//   a node's gate, or quorum   Committer::admit          2 s, or until the tail is confirmed
 //   the first in-use mark      Committer::admit          three syncs
 //   the throttle               Committer::admit          100 ms
 //   an exclusive transaction   Committer::admit          until that ends

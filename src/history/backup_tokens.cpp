@@ -40,18 +40,20 @@ uint64_t backup_token(const Epoch& epoch, uint64_t database_id, LogPosition snap
   return token_bit | (first_step_of(epoch, database_id) + step_of(taken_at)) % step_ring << 8 | reach;
 }
 
+std::optional<BackupBase> find_backup_base(const Epoch& epoch, uint64_t database_id, uint64_t token) {
+  const auto reach = static_cast<uint8_t>(token);
+  const uint64_t begin = step_of(epoch.begin);
+  const uint64_t step = begin + ((token >> 8) - first_step_of(epoch, database_id) - begin) % step_ring;
+  if (reach == 0 || step == 0 || step > step_of(epoch.end)) return std::nullopt;
+  const LogPosition earliest{(step - 1) * step_bytes + 1};
+  return BackupBase{earliest, earliest - std::min(bytes_in_reach(reach), number_of(earliest))};
+}
+
 // Should two epochs match, it takes the older, which only makes the increment larger.
 std::optional<BackupBase> find_backup_base(const History& history, uint64_t database_id, uint64_t token) {
-  const auto reach = static_cast<uint8_t>(token);
   std::optional<BackupBase> base;
-  if (reach == 0) return base;
   history.search([&](const Epoch& epoch) {
-    const uint64_t begin = step_of(epoch.begin);
-    const uint64_t step = begin + ((token >> 8) - first_step_of(epoch, database_id) - begin) % step_ring;
-    if (step <= step_of(epoch.end)) {
-      const LogPosition earliest{(step - 1) * step_bytes + 1};
-      base = {earliest, earliest - std::min(bytes_in_reach(reach), number_of(earliest))};
-    }
+    if (const std::optional<BackupBase> found = find_backup_base(epoch, database_id, token)) base = found;
     return false;
   });
   return base;

@@ -21,6 +21,7 @@ struct BackupBase {
 // For a backup of the snapshot at `snapshot`, in `epoch`.
 uint64_t backup_token(const Epoch& epoch, uint64_t database_id, LogPosition snapshot,
                       LogPosition changes_from);
+std::optional<BackupBase> find_backup_base(const Epoch& epoch, uint64_t database_id, uint64_t token);
 // Nullopt unless the history is known to hold that backup.
 std::optional<BackupBase> find_backup_base(const History& history, uint64_t database_id, uint64_t token);
 

@@ -2,17 +2,21 @@
 
 #include "base/hooks.h"
 #include "history/history.h"
+#include "shared/node.h"
 
 namespace wharf {
 
 void EpochOpener::finish_build(Committer& committer) {
   Draft& draft = committer.draft();
   const Region& region = committer.region();
-  if (draft.empty() || tree::read_root_record(draft).epoch_tag == region->history.epoch.load()) return;
+  tag_ = region->history.epoch.load();
+  if (draft.empty() || tree::read_root_record(draft).epoch_tag == tag_) return;
   reached("history.opens_epoch");
   const History history(region, draft);
-  const Epoch own = history.own_epoch();
-  const Epoch ended = history.epoch_of(own.first - 1);
+  const Epoch own =
+      is_node(region) ? Epoch{tag_, region->log.indexed.point().commit + 1} : history.own_epoch();
+  Epoch ended = history.epoch_of(own.first - 1);
+  if (is_node(region)) ended.begin = no_position;
   tree::set_newest_epoch(draft, own);
   if (lacked_room_ != 0 || failed_reads_ == tries_max) reached("history.forgets");
   if (lacked_room_ == tries_max || failed_reads_ == tries_max) return;

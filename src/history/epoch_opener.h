@@ -13,10 +13,12 @@ class EpochOpener {
   // forgotten, and if their tree cannot be read, so is the one that has just ended. To take back edits that led
   // there it throws Overtaken, and the commit is built again.
   void finish_build(Committer& committer);
+  uint64_t tag() const { return tag_; }  // of the epoch that the last build belongs to
 
  private:
   static constexpr uint32_t tries_max = 2;
 
+  uint64_t tag_ = 0;
   uint32_t lacked_room_ = 0;
   uint32_t failed_reads_ = 0;
 };

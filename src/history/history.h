@@ -8,6 +8,9 @@
 // thus in the database's own pages, and is lost, copied, backed up and restored only together with the commits that
 // it describes. Whether the database has a commit is looked up there. No clock or file time plays a part.
 //
+// In a cluster all nodes have the same list, since it is in the pages. Each reign of a primary draws a tag too. There the
+// session knows nothing that the pages do not say, and the list holds no positions, which differ between nodes.
+//
 // Commit 0 stands for the rows that the database was created or upgraded with. It is an epoch by itself.
 #pragma once
 
@@ -21,7 +24,7 @@ using tree::Epoch;
 
 enum class Fate {
   confirmed,  // the database has it
-  pending,    // it is ordered, and not yet confirmed
+  pending,    // it is ordered, and not yet confirmed. On a standby it may be yet to come
   absent,     // it was lost, or is another database's
   unknown,    // its epoch may have been forgotten, or a failed disk cannot tell whether it has the commit
 };
@@ -59,6 +62,8 @@ class History {
 
  private:
   Epoch inherited_epoch() const;
+  Epoch newest_on_node(CommitNumber last) const;
+  Finding find_on_node(const std::function<CommitNumber(uint64_t tag)>& number_under) const;
   Finding found_in(const Epoch& epoch, CommitNumber commit) const;
   Finding not_found() const { return {has_forgotten_any() ? Fate::unknown : Fate::absent}; }
 

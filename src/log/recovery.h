@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/log.h"
+#include "log/node_recovery.h"
 #include "log/scanner.h"
 
 namespace wharf {
@@ -31,6 +32,7 @@ struct Replay {
   std::vector<Record> with_one_copy;    // those whose other copy is torn, damaged or unreadable
   std::set<Generation> flawed;          // where that is not explained by a flush that had not finished
   std::vector<uint64_t> unread;         // where in the file one copy of a later record may lie in a bad block
+  ConfirmedFinder confirmed;
 };
 
 // Fills the index, and installs the roots that the log names. Damage to the log is Errc::corrupt, and a bad

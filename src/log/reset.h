@@ -55,7 +55,7 @@ class Reset {
   // Whether the commits up to `position` may be lost with the log, durable or not.
   bool is_behind_damage(LogPosition position) const { return has_damage() && position > horizon_position(); }
 
-  // For recovery, which is alone. An interrupted checkpoint may have aimed as high as the log's `end`.
+  // For recovery, which is alone. An interrupted checkpoint may have aimed as high as the confirmed `end`.
   void recover(LogPosition horizon, LogPosition end) const;
 
   // Asserts horizon <= target <= durable <= indexed <= head.

@@ -8,8 +8,10 @@ namespace {
 std::optional<SegmentHeader> read_header_at(const platform::File& file, uint64_t offset, uint32_t segment) {
   std::array<char, disk_sector_bytes + 1> bytes{};  // no opening, of any release, is longer than a sector
   file.read(offset, MutableBytes(bytes).first(disk_sector_bytes));
-  const SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
-                             load<Opening>(&bytes[sizeof(RecordHeader)])};
+  SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
+                       load<Opening>(&bytes[sizeof(RecordHeader)])};
+  if ((header.opening.features & node_feature) != 0)
+    header.node = load<NodeTrailer>(&bytes[opening_record_bytes]);
   const bool intact =
       parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt).has_value();
   return intact ? std::optional(header) : std::nullopt;

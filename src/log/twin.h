@@ -60,6 +60,9 @@ struct SegmentHeader {
   uint32_t segment;
   RecordHeader record;
   Opening opening;
+  std::optional<NodeTrailer> node{};
+
+  std::string bytes() const { return pack(record, opening) + (node ? pack(*node) : ""); }
 };
 
 // Whether an intact record starts a generation there, whatever the log's geometry. Throws if that cannot be read.

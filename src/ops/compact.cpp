@@ -53,7 +53,8 @@ class Compaction {
             {.deadline = [this] { return pager_.deadline(); },
              .on_piece = [this](uint64_t bytes) { meter_.add(bytes); },
              .page_count = [this] { return in_snapshot(*lane_, tree::page_count, Start::settled); },
-             .await_late_writers = [this] { await_late_writers(); }})) {}
+             .await_late_writers = [this] { await_late_writers(); },
+             .before_drop = [this] { lane_->committer().check_tenure(); }})) {}
   Compaction(const Compaction&) = delete;
   Compaction& operator=(const Compaction&) = delete;
 

@@ -64,6 +64,10 @@ class Commits {
     log_.scan({&stretch, 1}, [&](ByteSpan record) {
       const auto header = load<RecordHeader>(record.data());
       if (header.kind != RecordKind::commit) return;
+      // A rewrite's records, and the commits that it took back, are no steps of the history.
+      is_lost_ |= was_rewritten(log_.region(), header.position + 1) != Rewritten::no;
+      const std::optional<NodeTrailer> trailer = trailer_of(record);
+      if (trailer && trailer->node.settings.has(NodeSettings::is_local)) return;
       std::vector<PageId>& pages =
           read_.emplace_back(Commit{header.position, header.end(), header.commit}).pages;
       for_each_entry(record,
@@ -74,7 +78,7 @@ class Commits {
   // The first position may be one at which no record starts.
   void unless_lost(const std::function<void()>& read) {
     try {
-      is_lost_ = caught(read, Errc::corrupt).has_value();
+      if (caught(read, Errc::corrupt)) is_lost_ = true;
     } catch (const Overtaken&) {
       is_lost_ = true;
     }
@@ -350,10 +354,10 @@ bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
     const LogPosition ordered = region->log.head.key();
     const Nanos start = platform::now();
     pager.await_commit_after(seen, deadline.nap(abandoned_after));
-    if (ordered <= pager.confirmed() || platform::now() - start < abandoned_after / 2) continue;
+    if (ordered <= pager.durable() || platform::now() - start < abandoned_after / 2) continue;
     reached("watch.flushes_abandoned_commit");
     succeeds(
-        [&] { pager.lane()->committer().await_durable(ordered, Deadline(deadline.nap(abandoned_after))); });
+        [&] { pager.lane()->committer().await_flush(ordered, Deadline(deadline.nap(abandoned_after))); });
   }
   return true;
 }

@@ -33,7 +33,8 @@ LogPosition Outcomes::must_see() {
     adopt_orphans(doubts);
   if (const LogPosition abandoned = deaths_.abandoned(); abandoned > must_see_.load())
     must_see_.raise(std::min(abandoned, region_->log.head.key()));
-  return must_see_.load();
+  // A standby's tail has no caller here, and may stay for any time.
+  return WriteGate(log_).is_open() ? must_see_.load() : no_position;
 }
 
 // The flush spares other processes a commit that turns up much later.
@@ -87,11 +88,18 @@ Finding Outcomes::find(const History& history, Ticket ticket) const {
   }
   // A transaction that wrote nothing may have seen records of the log's own that follow its last commit.
   const LogPosition position{ticket.position};
-  if (commit.fate == Fate::confirmed && position > confirmed(region_).position &&
+  // On a node the position may be another's.
+  if (commit.fate == Fate::confirmed && !is_node(region_) && position > confirmed(region_).position &&
       position <= region_->log.head.key())
     return {Fate::pending, position, position, commit.point};
   if (commit.fate != Fate::absent) return commit;
   reached("outcome.ticket_lost");
+  if (is_node(region_)) {
+    fail(Errc::outcome_unknown, region_.path(), "the commit with ticket ", name,
+         " is not in this history: its primary was replaced or crashed before it was confirmed, or the "
+         "ticket is "
+         "another database's; read the data to see what to do again");
+  }
   fail(Errc::outcome_unknown, region_.path(), "the commit with ticket ", name,
        " was not recovered: every process that had the database open ended before it was flushed, an older "
        "copy was put back, or the ticket is another database's; read the data to see what to do again");

@@ -25,6 +25,7 @@ class Outcomes {
   // Has its commit made durable with nobody waiting. False if it is too far ahead of the disk: wait for it instead.
   [[nodiscard]] bool defer(Ticket ticket);
   void see_through(Ticket ticket);  // the same, however far ahead it is
+  void flush_later(LogPosition position) { background_.flush(position); }  // the same, with no ticket
   LogPosition last_deferred() const { return last_deferred_.key(); }
   Ticket last_ticket() const {
     const Pair last = last_deferred_.load();

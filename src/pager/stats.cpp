@@ -3,6 +3,7 @@
 
 #include "commit/exclusive_gate.h"
 #include "pager/pager.h"
+#include "pager/standby.h"
 
 namespace wharf {
 namespace {
@@ -49,6 +50,9 @@ Stats Pager::stats() const {
     durable = region->flush.durable.load();
     ordered = region->log.head.key();
   } while (log.reset().has_passed(horizon));
+  stats.confirmed = number_of(std::min(confirmed(), durable));
+  stats.lag_commits = role_of(log).lag_commits;
+  stats.kept_log_bytes = log.segments().kept().count() * log.segments().stride();
   stats.horizon = number_of(horizon);
   stats.durable = number_of(durable);
   stats.ordered = number_of(ordered);

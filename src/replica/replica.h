@@ -14,7 +14,8 @@
 
 namespace wharf::replica {
 
-// One commit, and the history that ends with it. It is the same on every node.
+// One commit, and the history that ends with it. It is the same on every node. Commits that share a record travel
+// as one, under the last one's number, so numbers can be skipped.
 struct Place {
   uint64_t epoch = 0;  // the cluster's: one primary's reign. It is 0 until the first begins
   CommitNumber number = 0;
@@ -26,6 +27,11 @@ struct Place {
 struct Shipped {
   Place place;
   std::string bytes;  // under 4 MiB, and sealed to `place` and its parent
+};
+
+struct PageBody {
+  PageId id = 0;
+  ByteSpan body;
 };
 
 enum class Holds {
@@ -69,16 +75,27 @@ class Replica {
   // Takes back the commits after a number, which is at least the confirmed one. It waits for a sync.
   void undo_to(CommitNumber number);
   // Says that nothing can take back the commits up to a number, which is at most the last. Each is confirmed as soon as
-  // it is also durable here, so the caller need not wait for that. A lower number than before changes nothing.
+  // it is also durable here, so the caller need not wait for that. Call it now and then even with the same number, which
+  // lets an idle log record it.
   void confirm(CommitNumber number);
 
-  // Orders an epoch's first commit. Writes must not be allowed. With Confirming::alone this is a promotion: it confirms
-  // the whole log, waits for a sync, and allows writes.
+  // These replace the database with another node's while readers stay attached. The first undoes the tail. Until the last
+  // has returned, even after a crash, new snapshots wait and then give Errc::busy, and the node has no commits to ask about.
+  void begin_copy();
+  void put_pages(std::span<const PageBody> pages);
+  void end_copy(const Place& place,
+                bool by_quorum);  // which is then kept, confirmed and last. It waits for a sync
+  bool is_copying() const;
+
+  // Orders an epoch's first commit, and leaves writes forbidden. With Confirming::alone it is a promotion instead: it
+  // confirms the whole log, allows writes and waits for a sync.
   Place begin_epoch(uint64_t epoch, Confirming confirming);
   // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused. Writers wait through
   // a short ban. A primary that confirmed alone stops doing so for good, and the call waits for a sync.
   void allow_writes(bool allowed);
   bool confirms_alone() const;
+  // Makes the database a lone one again, with all that it has. Make no other call afterwards.
+  void leave();
 
   // How many bytes of commits the log keeps after checkpoints have passed them. The files remember it. It starts at 0,
   // and a full disk takes these first.

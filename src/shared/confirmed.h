@@ -1,14 +1,64 @@
 // A commit is *confirmed* once nothing can take it back. Only then may it be acknowledged, seen by a snapshot, a
 // watcher or a backup, or stored in the main file. Staging and the reading of the log go by *durable* instead.
+//
+// A database with no standbys confirms a commit as soon as its own disk has it, and so does a primary that confirms alone.
+// On any other node the commit must also have been *released* by the relay. What follows is the *tail*.
 #pragma once
 
-#include "shared/region.h"
+#include "shared/bell.h"
+#include "shared/node.h"
 
 namespace wharf {
 
-// A database with no standbys confirms a commit as soon as its own disk has it.
+// It only grows. A record that changes the settings releases all before it first, unless it is a promotion, which counts
+// only once it is durable.
 inline LogPoint confirmed(const Region& region) {
-  return region->flush.durable.point();
+  const LogPoint durable = region->flush.durable.point();
+  if (!is_node(region)) return durable;
+  const auto [since, settings] = region->node.settings.load();
+  if (std::bit_cast<NodeSettings>(settings).has(NodeSettings::confirms_alone) && durable.position >= since)
+    return durable;
+  const LogPoint released = region->node.released.point();
+  // An undo is durable before anything after it is released, so a second look cannot land among the commits that it undid.
+  const LogPoint later = region->flush.durable.point();
+  return later.position <= released.position ? later : released;
+}
+
+// Whether commits have been ordered that a relay has yet to release.
+inline bool has_tail(const Region& region) {
+  return awaits_relay(region) && region->node.released.point().commit != region->log.indexed.point().commit;
+}
+
+// Whether the log has more than the main file could take: a tail, or commits for standbys. The file then stays in use.
+inline bool keeps_log(const Region& region) {
+  return is_node(region) && (has_tail(region) || node_settings(region).keep_kib != 0);
+}
+
+// Call it after raising *durable* or *released*. It releases the log's own records after the last commit too, and wakes
+// those who wait. Anyone may call it, in case one of those raisers has stopped.
+inline void announce_confirmed(const Region& region) noexcept {
+  NodeState& node = region->node;
+  const LogPoint durable = region->flush.durable.point();
+  if (node.released.point().commit == durable.commit) node.released.raise(durable);
+  if (node.announced.raise(confirmed(region).position)) Bell(node.confirmed_bell).ring();
+}
+
+// A flush calls these two as it begins, and after it has raised *durable*.
+inline void tell_node_of_flush(const Region& region) noexcept {
+  if (is_node(region)) Bell(region->node.relay_bell).ring();
+}
+inline void tell_node_of_durable(const Region& region) noexcept {
+  if (!is_node(region)) return;
+  announce_confirmed(region);
+  Bell(region->node.relay_bell).ring();
+}
+
+// On a node: sleeps until the confirmed position is above `position`, or for at most `longest`. It may return early.
+inline void await_confirmed_past(const Region& region, LogPosition position, platform::Nanos longest) {
+  const Bell bell(region->node.confirmed_bell);
+  announce_confirmed(region);
+  const uint32_t signal = bell.signal();
+  if (confirmed(region).position <= position) bell.wait(signal, longest);
 }
 
 }  // namespace wharf

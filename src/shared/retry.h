@@ -9,6 +9,7 @@ enum class Retry {
   // The same change can be tried again.
   displaced,     // the head or the horizon moved under it
   exclusive,     // another lane's exclusive transaction is open
+  not_admitted,  // this node takes no writes at the moment (commit/write_gate.h)
   staging_full,  // this lane's earlier records are not durable yet
   log_full,      // at the cap, until a checkpoint
   needs_zeros,   // the log must first be zeroed further

@@ -64,7 +64,7 @@ class Batch final : public PendingCommit {
     const Point seen = last.wrote ? seen_ : workspace_.lane().point();
     Point point = seen;
     for (const Run& run : std::span(runs_).first(size_ - (thrown ? 1 : 0))) {
-      if (run.writes) point = {committer().region()->history.epoch.load(), point.number + 1};
+      if (run.writes) point = {epoch_opener_.tag(), point.number + 1};
       tickets.push_back({number_of(point == seen ? workspace_.position() : last.position), token_of(point)});
     }
     last.token = token_of(point);

@@ -1,6 +1,9 @@
 #include "txn/engine.h"
 
 #include "base/hooks.h"
+#include "commit/quorum_wait.h"
+#include "pager/standby.h"
+#include "shared/confirmed.h"
 
 namespace wharf::txn {
 namespace {
@@ -46,6 +49,12 @@ void Engine::ReturnWorkspace::operator()(Workspace* workspace) const noexcept {
 }
 
 Engine::WorkspacePtr Engine::workspace() {
+  WorkspacePtr taken = idle_workspace();
+  taken->lane().committer().begin_work();
+  return taken;
+}
+
+Engine::WorkspacePtr Engine::idle_workspace() {
   if (std::unique_ptr<Workspace> own = idle_.take_from_own_seat()) return {own.release(), {this}};
   Workspace* spare = spare_.load();
   if (spare != nullptr && spare_.compare_exchange(spare, nullptr)) return {spare, {this}};
@@ -73,7 +82,22 @@ Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
 }
 
 Engine::WorkspacePtr Engine::begin_snapshot() {
-  return begin(Mode::reading, Start::durable);
+  if (!awaits_relay(pager_.log().region())) return begin(Mode::reading, Start::durable);
+  return begin_fresh(reads_latest(pager_) ? Freshness::latest() : Freshness::local());
+}
+
+// Only the latest must see commits that are in doubt. On a node that is cut off, those stay so.
+Engine::WorkspacePtr Engine::begin_fresh(const Freshness& freshness) {
+  await_freshness(pager_, freshness);
+  WorkspacePtr result;
+  if (freshness.kind == Freshness::Kind::latest || !awaits_relay(pager_.log().region())) {
+    while (caught([&] { result = begin(Mode::reading, Start::durable); }, Errc::not_primary))
+      await_freshness(pager_, freshness);
+    return result;
+  }
+  pager_.before_transaction();
+  (result = workspace())->begin(Mode::reading, Start::durable);
+  return result;
 }
 
 Engine::WorkspacePtr Engine::begin_writing() {
@@ -98,10 +122,14 @@ Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
 }
 
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
-  if (position <= pager_.confirmed() && !pager_.log().reset().is_behind_damage(position)) return;
+  if (position <= pager_.confirmed() && !pager_.log().reset().is_behind_damage(position) &&
+      was_rewritten(pager_.log().region(), position) == Rewritten::no)
+    return;
   reached("txn.await_read_durable");
   try {
     lane.committer().await_durable(position, deadline);
+  } catch (const TakenBack&) {
+    fail_not_primary(pager_.path());
   } catch (const Error& error) {
     if (error.code() != Errc::outcome_unknown) throw;
     deadline.check(pager_.path(), "the commits that this transaction must see to become durable");

@@ -25,6 +25,7 @@ class Engine {
 
   WorkspacePtr workspace();  // with no transaction begun
   WorkspacePtr begin_snapshot();
+  WorkspacePtr begin_fresh(const Freshness& freshness);
   WorkspacePtr begin_writing();
   WorkspacePtr begin_exclusive(const ExclusiveOptions& options);
 
@@ -56,6 +57,7 @@ class Engine {
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
  private:
+  WorkspacePtr idle_workspace();
   WorkspacePtr begin(Mode mode, Start start);
 
   uint64_t fork_count_ = platform::fork_count();

@@ -34,6 +34,7 @@ Exit exit_for(Errc code) {
     case Errc::invalid_argument:
     case Errc::limit_exceeded:
     case Errc::constraint:
+    case Errc::not_primary:
       return bad_input;
     case Errc::corrupt:
       return damaged;

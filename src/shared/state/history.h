@@ -6,7 +6,7 @@
 
 namespace wharf {
 
-// history/history.h. Only the first opener writes these, before anyone can join.
+// history/history.h. Only the first opener writes these, before anyone can join, but a relay draws a new tag for each reign.
 struct alignas(128) HistoryState {
   Atomic<uint64_t> epoch;        // this session's tag
   Atomic<uint64_t> first_epoch;  // the tag of commit 0

@@ -16,8 +16,9 @@ struct Block {
   Atomic<uint64_t> allocated;
   // A count of changes, and the keeper's incarnation or 0. A dead keeper leaves nothing that counts.
   AtomicPair<> keeper;
-  Atomic<uint64_t> stalled_at;  // a hint: that count, when a waiter last gave up
-  Atomic<uint32_t> zeroed;      // written by the keeper. It only grows while the segment is in use
+  Atomic<uint64_t> stalled_at;           // a hint: that count, when a waiter last gave up
+  Atomic<uint32_t> zeroed;               // written by the keeper. It only grows while the segment is in use
+  Atomic<uint64_t> commit_bytes_before;  // a hint, from whoever sets out to take it; see log/kept_segments.h
 };
 
 // log/segments.h.

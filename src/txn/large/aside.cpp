@@ -83,7 +83,7 @@ void Aside::spend(PageEditor& pages) const {
 }
 
 void Aside::give_up() noexcept {
-  if (hidden_id_ != 0) engine_.cleanup().abandon(std::exchange(hidden_id_, 0));
+  if (hidden_id_ != 0) engine_.cleanup().note_abandoned(*lane_, std::exchange(hidden_id_, 0));
 }
 
 Hidden Aside::finish_as_tree(PageId root) {

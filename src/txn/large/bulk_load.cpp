@@ -36,7 +36,7 @@ LogPosition BulkLoad::commit() {
   std::optional<Ordered> ordered;
   const ScopeExit unless_ordered([&]() noexcept {
     if (ordered) return;
-    for (const auto& [table, rows] : finished) engine_.cleanup().abandon(rows.id);
+    for (const auto& [table, rows] : finished) engine_.cleanup().note_abandoned(workspace_->lane(), rows.id);
     engine_.cleanup().release_abandoned(workspace_->lane());
   });
   for (; !trees_.empty(); trees_.erase(trees_.begin())) {

@@ -202,9 +202,15 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
   next_look_at_.set(done_at + (worked || others_at_work ? busy_look_interval : idle_look_interval));
 }
 
-void Cleanup::abandon(uint64_t hidden_id) noexcept {
+void Cleanup::forget_earlier_tenures() {
+  const WriteGate::Tenure tenure = WriteGate(pager_.log()).tenure();
+  if (std::exchange(abandoned_in_, tenure) != tenure) abandoned_.clear();
+}
+
+void Cleanup::note_abandoned(Lane& lane, uint64_t hidden_id) noexcept {
   const std::lock_guard lock(mutex_);
-  succeeds([&] { abandoned_.insert(hidden_id); });
+  forget_earlier_tenures();
+  if (lane.committer().tenure() == abandoned_in_) succeeds([&] { abandoned_.insert(hidden_id); });
 }
 
 void Cleanup::release_abandoned(Lane& lane) noexcept {
@@ -218,6 +224,7 @@ void Cleanup::release_abandoned(Lane& lane) noexcept {
 
 std::set<uint64_t> Cleanup::abandoned() {
   const std::lock_guard lock(mutex_);
+  forget_earlier_tenures();
   return abandoned_;
 }
 

@@ -36,11 +36,12 @@ class Cleanup {
 
   // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
   // note it, it stays until the handle has closed. Call `release_abandoned` after the last of them.
-  void abandon(uint64_t hidden_id) noexcept;
+  // It stays too if the node has been a standby since `lane` made it, since its id may then be another tree's.
+  void note_abandoned(Lane& lane, uint64_t hidden_id) noexcept;
   // Makes them garbage, and frees what it can in a moment. If it cannot commit just now, a thread goes on trying.
   void release_abandoned(Lane& lane) noexcept;
   void abandon(Lane& lane, uint64_t hidden_id) noexcept {
-    abandon(hidden_id);
+    note_abandoned(lane, hidden_id);
     release_abandoned(lane);
   }
 
@@ -48,6 +49,7 @@ class Cleanup {
   std::vector<uint64_t> find_garbage(Lane& lane);
   void free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage);
   std::set<uint64_t> abandoned();
+  void forget_earlier_tenures();
   bool disown_abandoned(Lane& lane);
   std::optional<platform::Nanos> retry_disowning();
 
@@ -57,6 +59,7 @@ class Cleanup {
   Sighting last_beat_;
   platform::Mutex mutex_;
   std::set<uint64_t> abandoned_;  // and not known to be garbage yet; under mutex_
+  WriteGate::Tenure abandoned_in_ = 0;
   Worker disowner_{[this] { return retry_disowning(); }};
 };
 

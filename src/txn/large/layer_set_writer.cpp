@@ -221,7 +221,8 @@ bool LayerSetWriter::still_holds() {
 }
 
 void LayerSetWriter::abandon() noexcept {
-  for (const Plan& plan : std::span(plans_).first(built_)) engine_.cleanup().abandon(plan.tree->id);
+  for (const Plan& plan : std::span(plans_).first(built_))
+    engine_.cleanup().note_abandoned(workspace_.lane(), plan.tree->id);
   events_.abandon();
 }
 

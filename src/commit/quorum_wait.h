@@ -1,0 +1,19 @@
+// On a node of a cluster, a commit that is durable may still have to wait for the standbys (shared/confirmed.h).
+#pragma once
+
+#include "shared/deadline.h"
+#include "shared/region.h"
+
+namespace wharf {
+
+// An Errc::outcome_unknown for a position that was undone. The commit may yet come back from another node, so only the
+// history can say what became of it.
+struct TakenBack : Error {
+  using Error::Error;
+};
+
+// Returns once `position` is confirmed. Otherwise Errc::outcome_unknown.
+void await_quorum(const Region& region, LogPosition position, const Deadline& deadline);
+[[noreturn]] void fail_unconfirmed(std::string_view path);  // the same
+
+}  // namespace wharf

@@ -1,0 +1,68 @@
+#include "commit/write_gate.h"
+
+#include "base/hooks.h"
+#include "shared/confirmed.h"
+
+namespace wharf {
+namespace {
+
+constexpr platform::Nanos short_ban = 2 * platform::second;  // an election that keeps its primary takes less
+constexpr uint64_t tail_bytes_max = 16 << 20;
+constexpr uint64_t tail_share_max = 4;  // of the log's cap, which must have room for an undo too
+
+}  // namespace
+
+void WriteGate::await_open(Tenure began_in, const Deadline& deadline) const {
+  const Bell bell(node_.role_bell);
+  for (;;) {
+    const uint32_t signal = bell.signal();
+    if (admits(began_in)) return;
+    const uint64_t gate = node_.gate.load();
+    const platform::Nanos left =
+        static_cast<platform::Nanos>(node_.banned_at.get()) + short_ban - platform::now();
+    if (gate == began_in * states + open) continue;
+    if (gate != began_in * states + banned || left <= 0 || deadline.passed())
+      fail_not_primary(region_.path());
+    reached("node.waits_through_ban");
+    deadline.check_interrupted(region_.path(), "the cluster to choose its primary");
+    bell.wait(signal, deadline.nap(left));
+  }
+}
+
+bool WriteGate::is_tail_too_long() const {
+  if (!has_tail(region_)) return false;
+  const LogPosition released = node_.released.load();
+  const uint64_t cap = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes;
+  return node_.stalled_at.load() > released || log_.distance(released, region_->log.indexed.load()) >
+                                                   std::min(tail_bytes_max, cap / tail_share_max);
+}
+
+void WriteGate::set(Tenure tenure, State state) const {
+  node_.gate.store(tenure * states + state);
+  if (state != open) fence_committers(region_);
+  Bell(node_.role_bell).ring();
+}
+
+void WriteGate::allow() const {
+  set(tenure(), open);
+}
+
+// Its last caller may have died before the fence.
+void WriteGate::ban() const {
+  if (!is_open()) return fence_committers(region_);
+  node_.banned_at.set(platform::now());
+  set(tenure(), banned);
+}
+
+void WriteGate::end_tenure() const {
+  if (node_.gate.load() % states != shut) set(tenure() + 1, shut);
+}
+
+void fail_not_primary(std::string_view path) {
+  fail(Errc::not_primary, path,
+       "is a standby, or has been one since this work began, so nothing was committed; write on the "
+       "cluster's ",
+       "primary, which `wharf cluster status` names");
+}
+
+}  // namespace wharf

@@ -1,0 +1,75 @@
+#include "log/kept_segments.h"
+
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+// Lone commits are mostly padding, and must not make the file any larger than this many times what is to be kept.
+constexpr uint64_t padded_share_max = 8;
+constexpr uint32_t spare_places = 64;  // in the table of segments, for the reserve and for paused writers
+constexpr size_t few_segments = 128;
+
+std::span<Block> blocks_of(const Region& region) {
+  return std::span(region->segments.blocks).first(std::min(region->segments.count.load(), segments_max));
+}
+
+}  // namespace
+
+Generation KeptSegments::free_below() const {
+  const Generation reusable_below = region_->reset.reusable_below.load();
+  return is_node(region_) ? std::min(reusable_below, region_->node.kept_from.load()) : reusable_below;
+}
+
+std::vector<Generation> KeptSegments::generations() const {
+  std::vector<Generation> kept;
+  const Generation first = free_below(), end = region_->reset.reusable_below.load();
+  if (first == end) return kept;
+  for (const Block& block : blocks_of(region_)) {
+    if (const Generation tag = block.tag.load(); tag >= first && tag < end) kept.push_back(tag);
+  }
+  std::ranges::sort(kept);
+  return kept;
+}
+
+uint32_t KeptSegments::count() const {
+  return generations().size();
+}
+
+void KeptSegments::before_taking(uint32_t segment) const {
+  if (is_node(region_))
+    region_->segments.blocks[segment].commit_bytes_before.raise(region_->node.commit_bytes.get());
+}
+
+// It stops at those that checkpoints have yet to pass, which a larger setting or a hold can then still keep.
+void KeptSegments::give_up_needless() const {
+  if (!is_node(region_)) return;
+  NodeState& node = region_->node;
+  const Generation end = region_->reset.reusable_below.load();
+  const uint64_t keep_bytes = uint64_t{node_settings(region_).keep_kib} << 10;
+  const uint64_t total = node.commit_bytes.get();
+  Generation from = keep_bytes == 0 ? end : 0;
+  for (const Block& block : blocks_of(region_)) {
+    const Generation tag = block.tag.load();
+    if (block.commit_bytes_before.load() + keep_bytes <= total) from = std::max(from, tag);
+  }
+  const std::vector<Generation> kept = generations();
+  const auto keep_at_most = [&](size_t count) {
+    if (kept.size() > count) from = std::max(from, kept[kept.size() - count - 1] + 1);
+  };
+  keep_at_most(padded_share_max * keep_bytes / region_.header().segment_bytes + 1);
+  if (const Generation held = node.held_from.load(); held != 0 && region_.alive(node.holder.load()))
+    from = std::min(from, held);
+  keep_at_most(segments_max - region_.header().segments_cap - spare_places);
+  if (node.kept_from.raise(std::min(from, end))) reached("kept.moves_on");
+}
+
+bool KeptSegments::give_up_some() const {
+  const std::vector<Generation> kept = generations();
+  if (kept.empty()) return false;
+  reached("kept.given_up");
+  region_->node.kept_from.raise(kept.size() < few_segments ? kept.back() + 1 : kept[kept.size() / 2]);
+  return true;
+}
+
+}  // namespace wharf

@@ -1,0 +1,47 @@
+// On a node of a cluster, every record but padding ends with a *trailer*, which says all that the node is as of that
+// record. So a recovery needs only the last, and no reset can make it forget. A closed file has the same in its mark.
+#pragma once
+
+#include <functional>
+
+#include "shared/node.h"
+
+namespace wharf {
+
+inline constexpr uint32_t node_feature = 1;  // in an opening, and in the closed mark
+
+struct NodeRecord {
+  // Of the last commit (replica/replica.h). During a rewrite these are instead the position after which the log is being
+  // replaced, and the number that an undo goes back to.
+  uint64_t epoch = 0;
+  uint64_t digest = 0;
+  NodeSettings settings;
+};
+
+inline NodeRecord standby_record(uint64_t epoch, uint64_t digest, bool by_quorum) {
+  return {epoch, digest, {NodeSettings::is_node | (by_quorum ? NodeSettings::by_quorum : 0)}};
+}
+
+struct NodeTrailer {
+  NodeRecord node;
+  CommitNumber confirmed = 0;  // or released, so it may be the record's own number
+  uint64_t commit_bytes = 0;   // of all the commits before it, roughly; see log/kept_segments.h
+};
+static_assert(sizeof(NodeTrailer) == 40);  // less than an entry, so the loop over those passes it by
+
+// What a record says of the history. A relay's records change it from what would follow from the record before.
+struct NodeStep {
+  CommitNumber number = 0;
+  NodeTrailer trailer;
+};
+using NodeEdit = std::function<void(NodeStep&)>;
+
+// As of the last record that was indexed. If the head moves meanwhile, it may be a mixture.
+NodeRecord node_record(const Region& region);
+// For a record that directly follows that one. It has so many `commits`, and lacks only its trailer.
+NodeStep next_step(const Region& region, ByteSpan record, uint32_t commits, const NodeEdit* edit);
+
+// Part of indexing a record that ends at `end`. Anyone may repeat it, at any later time.
+void install_trailer(const Region& region, LogPoint end, const NodeTrailer& trailer);
+
+}  // namespace wharf

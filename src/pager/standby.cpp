@@ -1,0 +1,130 @@
+#include "pager/standby.h"
+
+#include "base/hooks.h"
+#include "commit/quorum_wait.h"
+#include "shared/confirmed.h"
+
+namespace wharf {
+namespace {
+
+bool needs_rounds(const Region& region) {
+  return awaits_relay(region) && node_settings(region).has(NodeSettings::by_quorum);
+}
+
+void await_latest(const Pager& pager, const Deadline& deadline) {
+  const Region& region = pager.log().region();
+  if (!awaits_relay(region)) return;
+  NodeState& node = region->node;
+  const uint64_t ticket = node.read_ticket.fetch_add(1) + 1;
+  Bell(node.relay_bell).ring();
+  reached("node.took_read_ticket");
+  for (const Bell bell(node.readers_bell);;) {
+    const uint32_t signal = bell.signal();
+    if (node.released_ticket.load() >= ticket || !awaits_relay(region)) return;
+    deadline.check_interrupted(region.path(), "the cluster to answer");
+    if (deadline.passed()) {
+      fail<TimedOut>(
+          Errc::busy, region.path(),
+          "timed out waiting for the cluster to say which commit is the latest; see that its relay runs "
+          "and reaches a majority, or ask for a local read, which may be out of date");
+    }
+    bell.wait(signal, deadline.nap(platform::second));
+  }
+}
+
+}  // namespace
+
+RoleInfo role_of(const Log& log) {
+  const Region& region = log.region();
+  const NodeState& node = region->node;
+  const NodeRecord record = node_record(region);
+  if (!is_node(region) || record.settings.has(NodeSettings::has_left)) return {};
+  RoleInfo info{.role = WriteGate(log).is_open() ? Role::primary : Role::standby,
+                .epoch = record.settings.is_rewriting() ? 0 : record.epoch,
+                .by_quorum = needs_rounds(region)};
+  const uint64_t heard_at = node.primary_heard_at.get();
+  if (heard_at == 0) return info;
+  for (const Counter& word : node.primary_address) info.primary_address += pack(word.get());
+  info.primary_address.resize(strnlen(info.primary_address.data(), info.primary_address.size()));
+  if (info.role == Role::primary) return info;
+  const CommitNumber there = node.primary_confirmed.get();
+  info.lag_commits = there - std::min(there, confirmed(region).commit);
+  info.primary_silence = std::chrono::nanoseconds(
+      std::max<platform::Nanos>(platform::now() - static_cast<platform::Nanos>(heard_at), 0));
+  return info;
+}
+
+bool wait_until_primary(Pager& pager, const Deadline& deadline) {
+  const Bell bell(pager.log().region()->node.role_bell);
+  for (;;) {
+    const uint32_t signal = bell.signal();
+    if (WriteGate(pager.log()).is_open()) return true;
+    deadline.check_interrupted(pager.path(), "this node to become the primary");
+    if (deadline.passed()) return false;
+    pager.files().check_is_current();
+    bell.wait(signal, deadline.nap(platform::second));
+  }
+}
+
+bool reads_latest(const Pager& pager) {
+  return needs_rounds(pager.log().region()) && !pager.options().local_reads;
+}
+
+void await_freshness(Pager& pager, const Freshness& freshness) {
+  if (freshness.kind == Freshness::Kind::local) return;
+  const Deadline deadline = pager.deadline();
+  if (freshness.kind == Freshness::Kind::latest) return await_latest(pager, deadline);
+  const auto find = [&] {
+    if (!freshness.point) return pager.find(freshness.ticket);
+    return pager.ask_history([&](const History& history) { return history.find(*freshness.point); });
+  };
+  const Fate fate = await_settled(pager, find, deadline).fate;
+  if (fate == Fate::confirmed) return;
+  if (fate != Fate::pending) {
+    fail(Errc::outcome_unknown, pager.path(), "does not have commit ", freshness.point.value().number,
+         " of that epoch, or no longer knows whether it has; read the data to find out");
+  }
+  deadline.check(pager.path(), "this node to catch up with that commit");
+}
+
+// If the node has taken nobody else's commit by the end of a later round, it had the latest all along.
+void check_was_latest(const Pager& pager, Lane& lane, const Deadline& deadline) {
+  if (!reads_latest(pager)) return;
+  await_latest(pager, deadline);
+  lane.committer().check_tenure();
+}
+
+Finding await_settled(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline) {
+  for (;;) {
+    const LogPosition seen = pager.confirmed();
+    const Finding commit = find();
+    if (commit.fate != Fate::pending || deadline.passed() || deadline.interrupted()) return commit;
+    pager.files().check_is_current();
+    pager.lane()->committer().await_flush(commit.latest, deadline);
+    pager.await_commit_after(seen, deadline.nap(Deadline::poll_interval));
+  }
+}
+
+void await_deferred(Pager& pager, const Deadline& deadline) {
+  const auto find = [&] { return pager.find(pager.outcomes().last_ticket()); };
+  if (await_settled(pager, find, deadline).fate == Fate::pending) fail_unconfirmed(pager.path());
+}
+
+// A machine that is restored with its memory can give one point to two commits, so to find it there proves nothing.
+void fail_as_history_says(Pager& pager, Ticket ticket, const Deadline& deadline) {
+  const auto find = [&] {
+    return pager.ask_history([&](const History& history) { return history.find_token(ticket.token); });
+  };
+  Fate fate = Fate::unknown;
+  const std::optional<Error> error =
+      caught([&] { fate = await_settled(pager, find, deadline).fate; }, Errc::busy, Errc::interrupted,
+             Errc::io, Errc::corrupt, Errc::snapshot_expired);
+  if (fate == Fate::absent) {
+    reached("node.commit_was_lost");
+    fail_not_primary(pager.path());
+  }
+  fail_outcome_unknown(pager.path(), concat("this node is no longer the primary",
+                                            error ? concat(" (", error->what(), ")") : ""));
+}
+
+}  // namespace wharf

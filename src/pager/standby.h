@@ -1,0 +1,27 @@
+// What a handle's readers and writers need on a node of a cluster, besides the gate and the quorum (src/commit).
+#pragma once
+
+#include "pager/pager.h"
+#include "wharf/wharf.h"
+
+namespace wharf {
+
+RoleInfo role_of(const Log& log);
+bool wait_until_primary(Pager& pager, const Deadline& deadline);
+
+// Whether a snapshot that names no freshness must be the latest, and so needs a round.
+bool reads_latest(const Pager& pager);
+// Returns once a snapshot at *confirmed* is that fresh. For the latest, the reader takes a ticket, and the relay releases
+// that after a majority has answered a later message. Errc::busy at the handle's timeout.
+void await_freshness(Pager& pager, const Freshness& freshness);
+// The same after the fact, for a transaction that wrote nothing. Errc::not_primary if others may have committed.
+void check_was_latest(const Pager& pager, Lane& lane, const Deadline& deadline);
+
+// Returns the first answer of `find` that is not Fate::pending, or its last at the deadline.
+Finding await_settled(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline);
+// For a close: Errc::outcome_unknown unless the handle's last deferred commit is confirmed by the deadline.
+void await_deferred(Pager& pager, const Deadline& deadline);
+// For a commit that was undone here. Errc::not_primary once the history has gone on without it, and else outcome_unknown.
+[[noreturn]] void fail_as_history_says(Pager& pager, Ticket ticket, const Deadline& deadline);
+
+}  // namespace wharf

@@ -1,0 +1,44 @@
+#include "replica/recorder.h"
+
+#include "base/scope_exit.h"
+#include "commit/commit_loop.h"
+
+namespace wharf::replica {
+
+LogPosition Recorder::commit(const Build& build, const NodeEdit& edit, const std::function<void()>& shrink) {
+  committer().act_for_relay(&edit);
+  const ScopeExit end([&]() noexcept { committer().act_for_relay(nullptr); });
+  const auto build_draft = [&](PageEditor& /*pages*/) {
+    committer().draft().add_commit();
+    if (build) build(committer().draft());
+    return true;
+  };
+  return order_edits(committer(), std::cref(build_draft), pager_.deadline(), shrink).value();
+}
+
+LogPosition Recorder::local(const Build& build, const Change& change, const std::function<void()>& shrink) {
+  const auto edit = [&](NodeStep& step) {
+    step.number = committer().region()->log.indexed.point().commit;
+    if (change) change(step.trailer.node);
+    step.trailer.node.settings.flags |=
+        NodeSettings::is_local | (awaits_relay(committer().region()) ? 0 : NodeSettings::releases);
+  };
+  return commit(build, edit, shrink);
+}
+
+void Recorder::change_durably(const Change& change) {
+  local({}, change);
+  sync();
+}
+
+void Recorder::open_generation(const NodeEdit& edit) {
+  committer().act_for_relay(&edit);
+  const ScopeExit end([&]() noexcept { committer().act_for_relay(nullptr); });
+  committer().open_generation(pager_.deadline());
+}
+
+void Recorder::sync() {
+  committer().await_flush(committer().region()->log.head.key(), pager_.deadline());
+}
+
+}  // namespace wharf::replica

@@ -1,0 +1,299 @@
+#include "replica/replica.h"
+
+#include "base/hooks.h"
+#include "base/scope_exit.h"
+#include "history/epoch_opener.h"
+#include "replica/rewriter.h"
+#include "replica/wire.h"
+#include "shared/confirmed.h"
+
+namespace wharf::replica {
+namespace {
+
+constexpr platform::Nanos note_interval = 100 * platform::millisecond;
+
+}  // namespace
+
+struct Replica::Parts {
+  explicit Parts(Pager& of_pager) : pager(of_pager) {}
+
+  void require(bool condition, std::string_view otherwise) const {
+    if (!condition) fail(Errc::invalid_argument, pager.path(), otherwise);
+  }
+  // Before the node takes anything from another.
+  void end_tenure() {
+    require(!gate.is_open(), "is a primary, and takes nothing from another node");
+    gate.end_tenure();
+  }
+  // After a call that failed part-way.
+  void finish_what_was_begun() {
+    if (!must_sync) return;
+    rewriter.finish_undo();
+    recorder.sync();
+    must_sync = false;
+  }
+  void rewrite(const std::function<void()>& work) {
+    end_tenure();
+    finish_what_was_begun();
+    must_sync = true;
+    work();
+    must_sync = false;
+  }
+  CommitLog& fresh_commits() {
+    finish_what_was_begun();
+    commits.refresh();
+    return commits;
+  }
+  bool is_copying() const { return node_settings(region).has(NodeSettings::copying); }
+  void flush_later() { pager.outcomes().flush_later(pager.ordered()); }
+  void log_confirmed();
+
+  Pager& pager;
+  const Region& region = pager.log().region();
+  NodeState& node = region->node;
+  WriteGate gate{pager.log()};
+  Recorder recorder{pager};
+  CommitLog commits{pager.log()};
+  Rewriter rewriter{pager, recorder, commits};
+  bool must_sync = true;
+  platform::Nanos next_note = 0;
+  std::vector<Arrival> arrivals;
+  std::vector<ForeignEntry> entries;
+};
+
+// Each record says what is confirmed. When none follows, one is made for that, or a restart would show an older state.
+void Replica::Parts::log_confirmed() {
+  const platform::Nanos now = platform::now();
+  if (now < next_note) return;
+  next_note = now + note_interval;
+  if (has_tail(region) || node.logged_confirmed.load() >= node.released.point().commit) return;
+  reached("replica.logs_confirmed");
+  // The commits are safe without it, and the next look tries again.
+  if (!caught([&] { recorder.local({}, {}); }, Errc::no_space, Errc::busy)) flush_later();
+}
+
+Replica::Replica(Pager& pager) : parts_(std::make_unique<Parts>(pager)) {
+  Parts& parts = *parts_;
+  pager.check_has_write_access();
+  parts.recorder.committer().settle_head();
+  if (!is_node(parts.region) || node_settings(parts.region).has(NodeSettings::has_left)) {
+    const uint64_t digest = platform::random_u64();
+    parts.recorder.open_generation([&](NodeStep& step) {
+      step.trailer.node = {
+          0, digest, {NodeSettings::is_node | NodeSettings::confirms_alone | NodeSettings::starts_anew}};
+    });
+  }
+  parts.finish_what_was_begun();
+}
+
+Replica::~Replica() {
+  parts_->node.held_from.store(0);
+}
+
+Place Replica::last() {
+  return parts_->fresh_commits().last();
+}
+
+// Until a rewrite's end is durable, the number may be that of a commit which it has replaced.
+CommitNumber Replica::durable() const {
+  parts_->finish_what_was_begun();
+  return parts_->region->flush.durable.point().commit;
+}
+
+Place Replica::confirmed() {
+  parts_->require(!is_copying(), "has no commits until its copy has ended");
+  for (;;) {  // until the log has not moved on past it meanwhile
+    const CommitNumber number = wharf::confirmed(parts_->region).commit;
+    if (const std::optional<Place> place = place_of(number)) return *place;
+    PROTOCOL(parts_->region, wharf::confirmed(parts_->region).commit != number);
+  }
+}
+
+Place Replica::kept() {
+  return parts_->fresh_commits().kept();
+}
+
+std::optional<Place> Replica::place_of(CommitNumber number) {
+  const std::optional<LoggedCommit> commit = parts_->fresh_commits().find(number);
+  return commit ? std::optional(commit->place) : std::nullopt;
+}
+
+Holds Replica::holds(const Place& place) {
+  if (const std::optional<Place> own = place_of(place.number)) return own == place ? Holds::yes : Holds::no;
+  return place.number < kept().number ? Holds::too_old : Holds::no;
+}
+
+std::vector<Shipped> Replica::read_commits(CommitNumber after, size_t bytes_max) {
+  CommitLog& commits = parts_->fresh_commits();
+  const CommitNumber confirmed_to = wharf::confirmed(parts_->region).commit;
+  std::vector<Shipped> shipped;
+  size_t bytes = 0;
+  commits.for_each_after(after, [&](const Place& parent, const LoggedCommit& commit, ByteSpan record) {
+    Shipped next = ship(record, parent, commit.place.number <= confirmed_to);
+    bytes += next.bytes.size();
+    if (bytes > bytes_max && !shipped.empty()) return false;
+    shipped.push_back(std::move(next));
+    return true;
+  });
+  return shipped;
+}
+
+void Replica::append(std::span<const Shipped> commits) {
+  Parts& parts = *parts_;
+  parts.end_tenure();
+  parts.require(!is_copying(), "takes no commits until its copy has ended");
+  parts.arrivals.clear();
+  parts.entries.clear();
+  Place parent = last();
+  for (const Shipped& commit : commits)
+    parent = parts.arrivals.emplace_back(unpack(parts.region, commit, parent, parts.entries)).place;
+
+  const ScopeExit flush([&]() noexcept { parts.flush_later(); });
+  const Arrival* arrival = nullptr;
+  const Recorder::Build build = [&](Draft& draft) {
+    draft.adopt(std::span(parts.entries).subspan(arrival->first_entry, arrival->entry_count));
+  };
+  const NodeEdit edit = [&](NodeStep& step) {
+    const Place& place = arrival->place;
+    const uint32_t keep_kib = step.trailer.node.settings.keep_kib;
+    step.number = place.number;
+    step.trailer.node = standby_record(place.epoch, place.digest, arrival->by_quorum);
+    step.trailer.node.settings.keep_kib = keep_kib;
+    if (!arrival->is_confirmed) return;
+    step.trailer.confirmed = place.number;
+    step.trailer.node.settings.flags |= NodeSettings::releases;
+  };
+  for (const Arrival& next : parts.arrivals) {
+    arrival = &next;
+    parts.recorder.commit(build, edit);
+  }
+}
+
+void Replica::undo_to(CommitNumber number) {
+  parts_->require(!is_copying(), "has no commits until its copy has ended");
+  parts_->rewrite([&] { parts_->rewriter.undo_to(number); });
+}
+
+void Replica::begin_copy() {
+  parts_->rewrite([&] { parts_->rewriter.begin_copy(); });
+}
+
+bool Replica::is_copying() const {
+  return parts_->is_copying();
+}
+
+void Replica::put_pages(std::span<const PageBody> pages) {
+  parts_->require(is_copying(), "is taking no copy");
+  parts_->rewriter.put_pages(pages);
+}
+
+void Replica::end_copy(const Place& place, bool by_quorum) {
+  parts_->require(is_copying(), "is taking no copy");
+  parts_->rewrite([&] { parts_->rewriter.end_copy(place, by_quorum); });
+}
+
+void Replica::confirm(CommitNumber number) {
+  Parts& parts = *parts_;
+  if (!awaits_relay(parts.region) || is_copying()) return;
+  if (number > parts.node.released.point().commit) {
+    const std::optional<LoggedCommit> commit = parts.fresh_commits().find(number);
+    parts.require(commit.has_value(), "was told to confirm a commit that it does not have");
+    parts.node.released.raise({commit->end, number});
+    reached("replica.released");
+  } else {
+    parts.log_confirmed();
+  }
+  announce_confirmed(parts.region);
+}
+
+Place Replica::begin_epoch(uint64_t epoch, Confirming confirming) {
+  Parts& parts = *parts_;
+  const bool alone = confirming == Confirming::alone;
+  parts.require(!is_copying(), "cannot lead until its copy has ended");
+  parts.require(epoch > last().epoch, "has a commit of that epoch, or of a later one");
+  if (!alone || !confirms_alone()) {
+    allow_writes(false);
+    parts.region->history.epoch.store(draw_epoch_tag());  // the last one's numbers may have been undone
+  }
+
+  EpochOpener opener;
+  const uint64_t digest = platform::random_u64();
+  const auto edit = [&](NodeStep& step) {
+    NodeRecord& node = step.trailer.node;
+    const uint32_t way = alone ? NodeSettings::confirms_alone : NodeSettings::by_quorum;
+    node = {epoch, digest, {NodeSettings::is_node | way, node.settings.keep_kib}};
+  };
+  parts.recorder.commit([&](Draft& /*draft*/) { opener.finish_build(parts.recorder.committer()); }, edit);
+  const Place first{epoch, parts.recorder.committer().number(), digest};
+  parts.flush_later();
+  if (!alone) return first;
+  Bell(parts.node.role_bell).ring();
+  parts.recorder.sync();
+  return first;
+}
+
+void Replica::allow_writes(bool allowed) {
+  Parts& parts = *parts_;
+  if (allowed) {
+    parts.finish_what_was_begun();
+    parts.require(!is_copying(), "takes no writes until its copy has ended");
+    return parts.gate.allow();
+  }
+  parts.gate.ban();
+  if (!confirms_alone()) return;
+  parts.recorder.sync();  // a promotion may not be durable yet
+  parts.recorder.change_durably([](NodeRecord& node) {
+    node.settings.flags &= ~(NodeSettings::confirms_alone | NodeSettings::has_left);
+  });
+}
+
+bool Replica::confirms_alone() const {
+  return !awaits_relay(parts_->region);
+}
+
+void Replica::leave() {
+  if (!confirms_alone()) begin_epoch(last().epoch + 1, Confirming::alone);
+  parts_->recorder.change_durably([](NodeRecord& node) {
+    node.settings = {node.settings.flags | NodeSettings::has_left, 0};
+  });
+}
+
+void Replica::set_log_keep_bytes(uint64_t bytes) {
+  const uint32_t kib = std::min<uint64_t>(bytes / 1024 + (bytes % 1024 != 0 ? 1 : 0), UINT32_MAX);
+  if (kib == node_settings(parts_->region).keep_kib) return;
+  parts_->recorder.sync();  // a promotion may not be durable yet
+  parts_->recorder.change_durably([&](NodeRecord& node) { node.settings.keep_kib = kib; });
+}
+
+void Replica::hold_log_after(std::optional<CommitNumber> number) {
+  Parts& parts = *parts_;
+  parts.node.holder.store(parts.pager.incarnation());
+  parts.node.held_from.store(number ? parts.fresh_commits().generation_after(*number) : 0);
+}
+
+uint64_t Replica::read_ticket() const {
+  return parts_->node.read_ticket.load();
+}
+
+void Replica::release_reads(uint64_t ticket) {
+  if (parts_->node.released_ticket.raise(ticket)) Bell(parts_->node.readers_bell).ring();
+}
+
+void Replica::note_primary(std::string_view address, CommitNumber confirmed_there) {
+  NodeState& node = parts_->node;
+  for (Counter& counter : node.primary_address) {
+    uint64_t word = 0;
+    address.remove_prefix(address.copy(reinterpret_cast<char*>(&word), sizeof word));
+    counter.set(word);
+  }
+  node.primary_confirmed.set(confirmed_there);
+  node.primary_heard_at.set(platform::now());
+}
+
+uint32_t Replica::await_news(uint32_t seen, platform::Nanos longest) const {
+  const Bell bell(parts_->node.relay_bell);
+  if (bell.signal() == seen) bell.wait(seen, longest);
+  return bell.signal();
+}
+
+}  // namespace wharf::replica

@@ -1,0 +1,31 @@
+// Sleeping until another process has news. Ringing a bell on which nobody sleeps makes no system call.
+#pragma once
+
+#include "platform/process.h"
+#include "shared/state/node.h"
+
+namespace wharf {
+
+class Bell {
+ public:
+  explicit Bell(BellState& word) : word_(word) {}
+
+  // Read this before looking for the news, and pass it to `wait`.
+  uint32_t signal() const { return word_.load() & ~has_sleepers; }
+  void wait(uint32_t signal, platform::Nanos longest) const {
+    word_.compare_exchange(signal, signal | has_sleepers);
+    platform::futex_wait(word_, signal | has_sleepers, longest);
+  }
+  void ring() const noexcept {
+    uint32_t seen = word_.load();
+    while (!word_.compare_exchange(seen, (seen | has_sleepers) + 1)) seen = word_.load();
+    if ((seen & has_sleepers) != 0) platform::futex_wake(word_);
+  }
+
+ private:
+  static constexpr uint32_t has_sleepers = 1;
+
+  BellState& word_;
+};
+
+}  // namespace wharf

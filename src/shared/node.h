@@ -1,0 +1,59 @@
+// What a database is in its cluster. docs/protocol.md, "Standbys", explains the whole.
+#pragma once
+
+#include <bit>
+
+#include "shared/region.h"
+
+namespace wharf {
+
+// Stored in records and in the closed mark (docs/format.md).
+struct NodeSettings {
+  static constexpr uint32_t is_node = 1;
+  static constexpr uint32_t confirms_alone = 2;  // it is a primary that waits for no standby
+  static constexpr uint32_t by_quorum = 4;       // the last commit's primary does wait for them
+  static constexpr uint32_t undoing = 8;         // these two are the kinds of *rewrite*
+  static constexpr uint32_t copying = 16;
+  static constexpr uint32_t has_left = 32;  // it stays a node only until it is next marked closed
+  // These describe one record, and the next does not inherit them.
+  static constexpr uint32_t is_local = 1 << 8;      // a commit record that is no commit of the history
+  static constexpr uint32_t ends_rewrite = 1 << 9;  // an opening
+  static constexpr uint32_t starts_anew = 1
+                                          << 10;  // an opening, whose commit does not follow those before it
+  static constexpr uint32_t releases = 1 << 11;   // all up to its own end (shared/confirmed.h)
+  static constexpr uint32_t of_one_record = is_local | ends_rewrite | starts_anew | releases;
+
+  uint32_t flags = 0;
+  uint32_t keep_kib = 0;  // see log/kept_segments.h
+
+  bool has(uint32_t any_of) const { return (flags & any_of) != 0; }
+  bool is_known() const { return has(is_node) && !has(~(2 * has_left - 1 + of_one_record)); }
+  bool is_rewriting() const { return has(undoing | copying); }
+};
+
+// Once true, it stays so for the session.
+inline bool is_node(const Region& region) {
+  return region->node.settings.key() != no_position;
+}
+
+inline NodeSettings node_settings(const Region& region) {
+  return std::bit_cast<NodeSettings>(region->node.settings.load().value);
+}
+
+// Whether its commits wait for a relay's word before they are confirmed.
+inline bool awaits_relay(const Region& region) {
+  return is_node(region) && !node_settings(region).has(NodeSettings::confirms_alone);
+}
+
+// Whether a rewrite has taken back the state at that position, or was half done there.
+enum class Rewritten { no, yes, maybe };
+inline Rewritten was_rewritten(const Region& region, LogPosition position) {
+  const NodeState& node = region->node;
+  const LogPosition ended = node.rewrite_ended.load();
+  const auto [reached_to, from] = node.rewritten.load();
+  if (position > LogPosition{from} && reached_to != no_position && (ended < reached_to || position < ended))
+    return Rewritten::yes;
+  return position < node.earlier_rewrites_ended.load() ? Rewritten::maybe : Rewritten::no;
+}
+
+}  // namespace wharf

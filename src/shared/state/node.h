@@ -1,0 +1,54 @@
+// The shared state of a database that belongs to a cluster. See shared/layout.h. In any other it stays all zeros.
+#pragma once
+
+#include "shared/state/words.h"
+
+namespace wharf {
+
+// shared/bell.h. A death leaves a call that wakes nobody.
+using BellState = Atomic<uint32_t>;
+
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): fields that change together share a cache line
+struct NodeState {
+  // log/node_record.h. Whoever indexes a record raises these to what it says, and if it stops the next one does. Each
+  // key is the end of the record that set the value.
+  alignas(128) AtomicPair<LogPosition> settings;  // a NodeSettings
+  AtomicPair<LogPosition> epoch;
+  // The latest rewrite has made records up to the key. It replaces the commits after the value, which is a position.
+  AtomicPair<LogPosition> rewritten;
+  Atomic<LogPosition> rewrite_ended;
+  Atomic<LogPosition> earlier_rewrites_ended;
+
+  // commit/write_gate.h. Only the relay changes these.
+  Atomic<uint64_t> gate;
+  Counter banned_at;
+  BellState role_bell;
+  Atomic<LogPosition> stalled_at;  // a hint: past a confirmed position at which a waiter has waited long
+
+  // log/kept_segments.h. Anyone raises the first. The relay sets the second before the third.
+  Atomic<Generation> kept_from;
+  Atomic<Incarnation> holder;
+  Atomic<Generation> held_from;
+
+  alignas(128) AtomicPair<LogPosition> digest;  // as those at the top
+  Counter commit_bytes;                         // in all, roughly: each orderer adds its own
+
+  // shared/confirmed.h. Anyone raises them.
+  alignas(128) AtomicLogPoint released;
+  Atomic<LogPosition> announced;
+  BellState confirmed_bell;
+  Atomic<CommitNumber> logged_confirmed;  // the highest that a record names
+
+  // pager/freshness.h. Readers raise the first, and the relay the second.
+  alignas(128) Atomic<uint64_t> read_ticket;
+  Atomic<uint64_t> released_ticket;
+  BellState readers_bell;
+  alignas(128) BellState relay_bell;
+
+  // For reports, from the relay. A reader may see a mixture of two addresses.
+  alignas(128) Counter primary_confirmed;
+  Counter primary_heard_at;
+  std::array<Counter, 32> primary_address;
+};
+
+}  // namespace wharf

@@ -1,0 +1,495 @@
+// Nodes of a cluster, with the test in the place of their relays.
+#include "replica/replica.h"
+
+#include <future>
+
+#include "api/state.h"
+#include "operations/fixture.h"
+#include "tree/page_use.h"
+
+namespace wharf::test {
+namespace {
+
+using namespace std::chrono_literals;
+using replica::Confirming;
+using replica::Holds;
+using replica::Place;
+using replica::Replica;
+using replica::Shipped;
+
+Options node_options(std::chrono::nanoseconds timeout = 30s) {
+  Options options = tiny_options();
+  options.local_reads = true;
+  options.log_bytes_max = 1 << 20;
+  options.timeout = timeout;
+  return options;
+}
+
+Pager& pager_of(const Database& database) {
+  return Database::State::engine_behind(database).pager();
+}
+
+Ticket put_deferred(Database& database, Bytes key, Bytes value) {
+  return database.update_deferred(
+      [&](Transaction& writes) { writes.put(writes.create_table("t"), key, value); });
+}
+
+// A handle with a relay's rights.
+struct Node {
+  explicit Node(const std::string& path, const Options& options = node_options())
+      : db(Database::open(path, options)), relay(pager_of(db)) {}
+
+  Ticket put_deferred(Bytes key, Bytes value) { return test::put_deferred(db, key, value); }
+  void sync() {
+    ASSERT_TRUE(eventually([&] { return db.stats().durable == db.stats().ordered; }));
+  }
+  void confirm_all() {
+    relay.confirm(relay.last().number);
+    sync();
+  }
+  void lead(uint64_t epoch) {
+    relay.begin_epoch(epoch, Confirming::by_quorum);
+    confirm_all();
+    relay.allow_writes(true);
+  }
+  void follow(Node& primary) {
+    for (std::vector<Shipped> commits;
+         !(commits = primary.relay.read_commits(relay.last().number, 20'000)).empty();)
+      relay.append(commits);
+    sync();
+    ASSERT_EQ(relay.last(), primary.relay.last());
+  }
+  Rows rows() { return contents_of(db.snapshot())["t"]; }
+  std::map<PageId, std::string> pages() const {
+    const Pager::LanePtr lane = pager_of(db).lane();
+    lane->pin(Start::durable);
+    std::map<PageId, std::string> bodies;
+    for (const tree::Run run : tree::runs_in_use(*lane)) {
+      for (PageId id = run.first; id < run.end(); ++id)
+        bodies[id].assign(lane->read(id).body(), lane->body_bytes());
+    }
+    return bodies;
+  }
+
+  Database db;
+  Replica relay;
+};
+
+// Two standbys with the same row, and no primary yet.
+class Nodes : public testing::Test {
+ protected:
+  Nodes() {
+    put_rows(Database::open(a_path_, node_options()), "t", first_rows_);
+    Node(a_path_).relay.allow_writes(false);
+    fs::copy_file(a_path_, b_path_);
+    a_.emplace(a_path_);
+    b_.emplace(b_path_);
+  }
+
+  // Or a close would wait for its deferred commits.
+  ~Nodes() override {
+    if (a_) a_->confirm_all();
+  }
+
+  Node& a() { return a_.value(); }
+  Node& b() { return b_.value(); }
+  // A primary that confirms alone, and a standby that has its first commit.
+  void start_lagging() {
+    a().relay.set_log_keep_bytes(64 << 20);
+    a().relay.begin_epoch(1, Confirming::alone);
+    b().follow(a());
+  }
+  void start_quorum() {
+    a().relay.set_log_keep_bytes(64 << 20);
+    a().lead(1);
+    b().follow(a());
+  }
+  // The standby takes over without the primary's tail, which the old primary then undoes.
+  void fail_over() {
+    const CommitNumber fork = b().relay.last().number;
+    a().relay.allow_writes(false);
+    b().lead(2);
+    a().relay.undo_to(fork);
+    a().follow(b());
+  }
+  void expect_same_pages() {
+    EXPECT_TRUE(a().pages() == b().pages());
+    expect_sound(b().db);
+  }
+
+  TempDir dir_;
+  const std::string a_path_ = dir_.file("a"), b_path_ = dir_.file("b");
+  const Rows first_rows_{{"first", "row"}};
+  std::optional<Node> a_, b_;
+};
+
+TEST_F(Nodes, AStandbyHasThePrimarysPagesAfterEveryKindOfWrite) {
+  start_lagging();
+  Database& db = a().db;
+  const auto check = [&] {
+    a().sync();
+    b().follow(a());
+    expect_same_pages();
+  };
+  for (uint64_t round = 0; round < 300; ++round)
+    a().put_deferred(key_of(round * 7 % 200), patterned(round, round));
+  check();
+  put_rows(db, "large", numbered_rows(2000, 100));
+  BulkLoader loader = db.bulk_load(db.table("loaded"));
+  for (const auto& [key, value] : numbered_rows(1000, 200)) loader.append(key, value);
+  loader.commit();
+  check();
+  db.update([&](Transaction& writes) {
+    writes.erase(writes.create_table("large"), Range{key_of(100), key_of(1900)});
+    writes.drop_table(writes.create_table("loaded"));
+    writes.add(writes.create_table("t"), "sum", 5);
+  });
+  compact(db, {.pace = full_speed});
+  put_rows(db, "after", numbered_rows(500, 100));
+  check();
+  EXPECT_GT(b().db.stats().log_resets, 0U);
+  EXPECT_EQ(contents_of(b().db.snapshot()), contents_of(db.snapshot()));
+}
+
+TEST_F(Nodes, AStandbyRefusesEveryWriteAfterAnyEndOfItsRelay) {
+  start_lagging();
+  const auto expect_refusals = [&] {
+    Database db = Database::open(b_path_, node_options());
+    const Table table = db.table("t");
+    EXPECT_EQ(db.role().role, Role::standby);
+    EXPECT_EQ(db.role().epoch, 1U);
+    EXPECT_FALSE(db.wait_until_primary(1ms));
+    const std::vector<std::function<void()>> writes = {[&] { db.update([](Transaction&) {}); },
+                                                       [&] { (void)db.begin(); },
+                                                       [&] { (void)db.begin_exclusive(); },
+                                                       [&] { (void)db.bulk_load(table); },
+                                                       [&] { db.table("new"); },
+                                                       [&] { compact(db); }};
+    for (const auto& write : writes) EXPECT_THAT(write, FailsWith(Errc::not_primary, "is a standby"));
+    db.checkpoint();
+    EXPECT_EQ(contents_of(db.snapshot())["t"], first_rows_);
+  };
+  expect_refusals();
+  b_.reset();
+  EXPECT_FALSE(fs::exists(b_path_ + "-commits"));
+  expect_refusals();
+  for (uint64_t crashes = 1; crashes < 10; ++crashes) {  // enough for a recovery to empty the log
+    crash_after(b_path_, node_options(), [&](Database& db) {
+      Replica relay(pager_of(db));
+      relay.set_log_keep_bytes(1);
+      relay.set_log_keep_bytes(0);
+    });
+  }
+  expect_refusals();
+  EXPECT_EQ(Node(b_path_).relay.last(), a().relay.last());
+}
+
+TEST_F(Nodes, AStandbyCatchesUpFromALogThatOutlivedResetsClosesAndCrashes) {
+  start_lagging();
+  a_.reset();
+  for (uint64_t round = 0; round < 12; ++round) {
+    const auto work = [&](Database db) {
+      EXPECT_EQ(db.role().role, Role::primary);
+      for (uint64_t step = 0; step < 2; ++step) {
+        put_rows(db, "t", numbered_rows(150, 300, 2 * round + step));
+        db.checkpoint();
+      }
+    };
+    round % 2 == 0 ? work(Database::open(a_path_, node_options()))
+                   : crash_after(a_path_, node_options(), work);
+  }
+  a_.emplace(a_path_);
+  EXPECT_GT(a().db.stats().kept_log_bytes, node_options().log_bytes_max);
+  b().follow(a());
+  expect_same_pages();
+}
+
+TEST_F(Nodes, TheLogKeepsAboutWhatItIsToldToAndWhatIsHeld) {
+  constexpr uint64_t keep_bytes = 300 << 10;
+  a().relay.set_log_keep_bytes(keep_bytes);
+  const Place first = a().relay.begin_epoch(1, Confirming::alone);
+  const auto write = [&] {
+    for (uint64_t round = 0; round < 600; ++round)
+      a().put_deferred(key_of(round % 50), patterned(2000, round));
+    a().sync();
+  };
+  a().relay.hold_log_after(first.number);
+  write();
+  EXPECT_EQ(a().relay.holds(first), Holds::yes);
+  a().relay.hold_log_after(std::nullopt);
+  write();
+  EXPECT_EQ(a().relay.holds(first), Holds::too_old);
+  EXPECT_TRUE(a().relay.read_commits(first.number, 1).empty());
+  uint64_t bytes = 0;
+  for (const Shipped& commit : a().relay.read_commits(a().relay.kept().number, SIZE_MAX))
+    bytes += commit.bytes.size();
+  EXPECT_GT(bytes, keep_bytes * 3 / 4);  // links and headers are not shipped
+  EXPECT_LT(bytes, keep_bytes * 2);
+}
+
+TEST_F(Nodes, ADamagedOrMisplacedCommitIsRefusedWithAllItsBatch) {
+  start_lagging();
+  for (uint64_t row = 0; row < 2; ++row) a().put_deferred(key_of(row), "value");
+  const Place before = b().relay.last();
+  const std::vector<Shipped> commits = a().relay.read_commits(before.number, SIZE_MAX);
+  const auto expect_refused = [&](const std::function<void(std::vector<Shipped>&)>& spoil) {
+    std::vector<Shipped> spoilt = commits;
+    spoil(spoilt);
+    EXPECT_THAT([&] { b().relay.append(spoilt); }, FailsWith(Errc::corrupt, "nothing was appended"));
+    EXPECT_EQ(b().relay.last(), before);
+  };
+  for (size_t at = 0; at < commits.at(1).bytes.size(); ++at) {
+    expect_refused([&](auto& batch) { batch[1].bytes[at] ^= 1; });
+    expect_refused([&](auto& batch) { batch[1].bytes.resize(at); });
+  }
+  expect_refused([](auto& batch) { ++batch[1].place.digest; });
+  expect_refused([](auto& batch) { batch.erase(batch.begin()); });
+  EXPECT_THAT([&] { a().relay.append(commits); }, FailsWith(Errc::invalid_argument, "is a primary"));
+  b().follow(a());
+}
+
+TEST_F(Nodes, TicketsHoldOnEveryNodeAndThroughAPromotion) {
+  start_lagging();
+  const Ticket shipped = a().put_deferred("shipped", "1");
+  const Point point = a().db.point_of(shipped);
+  a().sync();
+  Database impatient = Database::open(b_path_, node_options(20ms));
+  EXPECT_FALSE(impatient.poll(shipped));
+  EXPECT_THAT([&] { (void)impatient.snapshot(Freshness::at_least(shipped)); },
+              FailsWith(Errc::busy, "catch up"));
+  b().relay.note_primary("a:7420", a().relay.confirmed().number);
+  EXPECT_EQ(impatient.stats().lag_commits, 1U);
+  EXPECT_EQ(impatient.role().primary_address, "a:7420");
+  auto reader = std::async([&] { return b().db.snapshot(Freshness::at_least(point)).point(); });
+  b().follow(a());
+  EXPECT_EQ(reader.get(), point);
+  EXPECT_TRUE(impatient.poll(shipped));
+  EXPECT_EQ(impatient.stats().lag_commits, 0U);
+
+  const Ticket lost = a().put_deferred("lost", "2");
+  auto worker = std::async([&] { return impatient.wait_until_primary(patience); });
+  b().relay.begin_epoch(2, Confirming::alone);
+  EXPECT_TRUE(worker.get());
+  b().db.wait(b().put_deferred("later", "3"));
+  b().db.wait(shipped);
+  EXPECT_THAT([&] { b().db.wait(lost); }, FailsWith(Errc::outcome_unknown, "not in this history"));
+  EXPECT_FALSE(b().db.holds(a().db.point_of(lost)));
+
+  b().relay.leave();
+  b_.reset();
+  impatient.close();
+  Database lone = Database::open(b_path_, node_options());
+  EXPECT_EQ(lone.role().role, Role::lone);
+  put_rows(lone, "t", {{"lone", "4"}});
+  EXPECT_TRUE(lone.holds(point));
+  EXPECT_FALSE(lone.holds(a().db.point_of(lost)));
+}
+
+TEST_F(Nodes, AWatcherOnAStandbyHearsOnlyOfConfirmedCommits) {
+  start_quorum();
+  const Table table = b().db.table("t");
+  const Position start = b().db.snapshot().position();
+  a().put_deferred("other", "0");
+  a().put_deferred("watched", "1");
+  b().follow(a());
+  b().relay.confirm(b().relay.last().number - 1);
+  const Change none = wait_for_change(b().db, table, Range::prefix("watched"), start, 5ms);
+  EXPECT_FALSE(none);
+  auto watcher = std::async(
+      [&] { return wait_for_change(b().db, table, Range::prefix("watched"), none.position, patience); });
+  b().confirm_all();
+  EXPECT_EQ(watcher.get().kind, Change::Kind::certain);
+  EXPECT_TRUE(b().rows().contains("watched"));
+}
+
+TEST_F(Nodes, TheTailStaysUnseenThroughCheckpointsClosesAndCrashes) {
+  start_quorum();
+  a().put_deferred("tail", "1");
+  b().follow(a());
+  const Place confirmed = b().relay.confirmed(), last = b().relay.last();
+  const auto expect_unseen = [&](Database db) {
+    db.checkpoint();
+    EXPECT_EQ(contents_of(db.snapshot())["t"], first_rows_);
+    EXPECT_EQ(db.snapshot().point().number, confirmed.number);
+  };
+  expect_unseen(b().db);
+  b_.reset();
+  for (uint64_t crashes = 1; crashes < 10; ++crashes) {  // each takes a segment, and the cap has fewer
+    crash_after(b_path_, node_options(), [&](Database& db) {
+      Replica(pager_of(db)).set_log_keep_bytes(crashes << 10);
+      expect_unseen(db);
+    });
+  }
+  b_.emplace(b_path_);
+  EXPECT_EQ(b().relay.confirmed(), confirmed);
+  EXPECT_EQ(b().relay.last(), last);
+  b().lead(2);
+  EXPECT_TRUE(b().rows().contains("tail"));
+}
+
+TEST_F(Nodes, AWriterWaitsForTheQuorumAndNeverFallsBack) {
+  start_quorum();
+  const auto put = [](Database db, Bytes key) { put_rows(std::move(db), "t", {{std::string(key), "1"}}); };
+  const CommitNumber before = a().relay.last().number;
+  auto writer = std::async([&] { put(a().db, "answered"); });
+  ASSERT_TRUE(eventually([&] { return a().relay.durable() > before; }));
+  EXPECT_EQ(writer.wait_for(10ms), std::future_status::timeout);
+  EXPECT_EQ(a().rows(), first_rows_);
+  a().confirm_all();
+  writer.get();
+
+  Database impatient = Database::open(a_path_, node_options(20ms));
+  EXPECT_THAT([&] { put(impatient, "in doubt"); }, FailsWith(Errc::outcome_unknown, "cluster"));
+  EXPECT_FALSE(a().rows().contains("in doubt"));
+  const auto flood = [&] {
+    for (uint64_t row = 0; row < 1000; ++row) put_deferred(impatient, key_of(row), patterned(900, row));
+  };
+  EXPECT_THAT(flood, FailsWith(Errc::busy, "majority"));
+  EXPECT_THAT([&] { impatient.close(); }, FailsWith(Errc::outcome_unknown, "deferred"));
+  a().confirm_all();
+}
+
+TEST_F(Nodes, ADeposedPrimaryGoesBackWithItsWorkersAttached) {
+  start_quorum();
+  const Table table = a().db.table("t");
+  Snapshot old = a().db.snapshot();
+  Transaction unfinished = a().db.begin();
+  unfinished.put(table, "unfinished", "1");
+  for (uint64_t row = 0; row < 20; ++row) a().put_deferred(key_of(row), patterned(1500, row));
+  const CommitNumber before = a().relay.last().number;
+  auto writer =
+      std::async([&] { a().db.update([&](Transaction& writes) { writes.put(table, "waiting", "1"); }); });
+  ASSERT_TRUE(eventually([&] { return a().relay.last().number > before; }));
+
+  fail_over();
+  EXPECT_THAT([answer = writer.share()] { answer.get(); }, FailsWith(Errc::not_primary));
+  b().put_deferred("new", "2");
+  b().confirm_all();
+  a().follow(b());
+  expect_same_pages();
+  EXPECT_EQ(a().rows(), (Rows{{"first", "row"}, {"new", "2"}}));
+  EXPECT_EQ(rows_of(old, table), first_rows_);
+
+  b().relay.allow_writes(false);
+  a().lead(3);
+  EXPECT_THAT([&] { unfinished.commit(); }, FailsWith(Errc::not_primary));
+  a().put_deferred("again", "3");
+  a().confirm_all();
+  b().follow(a());
+  expect_same_pages();
+}
+
+TEST_F(Nodes, AnUndoThatWasInterruptedIsFinishedByTheNextRelay) {
+  start_quorum();
+  crash_after(a_path_, node_options(), [](Database& db) {
+    for (uint64_t row = 0; row < 20; ++row) put_deferred(db, key_of(row), patterned(1500, row));
+  });
+  a().relay.allow_writes(false);
+  const Place fork = b().relay.last();
+  a_.reset();
+  stop_child_at("replica.rewrote_chunk", [&] { Node(a_path_).relay.undo_to(fork.number); })->kill();
+  EXPECT_EQ(contents_of(a_path_, node_options())["t"], first_rows_);
+  a_.emplace(a_path_);
+  EXPECT_EQ(a().relay.last(), fork);
+  expect_same_pages();
+}
+
+TEST_F(Nodes, ABanStopsAWorkerThatWasPausedJustBeforeItsSwap) {
+  start_quorum();
+  const Place last = a().relay.last();
+  const std::unique_ptr<Child> worker = stop_child_at("commit.before_order", [&] {
+    Database db = Database::open(a_path_, node_options(100ms));
+    EXPECT_THAT([&] { put_rows(db, "t", {{"late", "1"}}); }, FailsWith(Errc::not_primary));
+  });
+  a().relay.allow_writes(false);
+  worker->resume();
+  EXPECT_TRUE(worker->succeeds());
+  EXPECT_EQ(a().relay.last(), last);
+
+  a().lead(2);
+  Transaction spanning = a().db.begin();
+  spanning.put(a().db.table("t"), "through a short ban", "1");
+  a().relay.allow_writes(false);
+  a().lead(3);
+  (void)spanning.commit_deferred();
+  a().confirm_all();
+  EXPECT_EQ(a().rows().size(), 2U);
+}
+
+TEST_F(Nodes, TheLatestStateNeedsARoundThatBeganAfterTheReadDid) {
+  start_quorum();
+  for (Node* node : {&a(), &b()}) {
+    Options options = node_options(20ms);
+    options.local_reads = false;
+    Database db = Database::open(node == &a() ? a_path_ : b_path_, options);
+    EXPECT_TRUE(db.role().by_quorum);
+    EXPECT_THAT([&] { (void)db.snapshot(); }, FailsWith(Errc::busy, "latest"));
+    if (node == &a()) {
+      EXPECT_THAT([&] { db.update([](Transaction&) {}); }, FailsWith(Errc::busy, "latest"));
+    }
+    EXPECT_EQ(contents_of(db.snapshot(Freshness::local()))["t"], first_rows_);
+
+    const uint64_t earlier = node->relay.read_ticket();
+    const uint32_t news = node->relay.await_news(0, 0);
+    auto reader = std::async([&] { return node->db.snapshot(Freshness::latest()).point(); });
+    ASSERT_TRUE(eventually(
+        [&] { return node->relay.read_ticket() > earlier && node->relay.await_news(news, 0) != news; }));
+    node->relay.release_reads(earlier);
+    EXPECT_EQ(reader.wait_for(10ms), std::future_status::timeout);
+    node->relay.release_reads(earlier + 1);
+    EXPECT_EQ(reader.get().number, node->relay.confirmed().number);
+  }
+}
+
+TEST_F(Nodes, ACopyReplacesAStandbyUnderItsReaders) {
+  start_lagging();
+  put_rows(a().db, "t", numbered_rows(2000, 300));
+  a().sync();
+  const std::map<PageId, std::string> bodies = a().pages();
+  std::vector<replica::PageBody> pages;
+  pages.reserve(bodies.size());
+  for (const auto& [id, body] : bodies) pages.push_back({id, body});
+  const auto expect_no_snapshot = [&] {
+    EXPECT_THAT([&] { (void)Database::open(b_path_, node_options(10ms)).snapshot(); },
+                FailsWith(Errc::busy, "copying"));
+  };
+  {
+    Snapshot old = b().db.snapshot();
+    b().relay.begin_copy();
+    b().relay.put_pages(std::span(pages).first(pages.size() / 2));
+    b().sync();
+    expect_no_snapshot();
+    EXPECT_EQ(contents_of(std::move(old))["t"], first_rows_);
+  }
+  b_.reset();
+  expect_no_snapshot();
+  b_.emplace(b_path_);
+  ASSERT_TRUE(b().relay.is_copying());
+  b().relay.put_pages(pages);
+  b().relay.end_copy(a().relay.last(), false);
+  EXPECT_EQ(b().relay.kept(), a().relay.last());
+  EXPECT_EQ(b().relay.confirmed(), a().relay.last());
+  put_rows(a().db, "t", numbered_rows(20, 30));
+  b().follow(a());
+  expect_same_pages();
+}
+
+TEST_F(Nodes, BackupsOfAStandbyRestoreToALoneDatabase) {
+  start_lagging();
+  const BackupInfo full = backup(b().db, dir_.file("full"), {.pace = full_speed});
+  put_rows(a().db, "t", numbered_rows(200, 100));
+  b().follow(a());
+  const BackupOptions increment{.since = full.next_since, .pace = full_speed};
+  backup(b().db, dir_.file("increment"), increment);
+  EXPECT_THAT([&] { backup(a().db, dir_.file("wrong"), increment); },
+              FailsWith(Errc::invalid_argument, "full backup"));
+  restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
+  Database restored = Database::open(dir_.file("restored"));
+  EXPECT_EQ(restored.role().role, Role::lone);
+  EXPECT_EQ(contents_of(restored.snapshot())["t"], a().rows());
+  put_rows(restored, "t", {{"lone", "1"}});
+  EXPECT_TRUE(restored.holds(a().db.snapshot().point()));
+}
+
+}  // namespace
+}  // namespace wharf::test
