@@ -8,7 +8,7 @@ option(WHARF_BUILD_COMMAND "Build the wharf command" ${PROJECT_IS_TOP_LEVEL})
 option(WHARF_BUILD_PYTHON "Build the Python package, in python/" ${WHARF_BUILD_TESTS})
 option(WHARF_BUILD_LMDB "Build the drop-in for LMDB, in lmdb/" ${WHARF_BUILD_TESTS})
 option(WHARF_BUILD_SQLITE "Build the extension for SQLite, in sqlite/" ${PROJECT_IS_TOP_LEVEL})
-option(WHARF_BUILD_CLUSTER "Build the standbys' protocol, which the library does not use yet" ${WHARF_BUILD_TESTS})
+option(WHARF_BUILD_CLUSTER "Build wharf-relay, which keeps standbys" ${WHARF_BUILD_TESTS})
 option(WHARF_INSTALL "Add install and packaging rules" ${PROJECT_IS_TOP_LEVEL})
 # These find memory errors and races, and are off because they make everything several times slower. scripts/test
 # turns each on in a folder of its own; they cannot be combined (journal/bugs.md lists what they found).

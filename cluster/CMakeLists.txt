@@ -1,4 +1,4 @@
-# Nothing here is installed, or linked into the library (docs/standbys-internals.md).
+# Nothing here is linked into the library or the wharf command (docs/standbys-internals.md).
 file(GLOB protocol_sources CONFIGURE_DEPENDS protocol/*.cpp)
 add_library(wharf_cluster_protocol STATIC ${protocol_sources})
 target_include_directories(wharf_cluster_protocol PUBLIC .)
@@ -6,7 +6,19 @@ target_include_directories(wharf_cluster_protocol PUBLIC .)
 find_package(CURL 7.66 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
+find_package(Threads REQUIRED)
 file(GLOB net_sources CONFIGURE_DEPENDS net/*.cpp)
 add_library(wharf_cluster_net STATIC ${net_sources})
-target_link_libraries(wharf_cluster_net PUBLIC wharf_cluster_protocol CURL::libcurl OpenSSL::SSL
+target_link_libraries(wharf_cluster_net PUBLIC wharf_cluster_protocol CURL::libcurl OpenSSL::SSL Threads::Threads
                                         PRIVATE nlohmann_json::nlohmann_json)
+
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+file(GLOB host_sources CONFIGURE_DEPENDS host/*.cpp)
+add_executable(wharf-relay ${host_sources})
+target_compile_definitions(wharf-relay PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
+target_link_libraries(wharf-relay PRIVATE wharf_cluster_net wharf CLI11::CLI11 fmt::fmt-header-only
+                                          nlohmann_json::nlohmann_json)
+if(WHARF_INSTALL)
+  install(TARGETS wharf-relay COMPONENT relay)
+endif()

@@ -14,14 +14,14 @@ Connection::Connection(const TlsContext& tls, Descriptor socket, Greeting greeti
   append_frame(outgoing_, greeting_);
 }
 
-std::optional<Name> Connection::greet() {
+std::optional<Greeting> Connection::greet() {
   flush();
   if (!outgoing_.empty()) return std::nullopt;  // ours goes first, so that a peer that is refused can see why
   const auto body = next_frame();
   if (!body) return std::nullopt;
-  const Greeting theirs = decode_greeting(*body);
+  Greeting theirs = decode_greeting(*body);
   check_greeting(greeting_, theirs);
-  return theirs.from;
+  return theirs;
 }
 
 void Connection::flush() {

@@ -11,8 +11,8 @@ class Connection {
   // The greeting names the peer if this end dialled.
   Connection(const TlsContext& tls, Descriptor socket, Greeting greeting);
 
-  // Carries the handshake forward, and gives the peer's name once its greeting has been accepted.
-  std::optional<Name> greet();
+  // Carries the handshake forward, and gives the peer's greeting once that has been accepted.
+  std::optional<Greeting> greet();
 
   // These are for after that. `send` only queues, and `receive` gives none if no whole message has arrived.
   void send(const Message& message) { append_frame(outgoing_, message); }

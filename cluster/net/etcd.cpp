@@ -56,7 +56,8 @@ EtcdAnswer parse_answer(const std::string& reply, const std::string& key) try {
   const Json& responses = json.at("responses");
   const Json& range = responses.at(responses.size() == 2 ? 1 : 0).at("response_range");
   if (!range.contains("kvs"))
-    throw Refused("it has no record " + key + "; the cluster has not been founded there");
+    return {.failure = "etcd has no record " + key + "; the cluster has not been founded there",
+            .is_absent = true};
   const Json& found = range.at("kvs").at(0);
   const uint64_t revision = Json::parse(found.at("mod_revision").get<std::string>());
   return {StoredRecord{decode_record(from_base64(found.at("value"))), revision},
@@ -130,19 +131,33 @@ std::optional<EtcdAnswer> Etcd::take_answer() {
   return finish(done->data.result);
 }
 
-void Etcd::wait(std::span<curl_waitfd> others, Time timeout) {
+void Etcd::wait(std::span<pollfd> others, Time timeout) {
+  std::vector<curl_waitfd> waits;
+  for (const pollfd& other : others) {
+    curl_waitfd& each = waits.emplace_back(curl_waitfd{.fd = other.fd});
+    if ((other.events & POLLIN) != 0) each.events |= CURL_WAIT_POLLIN;
+    if ((other.events & POLLOUT) != 0) each.events |= CURL_WAIT_POLLOUT;
+  }
   const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
-  require(curl_multi_poll(multi_.get(), others.data(), others.size(), milliseconds, nullptr));
+  require(curl_multi_poll(multi_.get(), waits.data(), waits.size(), milliseconds, nullptr));
+  for (size_t index = 0; index < waits.size(); ++index)
+    others[index].revents = waits[index].revents == 0 ? short{0} : others[index].events;
 }
 
-StoredRecord Etcd::read() {
+EtcdAnswer Etcd::ask_each() {
   std::string failures;
   for (size_t tried = 0; tried < options_.endpoints.size(); ++tried) {
-    const EtcdAnswer answer = ask({});
-    if (answer.stored) return *answer.stored;
+    EtcdAnswer answer = ask({});
+    if (answer.stored || answer.is_absent) return answer;
     failures.append(tried == 0 ? "" : "; ").append(answer.failure);
   }
   throw Refused(failures);
+}
+
+StoredRecord Etcd::read() {
+  const EtcdAnswer answer = ask_each();
+  if (!answer.stored) throw Refused(answer.failure);
+  return *answer.stored;
 }
 
 void Etcd::create(const Record& record) {
@@ -152,8 +167,9 @@ void Etcd::create(const Record& record) {
 void Etcd::update(const std::function<void(Record&)>& change) {
   for (;;) {
     StoredRecord stored = read();
+    const Record before = stored.record;
     change(stored.record);
-    if (store(stored.record, stored.revision)) return;
+    if (stored.record == before || store(stored.record, stored.revision)) return;
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <curl/curl.h>
+#include <poll.h>
 
 #include <functional>
 #include <memory>
@@ -30,10 +31,12 @@ class Etcd {
   // For the relay, which has one request under way at most. `take_answer` carries it forward without blocking.
   void start(const EtcdRequest& request);
   std::optional<EtcdAnswer> take_answer();
+  bool is_asking() const { return is_asking_; }
   // Sleeps until the request, or one of the `others`, needs attention.
-  void wait(std::span<curl_waitfd> others, Time timeout);
+  void wait(std::span<pollfd> others, Time timeout);
 
   // For the operator. These wait for the answer, and throw Refused.
+  std::optional<StoredRecord> find() { return ask_each().stored; }
   StoredRecord read();
   void create(const Record& record);
   // Calls `change` again if somebody else has changed the record meanwhile.
@@ -41,6 +44,7 @@ class Etcd {
 
  private:
   EtcdAnswer ask(const EtcdRequest& request);
+  EtcdAnswer ask_each();
   bool store(const Record& record, uint64_t revision);
   EtcdAnswer finish(CURLcode result);
 

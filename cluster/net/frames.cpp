@@ -5,6 +5,8 @@
 #include <cstring>
 #include <tuple>
 
+#include "protocol/record.h"
+
 namespace wharf::cluster {
 namespace {
 
@@ -18,19 +20,21 @@ concept Is = std::same_as<std::remove_const_t<Value>, Type>;
 // The fields in the order of the wire, for both writing and reading.
 template <class Value>
 auto fields(Value& v) {
-  if constexpr (Is<Value, Greeting>) return std::tie(v.version, v.database, v.page_format, v.from, v.to);
+  if constexpr (Is<Value, Greeting>)
+    return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.leads, v.etcd);
   if constexpr (Is<Value, Point>) return std::tie(v.epoch, v.number, v.digest);
   if constexpr (Is<Value, Commit>) return std::tie(v.point, v.bytes);
   if constexpr (Is<Value, CopyCursor>) return std::tie(v.point, v.offset);
+  if constexpr (Is<Value, CopyWish>) return std::tie(v.at, v.basis);
   if constexpr (Is<Value, CopyPart>) return std::tie(v.at, v.bytes, v.is_last);
   if constexpr (Is<Value, Stance>) return std::tie(v.session, v.promise, v.restless);
   if constexpr (Is<Value, Pulse>) return std::tie(v.beat, v.echo, v.wants_echo, v.stance);
   if constexpr (Is<Value, Append>)
     return std::tie(v.epoch, v.round, v.after, v.commits, v.kept, v.confirmed, v.last, v.read_ticket);
   if constexpr (Is<Value, Ack>) return std::tie(v.epoch, v.round, v.matched, v.synced, v.read_ticket, v.sure);
-  if constexpr (Is<Value, WantCopy>) return std::tie(v.epoch, v.at);
+  if constexpr (Is<Value, WantCopy>) return std::tie(v.epoch, v.wish);
   if constexpr (Is<Value, Copy>) return std::tie(v.epoch, v.part);
-  if constexpr (Is<Value, Refusal>) return std::tie(v.cause);
+  if constexpr (Is<Value, Refusal>) return std::tie(v.cause, v.has_parted);
 }
 
 template <class Value>
@@ -159,14 +163,17 @@ void check_greeting(const Greeting& ours, const Greeting& theirs) {
   const auto expect = [](const char* what, const std::string& found, const std::string& wanted) {
     if (found != wanted) throw Refused(what + (" '" + found + "', not '" + wanted + "'"));
   };
-  expect("it serves the database", theirs.database, ours.database);
+  if (!ours.database.empty() && !theirs.database.empty())
+    expect("it serves the database", theirs.database, ours.database);
   expect("its pages have the format", theirs.page_format, ours.page_format);
   // All nodes share the key, so TLS alone would let a connection be turned back to its maker, or to a third node.
-  if (theirs.from.empty() || theirs.from == ours.from)
-    throw Refused("it has no name, or has this node's own");
+  if (theirs.from == ours.from && theirs.address == ours.address)
+    throw ReachedItself("it has this node's own name and address");
+  if (theirs.from == ours.from) throw Refused("its name is this node's own; give one of them another --name");
+  check_name(theirs.from);
   if (ours.to.empty()) {
-    expect("it wants to reach", theirs.to, ours.from);
-  } else {
+    if (theirs.to != the_primary) expect("it wants to reach", theirs.to, ours.from);
+  } else if (ours.to != the_primary) {
     expect("it is named", theirs.from, ours.to);
   }
 }

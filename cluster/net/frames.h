@@ -10,15 +10,21 @@
 
 namespace wharf::cluster {
 
-inline constexpr uint64_t protocol_version = 1;
+inline constexpr uint64_t protocol_version = 2;
 inline constexpr size_t frame_bytes_max = 64 << 20;
+
+// Whom a standby greets when it knows only an address.
+inline constexpr const char* the_primary = "*";
 
 struct Greeting {
   uint64_t version = protocol_version;  // comes first in every version
-  std::string database;                 // its id
+  std::string database;                 // its id; empty from a host that awaits its first copy
   std::string page_format;              // whatever two engines must share to use each other's commits
   Name from;
-  Name to;  // empty from the end that accepted
+  Name to;              // empty from the end that accepted
+  std::string address;  // at which others reach it
+  bool leads = false;   // the operator has made it the primary
+  std::string etcd;     // its URLs, with commas between them, if that elects the primary instead
 
   bool operator==(const Greeting&) const = default;
 };
@@ -28,6 +34,11 @@ void append_frame(std::string& stream, const Greeting& greeting);
 void append_frame(std::string& stream, const Message& message);
 Greeting decode_greeting(std::string_view body);
 Message decode_message(std::string_view body);
+
+// A relay has dialled its own address.
+struct ReachedItself : Refused {
+  using Refused::Refused;
+};
 
 // Refuses a peer that does not belong on this link.
 void check_greeting(const Greeting& ours, const Greeting& theirs);

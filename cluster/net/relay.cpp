@@ -11,10 +11,6 @@ constexpr int strangers_max = 64;  // connections that have not yet greeted
 constexpr Time log_repeat_gap = std::chrono::seconds(10);
 constexpr size_t line_bytes_max = 1000;
 
-Time now() {
-  return std::chrono::duration_cast<Time>(std::chrono::steady_clock::now().time_since_epoch());
-}
-
 RelayOptions checked(RelayOptions options) {
   const Settings& settings = options.settings;
   if (!options.log) throw Refused("the relay needs a log");
@@ -25,28 +21,62 @@ RelayOptions checked(RelayOptions options) {
   if (settings.message_bytes == 0 || settings.message_bytes > frame_bytes_max / 2 ||
       settings.window_bytes == 0)
     throw Refused("a message must have from 1 byte to 32 MiB, and the window at least 1 byte");
+  for (const std::string& address : options.join) (void)Address(address);
   return options;
 }
 
 }  // namespace
 
+Time steady_now() {
+  return std::chrono::duration_cast<Time>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
+std::string printable(std::string line) {
+  line.resize(std::min(line.size(), line_bytes_max));
+  std::ranges::replace_if(
+      line, [](unsigned char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return line;
+}
+
 Relay::Relay(RelayOptions options, Engine& engine)
     : options_(checked(std::move(options))),
+      engine_(engine),
       tls_(read_key_file(options_.key_file)),
-      etcd_(options_.etcd, options_.database),
       listener_(listen_on(options_.listen)),
-      bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd"),
-      node_(options_.name, options_.settings, engine) {
+      bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd") {
   std::signal(SIGPIPE, SIG_IGN);
+  if (options_.etcd.endpoints.empty()) {
+    participant_ = &fixed_.emplace(options_.name, options_.settings, engine);
+    carry_out(participant_->step(steady_now()));  // so that its first greeting has its role
+  } else {
+    use_etcd(options_.etcd, options_.settings);
+  }
+}
+
+void Relay::await_etcd() {
+  awaits_etcd_ = true;
+  for (Link& link : links_) close(link);
+  links_.clear();
+  failures_.clear();
+}
+
+void Relay::use_etcd(EtcdOptions etcd, const Settings& settings) {
+  etcd_.emplace(etcd, options_.database);
+  options_.etcd = std::move(etcd);
+  options_.settings = settings;
+  await_etcd();
+  participant_ = &elected_.emplace(options_.name, options_.settings, engine_);
+  fixed_.reset();
 }
 
 void Relay::turn() {
   wait();
-  if (const auto answer = etcd_.take_answer()) node_.receive(*answer, now());
+  if (const auto answer = etcd_ ? etcd_->take_answer() : std::nullopt)
+    elected_.value().receive(*answer, steady_now());
   accept();
   dial_peers();
   for (Link& link : links_) attempt(link, [&] { read(link); });
-  carry_out(node_.step(now()));
+  carry_out(participant_->step(steady_now()));
   links_.remove_if([](const Link& link) { return link.is_closed; });
 }
 
@@ -54,16 +84,20 @@ void Relay::ring() {
   if (eventfd_write(bell_.number(), 1) != 0) refuse_with_errno("wake the relay");
 }
 
+std::string Relay::address_of(const Name& peer) const {
+  const auto found = std::ranges::find(links_, peer, &Link::peer);
+  return found == links_.end() ? "" : found->address;
+}
+
 void Relay::wait() {
-  std::vector<curl_waitfd> waits{{bell_.number(), CURL_WAIT_POLLIN, 0},
-                                 {listener_.number(), CURL_WAIT_POLLIN, 0}};
-  if (now() < accept_at_) waits.back().events = 0;
+  std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_.number(), POLLIN, 0}};
+  if (steady_now() < accept_at_) waits.back().events = 0;
   for (const Link& link : links_) {
     const TlsStream& stream = link.connection.stream();
-    waits.push_back({stream.descriptor(), CURL_WAIT_POLLIN, 0});
-    if (stream.awaits_room()) waits.back().events |= CURL_WAIT_POLLOUT;
+    waits.push_back({stream.descriptor(), POLLIN, 0});
+    if (stream.awaits_room()) waits.back().events |= POLLOUT;
   }
-  etcd_.wait(waits, options_.settings.tick());
+  wait_for(waits);
 
   auto found = waits.begin();
   eventfd_t rings = 0;
@@ -73,9 +107,16 @@ void Relay::wait() {
   for (Link& link : links_) link.is_ready = found++->revents != 0;
 }
 
+void Relay::wait_for(std::span<pollfd> waits) {
+  const Time tick = options_.settings.tick();
+  if (etcd_ && etcd_->is_asking()) return etcd_->wait(waits, tick);
+  const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(tick).count());
+  if (poll(waits.data(), waits.size(), milliseconds) < 0 && errno != EINTR) refuse_with_errno("wait");
+}
+
 void Relay::accept() try {
   if (!has_callers_) return;
-  if (auto socket = accept_from(listener_)) add_link(std::move(*socket), {});
+  if (auto socket = accept_from(listener_)) add_link(std::move(*socket), {}, {});
   // The oldest makes way, so that idle strangers cannot keep a member out.
   const auto is_stranger = [](const Link& link) { return link.peer.empty(); };
   if (std::ranges::count_if(links_, is_stranger) <= strangers_max) return;
@@ -83,43 +124,94 @@ void Relay::accept() try {
   close(*std::ranges::find_if(links_, is_stranger));
 } catch (const Refused& refused) {
   log(refused.what());
-  accept_at_ =
-      now() + options_.settings.heartbeat;  // the caller still waits, and would end every sleep at once
+  // The caller still waits, and would end every sleep at once.
+  accept_at_ = steady_now() + options_.settings.heartbeat;
 }
 
 void Relay::dial_peers() {
-  if (now() < dial_at_) return;
-  dial_at_ = now() + options_.settings.heartbeat;
-  for (const Name& peer : node_.peers_to_dial()) {
-    try {
-      if (std::ranges::count(links_, peer, &Link::peer) == 0)
-        add_link(dial(node_.record().members.at(peer).address), peer);
-    } catch (const Refused& refused) {
-      log("no link to '" + peer + "': " + refused.what());
-    }
+  if (steady_now() < dial_at_) return;
+  dial_at_ = steady_now() + options_.settings.heartbeat;
+  if (elected_) {
+    for (const Name& peer : elected_->peers_to_dial())
+      dial(peer, elected_->record().members.at(peer).address);
+    std::erase_if(failures_, [&](const auto& failure) {
+      const auto has_it = [&](const auto& member) { return member.second.address == failure.first; };
+      return std::ranges::none_of(elected_->record().members, has_it);
+    });
+  } else if (fixed_.value().wants_primary()) {
+    for (const std::string& address : options_.join) dial(the_primary, address);
+  } else {
+    failures_.clear();
   }
 }
 
-void Relay::add_link(Descriptor socket, const Name& peer) {
-  const Greeting greeting{
-      .database = options_.database, .page_format = options_.page_format, .from = options_.name, .to = peer};
-  links_.push_back({Connection(tls_, std::move(socket), greeting), peer, now()});
+void Relay::dial(const Name& peer, const std::string& address) try {
+  const auto is_under_way = [&](const Link& link) { return link.was_dialled && link.address == address; };
+  if (std::ranges::any_of(links_, is_under_way)) return;
+  if (auto socket = dialer_.dial(address)) add_link(std::move(*socket), peer, address);
+} catch (const Refused& refused) {
+  note_failure(peer, address, refused.what());
+}
+
+void Relay::add_link(Descriptor socket, const Name& peer, const std::string& address) {
+  Greeting greeting{.database = options_.database,
+                    .page_format = options_.page_format,
+                    .from = options_.name,
+                    .to = peer,
+                    .address = options_.address,
+                    .leads = fixed_ && fixed_->leads() && !awaits_etcd_};
+  for (const std::string& url : options_.etcd.endpoints)
+    greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
+  links_.push_back(
+      {Connection(tls_, std::move(socket), greeting), peer, address, !peer.empty(), steady_now()});
 }
 
 void Relay::read(Link& link) {
-  if (!link.has_greeted && now() - link.made_at > options_.settings.link_timeout)
+  if (!link.has_greeted && steady_now() - link.made_at > options_.settings.link_timeout)
     throw Refused("it did not greet in time");
   if (!link.is_ready) return;
   if (!link.has_greeted) {
-    const auto peer = link.connection.greet();
-    if (!peer) return;
-    if (Link* earlier = link_to(*peer)) close(*earlier);
-    link.peer = *peer;
-    link.has_greeted = true;
-    node_.connected(link.peer, now());
+    const auto theirs = link.connection.greet();
+    if (theirs) admit(link, *theirs);
+    if (!link.has_greeted) return;
   }
   // This ends, since a peer sends no more than a window without an answer.
-  while (const auto message = link.connection.receive()) node_.receive(link.peer, *message, now());
+  while (const auto message = link.connection.receive())
+    participant_->receive(link.peer, *message, steady_now());
+}
+
+// Where it says no without a cause, our greeting has told the peer why.
+bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
+  const bool leads = fixed_ && fixed_->leads();
+  if (theirs.to == the_primary) return leads && !awaits_etcd_;
+  if (fixed_ && !theirs.etcd.empty()) {
+    if (leads) throw Refused("etcd elects its primary, and this host is a primary by itself");
+    invitation_ = theirs;
+    return false;
+  }
+  if (elected_ && theirs.etcd.empty()) throw Refused("it has not yet taken up etcd");
+  if (fixed_ && awaits_etcd_) throw Refused("it does not use etcd");
+  if (link.peer == the_primary && !theirs.leads) throw Refused("'" + theirs.from + "' is not the primary");
+  return true;
+}
+
+void Relay::admit(Link& link, const Greeting& theirs) {
+  if (!is_of_our_kind(link, theirs)) return close(link);
+  if (!link.was_dialled) link.address = theirs.address;
+  Link* earlier = link_to(theirs.from);
+  if (earlier != nullptr && fixed_ && earlier->address != link.address) {
+    if (link.was_dialled) return close(link);  // one primary under two addresses
+    const std::string cause =
+        "the standby at " + earlier->address + " already has the name '" + theirs.from + "'; use --name";
+    link.connection.send(Refusal{cause});
+    link.connection.flush();
+    throw Refused(cause);
+  }
+  if (earlier != nullptr) close(*earlier);
+  link.peer = theirs.from;
+  link.has_greeted = true;
+  failures_.erase(link.address);
+  participant_->connected(link.peer, steady_now());
 }
 
 void Relay::carry_out(const Output& output) {
@@ -132,7 +224,7 @@ void Relay::carry_out(const Output& output) {
   for (const Name& peer : output.hang_ups) {
     if (Link* link = link_to(peer)) close(*link);
   }
-  if (output.etcd) etcd_.start(*output.etcd);
+  if (output.etcd) etcd_.value().start(*output.etcd);
   for (const std::string& note : output.notes) log(note);
 }
 
@@ -145,25 +237,33 @@ Relay::Link* Relay::link_to(const Name& peer) {
 void Relay::attempt(Link& link, const std::function<void()>& work) try {
   if (!link.is_closed) work();
 } catch (const Refused& refused) {
-  log((link.peer.empty() ? "refused a connection: " : "no link to '" + link.peer + "': ") + refused.what());
+  if (fixed_ && dynamic_cast<const ReachedItself*>(&refused) != nullptr) {
+    if (link.was_dialled) std::erase(options_.join, link.address);
+    failures_.erase(link.address);
+  } else if (link.peer.empty()) {
+    log(std::string("refused a connection: ") + refused.what());
+  } else {
+    note_failure(link.peer, link.was_dialled ? link.address : "", refused.what());
+  }
   close(link);
 }
 
+void Relay::note_failure(const Name& peer, const std::string& address, const std::string& cause) {
+  log("no link to " + (peer == the_primary ? address : "'" + peer + "'") + ": " + cause);
+  if (!address.empty()) failures_[address] = printable(cause);
+}
+
 void Relay::close(Link& link) {
-  if (link.has_greeted) node_.disconnected(link.peer);
+  if (link.has_greeted) participant_->disconnected(link.peer);
   link.is_closed = true;
 }
 
-// A line may quote a peer, who must not be able to flood the log or to steer a terminal.
-void Relay::log(std::string line) {
-  if (now() >= forget_logged_at_) {
+void Relay::log(const std::string& line) {
+  if (steady_now() >= forget_logged_at_) {
     logged_.clear();
-    forget_logged_at_ = now() + log_repeat_gap;
+    forget_logged_at_ = steady_now() + log_repeat_gap;
   }
-  line.resize(std::min(line.size(), line_bytes_max));
-  std::ranges::replace_if(
-      line, [](unsigned char letter) { return letter < ' ' || letter > '~'; }, '?');
-  if (logged_.insert(line).second) options_.log(line);
+  if (const auto [text, is_new] = logged_.insert(printable(line)); is_new) options_.log(*text);
 }
 
 }  // namespace wharf::cluster

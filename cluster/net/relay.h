@@ -1,21 +1,29 @@
-// The relay's loop: one thread that gives a Node its clock, its connections and etcd.
+// The relay's loop: one thread that gives a Participant its clock, its connections and etcd.
 #pragma once
+
+#include <poll.h>
 
 #include <list>
 
 #include "net/connection.h"
+#include "net/dialer.h"
 #include "net/etcd.h"
+#include "protocol/fixed_node.h"
 #include "protocol/node.h"
 
 namespace wharf::cluster {
 
+Time steady_now();
+
 struct RelayOptions {
   Name name;
-  std::string listen;  // an address
+  std::string listen;   // an address
+  std::string address;  // at which others reach it
   std::string database;
   std::string page_format;
   std::string key_file;
-  EtcdOptions etcd;
+  EtcdOptions etcd;               // with no endpoint, the operator names the primary
+  std::vector<std::string> join;  // and these are the addresses at which a standby looks for it
   Settings settings;
   std::function<void(const std::string& line)> log;
 };
@@ -30,13 +38,29 @@ class Relay {
   void turn();
   // Ends that wait, or the next. Any thread may call this, and one should whenever the engine has changed.
   void ring();
+  // For a host that had no database.
+  void set_database(std::string id) { options_.database = std::move(id); }
 
-  const Node& node() const { return node_; }
+  // Ends every link, and keeps no other until `use_etcd`.
+  void await_etcd();
+  // From now on, etcd decides who leads. The database's id must be known.
+  void use_etcd(EtcdOptions etcd, const Settings& settings);
+  // The last greeting from a member of such a cluster, to a host that is not yet one.
+  std::optional<Greeting> take_invitation() { return std::exchange(invitation_, std::nullopt); }
+
+  const Record* record() const { return elected_ ? &elected_->record() : nullptr; }
+  const Participant& node() const { return *participant_; }
+  bool has_somewhere_to_join() const { return !options_.join.empty(); }
+  std::string address_of(const Name& peer) const;  // empty unless it has a link
+  // Why each address that was dialled in vain has no link.
+  const std::map<std::string, std::string>& failures() const { return failures_; }
 
  private:
   struct Link {
     Connection connection;
-    Name peer;  // empty until a stranger has greeted
+    Name peer;            // empty until a stranger has greeted
+    std::string address;  // the one that was dialled, or else the one in its greeting
+    bool was_dialled;
     Time made_at;
     bool has_greeted = false;  // and so the node knows of it
     bool is_ready = true;
@@ -44,28 +68,44 @@ class Relay {
   };
 
   void wait();
+  void wait_for(std::span<pollfd> waits);
   void accept();
   void dial_peers();
-  void add_link(Descriptor socket, const Name& peer);
+  void dial(const Name& peer, const std::string& address);
+  void add_link(Descriptor socket, const Name& peer, const std::string& address);
   void read(Link& link);
+  bool is_of_our_kind(const Link& link, const Greeting& theirs);
+  void admit(Link& link, const Greeting& theirs);
   void carry_out(const Output& output);
   Link* link_to(const Name& peer);
   void attempt(Link& link, const std::function<void()>& work);
+  void note_failure(const Name& peer, const std::string& address, const std::string& cause);
   void close(Link& link);
-  void log(std::string line);
+  void log(const std::string& line);
 
   RelayOptions options_;
+  Engine& engine_;
   TlsContext tls_;
-  Etcd etcd_;
+  std::optional<Etcd> etcd_;
   Descriptor listener_;
   Descriptor bell_;
-  Node node_;  // made last, so that a second relay that cannot listen does not stop the first one's writers
+  // One of these two is made last, so that a second relay that cannot listen does not stop the first one's writers.
+  std::optional<Node> elected_;
+  std::optional<FixedNode> fixed_;
+  Participant* participant_ = nullptr;
+  bool awaits_etcd_ = false;
+  std::optional<Greeting> invitation_;
+  Dialer dialer_;
   std::list<Link> links_;
+  std::map<std::string, std::string> failures_;
   bool has_callers_ = false;
   Time accept_at_{};
   Time dial_at_{};
   std::set<std::string> logged_;  // lately, and so not again
   Time forget_logged_at_{};
 };
+
+// A line may quote a peer, who must not be able to flood a log or to steer a terminal.
+std::string printable(std::string line);
 
 }  // namespace wharf::cluster

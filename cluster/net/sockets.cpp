@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <cstring>
 #include <memory>
 #include <system_error>
 
@@ -14,20 +15,8 @@ namespace {
 
 constexpr int socket_flags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
-using Address = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
-
-Address parse(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  std::string host = address.substr(0, colon);
-  const std::string port = colon == std::string::npos ? "" : address.substr(colon + 1);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  uint16_t port_number = 0;  // getaddrinfo would wrap one that is too large
-  std::from_chars(port.data(), port.data() + port.size(), port_number);
-  const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (port_number == 0 || getaddrinfo(host.c_str(), port.c_str(), &hints, &found) != 0)
-    throw Refused("'" + address + "' is not a numeric address with a port, such as 192.0.2.1:7420");
-  return {found, freeaddrinfo};
+const sockaddr* place_of(const Endpoint& endpoint) {
+  return reinterpret_cast<const sockaddr*>(&endpoint.place);
 }
 
 void turn_on(const Descriptor& socket, int level, int option) {
@@ -35,8 +24,8 @@ void turn_on(const Descriptor& socket, int level, int option) {
   if (setsockopt(socket.number(), level, option, &on, sizeof on) != 0) refuse_with_errno("set up a socket");
 }
 
-Descriptor socket_for(const Address& address) {
-  Descriptor made(socket(address->ai_family, SOCK_STREAM | socket_flags, 0), "make a socket");
+Descriptor socket_for(const Endpoint& endpoint) {
+  Descriptor made(socket(endpoint.place.ss_family, SOCK_STREAM | socket_flags, 0), "make a socket");
   turn_on(made, IPPROTO_TCP, TCP_NODELAY);  // which accepted sockets inherit
   return made;
 }
@@ -56,14 +45,45 @@ void refuse_with_errno(const std::string& attempt) {
   throw Refused("cannot " + attempt + ": " + std::generic_category().message(error));
 }
 
+Address::Address(const std::string& text) {
+  const size_t colon = text.rfind(':');
+  host = text.substr(0, colon);
+  if (colon != std::string::npos) port = text.substr(colon + 1);
+  const bool is_bracketed = host.starts_with('[') && host.ends_with(']');
+  if (is_bracketed) host = host.substr(1, host.size() - 2);
+  uint16_t number = 0;  // getaddrinfo would wrap one that is too large
+  const char* end = std::from_chars(port.data(), port.data() + port.size(), number).ptr;
+  if (number == 0 || end != port.data() + port.size() || host.empty() ||
+      (!is_bracketed && host.find(':') != std::string::npos))
+    throw Refused("'" + text + "' is not a host and a port, such as quay.example:7420 or [2001:db8::1]:7420");
+}
+
+std::vector<Endpoint> look_up(const std::string& address) {
+  const Address parsed(address);
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* first = nullptr;
+  if (const int error = getaddrinfo(parsed.host.c_str(), parsed.port.c_str(), &hints, &first); error != 0)
+    throw Refused("cannot look up '" + parsed.host + "': " + gai_strerror(error));
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* each = first; each != nullptr; each = each->ai_next) {
+    Endpoint& endpoint = endpoints.emplace_back(Endpoint{.size = each->ai_addrlen});
+    std::memcpy(&endpoint.place, each->ai_addr, each->ai_addrlen);
+  }
+  return endpoints;
+}
+
+// A name may stand for places that this host does not have, such as ::1 where IPv6 is off.
 Descriptor listen_on(const std::string& address) {
-  const Address parsed = parse(address);
-  Descriptor listener = socket_for(parsed);
-  turn_on(listener, SOL_SOCKET, SO_REUSEADDR);
-  if (bind(listener.number(), parsed->ai_addr, parsed->ai_addrlen) != 0 ||
-      listen(listener.number(), SOMAXCONN) != 0)
-    refuse_with_errno("listen on " + address);
-  return listener;
+  const std::vector<Endpoint> endpoints = look_up(address);
+  for (auto endpoint = endpoints.begin();; ++endpoint) {
+    Descriptor listener = socket_for(*endpoint);
+    turn_on(listener, SOL_SOCKET, SO_REUSEADDR);
+    if (bind(listener.number(), place_of(*endpoint), endpoint->size) == 0 &&
+        listen(listener.number(), SOMAXCONN) == 0)
+      return listener;
+    if (errno != EADDRNOTAVAIL || endpoint + 1 == endpoints.end()) refuse_with_errno("listen on " + address);
+  }
 }
 
 std::optional<Descriptor> accept_from(const Descriptor& listener) {
@@ -72,11 +92,10 @@ std::optional<Descriptor> accept_from(const Descriptor& listener) {
   return Descriptor(accepted, "accept a connection");
 }
 
-Descriptor dial(const std::string& address) {
-  const Address parsed = parse(address);
-  Descriptor dialled = socket_for(parsed);
-  if (connect(dialled.number(), parsed->ai_addr, parsed->ai_addrlen) != 0 && errno != EINPROGRESS)
-    refuse_with_errno("connect to " + address);
+Descriptor dial(const Endpoint& endpoint) {
+  Descriptor dialled = socket_for(endpoint);
+  if (connect(dialled.number(), place_of(endpoint), endpoint.size) != 0 && errno != EINPROGRESS)
+    refuse_with_errno("reach it");
   return dialled;
 }
 

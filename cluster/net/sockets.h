@@ -1,8 +1,11 @@
-// TCP sockets that never block. An address is numeric, as in 192.0.2.1:7420 or [2001:db8::1]:7420, because looking
-// up a name could hold up the heartbeats. Everything here throws Refused.
+// TCP sockets that never block. An address is a host and a port, as in quay.example:7420, 192.0.2.1:7420 or
+// [2001:db8::1]:7420. Everything here throws Refused.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <optional>
+#include <vector>
 
 #include "protocol/point.h"
 
@@ -24,10 +27,26 @@ class Descriptor {
 // Says that `attempt` failed with errno.
 [[noreturn]] void refuse_with_errno(const std::string& attempt);
 
+struct Address {
+  std::string host;
+  std::string port;
+
+  explicit Address(const std::string& text);
+};
+
+// One of the places that an address stands for.
+struct Endpoint {
+  sockaddr_storage place;
+  socklen_t size;
+};
+
+// At least one. For a host's name it may wait for seconds.
+std::vector<Endpoint> look_up(const std::string& address);
+
 Descriptor listen_on(const std::string& address);
 // None if nobody is waiting.
 std::optional<Descriptor> accept_from(const Descriptor& listener);
 // Only starts to connect. A later failure shows when the socket is used.
-Descriptor dial(const std::string& address);
+Descriptor dial(const Endpoint& endpoint);
 
 }  // namespace wharf::cluster

@@ -97,6 +97,7 @@ TlsContext::TlsContext(const Key& key) : key_(key), context_(SSL_CTX_new(TLS_met
   SSL_CTX_set_psk_find_session_callback(context, find_key);
   // Frames carry their lengths, so a cut stream needs no alert to be noticed.
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
+  SSL_CTX_set_read_ahead(context, 1);  // one system call for a record, not two
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
 }
 

@@ -37,7 +37,8 @@ struct EtcdRequest {
 struct EtcdAnswer {
   std::optional<StoredRecord> stored;  // without it, the change may be stored or not, even later
   bool changed = false;
-  std::string failure;  // why there is no record
+  std::string failure;     // why there is no record
+  bool is_absent = false;  // etcd says that it has none
 };
 
 // The host sends the messages first, and then closes the links.
@@ -57,9 +58,9 @@ struct Context {
 
   void send(const Name& to, Message message) const { output.messages.emplace_back(to, std::move(message)); }
   void note(std::string text) const { output.notes.push_back(std::move(text)); }
-  void refuse(const Name& peer, const std::string& cause) const {
+  void refuse(const Name& peer, const std::string& cause, bool has_parted = false) const {
     note("refused '" + peer + "': " + cause);
-    send(peer, Refusal{cause});
+    send(peer, Refusal{cause, has_parted});
   }
 };
 

@@ -1,6 +1,7 @@
 // What the protocol needs of the database on its own host. docs/standbys-internals.md has the whole contract.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -43,12 +44,15 @@ class Engine {
   virtual Point begin_epoch(uint64_t epoch) = 0;
   // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused.
   virtual void allow_writes(bool allowed) = 0;
+  // Without etcd it is the operator who decides that, at any time.
+  virtual bool allows_writes() const = 0;
 
-  // The part at the cursor. If that copy is not to be had, the first part of one whose point is from `kept` to
-  // `confirmed`.
-  virtual CopyPart read_copy(const CopyCursor& at, size_t bytes_max) = 0;
-  // Where the copy that is being received goes on. All zeroes if there is none.
-  virtual CopyCursor copy_cursor() const = 0;
+  // The part at the wish's cursor. If that copy is not to be had, the first part of one whose point is from `kept`
+  // to `confirmed`. None if the part is not ready: the host steps again once it is. Throws Refused, or Parted if
+  // the wish shows what `holds` could not.
+  virtual std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) = 0;
+  // Its cursor is where the copy that is being received goes on, or all zeroes if there is none.
+  virtual CopyWish copy_wish() const = 0;
   // Takes the part at that cursor, or a first part. Parts are set aside, and the last replaces the database and
   // its log in one durable step. Throws Refused, and drops the parts, if the copy is damaged.
   virtual void write_copy(const CopyPart& part) = 0;

@@ -6,7 +6,7 @@ namespace {
 void check_order(const Append& append) {
   Point parent = append.after;
   for (const auto& [point, bytes] : append.commits) {
-    if (point.number != parent.number + 1 || point.epoch < parent.epoch || point.epoch > append.epoch)
+    if (point.number <= parent.number || point.epoch < parent.epoch || point.epoch > append.epoch)
       throw Refused("it sent " + to_string(point) + " after " + to_string(parent));
     parent = point;
   }
@@ -23,6 +23,7 @@ Follower::Follower(const Context& context, Name primary, const Append& first)
 void Follower::receive(const Context& context, const Append& append) {
   check_order(append);
   Engine& engine = context.engine;
+  heard_at_ = context.now;
   round_ = std::max(round_, append.round);
   primary_confirmed_ = std::max(primary_confirmed_, append.confirmed);
   reads_.add(append.read_ticket, append.confirmed);
@@ -46,7 +47,7 @@ void Follower::receive(const Context& context, const CopyPart& part) {
   Engine& engine = context.engine;
   // A copy of what is already here would cut off the commits that follow it.
   if (advance_to(engine, part.at.point)) return;
-  const CopyCursor cursor = engine.copy_cursor();
+  const CopyCursor cursor = engine.copy_wish().at;
   if (part.at != cursor && (part.at.offset != 0 || part.at.point == cursor.point)) return;
   engine.write_copy(part);
   copy_request_due_ = context.now;
@@ -69,10 +70,18 @@ void Follower::step(const Context& context, bool sure, bool linked) {
   // Each Append has a new round, so a lost Ack is made good after the next heartbeat.
   const Ack ack{epoch_, round_, matched_, synced(engine), engine.read_ticket(), sure};
   if (std::exchange(sent_, ack) != ack) context.send(primary_, ack);
-  if (matched_.number < copy_needed_to_ && context.now >= copy_request_due_) {
-    context.send(primary_, WantCopy{epoch_, engine.copy_cursor()});
+  if (needs_copy() && context.now >= copy_request_due_) {
+    context.send(primary_, WantCopy{epoch_, engine.copy_wish()});
     copy_request_due_ = context.now + context.settings.silence;
   }
+}
+
+void Follower::describe(const Engine& engine, Status& status) const {
+  status.role = Role::standby;
+  status.primary = primary_;
+  status.lag = primary_confirmed_ - std::min(primary_confirmed_, engine.confirmed().number);
+  status.needs_copy = needs_copy();
+  status.heard_at = heard_at_;
 }
 
 uint64_t Follower::synced(const Engine& engine) const {

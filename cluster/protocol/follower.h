@@ -7,6 +7,7 @@
 
 #include "protocol/context.h"
 #include "protocol/read_queue.h"
+#include "protocol/status.h"
 
 namespace wharf::cluster {
 
@@ -24,9 +25,10 @@ class Follower {
   void step(const Context& context, bool sure, bool linked);
 
   const Name& primary() const { return primary_; }
-  uint64_t primary_confirmed() const { return primary_confirmed_; }
+  void describe(const Engine& engine, Status& status) const;
 
  private:
+  bool needs_copy() const { return matched_.number < copy_needed_to_; }
   uint64_t synced(const Engine& engine) const;
   bool advance_to(const Engine& engine, const Point& point);
 
@@ -38,6 +40,7 @@ class Follower {
   uint64_t primary_confirmed_ = 0;
   uint64_t copy_needed_to_ = 0;  // the primary's log starts after this commit, which is not here
   Time copy_request_due_{};
+  Time heard_at_{};
   ReadQueue reads_;  // by commit number
   Ack sent_;
 };

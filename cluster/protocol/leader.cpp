@@ -11,6 +11,13 @@ Leader::Leader(const Context& context, uint64_t epoch, Names voters)
       began_at_(context.now),
       healthy_at_(context.now) {}
 
+Leader::Leader(const Context& context)
+    : epoch_(context.engine.last().epoch),
+      voters_{context.self},
+      first_(context.engine.last()),
+      began_at_(context.now),
+      healthy_at_(context.now) {}
+
 void Leader::receive(const Context& context, const Name& from, const Ack& ack) {
   Standby& standby = standbys_[from];
   if (standby.has_parted) return;
@@ -18,9 +25,7 @@ void Leader::receive(const Context& context, const Name& from, const Ack& ack) {
     throw Refused("it acknowledges what it was not sent");
   if (context.engine.holds(ack.matched) == Holds::no) {
     standby = {.has_parted = true};
-    return context.refuse(
-        from, "the histories have parted: the standby has confirmed " + to_string(ack.matched) +
-                  ", which the primary lacks. Move the standby's files away to have it copied anew");
+    return context.refuse(from, Parted(ack.matched).what(), true);
   }
   await_round(standby.reads, ack.read_ticket);
   if (standby.ack && ack.round < standby.ack->round) return;
@@ -39,10 +44,9 @@ void Leader::receive(const Context& context, const Name& from, const Ack& ack) {
   }
 }
 
-void Leader::receive(const Context& context, const Name& from, const WantCopy& want) {
+void Leader::receive(const Name& from, const WantCopy& want) {
   // Only an Ack shows that the copy will not overwrite a history that has parted.
-  if (!standbys_[from].ack) return;
-  context.send(from, Copy{epoch_, context.engine.read_copy(want.at, context.settings.message_bytes)});
+  if (Standby& standby = standbys_[from]; standby.ack) standby.wish = want.wish;
 }
 
 void Leader::step(const Context& context, const Links& links, bool is_recorded) {
@@ -74,6 +78,16 @@ Time Leader::absence_of(const Context& context, const Name& name) const {
 uint64_t Leader::synced_by(const Name& standby) const {
   const auto found = standbys_.find(standby);
   return found == standbys_.end() ? 0 : found->second.ack.value_or(Ack()).synced;
+}
+
+void Leader::describe(const Engine& engine, Status& status) const {
+  status.role = is_open_ ? Role::primary : Role::opening;
+  auto& found = status.standbys;
+  for (const auto& [name, standby] : standbys_) {
+    if (standby.has_parted) found[name] = {.has_parted = true};
+    if (standby.ack)
+      found[name] = {.synced = standby.ack->synced, .needs_copy = standby.sent.number < engine.kept().number};
+  }
 }
 
 // The highest value that this node and a majority of the voters, counting it, have all reached.
@@ -122,6 +136,7 @@ void Leader::check_health(const Context& context) {
 }
 
 void Leader::stream(const Context& context, const Name& name, Standby& standby) {
+  if (standby.wish) send_copy(context, name, standby);
   if (standby.has_parted) return;
   const Engine& engine = context.engine;
   while (standby.ack && standby.bytes_in_flight < context.settings.window_bytes) {
@@ -143,6 +158,19 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
                         told.read_ticket != standby.reads.released() || (standby.ack && told.after != after);
   if (has_news || context.now - standby.told_at >= context.settings.heartbeat)
     send(context, name, standby, after, {});
+}
+
+void Leader::send_copy(const Context& context, const Name& name, Standby& standby) const try {
+  auto part = context.engine.read_copy(name, standby.wish.value(), context.settings.message_bytes);
+  if (!part) return;
+  standby.wish.reset();
+  context.send(name, Copy{epoch_, std::move(*part)});
+} catch (const Parted& parted) {
+  standby = {.has_parted = true};
+  context.refuse(name, parted.what(), true);
+} catch (const Refused& refused) {
+  standby.wish.reset();  // it asks again
+  context.refuse(name, std::string("the primary cannot send a copy: ") + refused.what());
 }
 
 void Leader::send(const Context& context, const Name& name, Standby& standby, Point after,

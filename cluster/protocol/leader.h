@@ -5,6 +5,7 @@
 
 #include "protocol/links.h"
 #include "protocol/read_queue.h"
+#include "protocol/status.h"
 
 namespace wharf::cluster {
 
@@ -12,9 +13,11 @@ class Leader {
  public:
   // Orders the epoch's first commit. The voters include this node.
   Leader(const Context& context, uint64_t epoch, Names voters);
+  // For a primary that is its own quorum, and whose standbys may lag. It orders nothing.
+  explicit Leader(const Context& context);
 
   void receive(const Context& context, const Name& from, const Ack& ack);
-  void receive(const Context& context, const Name& from, const WantCopy& want);
+  void receive(const Name& from, const WantCopy& want);
   void forget(const Name& peer) { standbys_.erase(peer); }
 
   // `is_recorded` says that etcd has this epoch's voters. Nothing is confirmed before that.
@@ -33,6 +36,7 @@ class Leader {
   // For how long it has not been ready.
   Time absence_of(const Context& context, const Name& name) const;
   uint64_t synced_by(const Name& standby) const;
+  void describe(const Engine& engine, Status& status) const;
 
  private:
   struct Batch {
@@ -51,7 +55,8 @@ class Leader {
     size_t bytes_in_flight = 0;
     Append told;  // the heartbeat that would tell it nothing new
     Time told_at{};
-    ReadQueue reads;  // by round
+    ReadQueue reads;               // by round
+    std::optional<CopyWish> wish;  // that has not been answered
   };
 
   uint64_t reached_by_quorum(const Context& context, uint64_t own, uint64_t Ack::*field) const;
@@ -61,6 +66,7 @@ class Leader {
   void release_reads(const Context& context);
   void check_health(const Context& context);
   void stream(const Context& context, const Name& name, Standby& standby);
+  void send_copy(const Context& context, const Name& name, Standby& standby) const;
   void send(const Context& context, const Name& name, Standby& standby, Point after,
             std::vector<Commit> commits);
 

@@ -54,7 +54,7 @@ struct Ack {
 
 struct WantCopy {
   uint64_t epoch = 0;
-  CopyCursor at;
+  CopyWish wish;
 
   bool operator==(const WantCopy&) const = default;
 };
@@ -69,6 +69,7 @@ struct Copy {
 // So that the operators of both sides learn the cause.
 struct Refusal {
   std::string cause;
+  bool has_parted = false;
 
   bool operator==(const Refusal&) const = default;
 };

@@ -70,13 +70,12 @@ Output Node::step(Time now) {
 }
 
 Status Node::status() const {
-  Status status{.session = session_.id, .promise = session_.promise, .sure = session_.sure};
+  Status status{
+      .session = session_.id, .promise = session_.promise, .sure = session_.sure, .trouble = complaint_};
   if (session_.leader) {
-    status.role = session_.leader->is_open() ? Role::primary : Role::opening;
+    session_.leader->describe(*engine_, status);
   } else if (session_.follower) {
-    const uint64_t there = session_.follower->primary_confirmed();
-    status.role = Role::standby;
-    status.lag = there - std::min(there, engine_->confirmed().number);
+    session_.follower->describe(*engine_, status);
   } else if (session_.id != 0) {
     status.role = Role::electing;
   }
@@ -108,7 +107,7 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
   } else if (const auto* ack = std::get_if<Ack>(&message)) {
     if (leader && ack->epoch == session_.promise) leader->receive(context, peer, *ack);
   } else if (const auto* want = std::get_if<WantCopy>(&message)) {
-    if (leader && want->epoch == session_.promise) leader->receive(context, peer, *want);
+    if (leader && want->epoch == session_.promise) leader->receive(peer, *want);
   }
 }
 

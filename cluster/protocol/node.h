@@ -1,47 +1,28 @@
 // One member of a cluster, as a state machine with no I/O, clock or randomness of its own. It begins sessions and
 // takes part in elections, and leaves the stream to a Leader or a Follower. docs/standbys-internals.md gives the
 // protocol, and tests/cluster/model/failover.pml is its model.
-//
-// The host reports what has happened, calls `step`, and carries out what that returns. It calls `step` also when
-// the engine has changed, and every Settings::tick. One thread calls at a time.
 #pragma once
 
 #include "protocol/follower.h"
 #include "protocol/membership.h"
+#include "protocol/participant.h"
 
 namespace wharf::cluster {
 
-enum class Role {
-  joining,   // it has no session
-  electing,  // it knows no primary of the epoch that it has promised
-  standby,
-  opening,  // it is named, and its first commit is not yet confirmed
-  primary,
-};
-
-struct Status {
-  Role role = Role::joining;
-  uint64_t session = 0;
-  uint64_t promise = 0;
-  bool sure = false;
-  uint64_t lag = 0;  // commits that the primary is known to have confirmed, and this node has not
-};
-
-class Node {
+class Node final : public Participant {
  public:
   // Forbids writes: whoever led this engine before is gone.
   Node(Name name, const Settings& settings, Engine& engine);
 
-  // A link is one connection. A new one replaces any other to that peer.
-  void connected(const Name& peer, Time now);
-  void disconnected(const Name& peer);
-  void receive(const Name& peer, const Message& message, Time now);
+  void connected(const Name& peer, Time now) override;
+  void disconnected(const Name& peer) override;
+  void receive(const Name& peer, const Message& message, Time now) override;
   // Every request to etcd gets one answer, and the next is not made before that.
   void receive(const EtcdAnswer& answer, Time now);
 
-  [[nodiscard]] Output step(Time now);
+  [[nodiscard]] Output step(Time now) override;
 
-  Status status() const;
+  Status status() const override;
   // The missing links that are this host's to make: those to the members whose names come after its own.
   Names peers_to_dial() const;
   // The newest that etcd has given. It is empty at first.

@@ -42,6 +42,13 @@ struct CopyCursor {
   bool operator==(const CopyCursor&) const = default;
 };
 
+struct CopyWish {
+  CopyCursor at;
+  std::string basis;  // what the standby already has, which only the engine understands
+
+  bool operator==(const CopyWish&) const = default;
+};
+
 struct CopyPart {
   CopyCursor at;
   std::string bytes;
@@ -53,6 +60,13 @@ struct CopyPart {
 // Bad input from a peer, from etcd or from the operator. The text names the cause.
 struct Refused : std::runtime_error {
   using std::runtime_error::runtime_error;
+};
+
+// A standby has confirmed a commit that the primary lacks.
+struct Parted : Refused {
+  explicit Parted(const Point& point)
+      : Refused("the histories have parted: the standby has confirmed " + to_string(point) +
+                ", which the primary lacks. Move the standby's files away to have it copied anew") {}
 };
 
 }  // namespace wharf::cluster

@@ -35,7 +35,7 @@ void Node::ask_etcd(const Context& context) {
 std::optional<Record> Node::propose_session(const Context& context) {
   if (stored_.revision == 0) return std::nullopt;
   if (!record().members.contains(name_)) {
-    complain(context, "'" + name_ + "' is not a member of the cluster; add it first");
+    complain(context, "'" + name_ + "' is not a member of the cluster; restart its relay to have it join");
     return std::nullopt;
   }
   if (const Point last = engine_->last(); !has_had_session_ && last.epoch > record().epoch) {

@@ -12,6 +12,19 @@ Member& member_of(Record& record, const Name& name) {
   return found->second;
 }
 
+void check_address_is_free(const Record& record, const Name& name, const std::string& address) {
+  for (const auto& [other, member] : record.members) {
+    if (other != name && member.address == address)
+      throw Refused(address + " is already the address of '" + other + "'");
+  }
+}
+
+void check_another_may_vote(const Record& record, const Name& name) {
+  const auto stays = [&](const auto& each) { return each.first != name && each.second.duty == Duty::vote; };
+  if (std::ranges::none_of(record.members, stays))
+    throw Refused("'" + name + "' is the last member that may vote; add another first");
+}
+
 // Sure reports from a majority include one from every quorum. Failing that, the reports of all the voters
 // include a whole quorum, of which somebody has not forgotten.
 Names counted_reports(const Record& record) {
@@ -29,6 +42,11 @@ Names counted_reports(const Record& record) {
 }
 
 }  // namespace
+
+void check_name(const Name& name) {
+  if (name.empty() || name.size() > name_bytes_max || name.find_first_not_of(name_letters) != Name::npos)
+    throw Refused("a member's name is 1 to 64 letters, digits, dots, hyphens or underscores");
+}
 
 void Record::begin_session(const Name& name) {
   Member& member = members.at(name);
@@ -74,20 +92,23 @@ Record Record::found(const Name& name, const std::string& address, const Point& 
 }
 
 void Record::add(const Name& name, const std::string& address, Duty duty) {
-  if (name.empty() || name.size() > name_bytes_max || name.find_first_not_of(name_letters) != Name::npos)
-    throw Refused("a member's name is 1 to 64 letters, digits, dots, hyphens or underscores");
+  check_name(name);
   if (members.contains(name)) throw Refused("the cluster already has a member named '" + name + "'");
-  const auto there =
-      std::ranges::find_if(members, [&](const auto& each) { return each.second.address == address; });
-  if (there != members.end()) throw Refused(address + " is already the address of '" + there->first + "'");
+  check_address_is_free(*this, name, address);
   members[name] = {.address = address, .duty = duty};
+}
+
+void Record::move(const Name& name, const std::string& address, Duty duty) {
+  Member& member = member_of(*this, name);
+  check_address_is_free(*this, name, address);
+  if (duty != Duty::vote) check_another_may_vote(*this, name);
+  member.address = address;
+  if (member.duty != Duty::leave) member.duty = duty;
 }
 
 void Record::remove(const Name& name) {
   Member& member = member_of(*this, name);
-  const auto stays = [&](const auto& each) { return each.first != name && each.second.duty == Duty::vote; };
-  if (std::ranges::none_of(members, stays))
-    throw Refused("'" + name + "' is the last member that may vote; add another first");
+  check_another_may_vote(*this, name);
   member.duty = Duty::leave;
   if (preferred == name) preferred.clear();
 }

@@ -12,6 +12,8 @@ namespace wharf::cluster {
 
 using Names = std::set<Name>;
 
+void check_name(const Name& name);  // throws Refused
+
 constexpr size_t majority_of(size_t voters) {
   return voters / 2 + 1;
 }
@@ -68,6 +70,7 @@ struct Record {
   // The operator's changes, which throw Refused. A cluster starts with one voter, whose log ends at `last`.
   static Record found(const Name& name, const std::string& address, const Point& last);
   void add(const Name& name, const std::string& address, Duty duty = Duty::vote);
+  void move(const Name& name, const std::string& address, Duty duty);  // of a member that starts again
   void remove(const Name& name);
   void switch_to(const Name& name);
   void vouch_for(const Name& name);

@@ -6,6 +6,18 @@
 
 namespace wharf {
 
+WholeFile::WholeFile(const platform::File& file, Write write, const Grid& grid, std::span<const Part> images)
+    : WholeFile(file, std::move(write), grid) {
+  for (const Part& image : images) lines_.emplace_back().image = image;
+}
+
+std::vector<Part> WholeFile::images() {
+  if (open_group_) store_image();
+  std::vector<Part> images(lines_.size());
+  std::ranges::transform(lines_, images.begin(), &Line::image);
+  return images;
+}
+
 void WholeFile::put(ByteSpan page) {
   const MutableBytes into = page_in_image(header_of(page).id);
   std::copy(page.begin(), page.end(), into.begin());

@@ -17,10 +17,13 @@ class WholeFile {
   // `write` writes to `file`, which is empty and which nobody else uses.
   WholeFile(const platform::File& file, Write write, const Grid& grid)
       : file_(file), write_(std::move(write)), grid_(grid) {}
+  // Goes on where another stopped, whose `images` these were when the file was last synced.
+  WholeFile(const platform::File& file, Write write, const Grid& grid, std::span<const Part> images);
 
   // Takes an intact page. It is quickest in rising order; a later version of a page replaces an earlier one.
   void put(ByteSpan page);
   void blank(PageId id);
+  std::vector<Part> images();  // writes all that it holds, and describes each group so far
 
   // Keeps the pages below `page_limit`, which hold every change before `horizon`. It does not sync.
   RootRef finish(PageId page_limit, uint64_t database_id, LogPosition horizon, uint64_t features = 0);

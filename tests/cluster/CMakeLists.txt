@@ -15,9 +15,15 @@ endif()
 find_package(GTest REQUIRED)
 include(GoogleTest)
 file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
-add_executable(cluster-tests ${sources} etcd_server.cpp fuzz_target.cpp processes.cpp
+add_executable(cluster-tests ${sources} etcd_server.cpp fleet.cpp fuzz_target.cpp processes.cpp
                              ${PROJECT_SOURCE_DIR}/tools/fuzz/mutator.cpp)
 target_include_directories(cluster-tests PRIVATE ${PROJECT_SOURCE_DIR}/tools ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(cluster-tests PRIVATE wharf_cluster_net wharf_cluster_world GTest::gtest_main GTest::gmock)
+target_link_libraries(cluster-tests PRIVATE wharf_cluster_net wharf_cluster_world wharf GTest::gtest_main GTest::gmock)
+target_compile_definitions(cluster-tests PRIVATE WHARF_COMMAND="$<TARGET_FILE:wharf-command>"
+                                                 WHARF_RELAY="$<TARGET_FILE:wharf-relay>")
+add_dependencies(cluster-tests wharf-command wharf-relay)
+if(WHARF_SANITIZE)
+  target_sources(cluster-tests PRIVATE ../support/sanitizer_fork.cpp)
+endif()
 gtest_discover_tests(cluster-tests TEST_PREFIX cluster. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                      PROPERTIES TIMEOUT 300)

@@ -42,7 +42,7 @@ class Link : public testing::Test {
   // Finds the peer's name, or the cause of a refusal.
   static void greet(Connection& connection, std::string& found) {
     try {
-      if (found.empty()) found = connection.greet().value_or("");
+      if (found.empty()) found = connection.greet().value_or(Greeting()).from;
     } catch (const Refused& refused) {
       found = refused.what();
     }
@@ -184,8 +184,8 @@ TEST(KeyFile, IsRandomPrivateAndNeverOverwritten) {
 
 TEST(Address, ABadOrBusyOneIsRefused) {
   for (const char* address :
-       {"", "127.0.0.1", "127.0.0.1:", "127.0.0.1:70000", "127.0.0.1:7x", "localhost:7420", ":7420"})
-    EXPECT_THAT(refusal_of([&] { listen_on(address); }), HasSubstr("not a numeric address"));
+       {"", "127.0.0.1", "127.0.0.1:", "127.0.0.1:70000", "127.0.0.1:7x", "::1:7420", ":7420"})
+    EXPECT_THAT(refusal_of([&] { listen_on(address); }), HasSubstr("not a host and a port"));
   const Port port;
   const Descriptor first = listen_on(port.address());
   EXPECT_THAT(refusal_of([&] { listen_on(port.address()); }), HasSubstr("already in use"));

@@ -5,7 +5,6 @@
 #include <thread>
 
 namespace wharf::cluster::test {
-namespace {
 
 using namespace std::chrono_literals;
 
@@ -15,8 +14,6 @@ void execute(std::vector<std::string> words) {
   execvp(words.front().c_str(), arguments.data());
   refuse_with_errno("run " + words.front());
 }
-
-}  // namespace
 
 void await(const std::string& what, const std::function<bool()>& condition) {
   const auto deadline = std::chrono::steady_clock::now() + 200s;

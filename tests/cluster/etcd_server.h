@@ -8,6 +8,9 @@
 
 namespace wharf::cluster::test {
 
+// Replaces this process with that program.
+void execute(std::vector<std::string> words);
+
 // Throws if the condition is still false after a time that no load explains.
 void await(const std::string& what, const std::function<bool()>& condition);
 

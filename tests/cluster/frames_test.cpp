@@ -15,7 +15,7 @@ std::vector<Message> every_message() {
   return {Pulse{1, 2, true, {3, 4, true}},
           Append{1, 2, {3, 4, 5}, {{{6, 7, 8}, "a\0b"s}, {{9, 10, UINT64_MAX}, ""}}, 11, 12, 13, 14},
           Ack{1, 2, {3, 4, 5}, 6, 7, true},
-          WantCopy{1, {{2, 3, 4}, 5}},
+          WantCopy{1, {{{2, 3, 4}, 5}, "basis"}},
           Copy{1, {{{2, 3, 4}, 5}, "pages", true}},
           Refusal{"why"}};
 }
@@ -62,8 +62,8 @@ TEST(Frames, TheBytesChangeOnlyWithTheVersion) {
   append_frame(stream, Greeting{.database = "d", .page_format = "f", .from = "a", .to = "b"});
   uint64_t hash = 0;
   for (const unsigned char byte : stream + stream_of_every_message()) hash = hash * 257 + byte;
-  EXPECT_EQ(protocol_version, 1U);
-  EXPECT_EQ(hash, 439944455741664999U);
+  EXPECT_EQ(protocol_version, 2U);
+  EXPECT_EQ(hash, 2619695310356674066U);
 }
 
 TEST(Frames, DamageIsRefusedWithItsCause) {
@@ -78,8 +78,8 @@ TEST(Frames, DamageIsRefusedWithItsCause) {
   ack.back() = 2;
   EXPECT_THAT(refusal_of([&] { decode_message(ack); }), HasSubstr("flag"));
   EXPECT_THAT(refusal_of([] { decode_message("\6"); }), HasSubstr("no message of kind 6"));
-  EXPECT_THAT(refusal_of([] { decode_greeting(body_of(Greeting{.version = 2}) + "more"); }),
-              HasSubstr("version 2"));
+  EXPECT_THAT(refusal_of([] { decode_greeting(body_of(Greeting{.version = 3}) + "more"); }),
+              HasSubstr("version 3"));
 }
 
 TEST(Frames, OneThatIsTooLongIsNeitherSentNorAwaited) {

@@ -92,7 +92,7 @@ TEST(Relay, AWrongKeyGetsNothingAndStrangersKeepNobodyOut) {
 
   Server& crowded = cluster.servers.at(cluster.await_primary());
   std::list<Descriptor> idle;
-  while (idle.size() < 100) idle.push_back(dial(crowded.options.listen));
+  while (idle.size() < 100) idle.push_back(dial(look_up(crowded.options.listen).front()));
   cluster.await("a crowd", [&] { return crowded.has_logged("too many connections"); });
   newcomer.options.key_file = right_key;
   newcomer.start();

@@ -63,20 +63,21 @@ Point StandIn::begin_epoch(uint64_t epoch) {
   return order(epoch, "epoch" + std::to_string(epoch));
 }
 
-CopyPart StandIn::read_copy(const CopyCursor& at, size_t bytes_max) {
+std::optional<CopyPart> StandIn::read_copy(const Name& /*standby*/, const CopyWish& wish, size_t bytes_max) {
+  const CopyCursor& at = wish.at;
   const bool goes_on = at.offset != 0 && at.point == outgoing_.point && at.offset < outgoing_.bytes.size();
   if (!goes_on && (outgoing_.bytes.empty() || outgoing_.point.number < kept_))
     outgoing_ = {confirmed(), text_of(confirmed_)};
   const uint64_t offset = goes_on ? at.offset : 0;
-  return {{outgoing_.point, offset},
-          outgoing_.bytes.substr(offset, bytes_max),
-          outgoing_.bytes.size() - offset <= bytes_max};
+  return CopyPart{{outgoing_.point, offset},
+                  outgoing_.bytes.substr(offset, bytes_max),
+                  outgoing_.bytes.size() - offset <= bytes_max};
 }
 
 void StandIn::write_copy(const CopyPart& part) {
   require(!writes_allowed_, "a primary took a copy");
   if (part.at.offset == 0) incoming_ = {part.at.point};
-  require(part.at == copy_cursor(), "a part of a copy is out of place");
+  require(part.at == copy_wish().at, "a part of a copy is out of place");
   incoming_.bytes += part.bytes;
   if (!part.is_last) return;
   StandIn copy = load("0 0 " + std::exchange(incoming_, {}).bytes);

@@ -25,14 +25,14 @@ class StandIn final : public Engine {
   void confirm(uint64_t number) override;
   Point begin_epoch(uint64_t epoch) override;
   void allow_writes(bool allowed) override { writes_allowed_ = allowed; }
-  CopyPart read_copy(const CopyCursor& at, size_t bytes_max) override;
-  CopyCursor copy_cursor() const override { return {incoming_.point, incoming_.bytes.size()}; }
+  bool allows_writes() const override { return writes_allowed_; }
+  std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
+  CopyWish copy_wish() const override { return {{incoming_.point, incoming_.bytes.size()}}; }
   void write_copy(const CopyPart& part) override;
   uint64_t read_ticket() const override { return read_ticket_; }
   void release_reads(uint64_t ticket) override;
 
   // For workers. A value is one word, and the first commit of epoch 7 has the value "epoch7".
-  bool allows_writes() const { return writes_allowed_; }
   Point write(const std::string& value);
   uint64_t take_read_ticket() { return ++read_ticket_; }
   uint64_t released_ticket() const { return released_ticket_; }

@@ -75,5 +75,7 @@ void add_status_commands(Program& program);
 void add_maintenance_commands(Program& program);
 void add_history_commands(Program& program);
 void add_feed_commands(Program& program);
+void add_cluster_command(Program& program);
+Exit become_cluster_command(char** arguments);  // returns only if it cannot
 
 }  // namespace wharf::cli

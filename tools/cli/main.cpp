@@ -263,6 +263,8 @@ Table existing_table(const Program& program, Snapshot& snapshot, const std::stri
 
 int main(int argument_count, char** arguments) {
   using namespace wharf::cli;
+  if (argument_count > 1 && std::string_view(arguments[1]) == "cluster")
+    return become_cluster_command(arguments);
   catch_signals();
   Program program;
   add_row_commands(program);
@@ -274,5 +276,6 @@ int main(int argument_count, char** arguments) {
   add_maintenance_commands(program);
   add_history_commands(program);
   add_feed_commands(program);
+  add_cluster_command(program);
   return program.run(argument_count, arguments);
 }

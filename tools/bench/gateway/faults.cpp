@@ -11,11 +11,11 @@ constexpr uint64_t long_stop_one_in = 20;
 
 }  // namespace
 
-Faults::Faults(Run& run)
+Faults::Faults(Run& run, uint64_t begin_ns)
     : run_(run),
       random_(stream_for(run.board().settings.seed)),
-      next_stop_ns_(run.board().start_ns + stop_period_ns / 2),
-      next_kill_ns_(run.board().start_ns + kill_period_ns / 2) {}
+      next_stop_ns_(begin_ns + stop_period_ns / 2),
+      next_kill_ns_(begin_ns + kill_period_ns / 2) {}
 
 void Faults::tick(uint64_t time_ns) {
   while (!resumptions_.empty() && resumptions_.begin()->first <= time_ns) {
@@ -34,6 +34,10 @@ void Faults::tick(uint64_t time_ns) {
     next_kill_ns_ += kill_period_ns;
     if (const auto worker = pick_running_worker()) run_.kill(*worker);
   }
+}
+
+void Faults::resume_all() {
+  for (const auto& [time_ns, worker] : std::exchange(resumptions_, {})) run_.resume(worker);
 }
 
 std::optional<size_t> Faults::pick_running_worker() {

@@ -10,8 +10,9 @@ namespace bench::gateway {
 // worker is killed and started again.
 class Faults {
  public:
-  explicit Faults(Run& run);
+  Faults(Run& run, uint64_t begin_ns);
   void tick(uint64_t time_ns);
+  void resume_all();
 
  private:
   std::optional<size_t> pick_running_worker();

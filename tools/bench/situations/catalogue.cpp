@@ -8,7 +8,7 @@ namespace {
 Catalogue catalogue() {
   Catalogue all;
   for (const auto part : {command_situations, exclusive_situations, group_situations, reader_situations,
-                          step_situations, watcher_situations, writer_situations}) {
+                          standby_situations, step_situations, watcher_situations, writer_situations}) {
     all.merge(part());
   }
   return all;

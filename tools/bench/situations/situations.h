@@ -28,6 +28,7 @@ Catalogue command_situations();
 Catalogue exclusive_situations();
 Catalogue group_situations();
 Catalogue reader_situations();
+Catalogue standby_situations();
 Catalogue step_situations();
 Catalogue watcher_situations();
 Catalogue writer_situations();

@@ -1,0 +1,181 @@
+#include "host/commands.h"
+
+#include <thread>
+
+#include "host/glance.h"
+#include "host/service.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr Time status_wait_max = std::chrono::seconds(2);
+
+std::string text_of_answer(const std::string& answer) {
+  if (!answer.starts_with(order::done)) throw Refused(printable(answer.substr(1)));
+  return answer.substr(1);
+}
+
+// None if the cluster's standbys may lag.
+std::optional<Enrolment> enrolment_of(const Target& target) {
+  std::optional<Enrolment> enrolment = Enrolment::read(Home(target.database));
+  if (enrolment && !enrolment->database.empty()) return enrolment;
+  if (std::filesystem::exists(target.database) && glance_at_member(target.database).by_quorum)
+    throw Refused("this host does not know where etcd is; start its relay with --etcd");
+  return std::nullopt;
+}
+
+Etcd etcd_of(const Target& target) {
+  const std::optional<Enrolment> enrolment = enrolment_of(target);
+  if (!enrolment) throw Refused("this cluster has no etcd; move its primary with `demote` and `promote`");
+  return enrolment->client();
+}
+
+// False if the time is up first.
+bool await_record(const Target& target, Etcd& etcd, const std::function<bool(const Record&)>& is_done) {
+  for (const Time deadline = steady_now() + target.timeout; !is_done(etcd.read().record);) {
+    if (steady_now() > deadline) return false;
+    std::this_thread::sleep_for(Settings().tick());
+  }
+  return true;
+}
+
+bool is_led_by(const Record& record, const Name& name) {
+  return record.opener == name && record.opened.epoch == record.epoch;
+}
+
+std::string promote_through_etcd(const Target& target, const Enrolment& enrolment) {
+  const HostReport report = report_on(target, 0);
+  if (report.primary.state == "following")
+    throw Refused("the primary '" + report.primary.name + "' is still there; use `wharf cluster switch`");
+  if (!std::filesystem::exists(target.database) || glance_at_member(target.database).is_half_copied)
+    fail(Errc::invalid_argument, target.database.string(),
+         "has no whole copy, so it cannot become the primary");
+  seize(enrolment, glance_at_member(target.database).epoch);
+  const std::string done = "This host is the cluster's only member now. ";
+  Etcd etcd = enrolment.client();
+  if (report.relay == "running" &&
+      await_record(target, etcd, [&](const Record& record) { return is_led_by(record, enrolment.name); }))
+    return done + "It is the primary. Restart the others' relays to have them join.";
+  return done + "Start its relay anew to make it the primary, and then the others'.";
+}
+
+// Has the relay do it or, if there is none, takes its place and calls `work`.
+std::string carry_out(const Target& target, const char* request, std::string (RealEngine::*work)()) {
+  const std::string path = target.database;
+  Home home(target.database);
+  const DeskAnswer answer = ask_relay(home, request, target.timeout);
+  if (answer.text) return text_of_answer(*answer.text);
+  if (answer.has_relay)
+    fail(Errc::outcome_unknown, path, "its relay did not answer, so the role may or may not have changed; ",
+         "stop the relay, and try again");
+  glance_at_member(target.database);
+  if (!home.try_lock()) fail(Errc::busy, path, "its relay is starting or stopping; try again");
+  RealEngine engine(home, {});
+  return std::invoke(work, engine);
+}
+
+}  // namespace
+
+// The key comes first, since the command can be run again until the database has changed.
+std::string init_cluster(const Target& target, const std::string& key_file, const EtcdOptions& etcd) {
+  const std::string path = target.database;
+  if (std::filesystem::exists(key_file))
+    throw Refused(key_file +
+                  " exists, and was left untouched; name a new file, or leave out --key-out to use that key");
+  Database database = Database::open(target.database, {.timeout = target.timeout});
+  if (glance_at(database).is_member) fail(Errc::invalid_argument, path, "is in a cluster already");
+  Home home(target.database);
+  if (!home.try_lock()) fail(Errc::busy, path, "has a relay, or another command is at work on it");
+  const Enrolment enrolment{etcd, glance_at(database).database};
+  if (!etcd.endpoints.empty()) enrolment.client().find();  // so that a mistake shows now
+  if (!key_file.empty()) create_key_file(key_file);
+  etcd.endpoints.empty() ? Enrolment::forget(home) : enrolment.write(home);
+  for (const auto& [name, address] : home.standbys()) home.remove_standby(name);
+  RealEngine(home, {}).found();
+  return path + " is a primary now. Start wharf-relay beside it, and then on each standby's host.";
+}
+
+HostReport report_on(const Target& target, double lag_seconds_max) {
+  const Home home(target.database);
+  const DeskAnswer answer = ask_relay(home, order::status, std::min(target.timeout, status_wait_max));
+  HostReport report{
+      .role = "standby", .relay = answer.has_relay ? "silent" : "stopped", .primary = {.state = "away"}};
+  if (answer.text) {
+    report = parse_report(text_of_answer(*answer.text));
+  } else if (!answer.has_relay || std::filesystem::exists(target.database)) {
+    const Glance glance = glance_at_member(target.database);
+    report.database = glance.database;
+    report.quorum = glance.by_quorum;
+    report.epoch = glance.epoch;
+    report.commit = glance.commit;
+    if (glance.confirms_alone) {
+      report.role = "primary";
+      for (const auto& [name, address] : home.standbys())
+        report.standbys.push_back({printable(name), printable(address), "away"});
+    }
+  }
+  judge(report, lag_seconds_max);
+  return report;
+}
+
+std::string promote(const Target& target) {
+  if (const auto enrolment = enrolment_of(target)) return promote_through_etcd(target, *enrolment);
+  return carry_out(target, order::promote, &RealEngine::promote);
+}
+
+std::string demote(const Target& target) {
+  return carry_out(target, order::demote, &RealEngine::stop_writers);
+}
+
+std::string remove_member(const Target& target, const Name& name) {
+  if (enrolment_of(target)) {
+    Etcd etcd = etcd_of(target);
+    etcd.update([&](Record& record) { record.remove(name); });
+    if (!await_record(target, etcd, [&](const Record& record) { return !record.members.contains(name); }))
+      fail(Errc::busy, target.database.string(), "'", name,
+           "' is marked to leave, and will once the others have a quorum");
+    return "'" + name +
+           "' has left the cluster. Stop its relay, which would join again if it were restarted.";
+  }
+  const HostReport report = report_on(target, 0);
+  if (report.role != "primary") throw Refused("this host is not the primary; remove the standby there");
+  const auto found = std::ranges::find(report.standbys, name, &StandbyReport::name);
+  if (found != report.standbys.end() && found->state != "away")
+    throw Refused("'" + name + "' still has a link to this host; stop its relay first");
+  if (!Home(target.database).remove_standby(name))
+    fail(Errc::not_found, target.database.string(), "has no standby named '", name, "'");
+  return "'" + name + "' is forgotten. It comes back if its relay joins again.";
+}
+
+std::string switch_primary(const Target& target, const Name& name) {
+  Etcd etcd = etcd_of(target);
+  etcd.update([&](Record& record) { record.switch_to(name); });
+  if (await_record(target, etcd, [&](const Record& record) { return is_led_by(record, name); }))
+    return "'" + name + "' is the primary.";
+  etcd.update([&](Record& record) {
+    if (record.preferred == name) record.preferred.clear();
+  });
+  fail(Errc::busy, target.database.string(), "'", name,
+       "' has not become the primary in time; see `wharf cluster status`");
+}
+
+std::string vouch(const Target& target, const Name& name) {
+  etcd_of(target).update([&](Record& record) { record.vouch_for(name); });
+  return "The report of '" + name + "' counts in this election.";
+}
+
+std::string leave_cluster(const Target& target) {
+  const Glance glance = glance_at_member(target.database);
+  if (const auto enrolment = enrolment_of(target); enrolment && !glance.confirms_alone) {
+    const Record record = enrolment->client().read().record;
+    if (record.members.size() != 1 || !record.members.contains(enrolment->name))
+      throw Refused("only a cluster's last member can leave it so; remove the others first");
+  }
+  Home home(target.database);
+  if (!home.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");
+  RealEngine(home, {}).leave();
+  std::filesystem::remove_all(home.directory());
+  return target.database.string() + " is in no cluster now.";
+}
+
+}  // namespace wharf::cluster

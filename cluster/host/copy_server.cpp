@@ -1,0 +1,126 @@
+#include "host/copy_server.h"
+
+#include "history/history.h"
+#include "net/relay.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr Time landmark_gap = std::chrono::seconds(10);
+constexpr Time client_patience = std::chrono::minutes(1);
+
+replica::CopyBasis basis_of(const CopyWish& wish) {
+  if (wish.basis.size() != sizeof(replica::CopyBasis)) throw Refused("its request is damaged");
+  return load<replica::CopyBasis>(wish.basis.data());
+}
+
+}  // namespace
+
+CopyServer::CopyServer(const Home& home, Pager& pager, replica::Replica& replica, uint64_t bytes_per_second,
+                       std::function<void()> ring)
+    : pager_(pager),
+      replica_(replica),
+      bytes_per_second_(bytes_per_second),
+      ring_(std::move(ring)),
+      landmarks_(home) {}
+
+std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wish, size_t bytes_max) try {
+  Client& client = clients_[standby];
+  const auto goes_on = [&] {
+    const replica::CopySource& source = client.copy.value().source();
+    return wish.at.point == point_of(source.point.place) && wish.at.offset < source.page_count;
+  };
+  if (!client.copy || (!goes_on() && wish != client.first_wish)) begin(client, wish, bytes_max);
+  const PageId first = goes_on() ? wish.at.offset : 0;
+  if (std::exchange(client.asked, first) != first) client.progressed_at = steady_now();
+  return client.copy->part_at(first);
+} catch (const std::exception&) {
+  clients_.erase(standby);
+  hold_log();
+  throw;
+}
+
+void CopyServer::begin(Client& client, const CopyWish& wish, size_t bytes_max) {
+  const replica::CopyBasis basis = basis_of(wish);
+  const bool has_database = basis.own != replica::CopyPoint();
+  if (has_database && !holds(basis.own)) throw Parted(point_of(basis.own.place));
+
+  client.copy.reset();
+  client.needs_log_after = replica_.confirmed().number;
+  hold_log();
+  auto sender = std::make_unique<replica::CopySender>(pager_, replica_);
+  const replica::CopySource& source = sender->source();
+  landmarks_.add({source.point, source.position});
+  landmark_due_ = {};
+  last_landmark_ = 0;
+
+  replica::CopySince since;
+  const uint64_t epoch = source.point.place.epoch;
+  if (has_database) since.own = position_by(basis.own, epoch).value_or(no_position);
+  if (basis.staged_end != 0 && holds(basis.newest)) since.staged = position_by(basis.staged, epoch);
+  since.staged_end = std::min<uint64_t>(basis.staged_end, source.page_count);
+  client.first_wish = wish;
+  client.progressed_at = steady_now();
+  client.copy.emplace(std::move(sender), since, bytes_max, bytes_per_second_, ring_);
+}
+
+bool CopyServer::holds(const replica::CopyPoint& point) {
+  const auto find = [&](const History& history) { return history.find({point.tag, point.place.number}); };
+  return pager_.ask_history(find).fate == Fate::confirmed;
+}
+
+// A position before which no later commit has changed a page.
+std::optional<LogPosition> CopyServer::position_by(const replica::CopyPoint& point, uint64_t epoch) {
+  const Landmarks::Landmark* landmark = landmarks_.find(epoch, point.place.number);
+  return landmark != nullptr && holds(landmark->point) ? std::optional(landmark->position) : std::nullopt;
+}
+
+// The log is held until the standby is no further behind than the commits of one such call.
+void CopyServer::tend(const Status& status) {
+  const Time now = steady_now();
+  if (status.role != Role::primary) clients_.clear();
+  for (auto& [name, client] : clients_) {
+    const auto found = status.standbys.find(name);
+    const uint64_t synced = found == status.standbys.end() ? 0 : found->second.synced;
+    if (synced < (client.copy ? client.copy->source().point.place.number : client.needs_log_after + 1))
+      continue;
+    client.copy.reset();
+    client.needs_log_after = synced;
+    client.progressed_at = now;
+  }
+  std::erase_if(clients_, [&](const auto& each) {
+    const Client& client = each.second;
+    return now - client.progressed_at > client_patience ||
+           (!client.copy && client.needs_log_after >= last_tended_);
+  });
+  last_tended_ = replica_.confirmed().number;
+  hold_log();
+  if (status.role == Role::primary && now >= landmark_due_ && last_tended_ != last_landmark_) add_landmark();
+}
+
+double CopyServer::share_sent_to(const Name& standby) const {
+  const auto found = clients_.find(standby);
+  if (found == clients_.end() || !found->second.copy) return 0;
+  return static_cast<double>(found->second.asked) / found->second.copy->source().page_count;
+}
+
+void CopyServer::hold_log() {
+  std::optional<CommitNumber> lowest;
+  for (const auto& [name, client] : clients_)
+    lowest = std::min(lowest.value_or(client.needs_log_after), client.needs_log_after);
+  replica_.hold_log_after(lowest);
+}
+
+void CopyServer::add_landmark() {
+  landmark_due_ = steady_now() + landmark_gap;
+  const Pager::LanePtr lane = pager_.lane();
+  const LogPosition position = lane->pin(Start::durable);
+  const wharf::Point point = lane->point();
+  const std::optional<replica::Place> place = replica_.place_of(point.number);
+  if (!place) return;
+  landmarks_.add({{*place, point.epoch}, position});
+  last_landmark_ = point.number;
+  landmarks_.save();
+}
+
+}  // namespace wharf::cluster

@@ -1,0 +1,51 @@
+// A primary's copies: which snapshot each standby gets, what it can be spared, and how long the log is held for it.
+#pragma once
+
+#include "host/landmarks.h"
+#include "host/outgoing_copy.h"
+#include "protocol/context.h"
+#include "protocol/status.h"
+
+namespace wharf::cluster {
+
+class CopyServer {
+ public:
+  // See OutgoingCopy for the last two.
+  CopyServer(const Home& home, Pager& pager, replica::Replica& replica, uint64_t bytes_per_second,
+             std::function<void()> ring);
+
+  // As Engine::read_copy, but it may also throw Error.
+  std::optional<CopyPart> read(const Name& standby, const CopyWish& wish, size_t bytes_max);
+  // Call it about once a second. Throws Error or Refused.
+  void tend(const Status& status);
+
+  // How much of its copy a standby has asked for, from 0 to 1.
+  double share_sent_to(const Name& standby) const;
+
+ private:
+  struct Client {
+    std::optional<OutgoingCopy> copy;  // until the standby has installed it
+    CopyWish first_wish;
+    PageId asked = 0;
+    CommitNumber needs_log_after = 0;
+    Time progressed_at{};
+  };
+
+  void begin(Client& client, const CopyWish& wish, size_t bytes_max);
+  bool holds(const replica::CopyPoint& point);
+  std::optional<LogPosition> position_by(const replica::CopyPoint& point, uint64_t epoch);
+  void hold_log();
+  void add_landmark();
+
+  Pager& pager_;
+  replica::Replica& replica_;
+  uint64_t bytes_per_second_;
+  std::function<void()> ring_;
+  Landmarks landmarks_;
+  Time landmark_due_{};
+  CommitNumber last_landmark_ = 0;
+  CommitNumber last_tended_ = 0;
+  std::map<Name, Client> clients_;
+};
+
+}  // namespace wharf::cluster

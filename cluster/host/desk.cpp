@@ -1,0 +1,104 @@
+#include "host/desk.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace wharf::cluster {
+namespace {
+
+constexpr const char* socket_name = "socket";
+constexpr size_t visitors_max = 16;
+constexpr Time visit_max = std::chrono::seconds(1);
+constexpr size_t answer_bytes_max = 1 << 20;
+
+// By way of the descriptor, since a socket's path may have only 107 bytes.
+sockaddr_un address_in(const Descriptor& directory) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::string path = "/proc/self/fd/" + std::to_string(directory.number()) + "/" + socket_name;
+  path.copy(address.sun_path, sizeof address.sun_path - 1);
+  return address;
+}
+
+Descriptor local_socket() {
+  return {socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "make a socket"};
+}
+
+int open_directory(const Home& home) {
+  return open(home.directory().c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+}
+
+bool is_trusted(const Descriptor& socket) {
+  ucred asker{};
+  socklen_t size = sizeof asker;
+  return getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &asker, &size) == 0 &&
+         (asker.uid == 0 || asker.uid == geteuid());
+}
+
+short events_of(const Descriptor& socket, Time timeout) {
+  pollfd wait{socket.number(), POLLIN, 0};
+  const auto milliseconds = std::min<int64_t>(timeout.count() / 1000, INT32_MAX);
+  if (poll(&wait, 1, static_cast<int>(milliseconds)) < 0 && errno != EINTR) refuse_with_errno("wait");
+  return wait.revents;
+}
+
+}  // namespace
+
+Desk::Desk(const Home& home)
+    : directory_(open_directory(home), "open " + home.directory().string()), listener_(local_socket()) {
+  home.remove(socket_name);
+  const sockaddr_un address = address_in(directory_);
+  if (bind(listener_.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      fchmodat(directory_.number(), socket_name, 0666, 0) != 0 || listen(listener_.number(), SOMAXCONN) != 0)
+    refuse_with_errno("make a socket in " + home.directory().string());
+}
+
+Desk::~Desk() {
+  unlinkat(directory_.number(), socket_name, 0);  // or else the next relay does
+}
+
+void Desk::serve(const Answer& answer, Time now) {
+  while (visitors_.size() < visitors_max) {
+    std::optional<Descriptor> socket = accept_from(listener_);
+    if (!socket) break;
+    visitors_.push_back({std::move(*socket), now});
+  }
+  visitors_.remove_if([&](const Visitor& visitor) {
+    const short events = events_of(visitor.socket, {});
+    if (events != POLLIN) return events != 0 || now - visitor.came_at > visit_max;
+    std::array<char, 64> request{};
+    const ssize_t size = recv(visitor.socket.number(), request.data(), request.size(), 0);
+    if (size <= 0) return true;
+    const std::string text = answer(std::string(request.data(), size), is_trusted(visitor.socket));
+    send(visitor.socket.number(), text.data(), text.size(),
+         MSG_NOSIGNAL);  // the asker reports a missing answer
+    return true;
+  });
+}
+
+DeskAnswer ask_relay(const Home& home, const std::string& request, Time timeout) {
+  const int number = open_directory(home);
+  if (number < 0 && errno == ENOENT) return {};
+  const Descriptor directory(number, "open " + home.directory().string());
+  const Descriptor socket = local_socket();
+  const sockaddr_un address = address_in(directory);
+  if (connect(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    if (errno == ENOENT || errno == ECONNREFUSED) return {};
+    if (errno == EAGAIN) return {.has_relay = true};
+    refuse_with_errno("reach the relay through " + home.directory().string());
+  }
+  std::string text(answer_bytes_max, '\0');
+  if (send(socket.number(), request.data(), request.size(), MSG_NOSIGNAL) < 0 ||
+      events_of(socket, timeout) == 0)
+    return {.has_relay = true};
+  const ssize_t size = recv(socket.number(), text.data(), text.size(), 0);
+  if (size <= 0) return {.has_relay = true};
+  text.resize(size);
+  return {true, std::move(text)};
+}
+
+}  // namespace wharf::cluster

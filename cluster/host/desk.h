@@ -1,0 +1,44 @@
+// The local socket in a relay's Home, through which `wharf cluster` asks it something. A request is one word, and its
+// answer is one message. Whoever can reach the socket may ask, and the relay is told whether that is its own user or root.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "host/home.h"
+#include "protocol/context.h"
+
+namespace wharf::cluster {
+
+class Desk {
+ public:
+  using Answer = std::function<std::string(const std::string& request, bool is_trusted)>;
+
+  // The caller has locked `home`. Throws Refused.
+  explicit Desk(const Home& home);
+  Desk(const Desk&) = delete;
+  Desk& operator=(const Desk&) = delete;
+  ~Desk();
+
+  // Answers whatever has been asked, and waits for nobody. A request whose asker has given up is dropped.
+  void serve(const Answer& answer, Time now);
+
+ private:
+  struct Visitor {
+    Descriptor socket;
+    Time came_at;
+  };
+
+  Descriptor directory_;
+  Descriptor listener_;
+  std::list<Visitor> visitors_;
+};
+
+struct DeskAnswer {
+  bool has_relay = false;
+  std::optional<std::string> text;  // none if the relay did not answer in time
+};
+
+DeskAnswer ask_relay(const Home& home, const std::string& request, Time timeout);  // throws Refused
+
+}  // namespace wharf::cluster

@@ -1,0 +1,79 @@
+#include "host/enrolment.h"
+
+#include <sstream>
+
+namespace wharf::cluster {
+namespace {
+
+constexpr const char* file_name = "etcd";
+
+// Epochs and sessions go on rising, so that no host takes the change for a loss of etcd's data.
+Record alone_after(const Record& old, const Enrolment& enrolment, const Point& last) {
+  Record record = Record::found(enrolment.name, enrolment.address, last);
+  record.epoch = std::max(record.epoch, old.epoch + 1);
+  record.sessions = old.sessions;
+  return record;
+}
+
+}  // namespace
+
+// One field on each line, and then the endpoints.
+std::optional<Enrolment> Enrolment::read(const Home& home) {
+  const std::optional<std::string> text = home.read(file_name);
+  if (!text) return std::nullopt;
+  std::istringstream lines(*text);
+  Enrolment found;
+  for (std::string* field : {&found.database, &found.name, &found.address, &found.etcd.authority_file,
+                             &found.etcd.certificate_file, &found.etcd.key_file})
+    std::getline(lines, *field);
+  for (std::string url; std::getline(lines, url);) found.etcd.endpoints.push_back(url);
+  return found.etcd.endpoints.empty() ? std::nullopt : std::optional(found);
+}
+
+void Enrolment::write(const Home& home) const {
+  std::vector<std::string> lines{database, name, address};
+  for (const std::string& file : {etcd.authority_file, etcd.certificate_file, etcd.key_file})
+    lines.push_back(file.empty() ? file : std::filesystem::absolute(file).string());
+  lines.insert(lines.end(), etcd.endpoints.begin(), etcd.endpoints.end());
+  std::string text;
+  for (const std::string& line : lines) {
+    if (line.find('\n') != std::string::npos) throw Refused("an option for etcd has a line break in it");
+    text += line + "\n";
+  }
+  if (home.read(file_name) != text) home.write_durably(file_name, text);
+}
+
+void Enrolment::forget(const Home& home) {
+  home.remove(file_name);
+}
+
+void enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& founder) {
+  Etcd etcd = enrolment.client();
+  const Name& name = enrolment.name;
+  if (founder && duty != Duty::vote) throw Refused("the first member of a cluster must vote");
+  if (founder && !etcd.find()) return etcd.create(Record::found(name, enrolment.address, *founder));
+  etcd.update([&](Record& record) {
+    const auto self = record.members.find(name);
+    if (founder) {
+      if (record.members.size() > 1 || self == record.members.end())
+        throw Refused(
+            "this host is a primary by itself, and etcd has a cluster for its database. To have it join "
+            "that, run `wharf cluster demote`");
+      record = alone_after(record, enrolment, *founder);
+    } else if (self == record.members.end()) {
+      record.add(name, enrolment.address, duty);
+    } else {
+      record.move(name, enrolment.address, duty);
+    }
+  });
+}
+
+void seize(const Enrolment& enrolment, uint64_t last_epoch) {
+  if (enrolment.name.empty()) throw Refused("no relay has run here yet; start one first");
+  Etcd etcd = enrolment.client();
+  const Point any_log{.epoch = last_epoch};
+  if (!etcd.find()) return etcd.create(alone_after({}, enrolment, any_log));
+  etcd.update([&](Record& record) { record = alone_after(record, enrolment, any_log); });
+}
+
+}  // namespace wharf::cluster

@@ -1,0 +1,30 @@
+// How a host comes to be a member of a cluster whose primary etcd elects, and what it remembers of that.
+#pragma once
+
+#include "host/home.h"
+#include "net/etcd.h"
+
+namespace wharf::cluster {
+
+// Kept in the Home, so that commands and later relays need not be told again.
+struct Enrolment {
+  EtcdOptions etcd;
+  std::string database;  // its id; empty until a member has told a host that has no copy
+  Name name;             // these two are empty until a relay has run
+  std::string address;
+
+  // These throw Refused. None if the cluster has no etcd.
+  static std::optional<Enrolment> read(const Home& home);
+  void write(const Home& home) const;
+  static void forget(const Home& home);
+
+  Etcd client() const { return {etcd, database}; }
+};
+
+// Makes sure that etcd lists this host. A primary that has confirmed alone, up to `founder`, founds the cluster.
+// Throws Refused, and may then be called again.
+void enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& founder);
+// Makes this host the only member, whatever the others hold, and even if etcd has lost the record.
+void seize(const Enrolment& enrolment, uint64_t last_epoch);
+
+}  // namespace wharf::cluster

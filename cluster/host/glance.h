@@ -1,0 +1,24 @@
+// What a database's own files say of its place in a cluster, whether or not it has a relay. These throw Error.
+#pragma once
+
+#include <filesystem>
+
+#include "pager/pager.h"
+#include "wharf/wharf.h"
+
+namespace wharf::cluster {
+
+struct Glance {
+  bool is_member = false;
+  bool confirms_alone = false;
+  bool by_quorum = false;
+  bool is_half_copied = false;
+  std::string database;  // its id
+  uint64_t epoch = 0;
+  uint64_t commit = 0;
+};
+
+Glance glance_at(Database& database);
+Glance glance_at_member(const std::filesystem::path& path);  // Errc::invalid_argument if it is none
+
+}  // namespace wharf::cluster

@@ -1,0 +1,111 @@
+#include "host/home.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "protocol/record.h"
+
+namespace wharf::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view standby_prefix = "standby-";
+
+std::string standby_file(const Name& name) {
+  check_name(name);
+  return std::string(standby_prefix) + name;
+}
+
+}  // namespace
+
+Home::Home(const fs::path& database)
+    : database_(fs::weakly_canonical(fs::absolute(database))),
+      directory_(database_.parent_path() / ("." + database_.filename().string() + "-relay")) {}
+
+// Whoever owns the directory could steer the relay's writes elsewhere, or put pages into a copy.
+bool Home::try_lock() {
+  if (mkdir(directory_.c_str(), 0755) != 0 && errno != EEXIST)
+    refuse_with_errno("make " + directory_.string());
+  Descriptor directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC),
+                       "open " + directory_.string());
+  struct stat status {};
+  if (fstat(directory.number(), &status) != 0) refuse_with_errno("look at " + directory_.string());
+  if (flock(directory.number(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK) return false;
+    refuse_with_errno("lock " + directory_.string());
+  }
+  if (status.st_uid != geteuid())
+    throw Refused(directory_.string() + " belongs to user " + std::to_string(status.st_uid) +
+                  "; run this as that user");
+  lock_.emplace(std::move(directory));
+  return true;
+}
+
+std::optional<std::string> Home::read(const std::string& name) const {
+  const fs::path path = directory_ / name;
+  const int number = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+  if (number < 0 && errno == ENOENT) return std::nullopt;
+  const Descriptor file(number, "read " + path.string());
+  std::string bytes;
+  std::array<char, 4096> piece{};
+  for (ssize_t size = 0; (size = ::read(number, piece.data(), piece.size())) != 0;
+       bytes.append(piece.data(), size)) {
+    if (size < 0) refuse_with_errno("read " + path.string());
+  }
+  return bytes;
+}
+
+void Home::write(const std::string& name, std::string_view bytes) const {
+  replace(name, bytes, false);
+}
+
+void Home::write_durably(const std::string& name, std::string_view bytes) const {
+  replace(name, bytes, true);
+  if (fsync(lock_.value().number()) != 0) refuse_with_errno("sync " + directory_.string());
+}
+
+void Home::replace(const std::string& name, std::string_view bytes, bool syncs) const {
+  const fs::path path = directory_ / name;
+  const fs::path partial = directory_ / ("new-" + name);
+  const std::string attempt = "write " + path.string();
+  const Descriptor file(open(partial.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0644),
+                        attempt);
+  errno = ENOSPC;  // what a short write means
+  if (::write(file.number(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
+      (syncs && fsync(file.number()) != 0) || rename(partial.c_str(), path.c_str()) != 0)
+    refuse_with_errno(attempt);
+}
+
+bool Home::remove(const std::string& name) const {
+  const fs::path path = directory_ / name;
+  if (unlink(path.c_str()) == 0) return true;
+  if (errno != ENOENT) refuse_with_errno("remove " + path.string());
+  return false;
+}
+
+std::map<Name, std::string> Home::standbys() const {
+  std::map<Name, std::string> found;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory_, error)) {
+    const std::string file = entry.path().filename();
+    if (file.starts_with(standby_prefix)) found[file.substr(standby_prefix.size())] = read(file).value_or("");
+  }
+  if (error && error != std::errc::no_such_file_or_directory)
+    throw Refused("cannot list " + directory_.string() + ": " + error.message());
+  return found;
+}
+
+void Home::add_standby(const Name& name, const std::string& address) const {
+  if (read(standby_file(name)) != address) write_durably(standby_file(name), address);
+}
+
+bool Home::remove_standby(const Name& name) const {
+  return remove(standby_file(name));
+}
+
+}  // namespace wharf::cluster

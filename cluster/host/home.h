@@ -1,0 +1,44 @@
+// The directory .NAME-relay beside a database, in which its relay keeps what is no part of the database: the standbys
+// that it has seen, where etcd is, an unfinished copy, and the socket for commands. Losing it costs only time.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "net/sockets.h"
+
+namespace wharf::cluster {
+
+// Everything here throws Refused.
+class Home {
+ public:
+  // The database need not exist.
+  explicit Home(const std::filesystem::path& database);
+
+  const std::filesystem::path& database() const { return database_; }
+  const std::filesystem::path& directory() const { return directory_; }
+
+  // Makes the directory if need be. False if a relay, or a command in its place, has the database. The lock lasts as
+  // long as this object.
+  [[nodiscard]] bool try_lock();
+
+  std::optional<std::string> read(const std::string& name) const;
+  // In one step, but not durably.
+  void write(const std::string& name, std::string_view bytes) const;
+  void write_durably(const std::string& name, std::string_view bytes) const;
+  bool remove(const std::string& name) const;  // false if there was none
+
+  // Each standby's address, by its name.
+  std::map<Name, std::string> standbys() const;
+  void add_standby(const Name& name, const std::string& address) const;
+  bool remove_standby(const Name& name) const;
+
+ private:
+  void replace(const std::string& name, std::string_view bytes, bool syncs) const;
+
+  std::filesystem::path database_;
+  std::filesystem::path directory_;
+  std::optional<Descriptor> lock_;
+};
+
+}  // namespace wharf::cluster

@@ -1,0 +1,316 @@
+// The program wharf-relay. `wharf cluster` runs it under that name, so that `wharf` itself needs no network library.
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "host/commands.h"
+#include "host/service.h"
+#include "host/while_primary.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr const char* usual_port = "7420";
+constexpr uint64_t usual_copy_rate = 200'000'000;
+
+// As those of `wharf`.
+enum Exit {
+  success = 0,
+  absent = 1,
+  has_problems = 1,
+  bad_input = 2,
+  damaged = 3,
+  try_again = 4,
+  system_error = 5,
+  incompatible = 6,
+  outcome_unknown = 7
+};
+
+constexpr const char* exit_codes = R"(
+Exit codes:
+  0  success                                          4  busy; try again
+  1  status found a problem; no such database         5  no space, no permission or an I/O error
+  2  bad arguments, or a refusal                      6  not a database, or files that do not match
+  3  damage was found                                 7  the change may or may not have happened)";
+
+constexpr const char* relay_examples = R"(Examples:
+  wharf cluster init yard.db --key-out yard.key
+  wharf-relay yard.db --key yard.key --listen a:7420                  (on the primary's host)
+  wharf-relay yard.db --key yard.key --listen b:7420 --join a:7420    (on a standby's: copies, then follows)
+It runs until SIGTERM or Ctrl-C, and logs to standard error. docs/standbys.md is the guide.
+)";
+
+std::atomic<bool> is_stopping = false;
+
+Exit exit_for(Errc code) {
+  switch (code) {
+    case Errc::not_found:
+      return absent;
+    case Errc::invalid_argument:
+    case Errc::limit_exceeded:
+      return bad_input;
+    case Errc::corrupt:
+      return damaged;
+    case Errc::busy:
+      return try_again;
+    case Errc::incompatible:
+      return incompatible;
+    case Errc::outcome_unknown:
+      return outcome_unknown;
+    default:
+      return system_error;
+  }
+}
+
+void print(const std::string& text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+}
+
+void log_line(const std::string& line) {
+  const std::time_t now = std::time(nullptr);
+  std::tm parts{};
+  std::array<char, 32> time{};
+  std::strftime(time.data(), time.size(), "%FT%TZ", gmtime_r(&now, &parts));
+  std::fprintf(stderr, "%s %s\n", time.data(), line.c_str());
+}
+
+// A second signal ends the process at once.
+void stop_at_signals() {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) { is_stopping = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND);
+  for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+}
+
+std::string own_host_name() {
+  std::array<char, 256> name{};
+  if (gethostname(name.data(), name.size() - 1) != 0) refuse_with_errno("find this host's name");
+  return name.data();
+}
+
+void name_host(RelayOptions& options) {
+  if (options.address.empty()) {
+    const Address listen(options.listen);
+    const bool is_any = listen.host == "0.0.0.0" || listen.host == "::";
+    options.address = is_any ? own_host_name() + ":" + listen.port : options.listen;
+  }
+  const Address address(options.address);
+  if (options.name.empty()) {
+    options.name = address.port == usual_port ? address.host : address.host + "-" + address.port;
+    std::ranges::replace(options.name, ':', '_');
+  }
+  check_name(options.name);
+}
+
+CLI::Option* add_size(CLI::App& app, const std::string& name, uint64_t& bytes,
+                      const std::string& description) {
+  const auto is_unsigned = [](const std::string& text) {
+    return text.starts_with('-') ? "a size is 0 or more" : "";
+  };
+  return app.add_option(name, bytes, description)
+      ->transform(CLI::AsSizeValue(true).description(""))
+      ->transform(CLI::Validator(is_unsigned, ""))
+      ->type_name("SIZE");
+}
+
+Time time_of(double seconds) {
+  return std::chrono::duration_cast<Time>(std::chrono::duration<double>(seconds));
+}
+
+void add_etcd_options(CLI::App& app, EtcdOptions& etcd) {
+  app.add_option("--etcd", etcd.endpoints,
+                 "Have commits wait for a quorum, and this etcd elect the primary. It is remembered")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("URL,...");
+  app.add_option("--etcd-ca", etcd.authority_file, "For https: the authority that signed etcd's certificate")
+      ->type_name("FILE");
+  CLI::Option* certificate =
+      app.add_option("--etcd-cert", etcd.certificate_file, "This host's certificate for etcd")
+          ->type_name("FILE");
+  app.add_option("--etcd-key", etcd.key_file, "That certificate's key")
+      ->type_name("FILE")
+      ->needs(certificate);
+}
+
+void add_relay_options(CLI::App& app) {
+  struct Given {
+    ServiceOptions options{.engine = {.copy_bytes_per_second = usual_copy_rate}};
+    uint64_t log_keep_bytes = 0;
+    double silence_seconds = 0.5;
+  };
+  const auto given = std::make_shared<Given>();
+  RelayOptions& relay = given->options.relay;
+  app.description("Sends a database's commits to its standbys, or keeps a standby up to date.");
+  app.footer(std::string(relay_examples) + exit_codes);
+  app.add_option("DB", given->options.database, "The database's main file. A new standby has none yet")
+      ->required();
+  app.add_option("--key", relay.key_file, "The cluster's key file")->required()->type_name("FILE");
+  app.add_option("--listen", relay.listen, "Where to listen")->required()->type_name("HOST:PORT");
+  app.add_option("--join", relay.join,
+                 "Where a standby looks for the primary. Give it for each host that may be that")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("HOST:PORT");
+  app.add_option("--address", relay.address, "Where others reach this relay, if not where it listens")
+      ->type_name("HOST:PORT");
+  app.add_option("--name", relay.name,
+                 "This host's name in the cluster. By default it comes from its address");
+  const CLI::Option* keep = add_size(
+      app, "--keep-log", given->log_keep_bytes,
+      "How much log to keep for standbys that fall behind, such as 2GB. By default about a quarter of the "
+      "database, from 256MiB to 8GiB");
+  add_size(app, "--copy-rate", given->options.engine.copy_bytes_per_second,
+           "How much to read each second for one standby's copy. By default 200MB; 0 is no limit");
+  add_etcd_options(app, relay.etcd);
+  const CLI::Option* observes =
+      app.add_flag("--no-vote")->description("With etcd: follow, but count in no quorum and never lead");
+  app.add_option("--failover-after", given->silence_seconds,
+                 "With etcd: the seconds of silence after which a primary is replaced")
+      ->check(CLI::Range(0.2, 3600.0).description(""))
+      ->capture_default_str();
+  app.callback([given, keep, observes] {
+    ServiceOptions options = given->options;
+    name_host(options.relay);
+    if (observes->count() != 0) options.duty = Duty::follow;
+    options.silence = time_of(given->silence_seconds);
+    options.relay.log = log_line;
+    options.engine.sets_log_keep = true;
+    if (keep->count() != 0) options.engine.log_keep_bytes = given->log_keep_bytes;
+    options.engine.interrupted = [] { return is_stopping.load(); };
+    stop_at_signals();
+    Service(std::move(options)).run();
+  });
+}
+
+class ClusterCommands {
+ public:
+  ClusterCommands(CLI::App& app, int& result) : app_(app) {
+    app.description("Sets up and looks after a database's standbys. docs/standbys.md is the guide.");
+    app.footer(exit_codes);
+    app.require_subcommand(1);
+
+    CLI::App& init = add("init", "Make a database the primary of a new cluster",
+                         [this] { return init_cluster(target(), key_file_, etcd_); });
+    init.add_option("--key-out", key_file_, "Write a new key to this file, for every relay's --key")
+        ->type_name("FILE");
+    add_etcd_options(init, etcd_);
+    add_status(result);
+    add("promote", "Make this standby the primary", [this] {
+      if (!accepts_loss_)
+        throw Refused(
+            "any commit that has not reached this standby would be lost; if you accept that, give "
+            "--accept-loss");
+      return promote(target());
+    }).add_flag("--accept-loss", accepts_loss_, "Give up the commits that have not reached this standby");
+    add("demote", "Make this primary a standby, and send its last commits",
+        [this] { return demote(target()); });
+    add("switch", "With etcd: move the primary to another host, and lose nothing",
+        [this] { return switch_primary(target(), name_); })
+        .add_option("--to", name_, "That host's name")
+        ->required();
+    add("vouch", "With etcd: tell a stalled election that a host's disk has lost nothing",
+        [this] { return vouch(target(), name_); })
+        .add_option("NAME", name_, "That host's name")
+        ->required();
+    add("remove", "Take a host out of the cluster", [this] { return remove_member(target(), name_); })
+        .add_option("NAME", name_, "That host's name")
+        ->required();
+    add("leave", "Make this primary an ordinary database again", [this] { return leave_cluster(target()); });
+    add_bare("run", "Run a program only while this host is the primary")
+        .callback([this, &result] {
+          stop_at_signals();
+          result = run_while_primary(database_, program_, [] { return is_stopping.load(); });
+        })
+        ->add_option("PROGRAM", program_, "The program and its arguments, after --")
+        ->required();
+  }
+
+ private:
+  Target target() const { return {database_, time_of(timeout_seconds_)}; }
+
+  CLI::App& add_bare(const std::string& name, const std::string& summary) {
+    CLI::App& command = *app_.add_subcommand(name, summary);
+    command.add_option("DB", database_, "The database's main file on this host")->required();
+    command.add_option("--timeout", timeout_seconds_, "Seconds to wait for the relay or the database")
+        ->check(CLI::Range(0.0, 1e6).description(""))
+        ->capture_default_str();
+    return command;
+  }
+
+  CLI::App& add(const std::string& name, const std::string& summary,
+                const std::function<std::string()>& run) {
+    return *add_bare(name, summary).callback([run] { print(run() + "\n"); });
+  }
+
+  void add_status(int& result) {
+    CLI::App& command = add_bare("status", "Show this host's role, each standby's lag, and any problem");
+    CLI::Option* json = command.add_flag("--json")->description("As JSON");
+    CLI::Option* prometheus =
+        command.add_flag("--prometheus")
+            ->description("In Prometheus's text format, and with exit code 0 in spite of problems");
+    prometheus->excludes(json);
+    command.add_option("--max-lag", lag_seconds_max_, "Seconds of lag that count as a problem")
+        ->check(CLI::Range(0.0, 1e9).description(""))
+        ->capture_default_str();
+    command.callback([this, json, prometheus, &result] {
+      const HostReport report = report_on(target(), lag_seconds_max_);
+      if (prometheus->count() != 0) return print(as_prometheus(report));
+      print(json->count() != 0 ? as_json(report) : as_text(report));
+      if (!report.problems.empty()) result = has_problems;
+    });
+  }
+
+  CLI::App& app_;
+  std::string database_;
+  std::string key_file_;
+  EtcdOptions etcd_;
+  Name name_;
+  std::vector<std::string> program_;
+  double timeout_seconds_ = 10;
+  double lag_seconds_max_ = 10;
+  bool accepts_loss_ = false;
+};
+
+int run(int argument_count, char** arguments) {
+  const bool is_command = argument_count > 0 && std::string_view(arguments[0]) == "wharf cluster";
+  const std::string program = is_command ? "wharf cluster" : "wharf-relay";
+  const auto complain = [&](const std::exception& error, Exit exit) {
+    std::string text = error.what();
+    std::ranges::replace_if(
+        text, [](unsigned char letter) { return letter < ' '; }, '?');
+    std::fprintf(stderr, "%s: %s\n", program.c_str(), text.c_str());
+    return exit;
+  };
+  CLI::App app("", program);
+  try {
+    app.set_version_flag("--version", "wharf-relay " WHARF_VERSION);
+    int result = success;
+    std::optional<ClusterCommands> commands;
+    if (is_command) {
+      commands.emplace(app, result);
+    } else {
+      add_relay_options(app);
+    }
+    app.parse(argument_count, arguments);
+    return result;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? success : bad_input;
+  } catch (const Refused& error) {
+    return complain(error, bad_input);
+  } catch (const Error& error) {
+    return error.code() == Errc::interrupted ? success : complain(error, exit_for(error.code()));
+  } catch (const std::exception& error) {
+    return complain(error, system_error);
+  }
+}
+
+}  // namespace
+}  // namespace wharf::cluster
+
+int main(int argument_count,
+         char** arguments) {  // NOLINT(bugprone-exception-escape): only for lack of memory
+  return wharf::cluster::run(argument_count, arguments);
+}

@@ -1,0 +1,124 @@
+#include "host/observer.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr Time quiet_max = std::chrono::milliseconds(200);  // a few heartbeats
+
+double seconds_in(Time time) {
+  return std::chrono::duration<double>(time).count();
+}
+
+void describe_election(const Record& record, HostReport& report) {
+  for (const Name& name : record.voters) report.voters.push_back(printable(name));
+  if (!record.primary.empty() || !record.winners().empty()) return;
+  std::string missing;
+  std::string unsure;
+  for (const Name& name : record.voters) {
+    const auto found = record.reports.find(name);
+    if (found != record.reports.end() && (found->second.sure || record.members.at(name).vouched)) continue;
+    std::string& list = found == record.reports.end() ? missing : unsure;
+    list += (list.empty() ? "" : ", ") + name;
+  }
+  if (!missing.empty()) report.problems.push_back(printable("the election waits for " + missing));
+  if (!missing.empty() && !unsure.empty())
+    report.problems.push_back(
+        printable("these have restarted, and count only if you vouch for their disks: " + unsure));
+}
+
+}  // namespace
+
+void Observer::look(Time now) {
+  const Status status = relay_.node().status();
+  const uint64_t own = engine_.confirmed().number;
+  if (status.role == Role::primary) seen_at_.add(own, now);
+  if (status.role == Role::standby && !status.has_parted) {
+    seen_at_.add(own + status.lag, now);
+    const Time* lacks_since = seen_at_.first_after(own);
+    complete_at_ = std::min(status.heard_at, lacks_since == nullptr ? now : *lacks_since);
+    if (std::exchange(heard_at_, status.heard_at) != status.heard_at)
+      engine_.note_primary(relay_.address_of(status.primary), own + status.lag);
+  }
+  std::erase_if(noted_, [&](const auto& each) { return !status.standbys.contains(each.first); });
+  for (const auto& [name, standby] : status.standbys) {
+    if (!standby.has_parted) synced_[name] = standby.synced;
+    if (relay_.record() != nullptr) continue;
+    const auto [noted, is_new] = noted_.try_emplace(name, printable(relay_.address_of(name)));
+    if (is_new) home_.add_standby(name, noted->second);
+  }
+}
+
+double Observer::age_of_commit_after(uint64_t number, Time now) const {
+  const Time* seen_at = seen_at_.first_after(number);
+  return seen_at == nullptr ? 0 : seconds_in(now - *seen_at);
+}
+
+HostReport Observer::report(Time now) {
+  look(now);
+  const Status status = relay_.node().status();
+  const Point confirmed = engine_.confirmed();
+  HostReport report{.database = engine_.database_id(),
+                    .role = status.role == Role::primary ? "primary" : "standby",
+                    .relay = "running",
+                    .epoch = confirmed.epoch,
+                    .commit = confirmed.number};
+  if (status.role == Role::primary) {
+    describe_primary(status, now, report);
+  } else {
+    describe_standby(status, now, report);
+  }
+  if (const Record* record = relay_.record()) {
+    describe_election(*record, report);
+    if (status.role == Role::joining)
+      report.problems.emplace_back(
+          "this host must reach etcd and another member before it can lead or follow");
+  }
+  if (!status.trouble.empty()) report.problems.push_back(printable(status.trouble));
+  for (const auto& [address, cause] : relay_.failures()) report.problems.push_back(address + ": " + cause);
+  return report;
+}
+
+void Observer::describe_primary(const Status& status, Time now, HostReport& report) const {
+  std::map<Name, std::string> addresses = noted_;
+  if (const Record* record = relay_.record()) {
+    for (const auto& [name, member] : record->members) addresses[name] = member.address;
+    addresses.erase(record->primary);
+  } else {
+    addresses.merge(home_.standbys());
+  }
+  for (const auto& [name, address] : addresses) {
+    StandbyReport& standby =
+        report.standbys.emplace_back(StandbyReport{printable(name), printable(address), "away"});
+    if (const auto found = status.standbys.find(name); found != status.standbys.end()) {
+      standby.state = found->second.has_parted   ? "parted"
+                      : found->second.needs_copy ? "copying"
+                                                 : "following";
+      if (found->second.needs_copy) standby.copied = engine_.share_sent_to(name);
+    }
+    const auto synced = synced_.find(name);
+    if (synced == synced_.end() || standby.state == "parted") continue;
+    standby.lag_commits = report.commit - std::min(report.commit, synced->second);
+    standby.lag_seconds = age_of_commit_after(synced->second, now);
+  }
+}
+
+// Without a link it cannot know what it lacks, so its lag is then the age of what it has.
+void Observer::describe_standby(const Status& status, Time now, HostReport& report) const {
+  StandbyReport& own = report.primary;
+  own.state = "away";
+  if (complete_at_) own.lag_seconds = seconds_in(now - *complete_at_);
+  if (status.role != Role::standby) return;
+  own.name = status.primary;
+  own.address = printable(relay_.address_of(status.primary));
+  if (status.has_parted) {
+    own.state = "parted";
+    own.lag_seconds.reset();
+    return;
+  }
+  own.state = status.needs_copy ? "copying" : "following";
+  own.lag_commits = status.lag;
+  if (now - status.heard_at < quiet_max) own.lag_seconds = age_of_commit_after(report.commit, now);
+  if (status.needs_copy) own.copied = engine_.share_received();
+}
+
+}  // namespace wharf::cluster

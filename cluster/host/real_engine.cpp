@@ -1,0 +1,259 @@
+#include "host/real_engine.h"
+
+#include "api/state.h"
+#include "files/file_header.h"
+#include "host/glance.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr uint64_t log_keep_bytes_min = uint64_t{256} << 20;
+constexpr uint64_t log_keep_bytes_max = uint64_t{8} << 30;
+constexpr platform::Nanos watch_nap = 100 * platform::millisecond;
+
+replica::Place place_of(const Point& point) {
+  return {point.epoch, point.number, point.digest};
+}
+
+auto refusing(const auto& work) try { return work(); } catch (const Error& error) {
+  throw Refused(error.what());
+}
+
+}  // namespace
+
+std::string page_format() {
+  return std::to_string(format_version);
+}
+
+RealEngine::RealEngine(const Home& home, EngineOptions options) : home_(home), options_(std::move(options)) {
+  if (std::filesystem::exists(home.database())) open();
+}
+
+RealEngine::~RealEngine() {
+  stop_ringing();
+}
+
+Pager& RealEngine::pager() const {
+  return Database::State::engine_behind(database_.value()).pager();
+}
+
+void RealEngine::open() {
+  database_ = Database::open(home_.database(),
+                             {.create = false, .interrupted = options_.interrupted, .local_reads = true});
+  const Glance glance = glance_at(*database_);
+  database_id_ = glance.database;
+  if (glance.by_quorum) use_quorum();
+  replica_.emplace(pager());
+  if (replica_->is_copying() && receiver().is_whole()) install_copy();
+  confirm_all();
+  note_features();
+  if (options_.sets_log_keep && has_history()) keep_log();
+  if (ring_) start_ringing(ring_);
+}
+
+void RealEngine::start_ringing(std::function<void()> ring) {
+  ring_ = std::move(ring);
+  if (!replica_) return;
+  copies_.emplace(home_, pager(), *replica_, options_.copy_bytes_per_second, ring_);
+  is_watching_ = true;
+  watcher_ = std::thread([this] { watch(); });
+}
+
+void RealEngine::stop_ringing() {
+  is_watching_ = false;
+  if (watcher_.joinable()) watcher_.join();
+  copies_.reset();
+}
+
+void RealEngine::watch() {
+  for (uint32_t seen = 0; is_watching_;) {
+    if (std::exchange(seen, replica_->await_news(seen, watch_nap)) != seen) ring_();
+  }
+}
+
+void RealEngine::tend(const Status& status) {
+  if (!has_history()) return;
+  keep_log();
+  note_features();
+  copies_.value().tend(status);
+}
+
+// Pages arrive without the flags that the root needs for them. Any snapshot looks for that.
+void RealEngine::note_features() {
+  if (has_history()) (void)database_.value().snapshot();
+}
+
+// Each change is a record, so the default follows the database's size only in steps.
+void RealEngine::keep_log() {
+  const uint64_t quarter = std::bit_floor(pager().files().main().status().size / 16) * 4;
+  const uint64_t bytes =
+      options_.log_keep_bytes.value_or(std::clamp(quarter, log_keep_bytes_min, log_keep_bytes_max));
+  if (bytes != log_keep_bytes_) replica_->set_log_keep_bytes(bytes);
+  log_keep_bytes_ = bytes;
+}
+
+void RealEngine::note_primary(const std::string& address, uint64_t confirmed_there) {
+  if (replica_) replica_->note_primary(address, confirmed_there);
+}
+
+bool RealEngine::has_lost_database() const {
+  return replica_ && !pager().files().main().has_its_name();
+}
+
+double RealEngine::share_received() const {
+  if (!receiver_ || receiver_->next() == 0) return 0;
+  return static_cast<double>(receiver_->next()) / receiver_->source().page_count;
+}
+
+// The epoch's first commit makes sure that there is one.
+void RealEngine::found() {
+  keep_log();
+  replica_.value().begin_epoch(replica_->last().epoch + 1, replica::Confirming::alone);
+}
+
+void RealEngine::leave() {
+  if (!has_history() || (!has_quorum() && !allows_writes()))
+    fail(Errc::invalid_argument, home_.database().string(), "is not the primary; promote it first");
+  replica_.value().leave();
+}
+
+std::string RealEngine::promote() {
+  if (!has_history())
+    fail(Errc::invalid_argument, home_.database().string(),
+         "has no whole copy, so it cannot become the primary");
+  if (replica_->confirms_alone()) return "This host is the primary already.";
+  const replica::Place last = replica_->last();
+  replica_->begin_epoch(last.epoch + 1, replica::Confirming::alone);
+  receiver().discard();
+  receiver_.reset();
+  return concat("This host is the primary now, with the commits up to ", last.number, ".");
+}
+
+std::string RealEngine::stop_writers() {
+  if (!allows_writes()) fail(Errc::invalid_argument, home_.database().string(), "is not the primary");
+  is_draining_ = true;
+  replica_.value().allow_writes(false);
+  confirm_all();
+  return concat("This host is a standby now, with the commits up to ", stream_end(), ".");
+}
+
+// Where standbys may lag, they are sent only what is confirmed.
+void RealEngine::confirm_all() {
+  if (has_history() && !has_quorum() && !replica_->confirms_alone())
+    replica_->confirm(replica_->last().number);
+}
+
+// A primary that confirms alone would use the numbers of unsynced commits again after a crash.
+Point RealEngine::last() const {
+  if (!has_history()) return {};
+  return allows_writes() ? confirmed() : point_of(replica_->last());
+}
+
+// Commit 0 stands for rows that are in no log, and a host with no database names it too. So that needs a copy.
+Point RealEngine::kept() const {
+  if (!has_history()) return {};
+  const replica::Place kept = replica_->kept();
+  if (kept.number != 0) return point_of(kept);
+  if (!first_) {
+    for (const replica::Shipped& commit : replica_->read_commits(0, 1)) first_ = point_of(commit.place);
+  }
+  return first_.value_or(point_of(replica_->kept()));
+}
+
+// Before a copy replaces an older history, CopyServer checks that by its tag.
+Holds RealEngine::holds(const Point& point) const {
+  if (!has_history()) return Holds::no;
+  if (point.number == 0) return Holds::by_epoch;
+  const replica::Holds holds = replica_->holds(place_of(point));
+  if (holds == replica::Holds::too_old) return Holds::by_epoch;
+  return holds == replica::Holds::yes ? Holds::yes : Holds::no;
+}
+
+std::vector<Commit> RealEngine::read_commits(uint64_t after, size_t bytes_max) const {
+  std::vector<Commit> commits;
+  const uint64_t end = last().number;
+  if (after == 0 || after >= end) return commits;
+  for (replica::Shipped& each : replica_->read_commits(after, bytes_max)) {
+    if (each.place.number <= end) commits.push_back({point_of(each.place), std::move(each.bytes)});
+  }
+  return commits;
+}
+
+void RealEngine::append(std::span<const Commit> commits) {
+  if (!has_history()) throw Refused("it sent commits to a host that needs a copy");
+  std::vector<replica::Shipped> shipped;
+  shipped.reserve(commits.size());
+  for (const Commit& commit : commits) shipped.push_back({place_of(commit.point), commit.bytes});
+  receiver_.reset();
+  const std::optional<Error> failure = caught([&] { replica_->append(shipped); }, Errc::corrupt, Errc::busy,
+                                              Errc::no_space, Errc::io, Errc::interrupted);
+  confirm_all();
+  if (failure) throw Refused(failure->what());
+}
+
+void RealEngine::undo_to(uint64_t number) {
+  if (!has_quorum()) throw Parted(last());
+  refusing([&] { replica_.value().undo_to(number); });
+}
+
+void RealEngine::confirm(uint64_t number) {
+  if (has_history()) replica_->confirm(number);
+}
+
+Point RealEngine::begin_epoch(uint64_t epoch) {
+  return point_of(replica_.value().begin_epoch(epoch, replica::Confirming::by_quorum));
+}
+
+void RealEngine::allow_writes(bool allowed) {
+  if (replica_) replica_->allow_writes(allowed);
+}
+
+std::optional<CopyPart> RealEngine::read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) {
+  return refusing([&] { return copies_.value().read(standby, wish, bytes_max); });
+}
+
+replica::CopyReceiver& RealEngine::receiver() const {
+  if (receiver_) return *receiver_;
+  replica::CopyPoint own;
+  if (has_history()) {
+    const Pager::LanePtr lane = pager().lane();
+    lane->pin(Start::durable);
+    const wharf::Point point = lane->point();
+    own = {replica_->place_of(point.number).value_or(replica::Place{.number = point.number}), point.epoch};
+  }
+  return receiver_.emplace(home_.directory(), replica_ ? &pager() : nullptr, own);
+}
+
+CopyWish RealEngine::copy_wish() const {
+  const replica::CopyReceiver& copy = refusing([&] { return std::ref(receiver()); });
+  return {{point_of(copy.source().point.place), copy.next()}, pack(copy.basis())};
+}
+
+void RealEngine::write_copy(const CopyPart& part) try {
+  replica::CopyReceiver& copy = receiver();
+  copy.take(part.at.offset, part.bytes);
+  if (point_of(copy.source().point.place) != part.at.point || copy.is_whole() != part.is_last)
+    fail(Errc::corrupt, "a part of the copy is damaged", "it contradicts its header");
+  if (!part.is_last) return;
+  if (replica_) return install_copy();
+  copy.install_as(home_.database().string(), options_.confirming);
+  receiver_.reset();
+  open();
+} catch (const Error& error) {
+  if (error.code() == Errc::corrupt && receiver_) refusing([&] { receiver_->discard(); });
+  receiver_.reset();
+  // A voter that has lost its history must end its session, so that no election trusts its report.
+  if (replica_ ? has_quorum() && !has_history() : std::filesystem::exists(home_.database())) throw;
+  throw Refused(error.what());
+}
+
+void RealEngine::install_copy() {
+  receiver().install_into(replica_.value(), options_.confirming);
+  receiver_.reset();
+}
+
+void RealEngine::release_reads(uint64_t ticket) {
+  if (replica_) replica_->release_reads(ticket);
+}
+
+}  // namespace wharf::cluster

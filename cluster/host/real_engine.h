@@ -1,0 +1,100 @@
+// The protocol's Engine on a real database, or on a name at which the first copy is yet to arrive.
+#pragma once
+
+#include <atomic>
+
+#include "host/copy_server.h"
+#include "replica/copy_receiver.h"
+#include "wharf/wharf.h"
+
+namespace wharf::cluster {
+
+struct EngineOptions {
+  replica::Confirming confirming = replica::Confirming::alone;
+  bool sets_log_keep = false;              // or else the database goes on keeping as much as it did
+  std::optional<uint64_t> log_keep_bytes;  // by default a quarter of the database, from 256 MiB to 8 GiB
+  uint64_t copy_bytes_per_second = 0;      // 0 is no limit
+  std::function<bool()> interrupted;
+};
+
+// An Error that a peer's message meets becomes Refused, so that the link is closed and the work tried again.
+class RealEngine final : public Engine {
+ public:
+  // The caller has locked `home`. If the database exists, it becomes a member of a cluster.
+  RealEngine(const Home& home, EngineOptions options);
+  ~RealEngine() override;
+
+  // Other threads call `ring` whenever the engine has changed, from now until `stop_ringing`.
+  void start_ringing(std::function<void()> ring);
+  void stop_ringing();
+  // Call it about once a second. Throws Error or Refused.
+  void tend(const Status& status);
+  void note_primary(const std::string& address, uint64_t confirmed_there);
+
+  void use_quorum() { options_.confirming = replica::Confirming::by_quorum; }
+
+  bool has_database() const { return replica_.has_value(); }
+  bool has_lost_database() const;                                  // since its file was moved or deleted
+  const std::string& database_id() const { return database_id_; }  // empty if it has none
+  double share_sent_to(const Name& standby) const { return copies_.value().share_sent_to(standby); }
+  double share_received() const;
+
+  // The operator's changes, for a cluster whose standbys may lag. They throw Error, and any text is for the operator.
+  void found();
+  void leave();
+  std::string promote();
+  // Stops the writers for good. The protocol goes on leading until `stop_leading`, so that it can send the last commits.
+  std::string stop_writers();
+  uint64_t stream_end() const { return replica_.value().last().number; }
+  void stop_leading() { is_draining_ = false; }
+
+  Point last() const override;
+  uint64_t durable() const override { return has_history() ? replica_->durable() : 0; }
+  Point confirmed() const override { return has_history() ? point_of(replica_->confirmed()) : Point(); }
+  Point kept() const override;
+  Holds holds(const Point& point) const override;
+  std::vector<Commit> read_commits(uint64_t after, size_t bytes_max) const override;
+  void append(std::span<const Commit> commits) override;
+  void undo_to(uint64_t number) override;
+  void confirm(uint64_t number) override;
+  Point begin_epoch(uint64_t epoch) override;
+  void allow_writes(bool allowed) override;
+  bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
+  std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
+  CopyWish copy_wish() const override;
+  void write_copy(const CopyPart& part) override;
+  uint64_t read_ticket() const override { return replica_ ? replica_->read_ticket() : 0; }
+  void release_reads(uint64_t ticket) override;
+
+ private:
+  bool has_quorum() const { return options_.confirming == replica::Confirming::by_quorum; }
+  // With half of a copy it counts as empty.
+  bool has_history() const { return replica_ && !replica_->is_copying(); }
+  Pager& pager() const;
+  void open();
+  void watch();
+  void note_features();
+  void keep_log();
+  replica::CopyReceiver& receiver() const;
+  void install_copy();
+  void confirm_all();
+
+  const Home& home_;
+  EngineOptions options_;
+  std::optional<Database> database_;
+  mutable std::optional<replica::Replica> replica_;
+  std::optional<CopyServer> copies_;
+  mutable std::optional<replica::CopyReceiver> receiver_;  // made when it is first needed
+  mutable std::optional<Point> first_;                     // the first commit, while the log has all
+  std::string database_id_;
+  std::optional<uint64_t> log_keep_bytes_;
+  bool is_draining_ = false;
+  std::function<void()> ring_;
+  std::atomic<bool> is_watching_ = false;
+  std::thread watcher_;
+};
+
+// What two hosts must share to use each other's pages and commits.
+std::string page_format();
+
+}  // namespace wharf::cluster

@@ -1,0 +1,59 @@
+// wharf-relay: a database, its Relay and its Desk, in one loop.
+#pragma once
+
+#include "host/desk.h"
+#include "host/enrolment.h"
+#include "host/observer.h"
+
+namespace wharf::cluster {
+
+struct ServiceOptions {
+  std::filesystem::path database;
+  RelayOptions relay;  // but for its settings, and what the database says
+  EngineOptions engine;
+  Duty duty = Duty::vote;
+  Time silence = Settings().silence;
+};
+
+class Service {
+ public:
+  // Throws Refused or Error.
+  explicit Service(ServiceOptions options);
+  Service(const Service&) = delete;
+  Service& operator=(const Service&) = delete;
+  ~Service() { engine_.stop_ringing(); }
+
+  // Returns once EngineOptions::interrupted says so.
+  void run();
+
+ private:
+  void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
+  void enrol_if_due(Time now);
+  std::string answer(const std::string& request, bool is_trusted);
+  HostReport report();
+  std::string demote();
+  void put_up_with(const std::function<void()>& work);
+
+  ServiceOptions options_;
+  Home home_;
+  std::optional<Enrolment> enrolment_;  // if etcd elects the primary
+  RealEngine engine_;
+  Relay relay_;
+  Desk desk_;
+  Observer observer_;
+  Time enrol_at_{};
+  std::string last_trouble_;
+  Time trouble_at_{};
+};
+
+// What a command asks of the relay. If there is none, it carries that out itself.
+namespace order {
+inline constexpr const char* status = "status";
+inline constexpr const char* promote = "promote";
+inline constexpr const char* demote = "demote";
+// An answer starts with one of these.
+inline constexpr char done = '+';
+inline constexpr char refused = '-';
+}  // namespace order
+
+}  // namespace wharf::cluster

@@ -1,0 +1,108 @@
+#include "protocol/fixed_node.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr Stance only_stance{.session = 1};
+
+}  // namespace
+
+void FixedNode::connected(const Name& peer, Time now) {
+  disconnected(peer);
+  if (!leader_ && !wants_primary()) {
+    context_at(now).note("both '" + *links_.peers().begin() + "' and '" + peer +
+                         "' say that they are the primary; demote one of them");
+    return hang_up(peer);
+  }
+  links_.open(peer, now);
+  links_.trust_all();
+}
+
+void FixedNode::disconnected(const Name& peer) {
+  close_link(peer);
+  std::erase_if(output_.messages, [&](const auto& each) { return each.first == peer; });
+  output_.hang_ups.erase(peer);
+}
+
+void FixedNode::receive(const Name& peer, const Message& message, Time now) {
+  const Context context = context_at(now);
+  if (!links_.is_open(peer)) return;
+  try {
+    dispatch(context, peer, message);
+  } catch (const Refused& refused) {
+    context.refuse(peer, refused.what());
+    hang_up(peer);
+  }
+}
+
+Output FixedNode::step(Time now) {
+  const Context context = context_at(now);
+  take_role(context);
+  for (const Name& peer : links_.peers()) {
+    if (now - links_.last_round_trip(peer) < settings_.link_timeout) continue;
+    context.note("'" + peer + "' has stopped answering");
+    hang_up(peer);
+  }
+  links_.send_pulses(context, only_stance);
+  if (leader_) leader_->step(context, links_, true);
+  if (follower_) follower_->step(context, false, true);
+  return std::exchange(output_, {});
+}
+
+Status FixedNode::status() const {
+  Status status{.trouble = refusal_.cause, .has_parted = refusal_.has_parted};
+  if (leader_) leader_->describe(*engine_, status);
+  if (follower_) follower_->describe(*engine_, status);
+  return status;
+}
+
+void FixedNode::take_role(const Context& context) {
+  if (engine_->allows_writes() == leads()) return;
+  for (const Name& peer : links_.peers()) hang_up(peer);
+  if (leads()) {
+    leader_.reset();
+  } else {
+    leader_.emplace(context);
+  }
+  context.note(leads() ? "this host is the primary" : "this host is a standby");
+}
+
+void FixedNode::dispatch(const Context& context, const Name& peer, const Message& message) {
+  if (const auto* pulse = std::get_if<Pulse>(&message)) return links_.receive(peer, *pulse, context.now);
+  if (const auto* refusal = std::get_if<Refusal>(&message)) {
+    const std::string line = "'" + peer + "' refused this node: " + refusal->cause;
+    if (!leader_) refusal_ = {line, refusal->has_parted};
+    return context.note(line);
+  }
+  if (leader_) {
+    if (const auto* ack = std::get_if<Ack>(&message)) return leader_->receive(context, peer, *ack);
+    if (const auto* want = std::get_if<WantCopy>(&message)) return leader_->receive(peer, *want);
+    throw Refused("it sends as a primary, and this host is one too");
+  }
+  if (const auto* append = std::get_if<Append>(&message)) {
+    if (!follower_) {
+      follower_.emplace(context, peer, *append);
+      context.note("following '" + peer + "'");
+    }
+    return follower_->receive(context, *append);
+  }
+  const auto* copy = std::get_if<Copy>(&message);
+  if (copy == nullptr || !follower_) throw Refused("this host is not the primary");
+  refusal_ = {};
+  follower_->receive(context, copy->part);
+}
+
+void FixedNode::hang_up(const Name& peer) {
+  close_link(peer);
+  output_.hang_ups.insert(peer);
+}
+
+void FixedNode::close_link(const Name& peer) {
+  if (!links_.is_open(peer)) return;
+  links_.close(peer);
+  if (leader_) leader_->forget(peer);
+  follower_.reset();
+  refusal_ = {};
+}
+
+}  // namespace wharf::cluster

@@ -1,0 +1,26 @@
+// One host's part in the protocol, as a state machine with no I/O, clock or randomness of its own: a Node where etcd
+// elects the primary, and a FixedNode where the operator names it.
+//
+// The host reports what has happened, calls `step`, and carries out what that returns. It calls `step` also when
+// the engine has changed, and every Settings::tick. One thread calls at a time.
+#pragma once
+
+#include "protocol/context.h"
+#include "protocol/status.h"
+
+namespace wharf::cluster {
+
+class Participant {
+ public:
+  virtual ~Participant() = default;
+
+  // A link is one connection. A new one replaces any other to that peer.
+  virtual void connected(const Name& peer, Time now) = 0;
+  virtual void disconnected(const Name& peer) = 0;
+  virtual void receive(const Name& peer, const Message& message, Time now) = 0;
+  [[nodiscard]] virtual Output step(Time now) = 0;
+
+  virtual Status status() const = 0;
+};
+
+}  // namespace wharf::cluster

@@ -1,0 +1,42 @@
+// What a node can tell its operator.
+#pragma once
+
+#include <map>
+
+#include "protocol/context.h"
+
+namespace wharf::cluster {
+
+enum class Role {
+  joining,   // it has no session or, without etcd, no primary
+  electing,  // it knows no primary of the epoch that it has promised
+  standby,
+  opening,  // it is named, and its first commit is not yet confirmed
+  primary,
+};
+
+struct StandbyStatus {
+  uint64_t synced = 0;
+  bool needs_copy = false;
+  bool has_parted = false;
+};
+
+struct Status {
+  Role role = Role::joining;
+  uint64_t session = 0;
+  uint64_t promise = 0;
+  bool sure = false;
+  std::string trouble;  // its last complaint, while that may still hold
+
+  // Of a standby.
+  Name primary;
+  uint64_t lag = 0;  // commits that the primary is known to have confirmed, and this node has not
+  bool needs_copy = false;
+  bool has_parted = false;
+  Time heard_at{};
+
+  // Of a primary: those that have answered on their present links.
+  std::map<Name, StandbyStatus> standbys;
+};
+
+}  // namespace wharf::cluster

@@ -1,0 +1,269 @@
+#include "replica/copy_receiver.h"
+
+#include "base/hooks.h"
+#include "checkpoint/room.h"
+#include "files/file_header.h"
+#include "platform/output.h"
+#include "tree/space.h"
+
+namespace wharf::replica {
+namespace {
+
+using platform::Access;
+using platform::File;
+
+constexpr platform::Nanos save_every = platform::second;
+constexpr uint32_t spool_pages_per_read = 256;
+constexpr uint64_t progress_seed = 1;  // raised when the file changes, so that another release's is discarded
+
+[[noreturn]] void fail_damaged_part(const char* how) {
+  fail(Errc::corrupt, "a part of the copy is damaged", how);
+}
+
+// `model` gives its rights to a new file.
+File open_or_create(const std::string& path, const File* model) {
+  std::optional<File> file = File::open(path, Access::create, model);
+  if (!file) fail(Errc::io, path, "its directory was removed; start the relay again");
+  return std::move(*file);
+}
+
+std::unique_ptr<PacedWriter> open_paced(const std::string& path, const File* model) {
+  File file = open_or_create(path, model);
+  return PacedWriter::create(std::move(file), File::open(path, Access::read));
+}
+
+CopyHeader checked_header(PageId first, ByteSpan part) {
+  if (part.size() < sizeof(CopyHeader)) fail_damaged_part("it is cut short");
+  const auto header = load<CopyHeader>(part.data());
+  const CopySource& source = header.source;
+  check_geometry({source.page_bytes, source.segment_bytes}, "the copy");
+  if ((source.root_features & ~known_features) != 0)
+    fail(Errc::incompatible, "the copy", "uses a feature that this release lacks; upgrade it");
+  if ((part.size() - sizeof header) % source.page_bytes != 0) fail_damaged_part("it ends inside a page");
+  const bool ends_a_group = Grid(source.page_bytes, source.segment_bytes).index_of(header.end) == 0;
+  if (source.page_count <= first_user_page || header.end <= first || header.end > source.page_count ||
+      (header.end != source.page_count && !ends_a_group))
+    fail_damaged_part("its range of pages is impossible");
+  return header;
+}
+
+bool is_same_database(const CopySource& a, const CopySource& b) {
+  return a.database_id == b.database_id && a.page_bytes == b.page_bytes && a.segment_bytes == b.segment_bytes;
+}
+
+}  // namespace
+
+CopyReceiver::CopyReceiver(std::string directory, Pager* pager, const CopyPoint& own)
+    : directory_(std::move(directory)), pager_(pager) {
+  progress_.basis.own = own;
+  if (!resume()) discard();
+}
+
+// A whole spool is kept if the database cannot be read, since it is then being installed.
+bool CopyReceiver::resume() {
+  const std::optional<File> file = File::open(path_of("progress"), Access::read);
+  if (!file) return false;
+  std::vector<char> bytes(file->status().size);
+  if (file->read(0, bytes) != bytes.size() || bytes.size() < sizeof(Progress) ||
+      !is_sealed(bytes, progress_seed))
+    return false;
+  const auto saved = load<Progress>(bytes.data());
+  std::vector<Part> images((bytes.size() - sizeof saved) / sizeof(Part));
+  for (size_t group = 0; group < images.size(); ++group)
+    images[group] = load<Part>(&bytes[sizeof saved + group * sizeof(Part)]);
+
+  const bool is_first_copy = !images.empty();
+  if (is_first_copy != (pager_ == nullptr)) return false;
+  if (pager_ != nullptr && pager_->log().region().header().database_id != saved.source.database_id)
+    return false;
+  const bool is_being_installed = basis().own == CopyPoint() && saved.next == saved.source.page_count;
+  if (saved.basis.own != basis().own && !is_being_installed) return false;
+
+  const CopyPoint own = basis().own;
+  progress_ = saved;
+  progress_.basis.own = own;
+  open_files(images);
+  return spool_->file().status().size >= saved.spool_bytes &&
+         (!is_first_copy ||
+          main_->file().status().size >= images.back().place.offset() + images.back().place.bytes());
+}
+
+void CopyReceiver::open_files(std::span<const Part> images) {
+  spool_ = open_paced(path_of("spool"), pager_ == nullptr ? nullptr : &pager_->files().main());
+  saved_at_ = platform::now();
+  if (pager_ != nullptr) return;
+  const Grid grid(source().page_bytes, source().segment_bytes);
+  main_ = open_paced(path_of("main"), nullptr);
+  main_->give_way();
+  whole_.emplace(main_->file(), std::bind_front(&PacedWriter::write, main_.get()), grid, images);
+  stored_end_ = grid.first_page(images.size());
+}
+
+// The note goes first and for good, or a power cut could leave it with other files.
+void CopyReceiver::discard() {
+  whole_.reset();
+  main_.reset();
+  spool_.reset();
+  progress_ = {.basis = {.own = basis().own}};
+  if (const std::optional<File> note = File::open(path_of("progress"), Access::write)) {
+    note->truncate(0);
+    note->sync();
+  }
+  for (const char* name : {"progress", "spool", "main"}) {
+    if (File::open(path_of(name), Access::read) && !platform::remove_if_permitted(path_of(name)))
+      fail(Errc::read_only, path_of(name), "cannot be removed");
+  }
+}
+
+void CopyReceiver::begin_pass(const CopyHeader& header) {
+  if (header.keeps_staged == 0 || !is_same_database(header.source, source())) {
+    if (header.keeps_staged != 0) fail_damaged_part("it builds on pages that are not here");
+    discard();
+    progress_.source = header.source;
+    open_files({});
+  } else if (whole_) {
+    reached("copy.second_pass");
+    stored_end_ = Grid(source().page_bytes, source().segment_bytes).first_page(whole_->images().size());
+  }
+}
+
+void CopyReceiver::take(PageId first, ByteSpan part) {
+  const CopyHeader header = checked_header(first, part);
+  if (pager_ != nullptr) {
+    const SessionHeader& session = pager_->log().region().header();
+    const CopySource ours{.database_id = session.database_id,
+                          .page_bytes = session.page_bytes,
+                          .segment_bytes = session.segment_bytes};
+    if (!is_same_database(header.source, ours)) fail_damaged_part("it is of another database");
+  }
+  if (first == 0) begin_pass(header);
+  if (first != 0 && (first != next() || header.source.point != source().point ||
+                     !is_same_database(header.source, source())))
+    fail_damaged_part("it does not follow the one before");
+  progress_.source = header.source;
+  progress_.position_max = std::max(progress_.position_max, header.source.position);
+
+  Pager::LanePtr own;
+  if (pager_ != nullptr && basis().own != CopyPoint()) (own = pager_->lane())->pin(Start::durable);
+  PageId lowest = std::max(first, first_user_page);
+  for (ByteSpan rest = part.subspan(sizeof header); !rest.empty(); rest = rest.subspan(source().page_bytes)) {
+    const ByteSpan page = rest.first(source().page_bytes);
+    const PageHeader found = header_of(page);
+    if (found.id < lowest || found.id >= header.end || found.stamp >= source().position)
+      fail_damaged_part("a page is out of place");
+    if (!is_intact(page, found.id)) fail_damaged_part("a page fails its checksum");
+    lowest = found.id + 1;
+    put(page, own.get());
+  }
+  spool_->write(progress_.spool_bytes, unspooled_.span());
+  progress_.spool_bytes += unspooled_.size();
+  unspooled_.clear();
+
+  progress_.next = header.end;
+  CopyBasis& basis = progress_.basis;
+  basis.newest = source().point;
+  if (header.end >= basis.staged_end) {
+    basis.staged = source().point;
+    basis.staged_end = header.end;
+  }
+  if (is_whole() || platform::now() - saved_at_ >= save_every || sometimes("copy.saves_early")) save();
+}
+
+// A page that is in the spool must be put there again, even if it has changed back.
+void CopyReceiver::put(ByteSpan page, PageReader* own) {
+  const PageId id = header_of(page).id;
+  if (whole_ && id >= stored_end_) return whole_->put(page);
+  if (own != nullptr && id >= progress_.spooled_end) {
+    own_body_.clear();
+    const MutableBytes body = own_body_.extend(own->body_bytes());
+    const bool is_here =
+        id < tree::page_count(*own) && !caught([&] { own->read_into(id, body); }, Errc::corrupt, Errc::io);
+    if (is_here && std::memcmp(body.data(), body_of(page).data(), body.size()) == 0) return;
+  }
+  unspooled_.append(page);
+  progress_.spooled_end = std::max(progress_.spooled_end, id + 1);
+}
+
+void CopyReceiver::save() {
+  Buffer bytes;
+  bytes.append(bytes_of(progress_));
+  if (whole_) {
+    for (const Part& image : whole_->images()) bytes.append(bytes_of(image));
+    main_->sync();
+  }
+  spool_->sync();
+  seal(bytes.span(), progress_seed);
+  const File file = open_or_create(path_of("progress.new"), &spool_->file());
+  file.truncate(0);
+  file.write(0, bytes.span());
+  file.sync();
+  reached("copy.before_note");
+  platform::rename_file(file.path(), path_of("progress"));
+  file.sync_directory(path_of("progress"));
+  saved_at_ = platform::now();
+}
+
+void CopyReceiver::read_spool(const std::function<void(std::span<const ByteSpan> pages)>& visit) const {
+  INVARIANT(is_whole());
+  const uint32_t page_bytes = source().page_bytes;
+  Buffer pages;
+  for (uint64_t offset = 0; offset < progress_.spool_bytes; offset += pages.size()) {
+    pages.clear();
+    pages.extend(std::min(uint64_t{spool_pages_per_read} * page_bytes, progress_.spool_bytes - offset));
+    const bool is_cut = spool_->file().read(offset, pages.span()) != pages.size();
+    std::vector<ByteSpan> run;
+    for (ByteSpan rest = pages.span(); !rest.empty(); rest = rest.subspan(page_bytes)) {
+      const ByteSpan page = rest.first(page_bytes);
+      const PageId id = header_of(page).id;
+      if (is_cut || !is_intact(page, id))
+        fail(Errc::corrupt, spool_->file().path(), "does not hold what was written; check the disk");
+      if (id < source().page_count) run.push_back(page);
+    }
+    visit(run);
+  }
+}
+
+void CopyReceiver::install_into(Replica& replica, Confirming confirming) {
+  read_spool([](std::span<const ByteSpan> /*pages*/) {});  // so that damage shows while the database is whole
+  replica.begin_copy();
+  read_spool([&](std::span<const ByteSpan> pages) {
+    std::vector<PageBody> bodies;
+    for (const ByteSpan page : pages) bodies.push_back({header_of(page).id, body_of(page)});
+    replica.put_pages(bodies);
+    reached("copy.installs");
+  });
+  replica.end_copy(source().point.place, confirming == Confirming::by_quorum);
+  discard();
+}
+
+// It changes images that the note lists, so the note goes first. A crash from here on costs the copy.
+void CopyReceiver::install_as(const platform::Path& path, Confirming confirming) {
+  const File note = open_or_create(path_of("progress"), nullptr);
+  note.truncate(0);
+  note.sync();
+  WholeFile& whole = whole_.value();
+  read_spool([&](std::span<const ByteSpan> pages) {
+    for (const ByteSpan page : pages) whole.put(page);
+  });
+
+  const CopySource& from = source();
+  const File& file = main_->file();
+  const LogPosition horizon = progress_.position_max;
+  finish_database(file, {from.page_bytes, from.segment_bytes}, from.database_id,
+                  start_of(generation_of(horizon) + 1), horizon,
+                  whole.finish(from.page_count, from.database_id, horizon, from.root_features),
+                  {.history_end = from.history_end,
+                   .first_epoch = from.first_epoch,
+                   .node = standby_record(from.point.place.epoch, from.point.place.digest,
+                                          confirming == Confirming::by_quorum)});
+  allocate_first_reserve(file);
+  main_->sync();
+  reached("copy.before_rename");
+  if (!platform::rename_to_free_name(file.path(), path))
+    fail(Errc::invalid_argument, path, "was created while it was being copied, and was left untouched; ",
+         "move it away, and start no program that creates it before the first copy is there");
+  file.sync_directory(path);
+  discard();
+}
+
+}  // namespace wharf::replica

@@ -1,0 +1,47 @@
+// Reads a copy's parts (copy_format.h). It is one more snapshot reader, so it holds up no writer or checkpoint.
+#pragma once
+
+#include "pager/pager.h"
+#include "read/page_builder.h"
+#include "replica/copy_format.h"
+#include "tree/run.h"
+
+namespace wharf::replica {
+
+// The local positions from which a receiver lacks changes. no_position asks for every page.
+struct CopySince {
+  LogPosition own{};
+  std::optional<LogPosition> staged;  // for the pages below `staged_end`
+  PageId staged_end = 0;
+};
+
+// For one thread at a time. Once its snapshot has expired, another must take over.
+class CopySender {
+ public:
+  // Takes the snapshot, and makes no later use of `replica`. Errc::busy if the log has left it behind already.
+  CopySender(Pager& pager, Replica& replica);
+
+  const CopySource& source() const { return source_; }
+
+  struct Part {
+    std::string bytes;
+    PageId end = 0;
+    uint64_t bytes_read = 0;  // which may be many more
+  };
+  // `first` is 0, or the end of a part.
+  Part read(PageId first, const CopySince& since, size_t bytes_wanted);
+
+ private:
+  void list_unused_pages();
+  void add_page(PageId id, LogPosition since, Part& part);
+
+  std::unique_ptr<Lane> lane_;
+  PageBuilder builder_;
+  Grid grid_;
+  CopySource source_;
+  bool has_lists_ = false;
+  std::vector<tree::Run> free_;
+  std::vector<tree::Run> reserved_;  // which may never have been written
+};
+
+}  // namespace wharf::replica

@@ -1,0 +1,227 @@
+// A quorum of three with a real etcd, through the programs that users run. Load can cause an election at any moment, so
+// these wait for outcomes and never assume who leads.
+#include <mutex>
+#include <thread>
+
+#include "fleet.h"
+#include "refusals.h"
+
+namespace wharf::cluster::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each write appends a row with the next number and a value of its own, so the table is
+// the one order. Whatever anybody is shown of it goes in the Ledger.
+class Ledger {
+ public:
+  void show(uint64_t number, const std::string& value) {
+    const std::lock_guard lock(mutex_);
+    EXPECT_EQ(shown_.try_emplace(number, value).first->second, value)
+        << "row " << number << " had two values";
+    newest_ = std::max(newest_.load(), number);
+  }
+  void refuse(const std::string& value) {
+    const std::lock_guard lock(mutex_);
+    refused_.insert(value);
+  }
+  uint64_t newest() const { return newest_; }
+
+  void check(Snapshot snapshot) {
+    const std::lock_guard lock(mutex_);
+    std::map<uint64_t, std::string> rows;
+    for (const auto [key, value] : snapshot.scan(snapshot.find_table("order").value())) {
+      rows[std::stoull(std::string(key))] = value;
+      EXPECT_FALSE(refused_.contains(std::string(value))) << value << " was said not to be committed";
+    }
+    EXPECT_TRUE(std::ranges::includes(rows, shown_)) << "a row that was shown is lost";
+  }
+
+  std::atomic<uint64_t> values_made = 0;
+
+ private:
+  std::mutex mutex_;
+  std::map<uint64_t, std::string> shown_;
+  std::set<std::string> refused_;
+  std::atomic<uint64_t> newest_ = 0;
+};
+
+// A writer and a reader on one host.
+class Client {
+ public:
+  Client(const Host& host, Ledger& ledger)
+      : database_(Database::open(host.path(), {.create = false, .timeout = 2s})),
+        ledger_(ledger),
+        writer_([this](const std::stop_token& stop) { repeat(stop, &Client::write); }),
+        reader_([this](const std::stop_token& stop) { repeat(stop, &Client::read); }) {}
+
+  std::atomic<uint64_t> seen = 0;
+
+ private:
+  static std::pair<uint64_t, std::string> last_row(Snapshot& snapshot) {
+    Cursor cursor = snapshot.scan(snapshot.find_table("order").value());
+    if (!cursor.last()) return {};
+    return {std::stoull(std::string(cursor.key())), std::string(cursor.value())};
+  }
+
+  void repeat(const std::stop_token& stop, void (Client::*work)()) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(3ms)) {
+      try {
+        std::invoke(work, this);
+      } catch (const Error& error) {
+        EXPECT_THAT(error.code(), testing::AnyOf(Errc::busy, Errc::not_primary, Errc::outcome_unknown))
+            << error.what();
+      }
+    }
+  }
+
+  void write() {
+    const std::string value = "value " + std::to_string(++ledger_.values_made);
+    uint64_t number = 0;
+    try {
+      database_.update([&](Transaction& transaction) {
+        number = std::max<uint64_t>(last_row(transaction).first + 1, 1'000'000'000);
+        transaction.put(transaction.find_table("order").value(), std::to_string(number), value);
+      });
+    } catch (const Error& error) {
+      if (error.code() != Errc::outcome_unknown) ledger_.refuse(value);
+      throw;
+    }
+    ledger_.show(number, value);
+  }
+
+  void read() {
+    const uint64_t known = ledger_.newest();
+    Snapshot snapshot = database_.snapshot();
+    const auto [number, value] = last_row(snapshot);
+    EXPECT_GE(number, known) << "a stale answer";
+    if (number != 0) ledger_.show(number, value);
+    seen = number;
+  }
+
+  Database database_;
+  Ledger& ledger_;
+  std::jthread writer_;
+  std::jthread reader_;
+};
+
+class Quorum : public testing::Test {
+ protected:
+  Quorum() {
+    create_small(a_.path()).table("order");
+    for (Host* host : hosts_)
+      host->relay_options = {"--join", a_.address() + "," + b_.address() + "," + c_.address()};
+  }
+
+  void start() {
+    a_.expect_command({"init", "--key-out", key_, "--etcd", url()}, 0, "is a primary now");
+    for (Host* host : hosts_) host->start();
+    await_whole();
+  }
+
+  const std::string& url() const { return etcd_.options().endpoints.front(); }
+
+  Host& await_primary() {
+    Host* found = nullptr;
+    await("a primary", [&] {
+      for (auto& [host, client] : clients_) {
+        host->check();
+        if (host->open().role().role == wharf::Role::primary) found = host;
+      }
+      return found != nullptr;
+    });
+    return *found;
+  }
+
+  void await_whole() {
+    for (Host* host : hosts_) {
+      host->await_status(0, "voters    a, b, c");
+      clients_.try_emplace(host, *host, ledger_);
+    }
+    await_progress();
+  }
+
+  void await_progress(const Host* but = nullptr) {
+    const uint64_t goal = std::max<uint64_t>(ledger_.newest(), 1'000'000'000) + 20;
+    await("commits and fresh reads", [&] {
+      return std::ranges::all_of(clients_, [&](auto& each) {
+        each.first->check();
+        return each.first == but || each.second.seen >= goal;
+      });
+    });
+  }
+
+  void check(std::initializer_list<Host*> hosts) {
+    clients_.clear();
+    for (Host* host : hosts) ledger_.check(host->open().snapshot());
+  }
+
+  EtcdServer etcd_;
+  wharf::test::TempDir directory_;
+  std::string key_ = directory_.file("key");
+  Host a_{"a", key_};
+  Host b_{"b", key_};
+  Host c_{"c", key_};
+  std::array<Host*, 3> hosts_{&a_, &b_, &c_};
+  Ledger ledger_;
+  std::map<Host*, Client> clients_;
+};
+
+// WHARF_ROUNDS asks for more.
+TEST_F(Quorum, LosesNothingWhenThePrimaryIsKilledCutOffEmptiedOrMoved) {
+  start();
+  const char* wanted = std::getenv("WHARF_ROUNDS");
+  for (int round = 0; round < (wanted == nullptr ? 4 : std::stoi(wanted)) && !HasFailure(); ++round) {
+    Host& primary = await_primary();
+    if (round % 4 == 0) {
+      primary.signal(SIGSTOP);
+      await_progress(&primary);
+      primary.signal(SIGCONT);
+    } else if (round % 4 == 1) {
+      const Name& heir = (&primary == &a_ ? b_ : a_).name();
+      primary.expect_command({"switch", "--to", heir}, 0, "'" + heir + "' is the primary");
+    } else {
+      primary.kill();
+      await_progress(&primary);
+      if (round % 4 == 3) {
+        clients_.erase(&primary);
+        primary.remove_database();
+      }
+      primary.start();
+    }
+    await_whole();
+  }
+  check({&a_, &b_, &c_});
+}
+
+TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
+  a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+  for (Host* host : hosts_) host->start();
+  for (Host* host : hosts_) host->await_status(0, "");
+  a_.expect_command({"switch", "--to", "b"}, 2, "has no etcd");
+  a_.stop();
+  a_.relay_options.insert(a_.relay_options.end(), {"--etcd", url()});
+  a_.start();
+  await_whole();
+  a_.expect_command({"demote"}, 2, "use `wharf cluster switch`");
+  a_.expect_command({"switch", "--to", "d"}, 2, "no member named 'd'");
+
+  Host& survivor = await_primary();
+  for (Host* host : hosts_) {
+    if (host != &survivor) host->kill();
+  }
+  survivor.await_status(1, "must reach etcd and another member");
+  std::erase_if(clients_, [&](const auto& each) { return each.first != &survivor; });
+  survivor.expect_command({"promote", "--accept-loss"}, 0, "It is the primary");
+  await_progress();
+  survivor.await_status(1, "confirmed by this host alone");
+  check({&survivor});
+  survivor.stop();
+  survivor.expect_command({"leave"}, 0, "in no cluster");
+  Database lone = survivor.open();
+  lone.table("more");
+  ledger_.check(lone.snapshot());
+}
+
+}  // namespace
+}  // namespace wharf::cluster::test

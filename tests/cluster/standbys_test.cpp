@@ -1,0 +1,337 @@
+// Standbys that may lag, through the programs that users run.
+#include <fstream>
+#include <future>
+
+#include "api/state.h"
+#include "fleet.h"
+#include "refusals.h"
+#include "replica/copy_receiver.h"
+#include "replica/copy_sender.h"
+#include "wharf/operations.h"
+
+namespace wharf::cluster::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::Not;
+
+constexpr const char* copied = "copied the database";
+
+std::optional<Errc> error_of(const std::function<void()>& work) {
+  try {
+    work();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.code();
+  }
+}
+
+std::optional<Errc> error_of_a_write(const Host& host) {
+  return error_of(
+      [&] { host.open().update([](Transaction& each) { each.put(each.create_table("stray"), "k", "v"); }); });
+}
+
+class Standbys : public testing::Test {
+ protected:
+  Standbys() {
+    workload_.write(primary_, 30);
+    a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+    for (Host* host : {&a_, &b_, &c_})
+      host->relay_options = {"--join", a_.address() + "," + b_.address(), "--join", c_.address()};
+  }
+
+  void keep_little_log() {
+    for (Host* host : {&a_, &b_, &c_})
+      host->relay_options.insert(host->relay_options.end(), {"--keep-log", "100kB"});
+  }
+
+  void start_and_await(std::initializer_list<Host*> standbys) {
+    a_.start();
+    for (Host* host : standbys) host->start();
+    for (Host* host : standbys) {
+      host->await_log(copied);
+      workload_.await_newest(*host);
+    }
+  }
+
+  void pass_resets(Database& database, int count) {
+    for (; count > 0; --count) {
+      workload_.write(database, 8);
+      database.checkpoint();
+    }
+  }
+
+  wharf::test::TempDir directory_;
+  std::string key_ = directory_.file("key");
+  Host a_{"a", key_};
+  Host b_{"b", key_};
+  Host c_{"c", key_};
+  Database primary_ = create_small(a_.path());
+  Workload workload_{1};
+};
+
+TEST_F(Standbys, AreCopiedThenFollowAndRefuseWrites) {
+  a_.expect_command({"status"}, 1, "no relay is running");
+  a_.start();
+  a_.await_status(1, "there is no standby");
+  b_.start();
+  c_.start();
+  for (Host* host : {&b_, &c_}) workload_.await_newest(*host);
+
+  Database standby = b_.open();
+  const Position before = standby.snapshot().position();
+  workload_.write(primary_, 100);
+  EXPECT_TRUE(wait_for_commit(standby, before, std::chrono::minutes(2)));
+  for (Host* host : {&b_, &c_}) workload_.await_newest(*host);
+  EXPECT_EQ(b_.times_logged(copied), 1U);
+  EXPECT_TRUE(check(standby).damage.empty());
+  EXPECT_EQ(error_of_a_write(b_), Errc::not_primary);
+
+  a_.await_status(0, "c at 127.0.0.1:" + Address(c_.address()).port + ": following, 0 commits behind");
+  a_.await_status(0, "wharf_cluster_standby_lag_commits{standby=\"b\"} 0\n", {"--prometheus"});
+  b_.await_status(0, "\"state\": \"following\"", {"--json"});
+  a_.expect_command({"remove", "c"}, 2, "stop its relay first");
+  c_.stop();
+  EXPECT_EQ(error_of_a_write(c_), Errc::not_primary);
+  a_.await_status(1, "'c' has no link");
+  a_.expect_command({"remove", "d"}, 1, "no standby named 'd'");
+  a_.expect_command({"remove", "c"}, 0, "forgotten");
+  a_.await_status(0, "b at");
+
+  b_.signal(SIGSTOP);
+  workload_.write(primary_);
+  a_.await_status(1, "problem   'b'", {"--max-lag", "0.05"});
+  b_.expect_command({"status"}, 1, "the relay does not answer");
+  b_.signal(SIGCONT);
+  a_.kill();
+  b_.await_status(1, "has no link to the primary");
+}
+
+TEST_F(Standbys, ShowOnlyThePrimarysStatesInOrderWhileRelaysAreKilledAndPaused) {
+  keep_little_log();
+  start_and_await({&b_});
+  c_.start();
+  Database standby = b_.open();
+  wharf::test::Random random(2);
+  size_t state = 0;
+  for (int round = 0; round < 25; ++round) {
+    Host& victim = *random.pick({&a_, &b_, &c_});
+    const bool pauses = random.one_in(2);
+    pauses ? victim.signal(SIGSTOP) : victim.kill();
+    workload_.write(primary_, static_cast<int>(random.scaled(1, 40)));
+    pauses ? victim.signal(SIGCONT) : victim.start();
+    for (int look = 0; look < 10; ++look) {
+      workload_.write(primary_);
+      Snapshot snapshot = standby.snapshot();
+      state = workload_.state_of(snapshot, state);
+    }
+  }
+  for (Host* host : {&b_, &c_}) {
+    workload_.await_newest(*host);
+    Database database = host->open();
+    EXPECT_TRUE(check(database).damage.empty());
+  }
+}
+
+TEST_F(Standbys, CatchUpFromTheKeptLogAfterManyResetsAndARestartOfEverything) {
+  start_and_await({&b_});
+  b_.kill();
+  pass_resets(primary_, 10);
+  a_.stop();
+  primary_.close();
+  primary_ = create_small(a_.path());
+  pass_resets(primary_, 10);
+  start_and_await({&b_});
+  EXPECT_EQ(b_.times_logged(copied), 1U);
+}
+
+TEST_F(Standbys, OneBehindTheKeptLogIsCopiedAgainUnderItsReaders) {
+  keep_little_log();
+  start_and_await({&b_});
+  Database standby = b_.open();
+  Snapshot held = standby.snapshot();
+  const size_t state = workload_.state_of(held);
+  for (Host* host : {&a_, &b_})
+    host->kill();  // since the primary's relay may still hold the log for the first copy
+  pass_resets(primary_, 20);
+  for (Host* host : {&a_, &b_}) host->start();
+  b_.await_log(copied, 2);
+  workload_.write(primary_, 10);
+  workload_.await_newest(b_);
+  EXPECT_EQ(workload_.state_of(held), state);
+  Snapshot fresh = standby.snapshot();
+  EXPECT_EQ(workload_.state_of(fresh), workload_.newest());
+  EXPECT_TRUE(check(standby).damage.empty());
+}
+
+TEST_F(Standbys, TheOperatorMovesThePrimaryWithNoLoss) {
+  start_and_await({&b_, &c_});
+  // It ends with 7 on a primary.
+  auto on_heir = std::async(std::launch::async, [&] {
+    return b_.command({"run", "--", "sh", "-c", "exit 7"});
+  });
+  b_.expect_command({"promote"}, 2, "--accept-loss");
+  b_.expect_command({"demote"}, 2, "is not the primary");
+  workload_.write(primary_, 20);
+  a_.expect_command({"demote"}, 0, "have them all: b, c.");
+  EXPECT_EQ(error_of_a_write(a_), Errc::not_primary);
+  EXPECT_EQ(on_heir.wait_for(std::chrono::seconds(0)), std::future_status::timeout);
+  await("a promotion", [&] { return b_.command({"promote", "--accept-loss"}).status == 0; });
+  EXPECT_EQ(on_heir.get().status, 7);
+  Database heir = b_.open();
+  Snapshot inherited = heir.snapshot();
+  EXPECT_EQ(workload_.state_of(inherited), workload_.newest());
+  workload_.write(heir, 20);
+  for (Host* host : {&a_, &c_}) workload_.await_newest(*host);
+  EXPECT_EQ(a_.times_logged(copied) + c_.times_logged(copied), 1U);
+
+  b_.expect_command({"leave"}, 4, "stop that first");
+  b_.stop();
+  b_.expect_command({"leave"}, 0, "in no cluster");
+  workload_.write(heir);
+  b_.expect_command({"status"}, 2, "in no cluster");
+}
+
+TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
+  keep_little_log();
+  start_and_await({&b_});
+  b_.kill();
+  a_.kill();
+  Workload lost(2);
+  lost.write(primary_, 3);
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  a_.expect_command({"demote"}, 0, "is a standby now");
+  Database heir = b_.open();
+  b_.start();
+  // At first the old primary is ahead, then within the kept log, and then behind it.
+  for (const int resets : {0, 1, 30}) {
+    pass_resets(heir, resets);
+    a_.start();
+    a_.await_status(1, "the histories have parted");
+    b_.await_status(1, "'a' has commits that the primary lacks");
+    a_.kill();
+    Snapshot kept = primary_.snapshot();
+    EXPECT_EQ(lost.state_of(kept), lost.newest());
+  }
+  primary_.close();
+  a_.remove_database();
+  a_.start();
+  workload_.await_newest(a_);
+}
+
+TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {
+  const auto expect_end = [](const Host& host, int status, const std::string& says) {
+    const Finished finished = host.run_relay();
+    EXPECT_EQ(finished.status, status) << finished.output;
+    EXPECT_THAT(finished.output, HasSubstr(says));
+  };
+  a_.expect_command({"init"}, 2, "in a cluster already");
+  start_and_await({&b_});
+  expect_end(a_, 4, "already has a relay");
+  Host other("other", key_);
+  expect_end(other, 1, "give --join");
+  other.relay_options = {"--join", "nowhere"};
+  expect_end(other, 2, "not a host and a port");
+
+  other.relay_options = {"--join", a_.address(), "--name", "b"};
+  other.start();
+  other.await_log("already has the name 'b'");
+  other.kill();
+
+  other.relay_options = {"--join", a_.address()};
+  Database stranger = create_small(other.path());
+  Workload own(3);
+  own.write(stranger, 3);
+  expect_end(other, 2, "is in no cluster");
+  other.expect_command({"init", "--key-out", key_}, 2, "left untouched");
+  other.expect_command({"init", "--key-out", directory_.file("wrong")}, 0, "");
+  other.expect_command({"demote"}, 0, "");
+  other.start();
+  other.await_status(1, "it serves the database");
+  a_.await_log("it serves the database");
+  Snapshot kept = stranger.snapshot();
+  EXPECT_EQ(own.state_of(kept), own.newest());
+
+  c_.use_key(directory_.file("wrong"));
+  c_.start();
+  c_.await_status(1, "does not have this cluster's key");
+  a_.await_log("does not have this cluster's key");
+  c_.expect_command({"promote", "--accept-loss"}, 2, "has no whole copy");
+  EXPECT_FALSE(fs::exists(c_.path()));
+  EXPECT_THAT(a_.command({"status"}).output, Not(HasSubstr("other")));
+}
+
+// A sender and a receiver with no relay between them.
+class Copy : public testing::Test {
+ protected:
+  Copy() {
+    workload_.write(original_, 60);
+    replica_.begin_epoch(1, replica::Confirming::alone);
+  }
+
+  Pager& pager() { return Database::State::engine_behind(original_).pager(); }
+
+  wharf::test::TempDir directory_;
+  wharf::test::TempDir home_;
+  Database original_ = create_small(directory_.file("original"));
+  replica::Replica replica_{pager()};
+  Workload workload_{4};
+};
+
+TEST_F(Copy, GoesOnFromNewSnapshotsAndSendsNoPageThatItNeedNot) {
+  wharf::test::Random random(5);
+  for (int round = 0; round < 4; ++round) {
+    replica::CopyReceiver receiver(home_.path(), nullptr, {});
+    std::map<CommitNumber, LogPosition> positions;
+    uint64_t bytes = 0;
+    int passes = 0;
+    for (; !receiver.is_whole(); ++passes) {
+      workload_.write(original_, 2);
+      replica::CopySender sender(pager(), replica_);
+      positions[sender.source().point.place.number] = sender.source().position;
+      replica::CopySince since{.staged_end = static_cast<PageId>(receiver.basis().staged_end)};
+      if (passes != 0) since.staged = positions.at(receiver.basis().staged.place.number);
+      const uint64_t end = since.staged_end + random.below(sender.source().page_count / 4);
+      for (PageId first = 0; first <= end && first < sender.source().page_count; first = receiver.next()) {
+        const replica::CopySender::Part part = sender.read(first, since, 8000);
+        bytes += part.bytes.size();
+        receiver.take(first, part.bytes);
+      }
+    }
+    EXPECT_GT(passes, 3);
+    EXPECT_LT(bytes, uint64_t{2} * receiver.source().page_count * receiver.source().page_bytes);
+    const std::string path = directory_.file("copy" + std::to_string(round));
+    replica::CopyReceiver(home_.path(), nullptr, {}).install_as(path, replica::Confirming::alone);
+    Database copy = Database::open(path);
+    Snapshot snapshot = copy.snapshot();
+    EXPECT_EQ(workload_.state_of(snapshot), workload_.newest());
+    EXPECT_EQ(snapshot.point(), original_.snapshot().point());
+    EXPECT_TRUE(check(copy).damage.empty());
+    EXPECT_TRUE(fs::is_empty(home_.path()));
+  }
+}
+
+TEST_F(Copy, ADamagedPartIsRefusedAndAnotherFileIsNeverReplaced) {
+  replica::CopySender sender(pager(), replica_);
+  const std::string whole = sender.read(0, {}, 1 << 24).bytes;
+  const auto error_of_taking = [&](PageId first, const std::string& part) {
+    return error_of([&] { replica::CopyReceiver(home_.path(), nullptr, {}).take(first, part); });
+  };
+  std::string flipped = whole;
+  flipped[whole.size() - 100] ^= 1;
+  const size_t page_bytes = sender.source().page_bytes;
+  for (const std::string& part : {flipped, whole.substr(0, 20), whole.substr(0, whole.size() - 1),
+                                  whole + whole.substr(whole.size() - page_bytes)})
+    EXPECT_EQ(error_of_taking(0, part), Errc::corrupt);
+  EXPECT_EQ(error_of_taking(8, whole), Errc::corrupt);
+
+  EXPECT_EQ(error_of_taking(0, whole), std::nullopt);
+  std::ofstream(directory_.file("taken")) << "another's";
+  replica::CopyReceiver receiver(home_.path(), nullptr, {});
+  EXPECT_EQ(error_of([&] { receiver.install_as(directory_.file("taken"), replica::Confirming::alone); }),
+            Errc::invalid_argument);
+  EXPECT_EQ(fs::file_size(directory_.file("taken")), 9U);
+}
+
+}  // namespace
+}  // namespace wharf::cluster::test

@@ -1,0 +1,277 @@
+#include "situations/hosts.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <wharf/operations.h>
+
+#include <fstream>
+
+#include "engines/wharf.h"
+#include "gateway/schema.h"
+#include "harness/clock.h"
+#include "harness/system.h"
+
+namespace bench::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array<const char*, Hosts::count> names{"a", "b", "c"};
+constexpr uint64_t poll_ns = 10 * millisecond_ns;
+constexpr uint64_t nearly_level_ns = 100 * millisecond_ns;
+constexpr unsigned comparison_wait_seconds = 600;
+
+// Any program but etcd is one beside this one.
+[[noreturn]] void execute(const char* program, std::vector<std::string> words, const fs::path& log) {
+  const int output = checked(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), "open " + log.string());
+  const fs::path path = program == std::string_view("etcd")
+                            ? program
+                            : fs::read_symlink("/proc/self/exe").replace_filename(program);
+  std::vector<char*> arguments{const_cast<char*>(program)};
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) checked(dup2(output, stream), "redirect output");
+  closefrom(STDERR_FILENO + 1);
+  checked(execvp(path.c_str(), arguments.data()), "run " + path.string());
+  std::abort();
+}
+
+std::string text_of(const fs::path& path) {
+  std::ifstream file(path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+// The socket never listens, so a relay can bind the port too, and the kernel gives it to nobody else.
+std::string reserve_port(int& holder) {
+  holder = checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "make a socket");
+  const int on = 1;
+  sockaddr_in bound{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof bound;
+  checked(bind(holder, reinterpret_cast<sockaddr*>(&bound), size), "reserve a port");
+  checked(getsockname(holder, reinterpret_cast<sockaddr*>(&bound), &size), "reserve a port");
+  checked(setsockopt(holder, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on), "reserve a port");
+  return fmt::format("127.0.0.1:{}", ntohs(bound.sin_port));
+}
+
+uint64_t compare_rows(wharf::Snapshot& original, wharf::Snapshot& copy, const std::string& table) {
+  wharf::Cursor theirs = original.scan(original.find_table(table).value());
+  wharf::Cursor ours = copy.scan(copy.find_table(table).value());
+  uint64_t rows = 0;
+  for (bool more = theirs.first(), more_here = ours.first(); more || more_here; ++rows) {
+    expect(more == more_here && theirs.key() == ours.key() && theirs.value() == ours.value(),
+           "row {} of {} differs on a standby", rows, table);
+    more = theirs.next();
+    more_here = ours.next();
+  }
+  return rows;
+}
+
+}  // namespace
+
+std::shared_ptr<Hosts> Hosts::of(const Settings& settings) {
+  static std::weak_ptr<Hosts> known;
+  std::shared_ptr<Hosts> hosts = known.lock();
+  if (!hosts) known = hosts = std::make_shared<Hosts>(settings);
+  return hosts;
+}
+
+Hosts::Hosts(const Settings& settings) : directory_(settings.directory), folder_(directory_ / "standbys") {
+  if (!settings.store.engine.starts_with("wharf")) throw std::runtime_error("only Wharf has standbys");
+  for (size_t index = 0; index < addresses_.size(); ++index)
+    addresses_[index] = reserve_port(port_holders_[index]);
+}
+
+Hosts::~Hosts() {
+  for (auto& relay : relays_) relay.reset();
+  for (const int holder : port_holders_) close(holder);
+  if (!is_founded_) return;
+  try {
+    if (has_quorum_) run_command({"promote", database_of(0), "--accept-loss"});
+    if (!run_command({"leave", database_of(0)})) throw std::runtime_error(text_of(folder_ / "commands"));
+    etcd_.reset();
+    fs::remove_all(folder_);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "The standbys were not cleared away: %s\n", error.what());
+  }
+}
+
+fs::path Hosts::database_of(size_t host) const {
+  return (host == 0 ? directory_ : folder_ / names[host]) / "gateway.db";
+}
+
+fs::path Hosts::log_of(size_t host) const {
+  return folder_ / names[host] / "log";
+}
+
+bool Hosts::run_command(const std::vector<std::string>& words) const {
+  std::vector<std::string> all{"cluster"};
+  all.insert(all.end(), words.begin(), words.end());
+  fs::remove(folder_ / "commands");
+  wharf::test::Process command([&] { execute("wharf", all, folder_ / "commands"); });
+  command.join();
+  return command.has_succeeded();
+}
+
+void Hosts::found() {
+  if (std::exchange(is_founded_, true)) return;
+  const bool was_cut_short = fs::remove_all(folder_) != 0;
+  for (const char* name : names) fs::create_directories(folder_ / name);
+  if (was_cut_short) run_command({"leave", database_of(0)});
+  std::vector<std::string> init{"init", database_of(0), "--key-out", folder_ / "key"};
+  if (!has_quorum_ && !run_command(init))
+    throw std::runtime_error("cannot make the cluster: " + text_of(folder_ / "commands"));
+  if (!has_quorum_) return;
+  start_etcd();
+  init.insert(init.end(), {"--etcd", "http://" + addresses_[count]});
+  await_command(init);
+  start_missing_relays();
+  for (size_t host = count; host-- > 0;) await_command({"status", database_of(host)});
+  await_command({"switch", database_of(0), "--to", names[0]});
+}
+
+void Hosts::start_etcd() {
+  const std::string client = "http://" + addresses_[count];
+  const std::string peer = "http://" + addresses_[count + 1];
+  etcd_.emplace([&] {
+    execute("etcd",
+            {"--data-dir", folder_ / "etcd", "--listen-client-urls", client, "--advertise-client-urls",
+             client, "--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster",
+             "default=" + peer},
+            folder_ / "etcd-log");
+  });
+}
+
+void Hosts::await_command(const std::vector<std::string>& words) {
+  for (const uint64_t begin_ns = now_ns(); !run_command(words); sleep_for(10 * poll_ns)) {
+    check_relays();
+    if (etcd_ && etcd_->poll()) throw std::runtime_error("etcd has ended: " + text_of(folder_ / "etcd-log"));
+    if (now_ns() - begin_ns > comparison_wait_seconds * second_ns)
+      throw std::runtime_error("`wharf cluster " + words.front() +
+                               "` keeps failing: " + text_of(folder_ / "commands"));
+  }
+}
+
+void Hosts::start_switch_to(size_t host) {
+  switch_.emplace([&] {
+    execute("wharf", {"cluster", "switch", database_of(host), "--to", names[host]}, log_of(host));
+  });
+}
+
+void Hosts::take_down(size_t host) {
+  is_down_[host].set(true);
+  kill_relay(host);
+}
+
+void Hosts::start_missing_relays() {
+  for (size_t host = 0; host < count; ++host) {
+    if (relays_[host]) continue;
+    is_down_[host].set(false);
+    relays_[host].emplace([&] {
+      execute("wharf-relay",
+              {database_of(host), "--key", folder_ / "key", "--name", names[host], "--listen",
+               addresses_[host], "--join", addresses_[0]},
+              log_of(host));
+    });
+  }
+}
+
+void Hosts::kill_relay(size_t host) {
+  check_relays();
+  ended_cpu_ns_[host] = relay_cpu_ns(host);
+  relays_[host].reset();
+}
+
+void Hosts::signal_relay(size_t host, int signal) {
+  check_relays();
+  if (auto& relay = relays_[host]) relay->signal(signal);
+}
+
+void Hosts::check_relays() {
+  for (size_t host = 0; host < count; ++host) {
+    auto& relay = relays_[host];
+    if (!relay) continue;
+    relay->poll();
+    if (relay->has_ended())
+      throw std::runtime_error(
+          fmt::format("the relay of {} has ended:\n{}", names[host], text_of(log_of(host))));
+  }
+}
+
+uint64_t Hosts::relay_cpu_ns(size_t host) const {
+  const auto& relay = relays_[host];
+  return ended_cpu_ns_[host] + (relay ? process_cpu_ns(relay->id()) : 0);
+}
+
+size_t Hosts::copies_taken_by(size_t host) const {
+  std::ifstream log(log_of(host));
+  size_t copies = 0;
+  for (std::string line; std::getline(log, line);)
+    copies += line.find("copied the database") != line.npos ? 1 : 0;
+  return copies;
+}
+
+Store Hosts::store_of(size_t host, Store primary) const {
+  primary.path = database_of(host);
+  primary.timeout_seconds = comparison_wait_seconds;  // for a copy that is being installed
+  return primary;
+}
+
+size_t Hosts::await_primary(const Store& store) const {
+  if (!has_quorum_) return 0;
+  std::array<std::optional<wharf::Database>, count> databases;
+  for (;; sleep_for(millisecond_ns)) {
+    for (size_t host = 0; host < count; ++host) {
+      if (is_down_[host].get()) continue;
+      auto& database = databases[host];
+      if (!database) database = open_wharf(store_of(host, store), Access::observe);
+      if (database->role().role == wharf::Role::primary) return *last_primary_ = host;
+    }
+  }
+}
+
+void Hosts::await_standby(size_t host, const Store& primary) const {
+  while (!fs::exists(database_of(host))) sleep_for(poll_ns);
+  wharf::Database original = open_wharf(store_of(await_primary(primary), primary), Access::observe);
+  wharf::Database copy = open_wharf(store_of(host, primary), Access::observe);
+  for (uint64_t begin_ns = 0; now_ns() - begin_ns > nearly_level_ns;) {
+    begin_ns = now_ns();
+    for (const uint64_t goal = last_commit_of(original); last_commit_of(copy) < goal;) sleep_for(poll_ns);
+  }
+}
+
+// The last commit settles those of the killed workers.
+Json Hosts::compare(const Store& primary) {
+  if (!comparison_.is_null()) return comparison_;
+  start_missing_relays();
+  if (has_quorum_) {
+    for (size_t host = 0; host < count; ++host) await_command({"status", database_of(host)});
+    await_command({"switch", database_of(0), "--to", names[0]});
+  }
+  check_relays();
+  comparison_ = run_in_child([&] {
+    await_primary(primary);
+    primary.connect(Access::shared)->update([](Writer& writer) {
+      writer.put(extras, "compared", encode<8>({now_ns()}));
+    });
+    alarm(comparison_wait_seconds);
+    for (size_t host = 1; host < count; ++host) await_standby(host, primary);
+    alarm(0);
+    std::atomic<uint64_t> rows = 0;
+    run_in_parallel(2 * (count - 1), [&] {
+      return [&](size_t part) {
+        wharf::Database standby = open_wharf(store_of(1 + part / 2, primary), Access::observe);
+        if (part % 2 == 0) return expect(wharf::check(standby).damage.empty(), "a standby is damaged");
+        wharf::Snapshot original = open_wharf(primary, Access::observe).snapshot();
+        wharf::Snapshot copy = standby.snapshot();
+        expect(copy.point() == original.point(), "a standby ends at commit {}, and the primary at {}",
+               copy.point().number, original.point().number);
+        for (const std::string& table : primary.tables) rows += compare_rows(original, copy, table);
+      };
+    });
+    return Json{{"rows_compared", rows.load()}};
+  });
+  for (size_t host = 0; host < count && !has_quorum_; ++host) kill_relay(host);
+  return comparison_;
+}
+
+}  // namespace bench::gateway

@@ -1,0 +1,275 @@
+// The gateway on a primary with two standbys. Whatever the situation, the run ends by comparing every row of each with
+// the primary's, whose own are then checked as always.
+#include <wharf/operations.h>
+
+#include <deque>
+#include <sstream>
+
+#include "engines/wharf.h"
+#include "gateway/faults.h"
+#include "gateway/workers.h"
+#include "situations/host_connections.h"
+#include "situations/situations.h"
+
+namespace bench::gateway {
+namespace {
+
+constexpr size_t standby_count = Hosts::count - 1;
+constexpr uint64_t lag_sample_gap_ns = millisecond_ns;
+constexpr uint64_t report_ns = second_ns;
+constexpr uint64_t relay_fault_gap_ns = 2 * second_ns;
+constexpr std::array<uint64_t, 4> relay_pauses_ns{0, 0, 50 * millisecond_ns,
+                                                  1500 * millisecond_ns};  // 0 is a kill
+
+// It has a guest for each standby.
+class WithStandbys : public WithGuests {
+ public:
+  WithStandbys(const Settings& settings, const std::string& argument, const std::set<std::string>& known)
+      : WithGuests(standby_count), hosts_(Hosts::of(settings)) {
+    std::istringstream words(argument);
+    for (std::string word; std::getline(words, word, ',');) {
+      if (word != "quorum" && !known.contains(word))
+        throw std::runtime_error("that situation has no '" + word + "'");
+      words_.insert(word);
+    }
+    if (has("quorum")) hosts_->use_quorum();
+  }
+
+  void adjust_roles(std::vector<Role>& roles) override {
+    hosts_->found();
+    WithGuests::adjust_roles(roles);
+  }
+  void tick(Run& /*run*/) override { hosts().check_relays(); }
+
+  // With a quorum, the standard workers go wherever the primary is.
+  bool run_member(Run& run, size_t member) override {
+    Board& board = run.board();
+    if (!hosts_->has_quorum() || member >= board.settings.processes)
+      return WithGuests::run_member(run, member);
+    const auto connection = connect_to_any_primary(*hosts_, run.store());
+    run.await_start();
+    if (board.is_writer(member)) run_writer(board, member, *connection);
+    while (true) run_report(board, member, *connection, from_seconds(board.settings.report_seconds));
+  }
+
+ protected:
+  bool has(const std::string& word) const { return words_.contains(word); }
+  Hosts& hosts() const { return *hosts_; }
+  size_t host_of(size_t member) const { return 1 + (member - first_guest()) % standby_count; }
+
+ private:
+  std::shared_ptr<Hosts> hosts_;
+  std::set<std::string> words_;
+};
+
+// Until its time is up the relays are as they were, but for the last standby's if it is to be `away`.
+class CatchingUp final : public WithStandbys {
+ public:
+  CatchingUp(const Settings& settings, const std::string& argument, bool away)
+      : WithStandbys(settings, argument, {}), away_(away) {}
+
+  void begin(Run& /*run*/) override {
+    if (away_) hosts().take_down(standby_count);
+    copies_before_ = hosts().copies_taken_by(standby_count);
+  }
+  void end(Run& /*run*/) override { hosts().start_missing_relays(); }
+
+  Json figures(const Run& run) const override {
+    const Histogram times = guest_waits(run.board());
+    Json figures = {{"catch_up_seconds", to_seconds(times.max_ns())},
+                    {"copies", hosts().copies_taken_by(standby_count) - copies_before_},
+                    {"main_file_mb", to_mb(run.store().main_bytes())}};
+    if (times.count() != standby_count) figures["failure"] = "a standby did not catch up";
+    figures.update(hosts().compare(run.store()));
+    return figures;
+  }
+
+ private:
+  void run_guest(Run& run, size_t member) override {
+    await_begin(run);
+    sleep_until(end_ns(run.board()));
+    const uint64_t begin_ns = now_ns();
+    hosts().await_standby(host_of(member), run.store());
+    run.board().slots[member].waits.record(now_ns() - begin_ns);
+  }
+
+  bool away_;
+  size_t copies_before_ = 0;
+};
+
+// The primary loses its relay and every process. Its host comes back when the time is up.
+class Failover final : public WithStandbys {
+ public:
+  Failover(const Settings& settings, const std::string& argument, bool planned)
+      : WithStandbys(settings, argument, {}), is_planned_(planned) {
+    hosts().use_quorum();
+  }
+
+  void begin(Run& run) override {
+    const size_t primary = hosts().last_primary();
+    struck_at_ns_ = now_ns();
+    run.mark(is_planned_ ? "switch" : "failover");
+    if (is_planned_) return hosts().start_switch_to((primary + 1) % Hosts::count);
+    hosts().take_down(primary);
+    const Board& board = run.board();
+    for (size_t member = 0; member < board.roles.size(); ++member) {
+      if (member < board.settings.processes || board.roles[member] == Role::monitor) run.kill(member);
+    }
+  }
+  void end(Run& /*run*/) override { hosts().start_missing_relays(); }
+
+  Json figures(const Run& run) const override {
+    const Board& board = run.board();
+    const uint64_t begin_ns = struck_at_ns_ - board.start_ns;
+    Json figures = {
+        {"gap_ms", to_ms(board.activity.longest_gap_ns(begin_ns, end_ns(board) - board.start_ns))},
+        {"rejoin_seconds", to_seconds(guest_waits(board).max_ns())}};
+    figures.update(hosts().compare(run.store()));
+    return figures;
+  }
+
+ private:
+  void run_guest(Run& run, size_t member) override {
+    await_begin(run);
+    sleep_until(end_ns(run.board()));
+    const uint64_t begin_ns = now_ns();
+    for (size_t host = 0; host < Hosts::count; ++host) hosts().await_standby(host, run.store());
+    run.board().slots[member].waits.record(now_ns() - begin_ns);
+  }
+
+  bool is_planned_;
+  uint64_t struck_at_ns_ = 0;
+};
+
+// Each standby has a report, and a guest that times how long it takes to show what the primary shows.
+class Following final : public WithStandbys {
+ public:
+  Following(const Settings& settings, const std::string& argument)
+      : WithStandbys(settings, argument, {"faults", "all-faults"}),
+        random_(stream_for(mix(settings.seed, Hosts::count))) {}
+
+  void adjust_roles(std::vector<Role>& roles) override {
+    WithStandbys::adjust_roles(roles);
+    roles.insert(roles.end(), standby_count, Role::report);
+  }
+
+  bool run_member(Run& run, size_t member) override {
+    if (member < first_guest() + standby_count || member >= first_guest() + 2 * standby_count)
+      return WithStandbys::run_member(run, member);
+    await_begin(run);
+    hosts().await_standby(host_of(member), run.store());
+    auto connection = connect_for_fresh_reads(hosts(), host_of(member), run.store());
+    while (now_ns() < end_ns(run.board())) run_report(run.board(), member, *connection, report_ns);
+    connection.reset();
+    sleep_until(never_ns);  // so that there is a process for the faults to pick
+    return true;
+  }
+
+  void prepare(Run& /*run*/) override { hosts().start_missing_relays(); }
+
+  void begin(Run& run) override {
+    if (has("faults") || has("all-faults")) faults_.emplace(run, now_ns());
+    next_relay_fault_ns_ = has("all-faults") ? now_ns() + relay_fault_gap_ns / 2 : never_ns;
+    for (size_t host = 0; host < Hosts::count; ++host) relay_cpu_ns_[host] = hosts().relay_cpu_ns(host);
+  }
+
+  void tick(Run& run) override {
+    WithStandbys::tick(run);
+    const uint64_t time_ns = now_ns();
+    if (faults_) faults_->tick(time_ns);
+    if (time_ns >= resume_ns_) resume_relay();
+    if (time_ns >= next_relay_fault_ns_) fault_a_relay(run, time_ns);
+  }
+
+  void end(Run& /*run*/) override {
+    if (faults_) faults_->resume_all();
+    faults_.reset();
+    resume_relay();
+    next_relay_fault_ns_ = never_ns;
+    for (size_t host = 0; host < Hosts::count; ++host)
+      relay_cpu_ns_[host] = hosts().relay_cpu_ns(host) - relay_cpu_ns_[host];
+  }
+
+  Json figures(const Run& run) const override {
+    const Board& board = run.board();
+    uint64_t reports = UINT64_MAX;
+    for (const Slot& slot : board.slots.subspan(first_guest() + standby_count, standby_count))
+      reports = std::min(reports, slot.reports_finished.get());
+    Json figures = {{"lag", guest_waits(board).figures()},
+                    {"reports_on_each", reports},
+                    {"relay_faults", relay_faults_},
+                    {"primary_relay_cores", ratio(relay_cpu_ns_[0], cue.duration_ns)},
+                    {"standby_relay_cores", ratio(relay_cpu_ns_[1], cue.duration_ns)}};
+    if (reports == 0) figures["failure"] = "no report finished on a standby; give it more time";
+    figures.update(hosts().compare(run.store()));
+    return figures;
+  }
+
+ private:
+  // Samples go on being taken while the standby is behind, so that a stall counts for as long as it lasts.
+  void run_guest(Run& run, size_t member) override {
+    await_begin(run);
+    hosts().await_standby(host_of(member), run.store());
+    wharf::Database primary = open_wharf(run.store(), Access::observe);
+    wharf::Database standby = open_wharf(hosts().store_of(host_of(member), run.store()), Access::observe);
+    std::deque<std::pair<uint64_t, uint64_t>> awaited;  // a time, and the primary's commit then
+    for (uint64_t due_ns = now_ns(); due_ns < end_ns(run.board()) || !awaited.empty();) {
+      if (const uint64_t time_ns = now_ns(); time_ns >= due_ns) {
+        if (due_ns < end_ns(run.board())) awaited.emplace_back(time_ns, last_commit_of(primary));
+        due_ns = time_ns + lag_sample_gap_ns;
+      }
+      const wharf::Snapshot snapshot = standby.snapshot(wharf::Freshness::local());
+      for (; !awaited.empty() && awaited.front().second <= snapshot.point().number; awaited.pop_front())
+        run.board().slots[member].waits.record(now_ns() - awaited.front().first);
+      const std::chrono::nanoseconds left(due_ns - std::min(due_ns, now_ns()));
+      if (awaited.empty()) {
+        sleep_until(due_ns);
+      } else {
+        wharf::wait_for_commit(standby, snapshot.position(), left);
+      }
+    }
+  }
+
+  void fault_a_relay(Run& run, uint64_t time_ns) {
+    next_relay_fault_ns_ += relay_fault_gap_ns;
+    ++relay_faults_;
+    victim_ = draw_below(random_, Hosts::count);
+    const uint64_t pause_ns = relay_pauses_ns[draw_below(random_, relay_pauses_ns.size())];
+    run.mark(pause_ns == 0 ? "relay-kill" : "relay-stop");
+    if (pause_ns == 0) {
+      hosts().kill_relay(victim_);
+      return hosts().start_missing_relays();
+    }
+    hosts().signal_relay(victim_, SIGSTOP);
+    resume_ns_ = time_ns + pause_ns;
+  }
+
+  void resume_relay() {
+    hosts().signal_relay(victim_, SIGCONT);
+    resume_ns_ = never_ns;
+  }
+
+  Random random_;
+  std::optional<Faults> faults_;
+  uint64_t next_relay_fault_ns_ = never_ns;
+  uint64_t resume_ns_ = never_ns;
+  size_t victim_ = 0;
+  uint64_t relay_faults_ = 0;
+  std::array<uint64_t, Hosts::count> relay_cpu_ns_{};
+};
+
+}  // namespace
+
+Catalogue standby_situations() {
+  return {{"standbys-join",
+           entry<CatchingUp, false>("at its end, two standbys take their first copies; give @0")},
+          {"standbys",
+           entry<Following>("two standbys follow and are read; give any of quorum,faults,all-faults")},
+          {"standby-away",
+           entry<CatchingUp, true>("one standby's relay is dead for the time given, and then catches up")},
+          {"failover",
+           entry<Failover, false>("with a quorum: the primary's whole host is dead for the time given")},
+          {"switch", entry<Failover, true>("with a quorum: the operator moves the primary")}};
+}
+
+}  // namespace bench::gateway

@@ -1,0 +1,32 @@
+// `wharf cluster` is a part of wharf-relay, so that this program needs no network library.
+#include <unistd.h>
+
+#include "commands.h"
+
+namespace wharf::cli {
+namespace {
+
+constexpr const char* relay_program = "wharf-relay";
+
+}  // namespace
+
+void add_cluster_command(Program& program) {
+  const auto run = []() -> Exit { throw Error(Errc::invalid_argument, "`cluster` must be the first word"); };
+  program.add("cluster", "Set up and look after standbys", "  wharf cluster --help", run, false);
+}
+
+// The one beside this program comes first, since it is of the same release.
+Exit become_cluster_command(char** arguments) {
+  std::string name = "wharf cluster";
+  arguments[1] = name.data();
+  std::error_code unknown;
+  const auto beside =
+      std::filesystem::read_symlink("/proc/self/exe", unknown).replace_filename(relay_program);
+  if (!unknown) execv(beside.c_str(), arguments + 1);
+  if (unknown || errno == ENOENT) execvp(relay_program, arguments + 1);
+  fmt::print(stderr, "wharf: cannot run {}: {}; it is installed separately, as docs/standbys.md says\n",
+             relay_program, std::generic_category().message(errno));
+  return system_error;
+}
+
+}  // namespace wharf::cli
