@@ -72,3 +72,16 @@ Millions of cached gets a second, in turn, on a machine with a load of 44:
 | after | 3.3, 4.1, 4.7 | 10.2, 7.2, 8.8 | 13.2, 10.8, 14.4 | 25.1, 31.2, 27.4 |
 
 The two changes were timed only together. The drop-in also had one list of transactions and one count of readers. Four of its threads now read 2.6 times as much as one, where LMDB's read 3.9 times as much.
+
+## A larger area of hot pages
+
+In the gateway at 25,000 commits/s on 4 GB, reading pages takes about a fifth of the processor time, and log entries are over a third of that. The 3,000 pages of accounts all change often, and the hot pages have 480 places,
+so I expected more places to remove most of those entries. They did not. Samples in the same 20 s runs, of about 19,000:
+
+| added to the area | reading entries | all reading of pages |
+|---|---|---|
+| nothing | 1,383, 1,402 | 3,668, 3,692 |
+| 16 MiB | 1,071, 1,036 | 3,261, 3,538 |
+| 64 MiB | 733 | 3,111 |
+
+That is 3% of a commit's time for 64 MiB, so the area stays as it is. The change was one added constant in `hot_area_end`.
