@@ -136,6 +136,14 @@ wharf_status wharf_checkpoint(wharf_db* db) {
   return guarded([&] { db->checkpoint(); });
 }
 
+wharf_status wharf_role(wharf_db* db, wharf_field_visitor visit, void* context) {
+  return guarded([&] { Reporter{visit, context}("", db->role()); });
+}
+
+wharf_status wharf_wait_until_primary(wharf_db* db, uint64_t timeout_ns) {
+  return guarded([&] { return db->wait_until_primary(bindings::to_duration(timeout_ns)); });
+}
+
 wharf_status wharf_stats(wharf_db* db, wharf_field_visitor visit, void* context) {
   return guarded([&] { Reporter{visit, context}("", db->stats()); });
 }

@@ -53,10 +53,31 @@ wharf_status move_cursor(wharf_cursor* cursor, wharf_bytes* key, wharf_bytes* va
   });
 }
 
+wharf_status begin_fresh(wharf_db* db, const Freshness& freshness, wharf_txn** txn) {
+  return begin(txn,
+               [&](wharf_txn& handle) { handle.reader = &handle.snapshot.emplace(db->snapshot(freshness)); });
+}
+
 }  // namespace
 
 wharf_status wharf_snapshot(wharf_db* db, wharf_txn** txn) {
   return begin(txn, [&](wharf_txn& handle) { handle.reader = &handle.snapshot.emplace(db->snapshot()); });
+}
+
+wharf_status wharf_snapshot_local(wharf_db* db, wharf_txn** txn) {
+  return begin_fresh(db, Freshness::local(), txn);
+}
+
+wharf_status wharf_snapshot_latest(wharf_db* db, wharf_txn** txn) {
+  return begin_fresh(db, Freshness::latest(), txn);
+}
+
+wharf_status wharf_snapshot_at_least(wharf_db* db, wharf_ticket ticket, wharf_txn** txn) {
+  return begin_fresh(db, Freshness::at_least(Ticket{.token = ticket}), txn);
+}
+
+wharf_status wharf_snapshot_at_least_point(wharf_db* db, wharf_point point, wharf_txn** txn) {
+  return begin_fresh(db, Freshness::at_least(Point{point.epoch, point.number}), txn);
 }
 
 wharf_status wharf_begin(wharf_db* db, wharf_txn** txn) {

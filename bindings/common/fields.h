@@ -1,6 +1,7 @@
 // The engine's settings and reports as named fields, so that each binding lists them by the same names.
 #pragma once
 
+#include <array>
 #include <string_view>
 
 #include "common/feed_names.h"
@@ -79,6 +80,16 @@ void for_each_field(const Stats& stats, auto&& visit) {
   visit("confirmed", stats.confirmed);
   visit("lag_commits", stats.lag_commits);
   visit("kept_log_bytes", stats.kept_log_bytes);
+}
+
+void for_each_field(const RoleInfo& info, auto&& visit) {
+  visit("role", std::string(std::array{"lone", "primary", "standby"}.at(static_cast<size_t>(info.role))));
+  visit("epoch", info.epoch);
+  visit("by_quorum", info.by_quorum);
+  visit("primary_address", info.primary_address);
+  visit("lag_commits", info.lag_commits);
+  visit("primary_silence_ns",
+        info.primary_silence ? std::optional(info.primary_silence->count()) : std::nullopt);
 }
 
 void for_each_field(const Attachment& attachment, auto&& visit) {

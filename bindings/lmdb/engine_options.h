@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/label.h"
+#include "common/local_reads.h"
 #include "common/sandbox.h"
 #include "wharf/options.h"
 
@@ -11,6 +12,7 @@ inline Options engine_options(bool read_only = false) {
   return {.read_only = read_only,
           .timeout = std::chrono::nanoseconds::max(),
           .use_socket = sandbox_allows_sockets(),
+          .local_reads = local_reads_from_environment(),
           .label = label_from_environment()};
 }
 

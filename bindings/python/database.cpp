@@ -65,18 +65,34 @@ Ref table(DatabaseObject& self, const Arguments& arguments) {
   return to_int(waiting(self, [&](Database& database) { return database.table(name).id; }));
 }
 
-// A new transaction may have to read the root.
+// A new transaction may have to read the root. In a cluster it may also wait for other nodes.
 template <class Begun>
 Begun begin_by(DatabaseObject& self, Begun (Database::*begin)()) {
   Database& database = self.handle();
+  if (database.role().role != Role::lone)
+    return waiting(self, [&](Database& node) { return (node.*begin)(); });
   const DatabaseObject::Call call(self);
   Turn unshared;
   const Reading under_way(unshared);
   return (database.*begin)();
 }
 
-Ref snapshot(DatabaseObject& self) {
-  return wrap_snapshot(begin_by(self, &Database::snapshot));
+Freshness freshness_of(PyObject* name, PyObject* at_least) {
+  if (name == Py_None) {
+    return PyTuple_Check(at_least) ? Freshness::at_least(parse_point(at_least))
+                                   : Freshness::at_least(Ticket{.token = number_of(at_least)});
+  }
+  const std::string text = text_of(name);
+  if (at_least == Py_None && text == "local") return Freshness::local();
+  if (at_least == Py_None && text == "latest") return Freshness::latest();
+  throw Error(Errc::invalid_argument, R"(give either a freshness of "local" or "latest", or at_least)");
+}
+
+Ref snapshot(DatabaseObject& self, const Arguments& arguments) {
+  const auto [name, at_least] = arguments.match({"freshness", "at_least"}, 0);
+  if (name == Py_None && at_least == Py_None) return wrap_snapshot(begin_by(self, &Database::snapshot));
+  const Freshness freshness = freshness_of(name, at_least);
+  return wrap_snapshot(waiting(self, [&](Database& database) { return database.snapshot(freshness); }));
 }
 
 Ref begin(DatabaseObject& self) {
@@ -214,6 +230,15 @@ Ref checkpoint(DatabaseObject& self) {
   return none();
 }
 
+Ref role(DatabaseObject& self) {
+  return to_python(self.handle().role());
+}
+
+Ref wait_until_primary(DatabaseObject& self, const Arguments& arguments) {
+  const std::chrono::nanoseconds timeout = duration_of(arguments.match({"timeout"}, 0)[0], no_timeout);
+  return to_bool(waiting(self, [&](Database& database) { return database.wait_until_primary(timeout); }));
+}
+
 Ref stats(DatabaseObject& self) {
   return to_python(self.handle().stats());
 }
@@ -241,6 +266,9 @@ void add_database_type(PyObject* module) {
       method<bulk_load_tables>("bulk_load_tables",
                                "bulk_load for each table of {table: rows}, all in one commit."),
       method<checkpoint>("checkpoint", "Copy every commit into the main file. Never needed."),
+      method<role>("role", "What this database is in its cluster, and how far it lags."),
+      method<wait_until_primary>("wait_until_primary",
+                                 "Sleep until this node takes writes. False at the timeout."),
       method<stats>("stats", "The state of the whole database, over all processes."),
       method<attachments>("attachments", "The open handles, over all processes."),
       method<back_up>("backup", "Write one snapshot to a path or a binary file, in full or as an increment."),

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "common/label.h"
+#include "common/local_reads.h"
 #include "common/sandbox.h"
 #include "sqlite/errors.h"
 
@@ -56,6 +57,7 @@ Handle::Handle(const std::string& path, bool read_only, bool create) {
                                                     .read_only = read_only,
                                                     .timeout = disk_timeout,
                                                     .use_socket = sandbox_allows_sockets(),
+                                                    .local_reads = local_reads_from_environment(),
                                                     .label = label_from_environment()});
     entry = {path, file_at(path), read_only, database};
   }

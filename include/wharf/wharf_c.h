@@ -119,6 +119,15 @@ wharf_status wharf_poll(wharf_db* db, wharf_ticket ticket); /* WHARF_ABSENT if i
 wharf_status wharf_ticket_point(wharf_db* db, wharf_ticket ticket, wharf_point* point);
 wharf_status wharf_holds(wharf_db* db, wharf_point point); /* WHARF_ABSENT if it lacks that commit */
 
+/* Nodes of a cluster. These snapshots are as fresh as Freshness::local, latest and at_least. */
+wharf_status wharf_snapshot_local(wharf_db* db, wharf_txn** txn);
+wharf_status wharf_snapshot_latest(wharf_db* db, wharf_txn** txn);
+wharf_status wharf_snapshot_at_least(wharf_db* db, wharf_ticket ticket, wharf_txn** txn);
+wharf_status wharf_snapshot_at_least_point(wharf_db* db, wharf_point point, wharf_txn** txn);
+/* The fields of RoleInfo. "role" is the text "lone", "primary" or "standby". */
+wharf_status wharf_role(wharf_db* db, wharf_field_visitor visit, void* context);
+wharf_status wharf_wait_until_primary(wharf_db* db, uint64_t timeout_ns); /* WHARF_ABSENT at the timeout */
+
 /* Reading. The bytes of `value` last until the next call on `txn`. */
 wharf_status wharf_get(wharf_txn* txn, wharf_table table, wharf_bytes key, wharf_bytes* value);
 /* Fills `count` values. One that is absent gets NULL as its data, and an empty one does not. */

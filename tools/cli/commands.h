@@ -53,6 +53,7 @@ class Program {
   mutable bool opened_to_write_ = false;
   mutable std::optional<FileId> opened_file_;  // what the path led to then
   std::string path_;
+  bool local_reads_ = false;
   bool no_socket_ = false;
   double timeout_seconds_ = 10;
   Exit result_ = success;

@@ -119,6 +119,8 @@ CLI::App& Program::add(const std::string& name, const std::string& summary, cons
         ->check(seconds_check())
         ->capture_default_str();
     command.add_flag("--no-socket", no_socket_, "Use no socket, for a sandbox that forbids them");
+    command.add_flag("--local", local_reads_,
+                     "In a cluster, read what this node has, though it may be out of date");
   }
   return command;
 }
@@ -151,6 +153,7 @@ Options Program::options(Use use) const {
           .interrupted = stop_requested,
           .read_alone_if_full = use != Use::follow,
           .use_socket = !no_socket_,
+          .local_reads = local_reads_,
           .label = label_from_environment()};
 }
 

@@ -28,6 +28,7 @@ struct Figure {
 constexpr auto figures = std::to_array<Figure>({
     {"ordered", "Position of the end of the log", &Stats::ordered, false},
     {"durable", "Position up to which commits are durable", &Stats::durable, false},
+    {"confirmed", "Position up to which commits can be read", &Stats::confirmed, false},
     {"horizon", "Position up to which commits are in the main file", &Stats::horizon, false},
     {"generation", "Generation of the log", &Stats::generation, false},
     {"commits", "Commits", &Stats::commits, true},
@@ -49,6 +50,9 @@ constexpr auto figures = std::to_array<Figure>({
     {"backlog", "Checkpoint lag: log not yet in the main file", &Stats::backlog_bytes, false, Figure::bytes},
     {"main_file", "Size of the main file", &Stats::main_file_bytes, false, Figure::bytes},
     {"log_file", "Size of the log file", &Stats::log_file_bytes, false, Figure::bytes},
+    {"kept_log", "Part of the log file that is kept for standbys", &Stats::kept_log_bytes, false,
+     Figure::bytes},
+    {"lag_commits", "Commits by which this standby lags its primary", &Stats::lag_commits, false},
     {"retained", "Old versions kept for snapshots", &Stats::retained_bytes, false, Figure::bytes},
 });
 

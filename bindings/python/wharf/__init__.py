@@ -32,6 +32,7 @@ def open(
     allow_network_file_system: bool = False,
     read_alone_if_full: bool = False,
     use_socket: bool = True,
+    local_reads: bool = False,
     label: str = "",
     **sizes: int,
 ) -> Database:
@@ -50,5 +51,6 @@ def open(
         "allow_network_file_system": allow_network_file_system,
         "read_alone_if_full": read_alone_if_full,
         "use_socket": use_socket,
+        "local_reads": local_reads,
     }
     return Database(path, {"timeout_ns": timeout_ns, "label": label, **switches, **sizes})

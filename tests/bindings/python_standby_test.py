@@ -1,0 +1,119 @@
+"""A standby with no relay, as each interface sees it."""
+
+import ctypes
+import errno
+import os
+import subprocess
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import wharf
+from python_fixture import DatabaseTest
+
+ABSENT, OK, BUSY, NOT_PRIMARY = -1, 0, 2, 16
+
+
+def set_role(path: Path, role: str) -> None:
+    subprocess.run([os.environ["SET_ROLE"], path, role], check=True)
+
+
+class StandbyTest(DatabaseTest):
+    def command(self, verb: str, *words: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([os.environ["WHARF_COMMAND"], verb, self.path, *words], capture_output=True, text=True)
+
+    def become(self, role: str) -> None:
+        """With no other handle open, so that writers do not wait through the change."""
+        self.db.close()
+        set_role(self.path, role)
+        self.db = wharf.open(self.path, timeout=0.05)
+        self.addCleanup(self.db.close)
+
+    def test_a_standby_reads_and_refuses_writes_until_it_is_promoted(self) -> None:
+        self.assertEqual(self.db.role()["role"], "lone")
+        _, ticket = self.db.update_deferred(lambda txn: txn.put(self.table, b"k", b"v"))
+        self.become("standby")
+        self.assertEqual(self.db.role()["role"], "standby")
+        self.assertEqual(self.db.snapshot(at_least=ticket).get(self.table, b"k"), b"v")
+        epoch, number = self.db.point_of(ticket)
+        self.assertRaisesRegex(wharf.BusyError, "catch up", self.db.snapshot, at_least=(epoch, number + 1))
+        self.assertRaises(wharf.InvalidArgumentError, self.db.snapshot, "stale")
+        self.assertRaises(wharf.NotPrimaryError, self.put, b"refused")
+        refused = self.command("put", "t", "k", "w")
+        self.assertEqual((refused.returncode, "is a standby" in refused.stderr), (2, True))
+
+        self.assertFalse(self.db.wait_until_primary(0.01))
+        with ThreadPoolExecutor() as pool:
+            worker = pool.submit(self.db.wait_until_primary)
+            set_role(self.path, "primary")
+            self.assertTrue(worker.result())
+        self.assertEqual((self.db.role()["role"], self.db.role()["epoch"]), ("primary", 1))
+        self.assertEqual(self.command("put", "t", "k", "w").returncode, 0)
+
+    def test_a_node_that_is_cut_off_gives_old_answers_only_if_asked_to(self) -> None:
+        self.put(b"k")
+        self.become("cut-off")
+        self.assertRaisesRegex(wharf.BusyError, "latest", self.db.snapshot)
+        self.assertEqual(self.db.snapshot("local").get(self.table, b"k"), b"k")
+        with wharf.open(self.path, local_reads=True, timeout=0.05) as local:
+            self.assertEqual(local.snapshot().get(self.table, b"k"), b"k")
+            self.assertRaises(wharf.BusyError, local.snapshot, "latest")
+        self.assertEqual(self.command("get", "t", "k", "--timeout", "0.05").returncode, 4)
+        self.assertEqual(self.command("get", "t", "k", "--local").returncode, 0)
+
+    def test_other_threads_run_while_a_snapshot_waits_for_the_cluster(self) -> None:
+        self.become("cut-off")
+        with wharf.open(self.path, timeout=None) as patient, ThreadPoolExecutor() as pool:
+            begun = threading.Event()
+            reader = pool.submit(lambda: (begun.set(), patient.snapshot()))
+            begun.wait()
+            set_role(self.path, "primary")
+            reader.result()
+
+    def test_the_c_interface(self) -> None:
+        self.become("cut-off")
+        c = ctypes.CDLL(os.environ["WHARF_LIBRARY"])
+        options, db, txn = ctypes.c_void_p(), ctypes.c_void_p(), ctypes.c_void_p()
+        c.wharf_options_create(ctypes.byref(options))
+        c.wharf_options_set(options, b"timeout_ns", ctypes.c_uint64(20_000_000))
+        self.assertEqual(c.wharf_open(bytes(self.path), options, ctypes.byref(db)), OK)
+        self.addCleanup(c.wharf_close, db)
+        c.wharf_options_destroy(options)
+        fields = {}
+
+        @ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_uint64, ctypes.c_char_p)
+        def note(_context: int, name: bytes, number: int, text: bytes | None) -> None:
+            fields[name] = number if text is None else text
+
+        self.assertEqual(c.wharf_role(db, note, None), OK)
+        self.assertEqual((fields[b"role"], fields[b"epoch"], fields[b"by_quorum"]), (b"standby", 1, 1))
+        self.assertEqual(c.wharf_begin(db, ctypes.byref(txn)), NOT_PRIMARY)
+        self.assertEqual(c.wharf_wait_until_primary(db, ctypes.c_uint64(1000)), ABSENT)
+        self.assertEqual(c.wharf_snapshot_latest(db, ctypes.byref(txn)), BUSY)
+        self.assertEqual(c.wharf_snapshot_at_least(db, ctypes.c_uint64(1 << 62 | 1), ctypes.byref(txn)), BUSY)
+        self.assertEqual(c.wharf_snapshot_local(db, ctypes.byref(txn)), OK)
+        c.wharf_end(txn)
+
+    @unittest.skipUnless(os.environ["WHARF_DROP_IN"], "the drop-in was not built")
+    def test_the_drop_in_refuses_a_write_transaction(self) -> None:
+        lmdb = ctypes.CDLL(os.environ["WHARF_DROP_IN"])
+        path = self.folder / "drop-in"
+        no_subdir, read_only = 0x4000, 0x20000
+
+        def begin(flags: int) -> int:
+            env, txn = ctypes.c_void_p(), ctypes.c_void_p()
+            lmdb.mdb_env_create(ctypes.byref(env))
+            self.assertEqual(lmdb.mdb_env_open(env, bytes(path), no_subdir, 0o600), 0)
+            code: int = lmdb.mdb_txn_begin(env, None, flags, ctypes.byref(txn))
+            lmdb.mdb_txn_abort(txn)
+            lmdb.mdb_env_close(env)
+            return code
+
+        self.assertEqual(begin(0), 0)
+        set_role(path, "standby")
+        self.assertEqual((begin(read_only), begin(0)), (0, errno.EACCES))
+
+
+if __name__ == "__main__":
+    unittest.main()
