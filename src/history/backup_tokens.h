@@ -18,6 +18,12 @@ struct BackupBase {
   LogPosition changes_from{};  // that backup has every page in use whose stamp is lower
 };
 
+// What the calls below take for the database's id. To an increment that has the feed, a backup that left it out is like one of
+// another database.
+constexpr uint64_t backup_token_seed(uint64_t database_id, bool lacks_feed) {
+  return lacks_feed ? ~database_id : database_id;
+}
+
 // For a backup of the snapshot at `snapshot`, in `epoch`.
 uint64_t backup_token(const Epoch& epoch, uint64_t database_id, LogPosition snapshot,
                       LogPosition changes_from);

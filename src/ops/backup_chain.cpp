@@ -4,6 +4,8 @@
 
 #include "base/fail.h"
 #include "base/hooks.h"
+#include "history/backup_tokens.h"
+#include "history/tokens.h"
 
 namespace wharf::ops {
 namespace {
@@ -25,6 +27,18 @@ namespace {
        frame.first + frame.count - 1,
        " than those it is applied to, which are damaged or are from a copy of ",
        "the database that went its own way; restore from a matching full backup");
+}
+
+bool is_in_history_of(const BackupReader& increment, const Origin& backup) {
+  return is_token(backup.next_since) &&
+         std::ranges::any_of(increment.epochs(), [&](const BackupEpoch& listed) {
+           const Epoch epoch{.tag = listed.tag, .begin = listed.begin, .end = listed.end};
+           const auto has_it = [&](bool lacks_feed) {
+             return find_backup_base(epoch, backup_token_seed(backup.database_id, lacks_feed),
+                                   backup.next_since);
+           };
+           return has_it(false) || has_it(true);
+         });
 }
 
 }  // namespace
@@ -49,24 +63,31 @@ void BackupChain::check_next(const BackupReader& reader) const {
       (last_ && (last_->page_bytes != next.page_bytes || last_->segment_bytes != next.segment_bytes))) {
     fail_order(reader.name(), "is an increment of another database");
   }
-  // One that was made for an earlier backup may fit too. The digests decide about those.
-  if (!was_made_for(next, under) &&
-      (number_of(next.changes_from) > under.position || next.position < under.position))
+  if (was_made_for(next, under)) return;
+  // One that was made for an earlier backup may fit too. The digests or the stamps decide about those.
+  if (number_of(next.changes_from) > under.position || next.position < under.position)
     fail_out_of_order(reader, under);
+  if (next.is_sparse() && !is_in_history_of(reader, under)) {
+    fail(Errc::corrupt, reader.name(),
+         "needs other versions of its pages than those it is applied to, which are ",
+         "from a copy of the database that went its own way; restore from a matching full backup");
+  }
 }
 
 void BackupChain::append(BackupReader& reader, Meter& meter, const Output& output) {
   const uint32_t page_bytes = reader.header().page_bytes;
-  for (auto& [number, run] : checksums_) run.in_use = 0;
+  const bool is_sparse = reader.header().is_sparse();
+  needs_mending_ = needs_mending_ || is_sparse;
+  for (auto& [number, run] : checksums_) run.were_in_use = std::exchange(run.in_use, 0);
   page_limit_ = first_user_page + 1;
   while (reader.next_frame()) {
     const BackupFrame& frame = reader.frame();
     if (frame.kind == BackupFrame::stored) {
-      take(reader.pages(), page_bytes, output);
+      take(reader.pages(), page_bytes, is_sparse, output);
     } else {
       reached("restore.keeps_pages");
       if (!last_) take_from_standby(reader, output);
-      if (!has_pages(frame)) fail_other_versions(reader);
+      if (!has_pages(reader.header(), frame)) fail_other_versions(reader);
     }
     for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
       checksums_[id / run_pages].in_use |= uint64_t{1} << id % run_pages;
@@ -86,13 +107,16 @@ void BackupChain::for_each_stale_page(const std::function<void(PageId id)>& visi
   }
 }
 
-void BackupChain::take(ByteSpan pages, uint32_t page_bytes, const Output& output) {
+void BackupChain::take(ByteSpan pages, uint32_t page_bytes, bool is_sparse, const Output& output) {
   for (; !pages.empty(); pages = pages.subspan(page_bytes)) {
     output(pages.first(page_bytes));
     const PageHeader header = header_of(pages);
     Checksums& run = checksums_[header.id / run_pages];
     run.of[header.id % run_pages] = header.checksum;
-    run.known |= uint64_t{1} << header.id % run_pages;
+    run.stamps[header.id % run_pages] = header.stamp;
+    const uint64_t bit = uint64_t{1} << header.id % run_pages;
+    run.known |= bit;
+    run.from_increment = is_sparse ? run.from_increment | bit : run.from_increment & ~bit;
   }
 }
 
@@ -104,18 +128,27 @@ void BackupChain::take_from_standby(const BackupReader& reader, const Output& ou
   for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
     PageRef page;
     if (caught([&] { page = pages.read(id); }, Errc::corrupt)) fail_other_versions(reader);
-    take({page.body() - sizeof(PageHeader), pages.page_bytes()}, pages.page_bytes(), output);
+    take({page.body() - sizeof(PageHeader), pages.page_bytes()}, pages.page_bytes(), false, output);
+    // A page that the standby does not use is blank, as the root of an empty database is.
+    if (page.stamp() != no_position || id == first_user_page)
+      checksums_[id / run_pages].were_in_use |= uint64_t{1} << id % run_pages;
   }
 }
 
-bool BackupChain::has_pages(const BackupFrame& frame) const {
+bool BackupChain::has_bit(uint64_t Checksums::*set, PageId id) const {
+  const auto run = checksums_.find(id / run_pages);
+  return run != checksums_.end() && (run->second.*set >> id % run_pages & 1) != 0;
+}
+
+bool BackupChain::has_pages(const BackupHeader& header, const BackupFrame& frame) const {
   uint64_t digest = 0;
   for (PageId id = frame.first; id != frame.first + frame.count; ++id) {
-    const auto run = checksums_.find(id / run_pages);
-    if (run == checksums_.end() || (run->second.known >> id % run_pages & 1) == 0) return false;
-    digest = add_to_digest(digest, run->second.of[id % run_pages]);
+    if (!has_bit(header.is_sparse() ? &Checksums::were_in_use : &Checksums::known, id)) return false;
+    const Checksums& run = checksums_.at(id / run_pages);
+    if (header.is_sparse() && run.stamps[id % run_pages] >= header.changes_from) return false;
+    digest = add_to_digest(digest, run.of[id % run_pages]);
   }
-  return digest == frame.digest;
+  return header.is_sparse() || digest == frame.digest;
 }
 
 }  // namespace wharf::ops

@@ -30,24 +30,33 @@ class BackupChain {
   // Visits, in order, the pages that were output but that the last backup does not have: they are free.
   void for_each_stale_page(const std::function<void(PageId id)>& visit) const;
   PageId page_limit() const { return page_limit_; }  // above every page that the last backup has
+  bool has(PageId id) const { return has_bit(&Checksums::in_use, id); }  // in that backup
+  // Whether a sparse increment gave the page, and whether it gave any. See branch_mender.h.
+  bool is_from_increment(PageId id) const { return has_bit(&Checksums::from_increment, id); }
+  bool needs_mending() const { return needs_mending_; }
 
  private:
   // In runs, so that memory follows the pages that were read and not the page numbers that a header states.
   static constexpr uint32_t run_pages = 64;
   struct Checksums {
     std::array<uint64_t, run_pages> of;
-    uint64_t known;   // a bit for each
-    uint64_t in_use;  // those that the last backup has
+    std::array<LogPosition, run_pages> stamps;
+    uint64_t known;        // a bit for each
+    uint64_t in_use;       // those that the last backup has
+    uint64_t were_in_use;  // and the one before, or the standby
+    uint64_t from_increment;
   };
 
   Origin top() const;  // what the next backup goes on
-  void take(ByteSpan pages, uint32_t page_bytes, const Output& output);
+  bool has_bit(uint64_t Checksums::*set, PageId id) const;
+  void take(ByteSpan pages, uint32_t page_bytes, bool is_sparse, const Output& output);
   void take_from_standby(const BackupReader& reader, const Output& output);
-  bool has_pages(const BackupFrame& frame) const;
+  bool has_pages(const BackupHeader& header, const BackupFrame& frame) const;
 
   std::optional<Standby> standby_;
   std::optional<BackupHeader> last_;
   PageId page_limit_ = 0;
+  bool needs_mending_ = false;
   std::map<PageId, Checksums> checksums_;  // of the newest version of each page
 };
 

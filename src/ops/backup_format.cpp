@@ -84,10 +84,10 @@ bool BackupReader::next_backup() {
          " a Wharf backup; check the path");
   }
   read_all(bytes.subspan(count));
-  if (header_.version == 0 || header_.version > backup_version || header_.database_version == 0 ||
+  if (header_.version == 0 || header_.version > sparse_backup_version || header_.database_version == 0 ||
       header_.database_version > fed_page_format_version) {
     fail(Errc::incompatible, name_, "has backup format ", header_.version, " and page format ",
-         header_.database_version, ", but this Wharf reads ", backup_version, " and ",
+         header_.database_version, ", but this Wharf reads ", sparse_backup_version, " and ",
          fed_page_format_version, "; upgrade Wharf");
   }
   if (header_.version == 1) {
@@ -104,7 +104,22 @@ bool BackupReader::next_backup() {
   info_.bytes = bytes.size();
   frame_ = {.checksum = header_.checksum, .first = first_user_page};
   pages_seen_ = 0;
+  epochs_.clear();
+  if (header_.is_sparse()) read_epochs();
   return true;
+}
+
+void BackupReader::read_epochs() {
+  BackupFrame frame;
+  read_all(mutable_bytes_of(frame));
+  if (!is_sealed(bytes_of(frame), frame_.checksum) || frame.kind != BackupFrame::epochs ||
+      frame.count > BackupFrame::epochs_max || header_.since == 0)
+    fail_damaged();
+  epochs_.resize(frame.count);
+  const MutableBytes bytes(reinterpret_cast<char*>(epochs_.data()), frame.count * sizeof(BackupEpoch));
+  read_all(bytes);
+  if (checksum(bytes) != frame.digest) fail_damaged();
+  frame_.checksum = frame.checksum;
 }
 
 bool BackupReader::next_frame() {

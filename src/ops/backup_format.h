@@ -2,8 +2,10 @@
 //
 // Every page in use in the snapshot is in one frame: stored after it or, in an increment, named as
 // unchanged. A frame's digest covers its pages' own checksums, and each frame's checksum is seeded with the
-// one before it. So no byte can be changed, moved or cut off unnoticed, and a chain proves that the
-// pages which an increment takes from earlier backups are the very ones that its snapshot held.
+// one before it. So no byte can be changed, moved or cut off unnoticed.
+//
+// A *sparse* increment has not read its unchanged pages, and so has no digest of them. It lists its history's epochs instead.
+// A backup from within those has the very same version of each page whose stamp is older than the increment's start.
 #pragma once
 
 #include <array>
@@ -17,7 +19,8 @@
 namespace wharf::ops {
 
 inline constexpr std::array<char, 8> backup_magic = {'W', 'h', 'a', 'r', 'f', 'B', 'a', 'k'};
-inline constexpr uint32_t backup_version = 2;
+inline constexpr uint32_t backup_version = 2;  // of one that stores every page
+inline constexpr uint32_t sparse_backup_version = 3;
 inline constexpr uint32_t page_format_version = 1;      // the tree's pages are the same in every file format
 inline constexpr uint32_t fed_page_format_version = 2;  // the same, with a feed
 
@@ -39,6 +42,14 @@ struct BackupHeader {
   uint64_t epoch;
   LogPoint history_end;      // its last commit, and how far that commit's epoch had got
   LogPosition changes_from;  // an increment needs a backup from this position or a later one under it
+
+  bool is_sparse() const { return version == sparse_backup_version; }
+};
+
+struct BackupEpoch {
+  uint64_t tag;
+  LogPosition begin;
+  LogPosition end;
 };
 
 inline constexpr size_t old_backup_header_bytes = offsetof(BackupHeader, epoch);
@@ -46,11 +57,12 @@ inline constexpr size_t old_backup_header_bytes = offsetof(BackupHeader, epoch);
 void complete_old_header(BackupHeader& header);
 
 struct BackupFrame {
-  enum Kind : uint64_t { stored = 1, unchanged, end };
+  enum Kind : uint64_t { stored = 1, unchanged, end, epochs };
 
   // The page cache keeps each write in one piece, and later pays for all of it to change one page.
   static constexpr uint32_t stored_pages_max = 16;
   static constexpr uint32_t unchanged_pages_max = 4096;
+  static constexpr uint32_t epochs_max = 1 << 16;
 
   uint64_t checksum = 0;
   Kind kind = end;
@@ -95,10 +107,12 @@ class BackupReader {
   const BackupFrame& frame() const { return frame_; }
   ByteSpan pages() const { return {pages_.data(), pages_.size()}; }  // of a stored frame
   const BackupInfo& info() const { return info_; }
+  const std::vector<BackupEpoch>& epochs() const { return epochs_; }  // of a sparse increment
 
  private:
   size_t read_some(MutableBytes into);
   void read_all(MutableBytes into);
+  void read_epochs();
   [[noreturn]] void fail_damaged() const;
 
   std::string name_;
@@ -107,6 +121,7 @@ class BackupReader {
   BackupHeader header_{};
   BackupFrame frame_;
   Buffer pages_;
+  std::vector<BackupEpoch> epochs_;
   BackupInfo info_;
   uint64_t pages_seen_ = 0;
 };

@@ -49,6 +49,14 @@ std::vector<PageId> listed_roots(PageReader& pages) {
   return roots;
 }
 
+std::vector<PageId> all_roots(PageReader& pages) {
+  std::vector<PageId> roots = listed_roots(pages);
+  for (const tree::HiddenTree& hidden : tree::list_hidden(pages, tree::Loans::left_out))
+    roots.push_back(hidden.root);
+  std::erase(roots, 0);
+  return roots;
+}
+
 std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots, uint32_t level_min,
                              const Meter& meter, Omissions* omissions) {
   NodeMarker marker{pages, meter, level_min, omissions};

@@ -11,6 +11,7 @@ namespace wharf::ops {
 
 // The roots of the tables and the catalogue's trees.
 std::vector<PageId> listed_roots(PageReader& pages);
+std::vector<PageId> all_roots(PageReader& pages);  // those and the hidden trees', without zeros
 // For each page up to the last such node, whether it is a node of one of those trees, at that level or above.
 // A page cannot say so itself, since a large value's pages may hold anything. It reads only the roots and the
 // branches. With `omissions`, it goes around those that are damaged.

@@ -16,6 +16,7 @@
 #include "legacy/leftovers.h"
 #include "log/record.h"
 #include "ops/backup_chain.h"
+#include "ops/branch_mender.h"
 #include "ops/fork_guard.h"
 #include "ops/raw_pages.h"
 #include "platform/output.h"
@@ -150,6 +151,7 @@ class Restore {
 
   BackupInfo finish() {
     const File& file = new_.value().file();
+    if (chain_.needs_mending()) mend_branches(whole_.value(), chain_, path_, meter_);
     chain_.for_each_stale_page([&](PageId id) {
       if (id < chain_.page_limit()) whole_->blank(id);
     });

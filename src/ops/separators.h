@@ -2,12 +2,19 @@
 // of the branch another, made from a key that is still there.
 #pragma once
 
-#include "tree/node.h"
+#include <optional>
+
+#include "tree/path.h"
 
 namespace wharf::ops {
 
 // If the branch has such separators, overwrites `body` with a branch that divides the same children by others.
-// Returns the newest stamp among the pages below it that decided the result.
-LogPosition replace_stale_separators(PageReader& pages, const tree::Node& branch, MutableBytes body);
+void replace_stale_separators(PageReader& pages, const tree::Node& branch, MutableBytes body);
+
+// The key at which a walk of that child starts. Only a tree that is being freed can have none.
+std::optional<std::string> edge_key(PageReader& pages, const tree::Node& branch, uint32_t child,
+                                    tree::Direction direction);
+// The shortest key above that one which has so many of its first bytes.
+std::string separator_above(const std::string& key, size_t prefix_bytes);
 
 }  // namespace wharf::ops

@@ -18,6 +18,11 @@ class SpilledPages {
   void put(ByteSpan page);
   bool has(PageId id) const { return id < held_.size() && held_[id]; }
   bool empty() const { return held_.empty(); }
+  void for_each(const auto& visit) const {
+    for (PageId id = 0; id < held_.size(); ++id) {
+      if (held_[id]) visit(id);
+    }
+  }
   void get(PageId id, MutableBytes page) const;
 
  private:

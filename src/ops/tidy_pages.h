@@ -28,6 +28,10 @@ class TidyPages final : public PageEditor {
   // Frees the feed. Unlike the pages that `tidy` leaves out, its pages come into other use only by being written.
   void remove_feed(const Meter& meter);
   bool differs() const { return !copies_.empty() || !spilled_.empty(); }
+  void for_each_copy(const std::function<void(PageId)>& visit) const {
+    for (const auto& [id, copy] : copies_) visit(id);
+    spilled_.for_each(visit);
+  }
   // The lowest stamp among the snapshot's pages in use that it has changed or freed, which the database may go on using.
   // It is no_position if those may be of any age, as a table's are. The snapshot must have no leaks.
   LogPosition oldest_left_out(Meter& meter);

@@ -162,6 +162,7 @@ TreeTop Map::write(const SheetTree::Place& place) {
     for (size_t index = 0; index < lines.size(); ++index) {
       store(&bytes[index * sizeof(Line)], seal_of(lines[index], ref.digest, leaf * per_leaf_ + index));
       ref.most = std::max(ref.most, static_cast<uint64_t>(lines[index].newest()));
+      if (lines[index].lost != 0) ref.most = UINT64_MAX;  // it may have had any
       ref.total += lines[index].kept_bytes();
     }
     return ref;

@@ -17,7 +17,7 @@ struct SheetRef {
   Copies copies;
   uint64_t digest = 0;
   // Two figures that let a search skip the sheet. The map and the bitmap each say what they mean in a leaf.
-  // In an index sheet they are the highest and the sum of its references'.
+  // In an index sheet they are the highest and the sum of its references', and `most` is UINT64_MAX above a lost one.
   uint64_t most = 0;
   uint64_t total = 0;
 

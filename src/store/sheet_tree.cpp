@@ -109,7 +109,7 @@ TreeTop SheetTree::write(const Encode& encode, const Place& place) {
       std::memcpy(bytes.data(), refs.data(), bytes.size());
       ref.digest = digest_of(bytes);
       for (const SheetRef& below : refs) {
-        ref.most = std::max(ref.most, below.most);
+        ref.most = std::max(ref.most, below.is_stored() || below.is_empty() ? below.most : UINT64_MAX);
         ref.total += below.total;
       }
     }

@@ -30,6 +30,17 @@ void WholeFile::blank(PageId id) {
   stamp_page(page, id, no_position);
 }
 
+void WholeFile::get(PageId id, MutableBytes page) {
+  if (open_group_ == grid_.group_of(id)) return void(std::ranges::copy(page_in_image(id), page.begin()));
+  file_.read(offset_of(id), page);
+  unseal(id, page);
+}
+
+void WholeFile::unseal(PageId id, MutableBytes page) const {
+  unseal_page(page, lines_.at(grid_.group_of(id)).image);
+  if (!is_sound(page, id)) fail(Errc::io, file_.path(), "does not hold what was written; check the disk");
+}
+
 MutableBytes WholeFile::page_in_image(PageId id) {
   INVARIANT(id >= first_user_page);
   const uint32_t group = grid_.group_of(id);
@@ -58,11 +69,7 @@ void WholeFile::load_image(uint32_t group) {
     return;
   }
   file_.read(offset_of(first), image_.span());
-  for (PageId id = first; id != end; ++id) {
-    const MutableBytes page = page_in_image(id);
-    unseal_page(page, lines_[group].image);
-    if (!is_sound(page, id)) fail(Errc::io, file_.path(), "does not hold what was written; check the disk");
-  }
+  for (PageId id = first; id != end; ++id) unseal(id, page_in_image(id));
 }
 
 void WholeFile::store_image() {

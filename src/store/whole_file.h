@@ -24,6 +24,11 @@ class WholeFile {
   void put(ByteSpan page);
   void blank(PageId id);
   std::vector<Part> images();  // writes all that it holds, and describes each group so far
+  // These two are for pages that have been put.
+  void get(PageId id, MutableBytes page);
+  void prefetch(PageId first, uint32_t count) const {
+    file_.start_read(offset_of(first), grid_.offset_of_block(count));
+  }
 
   // Keeps the pages below `page_limit`, which hold every change before `horizon`. It does not sync.
   RootRef finish(PageId page_limit, uint64_t database_id, LogPosition horizon, uint64_t features = 0);
@@ -32,6 +37,7 @@ class WholeFile {
   PageId first_in(uint32_t group) const { return std::max(grid_.first_page(group), first_user_page); }
   uint64_t offset_of(PageId id) const { return grid_.offset_of_block(id - first_user_page + 1); }
   MutableBytes page_in_image(PageId id);
+  void unseal(PageId id, MutableBytes page) const;
   void open_group(uint32_t group);
   void load_image(uint32_t group);
   void store_image();

@@ -29,9 +29,8 @@ void ListedTree::set_root(PageEditor& pages, PageId root) const {
 }
 
 std::vector<ListedTree> list_trees(PageReader& pages) {
-  std::vector<ListedTree> trees{{0, &RootRecord::names_root},   {0, &RootRecord::tables_root},
-                                {0, &RootRecord::hidden_root},  {0, &RootRecord::epochs_root},
-                                {0, &RootRecord::volumes_root}, {0, &RootRecord::fed_tables_root}};
+  std::vector<ListedTree> trees;
+  for (const auto field : catalogue_roots) trees.push_back({0, field});
   for (const TableRecord& table : list_tables(pages)) trees.push_back({table.id});
   for (const Volume& volume : list_volumes(pages)) {
     for (PageId Volume::*const tree : {&Volume::commits, &Volume::pieces})

@@ -1,6 +1,7 @@
 // The trees that are not hidden, named so that they can be found again after their roots have moved.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "tree/volumes.h"
@@ -17,6 +18,10 @@ struct ListedTree {
   PageId root(PageReader& pages) const;  // 0 if it is gone
   void set_root(PageEditor& pages, PageId root) const;
 };
+
+inline constexpr std::array catalogue_roots{&RootRecord::names_root,   &RootRecord::tables_root,
+                                            &RootRecord::hidden_root,  &RootRecord::epochs_root,
+                                            &RootRecord::volumes_root, &RootRecord::fed_tables_root};
 
 std::vector<ListedTree> list_trees(PageReader& pages);  // the catalogue's first
 

@@ -1,9 +1,13 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <random>
 
 #include "base/fail.h"
 #include "operations/fixture.h"
+#include "pager/pager.h"
+#include "tree/cursor.h"
+#include "tree/tables.h"
 
 namespace wharf::test {
 namespace {
@@ -82,6 +86,83 @@ TEST_F(Backup, IncrementsTakenBesideLiveWritersEachRestoreToAConsistentState) {
     BusyWriter::expect_balanced(contents_of(file("copy")));
     expect_sound(Database::open(file("copy")));
   }
+}
+
+TEST_F(Backup, AnIncrementReadsLittleMoreThanItStores) {
+  load(numbered_rows(20'000, 100));
+  const uint64_t since = back_up("full").next_since;
+  for (const bool is_in_main_file : {false, true}) {
+    for (uint64_t row = 0; row < 20'000; row += 1000)
+      put(key_of(row), patterned(100, is_in_main_file ? 1 : 2));
+    if (is_in_main_file) reopen();
+    uint64_t read_bytes = 0;
+    const auto count = [&](const Progress& progress) { read_bytes = progress.done_bytes; };
+    const BackupInfo info = backup(db(), file("more"), {.since = since, .pace = {0, count}});
+    EXPECT_LE(info.pages, 25);
+    EXPECT_LE(read_bytes, 3 * info.pages * options_.geometry.page_bytes);
+    restore_to("copy", {"full", "more"}, true);
+    expect_holds("copy", now());
+  }
+}
+
+// The full backup narrows the separators of the rows that are gone. They come back with no change to any branch.
+TEST_F(Backup, ARestoreRenewsASeparatorThatALaterRowHasPassed) {
+  Rows sevenths;
+  for (uint64_t row = 0; row < 1000; row += 7) sevenths[key_of(row)] = patterned(60, row);
+  load(numbered_rows(1000, 60));
+  for (const auto& [key, value] : sevenths)
+    std::ignore =
+        db().update_deferred([&, &key = key](Transaction& transaction) { transaction.erase(table_, key); });
+  put("durable", "");
+  const uint64_t since = back_up("full").next_since;
+  load(sevenths);
+  back_up("more", since);
+  restore_to("copy", {"full", "more"});
+  expect_holds("copy", now());
+}
+
+// The keys of each family share a long prefix, so a branch fits only if its first and last separators keep it.
+TEST_F(Backup, ARestoreFindsSeparatorsThatFitHoweverTheKeysHaveChanged) {
+  std::mt19937_64 random(3);
+  const auto any_key = [&] {
+    return std::string(150, static_cast<char>(0xFD + random() % 3)) + key_of(random() % 900);
+  };
+  std::vector<std::string> chain;
+  uint64_t since = 0;
+  for (int round = 0; round < 12; ++round) {
+    db().update([&](Transaction& transaction) {
+      for (int row = 0; row < (round == 0 ? 1500 : 60); ++row)
+        transaction.put(table_, any_key(), patterned(200, row));
+      const std::string begin = any_key();
+      transaction.erase(table_, Range{begin, begin.substr(0, 150) + key_of(random() % 900)});
+      const std::string family = any_key().substr(0, 150);
+      transaction.erase(table_, Range{family, family + key_of(random() % 300)});
+    });
+    since = back_up(chain.emplace_back(std::to_string(round)), since).next_since;
+    restore_to("chain", chain, true);
+    expect_holds("chain", now());
+    restore_to("standby", {chain.back()});
+    EXPECT_TRUE(contents_of(file("standby")) == now());
+  }
+  expect_sound(Database::open(file("standby")));
+  EXPECT_GT(times_reached("restore.lengthens_prefix"), 0);
+}
+
+TEST_F(Backup, AnIncrementDoesNotTakeACopyOfALeafInAValueForALeaf) {
+  load(numbered_rows(3000, 100));
+  put(key_of(2000), std::string(100, '#'));
+  db().update([&](Transaction& transaction) { transaction.erase(table_, key_of(2000)); });
+  const uint64_t since = back_up("full").next_since;
+  Pager pager(path(), options_);
+  const Pager::LanePtr lane = pager.lane();
+  lane->pin(Start::durable);
+  const PageRef leaf = tree::find(*lane, tree::find_table(*lane, table_.id).value().root, key_of(2001)).leaf;
+  const std::string body(leaf.body(), lane->body_bytes());
+  ASSERT_THAT(body, testing::HasSubstr("#####"));
+  put("copy of a leaf", body);
+  back_up("more", since);
+  restore_to("copy", {"full", "more"});
+  expect_holds("copy", now());
 }
 
 TEST_F(Backup, AnIncrementHoldsABulkLoadThatWasUnderWayAtItsBase) {

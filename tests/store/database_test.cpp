@@ -286,7 +286,7 @@ TEST_F(Seals, ZeroingEitherCopyLosesNothingAndCheckReportsIt) {
 
 TEST_F(Seals, AFileWithAnUnknownFeatureIsRefusedAndLeftAsItIs) {
   put_and_close(path_, "value");
-  change_root([](Root& root) { root.features = 1; });
+  change_root([](Root& root) { root.features = uint64_t{1} << 40; });
   const std::string before = contents(path_);
   EXPECT_THAT([&] { Database::open(path_, tiny_options()); }, FailsWith(Errc::incompatible, "newer"));
   EXPECT_EQ(contents(path_), before);

@@ -5,6 +5,7 @@
 
 #include "api/fixture.h"
 #include "store/audit.h"
+#include "store/changed_groups.h"
 #include "store/root_writer.h"
 #include "support/random.h"
 
@@ -283,6 +284,36 @@ TEST_F(Sheets, ALineThatBothCopiesLostStaysMarkedAndKeepsItsBlocks) {
     EXPECT_THAT([&] { audit(); }, ThrowsMessage<Error>(HasSubstr("damage took the map's line")));
   }
   expect_every_line();
+}
+
+TEST_F(Sheets, TheSearchForChangesPassesOverNothingThatWasLost) {
+  const uint32_t far_group = lines_per_leaf(grid_) << index_bits(grid_);  // under another index sheet
+  const auto found = [&] {
+    std::set<uint32_t> groups;
+    for_each_changed_group(
+        {file_, grid_}, [&] { return ref_; }, LogPosition{1},
+        [&](uint32_t group, uint64_t) { groups.insert(group); });
+    return groups;
+  };
+  publish([&](SheetWriter& writer) {
+    for (const uint32_t group : {0U, 1U, far_group, far_group + lines_per_leaf(grid_)})
+      rewrite(writer, group, 1);
+    writer.root().page_limit = grid_.first_page(far_group + 2 * lines_per_leaf(grid_));
+  });
+  EXPECT_THAT(found(), testing::IsEmpty());
+
+  for (const uint32_t block : {leaf_of(0).first, leaf_of(0).second}) flip(block, 20);
+  publish([&](SheetWriter& writer) { rewrite(writer, 1, 1); });
+  EXPECT_THAT(found(), testing::ElementsAre(0));
+
+  const SheetSource source{file_, grid_};
+  const Copies index = SheetTree(source, root().map).ref_at({1, 1}).copies;
+  for (const uint32_t block : {index.first, index.second}) flip(block, 20);
+  publish([&](SheetWriter& writer) {
+    writer.map().line(far_group);
+    writer.map().tree().change({1, 1});
+  });
+  EXPECT_TRUE(found().contains(far_group));
 }
 
 TEST_F(Sheets, ALinePassesOnlyInItsOwnPlaceInItsOwnLeaf) {
