@@ -26,6 +26,7 @@ Entry entry(const std::string& summary) {
 
 Catalogue command_situations();
 Catalogue exclusive_situations();
+Catalogue feed_situations();
 Catalogue group_situations();
 Catalogue reader_situations();
 Catalogue standby_situations();

@@ -125,7 +125,7 @@ TEST_P(Situations, LeaveEveryAnswerRight) {
 
 INSTANTIATE_TEST_SUITE_P(, Situations,
                          testing::Values("half-stopped", "held-snapshot", "held-snapshot-killed", "hot-key",
-                                         "slow-code", "many-keys", "reads", "open-commit-close"));
+                                         "slow-code", "many-keys", "reads", "open-commit-close", "feed"));
 
 }  // namespace
 }  // namespace bench
