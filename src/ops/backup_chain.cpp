@@ -35,7 +35,7 @@ bool is_in_history_of(const BackupReader& increment, const Origin& backup) {
            const Epoch epoch{.tag = listed.tag, .begin = listed.begin, .end = listed.end};
            const auto has_it = [&](bool lacks_feed) {
              return find_backup_base(epoch, backup_token_seed(backup.database_id, lacks_feed),
-                                   backup.next_since);
+                                     backup.next_since);
            };
            return has_it(false) || has_it(true);
          });
