@@ -110,10 +110,8 @@ TEST_F(Backup, ARestoreRenewsASeparatorThatALaterRowHasPassed) {
   Rows sevenths;
   for (uint64_t row = 0; row < 1000; row += 7) sevenths[key_of(row)] = patterned(60, row);
   load(numbered_rows(1000, 60));
-  for (const auto& [key, value] : sevenths)
-    std::ignore =
-        db().update_deferred([&, &key = key](Transaction& transaction) { transaction.erase(table_, key); });
-  put("durable", "");
+  for (const auto& row : sevenths)
+    db().update([&](Transaction& transaction) { transaction.erase(table_, row.first); });
   const uint64_t since = back_up("full").next_since;
   load(sevenths);
   back_up("more", since);
