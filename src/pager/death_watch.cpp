@@ -18,19 +18,22 @@ static_assert(std::endian::native == std::endian::little);  // a seat starts wit
 // Its lanes have gone by now, and have left their last commits in FlushState::orphaned.
 DeathWatch::~DeathWatch() {
   if (seat_ == nullptr) return;
-  state_.abandoned.raise(region_->flush.orphaned.load());
+  if (may_write_) state_.abandoned.raise(region_->flush.orphaned.load());
   seat_->compare_exchange(region_.incarnation() << 32 | unwatched, 0);
 }
 
-// Each live handle has a slot, so there is a seat for each.
-Atomic<uint32_t>& DeathWatch::take_seat() {
-  for (uint32_t index = 0;; index = (index + 1) % state_.seats.size()) {
+// Each live handle has a slot, so there is a seat for each. Readers take the last, which snapshots need not look at.
+Atomic<uint32_t>& DeathWatch::take_seat(bool may_write) {
+  may_write_ = may_write;
+  for (uint32_t tried = 0;; tried = (tried + 1) % state_.seats.size()) {
+    const uint32_t index = may_write ? tried : state_.seats.size() - 1 - tried;
     Atomic<uint64_t>& seat = state_.seats[index];
     if (const uint64_t word = seat.load(); (word & (Lifeline::cut | unwatched)) != 0) look_into(seat, word);
     if (seat.load() != 0) continue;
-    state_.seats_used.raise(index + 1);
+    if (may_write) state_.seats_used.raise(index + 1);
     if (!seat.compare_exchange(0, region_.incarnation() << 32 | unwatched)) continue;
     seat_ = &seat;
+    state_.seat_hints[region_.incarnation() % state_.seat_hints.size()].store(index);
     return *reinterpret_cast<Atomic<uint32_t>*>(seat_);
   }
 }

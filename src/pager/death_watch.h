@@ -1,6 +1,6 @@
 // Lets every snapshot find out, with no system call, whether a committer has died and left a commit unflushed.
 //
-// A handle that may write takes a seat, which holds the lifeline of its tender's thread (platform/lifeline.h). The kernel
+// Each handle takes a seat, which holds the lifeline of its tender's thread (platform/lifeline.h). The kernel
 // cuts that before anyone can learn of the death from waitpid. A cut lifeline makes readers wait for a flush, and no more, so
 // it does no harm that it proves no death. The seat is freed only once the handle's lock has gone.
 #pragma once
@@ -21,7 +21,7 @@ class DeathWatch {
   // Stands in the lifeline's word while no thread is on it. Only the handle's lock then tells of its death.
   static constexpr uint32_t unwatched = platform::Lifeline::untied;
 
-  Atomic<uint32_t>& take_seat();  // once, before any commit. Returns the lifeline's word
+  Atomic<uint32_t>& take_seat(bool may_write);  // once, before any commit. Returns the lifeline's word
   // Every commit of a handle that is gone is confirmed, or begins before this position. It may lie past the head.
   LogPosition abandoned() const;
 
@@ -31,6 +31,7 @@ class DeathWatch {
   const Region& region_;
   CommitterState& state_;
   Atomic<uint64_t>* seat_ = nullptr;
+  bool may_write_ = false;
 };
 
 }  // namespace wharf

@@ -1,4 +1,4 @@
-// Looks after the files while nobody commits. Once a second a handle's thread:
+// Looks after the files while nobody commits. Once a second, on the thread of pager/rota.h, a handle:
 //
 //   passes on the main file's rights              or a user who was shut out could go on reading the log
 //   mends the door                                attach/handover.h
@@ -9,7 +9,8 @@
 //   notes how far the log has got                 or a log that had lost its last commits would pass for whole
 //   copies a log that has been deleted            files/log_copy.h
 //
-// Any number of handles may do all this at once, and any step may be late.
+// Any number of handles may do all this at once, and any step may be late. In a crowd only those do who hold one of a few
+// posts. The others wake seldom, to take over a post whose holder has stopped, and for the chores that only they can do.
 //
 // The thread that answers the door must not be the last of its process, so it runs only while this one does.
 #pragma once
@@ -18,7 +19,7 @@
 #include "files/log_copy.h"
 #include "files/marks.h"
 #include "pager/death_watch.h"
-#include "shared/worker.h"
+#include "pager/rota.h"
 
 namespace wharf {
 
@@ -26,15 +27,24 @@ namespace wharf {
 class Tender {
  public:
   Tender(const Log& log, const FileSet& files, Marks& marks, Handover& handover, Parking& parking);
+  Tender(const Tender&) = delete;
+  Tender& operator=(const Tender&) = delete;
+  ~Tender() { stop(); }
 
   // As a handle opens, since others may leave their commits to it while it is idle.
-  void start() noexcept;
-  void tie_to(DeathWatch& watch) { worker_.tie_to(*(lifeline_ = &watch.take_seat())); }  // before that
+  void start(Atomic<uint32_t>& lifeline);
   void before_transaction();
-  void stop() noexcept { worker_.stop(); }  // for good
+  void stop() noexcept;  // for good
 
  private:
-  std::optional<platform::Nanos> step();
+  void call_thread() noexcept;
+  platform::Nanos round();
+  bool lingers(bool program_has_threads);
+  bool is_post_free(uint64_t post) const;
+  bool try_hold_post();
+  void do_own_chores();
+  void follow_rights();
+  void give_back_buffers();
   bool tend();
   bool flush_what_is_left();
   bool save_the_log(const FileHeader& header);
@@ -47,15 +57,19 @@ class Tender {
   Parking& parking_;
   Atomic<uint32_t>* lifeline_ = nullptr;
   platform::Nanos period_;
+  std::shared_ptr<Rota> rota_;  // from the start to the stop
+  std::shared_ptr<Rota::Duty> duty_;
   Counter next_nudge_{};
+  Atomic<uint32_t> rests_{};  // for want of a post
   // The thread's own.
-  platform::Nanos next_round_ = platform::now() + period_;
+  Atomic<uint64_t>* post_ = nullptr;
+  uint64_t posted_at_ = 0;
+  platform::FileTime main_changed_at_ = 0;
   LogPosition head_seen_{};
   LogPosition durable_seen_{};
-  LogPosition idle_below_{};
+  LogPosition idle_below_{}, buffers_given_below_{};
   bool owes_sync_ = false;
   LogCopy log_copy_{files_};
-  Worker worker_{[this] { return step(); }};
 };
 
 }  // namespace wharf

@@ -30,9 +30,26 @@ class Lifeline {
   std::unique_ptr<State> state_;
 };
 
-// The same for a thread of Wharf's own: `word` becomes cut if the process dies while that runs `body`. The word is another
-// meanwhile, and whoever sleeps on it is woken. Afterwards it has its old value again.
-void run_on_lifeline(Atomic<uint32_t>& word, const std::function<void()>& body);
+// The same for any number of words, which one thread of Wharf's own carries. Thread-safe.
+class Lifelines {
+ public:
+  static constexpr int words_max = 1500;  // the kernel looks at 2,048
+
+  Lifelines();
+  Lifelines(const Lifelines&) = delete;
+  Lifelines& operator=(const Lifelines&) = delete;
+  ~Lifelines();
+
+  // `word` is in a shared mapping. It holds Lifeline::untied, and does so again whenever no thread carries it.
+  void add(Atomic<uint32_t>& word);
+  void remove(Atomic<uint32_t>& word) noexcept;
+  // Each word becomes cut if the process dies while this runs `body`. Whoever sleeps on one is woken as it is tied.
+  void carry(const std::function<void()>& body);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
 
 // While a process dumps core, which can take minutes, it keeps its lifeline and its locks. Its id means something only to
 // those whose namespace is the same.

@@ -50,6 +50,8 @@ inline constexpr uint32_t all_channels = ~uint32_t{0};
 inline constexpr int all_waiters = INT32_MAX;
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout,
                 uint32_t channels = all_channels);
+// The same, but once the process's first thread has ended it sleeps for a second at most.
+void futex_rest(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout);
 int futex_wake(const Atomic<uint32_t>& word, int waiters = all_waiters, uint32_t channels = all_channels);
 
 uint64_t random_u64();  // unpredictable, and different in a forked child
@@ -76,6 +78,20 @@ void*& thread_pointer();
 
 // One word for the whole process, 0 at first. It is pager/outcomes.cpp's.
 std::atomic<uint64_t>& process_counter();
+
+// Finds what this process last left under `key`, if that still lives. It leaves `successor` there first, unless that is null.
+std::shared_ptr<void> process_object(std::pair<const void*, uint64_t> key,
+                                     const std::shared_ptr<void>& successor);
+
+// The process's Object for `key`. A new one takes its place if it is not `usable`. Threads that race may get one each.
+template <class Object>
+std::shared_ptr<Object> shared_in_process(uint64_t key, const auto& usable, const auto&... arguments) {
+  static char kind;
+  const auto found = std::static_pointer_cast<Object>(process_object({&kind, key}, nullptr));
+  if (found && usable(found)) return found;
+  return std::static_pointer_cast<Object>(
+      process_object({&kind, key}, std::make_shared<Object>(arguments...)));
+}
 
 // Runs `body` with all signals but faults blocked. Destruction by another thread waits for it to return.
 class Thread {

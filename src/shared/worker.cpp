@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "base/hooks.h"
-#include "platform/lifeline.h"
 
 namespace wharf {
 namespace {
@@ -26,9 +25,7 @@ bool Worker::raise_to(State wanted) noexcept {
     if (state != unstarted) return true;
     try {
       const std::lock_guard lock(thread_mutex_);
-      thread_.emplace([this] {
-        lifeline_ != nullptr ? platform::run_on_lifeline(*lifeline_, [this] { run(); }) : run();
-      });
+      thread_.emplace([this] { lifelines_ != nullptr ? lifelines_->carry([this] { run(); }) : run(); });
       return true;
     } catch (const std::exception&) {
       // Before the work, which therefore covers every nudge that found this one under way and left.
@@ -72,7 +69,7 @@ void Worker::run() {
       if (state_.compare_exchange(busy, idle)) platform::futex_wait(state_, idle, platform::second);
     } else if (*nap > 0) {
       state_.compare_exchange(nudged, busy);
-      if (state = state_.load(); state < woken) platform::futex_wait(state_, state, *nap);
+      if (state = state_.load(); state < woken) platform::futex_rest(state_, state, *nap);
     }
   }
 }

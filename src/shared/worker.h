@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "platform/lifeline.h"
 #include "platform/process.h"
 
 namespace wharf {
@@ -27,8 +28,8 @@ class Worker {
   // False, with no work done, if the thread cannot start.
   [[nodiscard]] bool try_nudge() noexcept { return raise_to(nudged); }
   void stop() noexcept;  // for good
-  // Its threads will run on that lifeline (platform/lifeline.h). Call it before the first starts.
-  void tie_to(platform::Atomic<uint32_t>& lifeline) { lifeline_ = &lifeline; }
+  // Its threads will carry those. Call it before the first starts.
+  void tie_to(platform::Lifelines& lifelines) { lifelines_ = &lifelines; }
   bool has_started() const { return state_.load() != unstarted; }
 
  private:
@@ -40,7 +41,7 @@ class Worker {
   std::optional<platform::Nanos> step() noexcept;
 
   std::function<std::optional<platform::Nanos>()> step_;
-  platform::Atomic<uint32_t>* lifeline_ = nullptr;
+  platform::Lifelines* lifelines_ = nullptr;
   platform::Mutex step_mutex_;  // between stand-ins, and a thread that starts meanwhile
   platform::Atomic<uint32_t> state_{};
   platform::Mutex thread_mutex_;  // a thread may end, and be replaced, before its starter has returned

@@ -8,6 +8,7 @@
 #include "files/file_header.h"
 #include "log/twin.h"
 #include "operations/fixture.h"
+#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -216,9 +217,68 @@ TEST_F(Idle, TheCopyOfADeletedLogGoesAtTheLastClose) {
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
 
+TEST_F(Idle, InACrowdAFewTendAndTheOthersTakeOverWhenThoseStop) {
+  instrumented::always_choose(nullptr);
+  const Shared<std::atomic<int>> rounds, rests;
+  const auto crowd = idle_child([&](const auto& idle) {
+    instrumented::on_step([&](std::string_view step) {
+      *rounds += step == "tend.round" ? 1 : 0;
+      *rests += step == "tend.rests" ? 1 : 0;
+    });
+    std::vector<Database> handles;
+    while (handles.size() < 60) handles.push_back(Database::open(path_));
+    idle();
+  });
+  ASSERT_TRUE(eventually([&] { return *rests > 50 && *rests > 4 * *rounds; }));
+  std::optional<Database> late;
+  ASSERT_TRUE(comes_to("tend.rests", [&] { put_rows(late.emplace(Database::open(path_)), "t", rows_); }));
+  crowd->signal(SIGSTOP);
+  ASSERT_TRUE(crowd->stops());
+  EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
+}
+
+TEST_F(Idle, AProcessTendsAllItsDatabasesOnOneThreadWhoseDeathCutsEachLifeline) {
+  constexpr int count = 6;
+  std::vector<std::unique_ptr<Pager>> watchers;
+  for (int index = 0; index < count; ++index)
+    watchers.push_back(std::make_unique<Pager>(concat(path_, index), Options{}));
+  const auto program = idle_child([&](const auto& idle) {
+    std::vector<Database> databases;
+    for (int index = 0; index < count; ++index) databases.push_back(Database::open(concat(path_, index)));
+    databases[2].close();
+    idle();
+  });
+  const auto lifeline = [&](int index) {
+    return static_cast<uint32_t>(watchers[index]->log().region()->committers.seats[0].load());
+  };
+  for (int index = 0; index < count; ++index) EXPECT_EQ(lifeline(index), index == 2 ? 0 : lifeline(0));
+  EXPECT_EQ(lifeline(0) & (platform::Lifeline::cut | platform::Lifeline::untied), 0U);
+  program->kill();
+  for (int index = 0; index < count; ++index)
+    EXPECT_EQ(lifeline(index), index == 2 ? 0 : platform::Lifeline::cut);
+}
+
+TEST_F(Idle, InACrowdALifelineThatTheKernelFailedToCutKeepsNobodyAliveForLong) {
+  std::vector<std::unique_ptr<Pager>> crowd;
+  while (crowd.size() < 40) crowd.push_back(std::make_unique<Pager>(path_, Options{}));
+  const Region& region = crowd[0]->log().region();
+  const auto program = idle_child([&](const auto& idle) {
+    const Database database = Database::open(path_);
+    idle();
+  });
+  const uint64_t whole = region->committers.seats[0].load();
+  const Incarnation its = Incarnation{region.header().session} << 32 | whole >> 32;
+  for (int looks = 0; looks < 2000; ++looks) ASSERT_TRUE(region.alive(its));
+  program->kill();
+  region->committers.seats[0].store(whole);
+  EXPECT_TRUE(eventually([&] { return !region.alive(its); }));
+  EXPECT_FALSE(region.alive(its));
+}
+
 // The sanitizers have threads of their own, or take a main thread that ends for a fault.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-std::unique_ptr<Child> program_that_leaves_main(const std::string& path, const Rows& rows) {
+std::unique_ptr<Child> program_that_leaves_main(
+    const std::string& path, const Rows& rows, const std::function<void()>& last = [] {}) {
   instrumented::always_choose(nullptr);
   return std::make_unique<Child>([&] {
     auto* database = new Database(Database::open(path));
@@ -231,6 +291,7 @@ std::unique_ptr<Child> program_that_leaves_main(const std::string& path, const R
           _exit(0);
         },
         database);
+    last();
     // On a stack of its own, so that it unwinds none of the test's.
     std::vector<char> stack(1 << 20);
     ucontext_t context{};
@@ -245,6 +306,17 @@ std::unique_ptr<Child> program_that_leaves_main(const std::string& path, const R
 TEST_F(Idle, AProgramEndsWithItsLastThread) {
   EXPECT_TRUE(program_that_leaves_main(path_, rows_)->succeeds());
   EXPECT_FALSE(fs::exists(log_));
+}
+
+TEST_F(Idle, ALongRestDoesNotKeepSuchAProgramAlive) {
+  const auto start_resting = [] {
+    static Atomic<uint32_t> never;
+    static const auto* const rester =
+        new platform::Thread([] { platform::futex_rest(never, 0, 1000 * platform::second); });
+    platform::sleep_for(50 * platform::millisecond);
+    ASSERT_NE(rester, nullptr);
+  };
+  EXPECT_TRUE(program_that_leaves_main(path_, rows_, start_resting)->succeeds());
 }
 
 TEST_F(Idle, EvenWhileAnotherCommits) {

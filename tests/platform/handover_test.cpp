@@ -186,7 +186,7 @@ TEST_F(HandingBetweenUsers, TheHandlesOfAProcessShareOneThreadThatOutlivesTheFir
     std::vector<Database> handles{open()};
     const auto before = threads();
     while (handles.size() <= 10) handles.push_back(open());
-    EXPECT_TRUE(eventually([&] { return threads() <= before + 10; }));  // each has one that tends the files
+    EXPECT_TRUE(eventually([&] { return threads() <= before; }));
     handles.erase(handles.begin(), handles.end() - 1);
     idle();
   });

@@ -4,12 +4,16 @@
 #include "platform/lifeline.h"
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <bit>
 #include <condition_variable>
 #include <csignal>
+#include <list>
 #include <mutex>
 #include <sstream>
 
@@ -23,20 +27,113 @@ namespace wharf::platform {
 
 static_assert(Lifeline::cut == FUTEX_OWNER_DIED);
 
+namespace {
+
+// The kernel reads `list` if the thread ends meanwhile. `body` gets what a word on that list must hold.
+void run_with_list(robust_list_head& list, const std::function<void(uint32_t tied)>& body) {
+  const bool is_tied = syscall(SYS_set_robust_list, &list, sizeof list) == 0;
+  const ScopeExit untie([]() noexcept { syscall(SYS_set_robust_list, nullptr, sizeof(robust_list_head)); });
+  body(gettid() | (is_tied ? 0 : Lifeline::untied));
+}
+
 void run_on_lifeline(Atomic<uint32_t>& word, const std::function<void()>& body) {
-  // The kernel reads these two if the thread ends.
   robust_list entry{};
   robust_list_head list{.list = {&entry},
                         .futex_offset = reinterpret_cast<char*>(&word) - reinterpret_cast<char*>(&entry)};
   entry.next = &list.list;
-  const bool is_tied = syscall(SYS_set_robust_list, &list, sizeof list) == 0;
-  const ScopeExit untie([&, before = word.load()]() noexcept {
-    word.store(before);
-    syscall(SYS_set_robust_list, nullptr, sizeof list);
+  run_with_list(list, [&](uint32_t tied) {
+    const ScopeExit untie([&, before = word.load()]() noexcept { word.store(before); });
+    word.store(tied);
+    body();
   });
-  word.store(gettid() | (is_tied ? 0 : Lifeline::untied));
-  futex_wake(word);
-  body();
+}
+
+long memory_page_bytes() {
+  return sysconf(_SC_PAGESIZE);
+}
+
+// Each entry of a list lies at the same distance from its word, and must not be in shared memory. So this maps the
+// word's page again, just after a private one.
+class Window {
+ public:
+  explicit Window(Atomic<uint32_t>& word) : word_(word) {
+    const long size = memory_page_bytes(), address = std::bit_cast<long>(&word);
+    void* const pages = mmap(nullptr, 2 * size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (pages == MAP_FAILED) return;
+    pages_ = static_cast<char*>(pages);
+    if (syscall(SYS_mremap, address - address % size, 0L, size, MREMAP_MAYMOVE | MREMAP_FIXED,
+                pages_ + size) != -1)
+      entry_ = reinterpret_cast<robust_list*>(pages_ + address % size);
+  }
+  Window(const Window&) = delete;
+  Window& operator=(const Window&) = delete;
+  ~Window() {
+    if (pages_ != nullptr) munmap(pages_, 2 * memory_page_bytes());
+  }
+
+  Atomic<uint32_t>& word() const { return word_; }
+  robust_list* entry() const { return entry_; }  // null if the system refused
+
+  void tie(uint32_t tied) const {
+    word_.store(tied | (entry_ != nullptr ? 0 : Lifeline::untied));
+    futex_wake(word_);
+  }
+
+ private:
+  Atomic<uint32_t>& word_;
+  char* pages_ = nullptr;
+  robust_list* entry_ = nullptr;
+};
+
+}  // namespace
+
+// The process may die at any instruction, so the list changes by one store.
+struct Lifelines::State {
+  std::mutex mutex;
+  std::list<Window> windows;
+  robust_list_head list{.list = {&list.list}, .futex_offset = memory_page_bytes()};
+  uint32_t tied = 0;  // while a thread carries them
+};
+
+Lifelines::Lifelines() : state_(new State) {}
+
+Lifelines::~Lifelines() = default;
+
+void Lifelines::add(Atomic<uint32_t>& word) {
+  const std::lock_guard lock(state_->mutex);
+  const Window& window = state_->windows.emplace_back(word);
+  if (robust_list* const entry = window.entry()) {
+    entry->next = state_->list.list.next;
+    std::atomic_ref(state_->list.list.next).store(entry);
+  }
+  if (state_->tied != 0) window.tie(state_->tied);
+}
+
+void Lifelines::remove(Atomic<uint32_t>& word) noexcept {
+  const std::lock_guard lock(state_->mutex);
+  const auto window =
+      std::ranges::find_if(state_->windows, [&](const Window& one) { return &one.word() == &word; });
+  if (window == state_->windows.end()) return;
+  word.store(Lifeline::untied);
+  if (const robust_list* const entry = window->entry()) {
+    robust_list* before = &state_->list.list;
+    while (before->next != entry) before = before->next;
+    std::atomic_ref(before->next).store(entry->next);
+  }
+  state_->windows.erase(window);
+}
+
+void Lifelines::carry(const std::function<void()>& body) {
+  const auto tie_all = [this](uint32_t tied) {
+    const std::lock_guard lock(state_->mutex);
+    state_->tied = tied;
+    for (const Window& window : state_->windows) window.tie(tied != 0 ? tied : Lifeline::untied);
+  };
+  run_with_list(state_->list, [&](uint32_t tied) {
+    const ScopeExit untie([&]() noexcept { tie_all(0); });
+    tie_all(tied);
+    body();
+  });
 }
 
 struct Lifeline::State {

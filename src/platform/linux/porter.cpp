@@ -91,20 +91,8 @@ class Porter {
 
 // One whose socket the program has closed is left to end with the handles that it has.
 std::shared_ptr<Porter> Porter::of_this_process(const Path& name) {
-  struct Current {
-    std::mutex mutex;  // taken only inside a NoFork
-    uint64_t forks = 0;
-    std::weak_ptr<Porter> porter;
-  };
-  static Current& current = *new Current;  // never destroyed: handles may outlive static destructors
-  const auto find = [](const std::shared_ptr<Porter>& successor) {
-    const NoFork no_fork;
-    const std::lock_guard lock(current.mutex);
-    if (successor) current.porter = successor, current.forks = fork_count();
-    return current.forks == fork_count() ? current.porter.lock() : nullptr;
-  };
-  if (std::shared_ptr<Porter> found = find(nullptr); found && !found->is_cut_off()) return found;
-  return find(std::make_shared<Porter>(name));
+  return shared_in_process<Porter>(
+      0, [](const std::shared_ptr<Porter>& found) { return !found->is_cut_off(); }, name);
 }
 
 Porter::Porter(const Path& name) {

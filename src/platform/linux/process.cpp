@@ -11,8 +11,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <ctime>
+#include <map>
+#include <mutex>
 #include <system_error>
 
 #include "base/fail.h"
@@ -45,6 +48,27 @@ std::atomic<uint64_t>& word_cleared_by_fork() {
   return *word;
 }
 [[maybe_unused]] const uint64_t counted_before_any_fork = fork_count();
+
+// The first thread wakes those who rest as it ends, if it has ever started a Thread. Otherwise they keep looking.
+struct MainThread {
+  static void watch_if_current() {
+    static const std::optional<pthread_key_t> key = []() -> std::optional<pthread_key_t> {
+      pthread_key_t made{};
+      return pthread_key_create(&made, on_end) == 0 ? std::optional(made) : std::nullopt;
+    }();
+    if (key && gettid() == getpid() && pthread_setspecific(*key, &runs_in) == 0) runs_in = fork_count();
+  }
+
+  static void on_end(void* /*value*/) {
+    runs_in = 0;
+    for (const auto& word : resters) {
+      if (const Atomic<uint32_t>* const rester = word) futex_wake(*rester);
+    }
+  }
+
+  static inline std::atomic<uint64_t> runs_in;  // the fork_count of the process
+  static inline std::array<std::atomic<const Atomic<uint32_t>*>, 16> resters;
+};
 
 }  // namespace
 
@@ -84,6 +108,17 @@ void make_huge_page(void* page, size_t size) {
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {
   const timespec until = to_timespec(now() + timeout);
   syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, expected, &until, nullptr, channels);
+}
+
+void futex_rest(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout) {
+  if (timeout <= second) return futex_wait(word, expected, timeout);
+  for (auto& rester : MainThread::resters) {
+    if (const Atomic<uint32_t>* none = nullptr; !rester.compare_exchange_strong(none, &word)) continue;
+    futex_wait(word, expected, MainThread::runs_in == fork_count() ? timeout : second);
+    rester = nullptr;
+    return;
+  }
+  futex_wait(word, expected, second);
 }
 
 int futex_wake(const Atomic<uint32_t>& word, int waiters, uint32_t channels) {
@@ -174,6 +209,28 @@ std::atomic<uint64_t>& process_counter() {
   return counter;
 }
 
+// A child of _Fork may find the mutex held, and so has its own.
+std::shared_ptr<void> process_object(std::pair<const void*, uint64_t> key,
+                                     const std::shared_ptr<void>& successor) {
+  struct Objects {
+    explicit Objects(const Objects* parents) : inherited(parents) {}
+
+    const Objects* inherited;  // none is ever destroyed: handles may outlive static destructors
+    uint64_t forks = fork_count();
+    std::mutex mutex;
+    std::map<decltype(key), std::weak_ptr<void>> by_key;
+  };
+  static std::atomic<Objects*> current;
+  Objects* objects = current;
+  if (objects == nullptr || objects->forks != fork_count()) {
+    auto fresh = std::make_unique<Objects>(objects);
+    if (current.compare_exchange_strong(objects, fresh.get())) objects = fresh.release();
+  }
+  const std::lock_guard lock(objects->mutex);
+  if (successor) objects->by_key[key] = successor;
+  return objects->by_key[key].lock();
+}
+
 struct Thread::State {
   // Returns an error number.
   int start(const std::optional<cpu_set_t>& cores) {
@@ -199,6 +256,7 @@ struct Thread::State {
 };
 
 Thread::Thread(std::function<void()> body) : state_(new State{std::move(body)}) {
+  MainThread::watch_if_current();
   const SignalsBlocked blocked;
   if (const std::optional<cpu_set_t> cores = cores_away_from_real_time(); cores && state_->start(cores) == 0)
     return;

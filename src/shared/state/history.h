@@ -19,9 +19,11 @@ struct alignas(128) HistoryState {
 // pager/death_watch.h.
 struct alignas(128) CommitterState {
   Atomic<LogPosition> abandoned;  // anyone raises it, before freeing the seat of a handle that is gone
-  Atomic<uint32_t> seats_used;    // raised before a seat is taken
+  Atomic<uint32_t> seats_used;    // raised before a handle that may write takes a seat
   // 0 if free. Otherwise the low half of a handle's incarnation, above the word of its lifeline.
   std::array<Atomic<uint64_t>, limits::slots_max> seats;
+  // By the low bits of an incarnation: the seat that it may have. Region::alive spares a system call by it.
+  std::array<Atomic<uint32_t>, limits::slots_max> seat_hints;
 };
 
 }  // namespace wharf

@@ -71,6 +71,8 @@ struct alignas(128) HandleState {
   Atomic<uint32_t> next_slot_to_probe;
   Atomic<uint64_t> staging_bytes;  // of addresses handed out so far; never taken back
   Atomic<uint64_t> huge_pages;     // raised before each is made, so a death leaves one in small pages
+  // pager/tender.h. Each is 0, or the date at which its holder last made a round.
+  std::array<Atomic<uint64_t>, 4> tenders_posts;
 };
 
 // shared/page_alarms.h. Watchers set them and committers clear them. A death leaves one that rings for nobody.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -27,9 +28,10 @@ struct Process {
   int threads_started = 0;
   Nanos clock_offset = 0;  // as in a time namespace
   uint32_t container = 0;  // it can take the shared memory from a paused process only of the same one
-  std::set<const char*> lost_pages;  // of its read-only mappings
-  std::atomic<uint64_t> counter{};   // platform::process_counter
-  std::multiset<void*> lifelines;    // the words of those that it holds
+  std::set<const char*> lost_pages;                                         // of its read-only mappings
+  std::atomic<uint64_t> counter{};                                          // platform::process_counter
+  std::map<std::pair<const void*, uint64_t>, std::weak_ptr<void>> objects;  // platform::process_object
+  std::multiset<void*> lifelines;  // the words of those that it holds
 
   // Set by the workload, to tell whether a pause may hold others up.
   int exclusive_transactions = 0;

@@ -1,6 +1,8 @@
 // The simulator's definition of platform/lifeline.h. Injector::kill cuts those that are held.
 #include "platform/lifeline.h"
 
+#include <mutex>
+
 #include "platform/process.h"
 #include "world.h"
 
@@ -24,15 +26,47 @@ void Lifeline::release() noexcept {
   state_->held.extract(state_->word);
 }
 
-void run_on_lifeline(Atomic<uint32_t>& word, const std::function<void()>& body) {
-  Lifeline lifeline(word);
-  const uint32_t before = word.load();
-  word.store(1);
-  lifeline.hold();
-  futex_wake(word);
+struct Lifelines::State {
+  void tie(Atomic<uint32_t>& word) const {
+    held.insert(&word);
+    word.store(1);
+    futex_wake(word);
+  }
+  void untie(Atomic<uint32_t>& word) const {
+    word.store(Lifeline::untied);
+    held.erase(&word);
+  }
+
+  std::multiset<void*>& held = sim::World::current().scheduler.process().lifelines;
+  Mutex mutex;
+  std::vector<Atomic<uint32_t>*> words;
+  bool is_carried = false;
+};
+
+Lifelines::Lifelines() : state_(new State) {}
+
+Lifelines::~Lifelines() = default;
+
+void Lifelines::add(Atomic<uint32_t>& word) {
+  const std::lock_guard lock(state_->mutex);
+  state_->words.push_back(&word);
+  if (state_->is_carried) state_->tie(word);
+}
+
+void Lifelines::remove(Atomic<uint32_t>& word) noexcept {
+  const std::lock_guard lock(state_->mutex);
+  if (std::erase(state_->words, &word) != 0) state_->untie(word);
+}
+
+void Lifelines::carry(const std::function<void()>& body) {
+  const auto set = [this](bool is_carried) {
+    const std::lock_guard lock(state_->mutex);
+    state_->is_carried = is_carried;
+    for (Atomic<uint32_t>* word : state_->words) is_carried ? state_->tie(*word) : state_->untie(*word);
+  };
+  set(true);
   body();
-  word.store(before);
-  lifeline.release();
+  set(false);
 }
 
 uint32_t process_namespace() {

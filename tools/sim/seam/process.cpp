@@ -227,6 +227,17 @@ std::atomic<uint64_t>& process_counter() {
   return World::current().scheduler.process().counter;
 }
 
+std::shared_ptr<void> process_object(std::pair<const void*, uint64_t> key,
+                                     const std::shared_ptr<void>& successor) {
+  std::weak_ptr<void>& object = World::current().scheduler.process().objects[key];
+  if (successor) object = successor;
+  return object.lock();
+}
+
+void futex_rest(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout) {
+  futex_wait(word, expected, main_thread_has_ended() ? std::min(timeout, second) : timeout);
+}
+
 struct Thread::State {
   const sim::Thread& thread;
 };
