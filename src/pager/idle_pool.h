@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <memory>
 #include <mutex>
+#include <new>
 #include <vector>
 
 #include "platform/per_thread.h"
@@ -29,12 +30,14 @@ class IdlePool {
   IdlePool& operator=(const IdlePool&) = delete;
   ~IdlePool() { close(); }
 
-  std::unique_ptr<Item> take_from_own_seat() { return has_seats_.load() ? take_from(seats_.own()) : nullptr; }
+  std::unique_ptr<Item> take_from_own_seat() {
+    return has_seats_.load() ? take_from(seats_->own()) : nullptr;
+  }
 
   // Whether it took the item.
   bool try_seat(Item* item, uint32_t slot) noexcept {
     if (slot >= idle_slots_max || (!has_seats_.load() && !opens_seats())) return false;
-    Seat& seat = seats_.own();
+    Seat& seat = seats_->own();
     if (!seat.compare_exchange(nullptr, item)) return false;
     return has_seats_.load() || !seat.compare_exchange(item, nullptr);  // a trim may have passed this seat
   }
@@ -45,7 +48,7 @@ class IdlePool {
     if (items_.empty()) {
       std::unique_ptr<Item> seated;
       if (has_seats_.load())
-        seats_.for_each([&](Seat& seat) { seated = seated ? std::move(seated) : take_from(seat); });
+        seats_->for_each([&](Seat& seat) { seated = seated ? std::move(seated) : take_from(seat); });
       return seated;
     }
     std::unique_ptr<Item> item = std::move(items_.back());
@@ -68,7 +71,7 @@ class IdlePool {
   // For good.
   void close() noexcept {
     trimmer_.stop();
-    if (has_seats_.load()) seats_.for_each(take_from);
+    if (has_seats_.load()) seats_->for_each(take_from);
     items_.clear();
   }
 
@@ -94,7 +97,8 @@ class IdlePool {
     if (turns_.get() < turns_for_seats) return false;
     turns_.set(0);
     const std::lock_guard lock(mutex_);
-    if (!trimmer_.try_nudge()) return false;
+    if (!seats_) seats_.reset(new (std::nothrow) platform::PerThread<Seat>);
+    if (!seats_ || !trimmer_.try_nudge()) return false;
     if (has_seats_.compare_exchange(false, true)) seats_until_ = platform::now() + period;
     return true;
   }
@@ -105,7 +109,7 @@ class IdlePool {
     if (has_seats_.load()) {
       if (const platform::Nanos left = seats_until_ - platform::now(); left > 0) return left;
       has_seats_.store(false);
-      seats_.for_each([&](Seat& seat) {
+      seats_->for_each([&](Seat& seat) {
         if (std::unique_ptr<Item> item = take_from(seat)) items_.push_back(std::move(item));
       });
     }
@@ -117,11 +121,11 @@ class IdlePool {
   }
 
   size_t items_max_;
-  platform::PerThread<Seat> seats_;
+  std::unique_ptr<platform::PerThread<Seat>> seats_;  // made when they first open
   platform::Atomic<bool> has_seats_{};
   platform::Counter last_thread_{};
-  platform::Counter turns_{};           // from one thread to another
-  alignas(128) platform::Mutex mutex_;  // for the next three
+  platform::Counter turns_{};  // from one thread to another
+  platform::Mutex mutex_;      // for the next three
   platform::Nanos seats_until_ = 0;
   std::vector<std::unique_ptr<Item>> items_;  // a stack
   size_t unused_ = 0;                         // those at its bottom that nobody has taken since the last trim
