@@ -1,9 +1,12 @@
 #include "log/segment_filler.h"
 
+#include "base/hooks.h"
+
 namespace wharf {
 namespace {
 
 constexpr uint64_t lead_per_logged_byte = 2;
+constexpr uint64_t direct_lead_min = 2 << 20;  // the largest unit of the page cache
 constexpr uint64_t looks_per_lead = 4;
 constexpr platform::Nanos pause_at_full_lead = 16 * platform::millisecond;
 
@@ -68,7 +71,9 @@ std::optional<platform::Nanos> SegmentFiller::step() const {
   put_off_next_look(outlook);
   const SegmentSpace& space = segments_.space();
   const uint32_t segment_bytes = region_.header().segment_bytes;
-  if (!space.try_zero(*outlook.segment, std::min(space.zeroed(*outlook.segment) + 1, segment_bytes)))
+  const bool is_far = outlook.lead >= direct_lead_min || sometimes("segments.far_ahead");
+  if (!space.try_zero(*outlook.segment, std::min(space.zeroed(*outlook.segment) + 1, segment_bytes),
+                      is_far ? SegmentSpace::Way::direct : SegmentSpace::Way::cached))
     return std::nullopt;
   constexpr uint64_t full_lead = uint64_t{segments_zeroed_ahead} << offset_bits;
   return pause_at_full_lead * outlook.lead / full_lead + 1;

@@ -23,10 +23,10 @@ uint64_t after_loss(uint64_t allocated) {
 // Makes this handle a segment's keeper for a scope, unless it has a live one.
 class SegmentSpace::Keeper {
  public:
-  Keeper(const Region& region, Block& block) : word_(block.keeper) {
+  Keeper(const SegmentSpace& space, uint32_t segment) : word_(space.pool_[segment].keeper) {
     const Pair seen = word_.load();
-    if (seen.value != 0 && region.alive(seen.value)) return;
-    const Pair<> own{seen.key + 1, region.incarnation()};
+    if (space.is_kept(segment, seen.value)) return;
+    const Pair<> own{seen.key + 1, space.region_.incarnation()};
     if (word_.compare_exchange(seen, own)) own_ = own;
   }
   Keeper(const Keeper&) = delete;
@@ -85,10 +85,24 @@ void SegmentSpace::write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin,
   file.sync();
 }
 
-bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes) const {
+bool SegmentSpace::write_zeros_directly(uint32_t segment, uint32_t begin, uint32_t end) const {
+  std::array<platform::ByteRange, log_copies> ranges;
+  for (uint32_t copy = 0; copy < log_copies; ++copy)
+    ranges[copy] = {segment_offset(segment, segment_bytes_, copy) + begin, end - begin};
+  reached("segments.fills_directly");
+  return file_.try_sync_zeros_directly(ranges, guard_byte(segment));
+}
+
+// The lock may be left from an earlier session, so it counts even with no keeper.
+bool SegmentSpace::is_kept(uint32_t segment, Incarnation keeper) const {
+  return (keeper != 0 && region_.alive(keeper)) ||
+         file_.find_lock(guard_byte(segment), 1, platform::LockKind::shared).has_value();
+}
+
+bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, Way way) const {
   INVARIANT(bytes <= segment_bytes_);
   if (zeroed(segment) >= bytes) return true;
-  Keeper keeper(region_, pool_[segment]);
+  Keeper keeper(*this, segment);
   if (!keeper) return false;
   const uint32_t begin = zeroed(segment);
   if (begin >= bytes) return true;
@@ -99,7 +113,8 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes) const {
   if (!is_disk_tight(region_))
     caught([&] { allocate(segment, begin == 0 ? step_end : region_.header().usable_bytes); }, Errc::no_space);
   const uint32_t end = std::clamp(allocated(segment), needed, step_end);
-  write_zeros(keeper, segment, begin, end);
+  if (way == Way::cached || !write_zeros_directly(segment, begin, end))
+    write_zeros(keeper, segment, begin, end);
   reached("segments.filled");
   pool_[segment].zeroed.store(end);
   return true;
@@ -130,7 +145,7 @@ bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadli
 
 bool SegmentSpace::is_stalled(uint32_t segment) const {
   const Pair keeper = pool_[segment].keeper.load();
-  return keeper.value != 0 && keeper.key == pool_[segment].stalled_at.load() && region_.alive(keeper.value);
+  return keeper.key == pool_[segment].stalled_at.load() && is_kept(segment, keeper.value);
 }
 
 bool SegmentSpace::trim(Slot& slot, uint32_t segment, Generation free_below) const {
@@ -138,7 +153,7 @@ bool SegmentSpace::trim(Slot& slot, uint32_t segment, Generation free_below) con
   Block& block = pool_[segment];
   const Announcement announcement(slot.segment, segment + 1);
   if (!pool_.holds_free(segment, free_below)) return false;
-  const Keeper keeper(region_, block);
+  const Keeper keeper(*this, segment);
   if (!keeper) return false;
   block.zeroed.store(0);
   block.allocated.raise(after_loss(block.allocated.load()));

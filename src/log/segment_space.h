@@ -6,7 +6,8 @@
 //
 // Only a segment's *keeper* writes zeros, gives space back, or changes the count of zeroed bytes. It writes only past
 // that count, where no record can be, and nobody replaces it while it lives. So it may be paused for any time. Others go on
-// using the part that is zeroed, and then move to another segment.
+// using the part that is zeroed, and then move to another segment. A keeper's direct writes can outlast it, and it counts as
+// alive until they have ended.
 #pragma once
 
 #include "shared/block_pool.h"
@@ -24,6 +25,12 @@ class SegmentSpace {
   // Many sessions commit only once or twice, so a log starts with no more zeros than that takes.
   static constexpr uint32_t first_step_bytes = 16 << 10;
 
+  // Of the log's file. It is locked while zeros are on their way to the segment past the page cache.
+  static constexpr uint64_t guard_byte(uint32_t segment) { return (uint64_t{7} << 60) + segment; }
+  // Zeros in the page cache are part of the next flush, which waits for them. Direct ones are not, but are only for blocks
+  // that are far ahead of the flushes: the kernel fails a sync if a cached page beside them is dirtied meanwhile.
+  enum class Way { cached, direct };
+
   SegmentSpace(const Region& region, const platform::File& file, const BlockPool& pool);
 
   uint32_t allocated(uint32_t segment) const { return pool_[segment].allocated.load() & UINT32_MAX; }
@@ -33,7 +40,7 @@ class SegmentSpace {
   // False if the segment is being trimmed. Throws Errc::no_space.
   bool allocate(uint32_t segment, uint32_t bytes) const;
   // Makes sure that at least `bytes` are zeroed. False if another is the segment's keeper.
-  bool try_zero(uint32_t segment, uint32_t bytes) const;
+  bool try_zero(uint32_t segment, uint32_t bytes, Way way = Way::cached) const;
   // The same, but it waits for a keeper that makes progress.
   bool zero(uint32_t segment, uint32_t bytes, const Deadline& deadline) const;
   // Whether someone has given up waiting for the keeper, who has not moved since.
@@ -47,6 +54,8 @@ class SegmentSpace {
 
  private:
   class Keeper;
+  bool is_kept(uint32_t segment, Incarnation keeper) const;
+  bool write_zeros_directly(uint32_t segment, uint32_t begin, uint32_t end) const;
   void write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin, uint32_t end) const;
 
   const Region& region_;

@@ -108,6 +108,22 @@ TEST_F(LogDamage, ACutDuringAFlushIsNoticed) {
   EXPECT_TRUE(error.has_value());
 }
 
+TEST_F(LogDamage, SoIsOneDuringASlowSync) {
+  Database database = open();
+  const Table table = database.table("t");
+  put_rows(database, "lost", rows_);
+  const uint64_t cut = newest_segment_offset() + disk_sector_bytes;
+  instrumented::on_step(
+      [cut, path = log_path_, done = std::make_shared<std::atomic<bool>>()](std::string_view step) {
+        if (step != "flush.synced" || done->exchange(true)) return;
+        fs::resize_file(path, cut);
+        platform::sleep_for(platform::millisecond);
+      });
+  EXPECT_THAT([&] { database.update([&](Transaction& change) { change.put(table, "later", "value"); }); },
+              FailsWith(Errc::outcome_unknown));
+  instrumented::on_step(nullptr);
+}
+
 TEST_F(LogDamage, CheckReportsARecordThatOnlyARecoveryWouldRead) {
   Database database = open();
   bury_marker(database);

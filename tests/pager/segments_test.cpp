@@ -1,5 +1,7 @@
 // The disk space of the log's segments.
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -93,6 +95,39 @@ TEST_F(SegmentsTest, ZerosWhoseSyncFailedDoNotCount) {
   EXPECT_THROW(space_.try_zero(0, 1), Error);
   EXPECT_EQ(space_.zeroed(0), 0);
   instrumented::on_step(nullptr);
+  EXPECT_TRUE(space_.try_zero(0, 1));
+}
+
+TEST_F(SegmentsTest, DirectZerosCoverOneStepOfEachCopy) {
+  ASSERT_TRUE(segments_.has_whole_reserve());
+  const platform::File& file = pager_.log().file();
+  const uint32_t step = space_.step_bytes();
+  for (const uint32_t copy : {0, 1}) file.write(segments_.file_offset(1, copy), std::string(step + 1, 'x'));
+  int cached_fills = 0;
+  instrumented::on_step(
+      [&](std::string_view name) { cached_fills += name == "segments.before_fill" ? 1 : 0; });
+  ASSERT_TRUE(space_.try_zero(1, 1, SegmentSpace::Way::direct));
+  EXPECT_EQ(space_.zeroed(1), step);
+  for (const uint32_t copy : {0, 1}) {
+    std::string bytes(step + 1, '?');
+    segments_.read(1, copy, 0, bytes);
+    EXPECT_TRUE(bytes == std::string(step, 0) + 'x');
+  }
+  const int direct = open((dir_.file() + "-commits").c_str(), O_RDONLY | O_DIRECT);
+  EXPECT_EQ(cached_fills, direct >= 0 ? 0 : 2);
+  if (direct >= 0) close(direct);
+}
+
+// The lock stands for a write that the kernel still has, of a process that has died.
+TEST_F(SegmentsTest, ASegmentIsPassedOverWhileADeadKeepersZerosMayLand) {
+  ASSERT_TRUE(segments_.has_whole_reserve());
+  {
+    const platform::File left = pager_.log().file().with_own_sync();
+    ASSERT_TRUE(left.try_lock(SegmentSpace::guard_byte(0), 1, platform::LockKind::exclusive));
+    open_generation();
+    EXPECT_NE(segments_.find(generation_of(pager_.ordered())).value(), 0);
+    EXPECT_FALSE(space_.try_zero(0, 1));
+  }
   EXPECT_TRUE(space_.try_zero(0, 1));
 }
 
