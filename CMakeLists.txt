@@ -6,6 +6,7 @@ project(wharf VERSION 0.4.0 LANGUAGES C CXX
 option(WHARF_BUILD_TESTS "Build the tests, the examples, the simulator and the benchmarks" ${PROJECT_IS_TOP_LEVEL})
 option(WHARF_BUILD_COMMAND "Build the wharf command" ${PROJECT_IS_TOP_LEVEL})
 option(WHARF_BUILD_PYTHON "Build the Python package, in python/" ${WHARF_BUILD_TESTS})
+option(WHARF_BUILD_NODE "Build the Node package, in node/" ${WHARF_BUILD_TESTS})
 option(WHARF_BUILD_LMDB "Build the drop-in for LMDB, in lmdb/" ${WHARF_BUILD_TESTS})
 option(WHARF_BUILD_SQLITE "Build the extension for SQLite, in sqlite/" ${PROJECT_IS_TOP_LEVEL})
 option(WHARF_BUILD_CLUSTER "Build wharf-relay, which keeps standbys" ${WHARF_BUILD_TESTS})

@@ -13,7 +13,8 @@ make_repository() {
   mkdir -p repository/tools
   cp -r "$source_folder/tools/cli" repository/tools
   local part
-  for part in CMakeLists.txt CHANGELOG.md LICENSE MANIFEST.in pyproject.toml setup.py bindings cmake include src; do
+  for part in CMakeLists.txt CHANGELOG.md LICENSE MANIFEST.in pyproject.toml setup.py package.json package-lock.json \
+    .gitignore bindings cmake include src; do
     cp -r "$source_folder/$part" repository
   done
   git -C repository init --quiet --initial-branch=main

@@ -1,0 +1,116 @@
+// The calls that are under way on one open database. ../connection.h is its other half.
+'use strict';
+
+const { AsyncResource } = require('node:async_hooks');
+const native = require('./wharf.node');
+
+function failure(code, message) {
+  return Object.assign(new Error(message), { code });
+}
+
+class Connection {
+  handle;
+  isOpen = true; // until nothing native is left of it
+  #calls = new Map();
+  #lastCall = 0;
+  #tasks = new Set(); // that a close lets finish
+  #closing;
+
+  static async open(path, settings, label) {
+    const connection = new Connection();
+    connection.handle = await native.open(path, settings, label, connection);
+    return connection;
+  }
+
+  inBackground(start, ...parameters) {
+    return this.#track(() => start(this.handle, ...parameters));
+  }
+
+  commit(start, ...parameters) {
+    return this.#track(() => this.#begin({}, start, parameters));
+  }
+
+  // `body` gets a transaction's number. What it throws may rest on commits that are not durable yet, so that waits too.
+  async update(body) {
+    const call = { body: AsyncResource.bind(body), run: undefined };
+    await this.#track(() => this.#begin(call, native.update, []));
+    if (call.run.threw) throw call.run.error;
+    return call.run.result;
+  }
+
+  async wait(signal, start, ...parameters) {
+    this.checkOpen();
+    signal?.throwIfAborted();
+    const call = {};
+    const abort = () => this.#cancel(call, signal.reason);
+    const ended = this.#begin(call, start, parameters);
+    signal?.addEventListener('abort', abort);
+    try {
+      return await ended;
+    } finally {
+      signal?.removeEventListener('abort', abort);
+    }
+  }
+
+  checkOpen() {
+    if (this.#closing) throw failure('WHARF_INVALID_ARGUMENT', 'this database is closed; open it again');
+  }
+
+  close() {
+    return (this.#closing ??= this.#close());
+  }
+
+  // The native half calls these two.
+  settle(number, error, position, certain) {
+    const call = this.#calls.get(number);
+    this.#calls.delete(number);
+    if (this.#calls.size === 0) native.keepAlive(this.handle, false);
+    if (error === undefined) call.resolve({ position, certain });
+    else call.reject(error);
+  }
+
+  runBody(number, transaction) {
+    const call = this.#calls.get(number);
+    try {
+      call.run = { result: call.body(transaction) };
+    } catch (error) {
+      call.run = { threw: true, error };
+    }
+    return !call.run.threw;
+  }
+
+  async #track(start) {
+    this.checkOpen();
+    const task = start();
+    this.#tasks.add(task);
+    try {
+      return await task;
+    } finally {
+      this.#tasks.delete(task);
+    }
+  }
+
+  #begin(call, start, parameters) {
+    call.number = ++this.#lastCall;
+    call.wait = start(this.handle, call.number, ...parameters);
+    if (this.#calls.size === 0) native.keepAlive(this.handle, true);
+    this.#calls.set(call.number, call);
+    return new Promise((resolve, reject) => Object.assign(call, { resolve, reject }));
+  }
+
+  #cancel(call, reason) {
+    if (call.wait === undefined || !this.#calls.has(call.number)) return;
+    native.cancel(this.handle, call.wait);
+    this.settle(call.number, reason);
+  }
+
+  async #close() {
+    for (const call of this.#calls.values())
+      this.#cancel(call, failure('WHARF_INTERRUPTED', 'the database was closed'));
+    await Promise.allSettled(this.#tasks);
+    this.isOpen = false;
+    await native.close(this.handle);
+  }
+}
+
+module.exports = { Connection, failure, native };

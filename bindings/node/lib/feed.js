@@ -1,0 +1,44 @@
+// Following the feed.
+'use strict';
+
+const { setImmediate } = require('node:timers/promises');
+const { failure, native } = require('./connection');
+
+async function* follow(connection, after, signal) {
+  const feed = await connection.inBackground(native.openFeed, after.epoch, after.number);
+  let { epoch, number } = after;
+  let walks = 0; // only the newest has the feed's place
+
+  function* changesOf(commitNumber) {
+    const walk = ++walks;
+    for (let isFirst = true; ; isFirst = false) {
+      if (commitNumber !== number || walk !== walks)
+        throw failure(
+          'WHARF_INVALID_ARGUMENT',
+          "the feed has moved on; read a commit's changes before the next",
+        );
+      if (isFirst) native.rewindFeed(connection.handle, feed);
+      const change = native.nextChange(connection.handle, feed);
+      if (change === undefined) return;
+      yield change;
+    }
+  }
+
+  try {
+    for (;;) {
+      signal?.throwIfAborted();
+      const commit = native.nextCommit(connection.handle, feed);
+      if (commit === undefined) {
+        await connection.wait(signal, native.expectFeed, epoch, number);
+        continue;
+      }
+      ({ epoch, number } = commit.point);
+      yield { ...commit, changes: changesOf.bind(undefined, number) };
+      await setImmediate(); // or a backlog would keep the loop to itself
+    }
+  } finally {
+    if (connection.isOpen) native.closeFeed(connection.handle, feed);
+  }
+}
+
+module.exports = { follow };

@@ -1,0 +1,153 @@
+// Wharf for Node. index.d.ts is the reference.
+'use strict';
+
+const { resolve } = require('node:path');
+const { isGeneratorObject } = require('node:util').types;
+const { Connection, native } = require('./connection');
+const { follow } = require('./feed');
+const { boundsOf, checkNames, keyAfter } = require('./ranges');
+const { Records } = require('./records');
+const { OpenTransaction, Snapshot, Transaction, View } = require('./transactions');
+
+const switches = ['create', 'readOnly', 'allowNetworkFileSystem', 'readAloneIfFull', 'useSocket'];
+const sizes = [
+  'logBytesMax',
+  'retainedBytesMax',
+  'pageBytes',
+  'segmentBytes',
+  'checkpointBytes',
+  'cachePages',
+];
+const foreverMs = 2 ** 42;
+
+// As the C API names and counts it.
+function settingOf([name, value]) {
+  if (name === 'timeout') {
+    if (typeof value !== 'number' || !(value >= 0))
+      throw new TypeError('timeout must be 0 or more milliseconds');
+    return ['timeout_ns', BigInt(Math.round(Math.min(value, foreverMs) * 1e6))];
+  }
+  if (switches.includes(name) && typeof value !== 'boolean')
+    throw new TypeError(`${name} must be true or false`);
+  if (sizes.includes(name) && !(Number.isSafeInteger(value) && value >= 0))
+    throw new TypeError(`${name} must be a whole number, and not negative`);
+  return [name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`), BigInt(value)];
+}
+
+async function open(path, options = {}) {
+  checkNames(options, ['label', 'timeout', ...switches, ...sizes]);
+  const { label = '', ...numbers } = options;
+  const settings = Object.entries(numbers).filter(([, value]) => value !== undefined);
+  return new Database(await Connection.open(resolve(path), settings.map(settingOf), label));
+}
+
+// `view` ends as `work` returns, so work that would go on later is refused.
+function runNow(work, argument, view) {
+  try {
+    const result = work(argument);
+    const isPromise = typeof result?.then === 'function';
+    if (!isPromise && !isGeneratorObject(result)) return result;
+    if (isPromise) result.then(undefined, () => {}); // that its transaction has ended is said below
+    throw new TypeError(
+      'the function must have done its work when it returns; to await or yield, use begin or snapshot',
+    );
+  } finally {
+    view.end();
+  }
+}
+
+function writeOf({ type, table, key, value }) {
+  if (type !== 'put' && type !== 'erase') throw new TypeError('the type of a write must be "put" or "erase"');
+  return type === 'put' ? [table, key, value] : [table, key];
+}
+
+class Database {
+  #connection;
+
+  constructor(connection) {
+    this.#connection = connection;
+  }
+
+  table(name) {
+    return this.#connection.inBackground(native.table, name);
+  }
+
+  async records(name, definition) {
+    const connection = this.#connection;
+    if (definition !== undefined)
+      return new Records(connection, await connection.inBackground(native.defineRecords, name, definition));
+    const view = this.#view(native.snapshot);
+    return runNow(() => new Records(connection, view.call(native.openRecords, name)), undefined, view);
+  }
+
+  get(table, key) {
+    return this.read((snapshot) => snapshot.get(table, key));
+  }
+
+  read(work) {
+    const view = this.#view(native.snapshot);
+    return runNow(work, new Snapshot(view), view);
+  }
+
+  snapshot() {
+    return new Snapshot(this.#view(native.snapshot).endIfForgotten());
+  }
+
+  async put(table, key, value) {
+    await this.#connection.commit(native.write, [[table, key, value]]);
+  }
+
+  async erase(table, key) {
+    await this.#connection.commit(native.write, [[table, key]]);
+  }
+
+  async batch(writes) {
+    await this.#connection.commit(native.write, Array.from(writes, writeOf));
+  }
+
+  update(body) {
+    return this.#connection.update((number) => {
+      const view = new View(this.#connection, number);
+      return runNow(body, new Transaction(view), view);
+    });
+  }
+
+  begin() {
+    return new OpenTransaction(this.#view(native.begin).endIfForgotten());
+  }
+
+  async waitForCommit(after, options = {}) {
+    checkNames(options, ['signal']);
+    return this.#connection.wait(options.signal, native.expectCommit, after);
+  }
+
+  async waitForChange(table, after, options = {}) {
+    const { key, signal } = options;
+    const range = boundsOf(options, 'key', 'signal');
+    if (key !== undefined && range.some((bound) => bound !== undefined))
+      throw new TypeError('give a key or a range, not both');
+    const bounds = key === undefined ? range : [key, keyAfter(key)];
+    return this.#connection.wait(signal, native.expectChange, after, table, ...bounds);
+  }
+
+  feed(after, options = {}) {
+    checkNames(options, ['signal']);
+    return follow(this.#connection, after, options.signal);
+  }
+
+  close() {
+    return this.#connection.close();
+  }
+
+  [Symbol.asyncDispose]() {
+    return this.close();
+  }
+
+  #view(start) {
+    return new View(this.#connection, start(this.#connection.handle));
+  }
+}
+
+const { version } = native;
+
+module.exports = { open, version };

@@ -1,0 +1,88 @@
+// Tables with typed columns and indexes.
+'use strict';
+
+const { native } = require('./connection');
+const { checkNames, limitOf } = require('./ranges');
+const { viewOf } = require('./transactions');
+
+function keyOf(key) {
+  return Array.isArray(key) ? [...key] : [key];
+}
+
+function entriesOf(fields) {
+  if (typeof fields !== 'object' || fields === null || Symbol.iterator in fields)
+    throw new TypeError('the fields must be an object, by column');
+  return Object.entries(fields);
+}
+
+function givenEntriesOf(fields) {
+  return entriesOf(fields).filter(([, value]) => value !== undefined);
+}
+
+class Records {
+  #connection;
+  #number;
+
+  constructor(connection, number) {
+    this.#connection = connection;
+    this.#number = number;
+  }
+
+  get(snapshot, key) {
+    return this.#call(snapshot, native.getRecord, keyOf(key));
+  }
+
+  *find(snapshot, query = {}) {
+    checkNames(query, ['where', 'orderBy', 'begin', 'end', 'reverse', 'limit']);
+    const { where = {}, orderBy = '', begin, end, reverse } = query;
+    const limit = limitOf(query);
+    const view = viewOf(snapshot);
+    const found = this.#call(snapshot, native.findRecords, entriesOf(where), orderBy, begin, end, reverse);
+    try {
+      for (let count = 0; count < limit; ++count) {
+        const record = view.call(native.nextFound, found);
+        if (record === undefined) return;
+        yield record;
+      }
+    } finally {
+      view.release(native.closeFound, found);
+    }
+  }
+
+  insert(transaction, fields) {
+    return this.#call(transaction, native.insertRecord, givenEntriesOf(fields));
+  }
+
+  put(transaction, fields) {
+    return this.#call(transaction, native.putRecord, givenEntriesOf(fields));
+  }
+
+  update(transaction, key, changes) {
+    return this.#call(transaction, native.updateRecord, keyOf(key), givenEntriesOf(changes));
+  }
+
+  erase(transaction, key) {
+    return this.#call(transaction, native.eraseRecord, keyOf(key));
+  }
+
+  sweep() {
+    return this.#connection.inBackground(native.sweepRecords, this.#number);
+  }
+
+  dropIndex(transaction, index) {
+    this.#call(transaction, native.dropIndex, index);
+  }
+
+  drop(transaction) {
+    this.#call(transaction, native.dropRecords);
+  }
+
+  #call(snapshot, method, ...parameters) {
+    const view = viewOf(snapshot);
+    if (view.connection !== this.#connection)
+      throw new TypeError('these records and this transaction are from different calls of open');
+    return view.call(method, this.#number, ...parameters);
+  }
+}
+
+module.exports = { Records };

@@ -1,0 +1,284 @@
+// The Node package, whose folder is the argument. The linter checks this file against the package's types.
+'use strict';
+
+const assert = require('node:assert/strict');
+const { AsyncLocalStorage } = require('node:async_hooks');
+const { execFile, spawn } = require('node:child_process');
+const { once } = require('node:events');
+const { mkdtempSync, readdirSync, rmSync } = require('node:fs');
+const { tmpdir } = require('node:os');
+const { join } = require('node:path');
+const { test } = require('node:test');
+const { promisify } = require('node:util');
+const { Worker } = require('node:worker_threads');
+
+const packageFolder = process.argv[2];
+/** @type {typeof import('wharfdb')} */
+const wharf = require(packageFolder);
+
+/** @typedef {{ db: import('wharfdb').Database, table: import('wharfdb').Table, path: string, folder: string }} Fixture */
+
+/** @param {string} name @param {(fixture: Fixture) => Promise<void>} body */
+function testOnDatabase(name, body) {
+  test(name, async () => {
+    const folder = mkdtempSync(join(tmpdir(), 'wharf-node-'));
+    const path = join(folder, 'test.db');
+    const db = await wharf.open(path, { timeout: 120_000, label: 'tests' });
+    try {
+      await body({ db, table: await db.table('t'), path, folder });
+    } finally {
+      await db.close();
+      rmSync(folder, { recursive: true });
+    }
+  });
+}
+
+/** A program that runs `code` with `db` and `table`. @param {string} path @param {string} code */
+function programFor(path, code) {
+  return `require(${JSON.stringify(packageFolder)}).open(${JSON.stringify(path)}, { timeout: 120000 })
+    .then(async (db) => { const table = await db.table('t'); ${code} })`;
+}
+
+/** @param {string} path @param {string} code */
+async function runProcess(path, code) {
+  return (await promisify(execFile)(process.execPath, ['-e', programFor(path, code)])).stdout;
+}
+
+/** @param {Iterable<Buffer | Buffer[]>} rows */
+const texts = (rows) => Array.from(rows, String);
+/** @param {Fixture} fixture */
+const keysIn = ({ db, table }) => db.read((snapshot) => texts(snapshot.keys(table)));
+/** @type {any} */
+const wrong = 42;
+
+testOnDatabase(
+  'rows of any bytes come back in order, by range, prefix and direction',
+  async ({ db, table }) => {
+    const keys = ['', 'a', 'a\0', 'ab', 'b', 'é'];
+    await db.batch(keys.map((key) => ({ type: 'put', table, key, value: key })));
+    await db.put(table, Uint8Array.of(0xff, 0xff), Buffer.alloc(100_000, 7));
+    assert.deepEqual(db.get(table, ''), Buffer.alloc(0));
+    assert.equal(db.get(table, 'absent'), undefined);
+    db.read((snapshot) => {
+      assert.deepEqual(texts(snapshot.keys(table, { limit: 6 })), keys);
+      assert.deepEqual(texts(snapshot.keys(table, { prefix: 'a', reverse: true })), ['ab', 'a\0', 'a']);
+      assert.deepEqual(texts(snapshot.scan(table, { prefix: 'a', begin: 'aa', end: 'z' })), ['ab,ab']);
+      const [[, large]] = snapshot.scan(table, { prefix: Buffer.of(0xff) });
+      assert.deepEqual(large, Buffer.alloc(100_000, 7));
+      assert.deepEqual([snapshot.tableNames(), snapshot.findTable('t')], [['t'], table]);
+    });
+  },
+);
+
+testOnDatabase('a transaction has counters, savepoints, ranges and tables', async (fixture) => {
+  const { db, table } = fixture;
+  await db.update((txn) => {
+    for (const key of ['a1', 'a2', 'b', 'c']) txn.put(table, key, 'v');
+    txn.eraseRange(table, { prefix: 'a' });
+    txn.erase(table, 'c');
+    txn.add(table, 'n', 5);
+    txn.add(table, 'n', -7n);
+    txn.dropTable(txn.createTable('brief'));
+    const savepoint = txn.savepoint();
+    txn.put(table, 'undone', 'v');
+    txn.rollbackTo(savepoint);
+  });
+  assert.deepEqual(keysIn(fixture), ['b', 'n']);
+  assert.equal(db.get(table, 'n')?.readBigInt64LE(), -2n);
+});
+
+testOnDatabase(
+  'updates of one key by many tasks and processes each count once',
+  async ({ db, table, path }) => {
+    const code = `await Promise.all(Array.from({ length: 200 }, () =>
+    db.update((txn) => txn.put(table, 'n', String(Number(txn.get(table, 'n') ?? 0) + 1)))))`;
+    await Promise.all([1, 2, 3, 4].map(() => runProcess(path, code)));
+    assert.equal(String(db.get(table, 'n')), '800');
+  },
+);
+
+testOnDatabase(
+  'commits keep the order of their calls, and one that fails spoils no other',
+  async (fixture) => {
+    const { db, table } = fixture;
+    const value = Buffer.from('first');
+    const outcomes = Promise.allSettled([
+      db.put(table, 'k', value),
+      db.batch([
+        { type: 'put', table, key: 'never', value: 'v' },
+        { type: 'put', table, key: 'k'.repeat(5000), value: 'v' },
+      ]),
+      db.update((txn) => {
+        txn.put(table, 'never', 'v');
+        throw new RangeError('mine');
+      }),
+      db.update((txn) => String(txn.get(table, 'k'))),
+      db.erase(table, 'k'),
+    ]);
+    value.fill(0);
+    assert.deepEqual(
+      (await outcomes).map((end) =>
+        end.status === 'fulfilled' ? end.value : (end.reason.code ?? end.reason.message),
+      ),
+      [undefined, 'WHARF_LIMIT_EXCEEDED', 'mine', 'first', undefined],
+    );
+    assert.deepEqual(keysIn(fixture), []);
+  },
+);
+
+testOnDatabase(
+  'a body that awaits commits nothing, and no transaction outlives its body',
+  async (fixture) => {
+    const { db, table } = fixture;
+    // @ts-expect-error the types refuse it too
+    const awaiting = db.update(async (txn) => txn.put(table, 'k', 'v'));
+    await assert.rejects(awaiting, /use begin/);
+    const kept = await db.update((txn) => txn);
+    assert.throws(() => kept.put(table, 'k', 'v'), /has ended/);
+    assert.deepEqual(keysIn(fixture), []);
+  },
+);
+
+testOnDatabase("a body runs in its caller's asynchronous context", async ({ db }) => {
+  const storage = new AsyncLocalStorage();
+  assert.equal(await storage.run('mine', () => db.update(() => storage.getStore())), 'mine');
+});
+
+testOnDatabase(
+  'a transaction that spans awaits conflicts, and a snapshot stays as it was',
+  async ({ db, table }) => {
+    const [before, winner, loser] = [db.snapshot(), db.begin(), db.begin()];
+    for (const txn of [winner, loser]) txn.put(table, 'k', txn.get(table, 'k') ?? 'first');
+    await winner.commit();
+    await assert.rejects(loser.commit(), { code: 'WHARF_CONFLICT' });
+    await assert.rejects(winner.commit(), /has ended/);
+    assert.equal(before.get(table, 'k'), undefined);
+    assert.ok(db.read((after) => after.point().number) > before.point().number);
+    const rows = before.scan(table);
+    before.close();
+    assert.throws(() => rows.next(), /has ended/);
+  },
+);
+
+testOnDatabase('bad input is refused by name', async ({ db, table, folder }) => {
+  await assert.rejects(db.put(table, wrong, 'v'), /a key must be a string/);
+  await assert.rejects(db.put(table, 'k', /** @type {any} */ (undefined)), /a value must be/);
+  await assert.rejects(db.put(wrong, 'k', 'v'), /a table must be a bigint/);
+  await assert.rejects(db.table('a\0b'), /zero byte/);
+  // @ts-expect-error it is misspelt
+  const erasing = db.update((txn) => txn.eraseRange(table, { start: 'a' }));
+  await assert.rejects(erasing, /"start" is none of/);
+  await assert.rejects(wharf.open(join(folder, 'none'), { create: false }), { code: 'WHARF_NOT_FOUND' });
+  await assert.rejects(wharf.open(join(folder, 'none'), { readOnly: wrong }), /true or false/);
+});
+
+testOnDatabase('records keep their types, keys, indexes and constraints', async ({ db }) => {
+  /** @type {import('wharfdb').Records<{ id: number, name: string, port: string | null, tons: number, big: bigint, photo: Buffer }>} */
+  const ships = await db.records(
+    'ships',
+    'id integer primary key, name text not null unique, port text, tons real, big integer, photo blob, index(port, tons)',
+  );
+  const fields = { name: 'Åland', port: 'Kiel', tons: 0.5, big: -(2n ** 63n), photo: Buffer.of(0, 255) };
+  const { id } = await db.update((txn) => ships.insert(txn, fields));
+  await db.update((txn) => {
+    ships.put(txn, { id: 1, name: 'Borealis', port: 'Kiel', tons: 900 });
+    assert.equal(ships.update(txn, 1, { tons: 950, port: undefined })?.port, 'Kiel');
+    assert.throws(() => ships.insert(txn, { name: 'Borealis' }), { code: 'WHARF_CONSTRAINT' });
+    assert.throws(() => ships.insert(txn, { name: wrong }), { code: 'WHARF_INVALID_ARGUMENT' });
+    assert.equal(ships.erase(txn, 2), false);
+  });
+  const again = await db.records('ships');
+  db.read((snapshot) => {
+    assert.deepEqual(again.get(snapshot, [id]), { id, ...fields });
+    const heaviest = ships.find(snapshot, {
+      where: { port: 'Kiel' },
+      orderBy: 'tons',
+      reverse: true,
+      end: 1000,
+    });
+    assert.deepEqual(
+      Array.from(heaviest, (ship) => ship.tons),
+      [950, 0.5],
+    );
+    assert.throws(() => [...ships.find(snapshot, { where: { port: undefined } })], TypeError);
+  });
+  const logins = await db.records('logins', 'name text primary key, ends integer, expire(ends)');
+  await db.update((txn) => logins.insert(txn, { name: 'old', ends: 1 }));
+  assert.equal(await logins.sweep(), 1);
+  await db.update((txn) => ships.dropIndex(txn, 'index(port, tons)'));
+  await db.update((txn) => ships.drop(txn));
+  await assert.rejects(db.records('ships'), { code: 'WHARF_NOT_FOUND' });
+});
+
+testOnDatabase(
+  "a wait ends with another process's change, its signal or a close",
+  async ({ db, table, path }) => {
+    const after = db.read((snapshot) => snapshot.position());
+    const controller = new AbortController();
+    const aborted = assert.rejects(db.waitForCommit(after, { signal: controller.signal }), {
+      name: 'AbortError',
+    });
+    const closed = assert.rejects(db.waitForChange(table, after, { key: 'k' }), {
+      code: 'WHARF_INTERRUPTED',
+    });
+    const changed = db.waitForChange(table, after, { prefix: 'k' });
+    controller.abort();
+    await runProcess(path, `await db.put(table, 'k2', 'v')`);
+    assert.equal((await changed).certain, true);
+    await Promise.all([aborted, closed, db.close()]);
+  },
+);
+
+testOnDatabase('the feed gives each commit, and waits for the next', async ({ db, table, path }) => {
+  await promisify(execFile)(String(process.env.WHARF_COMMAND), ['feed', 'enable', path, 't']);
+  const feed = db.feed(db.read((snapshot) => snapshot.point()));
+  const [{ value: first }] = await Promise.all([feed.next(), db.put(table, 'k', 'v')]);
+  const summary = () =>
+    Array.from(first.changes(), (change) => `${change.kind} ${change.table} ${change.key} ${change.value}`);
+  assert.deepEqual([first.label, summary(), summary()], ['tests', ['put t k v'], ['put t k v']]);
+  const [{ value: second }] = await Promise.all([feed.next(), db.erase(table, 'k')]);
+  assert.equal([...second.changes()][0].kind, 'erase');
+  assert.throws(summary, /moved on/);
+});
+
+testOnDatabase(
+  'a close finishes commits, ends snapshots and leaves one file',
+  async ({ db, table, path, folder }) => {
+    const forgotten = db.snapshot();
+    await Promise.all([db.update((txn) => txn.put(table, 'k', 'v')), db.close()]);
+    assert.deepEqual(readdirSync(folder), ['test.db']);
+    assert.throws(() => forgotten.get(table, 'k'), /closed/);
+    await assert.rejects(db.put(table, 'k', 'late'), /closed/);
+    assert.equal(
+      await runProcess(path, `db.put(table, 'l', 'unawaited'); console.log(String(db.get(table, 'k')))`),
+      'v\n',
+    );
+    assert.deepEqual(readdirSync(folder), ['test.db']);
+    assert.equal(await runProcess(path, `console.log(String(db.get(table, 'l')))`), 'unawaited\n');
+  },
+);
+
+testOnDatabase('a body that its process or worker does not finish commits nothing', async (fixture) => {
+  const { path } = fixture;
+  await runProcess(path, `db.update((txn) => { txn.put(table, 'exit', 'v'); process.exit(0); })`);
+  const code = `db.waitForChange(table, db.read((snapshot) => snapshot.position()));
+    db.update((txn) => { txn.put(table, 'worker', 'v'); require('worker_threads').parentPort.postMessage(0); for (;;); });
+    db.update((txn) => txn.put(table, 'queued', 'v'));`;
+  const worker = new Worker(programFor(path, code), { eval: true });
+  await once(worker, 'message');
+  await worker.terminate();
+  await fixture.db.update(() => {});
+  assert.deepEqual(keysIn(fixture), []);
+});
+
+testOnDatabase(
+  'a process that is killed keeps every commit that it was told of',
+  async ({ db, table, path }) => {
+    const code = `for (let n = 1; ; ++n) { await db.put(table, 'n', String(n)); require('fs').writeSync(1, n + ' '); }`;
+    const child = spawn(process.execPath, ['-e', programFor(path, code)]);
+    let told = '';
+    child.stdout.on('data', (data) => (told += data).length > 300 && child.kill('SIGKILL'));
+    await once(child, 'close');
+    assert.ok(Number(db.get(table, 'n')) >= Math.max(50, ...told.split(' ').map(Number)));
+  },
+);
