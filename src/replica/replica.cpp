@@ -145,8 +145,12 @@ void Replica::append(std::span<const Shipped> commits) {
   parts.arrivals.clear();
   parts.entries.clear();
   Place parent = last();
-  for (const Shipped& commit : commits)
+  uint64_t bytes = 0;
+  for (const Shipped& commit : commits) {
     parent = parts.arrivals.emplace_back(unpack(parts.region, commit, parent, parts.entries)).place;
+    bytes += commit.bytes.size();
+  }
+  parts.recorder.committer().throttle_relay(bytes, parts.pager.deadline());
 
   const ScopeExit flush([&]() noexcept { parts.flush_later(); });
   const Arrival* arrival = nullptr;
@@ -163,9 +167,19 @@ void Replica::append(std::span<const Shipped> commits) {
     step.trailer.confirmed = place.number;
     step.trailer.node.settings.flags |= NodeSettings::releases;
   };
+  // The commit fitted its primary's record, so the excess is links to pages that a checkpoint would have passed.
+  bool has_checkpointed = false;
+  const std::function<void()> shrink = [&] {
+    if (std::exchange(has_checkpointed, true)) {
+      fail(Errc::limit_exceeded, parts.pager.path(), "cannot hold commit ", arrival->place.number,
+           " in one record; give it as many Geometry::index_buckets as the primary has");
+    }
+    parts.pager.checkpoint(parts.pager.deadline());
+  };
   for (const Arrival& next : parts.arrivals) {
     arrival = &next;
-    parts.recorder.commit(build, edit);
+    has_checkpointed = false;
+    parts.recorder.commit(build, edit, shrink);
   }
 }
 
@@ -184,6 +198,8 @@ bool Replica::is_copying() const {
 
 void Replica::put_pages(std::span<const PageBody> pages) {
   parts_->require(is_copying(), "is taking no copy");
+  parts_->recorder.committer().throttle_relay(pages.size() * parts_->pager.body_bytes(),
+                                              parts_->pager.deadline());
   parts_->rewriter.put_pages(pages);
 }
 

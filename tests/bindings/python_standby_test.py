@@ -21,7 +21,8 @@ def set_role(path: Path, role: str) -> None:
 
 class StandbyTest(DatabaseTest):
     def command(self, verb: str, *words: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([os.environ["WHARF_COMMAND"], verb, self.path, *words], capture_output=True, text=True)
+        line = [os.environ["WHARF_COMMAND"], verb, str(self.path), *words]
+        return subprocess.run(line, capture_output=True, text=True)
 
     def become(self, role: str) -> None:
         """With no other handle open, so that writers do not wait through the change."""
@@ -66,7 +67,12 @@ class StandbyTest(DatabaseTest):
         self.become("cut-off")
         with wharf.open(self.path, timeout=None) as patient, ThreadPoolExecutor() as pool:
             begun = threading.Event()
-            reader = pool.submit(lambda: (begun.set(), patient.snapshot()))
+
+            def read() -> None:
+                begun.set()
+                patient.snapshot()
+
+            reader = pool.submit(read)
             begun.wait()
             set_role(self.path, "primary")
             reader.result()

@@ -21,8 +21,10 @@ class Injector {
   void at_commit();
   void count_named_steps() const;  // once, at the end of the run
 
-  void heal();  // ends every pause and disk fault
-  void stop();  // and brings no more
+  void heal();                       // ends every pause and disk fault
+  void stop();                       // and brings no more
+  void start() { enabled_ = true; }  // again
+  void kill(Process& process);
   void kill_all();
   void cut_power();
 
@@ -63,7 +65,6 @@ class Injector {
   void follow_script(std::string_view step);
   void strike_at_random();
   void strike(Fault fault);
-  void kill(Process& process);
   void kill_another(const Process& caller);
   void pause(Process& process);
   void end_pause(Pause& pause);

@@ -10,6 +10,7 @@
 #include "check/checker.h"
 #include "files/side_names.h"
 #include "pager/pager.h"
+#include "standbys/director.h"
 #include "store/audit.h"
 #include "tree/catalog.h"
 #include "tree/check.h"
@@ -238,7 +239,8 @@ Outcome run(const Plan& plan, const Settings& settings, Counters& counters) {
   if (settings.trace) std::cout << to_string(plan) << '\n';
   World world(plan, settings, counters);
   Director director(world);
-  world.scheduler.add_thread(world.director, [&] { director.direct(); });
+  world.scheduler.add_thread(world.director,
+                             [&] { is_cluster(plan) ? direct_cluster(world) : director.direct(); });
   world.scheduler.run();
   world.count("", "steps", world.steps);
   world.injector.count_named_steps();

@@ -1,0 +1,14 @@
+// A run of three nodes, each with a relay and some workers, for the focuses "standbys" and "quorum".
+#pragma once
+
+#include "world.h"
+
+namespace wharf::sim {
+
+inline bool is_cluster(const Plan& plan) {
+  return plan.focus == "standbys" || plan.focus == "quorum";
+}
+
+void direct_cluster(World& world);  // from the director's thread. It ends the run
+
+}  // namespace wharf::sim

@@ -1,0 +1,172 @@
+// A client of one node. It neither knows nor asks whether that is the primary.
+#include "standbys/cluster.h"
+#include "wharf/operations.h"
+
+namespace wharf::sim {
+namespace {
+
+using State = Ledger::State;
+
+class NodeClient {
+ public:
+  NodeClient(Cluster& cluster, size_t node)
+      : cluster_(cluster),
+        world_(cluster.world),
+        ledger_(cluster.ledger),
+        random_(world_.random),
+        database_(Database::open(node_paths[node], node_options(world_.plan))),
+        table_(database_.snapshot(Freshness::local()).find_table("rows").value()) {}
+
+  void run() {
+    while (!cluster_.is_ending && !random_.one_in(40)) {
+      try {
+        act();
+      } catch (const Error& error) {
+        require_excuse(world_, error);
+      }
+      const Nanos usual = world_.plan.sync_time + 100 * microsecond;
+      const bool rests = world_.actions_left <= 0 || database_.role().role == Role::standby;
+      world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(microsecond, rests ? 20 * usual : usual)));
+    }
+  }
+
+ private:
+  void act() {
+    // Once the faults have stopped, it writes only until one more commit has been acknowledged.
+    const uint64_t choice = world_.actions_left < 0 ? 20 + random_.below(12) : random_.below(32);
+    if (choice < 17) return write(choice);
+    if (choice < 19) return load();
+    if (choice < 20)
+      return void(compact(database_, {.snapshot_wait = std::chrono::milliseconds(5), .pace = {0}}));
+    if (choice < 25) return read();
+    if (choice < 27) return ask_about_ticket();
+    if (choice < 29) return compare_pages();
+    if (choice < 31) return watch();
+    database_.checkpoint();
+  }
+
+  void write(uint64_t way) {
+    const uint64_t rows = way == 0 ? world_.plan.keys : world_.plan.operations_max;
+    State state = 0;
+    const auto body = [&](Transaction& transaction) {
+      ledger_.note_refused(std::exchange(state, 0));
+      state = ledger_.change(transaction, table_, rows);
+    };
+    try {
+      if (way < 10) {
+        database_.update(body);
+      } else if (way < 14) {
+        const Ticket ticket = database_.update_deferred(body);
+        ledger_.tickets.emplace_back(ticket, state);
+        return;
+      } else {
+        Transaction transaction = way == 14 ? database_.begin_exclusive() : database_.begin();
+        body(transaction);
+        transaction.commit();
+      }
+    } catch (const Error& error) {
+      if (error.code() != Errc::outcome_unknown) ledger_.note_refused(state);
+      throw;
+    }
+    ledger_.note_seen(state);
+    --world_.actions_left;
+    world_.injector.at_commit();
+  }
+
+  // Work that spans commits. The check of pages at the end finds what it has spoilt.
+  void load() {
+    if (random_.one_in(2)) {
+      database_.update(
+          [](Transaction& transaction) { transaction.erase(transaction.create_table("loaded"), Range()); });
+      return;
+    }
+    std::optional<BulkLoader> loader;
+    if (caught([&] { loader = database_.bulk_load(database_.table("loaded")); }, Errc::invalid_argument,
+               Errc::not_found))
+      return;
+    for (uint64_t row = 1000, end = row + random_.scaled(1, 200); row < end; ++row) {
+      loader->append(std::to_string(row), std::string(100, 'l'));
+      if (random_.one_in(50))
+        world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(microsecond, 100 * millisecond)));
+    }
+    loader->commit();
+  }
+
+  Snapshot checked(Snapshot snapshot, State must_see) {
+    const State state = ledger_.check_rows(snapshot, table_);
+    ledger_.note_seen(state);
+    if (!ledger_.includes(state, must_see) || !ledger_.includes(state, seen_))
+      world_.violate("a snapshot has state ", state, ", and had to see ", must_see, " and ", seen_);
+    seen_ = state;
+    return snapshot;
+  }
+
+  void read() {
+    const State newest = ledger_.newest_seen();
+    if (std::optional<Snapshot> held = std::exchange(held_, std::nullopt)) ledger_.check_rows(*held, table_);
+    if (!cluster_.by_quorum || random_.one_in(2)) {
+      held_ = checked(database_.snapshot(Freshness::local()), 0);
+    } else if (random_.one_in(3)) {
+      State state = 0;
+      database_.update([&](Transaction& transaction) { state = ledger_.check_rows(transaction, table_); });
+      ledger_.note_seen(state);
+      if (!ledger_.includes(state, newest))
+        world_.violate("an update read state ", state, " after ", newest, " was seen");
+    } else {
+      checked(database_.snapshot(Freshness::latest()), newest);
+    }
+  }
+
+  void ask_about_ticket() {
+    if (ledger_.tickets.empty()) return;
+    const auto [ticket, state] =
+        ledger_.tickets[ledger_.tickets.size() - random_.scaled(1, ledger_.tickets.size())];
+    const bool was_seen_here = ledger_.includes(seen_, state);
+    try {
+      if (random_.one_in(2)) return void(checked(database_.snapshot(Freshness::at_least(ticket)), state));
+      if (database_.poll(ticket)) ledger_.note_seen(state);
+      return;
+    } catch (const Error& error) {
+      if (error.code() != Errc::outcome_unknown || world_.injector.has_had_io_error() ||
+          world_.injector.disk_full_since(1))
+        throw;
+    }
+    if (was_seen_here) world_.violate("the ticket of state ", state, " is not confirmed where that was seen");
+  }
+
+  void compare_pages() {
+    const PageCopy copy = copy_pages(database_);
+    ledger_.note_pages(copy.place.number, copy.bodies);
+  }
+
+  void watch() {
+    const Position after = checked(database_.snapshot(Freshness::local()), 0).position();
+    const State before = seen_;
+    const Position known = database_.stats().confirmed;
+    const State at_known =
+        checked(database_.snapshot(Freshness::local()), 0).position() == known ? seen_ : before;
+    const Change change = wait_for_change(database_, table_, Range::prefix(Ledger::state_key), after,
+                                          std::chrono::milliseconds(2));
+    checked(database_.snapshot(Freshness::local()), 0);
+    if (change.kind == Change::Kind::certain && seen_ == before)
+      world_.violate("a watcher heard of a change that is not there");
+    if (!change && at_known != before) world_.violate("a watcher missed the change to state ", at_known);
+  }
+
+  Cluster& cluster_;
+  World& world_;
+  Ledger& ledger_;
+  Random& random_;
+  Database database_;
+  Table table_;
+  std::optional<Snapshot> held_;
+  State seen_ = 0;  // through this handle
+};
+
+}  // namespace
+
+void serve_as_worker(Cluster& cluster, size_t node) {
+  NodeClient(cluster, node).run();
+}
+
+}  // namespace wharf::sim
