@@ -140,6 +140,12 @@ wharf_status wharf_update(wharf_db* db, wharf_update_body body, void* context, w
   return guarded([&] { deliver(db->update(as_body(body, context)), position); });
 }
 
+wharf_status wharf_update_within(wharf_db* db, int64_t limit_ns, wharf_update_body body, void* context,
+                                 wharf_position* position) {
+  return guarded(
+      [&] { deliver(db->update(as_body(body, context), std::chrono::nanoseconds(limit_ns)), position); });
+}
+
 wharf_status wharf_update_deferred(wharf_db* db, wharf_update_body body, void* context,
                                    wharf_ticket* ticket) {
   return guarded([&] { deliver(db->update_deferred(as_body(body, context)).token, ticket); });

@@ -109,10 +109,7 @@ Ref begin_exclusive(DatabaseObject& self, const Arguments& arguments) {
 }
 
 // What the last run of the body returned, and what `update` did.
-template <class Outcome>
-auto run_update(DatabaseObject& self, const Arguments& arguments,
-                Outcome (Database::*update)(const std::function<void(Transaction&)>&)) {
-  PyObject* body = arguments.match({"body"})[0];
+auto run_update(DatabaseObject& self, PyObject* body, const auto& update) {
   Ref result;
   bool body_raised = false;
   const auto attempt = [&](Transaction& transaction) {
@@ -123,7 +120,7 @@ auto run_update(DatabaseObject& self, const Arguments& arguments,
     });
   };
   try {
-    const auto outcome = waiting(self, [&](Database& database) { return (database.*update)(attempt); });
+    const auto outcome = waiting(self, [&](Database& database) { return update(database, attempt); });
     return std::pair(std::move(result), outcome);
   } catch (const Error& error) {
     // What the body saw could not be made durable, so its exception may rest on a commit that will be lost.
@@ -135,11 +132,18 @@ auto run_update(DatabaseObject& self, const Arguments& arguments,
 }
 
 Ref update(DatabaseObject& self, const Arguments& arguments) {
-  return run_update<Position>(self, arguments, &Database::update).first;
+  const auto [body, seconds] = arguments.match({"body", "limit"}, 1);
+  const std::chrono::nanoseconds limit = duration_of(seconds, std::chrono::nanoseconds::max());
+  return run_update(
+             self, body,
+             [limit](Database& database, const auto& attempt) { return database.update(attempt, limit); })
+      .first;
 }
 
 Ref update_deferred(DatabaseObject& self, const Arguments& arguments) {
-  const auto [result, ticket] = run_update<Ticket>(self, arguments, &Database::update_deferred);
+  const auto [result, ticket] =
+      run_update(self, arguments.match({"body"})[0],
+                 [](Database& database, const auto& attempt) { return database.update_deferred(attempt); });
   return own(Py_BuildValue("Ok", result.get(), ticket.token));
 }
 

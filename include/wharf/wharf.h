@@ -265,7 +265,10 @@ class WHARF_API Database {
   // It may see commits that are not durable yet: update returns, or passes on what `body` throws, only
   // once they are. After repeated conflicts it gets priority over transactions on the same keys.
   Position update(const std::function<void(Transaction&)>& body);
-  // The same without the wait for the disk. Trust nothing that `body` read until the ticket is durable.
+  // The same, but once `limit` has passed it runs `body` no more and waits for no other transaction, and fails with
+  // Errc::busy. Unlike Options::timeout, this counts the body's own time.
+  Position update(const std::function<void(Transaction&)>& body, std::chrono::nanoseconds limit);
+  // `update` without the wait for the disk. Trust nothing that `body` read until the ticket is durable.
   [[nodiscard]] Ticket update_deferred(const std::function<void(Transaction&)>& body);
   // Does what update_deferred would do for `body` with each index from 0 to `count` - 1, in that order, and appends their
   // tickets. It is several times as fast, since it orders many at once. Any body may be run again after later ones. If it
@@ -274,6 +277,7 @@ class WHARF_API Database {
                    std::vector<Ticket>& tickets);
   // A coroutine would be committed before it had run. Pass a plain function.
   Position update(CoroutineBody auto&& body) = delete;
+  Position update(CoroutineBody auto&& body, std::chrono::nanoseconds limit) = delete;
   Ticket update_deferred(CoroutineBody auto&& body) = delete;
   void update_many(size_t count, CoroutineBody<size_t> auto&& body, std::vector<Ticket>& tickets) = delete;
 

@@ -109,6 +109,9 @@ wharf_status wharf_commit_and_read(wharf_txn* txn, wharf_txn** snapshot);
  * not commit, end or keep `txn`. */
 typedef wharf_status (*wharf_update_body)(void* context, wharf_txn* txn);
 wharf_status wharf_update(wharf_db* db, wharf_update_body body, void* context, wharf_position* position);
+/* The same with a limit on the whole call. */
+wharf_status wharf_update_within(wharf_db* db, int64_t limit_ns, wharf_update_body body, void* context,
+                                 wharf_position* position);
 wharf_status wharf_update_deferred(wharf_db* db, wharf_update_body body, void* context, wharf_ticket* ticket);
 /* Database::update_many. `tickets` has room for `count`. Whatever it returns, `*ordered` says how many are filled in. */
 typedef wharf_status (*wharf_indexed_body)(void* context, wharf_txn* txn, size_t index);

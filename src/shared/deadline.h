@@ -28,6 +28,12 @@ class Deadline {
   // For waits that nap in shorter steps or not at all, since asking the application may be dear.
   static constexpr platform::Nanos poll_interval = 50 * platform::millisecond;
 
+  // A second bound from now, which nothing puts off. A flush still gets its time.
+  void limit_to(platform::Nanos limit) { limit_ = limit < forever ? platform::now() + limit : forever; }
+  void check_limit(std::string_view file, std::string_view what) const {
+    if (platform::now() >= limit_) check(file, what);
+  }
+
   void restart() { end_ = platform::now() + timeout_; }
   void discount(platform::Nanos own_work) {
     end_ += own_work;
@@ -48,13 +54,18 @@ class Deadline {
   // ordered at the last moment still gets half the timeout.
   Deadline for_flush() const { return for_step(std::max(left(), timeout_ / 2)); }
 
-  platform::Nanos left() const { return std::max<platform::Nanos>(end_ - platform::now(), 0); }
+  platform::Nanos left() const {
+    return std::max<platform::Nanos>(std::min(end_, limit_) - platform::now(), 0);
+  }
   // How long to sleep before the next check, given the longest that the caller wants.
   platform::Nanos nap(platform::Nanos longest) const {
     return std::min({longest, left(), 100 * platform::millisecond});
   }
 
-  bool passed() const { return platform::now() >= end_ && !try_extend(); }
+  bool passed() const {
+    const platform::Nanos now = platform::now();
+    return now >= limit_ || (now >= end_ && !try_extend());
+  }
   // Every wait looks more often than this, so one that is this late was paused.
   bool passed_long_ago() const { return platform::now() - end_ > 500 * platform::millisecond; }
   // The application may say so only once, so the answer is kept.
@@ -113,6 +124,7 @@ class Deadline {
 
   platform::Nanos timeout_;
   mutable platform::Nanos end_;
+  platform::Nanos limit_ = forever;
   mutable const std::function<std::chrono::nanoseconds()>* more_time_ = nullptr;
   const std::function<bool()>* interrupted_;
   const Deadline* call_ = nullptr;

@@ -6,7 +6,8 @@
 namespace wharf::txn {
 
 // Begins a transaction on the workspace before each call of `body`. A body that returns false has rolled
-// it back.
-Ticket update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait);
+// it back. For `limit`, see Deadline::limit_to.
+Ticket update(Engine& engine, Workspace& workspace, const std::function<bool()>& body, Wait wait,
+              platform::Nanos limit = Deadline::forever);
 
 }  // namespace wharf::txn

@@ -163,6 +163,40 @@ TEST_F(Progress, ABodyThatOutlastsTheTimeoutMayLoseAndRunAgain) {
   EXPECT_EQ(attempts, 5);
 }
 
+TEST_F(Progress, ASlowBodyHasPriorityInItsSecondRunAndKeepsItWhileItRuns) {
+  int runs = 0;
+  db().update([&](Transaction& writer) {
+    writer.put(table_, "won", counter(counter_in(writer, table_, "hot")));
+    if (++runs > 1) {
+      for (int naps = 0; naps < 3000 && times_reached("txn.claim_renewed") < 3; ++naps)
+        std::this_thread::sleep_for(1ms);
+      return;
+    }
+    std::this_thread::sleep_for(1s);
+    rival_puts("hot");
+  });
+  EXPECT_EQ(runs, 2);
+  EXPECT_GE(times_reached("txn.claim_renewed"), 3);
+  EXPECT_FALSE(put_gives_way("hot"));
+}
+
+TEST_F(Progress, ALimitCountsTheBodysTimeAndEndsAWaitForAnother) {
+  int runs = 0;
+  const auto loses = [&](Transaction& writer) {
+    writer.put(table_, "won", counter(counter_in(writer, table_, "hot")));
+    std::this_thread::sleep_for(20ms);
+    if (++runs == 1) rival_puts("hot");
+  };
+  EXPECT_THAT([&] { db().update(loses, 10ms); }, FailsWith(Errc::busy));
+  EXPECT_EQ(runs, 1);
+  db().update(loses, 0ms);
+  EXPECT_TRUE(rows().contains("won"));
+
+  const Transaction holder = db().begin_exclusive();
+  Database patient = Database::open(path(), {.timeout = 1h});
+  std::jthread([&] { EXPECT_THAT([&] { patient.update(loses, 30ms); }, FailsWith(Errc::busy)); });
+}
+
 TEST_F(Progress, ManyAddsCommitBesideFullLoadAndAllCount) {
   constexpr int64_t counters = 20'000;
   const int64_t small_adds = beside_load(

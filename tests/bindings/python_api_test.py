@@ -1,4 +1,5 @@
 import gc
+import concurrent.futures
 import os
 import sys
 import tracemalloc
@@ -26,6 +27,12 @@ class Reading(DatabaseTest):
             self.assertEqual(snap.get_many(self.table, [b"b", b"x", bytearray(b"a")]), [b"2", None, b"1"])
             self.assertEqual(snap.get_many(self.table, iter([b"x"]), default=7), [7])
             self.assertRaises(TypeError, snap.get_many, self.table, b"a")
+
+    def test_an_update_with_a_limit_gives_up_behind_an_exclusive_transaction(self):
+        with wharf.open(self.path, timeout=3600) as patient:
+            with concurrent.futures.ThreadPoolExecutor() as pool, self.db.begin_exclusive():
+                call = pool.submit(patient.update, lambda txn: txn.put(self.table, b"k", b"v"), limit=0.01)
+                self.assertIsInstance(call.exception(), wharf.BusyError)
 
     def test_a_close_that_leaves_the_log_warns(self):
         self.put(b"k")
