@@ -28,3 +28,17 @@ From Python, with 300,000 records and two indexes:
 | `group by` over all, by `wharf sql` | 0.17 | 0.19 |
 
 The insert's time goes to the engine's write set and read set, which are a red-black tree and a hash table, and hardly any to the encoding.
+
+## Finding a row-valued IN
+
+For `(key, 1) in (select ...)`, SQLite 3.40 hands a virtual table each value as it would a join's, and then checks the row again with the wrong affinity, so `'07'` is not found for 7.
+Such a statement must not search a text column by that equality. It is found by looking at the text, which is ugly, so we looked for a way to ask SQLite.
+
+| way | why not |
+|---|---|
+| `sqlite3_vtab_in`, `sqlite3_vtab_rhs_value` | They answer the same for this and for a join |
+| The authorizer's `SQLITE_SELECT`, or `LIST SUBQUERY` in the query plan | They fire for every subquery, or every `IN (select ...)`. Joins on text in those statements would become quadratic |
+| The bytecode | It shows the faulty check, but is not a stable interface |
+| Setting `omit`, and comparing ourselves | The other side's affinity is not told, and decides whether `'07'` equals 7 |
+
+So the look at the text stayed. It had a hole: SQLite also takes a vertical tab and a byte-order mark for space, and with one of those the row was missed. It also slowed every statement of a script for the sake of one.

@@ -9,6 +9,11 @@ namespace wharf::records {
 void append_to_key(std::string& key, const Value& value);
 void append_to_row(std::string& row, const Value& value);
 
+// The first key after all that start with `values`, which holds at least one. There is one, since no tag is 0xFF.
+inline std::string key_past(Bytes values) {
+  return Range::prefix(values).end.value();
+}
+
 // Takes one value of either form from the front. Errc::corrupt if there is none.
 Value take_value(Bytes& bytes);
 

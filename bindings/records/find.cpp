@@ -38,9 +38,6 @@ Wanted wanted_by(const Schema& schema, Query& query) {
 
 Range range_of(const Schema& schema, const Wanted& wanted, const std::string& prefix, const Query& query) {
   Range range = Range::prefix(prefix);
-  const auto past = [](const std::string& start) {
-    return Range::prefix(start).end.value();
-  };  // a tag is never 0xFF
   const auto at = [&](const Value& bound) {
     if (!wanted.ordered || type_of(bound) == Type::null)
       fail(schema, "a bound needs a column to order by, and cannot be null");
@@ -48,9 +45,9 @@ Range range_of(const Schema& schema, const Wanted& wanted, const std::string& pr
     append_to_key(key, as_type_of(schema, schema.columns[*wanted.ordered], bound));
     return key;
   };
-  if (query.end || query.through) range.begin = past(prefix + key_of({Null()}, {0}));
+  if (query.end || query.through) range.begin = key_past(prefix + key_of({Null()}, {0}));
   if (query.begin) range.begin = at(*query.begin);
-  if (query.through) range.end = past(at(*query.through));
+  if (query.through) range.end = key_past(at(*query.through));
   if (query.end && (!query.through || at(*query.end) < range.end)) range.end = at(*query.end);
   if (range.end && *range.end < range.begin) range.end = range.begin;
   return range;

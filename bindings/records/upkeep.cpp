@@ -38,9 +38,15 @@ void remove_index(Transaction& transaction, Layout layout, size_t index) {
 
 // How far a table is from what a definition asks for.
 struct Gap {
-  Gap(Snapshot& snapshot, std::string_view name, std::string_view definition)
-      : stored(read_layout(snapshot, name)),
-        wanted(apply_definition(stored ? Schema(*stored) : Schema{.name = std::string(name)}, definition)) {}
+  // The definition is applied again only if the schema has changed, which no batch of an index's build does.
+  Gap& measure(Snapshot& snapshot) {
+    stored = read_layout(snapshot, name);
+    Schema existing = stored ? Schema(*stored) : Schema{.name = std::string(name)};
+    if (existing == applied_to) return *this;
+    wanted = apply_definition(existing, definition);
+    applied_to = std::move(existing);
+    return *this;
+  }
 
   bool lacks_schema() const { return !stored || wanted.schema != static_cast<const Schema&>(*stored); }
   std::optional<size_t> unbuilt() const {
@@ -51,7 +57,10 @@ struct Gap {
   }
   bool is_closed() const { return !lacks_schema() && !unbuilt(); }
 
+  std::string_view name;
+  std::string_view definition;
   std::optional<Layout> stored;
+  std::optional<Schema> applied_to;
   Defined wanted;
 };
 
@@ -83,8 +92,8 @@ size_t sweep_some(Transaction& transaction, const Layout& layout, double until) 
   if (!layout.expiry) return 0;
   const Index index{{*layout.expiry}};
   const bool is_whole = layout.columns[*layout.expiry].type == Type::integer;
-  const auto past = [](const Value& time) { return Range::prefix(key_of({time}, {0})).end.value(); };
-  const Range due{past(Null()), past(is_whole ? Value(static_cast<int64_t>(until)) : Value(until))};
+  const Value last = is_whole ? Value(static_cast<int64_t>(until)) : Value(until);
+  const Range due{key_past(key_of({Null()}, {0})), key_past(key_of({last}, {0}))};
   size_t count = 0;
   for (const Row entry :
        transaction.scan(transaction.find_table(index_table_name(layout, index)).value(), due)) {
@@ -98,15 +107,14 @@ size_t sweep_some(Transaction& transaction, const Layout& layout, double until) 
 }  // namespace
 
 Records Records::define(Database& database, std::string_view name, std::string_view definition) {
-  for (;;) {
-    if (Snapshot snapshot = database.snapshot(); Gap(snapshot, name, definition).is_closed())
+  for (Gap gap{name, definition};;) {
+    if (Snapshot snapshot = database.snapshot(); gap.measure(snapshot).is_closed())
       return open(snapshot, name);
     std::optional<Error> refusal;
     Ticket last;
     for (bool is_closed = false; !is_closed && !refusal;) {
       last = database.update_deferred([&](Transaction& transaction) {
-        const Gap gap(transaction, name, definition);
-        is_closed = gap.is_closed();
+        is_closed = gap.measure(transaction).is_closed();
         refusal = narrow(transaction, gap);
       });
     }

@@ -137,6 +137,7 @@ class Sql(DatabaseTest):
 
         queries = [
             "select key v from t where (key, 1) in (select i, 1 from x) order by key",
+            "select key v from t where (key, 1) \v\ufeffin (select i, 1 from x) order by key",
             "select n v from x where s in (select i from x) order by n",
             "select n v from x where s in ('7', 'absent', 'a', null) and r >= 0 order by n",
             "select key v from t where key in (select r from x) order by key",

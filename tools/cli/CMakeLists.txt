@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
-find_package(SQLite3 3.38 REQUIRED)
+find_package(SQLite3 3.39 REQUIRED)
 
 # The dump formats stand apart so that the fuzzer can link them.
 file(GLOB format_sources CONFIGURE_DEPENDS formats/*.cpp)
@@ -17,9 +17,7 @@ target_compile_definitions(wharf-command PRIVATE WHARF_VERSION="${PROJECT_VERSIO
 target_link_libraries(wharf-command PRIVATE wharf wharf_records_objects wharf_dump_formats SQLite::SQLite3 CLI11::CLI11)
 
 # For `import` and `export`.
-find_package(SQLite3 REQUIRED)
 target_sources(wharf-command PRIVATE ${PROJECT_SOURCE_DIR}/bindings/sqlite/stored_file.cpp)
-target_link_libraries(wharf-command PRIVATE SQLite::SQLite3)
 
 if(WHARF_INSTALL)
   install(TARGETS wharf-command)

@@ -84,21 +84,13 @@ Exit sql(const Program& program, const Arguments& given) {
       opened, 1000, [](void* /*none*/) { return stop_requested() ? 1 : 0; }, nullptr);
   const std::string statements = given.statements.value_or("");
   if (trimmed(statements).empty()) reject("the SQL is empty");
-  for (size_t at = 0; (at = statements.find(')', at)) != std::string::npos;) {
-    const char* next =
-        statements.c_str() + std::min(statements.find_first_not_of(" \t\r\n\f", ++at), statements.size());
-    if (sqlite3_strnicmp(next, "inner", 5) == 0) continue;
-    for (const char* start : {"in", "/*", "--"})
-      source.may_have_row_in |= sqlite3_strnicmp(next, start, 2) == 0;
-  }
   for (const char* rest = statements.c_str(); *rest != '\0';) {
-    sqlite3_stmt* prepared = nullptr;
-    check(sqlite3_prepare_v2(opened, rest, -1, &prepared, &rest));
-    const std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement(prepared, sqlite3_finalize);
+    Statement statement(nullptr, sqlite3_finalize);
+    check(prepare_statement(opened, source, rest, statement));
     if (!statement) continue;  // a comment
-    if (sqlite3_stmt_readonly(prepared) == 0)
+    if (sqlite3_stmt_readonly(statement.get()) == 0)
       reject("this statement would write, and `wharf sql` only reads");
-    check(print_rows(prepared, given));
+    check(print_rows(statement.get(), given));
   }
   return success;
 }

@@ -341,7 +341,36 @@ constexpr sqlite3_module module{
         },
 };
 
+// SQLite tells a virtual table nothing that sets such an IN apart (journal/records.md). But it always follows a ")", with
+// only comments or space between, and SQLite takes some odd bytes for space. A false alarm costs only time.
+bool may_have_row_in(std::string_view sql) {
+  const auto is_visible = [](char byte) { return byte > ' ' && byte <= '~'; };
+  for (size_t at = 0; (at = sql.find(')', at)) != std::string_view::npos;) {
+    const std::string_view next(std::find_if(sql.begin() + ++at, sql.end(), is_visible), sql.end());
+    const auto starts_with = [&](std::string_view word) {
+      return next.size() >= word.size() &&
+             sqlite3_strnicmp(next.data(), word.data(), static_cast<int>(word.size())) == 0;
+    };
+    if ((starts_with("in") && !starts_with("inner")) || starts_with("/*") || starts_with("--")) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+// Only SQLite knows where a statement ends, so one that needs the careful plans is prepared twice.
+int prepare_statement(sqlite3* connection, SqlSource& source, const char*& sql, Statement& statement) {
+  const char* const start = sql;
+  const auto prepare = [&](bool is_careful) {
+    source.may_have_row_in = is_careful;
+    sqlite3_stmt* prepared = nullptr;
+    const int status = sqlite3_prepare_v2(connection, start, -1, &prepared, &sql);
+    statement.reset(prepared);
+    return status;
+  };
+  const int status = prepare(false);
+  return status == SQLITE_OK && may_have_row_in({start, sql}) ? prepare(true) : status;
+}
 
 void add_sql_tables(sqlite3* connection, SqlSource& source) {
   const auto is_before = [](const std::string& one, const std::string& other) {

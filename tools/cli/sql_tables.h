@@ -20,4 +20,9 @@ struct SqlSource {
 // Gives each table of records its columns, and each plain table the columns `key` and `value`.
 void add_sql_tables(sqlite3* connection, SqlSource& source);
 
+using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
+
+// Prepares the first statement of `sql` on those tables, and moves `sql` past it. Returns SQLite's status.
+int prepare_statement(sqlite3* connection, SqlSource& source, const char*& sql, Statement& statement);
+
 }  // namespace wharf::cli

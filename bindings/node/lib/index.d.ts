@@ -27,6 +27,7 @@ export interface Options {
   allowNetworkFileSystem?: boolean;
   readAloneIfFull?: boolean;
   useSocket?: boolean;
+  localReads?: boolean;
   logBytesMax?: number;
   retainedBytesMax?: number;
   pageBytes?: number;

@@ -9,7 +9,14 @@ const { boundsOf, checkNames, keyAfter } = require('./ranges');
 const { Records } = require('./records');
 const { OpenTransaction, Snapshot, Transaction, View } = require('./transactions');
 
-const switches = ['create', 'readOnly', 'allowNetworkFileSystem', 'readAloneIfFull', 'useSocket'];
+const switches = [
+  'create',
+  'readOnly',
+  'allowNetworkFileSystem',
+  'readAloneIfFull',
+  'useSocket',
+  'localReads',
+];
 const sizes = [
   'logBytesMax',
   'retainedBytesMax',
