@@ -58,3 +58,9 @@ busy machine. The one of 100,000 keys took 1.1 and 1.5 s.
 A deadline in shared memory means nothing to a process in another time namespace: trusted, it can block for days, and bounded, it can
 expire at once and bring starvation back. So a claim has only a duration, and each handle times it from first sight. No reading of
 one process's clock is ever seen by another.
+
+## A slow body
+
+Beside a writer of its key, a body of 12 s ran six times, and took 72 s. Two runs were lost before it asked for priority, and three more to claims of 0.4, 1.6 and 6.4 s, which were kept short because a run that seems slow may only have been paused.
+The length of a run cannot tell the two apart, but a thread can: a pause stops it too. So the claim stays short, and a thread renews it (`Renewer`). A body of 0.1 s or more also asks after its first conflict.
+The same body now runs twice, and takes 24.0 s. The other writer's longest wait is 12.0 s in both. A process that can start no thread still depends on the claims' growth.
