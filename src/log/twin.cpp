@@ -59,21 +59,38 @@ void SegmentReader::move_to(uint32_t segment, uint32_t begin_offset, uint32_t en
   segment_ = segment;
   end_ = std::min(end_offset, segment_bytes_);
   begin_ = std::min(begin_offset, end_);
-  for (Copy& copy : copies_) copy.is_read = false;
+  for (Copy& copy : copies_) {
+    copy.bytes.clear();
+    copy.bad_blocks.clear();
+    copy.read_to = begin_;
+  }
 }
 
-ByteSpan SegmentReader::bytes_from(uint32_t copy, uint32_t offset) {
+// A stretch that runs to the segment's end is read as it is needed, since a young log has little there but holes.
+ByteSpan SegmentReader::bytes_from(uint32_t copy, uint32_t offset, uint64_t wanted) {
+  constexpr uint32_t first_read_bytes = 32 << 10;
   Copy& own = copies_[copy];
-  if (!own.is_read) {
-    own.bytes.clear();
-    // parse_record wants a byte of the segment after each record. That is not read, since its block may be a bad one.
-    const MutableBytes bytes = own.bytes.extend(end_ - begin_ + 1);
-    bytes.back() = 0;
-    own.bad_blocks = read_around_bad_blocks(file_, file_offset(copy, begin_), bytes.first(end_ - begin_));
-    if (end_ == segment_bytes_) own.bytes.shrink_to(end_ - begin_);
-    own.is_read = true;
+  // parse_record wants a byte of the segment after each record. That is not read, since its block may be a bad one.
+  if (own.bytes.size() == 0) own.bytes.extend(end_ - begin_ + 1).back() = 0;
+  if (const uint64_t needed = std::min<uint64_t>(offset + wanted, end_); needed > own.read_to) {
+    const uint64_t ahead =
+        end_ < segment_bytes_ ? end_ : needed + std::max(first_read_bytes, own.read_to - begin_);
+    const uint32_t to = std::min<uint64_t>(round_up(ahead, cache_page_bytes), end_);
+    const BadBlocks bad =
+        read_around_bad_blocks(file_, file_offset(copy, own.read_to),
+                               own.bytes.span().subspan(own.read_to - begin_, to - own.read_to));
+    own.bad_blocks.insert(own.bad_blocks.end(), bad.begin(), bad.end());
+    own.read_to = to;
   }
-  return own.bytes.span().subspan(std::min<size_t>(offset - begin_, own.bytes.size()));
+  const ByteSpan known =
+      own.bytes.span().first(own.read_to - begin_ + (own.read_to == end_ && end_ < segment_bytes_ ? 1 : 0));
+  return known.subspan(std::min<size_t>(offset - begin_, known.size()));
+}
+
+ByteSpan SegmentReader::bytes_for(uint32_t copy, LogPosition position) {
+  const uint32_t offset = offset_of(position);
+  return bytes_from(copy, offset,
+                    bytes_that_decide(bytes_from(copy, offset, sizeof(RecordHeader)), position) + 1);
 }
 
 bool SegmentReader::has_bad_block(uint32_t copy, uint32_t offset, uint64_t bytes) const {
@@ -86,14 +103,14 @@ bool SegmentReader::has_bad_block(uint32_t copy, uint32_t offset, uint64_t bytes
 std::optional<StoredRecord> SegmentReader::record_at(LogPosition position, uint64_t salt) {
   const uint32_t offset = offset_of(position);
   for (uint32_t copy = 0; copy < log_copies; ++copy) {
-    const ByteSpan rest = bytes_from(copy, offset);
+    const ByteSpan rest = bytes_for(copy, position);
     const std::optional<RecordHeader> header = parse_record(rest, position, salt);
     if (!header) continue;
     StoredRecord record{*header, rest.first(header->bytes), file_offset(copy, offset),
                         StoredRecord::Other::no_fault_seen};
     if (copy == 0 && twin_ == Twin::if_needed) return record;
     const uint32_t other = 1 - copy;
-    if (std::memcmp(rest.data(), bytes_from(other, offset).data(), header->bytes) != 0)
+    if (std::memcmp(rest.data(), bytes_from(other, offset, header->bytes).data(), header->bytes) != 0)
       record.other = StoredRecord::Other::differs;
     if (has_bad_block(other, offset, header->bytes)) record.other = StoredRecord::Other::unreadable;
     return record;
@@ -115,7 +132,7 @@ std::vector<uint64_t> SegmentReader::unread_at(LogPosition position) {
   const uint32_t offset = offset_of(position);
   std::vector<uint64_t> unread;
   for (uint32_t copy = 0; copy < log_copies && offset + sizeof(RecordHeader) < segment_bytes_; ++copy) {
-    const uint64_t bytes = bytes_that_decide(bytes_from(copy, offset), position);
+    const uint64_t bytes = bytes_that_decide(bytes_for(copy, position), position);
     if (has_bad_block(copy, offset, bytes)) unread.push_back(file_offset(copy, offset));
   }
   return unread;
@@ -123,7 +140,10 @@ std::vector<uint64_t> SegmentReader::unread_at(LogPosition position) {
 
 bool SegmentReader::any_header(uint32_t from_offset, const std::function<bool(const RecordHeader&)>& test) {
   for (uint32_t copy = 0; copy < log_copies; ++copy) {
-    const ByteSpan bytes = bytes_from(copy, from_offset);
+    const uint64_t stored =
+        file_.bytes_before_last_hole(file_offset(copy, from_offset), end_ - std::min(end_, from_offset));
+    if (stored == 0) continue;
+    const ByteSpan bytes = bytes_from(copy, from_offset, stored + sizeof(RecordHeader));
     for (uint32_t at = 0; at + sizeof(RecordHeader) <= bytes.size(); at += 8) {
       const auto position = load<LogPosition>(&bytes[at + offsetof(RecordHeader, position)]);
       if (offset_of(position) == from_offset + at && test(load<RecordHeader>(&bytes[at]))) return true;

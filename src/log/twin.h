@@ -120,10 +120,12 @@ class SegmentReader {
   struct Copy {
     Buffer bytes;
     BadBlocks bad_blocks;
-    bool is_read = false;
+    uint32_t read_to = 0;
   };
 
-  ByteSpan bytes_from(uint32_t copy, uint32_t offset);
+  ByteSpan bytes_from(uint32_t copy, uint32_t offset,
+                      uint64_t wanted);                     // at least those, as far as the stretch goes
+  ByteSpan bytes_for(uint32_t copy, LogPosition position);  // all that a record there would take
   uint64_t file_offset(uint32_t copy, uint32_t offset) const {
     return segment_offset(segment_, segment_bytes_, copy) + offset;
   }

@@ -3,6 +3,7 @@
 #include <ucontext.h>
 
 #include <atomic>
+#include <fstream>
 
 #include "base/bytes.h"
 #include "files/file_header.h"
@@ -215,6 +216,23 @@ TEST_F(Idle, TheCopyOfADeletedLogGoesAtTheLastClose) {
   database.close();
   EXPECT_FALSE(fs::exists(log_) || fs::exists(note_file_));
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
+}
+
+TEST_F(Idle, ADatabaseOfOneRowTakesLittleDiskAndItsRecoveryReadsLittle) {
+  crash_after(path_, {}, [&](Database& database) { put_rows(database, "t", {{"key", "value"}}); });
+  const platform::File log = platform::File::open(log_, platform::Access::read).value();
+  if (log.bytes_before_last_hole(0, Geometry().segment_bytes) == Geometry().segment_bytes)
+    GTEST_SKIP() << "this file system shows no holes";
+  EXPECT_LT(log.status().allocated, 1'500'000U);
+  const auto bytes_read = [] {
+    std::string label;
+    uint64_t bytes = 0;
+    std::ifstream("/proc/self/io") >> label >> bytes;
+    return bytes;
+  };
+  const uint64_t before = bytes_read();
+  const Database database = Database::open(path_);
+  EXPECT_LT(bytes_read() - before, 1'000'000U);
 }
 
 TEST_F(Idle, InACrowdAFewTendAndTheOthersTakeOverWhenThoseStop) {
