@@ -32,7 +32,12 @@ class EventBuffer final : public EventWriter {
   Bytes bytes() const { return bytes_; }
 
  private:
-  void append(Bytes bytes) override { bytes_.append(bytes); }
+  static constexpr size_t first_bytes = 1000;  // so that a usual commit allocates once
+
+  void append(Bytes bytes) override {
+    if (bytes_.empty()) bytes_.reserve(first_bytes);
+    bytes_.append(bytes);
+  }
 
   std::string bytes_;
 };
