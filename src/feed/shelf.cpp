@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/hooks.h"
-#include "platform/process.h"
 #include "tree/hidden.h"
 #include "tree/leaks.h"
 #include "tree/right_edge.h"
@@ -125,13 +124,6 @@ Shelf Shelf::read(PageReader& pages) {
 }
 
 void append(PageEditor& pages, const Shelf& shelf, const Signature& signature, const Stream& stream) {
-  // A trial, which nothing can read: an odd size gives each process a tail of its own, and 2 mod 4 uses a plain put.
-  if (shelf.settings.keep_bytes % 4 != 0) {
-    static const uint32_t process = platform::process_id();
-    const std::string row = std::string(label_offset, 'h').append(stream.events);
-    const uint32_t shard = shelf.settings.keep_bytes % 2 != 0 ? process : 0;
-    return tree::Writer(pages, shelf.newest.pieces).put(pack(__builtin_bswap32(shard)) + commit_key(signature.point.number), row);
-  }
   std::optional<tree::RightEdge> edge;
   if (caught([&] { edge.emplace(pages, shelf.newest.commits); }, Errc::corrupt)) fail_feed_damaged(pages);
   const FeedMark last = edge->empty()
