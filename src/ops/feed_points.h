@@ -17,12 +17,25 @@ inline FeedTime time_of(const feed::FeedMark& mark) {
   fail(Errc::feed_expired, path, "has no feed; enable one, and start from a snapshot");
 }
 
+[[noreturn]] inline void fail_other_history(std::string_view path, CommitNumber number) {
+  fail(Errc::invalid_argument, path, "does not have that point's commit ", number,
+       ", so the point is another database's, or this one was rolled back; start again from a snapshot");
+}
+
+// Any confirmed prefix will do, so in a cluster it needs no other node.
+inline txn::Engine::WorkspacePtr look_at_feed(txn::Engine& engine) {
+  return engine.begin_fresh(Freshness::local());
+}
+
 // False if the point is from before the feed's start, and Errc::invalid_argument if it is from another history. The feed
-// can vouch for its own commits when the history has forgotten their epoch.
+// can vouch for its own commits when the history has forgotten their epoch. A standby that is behind the point waits for it.
 inline bool is_known(txn::Engine& engine, Database& database, Point point) {
+  if (database.role().role == Role::standby && look_at_feed(engine)->lane().point().number < point.number)
+    caught([&] { engine.begin_fresh(Freshness::at_least(point)); },
+           Errc::outcome_unknown);  // which is told apart below
   bool is_in_reach = false;
   {
-    const txn::Engine::WorkspacePtr snapshot = engine.begin_snapshot();
+    const txn::Engine::WorkspacePtr snapshot = look_at_feed(engine);
     if (!feed::is_enabled(snapshot->lane())) fail_no_feed(engine.pager().path());
     const std::optional<feed::Volume> volume = tree::find_volume_after(snapshot->lane(), point.number);
     if (volume && point_of(feed::last_mark(snapshot->lane(), *volume, point.number)) == point) return true;
@@ -32,8 +45,7 @@ inline bool is_known(txn::Engine& engine, Database& database, Point point) {
   const std::optional<Error> doubt = caught([&] { holds = database.holds(point); }, Errc::outcome_unknown);
   if (doubt && is_in_reach) throw Error(*doubt);
   if (doubt || holds) return is_in_reach;
-  fail(Errc::invalid_argument, engine.pager().path(), "does not have that point's commit ", point.number,
-       ", so the point is another database's, or this one was rolled back; start again from a snapshot");
+  fail_other_history(engine.pager().path(), point.number);
 }
 
 }  // namespace wharf::ops

@@ -41,13 +41,20 @@ struct [[gnu::visibility("hidden")]] Feed::State {
     return *volume;
   }
 
+  // A standby can be given another history under its readers, so each look checks the commit that it goes on from.
+  void check_anchor(PageReader & pages, const feed::Volume& volume) {
+    const Point found = ops::point_of(feed::last_mark(pages, volume, commit.point.number));
+    if (anchor.value_or(found) != found) ops::fail_other_history(pages.path(), commit.point.number);
+    anchor = found;
+  }
+
   // A volume's mark is the last commit of the one before, so what follows a commit is never in a later volume alone.
   void look() {
-    rows.clear();
-    const txn::Engine::WorkspacePtr snapshot = engine().begin_snapshot();
+    const txn::Engine::WorkspacePtr snapshot = ops::look_at_feed(engine());
     PageReader& pages = snapshot->lane();
-    const auto cursor =
-        std::make_unique<tree::Cursor>(pages, volume_after(pages, commit.point.number).commits);
+    const feed::Volume volume = volume_after(pages, commit.point.number);
+    check_anchor(pages, volume);
+    const auto cursor = std::make_unique<tree::Cursor>(pages, volume.commits);
     size_t bytes = 0;
     for (cursor->seek(feed::commit_key(commit.point.number + 1)); cursor->valid() && bytes < bytes_per_look;
          cursor->next()) {
@@ -71,6 +78,7 @@ struct [[gnu::visibility("hidden")]] Feed::State {
     Stored& row = rows.front();
     first_events = std::move(row.events);
     commit = {ops::point_of(row.mark), ops::time_of(row.mark), std::move(row.label)};
+    anchor = commit.point;
     pieces = row.pieces;
     rows.pop_front();
     rewind();
@@ -83,11 +91,12 @@ struct [[gnu::visibility("hidden")]] Feed::State {
 
   bool read_piece(std::string & bytes) {
     if (next_piece == pieces) return false;
-    const txn::Engine::WorkspacePtr snapshot = engine().begin_snapshot();
+    const txn::Engine::WorkspacePtr snapshot = ops::look_at_feed(engine());
     PageReader& pages = snapshot->lane();
     const CommitNumber number = commit.point.number;
-    const tree::Found found =
-        tree::find(pages, volume_after(pages, number - 1).pieces, feed::piece_key(number, next_piece));
+    const feed::Volume volume = volume_after(pages, number - 1);
+    check_anchor(pages, volume);
+    const tree::Found found = tree::find(pages, volume.pieces, feed::piece_key(number, next_piece));
     if (!found.value) tree::fail_damaged(pages, found.leaf.id(), "a piece of the feed is missing");
     std::string buffer;
     bytes.append(tree::read_value(pages, *found.value, buffer));
@@ -106,6 +115,7 @@ struct [[gnu::visibility("hidden")]] Feed::State {
   Position position = 0;
   std::deque<Stored> rows;  // the commits that follow `commit`
   FeedCommit commit;
+  std::optional<Point> anchor;  // the feed's last commit up to that one
   std::string first_events;
   uint32_t pieces = 0;
   uint32_t next_piece = 0;

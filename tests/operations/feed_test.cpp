@@ -181,6 +181,16 @@ TEST_F(FeedApi, EachTableHasItsDetailAndConsumersHearOfChangesToThat) {
   EXPECT_EQ(status.last, feed.point());
 }
 
+// The drop-in keeps that count, and every program's commit adds to it.
+TEST_F(TinyFeed, HasTheCountOfCommits) {
+  put_rows(db(), "__lmdb__", {{"commits", counter(5)}});
+  follow();
+  put("k", "small");
+  put_rows(db(), "t", numbered_rows(3000, 50));
+  expect_copy_to_match();
+  EXPECT_EQ(copy_.at("__lmdb__").at("commits"), counter(8));
+}
+
 TEST_F(TinyFeed, RebuildsTablesFromRandomWritesOfAllSizes) {
   put("before", "the feed");
   follow();

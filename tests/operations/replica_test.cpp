@@ -6,6 +6,7 @@
 #include "api/state.h"
 #include "operations/fixture.h"
 #include "tree/page_use.h"
+#include "wharf/feed.h"
 
 namespace wharf::test {
 namespace {
@@ -472,6 +473,58 @@ TEST_F(Nodes, ACopyReplacesAStandbyUnderItsReaders) {
   put_rows(a().db, "t", numbered_rows(20, 30));
   b().follow(a());
   expect_same_pages();
+}
+
+TEST_F(Nodes, AConsumerGoesOnAtAStandbyAndThroughAFailover) {
+  const auto next_key = [](Feed& feed) {
+    return feed.next() ? std::string(feed.next_change()->key) : "none";
+  };
+  start_lagging();
+  Feed feed = a().db.feed(enable_feed(a().db));
+  put_rows(a().db, "t", {{"one", "1"}});
+  EXPECT_EQ(next_key(feed), "one");
+  EXPECT_THAT([&] { (void)Database::open(b_path_, node_options(10ms)).feed(feed.point()); },
+              FailsWith(Errc::busy));
+  put_rows(a().db, "t", {{"two", "2"}});
+  b().follow(a());
+  feed = b().db.feed(feed.point());
+  EXPECT_EQ(next_key(feed), "two");
+
+  a().lead(2);
+  b().follow(a());
+  a().put_deferred("undone", "3");
+  a().sync();
+  Feed on_primary = a().db.feed(feed.point());
+  EXPECT_EQ(next_key(on_primary), "none");
+  const CommitNumber fork = b().relay.last().number;
+  a().relay.allow_writes(false);
+  b().lead(3);
+  b().put_deferred("three", "3");
+  b().sync();
+  b().confirm_all();
+  a().relay.undo_to(fork);
+  a().follow(b());
+  a().confirm_all();
+  for (Feed* each : {&feed, &on_primary}) EXPECT_EQ(next_key(*each), "three");
+}
+
+TEST_F(Nodes, AConsumerIsToldIfACopyGivesItsStandbyAnotherHistory) {
+  start_lagging();
+  const Point start = enable_feed(a().db);
+  b().follow(a());
+  put_rows(a().db, "t", {{"lost", "1"}});
+  Feed feed = a().db.feed(start);
+  ASSERT_NE(feed.next(), nullptr);
+
+  a().relay.allow_writes(false);
+  b().relay.begin_epoch(2, Confirming::alone);
+  for (const char* key : {"two", "three"}) put_rows(b().db, "t", {{key, ""}});
+  const std::map<PageId, std::string> bodies = b().pages();
+  a().relay.begin_copy();
+  for (const auto& [id, body] : bodies) a().relay.put_pages(std::array{replica::PageBody{id, body}});
+  a().relay.end_copy(b().relay.last(), false);
+  a().sync();
+  EXPECT_THAT([&] { feed.next(); }, FailsWith(Errc::invalid_argument, "rolled back"));
 }
 
 TEST_F(Nodes, BackupsOfAStandbyRestoreToALoneDatabase) {
