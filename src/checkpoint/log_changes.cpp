@@ -203,6 +203,19 @@ std::optional<uint32_t> LogChanges::next_group(uint32_t from) {
   return next == pages_.end() ? std::nullopt : std::optional(grid_.group_of(next->page));
 }
 
+std::optional<std::vector<uint32_t>> LogChanges::groups_of_few_pages(uint32_t first_group, uint32_t end_group,
+                                                                     size_t pages_max) {
+  auto link = first_page_from(first_group);
+  if (uint64_t{end_group} * grid_.group_pages > listed_to_) return std::nullopt;
+  std::vector<uint32_t> groups;
+  for (size_t pages = 0; link != pages_.end() && grid_.group_of(link->page) < end_group; ++link) {
+    if (++pages > pages_max) return std::nullopt;
+    if (groups.empty() || groups.back() != grid_.group_of(link->page))
+      groups.push_back(grid_.group_of(link->page));
+  }
+  return groups;
+}
+
 double LogChanges::share_before(uint32_t group) const {
   const auto before =
       std::ranges::lower_bound(sample_, uint64_t{group} * grid_.group_pages) - sample_.begin();

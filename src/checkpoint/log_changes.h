@@ -25,7 +25,11 @@ class LogChanges {
 
   // The next that has changes. It may also stop at one that has changed only since the stretch.
   std::optional<uint32_t> next_group(uint32_t from);
-  double share_before(uint32_t group) const;  // of the pages, roughly
+  // Those in a range that may have changes. Nullopt if it has more such pages, or that takes a further listing to tell.
+  std::optional<std::vector<uint32_t>> groups_of_few_pages(uint32_t first_group, uint32_t end_group,
+                                                           size_t pages_max);
+  size_t sampled_pages() const { return sample_.size(); }  // all, unless there are thousands
+  double share_before(uint32_t group) const;               // of the pages, roughly
 
   // Sets the versions of the group's pages: the last of each, and those that `snapshots` see. Returns how many
   // pages have any.

@@ -23,9 +23,16 @@ uint32_t groups_of(Piece& piece) {
   return piece.grid().group_of(piece.root().page_limit - 1) + 1;
 }
 
-uint64_t end_of(const Line& line, const Grid& grid) {
-  const std::vector<Extent> extents = blocks_of({&line, 1}, grid).extents();
-  return extents.empty() ? 0 : extents.back().end();
+uint64_t end_of(Piece& piece, uint32_t group) {
+  const Grid& grid = piece.grid();
+  const Line line = piece.map().line(group);
+  ExtentSet blocks = blocks_of({&line, 1}, grid);
+  for (const Sheaf& sheaf : piece.trays().at(tray_of(grid, group))) {
+    for (const Extent copy : sheaf.extents(grid)) {
+      if (sheaf.has(group)) blocks.add(copy);
+    }
+  }
+  return blocks.last().value_or(Extent{}).end();
 }
 
 // On a full disk a hole cannot be written, and need not be.
@@ -65,8 +72,7 @@ std::optional<Plan> plan_moves(Piece& piece, bool may_slide) {
   if (!may_slide && used + wasted == piece.root().end) return std::nullopt;  // no hole would take an image
   std::vector<std::pair<uint64_t, uint32_t>> by_place;
   for (uint32_t group = 0; group < groups_of(piece); ++group) {
-    if (const uint64_t end = end_of(piece.map().line(group), grid); end > from)
-      by_place.emplace_back(end, group);
+    if (const uint64_t end = end_of(piece, group); end > from) by_place.emplace_back(end, group);
   }
   piece.show_progress();
   std::ranges::sort(by_place);
@@ -245,7 +251,8 @@ void Packer::rewrite_groups() {
       groups.clear();
       for (uint32_t group = grid().first_group(zone); const Line& line : piece.map().lines_of_zone(zone)) {
         if (piece.map().is_unreadable(group)) skipped_group_ = group;
-        if (line.bundle_bytes() != 0 || !line.past.empty()) groups.push_back(group);
+        if (line.bundle_bytes() != 0 || !line.past.empty() || piece.trays().has(group))
+          groups.push_back(group);
         ++group;
       }
     });

@@ -53,9 +53,11 @@ class Sweeper {
     Piece piece;
     Snapshots snapshots;
     std::optional<ZoneWriter> zone;
+    TrayWriter trays{piece, snapshots};
     uint64_t purge_mark = 0;
-    bool visits_pasts = false;  // also in zones with no change, to drop or purge them
-    uint64_t pages = 0;         // that it has swept
+    bool visits_pasts = false;   // also in zones with no change, to drop or purge them
+    bool empties_trays = false;  // that are full, likewise
+    uint64_t pages = 0;          // that it has swept
     platform::Nanos time = 0;
   };
 
@@ -66,6 +68,8 @@ class Sweeper {
   uint64_t piece_bytes() const;
   void make_progress(Work& work, const Deadline& deadline);
   bool sweep_group(Work& work);
+  bool put_in_tray(Work& work, uint32_t zone);
+  bool is_tray_full(Work& work, uint32_t group) const;
   std::optional<uint32_t> next_zone(Work& work);
   void make_do(LogPosition target, const Deadline& deadline);
   void make_tight_piece(LogPosition target, uint32_t groups, const Deadline& deadline);

@@ -1,8 +1,8 @@
 // Changes some of one zone's groups within a piece, and then sets their lines in the map.
 //
 // It never drops what it cannot read. A damaged part stays in its line with all that is older, and what is
-// newer goes in one bundle above it, or below it if it lacks those pages. That lasts until a read succeeds, or its bad
-// pages are written whole.
+// newer goes in one bundle above it. That lasts until a read succeeds, or its bad pages are written whole. What a line
+// has no place for stays in the group's tray, so no damage to a line or its parts stops a checkpoint.
 //
 // Lines that cannot be read stay too. Their bundles may share a block with any other of the zone's, so those
 // stay as if they were damaged, and new ones get blocks of their own.
@@ -13,6 +13,7 @@
 
 #include "checkpoint/group_reader.h"
 #include "checkpoint/merge_policy.h"
+#include "checkpoint/tray_writer.h"
 
 namespace wharf {
 
@@ -30,15 +31,13 @@ class ZoneWriter {
   uint64_t bytes_put_off() const { return put_off_.size() * grid_.offset_of_block(grid_.group_pages); }
 
   // Each takes a group at most once, with its versions that are newer than all stored ones, and uses those
-  // up.
+  // up. Those in its tray go along.
 
   // Joins them with its bundles of that level and above into one, or rewrites it if the policy says so. With
   // less than full effort, a few rewrites are put off while the disk reads for them.
   void merge(uint32_t group, uint32_t level, GroupVersions& versions, Effort effort = Effort::full);
-  // Adds them as one more bundle, which takes the least room for now, and frees none.
-  void add_above(uint32_t group, GroupVersions& versions);
   // Writes a new image with each page's newest state, and a new past if snapshots see older ones. No other
-  // part remains. False if damage prevents that, and the versions were stored as a bundle.
+  // part remains. False if damage prevents that, and the versions were stored in another way.
   bool rewrite(uint32_t group, GroupVersions& versions);
 
   // Forgets all its pages.
@@ -55,9 +54,8 @@ class ZoneWriter {
   void shrink_whole_versions(uint32_t group, GroupVersions& versions);
   uint64_t mean_added(uint32_t group, const GroupVersions& versions);
   uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
-  uint32_t read_bundles(uint32_t group, uint32_t level, GroupVersions& versions);
-  std::optional<uint32_t> free_a_level(uint32_t group);
-  bool add_below(uint32_t group, uint32_t level_limit, GroupVersions& versions);
+  bool take_tray(uint32_t group, GroupVersions& versions);
+  void leave_in_tray(uint32_t group, GroupVersions& versions);
   bool write_image(uint32_t group, const GroupVersions& versions);
   Part write_past(uint32_t group, const GroupVersions& past);
   void add_bundle(uint32_t group, uint32_t level, GroupVersions& versions);
@@ -78,6 +76,7 @@ class ZoneWriter {
   uint64_t added_bytes_ = 0;
   Overlay overlay_;
   GroupReader reader_;
+  TrayWriter tray_;
   std::deque<std::pair<uint32_t, GroupVersions>> put_off_;
   Buffer image_;
   Buffer run_;                   // bundles that are yet to be written

@@ -31,6 +31,7 @@ class Audit {
     SheetRef ref;
     std::vector<Extent> owned;
     std::map<uint32_t, std::vector<Extent>> bundles;  // by zone, within which they may share blocks
+    Tray sheaves;
   };
   using Leaves = std::map<uint64_t, Leaf>;
   using ReadLeaf = SoundCopy (Audit::*)(uint64_t number, Leaf&) const;
@@ -60,6 +61,7 @@ class Audit {
       return read_root(source_.file, source_.grid, {ref_.serial, copies, ref_.checksum}).has_value();
     });
     read_tree("the map", root_.map, &Audit::read_lines, map_leaves_);
+    read_tree("a tray", root_.trays, &Audit::read_sheaves, tray_leaves_);
     read_tree("the bitmap of free blocks", root_.bitmap, &Audit::read_bits, bitmap_leaves_);
   }
 
@@ -92,15 +94,38 @@ class Audit {
       leaves_.push_back(&leaf);
       if (leaf.ref.copies == ref.copies && leaf.ref.digest == ref.digest) return SheetTree::Next::skip;
       leaf.ref = {};
-      const bool both_sound = check_copies(name, ref.copies, [&](Copies copies) {
-        Leaf read{{copies, ref.digest}, {}, {}};
+      bool both_sound = check_copies(name, ref.copies, [&](Copies copies) {
+        Leaf read{{copies, ref.digest}, {}, {}, {}};
         if ((this->*read_leaf)(position.number, read) == SoundCopy::none) return false;
-        leaf = {{}, std::move(read.owned), std::move(read.bundles)};
+        leaf = std::move(read);
+        leaf.ref = {};
         return true;
       });
+      for (const Sheaf& sheaf : leaf.sheaves) both_sound &= check_sheaf(sheaf);
       if (both_sound) leaf.ref = ref;
       return SheetTree::Next::skip;
     });
+  }
+
+  bool check_sheaf(const Sheaf& sheaf) {
+    for (const Extent blocks : sheaf.extents(source_.grid)) {
+      if (!root_.has_inside(blocks)) fail_damaged("part of a tray lies past the end");
+    }
+    return check_copies("a tray", sheaf.copies, [&](Copies copies) {
+      SheafRef tried = sheaf;
+      tried.copies = copies;
+      bool is_whole = true;
+      read_sheaf(
+          source_.file, source_.grid, tried, [](auto&&...) {}, [&](uint32_t /*slot*/) { is_whole = false; });
+      return is_whole;
+    });
+  }
+
+  SoundCopy read_sheaves(uint64_t /*number*/, Leaf& leaf) const {
+    const SoundCopy sound = read_tray_leaf(source_.file, source_.grid, leaf.ref, leaf.sheaves);
+    for (const Sheaf& sheaf : leaf.sheaves)
+      std::ranges::copy(sheaf.extents(source_.grid), std::back_inserter(leaf.owned));
+    return sound;
   }
 
   SoundCopy read_bits(uint64_t number, Leaf& leaf) const {
@@ -158,6 +183,7 @@ class Audit {
   const std::function<RootRef()>& newest_root_;
   Leaves map_leaves_;  // of any root so far
   Leaves bitmap_leaves_;
+  Leaves tray_leaves_;
 
   RootRef ref_;
   Root root_;

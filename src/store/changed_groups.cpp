@@ -1,5 +1,7 @@
 #include "store/changed_groups.h"
 
+#include <set>
+
 #include "base/hooks.h"
 #include "store/bundle.h"
 
@@ -32,7 +34,7 @@ class ChangeSearch {
     ref_ = newest_root_();
     const std::optional<Root> root = read_root(source_.file, grid_, ref_);
     if (!root && !is_outdated()) fail_root_damaged(source_.file.path());
-    if (!root) return false;
+    if (!root || !search_trays(*root)) return false;
     const uint64_t leaves = map_leaves(grid_, grid_.group_of(root->page_limit - 1) + 1);
     std::vector<Leaf> batch;
     bool holds = true;
@@ -49,6 +51,49 @@ class ChangeSearch {
       return holds ? SheetTree::Next::skip : SheetTree::Next::stop;
     });
     return holds && search_leaves(batch);
+  }
+
+  // Versions move between a group's tray and its line, so both are searched in the same root.
+  bool search_trays(const Root& root) {
+    SheetTree tree(source_, root.trays);
+    const uint32_t groups = grid_.group_of(root.page_limit - 1) + 1;
+    for (uint32_t number = tray_of(grid_, next_leaf_ * lines_per_leaf(grid_));
+         number <= tray_of(grid_, groups - 1); ++number) {
+      const uint64_t leaf = uint64_t{number} * leaves_per_tray;
+      const std::array refs{tree.ref_at({0, leaf}), tree.ref_at({0, leaf + 1})};
+      const auto is_old = [&](const SheetRef& ref) {
+        return ref.is_empty() || (ref.is_stored() && LogPosition{ref.most} < since_);
+      };
+      if (std::ranges::all_of(refs, is_old)) continue;
+      const uint32_t first = number * groups_per_tray(grid_);
+      for (const Sheaf& sheaf : read_tray(source_.file, grid_, refs).tray) {
+        if (sheaf.newest >= since_ &&
+            !search_sheaf(sheaf, first, std::min(groups, first + groups_per_tray(grid_))))
+          return false;
+      }
+    }
+    return true;
+  }
+
+  bool search_sheaf(const Sheaf& sheaf, uint32_t first_group, uint32_t end_group) {
+    std::map<uint32_t, uint64_t> changed;
+    std::set<uint32_t> damaged_slots;
+    const auto note = [&](PageId page, const VersionHeader& header, ByteSpan /*delta*/) {
+      if (header.stamp >= since_) changed[grid_.group_of(page)] |= page_bit(grid_.index_of(page));
+    };
+    if (!sheaf.is_unknown())
+      read_sheaf(source_.file, grid_, sheaf, note, [&](uint32_t slot) { damaged_slots.insert(slot); });
+    if ((sheaf.is_unknown() || !damaged_slots.empty()) && is_outdated()) return false;
+    for (uint32_t group = first_group; group < end_group; ++group) {
+      if (!sheaf.has(group)) continue;
+      if (sheaf.is_unknown() || damaged_slots.contains(sheaf.slot_of(group))) {
+        visit_(group, UINT64_MAX >> (group_pages_max - grid_.group_pages));
+      } else if (changed.contains(group)) {
+        visit_(group, changed[group]);
+      }
+    }
+    source_.show_progress();
+    return true;
   }
 
   bool search_leaves(const std::vector<Leaf>& leaves) {

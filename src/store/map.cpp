@@ -7,8 +7,6 @@ namespace wharf {
 namespace {
 
 constexpr size_t unchanged_leaves_max = 256;  // more than a zone has
-// For each level. With pages of 4 KiB, that is 1 MiB for each reader, and covers 180 GB.
-constexpr size_t remembered_indexes_max = 256;
 
 uint64_t seal_of(const Line& line, uint64_t leaf_digest, uint64_t group) {
   return checksum(bytes_of(line).subspan(sizeof line.seal), leaf_digest ^ scramble(group + 1));
@@ -177,24 +175,8 @@ bool LinePlace::has_sealed(const Line& line) const {
 }
 
 LinePlace MapReader::locate(const TreeTop& map, uint32_t group) {
-  const uint32_t bits = index_bits(grid_);
-  const uint64_t leaf = group / lines_per_leaf(grid_);
-  LinePlace place{leaf >> bits * map.height == 0 ? map.sheet : SheetRef{}, group,
-                  static_cast<uint32_t>(group % lines_per_leaf(grid_) * sizeof(Line))};
-  if (levels_.size() < map.height) levels_.resize(map.height);
-  for (uint64_t level = map.height; level > 0 && place.leaf.is_stored(); --level) {
-    std::vector<Index>& remembered = levels_[level - 1];
-    const size_t slot = (leaf >> bits * level) % remembered_indexes_max;
-    if (remembered.size() <= slot) remembered.resize(slot + 1);
-    Index& index = remembered[slot];
-    if (index.digest != place.leaf.digest || index.digest == 0) {
-      index.digest = 0;
-      if (read_index_sheet(file_, grid_, place.leaf, index.refs) != SoundCopy::none)
-        index.digest = place.leaf.digest;
-    }
-    place.leaf = index.refs[(leaf >> bits * (level - 1)) & (index.refs.size() - 1)];
-  }
-  return place;
+  return {leaves_.find(map, group / lines_per_leaf(grid_)), group,
+          static_cast<uint32_t>(group % lines_per_leaf(grid_) * sizeof(Line))};
 }
 
 bool MapReader::read(const LinePlace& place, Line& line) const {

@@ -79,8 +79,7 @@ struct LinePlace {
   bool has_sealed(const Line& line) const;
 };
 
-// Finds lines for a reader. It remembers index sheets by their digests, so after a new root it reads only
-// those that have changed, and only when it needs them. For one thread at a time.
+// Finds lines for a reader. For one thread at a time.
 class MapReader {
  public:
   MapReader(const platform::File& file, const Grid& grid) : file_(file), grid_(grid) {}
@@ -89,14 +88,9 @@ class MapReader {
   [[nodiscard]] bool read(const LinePlace& place, Line& line) const;  // false if neither copy has it
 
  private:
-  struct Index {
-    uint64_t digest = 0;
-    std::vector<SheetRef> refs;
-  };
-
   const platform::File& file_;
   Grid grid_;
-  std::vector<std::vector<Index>> levels_;
+  LeafFinder leaves_{file_, grid_};
 };
 
 }  // namespace wharf

@@ -11,7 +11,9 @@ constexpr uint64_t leaf_number_bits_max = 40;
 // A checksum shows only that these are the bytes that were written. A piece must not write or allocate at the
 // word of a root that makes no sense.
 bool makes_sense(const Root& root, const Grid& grid) {
-  if (std::max(root.map.height, root.bitmap.height) > leaf_number_bits_max / index_bits(grid)) return false;
+  if (std::max({root.map.height, root.bitmap.height, root.trays.height}) >
+      leaf_number_bits_max / index_bits(grid))
+    return false;
   const uint64_t groups = uint64_t{lines_per_leaf(grid)} << index_bits(grid) * root.map.height;
   return root.horizon <= root.target && root.level < level_count && root.end > 0 && root.spare == 0 &&
          root.page_limit > first_user_page && root.page_limit <= groups * grid.group_pages &&
@@ -32,6 +34,7 @@ std::vector<char> encode_root(const Root& root, const Grid& grid) {
   header.loose_count = root.loose.size();
   std::vector<char> sheet(grid.page_bytes);
   store(sheet.data(), header);
+  store(&sheet[sheet.size() - sizeof root.trays], root.trays);
   for (size_t index = 0; index < root.loose.size(); ++index)
     store(&sheet[sizeof header + index * sizeof(Extent)], root.loose[index]);
   return sheet;
@@ -47,10 +50,15 @@ std::optional<Root> read_root(const platform::File& file, const Grid& grid, cons
     fail(Errc::incompatible, file.path(), "uses feature ", std::countr_zero(unknown),
          " of the file format, which this release of Wharf does not have; open it with a newer one");
   }
-  if (root.loose_count > loose_extents_max(grid)) return std::nullopt;
+  ByteSpan rest = ByteSpan(sheet).subspan(sizeof(RootHeader));
+  if ((root.features & trays_feature) != 0) {
+    root.trays = load<TreeTop>(rest.last(sizeof root.trays).data());
+    rest = rest.first(rest.size() - sizeof root.trays);
+  }
+  if (root.loose_count > rest.size() / sizeof(Extent)) return std::nullopt;
   for (size_t index = 0; index < root.loose_count; ++index)
-    root.loose.push_back(load<Extent>(&sheet[sizeof(RootHeader) + index * sizeof(Extent)]));
-  const ByteSpan spare = ByteSpan(sheet).subspan(sizeof(RootHeader) + root.loose.size() * sizeof(Extent));
+    root.loose.push_back(load<Extent>(&rest[index * sizeof(Extent)]));
+  const ByteSpan spare = rest.subspan(root.loose.size() * sizeof(Extent));
   if (root.serial != ref.serial || !all_zeros(spare) || !makes_sense(root, grid)) return std::nullopt;
   return root;
 }

@@ -1,7 +1,7 @@
 // A root says where everything in the main file is, and how much of the log that holds. It is one sheet: the
-// header below, the loose extents (store/free_space.h), and zeros.
+// header below, the loose extents (store/free_space.h), zeros, and the top of the trays.
 //
-// Every block below `end` is in exactly one of: block 0, a sheet, an image, a zone's bundles, and the free
+// Every block below `end` is in exactly one of: block 0, a sheet, an image, a zone's bundles, a sheaf, and the free
 // blocks. docs/main-file.md explains the whole.
 #pragma once
 
@@ -9,6 +9,7 @@
 
 #include "log/root_ref.h"
 #include "store/map.h"
+#include "store/trays.h"
 
 namespace wharf {
 
@@ -16,10 +17,11 @@ inline Grid grid_of(const Region& region) {
   return {region.page_bytes(), region.header().segment_bytes};
 }
 
-// A later change to the format takes a bit of RootHeader::features. A root with that bit must be durable
-// before any block that needs it is written, so an older release never meets such a block.
-inline constexpr uint64_t feed_feature = 1;  // the pages may hold a feed, which every writer must keep up
-inline constexpr uint64_t known_features = feed_feature;
+// A later change to the format takes a bit of RootHeader::features. No root without that bit may lead to
+// a block that needs it, so an older release never meets such a block.
+inline constexpr uint64_t feed_feature = 1;   // the pages may hold a feed, which every writer must keep up
+inline constexpr uint64_t trays_feature = 2;  // the root ends with the top of the trays, and some are in use
+inline constexpr uint64_t known_features = feed_feature | trays_feature;
 
 struct RootHeader {
   static constexpr uint64_t magic_number = 0x6F6F'5266'7261'6857;  // "WharfRoo"
@@ -49,6 +51,7 @@ static_assert(sizeof(RootHeader) == 168);
 
 struct Root : RootHeader {
   std::vector<Extent> loose;
+  TreeTop trays{};
 
   // The main file has the group's changes before this, and the log has the rest.
   LogPosition floor_of(uint32_t group) const { return group < cursor ? target : horizon; }
@@ -62,7 +65,7 @@ struct Root : RootHeader {
 };
 
 inline size_t loose_extents_max(const Grid& grid) {
-  return (grid.page_bytes - sizeof(RootHeader)) / sizeof(Extent);
+  return (grid.page_bytes - sizeof(RootHeader) - sizeof(TreeTop)) / sizeof(Extent);
 }
 
 std::vector<char> encode_root(const Root& root, const Grid& grid);

@@ -15,14 +15,17 @@ uint64_t sheet_blocks_max(const Grid& grid, uint64_t groups, uint64_t file_block
   const uint64_t leaves = map_leaves(grid, groups);
   const uint64_t map = std::min(tree_sheets(grid, leaves), (uint64_t{lines} + 1) * path_sheets(grid, leaves));
   const uint64_t bitmap = tree_sheets(grid, file_blocks / blocks_per_leaf(grid) + 1);
-  return 2 * (1 + map + bitmap) + grid.blocks_for(physical_sector_bytes) - 1;
+  const uint64_t trays = path_sheets(
+      grid, uint64_t{tray_of(grid, groups - 1)} * leaves_per_tray + 1);  // the lines are of one zone
+  return 2 * (1 + map + bitmap + trays) + grid.blocks_for(physical_sector_bytes) - 1;
 }
 
 RootWriter::RootWriter(const platform::File& file, const Grid& grid, Root last, Copies copies)
     : source_{file, grid, [this] { show_progress(); }, [this] { note_damage(); }},
       root_(std::move(last)),
       map_(source_, root_.map),
-      free_(source_, root_) {
+      free_(source_, root_),
+      trays_(source_, root_.trays, [this](Extent blocks) { release(blocks); }) {
   free_.release(copies);
 }
 
@@ -43,7 +46,7 @@ Place RootWriter::write(Buffer& bytes) {
 }
 
 uint64_t RootWriter::sheet_bytes_due() const {
-  return grid().offset_of_block(2 * map_.tree().changed_count());
+  return grid().offset_of_block(2 * (map_.tree().changed_count() + trays_.tree().changed_count()));
 }
 
 size_t RootWriter::move_sheets_if(const std::function<bool(Copies)>& wanted, size_t most) {
@@ -59,6 +62,7 @@ size_t RootWriter::move_sheets_if(const std::function<bool(Copies)>& wanted, siz
     });
   };
   move_in(map_.tree(), [&](uint64_t leaf) { map_.move_leaf(leaf); });
+  move_in(trays_.tree(), [&](uint64_t leaf) { trays_.move_leaf(leaf); });
   move_in(free_.tree(), [&](uint64_t leaf) { free_.open(leaf); });
   return moved;
 }
@@ -80,12 +84,15 @@ void RootWriter::mend_sheets() {
 // when all its leaves are open.
 std::vector<Copies> RootWriter::take_blocks_for_sheets() {
   map_.tree().cover(grid().group_of(root_.page_limit - 1) / lines_per_leaf(grid()));
-  const size_t of_root_and_map = 1 + map_.tree().count_sheets_to_write();
-  for (const Copies copies : map_.tree().take_dropped()) free_.release(copies);
+  size_t all_but_bitmap = 1;
+  for (SheetTree* tree : {&map_.tree(), &trays_.tree()}) {
+    all_but_bitmap += tree->count_sheets_to_write();
+    for (const Copies copies : tree->take_dropped()) free_.release(copies);
+  }
   std::vector<Copies> places;
   for (;;) {
     free_.plan();
-    const size_t count = of_root_and_map + free_.tree().count_sheets_to_write();
+    const size_t count = all_but_bitmap + free_.tree().count_sheets_to_write();
     if (count == places.size()) return places;
     if (count > places.size()) free_.take_for_sheets(count - places.size(), places);
     for (; count < places.size(); places.pop_back()) free_.release(places.back());
@@ -102,6 +109,8 @@ RootRef RootWriter::write_root() {
     return places.at(sheets.size() / sheet.size() - 1);
   };
   root_.map = map_.write(place);
+  root_.trays = trays_.write(place);
+  root_.features = (root_.features & ~trays_feature) | (root_.trays.sheet.is_empty() ? 0 : trays_feature);
   free_.write(place);
   ++root_.serial;
   const std::vector<char> sheet = encode_root(root_, grid());

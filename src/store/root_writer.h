@@ -23,6 +23,7 @@ class RootWriter {
   // The next root, which starts as a copy of the last. Its end and what it has of blocks are ours to keep.
   Root& root() { return root_; }
   Map& map() { return map_; }
+  Trays& trays() { return trays_; }
   const Grid& grid() const { return source_.grid; }
   const platform::File& file() const { return source_.file; }
 
@@ -33,7 +34,7 @@ class RootWriter {
 
   // Pads the bytes to whole blocks, and writes them to free ones.
   Place write(Buffer& bytes);
-  uint64_t sheet_bytes_due() const;  // of the map
+  uint64_t sheet_bytes_due() const;  // of the map and the trays
   uint64_t bytes_written() const { return bytes_written_ + sheet_bytes_due(); }
   // For blocks that the last root reaches and the next does not. They are free for the writer after this one.
   void release(Extent blocks) { free_.release(blocks); }
@@ -65,6 +66,7 @@ class RootWriter {
   Root root_;
   Map map_;
   FreeSpace free_;
+  Trays trays_;
   uint64_t bytes_written_ = 0;
 };
 

@@ -25,6 +25,26 @@ SoundCopy read_index_sheet(const platform::File& file, const Grid& grid, const S
   return sound;
 }
 
+SheetRef LeafFinder::find(const TreeTop& top, uint64_t leaf) {
+  // For each level. With pages of 4 KiB, that is 1 MiB for each reader, and covers 180 GB of the map.
+  constexpr size_t remembered_indexes_max = 256;
+  const uint32_t bits = index_bits(grid_);
+  SheetRef ref = leaf >> bits * top.height == 0 ? top.sheet : SheetRef{};
+  if (levels_.size() < top.height) levels_.resize(top.height);
+  for (uint64_t level = top.height; level > 0 && ref.is_stored(); --level) {
+    std::vector<Index>& remembered = levels_[level - 1];
+    const size_t slot = (leaf >> bits * level) % remembered_indexes_max;
+    if (remembered.size() <= slot) remembered.resize(slot + 1);
+    Index& index = remembered[slot];
+    if (index.digest != ref.digest || index.digest == 0) {
+      index.digest = 0;
+      if (read_index_sheet(file_, grid_, ref, index.refs) != SoundCopy::none) index.digest = ref.digest;
+    }
+    ref = index.refs[(leaf >> bits * (level - 1)) & (index.refs.size() - 1)];
+  }
+  return ref;
+}
+
 // For a position that the tree is high enough to have.
 SheetRef& SheetTree::entry_for(Position position) {
   if (position.level == top_.height) return top_.sheet;

@@ -31,6 +31,25 @@ uint32_t path_sheets(const Grid& grid, uint64_t leaves);
 SoundCopy read_index_sheet(const platform::File& file, const Grid& grid, const SheetRef& ref,
                            std::vector<SheetRef>& into);
 
+// Finds leaves for a reader. It remembers index sheets by their digests, so after a new root it reads only
+// those that have changed, and only when it needs them. For one thread at a time.
+class LeafFinder {
+ public:
+  LeafFinder(const platform::File& file, const Grid& grid) : file_(file), grid_(grid) {}
+
+  SheetRef find(const TreeTop& top, uint64_t leaf);
+
+ private:
+  struct Index {
+    uint64_t digest = 0;
+    std::vector<SheetRef> refs;
+  };
+
+  const platform::File& file_;
+  Grid grid_;
+  std::vector<std::vector<Index>> levels_;
+};
+
 // What the trees of one root are read with.
 struct SheetSource {
   const platform::File& file;
@@ -60,6 +79,7 @@ class SheetTree {
   // The sheet will be written again, or left out if it is a leaf and is `empty`.
   void change(Position position, bool empty = false);
   void cover(uint64_t leaf);  // makes the tree high enough to have it
+  bool is_changed(Position position) const { return changed_.contains(position); }
   size_t changed_count() const { return changed_.size(); }
   // The copies of the sheets that were changed since the last call, which the next root does not reach.
   std::vector<Copies> take_dropped() { return std::exchange(dropped_, {}); }

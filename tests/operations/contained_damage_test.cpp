@@ -504,7 +504,11 @@ TEST_P(DamagedBundles, ThreeInOneGroupStopNoCheckpointAndCanComeRight) {
     flip(offsets.back());
   }
   for (char filler = 'm'; filler < 'w'; ++filler) change_and_checkpoint(keys[6], filler);
-  for (const int index : {3, 4, 5})
+  if (GetParam() == 2) {  // the third found no level, and its tray has it twice
+    EXPECT_EQ(db().snapshot().get(hit_, keys[5]), rows_[keys[5]]);
+    offsets.pop_back();
+  }
+  for (size_t index = 3; index < 3 + offsets.size(); ++index)
     EXPECT_THAT([&] { std::ignore = db().snapshot().get(hit_, keys[index]); }, FailsWith(Errc::corrupt));
 
   for (const uint64_t offset : offsets) flip(offset);
@@ -620,7 +624,9 @@ TEST_F(FourDamagedBundles, AChangeNeverGoesBelowOneThatHasItsPage) {
   flip(offsets_[3]);
   put(hit_, keys_[3], rows_[keys_[3]].replace(0, 24, 24, 'n'));
   overwrite(path_, offsets_[3], std::string(1, static_cast<char>(~'D')));
-  EXPECT_THAT([&] { db().checkpoint(); }, FailsWith(Errc::io, "in several places"));
+  db().checkpoint();
+  open();
+  EXPECT_THAT([&] { std::ignore = db().snapshot().get(hit_, keys_[3]); }, FailsWith(Errc::corrupt));
   mend_and_expect_all_rows();
 }
 
@@ -680,6 +686,25 @@ TEST_F(UnreadableMap, ItsFreePagesAreNotUsedAndComeBackByCompaction) {
   while_unreadable(stored(freed).map_leaf, [&] { grow_sound(200); });
   expect_whole_again();
   EXPECT_FALSE(look([](Pager&, Lane& lane) { return tree::may_have_leaks(tree::read_root_record(lane)); }));
+}
+
+TEST_F(UnreadableMap, AChangeFromJustBeforeStopsNoCheckpointAndIsNotLost) {
+  const Copies leaf = leaf_of(1500);
+  put(hit_, key_of(1500), hit_rows_[key_of(1500)] = patterned(900, 1));
+  {
+    const BadSector first(path_, uint64_t{leaf.first} * 4096);
+    const BadSector second(path_, uint64_t{leaf.second} * 4096);
+    for (int turn = 0; turn < 8; ++turn) {
+      grow_sound(2);
+      db().checkpoint();
+    }
+    open();
+    EXPECT_THAT([&] { std::ignore = db().snapshot().get(hit_, key_of(1500)); }, FailsWith(Errc::io));
+  }
+  open();
+  EXPECT_TRUE(rows_in(hit_) == hit_rows_);
+  EXPECT_TRUE(rows_in(sound_) == rows_);
+  EXPECT_THAT(check(db()).damage, IsEmpty());
 }
 
 TEST_F(UnreadableMap, TheFileGrowsPastIt) {

@@ -229,7 +229,29 @@ class PlainWriter final : public RootWriter {
   }
 };
 
-// Spoils a line, the free blocks or the root, and mends all that leads to it.
+// Puts a version of some page in its tray, and spoils that, the sheaf or its reference.
+void add_spoiled_sheaf(PlainWriter& writer, Mutator& mutator) {
+  const Grid& grid = writer.grid();
+  PageVersions versions{
+      {static_cast<PageId>(mutator.below(writer.root().page_limit)),
+       {{.stamp = LogPosition{mutator.below(number_of(writer.root().horizon) + 1)}}, std::string(12, '\0')}}};
+  const uint32_t group = grid.group_of(versions[0].page);
+  mutator.change(versions[0].version.delta);
+  Buffer bytes;
+  Sheaf sheaf{encode_sheaf(versions, grid, bytes), std::vector<uint64_t>(groups_per_tray(grid) / 64)};
+  sheaf.add(group);
+  if (mutator.one_in(3)) mutator.change(bytes.span());
+  std::ranges::fill(bytes.extend(grid.offset_of_block(sheaf.blocks(grid)) - sheaf.bytes), '\0');
+  for (uint32_t* copy : {&sheaf.copies.first, &sheaf.copies.second})
+    *copy = writer.write(bytes).blocks(grid).first;
+  if (mutator.one_in(2)) mutator.change(mutable_bytes_of(static_cast<SheafRef&>(sheaf)));
+  if (mutator.one_in(3)) sheaf.add(mutator.below(groups_per_tray(grid)));
+  Tray tray = writer.trays().at(tray_of(grid, group));
+  tray.push_back(sheaf);
+  writer.trays().set(tray_of(grid, group), std::move(tray));
+}
+
+// Spoils a line, a tray, the free blocks or the root, and mends all that leads to it.
 bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& folder) {
   write_file(folder + "/db", samples.aged);
   const platform::File file = platform::File::open(folder + "/db", platform::Access::write).value();
@@ -237,7 +259,7 @@ bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& fold
   const FileHeader header = read_file_header(file).value();
   ClosedMark closed = header.closed;
   PlainWriter writer(file, grid, read_root(file, grid, closed.root).value(), closed.root.copies);
-  const uint64_t kind = mutator.below(3);
+  const uint64_t kind = mutator.below(4);
   if (kind == 0) {
     const auto group = static_cast<uint32_t>(mutator.below(grid.group_of(writer.root().page_limit - 1) + 1));
     Line line = writer.map().line(group);
@@ -246,6 +268,8 @@ bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& fold
   } else if (kind == 1) {  // at times too many for the root, so that there is a bitmap
     for (uint64_t count = 1 + mutator.below(100); count > 0; --count)
       writer.release({static_cast<uint32_t>(mutator.below(writer.root().end)), 1});
+  } else if (kind == 3) {
+    add_spoiled_sheaf(writer, mutator);
   }
   closed.root = writer.write_root();
   if (kind == 2) {

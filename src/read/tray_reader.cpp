@@ -1,0 +1,94 @@
+#include "read/tray_reader.h"
+
+#include "base/hooks.h"
+
+namespace wharf {
+namespace {
+
+constexpr size_t known_trays_max = 256;  // with pages of 4 KiB, that is at most 1 MiB, and covers 270 GB
+
+}  // namespace
+
+void TrayReader::find_in_tray(const Root& root, uint32_t group) {
+  const uint32_t number = tray_of(grid_, group);
+  if (known_.size() <= number % known_trays_max) known_.resize(number % known_trays_max + 1);
+  Known& known = known_[number % known_trays_max];
+  if (known.serial != root.serial || known.number != number || !known.digests) {
+    const uint64_t leaf = uint64_t{number} * leaves_per_tray;
+    const std::array refs{leaves_.find(root.trays, leaf), leaves_.find(root.trays, leaf + 1)};
+    if (const std::pair digests(refs[0].digest, refs[1].digest); known.digests != digests) {
+      TrayAsRead read = read_tray(file_, grid_, refs);
+      known.tray = std::move(read.tray);
+      known.digests = std::ranges::max(read.sound) != SoundCopy::none ? std::optional(digests) : std::nullopt;
+      unreadable_ = std::move(read.unreadable);
+    }
+    known.serial = root.serial;
+    known.number = number;
+  }
+  for (const Sheaf& sheaf : known.tray) {
+    if (!sheaf.has(group)) continue;
+    Held& held = held_.at(found_++);
+    held.sheaf = &sheaf;
+    held.start = grid_.offset_of_block(sheaf.copies.first);
+    held.slot = sheaf.is_unknown() ? 0 : sheaf.slot_of(group);
+  }
+}
+
+void TrayReader::preload_offsets() {
+  for (const Held& held : std::span(held_).first(found_))
+    reader_.preload_mapped(held.start + SlotRange::offset(held.slot), sizeof(SlotRange));
+}
+
+void TrayReader::preload_slots() {
+  constexpr uint32_t preloaded_bytes_max = 512;
+  for (const Held& held : std::span(held_).first(found_)) {
+    SlotRange range;
+    if (reader_.try_copy_mapped(held.start + SlotRange::offset(held.slot), mutable_bytes_of(range)))
+      reader_.preload_mapped(held.start + range.begin,
+                             std::min(range.end - range.begin + 63, preloaded_bytes_max));
+  }
+}
+
+bool TrayReader::fetch_slot(Held& held, bool quickly) {
+  constexpr uint32_t quick_bytes_max = 1 << 20;
+  const auto read = [&](uint64_t offset, MutableBytes into) {
+    if (!reader_.try_read_mapped(held.start + offset, into)) reader_.read_quickly(held.start + offset, into);
+  };
+  if (held.sheaf->is_unknown()) {
+    if (unreadable_) throw Error(*unreadable_);
+    return false;
+  }
+  if (quickly) {
+    SlotRange range;
+    read(SlotRange::offset(held.slot), mutable_bytes_of(range));
+    if (!range.lies_in(*held.sheaf) || range.end - range.begin > quick_bytes_max) return false;
+    held.bytes.clear();
+    read(range.begin, held.bytes.extend(range.end - range.begin));
+    return is_sealed_slot(held.bytes.span(), *held.sheaf, held.slot);
+  }
+  return read_slot(file_, grid_, *held.sheaf, held.slot, held.bytes) != SoundCopy::none;
+}
+
+TrayReader::Fetched TrayReader::fetch(PageId id, LogPosition at, bool quickly) {
+  bool has_whole = false;
+  const auto look = [&](PageId page, const VersionHeader& header, ByteSpan /*delta*/) {
+    has_whole |= page == id && header.kind == VersionHeader::whole && header.stamp < at;
+  };
+  for (first_fetched_ = found_; first_fetched_ > 0 && !has_whole;) {
+    reached("stored.reads_sheaf");
+    Held& held = held_[--first_fetched_];
+    if (!fetch_slot(held, quickly)) return Fetched::damage;
+    for_each_in_slot(held.bytes.span(), std::ref(look));
+  }
+  return has_whole ? Fetched::whole : Fetched::changes;
+}
+
+void TrayReader::visit_fetched(PageId id, const VersionVisitor& visit) const {
+  const auto pass_on = [&](PageId page, const VersionHeader& header, ByteSpan delta) {
+    if (page == id) visit(header, delta);
+  };
+  for (size_t index = first_fetched_; index < found_; ++index)
+    for_each_in_slot({held_[index].bytes.data(), held_[index].bytes.size()}, std::ref(pass_on));
+}
+
+}  // namespace wharf

@@ -1,0 +1,63 @@
+// Fetches one page's versions from its tray (store/trays.h). For one thread at a time.
+#pragma once
+
+#include "files/main_reader.h"
+#include "store/root.h"
+
+namespace wharf {
+
+class TrayReader {
+ public:
+  TrayReader(const platform::File& file, MainReader& reader, const Grid& grid)
+      : file_(file), reader_(reader), grid_(grid) {}
+
+  // Finds the sheaves that may have the group, for the calls below.
+  void find(const Root& root, uint32_t group) {
+    found_ = 0;
+    if (!root.trays.sheet.is_empty()) find_in_tray(root, group);
+  }
+  bool has_any() const { return found_ != 0; }
+
+  // Each sheaf costs two waits for memory, one after the other. These let both overlap others.
+  void preload_offsets();
+  void preload_slots();
+
+  enum class Fetched {
+    changes,
+    whole,
+    damage
+  };  // `whole`: one that is before `at`, so nothing older is needed
+  Fetched fetch(PageId id, LogPosition at, bool quickly);
+  void visit_fetched(PageId id, const VersionVisitor& visit) const;  // oldest first
+
+ private:
+  static constexpr size_t sheaves_max = 14;
+
+  struct Known {
+    uint64_t serial = 0;  // of a root that has it
+    uint32_t number = 0;
+    std::optional<std::pair<uint64_t, uint64_t>> digests;  // if its leaves were sound
+    Tray tray;
+  };
+  struct Held {
+    const Sheaf* sheaf = nullptr;
+    uint64_t start = 0;  // of its first copy
+    uint32_t slot = 0;
+    Buffer bytes;  // the slot, once fetched
+  };
+
+  void find_in_tray(const Root& root, uint32_t group);
+  bool fetch_slot(Held& held, bool quickly);
+
+  const platform::File& file_;
+  MainReader& reader_;
+  Grid grid_;
+  LeafFinder leaves_{file_, grid_};
+  std::vector<Known> known_;
+  std::optional<Error> unreadable_;     // of the tray that was read last
+  std::array<Held, sheaves_max> held_;  // oldest first
+  size_t found_ = 0;
+  size_t first_fetched_ = 0;
+};
+
+}  // namespace wharf

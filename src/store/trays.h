@@ -1,0 +1,96 @@
+// Trays hold the changes that have not gone into their groups' lines: those that are too sparse to be worth a leaf of the
+// map each, and those that damage keeps out. They are newer than all that the line has, and older than the log.
+//
+// A tray covers as many groups as a block has bytes. It lists a few sheaves (store/sheaf.h), oldest first, each with a bit
+// for every group whose versions in it still count. Whoever moves a group's versions into its line clears its bits in the
+// same root, so no sheaf is ever changed.
+//
+// The list lies in two leaves of a tree of sheets. The second is empty as a rule, and is there so that the list can go on
+// while the first cannot be read. In a leaf's reference, `most` is the highest stamp in its sheaves, and `total` has a bit for
+// each 64th of the groups, which is set if they have any. That bounds what its loss can cost.
+#pragma once
+
+#include "base/fail.h"
+#include "store/sheaf.h"
+#include "store/sheet_tree.h"
+
+namespace wharf {
+
+inline uint32_t groups_per_tray(const Grid& grid) {
+  return grid.page_bytes;
+}
+
+inline uint32_t tray_of(const Grid& grid, uint32_t group) {
+  return group >> std::countr_zero(groups_per_tray(grid));
+}
+
+inline constexpr uint32_t leaves_per_tray = 2;
+
+inline uint32_t sheaves_per_leaf(const Grid& grid) {
+  return grid.page_bytes / (sizeof(SheafRef) + groups_per_tray(grid) / 8);
+}
+
+struct Sheaf : SheafRef {
+  std::vector<uint64_t> groups;  // the bits
+
+  // It stands for all that a leaf lists, of which neither copy is sound.
+  bool is_unknown() const { return slots == 0; }
+  // The group is one of its tray's.
+  bool has(uint32_t group) const { return (groups[group / 64 & (groups.size() - 1)] >> group % 64 & 1) != 0; }
+  void add(uint32_t group) { groups[group / 64 & (groups.size() - 1)] |= uint64_t{1} << group % 64; }
+  void remove(uint32_t group) { groups[group / 64 & (groups.size() - 1)] &= ~(uint64_t{1} << group % 64); }
+  std::array<Extent, 2> extents(const Grid& grid) const {
+    return {{{copies.first, blocks(grid)}, {copies.second, blocks(grid)}}};
+  }
+};
+using Tray = std::vector<Sheaf>;
+
+bool has_group(const Tray& tray, uint32_t group);
+
+// Appends the leaf's sheaves. One that makes no sense counts as damaged.
+SoundCopy read_tray_leaf(const platform::File& file, const Grid& grid, const SheetRef& ref, Tray& into);
+
+// A leaf that is damaged or unreadable gives one unknown sheaf.
+struct TrayAsRead {
+  Tray tray;
+  std::array<SoundCopy, leaves_per_tray> sound{};
+  std::optional<Error> unreadable;
+};
+TrayAsRead read_tray(const platform::File& file, const Grid& grid,
+                     const std::array<SheetRef, leaves_per_tray>& refs);
+
+// One root's trays, and the changes that the next root makes to them. A leaf with no sound copy stays as it is.
+class Trays {
+ public:
+  Trays(const SheetSource& source, const TreeTop& top, std::function<void(Extent)> release)
+      : source_(source), tree_(source, top), release_(std::move(release)) {}
+
+  const Tray& at(uint32_t number);
+  bool has(uint32_t group) { return has_group(at(tray_of(source_.grid, group)), group); }
+  std::optional<uint32_t> next_group(uint32_t from);  // that it has, in the same tray
+
+  size_t sheaves_max(uint32_t number);
+
+  // These two release the blocks of each sheaf that is left out, or has no group left. They fail with Errc::io if that
+  // would change an unknown one, or the list would be too long.
+  void forget(uint32_t group);
+  void set(uint32_t number, Tray tray);
+
+  SheetTree& tree() { return tree_; }
+  const SheetTree& tree() const { return tree_; }
+  void move_leaf(uint64_t leaf);  // has it written again as it is
+  TreeTop write(const SheetTree::Place& place);
+
+ private:
+  TrayAsRead& load(uint32_t number);
+  std::span<const Sheaf> sheaves_in(uint64_t leaf);
+  void note_changed(uint32_t number);
+  [[noreturn]] void fail_damaged(uint32_t number) const;
+
+  const SheetSource& source_;
+  SheetTree tree_;
+  std::function<void(Extent)> release_;
+  std::map<uint32_t, TrayAsRead> trays_;  // that have been read
+};
+
+}  // namespace wharf

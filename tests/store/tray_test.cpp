@@ -1,0 +1,219 @@
+// Sparse changes, which wait in trays.
+#include <filesystem>
+#include <fstream>
+
+#include "api/fixture.h"
+#include "files/file_header.h"
+#include "store/root.h"
+#include "support/random.h"
+#include "wharf/operations.h"
+
+namespace wharf::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Two trays, of 64 zones each.
+class TraysInUse : public Api {
+ protected:
+  static constexpr uint64_t row_count = 30'000;
+
+  static Options with_long_window() {
+    Options options = tiny_options();
+    options.geometry.checkpoint_bytes = 4 << 20;
+    return options;
+  }
+
+  TraysInUse() : Api(with_long_window()) {
+    BulkLoader loader = db().bulk_load(table_);
+    for (const auto& [key, value] : model_) loader.append(key, value);
+    std::move(loader).commit();
+    db().checkpoint();
+  }
+
+  void change_and_checkpoint(int count) {
+    for (int change = 0; change < count; ++change) {
+      const std::string key = key_of(random_.below(row_count));
+      model_[key].replace(40, 8, patterned(8, random_.next()));
+      std::ignore =
+          db().update_deferred([&](Transaction& transaction) { transaction.put(table_, key, model_[key]); });
+    }
+    db().checkpoint();
+  }
+
+  // These two look at a copy of the file as a close leaves it.
+  std::string closed_copy() {
+    reopen();
+    const std::string copy = concat(path(), "-copy", ++copies_);
+    std::filesystem::copy_file(path(), copy);
+    return copy;
+  }
+  Root root_of(const platform::File& file) const {
+    return read_root(file, grid_, read_file_header(file).value().closed.root).value();
+  }
+  static platform::File open_file(const std::string& name) {
+    return platform::File::open(name, platform::Access::write).value();
+  }
+
+  // The first tray's sheet, and the first block of each of its sheaves.
+  std::vector<Copies> tray_blocks(const std::string& name) const {
+    const platform::File file = open_file(name);
+    const SheetRef ref = LeafFinder(file, grid_).find(root_of(file).trays, 0);
+    Tray tray;
+    EXPECT_EQ(read_tray_leaf(file, grid_, ref, tray), SoundCopy::first);
+    std::vector<Copies> blocks{ref.copies};
+    for (const Sheaf& sheaf : tray) blocks.push_back(sheaf.copies);
+    return blocks;
+  }
+  void zero(const std::string& name, uint32_t block) const {
+    open_file(name).write(grid_.offset_of_block(block), std::string(grid_.page_bytes, '\0'));
+  }
+  Rows rows_in(Database& database) const {
+    Snapshot snapshot = database.snapshot();
+    return rows_of(snapshot, table_);
+  }
+
+  const Grid grid_{options_.geometry.page_bytes, options_.geometry.segment_bytes};
+  Rows model_ = numbered_rows(row_count, 400);
+  Random random_{5};
+  int copies_ = 0;
+};
+
+uint64_t bytes_written_by_thread() {
+  std::ifstream counts("/proc/thread-self/io");
+  std::string name;
+  uint64_t count = 0;
+  while (counts >> name >> count && name != "wchar:") continue;
+  return count;
+}
+
+TEST_F(TraysInUse, ScatteredChangesCostLessThanABlockEach) {
+  constexpr int sweeps = 10;
+  constexpr int changes = 100;
+  const uint64_t before = bytes_written_by_thread();
+  for (int sweep = 0; sweep < sweeps; ++sweep) change_and_checkpoint(changes);
+  EXPECT_LT(bytes_written_by_thread() - before, sweeps * changes * grid_.page_bytes * 3 / 2);  // with the log
+  EXPECT_TRUE(rows() == model_);
+}
+
+TEST_F(TraysInUse, RowsAndSnapshotsSurviveMergesAndEmptying) {
+  static std::atomic<int> merges, spent;
+  instrumented::on_step([](std::string_view step) {
+    merges += step == "sweep.merges_sheaves" ? 1 : 0;
+    spent += step == "tray.sheaf_is_spent" ? 1 : 0;
+  });
+  std::vector<std::pair<Snapshot, Rows>> held;
+  for (int sweep = 0; sweep < 60; ++sweep) {
+    if (sweep % 25 == 3) held.emplace_back(db().snapshot(), model_);
+    change_and_checkpoint(100);
+  }
+  EXPECT_GT(merges, 10);
+  EXPECT_GT(spent, 4);
+  for (auto& [snapshot, expected] : held) EXPECT_TRUE(rows_of(snapshot, table_) == expected);
+  held.clear();
+  reopen();
+  EXPECT_TRUE(rows() == model_);
+}
+
+TEST_F(TraysInUse, CompactionEmptiesThemAndTakesTheirFlagAway) {
+  EXPECT_EQ(root_of(open_file(closed_copy())).features, 0);
+  change_and_checkpoint(40);
+  EXPECT_EQ(root_of(open_file(closed_copy())).features, trays_feature);
+  compact(db(), {.pace = {.bytes_per_second = 0}});
+  EXPECT_EQ(root_of(open_file(closed_copy())).features, 0);
+  EXPECT_TRUE(rows() == model_);
+}
+
+TEST_F(TraysInUse, AnIncrementHasTheirPages) {
+  const std::string full = path() + "-full", increment = path() + "-increment",
+                    restored = path() + "-restored";
+  const BackupInfo base = backup(db(), full, {.pace = {.bytes_per_second = 0}});
+  for (int sweep = 0; sweep < 3; ++sweep) change_and_checkpoint(40);
+  backup(db(), increment, {.since = base.next_since});
+  restore({full, increment}, restored);
+  Database database = Database::open(restored, options_);
+  EXPECT_TRUE(rows_in(database) == model_);
+}
+
+TEST_F(TraysInUse, DamageToOneCopyLosesNothingAndIsReported) {
+  for (const int count : {100, 60}) change_and_checkpoint(count);
+  const std::string name = closed_copy();
+  const std::vector<Copies> blocks = tray_blocks(name);
+  ASSERT_EQ(blocks.size(), 3);
+  zero(name, blocks[0].first);
+  zero(name, blocks[1].first);
+  zero(name, blocks[2].second);
+  Database database = Database::open(name, options_);
+  EXPECT_TRUE(rows_in(database) == model_);
+  const CheckReport report = check(database, {.bytes_per_second = 0});
+  ASSERT_EQ(report.damage.size(), 1);
+  EXPECT_THAT(report.damage[0].cause, HasSubstr("as are 2 more such blocks. The other copy is sound"));
+  compact(database, {.pace = {.bytes_per_second = 0}});
+  EXPECT_THAT(check(database, {.bytes_per_second = 0}).damage, IsEmpty());
+  EXPECT_TRUE(rows_in(database) == model_);
+}
+
+// Of the tray's sheet, or of its sheaf.
+class TrayDamage : public TraysInUse, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(, TrayDamage, testing::Values(0, 1));
+
+TEST_P(TrayDamage, InBothCopiesServesNoOldRowAndStopsNoCheckpoint) {
+  const Rows before = model_;
+  change_and_checkpoint(60);
+  const std::string name = closed_copy();
+  const Copies sheaf = tray_blocks(name).at(GetParam());
+  std::string block(grid_.page_bytes, '\0');
+  open_file(name).read(grid_.offset_of_block(sheaf.first), block);
+  {
+    Database database = Database::open(name, options_);
+    for (int change = 0; change < 100; ++change) {
+      const std::string key = key_of(change * 250);
+      std::ignore = database.update_deferred([&](Transaction& transaction) {
+        transaction.put(table_, key, model_[key].replace(0, 8, patterned(8, change)));
+      });
+    }
+    for (const uint32_t copy : {sheaf.first, sheaf.second}) zero(name, copy);
+    database.checkpoint();
+    int refused = 0;
+    for (const auto& [key, value] : model_) {
+      if (value == before.at(key)) continue;
+      refused += works([&] { EXPECT_EQ(database.snapshot().get(table_, key), value); }) ? 0 : 1;
+    }
+    EXPECT_GT(refused, 10);
+    database.update(
+        [](Transaction& transaction) { transaction.put(transaction.create_table("other"), "key", "value"); });
+    for (int sweep = 0; sweep < 12; ++sweep) {
+      for (int change = 0; change < 100; ++change) {
+        const std::string key = key_of(random_.below(row_count));
+        const std::string value = std::string(model_[key]).replace(40, 8, patterned(8, random_.next()));
+        const auto put_row = [&](Transaction& transaction) { transaction.put(table_, key, value); };
+        if (works([&] { std::ignore = database.update_deferred(put_row); })) model_[key] = value;
+      }
+      database.checkpoint();
+    }
+  }
+  EXPECT_THAT(salvage(name, name + "-salvaged").losses, testing::Not(IsEmpty()));
+
+  open_file(name).write(grid_.offset_of_block(sheaf.second), block);
+  Database database = Database::open(name, options_);
+  EXPECT_TRUE(rows_in(database) == model_);
+}
+
+TEST_F(TraysInUse, SalvageReadsThemAndSaysWhenItCannot) {
+  change_and_checkpoint(60);
+  const std::string name = closed_copy();
+  EXPECT_THAT(salvage(name, name + "-whole").losses, IsEmpty());
+  Database whole = Database::open(name + "-whole", options_);
+  Snapshot snapshot = whole.snapshot();
+  EXPECT_TRUE(rows_of(snapshot, snapshot.find_table("main").value()) == model_);
+
+  const Copies sheet = tray_blocks(name).front();
+  for (const uint32_t copy : {sheet.first, sheet.second}) zero(name, copy);
+  const SalvageReport report = salvage(name, name + "-stale");
+  EXPECT_THAT(report.losses, testing::Not(IsEmpty()));
+  EXPECT_EQ(report.rows, row_count);
+}
+
+}  // namespace
+}  // namespace wharf::test
