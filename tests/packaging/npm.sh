@@ -13,7 +13,6 @@ install_and_run() {
   node "$1/jobs.mjs" "$1/jobs.db"
 }
 
-export CMAKE_BUILD_TYPE=None # with no optimizing, it compiles in a third of the time
 make_repository
 install_and_run from-git "git+file://$work/repository"
 test -f from-git/node_modules/wharfdb/build-node/node/index.d.ts
