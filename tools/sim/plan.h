@@ -80,9 +80,6 @@ inline constexpr std::array<std::string_view, static_cast<size_t>(Fault::count)>
     "kill",     "pause",     "cut_power",       "fail_call", "stall_thread", "kill_another",
     "kill_all", "fill_disk", "fail_write_back", "fail_sync", "drop_cache",   "wake"};
 
-// A step of the clients' own, just before they ask for an exclusive transaction.
-inline constexpr const char* exclusive_step = "client.before_exclusive";
-
 // One line of a script: when some thread next reaches `step`, it meets `fault`.
 struct Cue {
   std::string_view step;

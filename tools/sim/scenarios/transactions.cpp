@@ -11,7 +11,7 @@ void contended_gate(Plan& plan) {
   plan.keys = 1;
   open_generations_often(plan);
   plan.script = {{.step = "log.before_new_generation", .fault = Fault::pause},
-                 {.step = exclusive_step, .fault = Fault::wake, .delay_min = 12, .delay_max = 20},
+                 {.step = "log.fencing", .fault = Fault::wake},
                  {.step = "commit.before_order", .fault = Fault::pause},
                  {.step = "commit.before_order", .fault = Fault::wake}};
 }

@@ -228,7 +228,6 @@ void Client::transact(const Body& body, bool exclusive) {
   attempt_.may_conflict = !exclusive;
   const Sees sees = exclusive && world_.random.one_in(3) ? Sees::ordered : Sees::durable;
   const bool tentative = exclusive && world_.random.one_in(3);
-  if (exclusive) reached(exclusive_step);
   Transaction transaction =
       exclusive ? database_.begin_exclusive({.sees = sees, .tentative = tentative}) : database_.begin();
   const bool pending = handle_.deferring != 0 || handle_.last_deferred > durable_before;
