@@ -9,7 +9,6 @@ namespace {
 
 constexpr uint64_t log_keep_bytes_min = uint64_t{256} << 20;
 constexpr uint64_t log_keep_bytes_max = uint64_t{8} << 30;
-constexpr platform::Nanos watch_nap = 100 * platform::millisecond;
 
 replica::Place place_of(const Point& point) {
   return {point.epoch, point.number, point.digest};
@@ -27,10 +26,6 @@ std::string page_format() {
 
 RealEngine::RealEngine(const Home& home, EngineOptions options) : home_(home), options_(std::move(options)) {
   if (std::filesystem::exists(home.database())) open();
-}
-
-RealEngine::~RealEngine() {
-  stop_ringing();
 }
 
 Pager& RealEngine::pager() const {
@@ -55,20 +50,10 @@ void RealEngine::start_ringing(std::function<void()> ring) {
   ring_ = std::move(ring);
   if (!replica_) return;
   copies_.emplace(home_, pager(), *replica_, options_.copy_bytes_per_second, ring_);
-  is_watching_ = true;
-  watcher_ = std::thread([this] { watch(); });
 }
 
-void RealEngine::stop_ringing() {
-  is_watching_ = false;
-  if (watcher_.joinable()) watcher_.join();
-  copies_.reset();
-}
-
-void RealEngine::watch() {
-  for (uint32_t seen = 0; is_watching_;) {
-    if (std::exchange(seen, replica_->await_news(seen, watch_nap)) != seen) ring_();
-  }
+uint32_t RealEngine::await_news(uint32_t seen, Time longest) const {
+  return replica_.value().await_news(seen, std::chrono::nanoseconds(longest).count());
 }
 
 void RealEngine::tend(const Status& status) {

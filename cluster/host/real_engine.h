@@ -1,8 +1,6 @@
 // The protocol's Engine on a real database, or on a name at which the first copy is yet to arrive.
 #pragma once
 
-#include <atomic>
-
 #include "host/copy_server.h"
 #include "replica/copy_receiver.h"
 #include "wharf/wharf.h"
@@ -22,11 +20,12 @@ class RealEngine final : public Engine {
  public:
   // The caller has locked `home`. If the database exists, it becomes a member of a cluster.
   RealEngine(const Home& home, EngineOptions options);
-  ~RealEngine() override;
 
-  // Other threads call `ring` whenever the engine has changed, from now until `stop_ringing`.
+  // A thread calls `ring` whenever a part of a copy is ready, from now until `stop_ringing`.
   void start_ringing(std::function<void()> ring);
-  void stop_ringing();
+  void stop_ringing() { copies_.reset(); }
+  // As Replica::await_news. Any thread may call it, once there is a database.
+  uint32_t await_news(uint32_t seen, Time longest) const;
   // Call it about once a second. Throws Error or Refused.
   void tend(const Status& status);
   void note_primary(const std::string& address, uint64_t confirmed_there);
@@ -72,7 +71,6 @@ class RealEngine final : public Engine {
   bool has_history() const { return replica_ && !replica_->is_copying(); }
   Pager& pager() const;
   void open();
-  void watch();
   void note_features();
   void keep_log();
   replica::CopyReceiver& receiver() const;
@@ -90,8 +88,6 @@ class RealEngine final : public Engine {
   std::optional<uint64_t> log_keep_bytes_;
   bool is_draining_ = false;
   std::function<void()> ring_;
-  std::atomic<bool> is_watching_ = false;
-  std::thread watcher_;
 };
 
 // What two hosts must share to use each other's pages and commits.

@@ -11,6 +11,8 @@ namespace {
 constexpr Time tend_gap = std::chrono::seconds(1);
 constexpr Time drain_max = std::chrono::seconds(5);
 constexpr Time trouble_lasts = std::chrono::seconds(15);
+constexpr Time watch_nap = std::chrono::milliseconds(100);
+constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
 constexpr Time enrol_gap = std::chrono::milliseconds(500);
 
 // Without etcd no safety rests on a link's timeout, so a standby may be busy for longer.
@@ -18,6 +20,7 @@ Settings settings_for(const ServiceOptions& options, bool has_etcd) {
   return {.silence = options.silence,
           .link_timeout = has_etcd ? 2 * options.silence : std::chrono::seconds(5),
           .absence = 10 * options.silence,
+          .batch_gap = has_etcd ? Time() : lagging_batch_gap,
           .message_bytes = 1 << 20,
           .window_bytes = 8 << 20};
 }
@@ -98,11 +101,15 @@ void Service::enrol_if_due(Time now) {
 void Service::run() {
   options_.relay.log("'" + options_.relay.name + "' listens on " + options_.relay.listen);
   put_up_with([&] { enrol_if_due(steady_now()); });
-  bool has_database = engine_.has_database();
+  std::jthread watcher;
+  std::unique_lock lock(mutex_);
   for (Time look_at{}, tend_at{}; !options_.engine.interrupted();) {
-    relay_.turn();
-    if (std::exchange(has_database, engine_.has_database()) != has_database)
+    if (!watcher.joinable() && engine_.has_database()) {
       relay_.set_database(engine_.database_id());
+      watcher = std::jthread(std::bind_front(&Service::watch, this));
+    }
+    relay_.turn(&lock);
+    if (failure_) std::rethrow_exception(failure_);
     const Time now = steady_now();
     if (now < look_at) continue;
     look_at = now + Settings().tick() / 2;
@@ -115,6 +122,25 @@ void Service::run() {
       throw Error(Errc::io, home_.database().string() + ": was moved or deleted, so its relay stops");
     put_up_with([&] { engine_.tend(relay_.node().status()); });
   }
+}
+
+// Where commits are sent in batches, it stays away from the bell between two of them, so that no flusher has to wake it.
+void Service::watch(const std::stop_token& stop) try {
+  bool owes_step = false;
+  for (uint32_t seen = 0; !stop.stop_requested();) {
+    const uint32_t news = engine_.await_news(seen, owes_step ? Time() : watch_nap);
+    const bool has_news = std::exchange(seen, news) != news;
+    if (!has_news && !owes_step) continue;
+    {
+      const std::lock_guard lock(mutex_);
+      relay_.step();
+      owes_step = has_news && !enrolment_ && engine_.allows_writes();
+    }
+    if (owes_step) std::this_thread::sleep_for(lagging_batch_gap);
+  }
+} catch (const std::exception&) {
+  const std::lock_guard lock(mutex_);
+  failure_ = std::current_exception();
 }
 
 // The stream must go on when, say, a full disk refuses the relay's own notes.

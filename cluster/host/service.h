@@ -1,4 +1,4 @@
-// wharf-relay: a database, its Relay and its Desk, in one loop.
+// wharf-relay: a database, its Relay and its Desk, in one loop. A second thread sleeps on the engine's bell.
 #pragma once
 
 #include "host/desk.h"
@@ -27,6 +27,7 @@ class Service {
   void run();
 
  private:
+  void watch(const std::stop_token& stop);
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
   std::string answer(const std::string& request, bool is_trusted);
@@ -41,6 +42,8 @@ class Service {
   Relay relay_;
   Desk desk_;
   Observer observer_;
+  std::mutex mutex_;            // for all of this object, while `run` runs
+  std::exception_ptr failure_;  // of the thread that watches the engine
   Time enrol_at_{};
   std::string last_trouble_;
   Time trouble_at_{};

@@ -30,7 +30,8 @@ auto fields(Value& v) {
   if constexpr (Is<Value, Stance>) return std::tie(v.session, v.promise, v.restless);
   if constexpr (Is<Value, Pulse>) return std::tie(v.beat, v.echo, v.wants_echo, v.stance);
   if constexpr (Is<Value, Append>)
-    return std::tie(v.epoch, v.round, v.after, v.commits, v.kept, v.confirmed, v.last, v.read_ticket);
+    return std::tie(v.epoch, v.round, v.after, v.commits, v.kept, v.confirmed, v.last, v.read_ticket,
+                    v.is_awaited);
   if constexpr (Is<Value, Ack>) return std::tie(v.epoch, v.round, v.matched, v.synced, v.read_ticket, v.sure);
   if constexpr (Is<Value, WantCopy>) return std::tie(v.epoch, v.wish);
   if constexpr (Is<Value, Copy>) return std::tie(v.epoch, v.part);

@@ -69,8 +69,8 @@ void Relay::use_etcd(EtcdOptions etcd, const Settings& settings) {
   fixed_.reset();
 }
 
-void Relay::turn() {
-  wait();
+void Relay::turn(std::unique_lock<std::mutex>* lock) {
+  wait(lock);
   if (const auto answer = etcd_ ? etcd_->take_answer() : std::nullopt)
     elected_.value().receive(*answer, steady_now());
   accept();
@@ -78,6 +78,16 @@ void Relay::turn() {
   for (Link& link : links_) attempt(link, [&] { read(link); });
   carry_out(participant_->step(steady_now()));
   links_.remove_if([](const Link& link) { return link.is_closed; });
+}
+
+// It adds and removes no link, and asks etcd only if no request is under way. So the wait's own data stays as it is.
+void Relay::step() {
+  const Output output = participant_->step(steady_now());
+  carry_out(output);
+  const auto needs_loop = [](const Link& link) {
+    return link.is_closed || link.connection.stream().awaits_room();
+  };
+  if (output.etcd || std::ranges::any_of(links_, needs_loop)) ring();
 }
 
 void Relay::ring() {
@@ -89,7 +99,7 @@ std::string Relay::address_of(const Name& peer) const {
   return found == links_.end() ? "" : found->address;
 }
 
-void Relay::wait() {
+void Relay::wait(std::unique_lock<std::mutex>* lock) {
   std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_.number(), POLLIN, 0}};
   if (steady_now() < accept_at_) waits.back().events = 0;
   for (const Link& link : links_) {
@@ -97,7 +107,7 @@ void Relay::wait() {
     waits.push_back({stream.descriptor(), POLLIN, 0});
     if (stream.awaits_room()) waits.back().events |= POLLOUT;
   }
-  wait_for(waits);
+  wait_for(waits, lock);
 
   auto found = waits.begin();
   eventfd_t rings = 0;
@@ -107,11 +117,17 @@ void Relay::wait() {
   for (Link& link : links_) link.is_ready = found++->revents != 0;
 }
 
-void Relay::wait_for(std::span<pollfd> waits) {
+void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock) {
   const Time tick = options_.settings.tick();
-  if (etcd_ && etcd_->is_asking()) return etcd_->wait(waits, tick);
   const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(tick).count());
-  if (poll(waits.data(), waits.size(), milliseconds) < 0 && errno != EINTR) refuse_with_errno("wait");
+  const bool asks_etcd = etcd_ && etcd_->is_asking();
+  if (lock != nullptr) lock->unlock();
+  if (asks_etcd) {
+    etcd_->wait(waits, tick);
+  } else if (poll(waits.data(), waits.size(), milliseconds) < 0 && errno != EINTR) {
+    refuse_with_errno("wait");
+  }
+  if (lock != nullptr) lock->lock();
 }
 
 void Relay::accept() try {

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <list>
+#include <mutex>
 
 #include "net/connection.h"
 #include "net/dialer.h"
@@ -35,8 +36,11 @@ class Relay {
 
   // Waits for something to happen, for one tick at most, and deals with it. Trouble with a peer or with etcd is
   // logged and tried again. Whatever else the engine throws is passed on, and the relay must then be destroyed.
-  void turn();
-  // Ends that wait, or the next. Any thread may call this, and one should whenever the engine has changed.
+  // It lets go of `lock`, if it is given one, while it waits.
+  void turn(std::unique_lock<std::mutex>* lock = nullptr);
+  // Deals with a change in the engine. Another thread may call this while it holds that mutex, which saves waking this one.
+  void step();
+  // Ends that wait, or the next. Any thread may call this.
   void ring();
   // For a host that had no database.
   void set_database(std::string id) { options_.database = std::move(id); }
@@ -67,8 +71,8 @@ class Relay {
     bool is_closed = false;
   };
 
-  void wait();
-  void wait_for(std::span<pollfd> waits);
+  void wait(std::unique_lock<std::mutex>* lock);
+  void wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock);
   void accept();
   void dial_peers();
   void dial(const Name& peer, const std::string& address);

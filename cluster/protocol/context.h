@@ -21,6 +21,7 @@ struct Settings {
   // A voter that is away for this long stops being one, if the quorum stays as large without it.
   Time absence = std::chrono::seconds(5);
   Time etcd_poll = std::chrono::milliseconds(250);
+  Time batch_gap{};                  // the least time between two sendings of commits to one standby
   size_t message_bytes = 256 << 10;  // of commits or of a copy; a single commit may be larger
   size_t window_bytes = 2 << 20;     // of commits on their way to one standby
 

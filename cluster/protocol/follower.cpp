@@ -24,6 +24,7 @@ void Follower::receive(const Context& context, const Append& append) {
   check_order(append);
   Engine& engine = context.engine;
   heard_at_ = context.now;
+  owes_round_ = owes_round_ || append.is_awaited || (append.commits.empty() && append.after != matched_);
   round_ = std::max(round_, append.round);
   primary_confirmed_ = std::max(primary_confirmed_, append.confirmed);
   reads_.add(append.read_ticket, append.confirmed);
@@ -69,7 +70,11 @@ void Follower::step(const Context& context, bool sure, bool linked) {
 
   // Each Append has a new round, so a lost Ack is made good after the next heartbeat.
   const Ack ack{epoch_, round_, matched_, synced(engine), engine.read_ticket(), sure};
-  if (std::exchange(sent_, ack) != ack) context.send(primary_, ack);
+  if (is_worth_sending(context, ack)) {
+    context.send(primary_, sent_ = ack);
+    sent_at_ = context.now;
+    owes_round_ = false;
+  }
   if (needs_copy() && context.now >= copy_request_due_) {
     context.send(primary_, WantCopy{epoch_, engine.copy_wish()});
     copy_request_due_ = context.now + context.settings.silence;
@@ -82,6 +87,13 @@ void Follower::describe(const Engine& engine, Status& status) const {
   status.lag = primary_confirmed_ - std::min(primary_confirmed_, engine.confirmed().number);
   status.needs_copy = needs_copy();
   status.heard_at = heard_at_;
+}
+
+// That it has heard a round, or has commits that it is yet to sync, can wait for the next Ack that says more.
+bool Follower::is_worth_sending(const Context& context, const Ack& ack) const {
+  if (ack == sent_) return false;
+  return owes_round_ || ack.synced != sent_.synced || ack.read_ticket != sent_.read_ticket ||
+         ack.sure != sent_.sure || context.now - sent_at_ >= context.settings.heartbeat / 2;
 }
 
 uint64_t Follower::synced(const Engine& engine) const {

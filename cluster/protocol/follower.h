@@ -29,6 +29,7 @@ class Follower {
 
  private:
   bool needs_copy() const { return matched_.number < copy_needed_to_; }
+  bool is_worth_sending(const Context& context, const Ack& ack) const;
   uint64_t synced(const Engine& engine) const;
   bool advance_to(const Engine& engine, const Point& point);
 
@@ -43,6 +44,8 @@ class Follower {
   Time heard_at_{};
   ReadQueue reads_;  // by commit number
   Ack sent_;
+  Time sent_at_{};
+  bool owes_round_ = true;
 };
 
 }  // namespace wharf::cluster

@@ -139,7 +139,8 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
   if (standby.wish) send_copy(context, name, standby);
   if (standby.has_parted) return;
   const Engine& engine = context.engine;
-  while (standby.ack && standby.bytes_in_flight < context.settings.window_bytes) {
+  const bool is_due = context.now - standby.sent_at >= context.settings.batch_gap;
+  while (is_due && standby.ack && standby.bytes_in_flight < context.settings.window_bytes) {
     std::vector<Commit> commits = engine.read_commits(standby.sent.number, context.settings.message_bytes);
     if (commits.empty()) break;
     size_t bytes = 0;
@@ -148,13 +149,18 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
     send(context, name, standby, after, std::move(commits));
     standby.in_flight.push_back({round_, standby.sent.number, bytes});
     standby.bytes_in_flight += bytes;
+    standby.sent_at = context.now;
   }
 
   // A new standby is asked about the log's end, and one that is behind the log about its start.
   const Point kept = engine.kept();
   const Point after = !standby.ack ? engine.last() : standby.sent.number < kept.number ? kept : standby.sent;
   const Append& told = standby.told;
-  const bool has_news = told.round < round_awaited_ || told.confirmed != engine.confirmed().number ||
+  // While more is about to be confirmed, a later message can tell of both.
+  const uint64_t confirmed = engine.confirmed().number;
+  const bool has_news = told.round < round_awaited_ ||
+                        (told.confirmed != confirmed && confirmed == engine.last().number &&
+                         standby.sent.number >= confirmed) ||
                         told.read_ticket != standby.reads.released() || (standby.ack && told.after != after);
   if (has_news || context.now - standby.told_at >= context.settings.heartbeat)
     send(context, name, standby, after, {});
@@ -176,6 +182,7 @@ void Leader::send_copy(const Context& context, const Name& name, Standby& standb
 void Leader::send(const Context& context, const Name& name, Standby& standby, Point after,
                   std::vector<Commit> commits) {
   const Engine& engine = context.engine;
+  const bool is_awaited = standby.told.round < round_awaited_;
   standby.told = {.epoch = epoch_,
                   .round = ++round_,
                   .after = commits.empty() ? after : commits.back().point,
@@ -186,6 +193,7 @@ void Leader::send(const Context& context, const Name& name, Standby& standby, Po
   standby.told_at = context.now;
   Append append = standby.told;
   append.after = after;
+  append.is_awaited = is_awaited;
   append.commits = std::move(commits);
   context.send(name, std::move(append));
 }

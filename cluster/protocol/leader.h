@@ -51,6 +51,7 @@ class Leader {
     Time heard_at{};
     bool has_parted = false;
     Point sent;
+    Time sent_at{};
     std::deque<Batch> in_flight;
     size_t bytes_in_flight = 0;
     Append told;  // the heartbeat that would tell it nothing new

@@ -37,6 +37,7 @@ struct Append {
   uint64_t confirmed = 0;
   uint64_t last = 0;
   uint64_t read_ticket = 0;  // the standby's readers up to this one need no more than `confirmed`
+  bool is_awaited = false;   // a reader waits for this round
 
   bool operator==(const Append&) const = default;
 };

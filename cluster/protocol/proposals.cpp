@@ -82,8 +82,11 @@ std::optional<Record> Node::propose_as_voter(const Context& context) const {
   } else if (may_take_office(context.now)) {
     return changed(record(), [&](Record& next) { next.name_primary(name_); });
   }
-  if (wants_new_epoch(context.now)) return with_new_epoch(record());
-  return std::nullopt;
+  if (!wants_new_epoch(context.now)) return std::nullopt;
+  Record next = with_new_epoch(record());
+  // A primary whose relay has restarted still has the writers, and as a rule the longest log.
+  if (record().primary == name_ && next.preferred.empty()) next.preferred = name_;
+  return next;
 }
 
 bool Node::may_report() const {

@@ -25,8 +25,8 @@ void check_another_may_vote(const Record& record, const Name& name) {
     throw Refused("'" + name + "' is the last member that may vote; add another first");
 }
 
-// Sure reports from a majority include one from every quorum. Failing that, the reports of all the voters
-// include a whole quorum, of which somebody has not forgotten.
+// The reports of all the voters include a whole quorum, of which somebody has not forgotten. Failing that, sure
+// reports from a majority include one from every quorum.
 Names counted_reports(const Record& record) {
   Names all;
   Names sure;
@@ -37,8 +37,9 @@ Names counted_reports(const Record& record) {
     if (report.last.number == 0 && record.opened.number != 0) ++empty;
   }
   const size_t majority = majority_of(record.voters.size());
+  if (all == record.voters && empty < majority) return all;
   if (sure.size() >= majority) return sure;
-  return all == record.voters && empty < majority ? all : Names();
+  return {};
 }
 
 }  // namespace

@@ -95,6 +95,16 @@ TEST_F(Protocol, AFailoverTakesLittleMoreThanTheSilence) {
   EXPECT_TRUE(commits(*world.primary()));
 }
 
+TEST_F(Protocol, APrimaryThatRestartsAtOnceLeadsAgain) {
+  for (int round = 0; round < 10; ++round) {
+    world.cut_power(a);
+    world.start(a);
+    ASSERT_TRUE(elects(200ms));
+    ASSERT_TRUE(commits(a));
+    world.run_for(100ms);
+  }
+}
+
 TEST_F(Protocol, APrimaryThatIsCutOffAnswersNothingAndThenRewinds) {
   world.isolate(a);
   a.reaches_etcd = false;

@@ -131,9 +131,9 @@ inline follow(i, e) {  /* one message from epoch e's primary: one that shows a f
 }
 #define hears(i, e) (linked(i) && w[e].voters != 0 && (n[i].promise <= e || bug(NO_FENCE)) && !leads(i, e))
 
-/* The reports that count are the sure ones if they are a majority, or else all of them once every voter has reported. */
+/* The reports that count are all of them once every voter has reported, and until then the sure ones if they are a majority. */
 #define by_majority (most(sure_reports, voters) || bug(ONE_REPORT_ELECTS))
-#define counted (by_majority -> sure_reports : (reported == voters -> reported : 0))
+#define counted (reported == voters -> reported : (by_majority -> sure_reports : 0))
 #define beats(i, d) (!(counted & only(d)) || report[i] >= report[d])
 /* While nobody is named, the log of a node that has reported is the one that it reported. */
 #define forked_from(i, d) ((reported & only(d)) && n[d].end > 0 && n[d].end <= n[i].end && \
