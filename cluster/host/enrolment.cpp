@@ -40,7 +40,7 @@ void Enrolment::write(const Home& home) const {
     if (line.find('\n') != std::string::npos) throw Refused("an option for etcd has a line break in it");
     text += line + "\n";
   }
-  if (home.read(file_name) != text) home.write_durably(file_name, text);
+  if (home.read(file_name) != text) home.replace(file_name, text);
 }
 
 void Enrolment::forget(const Home& home) {

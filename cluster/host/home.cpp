@@ -21,6 +21,23 @@ std::string standby_file(const Name& name) {
   return std::string(standby_prefix) + name;
 }
 
+// A file that was cut to nothing first would be flushed when it is closed.
+Descriptor write_file(const fs::path& path, std::string_view bytes) {
+  const std::string attempt = "write " + path.string();
+  Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644), attempt);
+  errno = ENOSPC;  // what a short write means
+  if (write(file.number(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
+      ftruncate(file.number(), std::ssize(bytes)) != 0)
+    refuse_with_errno(attempt);
+  return file;
+}
+
+void check_is_own(const fs::path& path, const struct stat& status) {
+  if (status.st_uid != geteuid())
+    throw Refused(path.string() + " belongs to user " + std::to_string(status.st_uid) +
+                  "; run this as that user");
+}
+
 }  // namespace
 
 Home::Home(const fs::path& database)
@@ -29,19 +46,19 @@ Home::Home(const fs::path& database)
 
 // Whoever owns the directory could steer the relay's writes elsewhere, or put pages into a copy.
 bool Home::try_lock() {
+  struct stat status {};
+  // One of root's would keep out the relay that the database's owner starts later.
+  if (geteuid() == 0 && stat(database_.c_str(), &status) == 0) check_is_own(database_, status);
   if (mkdir(directory_.c_str(), 0755) != 0 && errno != EEXIST)
     refuse_with_errno("make " + directory_.string());
   Descriptor directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC),
                        "open " + directory_.string());
-  struct stat status {};
   if (fstat(directory.number(), &status) != 0) refuse_with_errno("look at " + directory_.string());
   if (flock(directory.number(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return false;
     refuse_with_errno("lock " + directory_.string());
   }
-  if (status.st_uid != geteuid())
-    throw Refused(directory_.string() + " belongs to user " + std::to_string(status.st_uid) +
-                  "; run this as that user");
+  check_is_own(directory_, status);
   lock_.emplace(std::move(directory));
   return true;
 }
@@ -60,25 +77,16 @@ std::optional<std::string> Home::read(const std::string& name) const {
   return bytes;
 }
 
-void Home::write(const std::string& name, std::string_view bytes) const {
-  replace(name, bytes, false);
+void Home::overwrite(const std::string& name, std::string_view bytes) const {
+  write_file(directory_ / name, bytes);
 }
 
-void Home::write_durably(const std::string& name, std::string_view bytes) const {
-  replace(name, bytes, true);
-  if (fsync(lock_.value().number()) != 0) refuse_with_errno("sync " + directory_.string());
-}
-
-void Home::replace(const std::string& name, std::string_view bytes, bool syncs) const {
+void Home::replace(const std::string& name, std::string_view bytes) const {
   const fs::path path = directory_ / name;
   const fs::path partial = directory_ / ("new-" + name);
-  const std::string attempt = "write " + path.string();
-  const Descriptor file(open(partial.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0644),
-                        attempt);
-  errno = ENOSPC;  // what a short write means
-  if (::write(file.number(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
-      (syncs && fsync(file.number()) != 0) || rename(partial.c_str(), path.c_str()) != 0)
-    refuse_with_errno(attempt);
+  if (fsync(write_file(partial, bytes).number()) != 0 || rename(partial.c_str(), path.c_str()) != 0 ||
+      fsync(lock_.value().number()) != 0)
+    refuse_with_errno("write " + path.string());
 }
 
 bool Home::remove(const std::string& name) const {
@@ -101,7 +109,7 @@ std::map<Name, std::string> Home::standbys() const {
 }
 
 void Home::add_standby(const Name& name, const std::string& address) const {
-  if (read(standby_file(name)) != address) write_durably(standby_file(name), address);
+  if (read(standby_file(name)) != address) replace(standby_file(name), address);
 }
 
 bool Home::remove_standby(const Name& name) const {

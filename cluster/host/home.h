@@ -23,10 +23,10 @@ class Home {
   [[nodiscard]] bool try_lock();
 
   std::optional<std::string> read(const std::string& name) const;
-  // In one step, but not durably.
-  void write(const std::string& name, std::string_view bytes) const;
-  void write_durably(const std::string& name, std::string_view bytes) const;
-  bool remove(const std::string& name) const;  // false if there was none
+  // Quickly, and so in place: after a crash the file may hold anything.
+  void overwrite(const std::string& name, std::string_view bytes) const;
+  void replace(const std::string& name, std::string_view bytes) const;  // in one durable step
+  bool remove(const std::string& name) const;                           // false if there was none
 
   // Each standby's address, by its name.
   std::map<Name, std::string> standbys() const;
@@ -34,8 +34,6 @@ class Home {
   bool remove_standby(const Name& name) const;
 
  private:
-  void replace(const std::string& name, std::string_view bytes, bool syncs) const;
-
   std::filesystem::path database_;
   std::filesystem::path directory_;
   std::optional<Descriptor> lock_;

@@ -28,7 +28,7 @@ void Landmarks::save() const {
   std::string bytes(sizeof(uint64_t), '\0');
   for (const auto& sample : samples_.all()) bytes += pack(sample.value);
   seal(bytes, seed);
-  home_.write(file_name, bytes);
+  home_.overwrite(file_name, bytes);
 }
 
 const Landmarks::Landmark* Landmarks::find(uint64_t epoch, CommitNumber number) const {

@@ -98,6 +98,17 @@ void Service::enrol_if_due(Time now) {
   last_trouble_.clear();
 }
 
+// Whatever this host went on to commit would part its history further from the one that the operator chose last.
+void Service::yield_to_a_later_primary() {
+  const std::optional<Greeting> rival = relay_.take_rival();
+  if (!rival || !engine_.allows_writes()) return;
+  if (rival->etcd.empty() && rival->epoch < engine_.last().epoch) return;  // it yields
+  if (!rival->etcd.empty() || rival->epoch == engine_.last().epoch)
+    throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
+  const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
+  options_.relay.log("'" + rival->from + "' was promoted later than this host. " + engine_.stop_writers());
+}
+
 void Service::run() {
   options_.relay.log("'" + options_.relay.name + "' listens on " + options_.relay.listen);
   put_up_with([&] { enrol_if_due(steady_now()); });
@@ -116,6 +127,7 @@ void Service::run() {
     put_up_with([&] { observer_.look(now); });
     put_up_with([&] { desk_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
+    put_up_with([&] { yield_to_a_later_primary(); });
     if (now < tend_at) continue;
     tend_at = now + tend_gap;
     if (engine_.has_lost_database())

@@ -30,6 +30,7 @@ class Service {
   void watch(const std::stop_token& stop);
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
+  void yield_to_a_later_primary();
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
   std::string demote();

@@ -21,7 +21,7 @@ concept Is = std::same_as<std::remove_const_t<Value>, Type>;
 template <class Value>
 auto fields(Value& v) {
   if constexpr (Is<Value, Greeting>)
-    return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.leads, v.etcd);
+    return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.leads, v.epoch, v.etcd);
   if constexpr (Is<Value, Point>) return std::tie(v.epoch, v.number, v.digest);
   if constexpr (Is<Value, Commit>) return std::tie(v.point, v.bytes);
   if constexpr (Is<Value, CopyCursor>) return std::tie(v.point, v.offset);

@@ -9,6 +9,9 @@ namespace {
 
 constexpr int strangers_max = 64;  // connections that have not yet greeted
 constexpr Time log_repeat_gap = std::chrono::seconds(10);
+constexpr Time rival_look_gap = std::chrono::seconds(1);
+// After a refusal that ends a link, as for a full disk. The peer would send its whole window again at once.
+constexpr Time shun_time = std::chrono::milliseconds(500);
 constexpr size_t line_bytes_max = 1000;
 
 RelayOptions checked(RelayOptions options) {
@@ -158,6 +161,9 @@ void Relay::dial_peers() {
     for (const std::string& address : options_.join) dial(the_primary, address);
   } else {
     failures_.clear();
+    if (!leads_alone() || steady_now() < look_for_rivals_at_) return;
+    look_for_rivals_at_ = steady_now() + rival_look_gap;
+    for (const std::string& address : options_.join) dial(the_primary, address);
   }
 }
 
@@ -166,7 +172,7 @@ void Relay::dial(const Name& peer, const std::string& address) try {
   if (std::ranges::any_of(links_, is_under_way)) return;
   if (auto socket = dialer_.dial(address)) add_link(std::move(*socket), peer, address);
 } catch (const Refused& refused) {
-  note_failure(peer, address, refused.what());
+  if (!leads_alone()) note_failure(peer, address, refused.what());
 }
 
 void Relay::add_link(Descriptor socket, const Name& peer, const std::string& address) {
@@ -175,11 +181,12 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .from = options_.name,
                     .to = peer,
                     .address = options_.address,
-                    .leads = fixed_ && fixed_->leads() && !awaits_etcd_};
+                    .leads = leads_alone() && !awaits_etcd_,
+                    .epoch = leads_alone() ? engine_.last().epoch : 0};
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
-  links_.push_back(
-      {Connection(tls_, std::move(socket), greeting), peer, address, !peer.empty(), steady_now()});
+  links_.push_back({Connection(tls_, std::move(socket), greeting), peer, address, !peer.empty(), steady_now(),
+                    leads_alone() && !peer.empty()});
 }
 
 void Relay::read(Link& link) {
@@ -192,13 +199,20 @@ void Relay::read(Link& link) {
     if (!link.has_greeted) return;
   }
   // This ends, since a peer sends no more than a window without an answer.
-  while (const auto message = link.connection.receive())
+  while (const auto message = link.connection.receive()) {
+    if (const auto* refusal = std::get_if<Refusal>(&*message)) link.refusal = refusal->cause;
+    if (std::holds_alternative<Append>(*message)) link.refusal.clear();
     participant_->receive(link.peer, *message, steady_now());
+  }
 }
 
 // Where it says no without a cause, our greeting has told the peer why.
 bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
-  const bool leads = fixed_ && fixed_->leads();
+  const bool leads = leads_alone();
+  if (leads && (theirs.leads || (link.looks_for_rival && !theirs.etcd.empty()))) rival_ = theirs;
+  if (link.looks_for_rival || (theirs.to == the_primary && theirs.leads)) return false;
+  std::erase_if(shunned_until_, [](const auto& each) { return steady_now() >= each.second; });
+  if (shunned_until_.contains(theirs.from)) return false;
   if (theirs.to == the_primary) return leads && !awaits_etcd_;
   if (fixed_ && !theirs.etcd.empty()) {
     if (leads) throw Refused("etcd elects its primary, and this host is a primary by itself");
@@ -232,7 +246,13 @@ void Relay::admit(Link& link, const Greeting& theirs) {
 
 void Relay::carry_out(const Output& output) {
   for (const auto& each : output.messages) {
-    if (Link* link = link_to(each.first)) attempt(*link, [&] { link->connection.send(each.second); });
+    Link* link = link_to(each.first);
+    if (link == nullptr) continue;
+    attempt(*link, [&] { link->connection.send(each.second); });
+    const auto* refusal = std::get_if<Refusal>(&each.second);
+    if (refusal == nullptr || !output.hang_ups.contains(each.first)) continue;
+    shunned_until_[each.first] = steady_now() + shun_time;
+    failures_[link->address] = printable(refusal->cause);
   }
   for (Link& link : links_) {
     if (link.has_greeted) attempt(link, [&] { link.connection.flush(); });
@@ -258,8 +278,9 @@ void Relay::attempt(Link& link, const std::function<void()>& work) try {
     failures_.erase(link.address);
   } else if (link.peer.empty()) {
     log(std::string("refused a connection: ") + refused.what());
-  } else {
-    note_failure(link.peer, link.was_dialled ? link.address : "", refused.what());
+  } else if (!link.looks_for_rival) {
+    note_failure(link.peer, link.was_dialled ? link.address : "",
+                 link.refusal.empty() ? refused.what() : link.refusal);
   }
   close(link);
 }

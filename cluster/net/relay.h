@@ -52,6 +52,9 @@ class Relay {
   // The last greeting from a member of such a cluster, to a host that is not yet one.
   std::optional<Greeting> take_invitation() { return std::exchange(invitation_, std::nullopt); }
 
+  // The greeting of another host that the operator has made the primary, while this one is that too.
+  std::optional<Greeting> take_rival() { return std::exchange(rival_, std::nullopt); }
+
   const Record* record() const { return elected_ ? &elected_->record() : nullptr; }
   const Participant& node() const { return *participant_; }
   bool has_somewhere_to_join() const { return !options_.join.empty(); }
@@ -66,10 +69,14 @@ class Relay {
     std::string address;  // the one that was dialled, or else the one in its greeting
     bool was_dialled;
     Time made_at;
+    bool looks_for_rival;
+    std::string refusal{};     // by the peer, which may be why it closes the link
     bool has_greeted = false;  // and so the node knows of it
     bool is_ready = true;
     bool is_closed = false;
   };
+
+  bool leads_alone() const { return fixed_ && fixed_->leads(); }
 
   void wait(std::unique_lock<std::mutex>* lock);
   void wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock);
@@ -99,12 +106,15 @@ class Relay {
   Participant* participant_ = nullptr;
   bool awaits_etcd_ = false;
   std::optional<Greeting> invitation_;
+  std::optional<Greeting> rival_;
+  std::map<Name, Time> shunned_until_;
   Dialer dialer_;
   std::list<Link> links_;
   std::map<std::string, std::string> failures_;
   bool has_callers_ = false;
   Time accept_at_{};
   Time dial_at_{};
+  Time look_for_rivals_at_{};
   std::set<std::string> logged_;  // lately, and so not again
   Time forget_logged_at_{};
 };

@@ -54,6 +54,11 @@ void ChangedPages::add(PageId id) {
   words_[id / pages_per_word] |= page_bit(id % pages_per_word);
 }
 
+bool ChangedPages::has(PageId id) const {
+  return id / pages_per_word < words_.size() &&
+         (words_[id / pages_per_word] & page_bit(id % pages_per_word)) != 0;
+}
+
 std::optional<PageId> ChangedPages::first_from(PageId id) const {
   for (uint64_t next = id; next / pages_per_word < words_.size(); next = round_up(next + 1, pages_per_word)) {
     if (const uint64_t ahead = words_[next / pages_per_word] >> next % pages_per_word; ahead != 0)

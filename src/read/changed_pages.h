@@ -18,6 +18,7 @@ class ChangedPages {
                const std::function<void()>& show_progress);
 
   void add(PageId id);
+  bool has(PageId id) const;
   std::optional<PageId> first_from(PageId id) const;
 
  private:

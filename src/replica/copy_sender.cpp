@@ -2,12 +2,10 @@
 
 #include "history/history.h"
 #include "tree/hidden.h"
-#include "tree/space.h"
+#include "tree/page_use.h"
 
 namespace wharf::replica {
 namespace {
-
-constexpr uint32_t reads_per_byte_wanted = 8;  // so that a part in which little has changed still comes soon
 
 // The runs are in order.
 bool is_among(const std::vector<tree::Run>& runs, PageId id) {
@@ -18,7 +16,10 @@ bool is_among(const std::vector<tree::Run>& runs, PageId id) {
 }  // namespace
 
 CopySender::CopySender(Pager& pager, Replica& replica)
-    : lane_(pager.cold_lane()), builder_(pager.log(), pager.files()), grid_(grid_of(pager.log().region())) {
+    : pager_(pager),
+      lane_(pager.cold_lane()),
+      builder_(pager.log(), pager.files()),
+      grid_(grid_of(pager.log().region())) {
   const Region& region = pager.log().region();
   const LogPosition position = lane_->pin(Start::durable);
   const CommitNumber number = lane_->point().number;
@@ -47,38 +48,59 @@ void CopySender::list_unused_pages() {
 
 CopySender::Part CopySender::read(PageId first, const CopySince& since, size_t bytes_wanted) {
   if (!std::exchange(has_lists_, true)) list_unused_pages();
-  Part part{.bytes = std::string(sizeof(CopyHeader), '\0'), .end = std::min(first, source_.page_count)};
-  part.bytes.reserve(sizeof(CopyHeader) + bytes_wanted + grid_.offset_of_block(grid_.group_pages));
-  const uint64_t pages_ahead = 2 * bytes_wanted / grid_.page_bytes;
-  builder_.prefetch(part.end, std::min<uint64_t>(pages_ahead, source_.page_count - part.end));
-  do {
-    const PageId end = std::min<uint64_t>(uint64_t{part.end} + grid_.group_pages - grid_.index_of(part.end),
-                                          source_.page_count);
-    for (PageId id = std::max(part.end, first_user_page); id < end; ++id)
-      add_page(id, id < since.staged_end ? since.staged.value_or(since.own) : since.own, part);
-    part.end = end;
-  } while (part.end < source_.page_count && part.bytes.size() < bytes_wanted &&
-           part.bytes_read < reads_per_byte_wanted * bytes_wanted);
+  Part part{.bytes = std::string(sizeof(CopyHeader), '\0')};
+  const std::vector<tree::Run> runs = choose(first, since, bytes_wanted, part.end);
+  part.bytes_read = grid_.offset_of_block(tree::pages_in(runs));
+  part.bytes.reserve(sizeof(CopyHeader) + part.bytes_read);
+  for (const tree::Run& run : runs) builder_.prefetch(run.first, run.count);
+  for (const tree::Run& run : runs) {
+    for (PageId id = run.first; id < run.end(); ++id) add_page(id, since.of(id), part);
+  }
   store(part.bytes.data(), CopyHeader{source_, part.end, since.staged ? 1U : 0U});
   return part;
 }
 
+std::vector<tree::Run> CopySender::choose(PageId first, const CopySince& since, size_t bytes_wanted,
+                                          PageId& end) {
+  std::vector<tree::Run> runs;
+  uint64_t bytes = 0;
+  for (end = first; end < source_.page_count; ++end) {
+    if (bytes >= bytes_wanted && grid_.index_of(end) == 0) break;
+    if (end < first_user_page || !may_have_changed(end, since.of(end)) || is_among(free_, end)) continue;
+    tree::append_run(runs, {end, 1});
+    bytes += grid_.page_bytes;
+  }
+  return runs;
+}
+
+bool CopySender::may_have_changed(PageId id, LogPosition since) {
+  if (since == no_position) return true;
+  const auto found =
+      changed_since_.try_emplace(since, pager_.log(), pager_.files().main_reader(), since, [] {});
+  return found.first->second.has(id);
+}
+
 void CopySender::add_page(PageId id, LogPosition since, Part& part) {
-  if (is_among(free_, id)) return;
   const size_t start = part.bytes.size();
   part.bytes.resize(start + grid_.page_bytes);
-  part.bytes_read += grid_.page_bytes;
   const MutableBytes page(&part.bytes[start], grid_.page_bytes);
-  const auto read = [&] { builder_.read(id, source_.position, true, page); };
-  bool is_written = true;
-  // The space page is written by the first allocation.
-  if (is_among(reserved_, id) ||
-      (id == tree::space_page && tree::read_root_record(*lane_).has_space_page == 0)) {
-    is_written = !caught(read, Errc::corrupt);
-  } else {
-    read();
+  const std::optional<Error> damage =
+      caught([&] { builder_.read(id, source_.position, true, page); }, Errc::corrupt);
+  if (damage) {
+    // The space page is written by the first allocation.
+    const bool is_unwritten = id == tree::space_page && tree::read_root_record(*lane_).has_space_page == 0;
+    if (!is_unwritten && !is_among(reserved_, id) && !is_leaked(id)) throw Error(*damage);
   }
-  if (!is_written || header_of(page).stamp < since) part.bytes.resize(start);
+  if (damage || header_of(page).stamp < since) part.bytes.resize(start);
+}
+
+// What is left of a damaged table that was dropped. Finding that takes a walk of everything.
+bool CopySender::is_leaked(PageId id) {
+  if (!leaked_) {
+    leaked_ = tree::leaked_runs(*lane_).value_or(std::vector<tree::Run>());
+    std::ranges::sort(*leaked_, {}, &tree::Run::first);
+  }
+  return is_among(*leaked_, id);
 }
 
 }  // namespace wharf::replica

@@ -200,7 +200,6 @@ TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
   Workload lost(2);
   lost.write(primary_, 3);
   b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
-  a_.expect_command({"demote"}, 0, "is a standby now");
   Database heir = b_.open();
   b_.start();
   // At first the old primary is ahead, then within the kept log, and then behind it.
@@ -210,11 +209,12 @@ TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
     a_.await_status(1, "the histories have parted");
     b_.await_status(1, "'a' has commits that the primary lacks");
     a_.kill();
+    EXPECT_EQ(error_of_a_write(a_), Errc::not_primary);
     Snapshot kept = primary_.snapshot();
     EXPECT_EQ(lost.state_of(kept), lost.newest());
   }
   primary_.close();
-  a_.remove_database();
+  fs::remove(a_.path());  // and its log stays behind
   a_.start();
   workload_.await_newest(a_);
 }
@@ -235,7 +235,7 @@ TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {
 
   other.relay_options = {"--join", a_.address(), "--name", "b"};
   other.start();
-  other.await_log("already has the name 'b'");
+  other.await_status(1, "already has the name 'b'");
   other.kill();
 
   other.relay_options = {"--join", a_.address()};
