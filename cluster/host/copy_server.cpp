@@ -17,11 +17,12 @@ replica::CopyBasis basis_of(const CopyWish& wish) {
 }  // namespace
 
 CopyServer::CopyServer(const Home& home, Pager& pager, replica::Replica& replica, uint64_t bytes_per_second,
-                       std::function<void()> ring)
+                       std::function<void()> ring, Log log)
     : pager_(pager),
       replica_(replica),
       bytes_per_second_(bytes_per_second),
       ring_(std::move(ring)),
+      log_(std::move(log)),
       landmarks_(home) {}
 
 std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wish, size_t bytes_max) try {
@@ -30,7 +31,7 @@ std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wi
     const replica::CopySource& source = client.copy.value().source();
     return wish.at.point == point_of(source.point.place) && wish.at.offset < source.page_count;
   };
-  if (!client.copy || (!goes_on() && wish != client.first_wish)) begin(client, wish, bytes_max);
+  if (!client.copy || (!goes_on() && wish != client.first_wish)) begin(standby, client, wish, bytes_max);
   const PageId first = goes_on() ? wish.at.offset : 0;
   if (std::exchange(client.asked, first) != first) client.progressed_at = steady_now();
   return client.copy->part_at(first);
@@ -40,7 +41,7 @@ std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wi
   throw;
 }
 
-void CopyServer::begin(Client& client, const CopyWish& wish, size_t bytes_max) {
+void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish, size_t bytes_max) {
   const replica::CopyBasis basis = basis_of(wish);
   const bool has_database = basis.own != replica::CopyPoint();
   if (has_database && !holds(basis.own)) throw Parted(point_of(basis.own.place));
@@ -59,6 +60,8 @@ void CopyServer::begin(Client& client, const CopyWish& wish, size_t bytes_max) {
   if (has_database) since.own = position_by(basis.own, epoch).value_or(no_position);
   if (basis.staged_end != 0 && holds(basis.newest)) since.staged = position_by(basis.staged, epoch);
   since.staged_end = std::min<uint64_t>(basis.staged_end, source.page_count);
+  log_(concat("sending '", standby, "' ", since.staged ? "the rest of " : "",
+              since.own == no_position ? "a copy of every page" : "a copy of the pages that have changed"));
   client.first_wish = wish;
   client.progressed_at = steady_now();
   client.copy.emplace(std::move(sender), since, bytes_max, bytes_per_second_, ring_);

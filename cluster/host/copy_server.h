@@ -10,9 +10,11 @@ namespace wharf::cluster {
 
 class CopyServer {
  public:
-  // See OutgoingCopy for the last two.
+  using Log = std::function<void(const std::string& line)>;
+
+  // See OutgoingCopy for `bytes_per_second` and `ring`.
   CopyServer(const Home& home, Pager& pager, replica::Replica& replica, uint64_t bytes_per_second,
-             std::function<void()> ring);
+             std::function<void()> ring, Log log);
 
   // As Engine::read_copy, but it may also throw Error.
   std::optional<CopyPart> read(const Name& standby, const CopyWish& wish, size_t bytes_max);
@@ -31,7 +33,7 @@ class CopyServer {
     Time progressed_at{};
   };
 
-  void begin(Client& client, const CopyWish& wish, size_t bytes_max);
+  void begin(const Name& standby, Client& client, const CopyWish& wish, size_t bytes_max);
   bool holds(const replica::CopyPoint& point);
   std::optional<LogPosition> position_by(const replica::CopyPoint& point, uint64_t epoch);
   void hold_log();
@@ -41,6 +43,7 @@ class CopyServer {
   replica::Replica& replica_;
   uint64_t bytes_per_second_;
   std::function<void()> ring_;
+  Log log_;
   Landmarks landmarks_;
   Time landmark_due_{};
   CommitNumber last_landmark_ = 0;

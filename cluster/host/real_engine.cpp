@@ -43,13 +43,14 @@ void RealEngine::open() {
   confirm_all();
   note_features();
   if (options_.sets_log_keep && has_history()) keep_log();
-  if (ring_) start_ringing(ring_);
+  if (ring_) start_ringing(ring_, log_);
 }
 
-void RealEngine::start_ringing(std::function<void()> ring) {
+void RealEngine::start_ringing(std::function<void()> ring, CopyServer::Log log) {
   ring_ = std::move(ring);
+  log_ = std::move(log);
   if (!replica_) return;
-  copies_.emplace(home_, pager(), *replica_, options_.copy_bytes_per_second, ring_);
+  copies_.emplace(home_, pager(), *replica_, options_.copy_bytes_per_second, ring_, log_);
 }
 
 uint32_t RealEngine::await_news(uint32_t seen, Time longest) const {

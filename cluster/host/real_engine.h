@@ -22,7 +22,7 @@ class RealEngine final : public Engine {
   RealEngine(const Home& home, EngineOptions options);
 
   // A thread calls `ring` whenever a part of a copy is ready, from now until `stop_ringing`.
-  void start_ringing(std::function<void()> ring);
+  void start_ringing(std::function<void()> ring, CopyServer::Log log);
   void stop_ringing() { copies_.reset(); }
   // As Replica::await_news. Any thread may call it, once there is a database.
   uint32_t await_news(uint32_t seen, Time longest) const;
@@ -88,6 +88,7 @@ class RealEngine final : public Engine {
   std::optional<uint64_t> log_keep_bytes_;
   bool is_draining_ = false;
   std::function<void()> ring_;
+  CopyServer::Log log_;
 };
 
 // What two hosts must share to use each other's pages and commits.

@@ -71,7 +71,7 @@ Service::Service(ServiceOptions options)
   if (saved && etcd.authority_file.empty() && etcd.certificate_file.empty())
     etcd = {etcd.endpoints, saved->etcd.authority_file, saved->etcd.certificate_file, saved->etcd.key_file};
   if (!etcd.endpoints.empty()) take_up_etcd(etcd.endpoints, engine_.database_id());
-  engine_.start_ringing([this] { relay_.ring(); });
+  engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
 }
 
 void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database) {

@@ -55,6 +55,8 @@ class Relay {
   // The greeting of another host that the operator has made the primary, while this one is that too.
   std::optional<Greeting> take_rival() { return std::exchange(rival_, std::nullopt); }
 
+  void log(const std::string& line);  // unless it has done so lately
+
   const Record* record() const { return elected_ ? &elected_->record() : nullptr; }
   const Participant& node() const { return *participant_; }
   bool has_somewhere_to_join() const { return !options_.join.empty(); }
@@ -92,7 +94,6 @@ class Relay {
   void attempt(Link& link, const std::function<void()>& work);
   void note_failure(const Name& peer, const std::string& address, const std::string& cause);
   void close(Link& link);
-  void log(const std::string& line);
 
   RelayOptions options_;
   Engine& engine_;

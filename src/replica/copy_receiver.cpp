@@ -166,7 +166,8 @@ void CopyReceiver::take(PageId first, ByteSpan part) {
     basis.staged = source().point;
     basis.staged_end = header.end;
   }
-  if (is_whole() || platform::now() - saved_at_ >= save_every || sometimes("copy.saves_early")) save();
+  if (first == 0 || is_whole() || platform::now() - saved_at_ >= save_every || sometimes("copy.saves_early"))
+    save();
 }
 
 // A page that is in the spool must be put there again, even if it has changed back.

@@ -22,6 +22,7 @@ class Host {
 
   const Name& name() const { return name_; }
   std::string path() const { return directory_.file("yard.db"); }
+  std::string home() const { return directory_.file(".yard.db-relay"); }
   std::string address() const;  // by a host's name
   Database open() const;
   void remove_database() const;

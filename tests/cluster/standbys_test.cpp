@@ -31,6 +31,10 @@ std::optional<Errc> error_of_a_write(const Host& host) {
       [&] { host.open().update([](Transaction& each) { each.put(each.create_table("stray"), "k", "v"); }); });
 }
 
+Pager& pager_of(Database& database) {
+  return Database::State::engine_behind(database).pager();
+}
+
 class Standbys : public testing::Test {
  protected:
   Standbys() {
@@ -148,6 +152,8 @@ TEST_F(Standbys, CatchUpFromTheKeptLogAfterManyResetsAndARestartOfEverything) {
 TEST_F(Standbys, OneBehindTheKeptLogIsCopiedAgainUnderItsReaders) {
   keep_little_log();
   start_and_await({&b_});
+  await("a landmark",
+        [&] { return fs::exists(a_.home() + "/landmarks") && !fs::is_empty(a_.home() + "/landmarks"); });
   Database standby = b_.open();
   Snapshot held = standby.snapshot();
   const size_t state = workload_.state_of(held);
@@ -156,12 +162,62 @@ TEST_F(Standbys, OneBehindTheKeptLogIsCopiedAgainUnderItsReaders) {
   pass_resets(primary_, 20);
   for (Host* host : {&a_, &b_}) host->start();
   b_.await_log(copied, 2);
+  EXPECT_EQ(a_.times_logged("the pages that have changed"), 1U);
   workload_.write(primary_, 10);
   workload_.await_newest(b_);
   EXPECT_EQ(workload_.state_of(held), state);
   Snapshot fresh = standby.snapshot();
   EXPECT_EQ(workload_.state_of(fresh), workload_.newest());
   EXPECT_TRUE(check(standby).damage.empty());
+}
+
+TEST_F(Standbys, AnInstallationThatWasCutShortIsFinishedFromItsSpoolOrElseByAnotherCopy) {
+  start_and_await({&b_});
+  for (const bool keeps_spool : {true, false}) {
+    for (Host* host : {&a_, &b_}) host->kill();
+    workload_.write(primary_, 20);
+    {
+      Database standby = b_.open();
+      replica::Replica source(pager_of(primary_));
+      replica::Replica target(pager_of(standby));
+      const replica::CopyPoint own{target.confirmed(), standby.snapshot().point().epoch};
+      replica::CopySender sender(pager_of(primary_), source);
+      if (keeps_spool)
+        replica::CopyReceiver(b_.home(), &pager_of(standby), own).take(0, sender.read(0, {}, 1 << 24).bytes);
+      target.begin_copy();
+      const std::string rubbish(pager_of(standby).body_bytes(), 'x');
+      target.put_pages(std::array{replica::PageBody{first_user_page, rubbish}});
+    }
+    EXPECT_EQ(error_of([&] { (void)Database::open(b_.path(), {.timeout = {}}).snapshot(); }), Errc::busy);
+    if (!keeps_spool) {
+      b_.expect_command({"promote", "--accept-loss"}, 2, "has no whole copy");
+      a_.start();
+    }
+    b_.start();
+    workload_.await_newest(b_);
+  }
+}
+
+TEST_F(Standbys, AFirstCopyGoesOnAfterBothRelaysAreKilled) {
+  Transaction filling = primary_.begin();
+  for (int row = 0; row < 100; ++row)
+    filling.put(filling.create_table("large"), std::to_string(row), std::string(30'000, 'x'));
+  filling.commit();
+  workload_.write(primary_);
+  const Words usual = a_.relay_options;
+  a_.relay_options.insert(a_.relay_options.end(), {"--copy-rate", "1"});  // which lets one part through
+  for (int parts = 0; parts < 2; ++parts) {
+    a_.start();
+    b_.start();
+    await("a part to be noted", [&] { return fs::exists(b_.home() + "/progress"); });
+    b_.await_status(1, "copying");
+    for (Host* host : {&a_, &b_}) host->kill();
+    workload_.write(primary_, 5);
+  }
+  EXPECT_FALSE(fs::exists(b_.path()));
+  a_.relay_options = usual;
+  start_and_await({&b_});
+  EXPECT_GE(a_.times_logged("the rest of a copy"), 1U);
 }
 
 TEST_F(Standbys, TheOperatorMovesThePrimaryWithNoLoss) {
@@ -269,7 +325,7 @@ class Copy : public testing::Test {
     replica_.begin_epoch(1, replica::Confirming::alone);
   }
 
-  Pager& pager() { return Database::State::engine_behind(original_).pager(); }
+  Pager& pager() { return pager_of(original_); }
 
   wharf::test::TempDir directory_;
   wharf::test::TempDir home_;
