@@ -1,11 +1,13 @@
 #include "tree/check.h"
 
 #include "api/state.h"
+#include "base/hooks.h"
 #include "base/page_image.h"
 #include "ops/fork_guard.h"
 #include "ops/live_pages.h"
 #include "ops/metered_pages.h"
 #include "ops/page_runs.h"
+#include "ops/reading_team.h"
 #include "store/audit.h"
 #include "tree/hidden.h"
 #include "tree/leaks.h"
@@ -107,12 +109,24 @@ void blame_tables_for_layers(PageReader& pages, std::span<tree::Damage> damages)
   }
 }
 
+// One thread keeps up with the default pace.
+uint32_t team_size(const Region& region, const Pace& pace) {
+  constexpr int size_max = 8;
+  constexpr uint64_t bytes_per_member = 16 << 20;
+  if (sometimes("check.has_a_team")) return 2;
+  if (pace.bytes_per_second != 0 && pace.bytes_per_second <= Pace().bytes_per_second) return 0;
+  const uint64_t bytes = uint64_t{region->checkpoint.room.end.load()} * region.page_bytes();
+  return std::min<uint64_t>(std::min(platform::usable_cores(), size_max), bytes / bytes_per_member);
+}
+
 CheckReport check_database(Database& database, const Pace& pace) {
   Pager& pager = Database::State::engine_behind(database).pager();
   require_descriptors(pager.files());  // or the log would be noted as damaged, for every handle
   const std::unique_ptr<Lane> lane = pager.cold_lane();
   CheckReport report{.position = number_of(lane->pin(Start::durable)),
                      .page_bytes = pager.log().region().page_bytes()};
+  Meter meter(pager.path(), pace, pager.options().interrupted);
+  ReadingTeam team(pager, LogPosition{report.position}, team_size(pager.log().region(), pace), meter);
   note_damage(report, file_header_page, "the file's header",
               [&] { check_header(pager.files().main_reader()); });
   const Region& region = pager.log().region();
@@ -133,11 +147,10 @@ CheckReport check_database(Database& database, const Pace& pace) {
     if (!tree::may_have_leaks(tree::read_root_record(*lane)))
       pages_expected = tree::pages_in(tree::runs_in_use(*lane));
   });
-  Meter meter(pager.path(), pace, pager.options().interrupted);
   meter.begin("checking", pages_expected * report.page_bytes);
   LivePages live(*lane);
   MeteredPages pages(live, meter);
-  tree::CheckReport found = tree::check(pages);
+  tree::CheckReport found = tree::check(pages, team.is_empty() ? nullptr : &team);
   meter.report();
 
   if (!found.damage.empty()) succeeds([&] { blame_tables_for_layers(*lane, found.damage); });

@@ -79,15 +79,28 @@ class Audit {
     return bad_copies_.size() == before;
   }
 
+  void ask_for_leaves(std::span<const SheetRef> refs, uint64_t number, const Leaves& known) const {
+    ExtentSet blocks;
+    for (const SheetRef& ref : refs) {
+      const auto leaf = known.find(number++);
+      if (!ref.is_stored() || (leaf != known.end() && leaf->second.ref.digest == ref.digest)) continue;
+      for (const uint32_t block : {ref.copies.first, ref.copies.second}) blocks.add({block, 1});
+    }
+    for (const Extent row : blocks.extents())
+      source_.file.start_read(source_.grid.offset_of_block(row.first),
+                              source_.grid.offset_of_block(row.count));
+  }
+
   void read_tree(const char* name, const TreeTop& top, ReadLeaf read_leaf, Leaves& known) {
     SheetTree(source_, top).walk([&](SheetTree::Position position, const SheetRef& ref) {
       if (!ref.is_stored()) fail_damaged("damage took both copies of part of ", name);
       sheets_.push_back(ref.copies);
       if (position.level > 0) {
+        std::vector<SheetRef> refs;
         check_copies(name, ref.copies, [&](Copies copies) {
-          std::vector<SheetRef> refs;
           return read_index_sheet(source_.file, source_.grid, {copies, ref.digest}, refs) != SoundCopy::none;
         });
+        if (position.level == 1) ask_for_leaves(refs, position.number * refs.size(), known);
         return SheetTree::Next::descend;
       }
       Leaf& leaf = known[position.number];

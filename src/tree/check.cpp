@@ -1,7 +1,9 @@
 #include "tree/check.h"
 
 #include <bit>
+#include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "tree/catalog.h"
@@ -39,9 +41,95 @@ void check_cells(const Node& node) {
   }
 }
 
+Bounds bounds_of_child(const std::vector<std::string>& keys, Bounds bounds, uint32_t index) {
+  return {index == 0 ? bounds.lower : keys[index - 1], index == keys.size() ? bounds.upper : keys[index]};
+}
+
+// Counts it in `tree`, and passes on its large values.
+void check_rows(const PageReader& pages, const Node& leaf, const std::vector<std::string>& keys,
+                TreeSummary& tree, const auto& on_large_value) {
+  ++tree.leaf_pages;
+  tree.leaf_used_bytes += leaf.used_bytes();
+  for (uint32_t index = 0; index < keys.size(); ++index) {
+    if (keys[index].size() + leaf.payload(index).size() - sizeof(Tag) > row_bytes_max(pages.body_bytes()))
+      leaf.damaged("a row is too large");
+    const Value value = leaf.value(index);
+    ++tree.rows;
+    tree.key_bytes += keys[index].size();
+    tree.value_bytes += value.size();
+    if (value.is_large()) on_large_value(value);
+  }
+}
+
+void prefetch_all(PageReader& pages, std::vector<PageId> ids) {
+  std::ranges::sort(ids);
+  std::vector<Run> runs;
+  for (const PageId id : ids) append_run(runs, {id, 1});
+  for (const Run run : runs) pages.prefetch(run.first, run.count);
+}
+
+// The leaves below one branch, for a helper.
+struct Leaves {
+  Leaves(const Node& parent, std::vector<std::string> parent_keys, Bounds bounds, size_t body_bytes)
+      : body(parent.body(), body_bytes),
+        keys(std::move(parent_keys)),
+        lower(bounds.lower),
+        upper(bounds.upper),
+        sound(keys.size() + 1) {
+    for (uint32_t index = 0; index <= keys.size(); ++index) ids.push_back(parent.child(index));
+  }
+
+  Bounds bounds_of(uint32_t index) const { return bounds_of_child(keys, {lower, upper}, index); }
+
+  uint64_t vouch(PageReader& pages) {
+    prefetch_all(pages, ids);
+    std::vector<char> bytes(pages.body_bytes());
+    for (uint32_t index = 0; index < ids.size(); ++index) {
+      const auto look = [&] {
+        pages.read_into(ids[index], bytes);
+        const Node leaf(pages, ids[index], bytes.data());
+        if (!leaf.is_leaf() || leaf.count() == 0) return;
+        check_cells(leaf);
+        TreeSummary summary;
+        bool has_large_value = false;
+        check_rows(pages, leaf, checked_keys(pages, leaf, bounds_of(index)), summary,
+                   [&](const Value& /*value*/) { has_large_value = true; });
+        if (!has_large_value) sound[index] = std::move(summary);
+      };
+      caught(look, Errc::corrupt, Errc::io);
+    }
+    return std::ranges::count_if(sound, &std::optional<TreeSummary>::has_value);
+  }
+
+  std::string body;  // of the branch
+  std::vector<std::string> keys;
+  std::string lower;
+  std::optional<std::string> upper;
+  std::vector<PageId> ids;
+  std::vector<std::optional<TreeSummary>> sound;  // of each that has no large value either
+};
+
+// Some pages of large values, for a helper.
+struct PagesOfValues {
+  static constexpr uint32_t count_max = 256;
+
+  uint64_t vouch(PageReader& pages) {
+    prefetch_all(pages, ids);
+    std::vector<char> bytes(pages.body_bytes());
+    for (; sound < ids.size(); ++sound) {
+      if (caught([&] { pages.read_into(ids[sound], bytes); }, Errc::corrupt, Errc::io)) break;
+    }
+    return sound;
+  }
+
+  std::vector<PageId> ids;
+  size_t sound = 0;  // the first so many
+};
+
 class Checker {
  public:
-  explicit Checker(PageReader& pages) : pages_(pages), buffer_(pages.body_bytes()) {}
+  Checker(PageReader& pages, Helpers* helpers)
+      : pages_(pages), helpers_(helpers), buffer_(pages.body_bytes()) {}
 
   CheckReport run() && {
     RootRecord root{};
@@ -158,6 +246,51 @@ class Checker {
       root_flags_ = held.node.header().root_flags;
       check_node(held.node, {});
     });
+    while (!afterwards_.empty() || !value_pages_.ids.empty())
+      afterwards_.empty() ? hand_out_value_pages() : finish_oldest_job();
+  }
+
+  void start_job(Helpers::Job job, std::function<void()> afterwards) {
+    afterwards_.push_back(std::move(afterwards));
+    helpers_->start(std::move(job));
+    while (afterwards_.size() > helpers_->jobs_max()) finish_oldest_job();
+  }
+
+  void finish_oldest_job() {
+    const std::function<void()> afterwards = std::move(afterwards_.front());
+    afterwards_.pop_front();
+    helpers_->await_oldest();
+    afterwards();
+  }
+
+  void hand_out(const std::shared_ptr<Leaves>& leaves, PageId parent_id) {
+    start_job(
+        [leaves](PageReader& pages) { return leaves->vouch(pages); },
+        [this, leaves, parent_id] {
+          const Node parent(pages_, parent_id, leaves->body.data());
+          for (uint32_t index = 0; index < leaves->ids.size(); ++index) {
+            const PageId id = leaves->ids[index];
+            const std::optional<TreeSummary>& leaf = leaves->sound[index];
+            if (!leaf) check_child(parent, index, leaves->bounds_of(index));
+            if (!leaf || !guarded(id, [&] { own({id, 1}); })) continue;
+            TreeSummary& tree = report_.trees.back();
+            for (const auto count : {&TreeSummary::rows, &TreeSummary::key_bytes, &TreeSummary::value_bytes,
+                                     &TreeSummary::leaf_pages, &TreeSummary::leaf_used_bytes})
+              tree.*count += *leaf.*count;
+          }
+        });
+  }
+
+  void hand_out_value_pages() {
+    const auto batch = std::make_shared<PagesOfValues>(std::exchange(value_pages_, {}));
+    start_job([batch](PageReader& pages) { return batch->vouch(pages); },
+              [this, batch] {
+                for (const PageId id : std::span(batch->ids).subspan(batch->sound)) read_value_page(id);
+              });
+  }
+
+  void read_value_page(PageId id) {
+    guarded(id, [&] { pages_.read_into(id, buffer_); });
   }
 
   void check_node(const Node& node, Bounds bounds) {
@@ -168,37 +301,32 @@ class Checker {
     if (keys.empty() && (root_flags_ & NodeHeader::being_destroyed) == 0) {
       node.damaged("it is a branch with a single child");
     }
-    for (uint32_t index = 0; index <= keys.size(); ++index) {
-      const PageId id = node.child(index);
-      guarded(id, [&] {
-        own({id, 1});
-        const HeldNode child = read_child(pages_, node, index);
-        if (child.node.is_leaf() && child.node.count() == 0)
-          child.node.damaged("it is an empty leaf below a branch");
-        check_node(child.node, {index == 0 ? bounds.lower : keys[index - 1],
-                                index == keys.size() ? bounds.upper : keys[index]});
-      });
-    }
+    std::shared_ptr<Leaves> leaves;
+    if (helpers_ != nullptr && node.level() == 1)  // a child's number may be out of range
+      caught([&] { leaves = std::make_shared<Leaves>(node, keys, bounds, pages_.body_bytes()); },
+             Errc::corrupt);
+    if (leaves) return hand_out(leaves, node.id());
+    for (uint32_t index = 0; index <= keys.size(); ++index)
+      check_child(node, index, bounds_of_child(keys, bounds, index));
+  }
+
+  void check_child(const Node& parent, uint32_t index, Bounds bounds) {
+    const PageId id = parent.child(index);
+    guarded(id, [&] {
+      own({id, 1});
+      const HeldNode child = read_child(pages_, parent, index);
+      if (child.node.is_leaf() && child.node.count() == 0)
+        child.node.damaged("it is an empty leaf below a branch");
+      check_node(child.node, bounds);
+    });
   }
 
   void check_leaf(const Node& leaf, const std::vector<std::string>& keys) {
-    TreeSummary& tree = report_.trees.back();
-    ++tree.leaf_pages;
-    tree.leaf_used_bytes += leaf.used_bytes();
-    for (uint32_t index = 0; index < keys.size(); ++index) {
-      if (keys[index].size() + leaf.payload(index).size() - sizeof(Tag) >
-          row_bytes_max(pages_.body_bytes())) {
-        leaf.damaged("a row is too large");
-      }
-      const Value value = leaf.value(index);
-      ++tree.rows;
-      tree.key_bytes += keys[index].size();
-      tree.value_bytes += value.size();
-      if (!value.is_large()) continue;
+    check_rows(pages_, leaf, keys, report_.trees.back(), [&](const Value& value) {
       if ((root_flags_ & NodeHeader::has_large_values) == 0)
         leaf.damaged("its root denies having large values");
       guarded(value.page, [&] { check_value(value); });
-    }
+    });
   }
 
   void check_value(const Value& value) {
@@ -208,7 +336,10 @@ class Checker {
     };
     const auto take_and_read = [&](Run run) {
       take(run);
-      for (PageId id = run.first; id < run.end(); ++id) guarded(id, [&] { pages_.read_into(id, buffer_); });
+      for (PageId id = run.first; id < run.end(); ++id) {
+        helpers_ != nullptr ? value_pages_.ids.push_back(id) : read_value_page(id);
+        if (value_pages_.ids.size() == PagesOfValues::count_max) hand_out_value_pages();
+      }
     };
     walk_value(pages_, value, take_and_read, [&](PageId id) { take({id, 1}); });
   }
@@ -258,6 +389,10 @@ class Checker {
   }
 
   PageReader& pages_;
+  Helpers* helpers_;
+  std::deque<std::function<void()>>
+      afterwards_;             // for each job that is under way. All are of the tree being walked
+  PagesOfValues value_pages_;  // yet to be handed out
   std::vector<char> buffer_;
   std::vector<uint64_t> owned_;
   CheckReport report_;
@@ -270,6 +405,7 @@ class Checker {
 
 std::vector<std::string> checked_keys(const PageReader& pages, const Node& node, Bounds bounds) {
   std::vector<std::string> keys;
+  keys.reserve(node.count());
   for (uint32_t index = 0; index < node.count(); ++index) {
     keys.push_back(node.key(index));
     if (keys.back().size() > key_bytes_max(pages.body_bytes())) node.damaged("a key is too long");
@@ -281,8 +417,8 @@ std::vector<std::string> checked_keys(const PageReader& pages, const Node& node,
   return keys;
 }
 
-CheckReport check(PageReader& pages) {
-  return Checker(pages).run();
+CheckReport check(PageReader& pages, Helpers* helpers) {
+  return Checker(pages, helpers).run();
 }
 
 }  // namespace wharf::tree

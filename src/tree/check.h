@@ -1,6 +1,7 @@
 // The structural check: walks everything, and accounts for each page exactly once.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -57,8 +58,22 @@ struct Bounds {
 // Errc::corrupt unless they are short enough, in order and within the bounds.
 std::vector<std::string> checked_keys(const PageReader& pages, const Node& node, Bounds bounds);
 
+// Other threads, each with a reader of the same pages.
+class Helpers {
+ public:
+  using Job = std::function<uint64_t(
+      PageReader&)>;  // owns what it uses, and returns how many pages it has dealt with
+
+  virtual ~Helpers() = default;
+  virtual size_t jobs_max() const = 0;  // that are worth having under way
+  virtual void start(Job job) = 0;
+  virtual void await_oldest() = 0;
+};
+
 // Reads every page that holds data. Errc::corrupt becomes an entry in the report, and the walk goes on
 // around it; any other error is passed on. It needs one bit of memory for each page.
-CheckReport check(PageReader& pages);
+//
+// Helpers only vouch for leaves and for the pages of large values. Whatever they do not find sound is read again here.
+CheckReport check(PageReader& pages, Helpers* helpers = nullptr);
 
 }  // namespace wharf::tree

@@ -1,5 +1,7 @@
 // Damage to the main file costs only what it hit.
 
+#include <set>
+
 #include "base/scope_exit.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
@@ -471,6 +473,32 @@ TEST_F(DamagedFreeList, IsMendedByACheckpointAndItsPagesComeBackByCompaction) {
   const uint64_t pages = check(db()).pages;
   expect_whole_again();
   EXPECT_LT(check(db()).pages, pages - 150);
+}
+
+TEST_F(ContainedDamage, ATeamOfThreadsChecksAsOneDoes) {
+  create();
+  for (uint64_t row = 0; row < 400; row += 2) put(hit_, key_of(row), patterned(5000, row));
+  const auto summary = [&](const char* choice) {
+    instrumented::always_choose(choice);
+    uint64_t done = 0;
+    const CheckReport report =
+        check(db(), {.on_progress = [&](const Progress& progress) { done = progress.done_bytes; }});
+    instrumented::always_choose(nullptr);
+    std::multiset<std::string> facts{
+        concat(report.rows, " rows, ", report.pages, " pages, ", done, " bytes")};
+    for (const auto& damage : report.damage) facts.insert(concat(damage.page, damage.owner, damage.cause));
+    return facts;
+  };
+  static std::atomic<int> jobs;
+  instrumented::on_step([](std::string_view step) { jobs += step == "check.starts_job" ? 1 : 0; });
+  EXPECT_EQ(summary("check.has_a_team"), summary(nullptr));
+  instrumented::on_step({});
+  EXPECT_GT(jobs, 10);
+
+  spoil_leaf(2000);
+  flip(read_file(path_).find(patterned(5000, 300).substr(2500, 30)));
+  EXPECT_EQ(summary(nullptr).size(), 3);
+  EXPECT_EQ(summary("check.has_a_team"), summary(nullptr));
 }
 
 TEST_F(ContainedDamage, LeavesBesideADamagedOneSplitAndShrink) {
