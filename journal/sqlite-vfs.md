@@ -64,6 +64,8 @@ A value of one page is now edited in place and cached as a leaf is, which logs u
 
 ## Why a crowd gets 2 to 9 times SQLite's commits, and not 10
 
+[sqlite-turn.md](sqlite-turn.md) has a later budget, on idle cores.
+
 The target was ten times SQLite at `FULL`. That rate is one commit for each sync, and ours is one for each turn, so the ratio is the disk's. With syncs of 0.3 ms, an early build made
 2,380 commits/s against SQLite's 3,550. A turn took about 430 µs:
 
