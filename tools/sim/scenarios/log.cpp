@@ -69,7 +69,7 @@ void troubled_residents(Plan& plan) {
   plan.script = {{.step = "flush.by_resident", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
                  {.step = "flush.by_resident", .fault = Fault::fail_sync, .one_in = 3},
                  {.step = "flush.ushering", .fault = Fault::pause},
-                 {.step = "flush.wakes_crowd_ahead", .fault = Fault::pause, .one_in = 3},
+                 {.step = "flush.leaves_crowd", .fault = Fault::pause, .one_in = 3},
                  {.step = "flush.by_resident", .fault = Fault::kill, .one_in = 3, .delay_max = 40},
                  {.step = "flush.by_resident", .fault = Fault::cut_power, .one_in = 6}};
 }
