@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
+#include <vector>
 
 #include "base/checksum.h"
 #include "base/page.h"
@@ -36,5 +38,28 @@ inline uint64_t stamp_page(MutableBytes page, PageId id, LogPosition stamp) {
   store(page.data(), header);
   return header.checksum;
 }
+
+// Stamps a page again without reading its body. A CRC is linear, so each bit of the stamp flips fixed bits of it.
+class Restamper {
+ public:
+  explicit Restamper(size_t page_bytes) {
+    std::vector<char> page(page_bytes);
+    const uint64_t of_zeros = page_checksum(page, 0);
+    for (size_t bit = 0; bit < flips_.size(); ++bit)
+      flips_[bit] = stamp_page(page, 0, LogPosition{uint64_t{1} << bit}) ^ of_zeros;
+  }
+
+  // `old` is a header that stamp_page gave to the same body.
+  uint64_t stamp(MutableBytes page, PageHeader old, LogPosition stamp) const {
+    for (uint64_t bits = number_of(old.stamp) ^ number_of(stamp); bits != 0; bits &= bits - 1)
+      old.checksum ^= flips_[std::countr_zero(bits)];
+    old.stamp = stamp;
+    store(page.data(), old);
+    return old.checksum;
+  }
+
+ private:
+  std::array<uint64_t, 64> flips_{};
+};
 
 }  // namespace wharf
