@@ -11,6 +11,7 @@
 //   room in the log            Committer::admit          a checkpoint
 //   a compaction's truncate    Committer::admit          that call
 //   other wide commits         QueuePlace::await_front   until they finish, or stall for 8 ms
+//   other quick commits        LobbyPlace::await_front   until they finish, or stall for 0.8 ms
 //   the turn                   Committer::take_turn      until its holder finishes or stalls
 //   its flush, once ordered    Committer::await_durable  two flushes
 //
@@ -36,8 +37,7 @@ class PendingCommit {
   virtual bool is_quick() { return false; }
   // Whether, if it is not, it sleeps in the queue. The steps of long work do not: others wait for the whole.
   virtual bool queues() const { return false; }
-  // Whether, at the front of the queue, it goes on building until it gets the turn, as a quick one does.
-  virtual bool keeps_up() const { return false; }
+  virtual bool is_batch() const { return false; }   // of quick ones
   virtual bool will_wait() const { return false; }  // for its flush
   virtual Committer& committer() = 0;               // `prepare` may change it
 };

@@ -17,8 +17,11 @@ uint32_t channel_of(uint64_t ticket) {
 
 }  // namespace
 
-QueuePlace::QueuePlace(const Region& region)
-    : region_(region), state_(region->commit.queue), ticket_(state_.tickets.fetch_add(1)) {
+QueuePlace::QueuePlace(const Region& region, bool is_batch)
+    : region_(region),
+      state_(is_batch ? region->commit.batches : region->commit.queue),
+      awake_(is_batch ? awake_batches_max : awake_max),
+      ticket_(state_.tickets.fetch_add(1)) {
   reached("commit.has_place");
 }
 
@@ -37,9 +40,9 @@ void QueuePlace::await_front(const Deadline& deadline) const {
 
 QueuePlace::~QueuePlace() {
   if (platform::fork_count() != forks_) return;
-  const uint64_t first_asleep = state_.left.load() + awake_max;
+  const uint64_t first_asleep = state_.left.load() + awake_;
   if (!state_.left.raise(ticket_ + 1) || state_.tickets.load() <= first_asleep) return;
-  const uint64_t admitted = std::min(ticket_ + 1 + awake_max - first_asleep, channel_count);
+  const uint64_t admitted = std::min(ticket_ + 1 + awake_ - first_asleep, channel_count);
   uint32_t channels = 0;
   for (uint64_t index = 0; index < admitted; ++index) channels |= channel_of(first_asleep + index);
   state_.signal.fetch_add(1);

@@ -15,17 +15,21 @@ class QueuePlace {
  public:
   static constexpr uint64_t awake_max = 3;
 
-  explicit QueuePlace(const Region& region);
+  // Batches have a queue of their own. Theirs are short turns, so more must be awake to hide the time that waking takes.
+  static constexpr uint64_t awake_batches_max = 8;
+
+  explicit QueuePlace(const Region& region, bool is_batch = false);
   QueuePlace(const QueuePlace&) = delete;
   QueuePlace& operator=(const QueuePlace&) = delete;
   ~QueuePlace();
 
-  bool is_at_front() const { return ticket_ < state_.left.load() + awake_max; }
+  bool is_at_front() const { return ticket_ < state_.left.load() + awake_; }
   void await_front(const Deadline& deadline) const;
 
  private:
   const Region& region_;
   QueueState& state_;
+  uint64_t awake_;
   uint64_t ticket_;
   uint64_t forks_ = platform::fork_count();
 };

@@ -79,7 +79,7 @@ class Batch final : public PendingCommit {
  private:
   Committer& committer() override { return workspace_.lane().committer(); }
   bool queues() const override { return true; }
-  bool keeps_up() const override { return true; }
+  bool is_batch() const override { return true; }
 
   Retry prepare(Retry last) override {
     if (last == Retry::too_large) cut_before(std::min(building_, size_ / 2));
