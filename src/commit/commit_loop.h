@@ -11,7 +11,6 @@
 //   room in the log            Committer::admit          a checkpoint
 //   a compaction's truncate    Committer::admit          that call
 //   other wide commits         QueuePlace::await_front   until they finish, or stall for 8 ms
-//   other quick commits        LobbyPlace::await_front   until they finish, or stall for 0.8 ms
 //   the turn                   Committer::take_turn      until its holder finishes or stalls
 //   its flush, once ordered    Committer::await_durable  two flushes
 //

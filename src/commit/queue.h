@@ -16,7 +16,7 @@ class QueuePlace {
   static constexpr uint64_t awake_max = 3;
 
   // Batches have a queue of their own. Theirs are short turns, so more must be awake to hide the time that waking takes.
-  static constexpr uint64_t awake_batches_max = 8;
+  static constexpr uint64_t awake_batches_max = 6;
 
   explicit QueuePlace(const Region& region, bool is_batch = false);
   QueuePlace(const QueuePlace&) = delete;

@@ -13,15 +13,6 @@ constexpr platform::Nanos turn_spin_max = 2 * Turn::patience;
 // Anyone may have to wait this long in a crowd, so no timeout cuts it short.
 constexpr platform::Nanos wait_min = 2 * platform::millisecond;
 
-bool Turn::try_take_asking(uint32_t doublings) {
-  const Lease::Attempt attempt = lease_.try_take(patience, doublings);
-  if (attempt == Lease::Attempt::taken_over) {
-    reached("commit.takeover");
-    region_->counters.commit_takeovers.add();
-  }
-  return attempt != Lease::Attempt::refused;
-}
-
 // Only a waiter that has seen the turn move gives up at its deadline. One that has not outwaits the holder, or
 // handles that never wait would never replace a stopped one.
 bool Turn::take_asking(uint32_t doublings, const Deadline& deadline, LogPosition unless_past) {
@@ -30,7 +21,12 @@ bool Turn::take_asking(uint32_t doublings, const Deadline& deadline, LogPosition
   uint64_t word = 0;
   LogPosition indexed{};
   const auto look = [&]() -> Obstacle {
-    if (try_take_asking(doublings)) return std::nullopt;
+    const Lease::Attempt attempt = lease_.try_take(patience, doublings);
+    if (attempt == Lease::Attempt::taken_over) {
+      reached("commit.takeover");
+      region_->counters.commit_takeovers.add();
+    }
+    if (attempt != Lease::Attempt::refused) return std::nullopt;
     // The holder is about to write that cache line, so we look only once the turn has moved.
     if (std::exchange(word, lease_.last_seen()) != lease_.last_seen()) indexed = region_->log.indexed.load();
     if (indexed > unless_past) return std::nullopt;

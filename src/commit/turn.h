@@ -21,7 +21,6 @@ class Turn {
   bool take(uint32_t doublings, const Deadline& deadline, LogPosition unless_past = last_position) {
     return take_asking(std::min(doublings, doublings_max), deadline, unless_past);
   }
-  bool try_take(uint32_t doublings) { return try_take_asking(std::min(doublings, doublings_max)); }
   // For long work: takes it, or shows progress in it, and asks for about that much patience. Each of the
   // `extensions` doubles the most that it may ask for.
   void hold(platform::Nanos wanted, uint32_t extensions, const Deadline& deadline);
@@ -31,7 +30,6 @@ class Turn {
   void release() noexcept { lease_.release(); }
 
  private:
-  bool try_take_asking(uint32_t doublings);
   bool take_asking(uint32_t doublings, const Deadline& deadline, LogPosition unless_past);
 
   const Region& region_;

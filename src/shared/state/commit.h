@@ -12,18 +12,11 @@ struct alignas(128) QueueState {
   Atomic<uint32_t> signal;
 };
 
-// commit/lobby.h, likewise.
-struct LobbyState {
-  alignas(128) Atomic<uint64_t> tickets;
-  alignas(128) Atomic<uint64_t> left;
-};
-
 // commit/committer.h.
 struct CommitState {
   alignas(128) LeaseWord turn;
   QueueState queue;
   QueueState batches;
-  LobbyState lobby;
 };
 
 // commit/gate_line.h. Anyone raises `front`, and so passes the tickets of the dead.
