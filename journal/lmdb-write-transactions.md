@@ -1,4 +1,4 @@
-# Why LMDB's write transactions do not share flushes
+# When LMDB's write transactions share flushes
 
 An LMDB program cannot run a transaction again, so its write transactions map to exclusive ones. The plan assumed that
 they would share flushes, since an exclusive transaction ends when its commit is ordered. They did not:
@@ -34,3 +34,16 @@ snapshots see it only when it is durable. Serving older data is worse than being
   manual says only that both return the same record after a delete; python3-lmdb's `testDeleteDuringIteration` failed.
 - The random comparison found one difference that is LMDB's own: in 0.9.24, a cursor that has been at the last row can
   miss that row after deleting the one before it. The drop-in returns the row, and the comparison steps around the case.
+
+## Sharing flushes after all
+
+Eight processes that each stored a key of their own took a flush for each commit. The table above has two objections to starting from what is ordered, and each needs
+only a wait in the case that it names.
+
+| objection | what prevents it now |
+|---|---|
+| The writer can act on a commit that a power cut undoes | Every call that reveals data first waits for the flush. That is the default in `guarded`, and only a few calls opt out. A get, a delete and a put that reads wait only if that row's leaf has changed since the durable position. A plain put reveals nothing. If the tables have changed, the writer waits as it begins |
+| A reader that begins under the lock, in any process, misses what the writer sees | The writer publishes its position, and a snapshot that begins below it waits. So that busy readers do not pay a flush each, such a wait makes writers start from what is durable for 32 commits, which doubles up to 8,192 while readers keep coming |
+
+The eight now made 2,401 commits in 342 flushes, and the four that increment under the lock still reach 2,000. A program whose readers never pause, or whose writers
+use cursors or the same leaf, gets the old rate. Comparing values with a durable snapshot would have been exact for rows, but that snapshot would itself be a reader that has to wait.

@@ -189,6 +189,7 @@ void require_walkable(const MDB_txn& txn, MDB_dbi dbi) {
 int move(MDB_cursor* cursor, MDB_val* key, MDB_val* data, MDB_cursor_op operation) {
   MDB_txn& txn = txn_of(cursor);
   txn.reading();
+  txn.await_durable();
   if (is_free_list(txn, cursor->dbi)) return MDB_NOTFOUND;
   const View view = txn.view(cursor->dbi);
   return view.is_missing() ? MDB_NOTFOUND : Move(*cursor, view, key, data).run(operation);
@@ -226,7 +227,7 @@ int replace_current(MDB_cursor* cursor, Bytes key, MDB_val* data) {
 
 int mdb_cursor_open(MDB_txn* txn, MDB_dbi dbi, MDB_cursor** cursor) {
   PASS_ON_IF_REAL(mdb_cursor_open, txn, dbi, cursor);
-  return guarded(txn, [&] {
+  return guarded_blind(txn, [&] {
     MDB_cursor*& result = required(cursor);
     require_walkable(*txn, dbi);
     auto created = std::make_unique<MDB_cursor>(MDB_cursor{{}, txn, dbi, !txn->read_only, txn->family.mutex});

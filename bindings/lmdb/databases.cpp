@@ -105,7 +105,7 @@ void empty(MDB_txn& txn, Bytes name, Table table) {
 
 // Programs seldom check these results, so the transaction and the handle fail too, before any misuse.
 int refuse_callback(MDB_txn* txn, MDB_dbi dbi, const char* detail) {
-  return guarded(txn, [&] {
+  return guarded_blind(txn, [&] {
     txn->doomed = true;
     txn->handle(dbi).open = false;
     refuse(MDB_INCOMPATIBLE, detail);
@@ -116,7 +116,8 @@ int refuse_callback(MDB_txn* txn, MDB_dbi dbi, const char* detail) {
 
 int mdb_dbi_open(MDB_txn* txn, const char* name, unsigned flags, MDB_dbi* dbi) {
   PASS_ON_IF_REAL(mdb_dbi_open, txn, name, flags, dbi);
-  return guarded(txn, [&] {
+  return guarded_blind(txn, [&] {
+    if ((flags & order_flags) != 0) txn->await_durable();
     if ((flags & duplicate_flags) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support sorted duplicates");
     if ((flags & ~(order_flags | MDB_CREATE)) != 0) refuse(EINVAL, "a flag is unknown");
     const std::lock_guard lock(txn->env.handles_mutex);

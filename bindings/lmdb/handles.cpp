@@ -17,6 +17,7 @@ Family::Seen look_up(MDB_txn& txn, const Handle& handle) {
     refuse(MDB_BAD_DBI, "\"" + handle.name + "\" was dropped, or is newer than this transaction");
   }
   if (wanted == 0 || wanted == stored) return {handle.name, *table, stored};
+  txn.await_durable();
   if (stored != 0 || snapshot.scan(*table).first()) {
     refuse(MDB_INCOMPATIBLE, "the unnamed database was created with another key order");
   }

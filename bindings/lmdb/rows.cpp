@@ -75,6 +75,7 @@ char* reserve(Family& family, size_t bytes, std::optional<Bytes> old) {
 void take_space(MDB_txn& txn, Bytes name, const Space& from, const Space& to) {
   Ledger& ledger = *txn.family.ledger;
   const auto has_room = [&] { return ledger.has_room(name, from, to, txn.env.map_bytes); };
+  if (!has_room()) txn.await_durable();
   if (!has_room() && !ledger.is_exact && ledger.measure(txn.family.lent)) {
     txn.env.counts_exact_at = txn.reading().position();
   }
@@ -105,6 +106,7 @@ std::optional<Row> MDB_txn::get(const View& from, Bytes key) {
   Snapshot& snapshot = reading();
   if (key.size() > limits::key_bytes_max || from.is_missing()) return std::nullopt;
   const StoredKey stored(key, from.is_reversed());
+  if (!read_only) family.transaction->await_durable(from.table, stored);
   return lasting_row(*this, from.table, key, stored,
                      [&](ValueSink& sink) { return snapshot.get_into(from.table, stored, sink); });
 }
@@ -128,6 +130,7 @@ int MDB_txn::put(MDB_dbi dbi, const MDB_val* key, MDB_val* data, unsigned flags)
   const StoredKey stored(given, target.is_reversed());
 
   const bool append = (flags & MDB_APPEND) != 0;
+  if (append) await_durable();
   if (append && !is_past_last_key(family, table, stored)) return MDB_KEYEXIST;
   if (const auto existing = (flags & MDB_NOOVERWRITE) != 0 ? get(target, given) : std::nullopt) {
     *data = to_lmdb(existing->value);
@@ -135,6 +138,7 @@ int MDB_txn::put(MDB_dbi dbi, const MDB_val* key, MDB_val* data, unsigned flags)
   }
   protect_listing(*this, dbi, given);
   const bool reserves = (flags & MDB_RESERVE) != 0;
+  if (reserves) transaction.await_durable(table, stored);
   const std::optional<Bytes> old = append ? std::nullopt : peek_value(family, table, stored);
   const Space old_space = old ? Space::of_row(given.size(), old->size()) : Space{};
   const bool was_like_listing = dbi == unnamed_dbi && old && has_form_of_listing(given, *old);
@@ -159,7 +163,9 @@ int MDB_txn::erase(MDB_dbi dbi, Bytes key) {
   const View target = view(dbi);
   const Table table = target.table;
   const StoredKey stored(key, target.is_reversed());
-  const auto old = key.size() <= limits::key_bytes_max ? peek_value(family, table, stored) : std::nullopt;
+  if (key.size() > limits::key_bytes_max) return MDB_NOTFOUND;
+  transaction.await_durable(table, stored);
+  const std::optional<Bytes> old = peek_value(family, table, stored);
   if (!old) return MDB_NOTFOUND;
   change([&] {
     const bool is_like_listing = dbi == unnamed_dbi && has_form_of_listing(key, *old);
@@ -176,7 +182,7 @@ int MDB_txn::erase(MDB_dbi dbi, Bytes key) {
 
 int mdb_get(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
   PASS_ON_IF_REAL(mdb_get, txn, dbi, key, data);
-  return guarded(txn, [&] {
+  return guarded_blind(txn, [&] {
     MDB_val& result = required(data);
     const View from = txn->view(dbi);
     const std::optional<Row> row = txn->get(from, key_from_lmdb(key));
@@ -187,7 +193,7 @@ int mdb_get(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
 
 int mdb_put(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data, unsigned flags) {
   PASS_ON_IF_REAL(mdb_put, txn, dbi, key, data, flags);
-  return guarded(txn, [&] {
+  return guarded_blind(txn, [&] {
     // Without sorted duplicates, LMDB too makes nothing of the two flags that are about them.
     constexpr unsigned known = MDB_NOOVERWRITE | MDB_RESERVE | MDB_APPEND | MDB_NODUPDATA | MDB_APPENDDUP;
     if ((flags & ~known) != 0) refuse(EINVAL, "mdb_put does not take that flag");
@@ -197,7 +203,7 @@ int mdb_put(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data, unsigned fla
 
 int mdb_del(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
   PASS_ON_IF_REAL(mdb_del, txn, dbi, key, data);
-  return guarded(txn, [&] {
+  return guarded_blind(txn, [&] {
     txn->handle(dbi);
     txn->writing();
     return txn->erase(dbi, key_from_lmdb(key));
@@ -207,7 +213,7 @@ int mdb_del(MDB_txn* txn, MDB_dbi dbi, MDB_val* key, MDB_val* data) {
 int mdb_cmp(MDB_txn* txn, MDB_dbi dbi, const MDB_val* a, const MDB_val* b) {
   PASS_ON_IF_REAL(mdb_cmp, txn, dbi, a, b);
   bool reversed = txn->env.handles[dbi].order != 0;  // it has no way to fail, and works even after a reset
-  guarded(txn, [&] { reversed = txn->view(dbi).is_reversed(); });
+  guarded_blind(txn, [&] { reversed = txn->view(dbi).is_reversed(); });
   return Bytes(StoredKey(from_lmdb(a), reversed)).compare(StoredKey(from_lmdb(b), reversed));
 }
 

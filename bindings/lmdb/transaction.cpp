@@ -49,13 +49,13 @@ void start_reading(MDB_txn& txn) {
   ++*txn.family.counted_in;
 }
 
-// Only what is durable: a reader that begins under this lock must see all that the writer sees.
+// A reader that begins under this lock must see all that the writer sees.
 void start_writing(MDB_txn& txn) {
   Family& family = txn.family;
   while (family.database != &txn.env.opened()) {  // a temporary environment may move during the wait
     family.transaction.reset();
     family.database = &txn.env.opened();
-    family.transaction = family.database->begin_exclusive(Sees::durable);
+    family.transaction = family.database->begin_exclusive(Sees::ordered_for_all);
   }
   Transaction& transaction = *family.transaction;
   family.reader = &transaction;
@@ -191,6 +191,11 @@ Transaction& MDB_txn::writing() const {
   return *family.transaction;
 }
 
+void MDB_txn::await_durable() const {
+  if (!read_only && family.reader != nullptr && family.taken_at_depth == fork_depth)
+    family.transaction->await_durable();
+}
+
 size_t MDB_txn::id() const {
   if (family.reader == nullptr) refuse_use();
   retake_if_inherited();
@@ -205,7 +210,7 @@ int mdb_txn_begin(MDB_env* env, MDB_txn* parent, unsigned flags, MDB_txn** txn) 
     MDB_txn*& result = required(txn);
     result = parent != nullptr ? begin_nested(*parent, read_only) : begin(required(env), read_only);
   };
-  return parent != nullptr ? guarded(parent, call) : guarded(call);
+  return parent != nullptr ? guarded_blind(parent, call) : guarded(call);
 }
 
 MDB_env* mdb_txn_env(MDB_txn* txn) {
@@ -226,7 +231,7 @@ int mdb_txn_commit(MDB_txn* txn) {
   untrack(*txn);
   int code = txn->child != nullptr ? mdb_txn_commit(std::exchange(txn->child, nullptr)) : MDB_SUCCESS;
   if (code == MDB_SUCCESS) {
-    code = guarded(txn, [&] {
+    code = guarded_blind(txn, [&] {
       if (txn->doomed || txn->family.abandoned_because != nullptr) txn->refuse_use();
       if (txn->parent != nullptr) {
         commit_nested(*txn, *txn->parent);
@@ -247,7 +252,7 @@ void mdb_txn_abort(MDB_txn* txn) {
   untrack(*txn);
   mdb_txn_abort(std::exchange(txn->child, nullptr));
   abort_handles(*txn);
-  if (MDB_txn* parent = txn->parent) guarded(txn, [txn, parent] { abort_nested(*txn, *parent); });
+  if (MDB_txn* parent = txn->parent) guarded_blind(txn, [txn, parent] { abort_nested(*txn, *parent); });
   end(txn);
 }
 

@@ -93,6 +93,8 @@ struct MDB_txn : wharf::lmdb::OwnHandle {
     return env.handles[dbi];
   }
   View view(MDB_dbi dbi);
+  // A writer may begin before the last one's flush has ended, but tells the program only what is durable.
+  void await_durable() const;
   size_t id() const;
   void retake_if_inherited() const;
   void stop_reading() noexcept;
@@ -134,11 +136,18 @@ struct MDB_txn : wharf::lmdb::OwnHandle {
 
 namespace wharf::lmdb {
 
-// As `guarded`, with the transaction to itself.
-int guarded(MDB_txn* txn, const auto& call) noexcept {
+// As `guarded`, with the transaction to itself. The call must itself await whatever it reveals, besides the tables.
+int guarded_blind(MDB_txn* txn, const auto& call) noexcept {
   return guarded([&] {
     const std::lock_guard lock(*required(txn).family.mutex);
     txn->family.note_user();
+    return call();
+  });
+}
+
+int guarded(MDB_txn* txn, const auto& call) noexcept {
+  return guarded_blind(txn, [&] {
+    txn->await_durable();
     return call();
   });
 }

@@ -173,6 +173,10 @@ class WHARF_API Transaction : public Snapshot {
   Table create_table(std::string_view name);  // returns the existing table if there is one
   void drop_table(Table table);
 
+  // Return once all that it can read, or else that row, is durable and so can be acted on. Its own writes do not count.
+  void await_durable();
+  void await_durable(Table table, Bytes key);
+
   // rollback_to undoes the writes made since the savepoint, which stays usable; later ones do not.
   [[nodiscard]] Savepoint savepoint();
   void rollback_to(Savepoint savepoint);
@@ -217,6 +221,9 @@ class WHARF_API BulkLoader {
 enum class Sees {
   durable,  // none: it waits for them as it begins
   ordered,  // all, so that such transactions can share a flush. Trust its reads once its commit returns
+  // The same, and snapshots that begin meanwhile wait until they see as much. It acts as `durable` if one has lately had
+  // to, or if tables have just changed. So its caller can make it pass for `durable`, with Transaction::await_durable.
+  ordered_for_all,
 };
 
 struct ExclusiveOptions {

@@ -136,6 +136,17 @@ void Transaction::drop_table(Table table) {
   writing(state_).drop_table(table);
 }
 
+void Transaction::await_durable() {
+  txn::Workspace& workspace = writing(state_);
+  platform::expect_faults();
+  state_->engine->await_read_durable(workspace.lane(), workspace.position());
+}
+
+void Transaction::await_durable(Table table, Bytes key) {
+  txn::Workspace& workspace = writing(state_);
+  if (!workspace.is_row_as_at(workspace.pager().confirmed(), table, key)) await_durable();
+}
+
 Savepoint Transaction::savepoint() {
   return writing(state_).savepoint();
 }

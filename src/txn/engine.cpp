@@ -4,6 +4,7 @@
 #include "commit/quorum_wait.h"
 #include "pager/standby.h"
 #include "shared/confirmed.h"
+#include "txn/disclosure.h"
 
 namespace wharf::txn {
 namespace {
@@ -65,10 +66,13 @@ Engine::WorkspacePtr Engine::idle_workspace() {
 Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
   pager_.before_transaction();
   WorkspacePtr result = workspace();
-  const LogPosition must_see = pager_.outcomes().must_see();
+  const Disclosure disclosure(pager_.log().region());
+  const LogPosition orphaned = pager_.outcomes().must_see();
+  const LogPosition must_see = std::max(orphaned, disclosure.must_see());
   result->begin(mode, start);
   if (must_see > result->position()) {
     reached("txn.settles_orphans");
+    if (must_see > orphaned) disclosure.note_wait();
     const Deadline deadline = pager_.deadline();
     const platform::Nanos least =
         must_see == pager_.outcomes().ordered_at_open() ? first_read_patience_min : 0;
@@ -117,8 +121,18 @@ Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
   claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline);
   result->lane().committer().begin_exclusive(deadline, options.tentative);
   result->begin(Mode::exclusive, Start::ordered);
-  if (options.sees == Sees::durable) await_read_durable(result->lane(), result->position(), usual);
+  if (options.sees == Sees::durable || (options.sees == Sees::ordered_for_all && !try_disclose(*result)))
+    await_read_durable(result->lane(), result->position(), usual);
   return result;
+}
+
+// A node's confirmations may be taken back, and commits in doubt must be settled.
+bool Engine::try_disclose(Workspace& workspace) {
+  const LogPosition confirmed = pager_.confirmed();
+  const Region& region = pager_.log().region();
+  return workspace.position() > confirmed && !is_node(region) && pager_.outcomes().must_see() <= confirmed &&
+         workspace.lane().unchanged_since(tree::root_page, confirmed) &&
+         Disclosure(region).try_disclose(workspace.position());
 }
 
 void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {

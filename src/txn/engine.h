@@ -59,6 +59,7 @@ class Engine {
  private:
   WorkspacePtr idle_workspace();
   WorkspacePtr begin(Mode mode, Start start);
+  bool try_disclose(Workspace& workspace);
 
   uint64_t fork_count_ = platform::fork_count();
   Pager pager_;

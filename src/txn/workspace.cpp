@@ -183,6 +183,16 @@ bool Workspace::get_into(Table table, Bytes key, ValueSink& sink) {
   return value.has_value();
 }
 
+bool Workspace::is_row_as_at(LogPosition earlier, Table table, Bytes key) {
+  check_key(key);
+  const Shape& shape = open(table);
+  Read read(table.id, Read::Kind::point, {}, std::pmr::new_delete_resource());
+  read.served_by(tree::root_page);
+  if (shape.exists() && earlier < position_) find_committed(*lane_, shape, key, &read);
+  return earlier >= position_ ||
+         std::ranges::all_of(read.leaves, [&](PageId page) { return lane_->unchanged_since(page, earlier); });
+}
+
 std::optional<Table> Workspace::find_table(Bytes name) {
   tree::check_table_name(*lane_, name);
   uint64_t table = 0;

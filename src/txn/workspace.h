@@ -42,6 +42,8 @@ class Workspace {
   std::vector<std::optional<std::string>> get_many(Table table, std::span<const Bytes> keys);
   std::optional<Bytes> peek(Table table, Bytes key);
   bool get_into(Table table, Bytes key, ValueSink& sink);
+  // Whether the committed row is known to be the same at `earlier` as at the snapshot.
+  bool is_row_as_at(LogPosition earlier, Table table, Bytes key);
   std::optional<Table> find_table(Bytes name);
   std::vector<std::string> table_names();
 

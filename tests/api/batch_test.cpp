@@ -37,7 +37,7 @@ TEST_F(Batches, EachSeesThoseBeforeItAndHasItsOwnNumber) {
   });
   for (size_t index = 0; index < tickets.size(); ++index)
     EXPECT_EQ(number(tickets[index]), before.number + 1 + index);
-  EXPECT_LT(times_reached("commit.after_order"), 60U);
+  EXPECT_THAT(times_reached("commit.after_order"), testing::AllOf(testing::Ge(4U), testing::Lt(60U)));
   EXPECT_EQ(db().stats().commits, commits + 100);
   reopen();
   EXPECT_EQ(db().snapshot().point(), db().point_of({tickets.back().token}));

@@ -104,6 +104,31 @@ TEST_F(Exclusive, CommitAndReadSeesThatCommitAndNoLaterOne) {
   }
 }
 
+TEST_F(Exclusive, OneThatIsOrderedForAllWaitsOnlyForRowsThatAreNotDurableAndShowsReadersAsMuch) {
+  load(numbered_rows(1000, 100));
+  Database reader = Database::open(path());
+  const auto unflushed = [&](Bytes value) {  // its process stops before it can flush
+    return stopped_at("commit.after_order", [&] { put(key_of(0), value); });
+  };
+  const auto is_flushed = [&] { return db().stats().durable >= db().stats().ordered; };
+  const auto first = unflushed("first");
+  Transaction writer = db().begin_exclusive(Sees::ordered_for_all);
+  writer.await_durable(table_, key_of(999));
+  const bool went_ahead = !is_flushed();  // unless a tender has come by
+  EXPECT_EQ(reader.snapshot().get(table_, key_of(0)), "first");
+  writer.rollback();
+
+  // That reader had to wait, so for a while writers do.
+  const auto second = unflushed("second");
+  db().begin_exclusive(Sees::ordered_for_all).rollback();
+  EXPECT_TRUE(is_flushed() || !went_ahead);
+
+  const auto third = unflushed("third");
+  writer = db().begin_exclusive(Sees::ordered);
+  writer.await_durable(table_, key_of(0));
+  EXPECT_TRUE(is_flushed());
+}
+
 // Or it would wait for the next exclusive transaction, however long that is.
 TEST_F(Exclusive, CommitAndReadFinishesALargeCommitBeforeItLetsOthersIn) {
   load(numbered_rows(10, 100));

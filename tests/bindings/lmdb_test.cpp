@@ -476,6 +476,35 @@ TEST_F(DropIn, AReadAfterACommitThatFailedToFlushSettlesItOrFails) {
   EXPECT_EQ(look_up("k"), "new");
 }
 
+// The earlier commit is ordered, and no flush can succeed. So whatever waits for that commit fails.
+TEST_F(DropIn, AWriterBeginsBeforeTheLastFlushEndsButIsToldNothingThatIsNotDurable) {
+  store("earlier", std::string(20'000, 'x'));
+  store("k", "old");
+  Child earlier([&] {
+    MDB_txn* txn = begin();
+    put(txn, "k", "new");
+    const FailingWrites failing;
+    EXPECT_EQ(mdb_txn_commit(txn), EIO);
+    raise(SIGSTOP);
+  });
+  const FailingWrites failing;
+  ASSERT_TRUE(earlier.stops());
+  MDB_txn* const txn = begin();
+  EXPECT_EQ(put(txn, "l", "blind"), 0);
+  MDB_val key = to_lmdb("k"), value{};
+  MDB_cursor* cursor = nullptr;
+  MDB_stat stat{};
+  EXPECT_EQ(mdb_get(txn, dbi, &key, &value), EIO);
+  EXPECT_EQ(mdb_del(txn, dbi, &key, nullptr), EIO);
+  EXPECT_EQ(put(txn, "k", "", MDB_NOOVERWRITE), EIO);
+  EXPECT_EQ(put(txn, "k", "any", MDB_RESERVE), EIO);
+  EXPECT_EQ(put(txn, "z", "", MDB_APPEND), EIO);
+  EXPECT_EQ(mdb_stat(txn, dbi, &stat), EIO);
+  EXPECT_EQ(mdb_cursor_open(txn, dbi, &cursor), 0);
+  EXPECT_EQ(mdb_cursor_get(cursor, &key, &value, MDB_FIRST), EIO);
+  mdb_txn_abort(txn);
+}
+
 TEST_F(DropIn, AFlippedByteIsReportedAndNotServed) {
   MDB_txn* txn = begin();
   put(txn, "k", "a value to damage");

@@ -32,6 +32,12 @@ struct alignas(128) LineState {
   alignas(128) std::array<Seat, 256> seats;  // by ticket. In a longer line, some are woken for nothing
 };
 
+// txn/disclosure.h.
+struct alignas(128) DisclosureState {
+  Atomic<LogPosition> position;  // raised by the gate's holder before its caller sees anything
+  AtomicPair<> ban;              // a hint: the commit with which it ends, and its length
+};
+
 // commit/exclusive_gate.h.
 struct alignas(128) GateState {
   Atomic<uint64_t> holder;
@@ -39,6 +45,7 @@ struct alignas(128) GateState {
   Atomic<uint32_t> signal;
   Atomic<uint32_t> takings;  // a hint: raised before each, so that waiters can tell two by one holder apart
   LineState line;
+  DisclosureState disclosure;
 };
 
 }  // namespace wharf

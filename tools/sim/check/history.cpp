@@ -131,6 +131,7 @@ void History::settle(const Record& reader, Tick opened, Tick called) {
 void History::begin_epoch_after(size_t parent, Position durable) {
   in_doubt_.clear();
   numbers_.clear();
+  disclosed_ = 0;
   highest_known_ = durable;
   durable_by_epoch_.push_back(highest_known_);
   parents_.push_back(parent);

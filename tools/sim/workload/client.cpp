@@ -226,12 +226,15 @@ void Client::transact(const Body& body, bool exclusive) {
   const Position floor = floor_for_writing();
   const Position durable_before = world_.history.durable();
   attempt_.may_conflict = !exclusive;
-  const Sees sees = exclusive && world_.random.one_in(3) ? Sees::ordered : Sees::durable;
+  const Sees sees = exclusive && world_.random.one_in(3)
+                        ? world_.random.pick({Sees::ordered, Sees::ordered_for_all})
+                        : Sees::durable;
   const bool tentative = exclusive && world_.random.one_in(3);
   Transaction transaction =
       exclusive ? database_.begin_exclusive({.sees = sees, .tentative = tentative}) : database_.begin();
   const bool pending = handle_.deferring != 0 || handle_.last_deferred > durable_before;
   Record& record = begin_record(transaction, floor, exclusive ? sees == Sees::durable : !pending);
+  if (sees == Sees::ordered_for_all) world_.history.disclose(transaction.position());
   Writer writer(world_, keys_, transaction, record);
   body(writer);
   if (world_.random.one_in(30) || (tentative && !transaction.confirm())) return transaction.rollback();
@@ -293,7 +296,7 @@ void Client::bulk_load() {
 }
 
 void Client::read(bool everything) {
-  const Position durable_before = world_.history.durable();
+  const Position durable_before = std::max(world_.history.durable(), world_.history.disclosed());
   Snapshot snapshot = database_.snapshot();
   Reader reader(world_, keys_, snapshot, begin_record(snapshot, durable_before, true));
   everything ? reader.read_everything() : bodies_.read(reader);
