@@ -123,7 +123,12 @@ napi_value open(const Call& call) {
   return call.number(Connection::of(call).records.add({records, wharf_records_close}));
 }
 
-// (connection, records)
+// (connection, records), and the same for the next.
+napi_value close(const Call& call) {
+  Connection::of(call).records.remove(call.count(call[1]));
+  return nullptr;
+}
+
 napi_value sweep(const Call& call) {
   Connection& connection = Connection::of(call);
   return in_background(
@@ -205,6 +210,7 @@ void export_records(const Js& js, napi_value exports) {
   export_functions(js, exports,
                    {{"defineRecords", define},
                     {"openRecords", open},
+                    {"closeRecords", close},
                     {"sweepRecords", sweep},
                     {"getRecord", get},
                     {"insertRecord", write<wharf_records_insert>},

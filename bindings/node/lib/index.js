@@ -1,7 +1,6 @@
 // Wharf for Node. index.d.ts is the reference.
 'use strict';
 
-const { resolve } = require('node:path');
 const { isGeneratorObject } = require('node:util').types;
 const { Connection, native } = require('./connection');
 const { follow } = require('./feed');
@@ -41,11 +40,18 @@ function settingOf([name, value]) {
   return [name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`), BigInt(value)];
 }
 
+// The opening happens later, perhaps in another working directory. path.resolve would misread "link/..".
+function fromHere(path) {
+  if (typeof path !== 'string' || path === '')
+    throw new TypeError('the path must be a string, and not empty');
+  return path.startsWith('/') ? path : `${process.cwd()}/${path}`;
+}
+
 async function open(path, options = {}) {
   checkNames(options, ['label', 'timeout', ...switches, ...sizes]);
   const { label = '', ...numbers } = options;
   const settings = Object.entries(numbers).filter(([, value]) => value !== undefined);
-  return new Database(await Connection.open(resolve(path), settings.map(settingOf), label));
+  return new Database(await Connection.open(fromHere(path), settings.map(settingOf), label));
 }
 
 // `view` ends as `work` returns, so work that would go on later is refused.

@@ -20,12 +20,17 @@ function givenEntriesOf(fields) {
 }
 
 class Records {
+  static #forgotten = new FinalizationRegistry(({ connection, number }) => {
+    if (connection.isOpen) native.closeRecords(connection.handle, number);
+  });
+
   #connection;
   #number;
 
   constructor(connection, number) {
     this.#connection = connection;
     this.#number = number;
+    Records.#forgotten.register(this, { connection, number });
   }
 
   get(snapshot, key) {
