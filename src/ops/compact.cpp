@@ -41,6 +41,8 @@ constexpr uint32_t slack_share = 64;  // of the pages in use, left free for writ
 constexpr uint32_t slack_pages_min = 16;
 constexpr platform::Nanos quiet_poll = 10 * platform::millisecond;
 
+struct HorizonMoved {};
+
 class Compaction {
  public:
   Compaction(txn::Engine& engine, const CompactOptions& options)
@@ -54,7 +56,7 @@ class Compaction {
              .on_piece = [this](uint64_t bytes) { meter_.add(bytes); },
              .page_count = [this] { return in_snapshot(*lane_, tree::page_count, Start::settled); },
              .await_late_writers = [this] { await_late_writers(); },
-             .before_drop = [this] { lane_->committer().check_tenure(); }})) {}
+             .before_drop = [this] { before_drop(); }})) {}
   Compaction(const Compaction&) = delete;
   Compaction& operator=(const Compaction&) = delete;
 
@@ -66,13 +68,7 @@ class Compaction {
   CompactReport run() {
     report_.file_bytes_before = pager_.files().main_reader().status().size;
     spare_open_snapshots();
-    finish_cleanup();
-    omissions_.spare([&] { await_hidden_rows(); });
-    for (int rounds = 1; !clear_pages(); ++rounds) {
-      if (rounds < rounds_max) continue;
-      omissions_.note(Error(Errc::io, pager_.path() + ": pages keep being lost to errors in reading it"));
-      break;
-    }
+    is_standby_ ? drop_pages_past_the_end() : clear_all_pages();
 
     meter_.begin("packing", 0);
     packer_.lower_room();
@@ -84,6 +80,7 @@ class Compaction {
     report_.released_bytes = packer_.clear_free_blocks();
     if (options_.shorten_file) packer_.shorten();
     report_.file_bytes_after = pager_.files().main_reader().status().size;
+    if (is_node(region())) region()->node.was_compacted.store(1);
     omissions_.spare([&] { packer_.check_nothing_was_skipped(); });
     omissions_.report();
     if (is_held_up_) {
@@ -95,6 +92,45 @@ class Compaction {
   }
 
  private:
+  const Region& region() const { return pager_.log().region(); }
+
+  void clear_all_pages() {
+    finish_cleanup();
+    omissions_.spare([&] { await_hidden_rows(); });
+    for (int rounds = 1; !clear_pages(); ++rounds) {
+      if (rounds < rounds_max) continue;
+      omissions_.note(Error(Errc::io, pager_.path() + ": pages keep being lost to errors in reading it"));
+      break;
+    }
+  }
+
+  // A standby gets its primary's cleared pages as commits, but hears nothing of the groups that were dropped there. Pages
+  // that were past the end at the horizon are logged whole if they come back, so the main file can forget them.
+  void drop_pages_past_the_end() {
+    meter_.begin("waiting for older snapshots", 0);
+    for (const Deadline deadline(options_.snapshot_wait.count(), &pager_.options().interrupted);;
+         deadline.check(pager_.path(), "a pause between checkpoints")) {
+      pager_.checkpoint(pager_.deadline());
+      counted_at_ = pager_.log().reset().horizon_position();
+      if (!lane_->pin_at(counted_at_)) continue;
+      const PageId first = whole_groups(std::max(tree::page_count(*lane_), first_user_page + 1));
+      lane_->unpin();
+      await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(counted_at_); });
+      const PageId end = whole_groups(region()->checkpoint.room.pages_wanted.load());
+      try {
+        if (first < end) packer_.drop_pages(first, end);
+        return;
+      } catch (const HorizonMoved&) {
+        reached("compact.standby_counts_again");
+      }
+    }
+  }
+
+  void before_drop() const {
+    if (!is_standby_) return lane_->committer().check_tenure();
+    if (pager_.log().reset().horizon_position() != counted_at_) throw HorizonMoved{};
+  }
+
   void commit(const std::function<void(PageEditor&)>& edit) {
     txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk& pages) { edit(pages.whole_commit()); });
   }
@@ -304,6 +340,10 @@ class Compaction {
     const platform::File& file = pager_.files().main_reader();
     if (file.disk_room() / 2 >= file.status().allocated || !pager_.has_snapshot_before(last_position)) return;
     meter_.begin("waiting for older snapshots", 0);
+    if (is_standby_) {
+      const LogPosition now = pager_.confirmed();
+      return await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(now + 1); });
+    }
     Committer& committer = lane_->committer();
     const LogPosition marked_at =
         txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk&) { committer.draft().add_commit(); });
@@ -343,14 +383,16 @@ class Compaction {
   Packer packer_;
   CompactReport report_;
   tree::HiddenTree hidden_;
-  uint32_t straddling_pages_ = 0;  // see Mover
+  uint32_t straddling_pages_ = 0;                               // see Mover
+  const bool is_standby_ = !WriteGate(pager_.log()).is_open();  // when it began
+  LogPosition counted_at_{};
   bool has_ceiling_ = false;
   bool is_held_up_ = false;  // it has given up waiting for others' pages
 };
 
 CompactReport compact_database(Database& database, const CompactOptions& options) {
   txn::Engine& engine = Database::State::engine_behind(database);
-  engine.pager().check_writable();
+  engine.pager().check_has_write_access();
   check_outside_update(engine);
   // A restore that was killed has left rows that may have been erased since.
   const platform::File& main = engine.pager().files().main();

@@ -31,7 +31,8 @@ inline bool has_tail(const Region& region) {
 
 // Whether the log has more than the main file could take: a tail, or commits for standbys. The file then stays in use.
 inline bool keeps_log(const Region& region) {
-  return is_node(region) && (has_tail(region) || node_settings(region).keep_kib != 0);
+  return is_node(region) && (has_tail(region) ||
+                             (node_settings(region).keep_kib != 0 && region->node.was_compacted.load() == 0));
 }
 
 // Call it after raising *durable* or *released*. It releases the log's own records after the last commit too, and wakes

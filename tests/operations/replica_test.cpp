@@ -160,12 +160,9 @@ TEST_F(Nodes, AStandbyRefusesEveryWriteAfterAnyEndOfItsRelay) {
     EXPECT_EQ(db.role().role, Role::standby);
     EXPECT_EQ(db.role().epoch, 1U);
     EXPECT_FALSE(db.wait_until_primary(1ms));
-    const std::vector<std::function<void()>> writes = {[&] { db.update([](Transaction&) {}); },
-                                                       [&] { (void)db.begin(); },
-                                                       [&] { (void)db.begin_exclusive(); },
-                                                       [&] { (void)db.bulk_load(table); },
-                                                       [&] { db.table("new"); },
-                                                       [&] { compact(db); }};
+    const std::vector<std::function<void()>> writes = {
+        [&] { db.update([](Transaction&) {}); }, [&] { (void)db.begin(); },
+        [&] { (void)db.begin_exclusive(); }, [&] { (void)db.bulk_load(table); }, [&] { db.table("new"); }};
     for (const auto& write : writes) EXPECT_THAT(write, FailsWith(Errc::not_primary, "is a standby"));
     db.checkpoint();
     EXPECT_EQ(contents_of(db.snapshot())["t"], first_rows_);
@@ -525,6 +522,34 @@ TEST_F(Nodes, AConsumerIsToldIfACopyGivesItsStandbyAnotherHistory) {
   a().relay.end_copy(b().relay.last(), false);
   a().sync();
   EXPECT_THAT([&] { feed.next(); }, FailsWith(Errc::invalid_argument, "rolled back"));
+}
+
+TEST_F(Nodes, CompactingEachNodeLeavesNoErasedRowInItsFiles) {
+  start_lagging();
+  b().relay.set_log_keep_bytes(64 << 20);
+  const std::string secret = "a secret that is to be erased";
+  Rows rows;
+  for (uint64_t row = 0; row < 4000; ++row) rows[key_of(row)] = secret + patterned(200, row);
+  put_rows(a().db, "secrets", rows);
+  b().follow(a());
+  b().db.checkpoint();
+  a().db.update([](Transaction& writes) { writes.drop_table(writes.create_table("secrets")); });
+  compact(a().db, {.pace = full_speed});
+  a().sync();
+  b().follow(a());
+  const CompactReport report = compact(b().db, {.pace = full_speed});
+  EXPECT_LT(report.file_bytes_after, report.file_bytes_before / 2);
+  a_.reset();
+  b_.reset();
+  for (const fs::directory_entry& file : fs::directory_iterator(dir_.path()))
+    EXPECT_EQ(read_file(file.path()).find(secret), std::string::npos) << file.path();
+
+  a_.emplace(a_path_);
+  b_.emplace(b_path_);
+  put_rows(a().db, "t", numbered_rows(4000, 200));
+  a().sync();
+  b().follow(a());
+  expect_same_pages();
 }
 
 TEST_F(Nodes, BackupsOfAStandbyRestoreToALoneDatabase) {
