@@ -1,7 +1,6 @@
 #include "replica/replica.h"
 
 #include "base/hooks.h"
-#include "base/preload.h"
 #include "base/scope_exit.h"
 #include "history/epoch_opener.h"
 #include "replica/rewriter.h"
@@ -48,7 +47,6 @@ struct Replica::Parts {
   bool is_copying() const { return node_settings(region).has(NodeSettings::copying); }
   void flush_later() { pager.outcomes().flush_later(pager.ordered()); }
   void log_confirmed();
-  void look_ahead(size_t first_entry, size_t count) const;
 
   Pager& pager;
   const Region& region = pager.log().region();
@@ -72,17 +70,6 @@ void Replica::Parts::log_confirmed() {
   reached("replica.logs_confirmed");
   // The commits are safe without it, and the next look tries again.
   if (!caught([&] { recorder.local({}, {}); }, Errc::no_space, Errc::busy)) flush_later();
-}
-
-// Linking an entry reads its page's bucket, and then the entry that this leads to. Both are far from the processor's caches.
-void Replica::Parts::look_ahead(size_t first_entry, size_t count) const {
-  constexpr size_t lead = 8;
-  for (size_t index = first_entry + lead; index < std::min(first_entry + lead + count, entries.size());
-       ++index) {
-    if (index + lead < entries.size()) __builtin_prefetch(&region.bucket(entries[index + lead].page));
-    if (const char* newest = pager.log().mapped(region.bucket(entries[index].page).key()))
-      preload(newest, 3 * cache_line_bytes);
-  }
 }
 
 Replica::Replica(Pager& pager) : parts_(std::make_unique<Parts>(pager)) {
@@ -191,7 +178,6 @@ void Replica::append(std::span<const Shipped> commits) {
   };
   for (const Arrival& next : parts.arrivals) {
     arrival = &next;
-    parts.look_ahead(next.first_entry, next.entry_count);
     has_checkpointed = false;
     parts.recorder.commit(build, edit, shrink);
   }
