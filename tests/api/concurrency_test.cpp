@@ -54,8 +54,12 @@ class Concurrency : public Api {
   bool put_gives_way(const std::string& key) {
     return gives_way([&](Transaction& writer) { writer.put(table_, key, counter(1)); });
   }
-  bool creation_gives_way(const std::string& name) {
-    return gives_way([&](Transaction& writer) { writer.create_table(name); });
+  static void create_or_drop(Transaction& writer, const std::string& name) {
+    const auto found = writer.find_table(name);
+    found ? writer.drop_table(*found) : void(writer.create_table(name));
+  }
+  bool naming_gives_way(const std::string& name) {
+    return gives_way([&](Transaction& writer) { create_or_drop(writer, name); });
   }
 };
 
@@ -153,17 +157,12 @@ TEST_F(Concurrency, PriorityCoversTheNamesOfTables) {
         writer.put(table_, "seen",
                    lists ? writer.table_names().back() : counter(writer.find_table(wanted) ? 1 : 0));
         std::this_thread::sleep_for(std::chrono::milliseconds(100));
-        std::jthread([&] {
-          db().update([&](Transaction& rival) {
-            const auto found = rival.find_table(wanted);
-            found ? rival.drop_table(*found) : void(rival.create_table(wanted));
-          });
-        }).join();
+        std::jthread([&] { db().update([&](Transaction& rival) { create_or_drop(rival, wanted); }); }).join();
       });
     });
     EXPECT_FALSE(put_gives_way("other"));
-    EXPECT_EQ(creation_gives_way("not " + wanted), lists);
-    EXPECT_TRUE(creation_gives_way(wanted));
+    EXPECT_EQ(naming_gives_way("not " + wanted), lists);
+    EXPECT_TRUE(naming_gives_way(wanted));
   }
 }
 
