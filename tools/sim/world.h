@@ -101,6 +101,7 @@ class World {
   Injector injector;
   LogRot log_rot{*this};
   Process& director;  // starts the clients' processes; no fault touches it
+  Process kernel;     // has no thread, and owns the descriptions of writes that may outlast their process
 
   uint64_t steps = 0;
   int64_t actions_left = 0;  // in this round

@@ -20,6 +20,15 @@ void sleeping_zeroer(Plan& plan) {
                  {.step = "flush.before_publish", .fault = Fault::wake}};
 }
 
+// One is killed while its zeros are on their way past the page cache.
+void late_zeros(Plan& plan) {
+  sleeping_zeroer(plan);
+  plan.unusual_one_in = 1;
+  plan.choices = {"segments.far_ahead"};
+  plan.script.assign(3,
+                     {.step = "segments.fills_directly", .fault = Fault::kill, .one_in = 2, .delay_max = 4});
+}
+
 // The disk is full for a moment, and one who sets out to trim a segment for that sleeps until it is in use again.
 void late_trim(Plan& plan) {
   sleeping_zeroer(plan);
@@ -32,7 +41,7 @@ void late_trim(Plan& plan) {
 }  // namespace
 
 Scenarios zeroing_scenarios() {
-  return {{"sleeping-zeroer", sleeping_zeroer}, {"late-trim", late_trim}};
+  return {{"sleeping-zeroer", sleeping_zeroer}, {"late-zeros", late_zeros}, {"late-trim", late_trim}};
 }
 
 }  // namespace wharf::sim

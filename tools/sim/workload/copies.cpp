@@ -6,6 +6,7 @@ namespace wharf::sim {
 
 // A new copy is put back at once. The database then has just the copy's bytes on its disk, and recovers what the copy will.
 void FileCopies::take_or_put_back() {
+  world_.files.close_all(world_.kernel);
   if (!copies_.empty() && world_.random.one_in(2))
     return put_back(copies_[world_.random.below(copies_.size())]);
   world_.trace("the files are copied");
