@@ -74,7 +74,8 @@ HostReport Observer::report(Time now) {
           "this host must reach etcd and another member before it can lead or follow");
   }
   if (!status.trouble.empty()) report.problems.push_back(printable(status.trouble));
-  for (const auto& [address, cause] : relay_.failures()) report.problems.push_back(address + ": " + cause);
+  for (const auto& [address, cause] : relay_.failures())
+    report.problems.push_back(concat(address, ": ", cause));
   return report;
 }
 

@@ -12,6 +12,7 @@ constexpr Time log_repeat_gap = std::chrono::seconds(10);
 constexpr Time rival_look_gap = std::chrono::seconds(1);
 // After a refusal that ends a link, as for a full disk. The peer would send its whole window again at once.
 constexpr Time shun_time = std::chrono::milliseconds(500);
+constexpr Time read_time_max = std::chrono::milliseconds(2);  // of one link in one turn
 constexpr size_t line_bytes_max = 1000;
 
 RelayOptions checked(RelayOptions options) {
@@ -90,7 +91,7 @@ void Relay::step() {
   const auto needs_loop = [](const Link& link) {
     return link.is_closed || link.connection.stream().awaits_room();
   };
-  if (output.etcd || std::ranges::any_of(links_, needs_loop)) ring();
+  if (output.etcd || output.has_more || std::ranges::any_of(links_, needs_loop)) ring();
 }
 
 void Relay::ring() {
@@ -117,11 +118,12 @@ void Relay::wait(std::unique_lock<std::mutex>* lock) {
   if (found++->revents != 0 && eventfd_read(bell_.number(), &rings) != 0)
     refuse_with_errno("read the relay's bell");
   has_callers_ = found++->revents != 0;
-  for (Link& link : links_) link.is_ready = found++->revents != 0;
+  for (Link& link : links_) link.is_ready = found++->revents != 0 || link.has_more;
 }
 
 void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock) {
-  const Time tick = options_.settings.tick();
+  const bool is_busy = has_more_ || std::ranges::any_of(links_, &Link::has_more);
+  const Time tick = is_busy ? Time() : options_.settings.tick();
   const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(tick).count());
   const bool asks_etcd = etcd_ && etcd_->is_asking();
   if (lock != nullptr) lock->unlock();
@@ -198,8 +200,12 @@ void Relay::read(Link& link) {
     if (theirs) admit(link, *theirs);
     if (!link.has_greeted) return;
   }
-  // This ends, since a peer sends no more than a window without an answer.
-  while (const auto message = link.connection.receive()) {
+  // A standby that is catching up answers between messages, so that the primary goes on sending meanwhile.
+  link.has_more = false;
+  for (const Time until = steady_now() + read_time_max; !link.has_more;
+       link.has_more = steady_now() > until) {
+    const auto message = link.connection.receive();
+    if (!message) break;
     if (const auto* refusal = std::get_if<Refusal>(&*message)) link.refusal = refusal->cause;
     if (std::holds_alternative<Append>(*message)) link.refusal.clear();
     participant_->receive(link.peer, *message, steady_now());
@@ -245,6 +251,7 @@ void Relay::admit(Link& link, const Greeting& theirs) {
 }
 
 void Relay::carry_out(const Output& output) {
+  has_more_ = output.has_more;
   for (const auto& each : output.messages) {
     Link* link = link_to(each.first);
     if (link == nullptr) continue;

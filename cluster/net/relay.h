@@ -75,6 +75,7 @@ class Relay {
     std::string refusal{};     // by the peer, which may be why it closes the link
     bool has_greeted = false;  // and so the node knows of it
     bool is_ready = true;
+    bool has_more = false;  // that may have been read from the socket already
     bool is_closed = false;
   };
 
@@ -112,6 +113,7 @@ class Relay {
   Dialer dialer_;
   std::list<Link> links_;
   std::map<std::string, std::string> failures_;
+  bool has_more_ = false;  // to send
   bool has_callers_ = false;
   Time accept_at_{};
   Time dial_at_{};

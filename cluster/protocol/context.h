@@ -23,7 +23,9 @@ struct Settings {
   Time etcd_poll = std::chrono::milliseconds(250);
   Time batch_gap{};                  // the least time between two sendings of commits to one standby
   size_t message_bytes = 256 << 10;  // of commits or of a copy; a single commit may be larger
-  size_t window_bytes = 2 << 20;     // of commits on their way to one standby
+  size_t step_bytes =
+      256 << 10;  // of commits for one standby in one step, so that one that is far behind delays no other
+  size_t window_bytes = 2 << 20;  // of commits on their way to one standby
 
   // The host calls Node::step at least this often.
   Time tick() const { return heartbeat / 5; }
@@ -48,6 +50,7 @@ struct Output {
   Names hang_ups;
   std::optional<EtcdRequest> etcd;
   std::vector<std::string> notes;  // for the operator
+  bool has_more = false;           // so the host should step again without waiting
 };
 
 struct Context {

@@ -139,9 +139,12 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
   if (standby.wish) send_copy(context, name, standby);
   if (standby.has_parted) return;
   const Engine& engine = context.engine;
-  const bool is_due = context.now - standby.sent_at >= context.settings.batch_gap;
-  while (is_due && standby.ack && standby.bytes_in_flight < context.settings.window_bytes) {
-    std::vector<Commit> commits = engine.read_commits(standby.sent.number, context.settings.message_bytes);
+  const Settings& settings = context.settings;
+  const bool is_due = standby.is_behind || context.now - standby.sent_at >= settings.batch_gap;
+  size_t room = settings.step_bytes;
+  while (is_due && standby.ack && standby.bytes_in_flight < settings.window_bytes && room != 0) {
+    std::vector<Commit> commits =
+        engine.read_commits(standby.sent.number, std::min(settings.message_bytes, room));
     if (commits.empty()) break;
     size_t bytes = 0;
     for (const Commit& commit : commits) bytes += sizeof commit.point + commit.bytes.size();
@@ -150,7 +153,10 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
     standby.in_flight.push_back({round_, standby.sent.number, bytes});
     standby.bytes_in_flight += bytes;
     standby.sent_at = context.now;
+    room -= std::min(room, bytes);
   }
+  standby.is_behind = room == 0;
+  context.output.has_more |= standby.is_behind;
 
   // A new standby is asked about the log's end, and one that is behind the log about its start.
   const Point kept = engine.kept();

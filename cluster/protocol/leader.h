@@ -52,6 +52,7 @@ class Leader {
     bool has_parted = false;
     Point sent;
     Time sent_at{};
+    bool is_behind = false;  // the last step could not send it all
     std::deque<Batch> in_flight;
     size_t bytes_in_flight = 0;
     Append told;  // the heartbeat that would tell it nothing new

@@ -15,7 +15,7 @@ Member& member_of(Record& record, const Name& name) {
 void check_address_is_free(const Record& record, const Name& name, const std::string& address) {
   for (const auto& [other, member] : record.members) {
     if (other != name && member.address == address)
-      throw Refused(address + " is already the address of '" + other + "'");
+      throw Refused(std::string(address).append(" is already the address of '").append(other) + "'");
   }
 }
 
