@@ -55,9 +55,9 @@ No byte is given up, and 0.2.0 reads and checks the result. It costs a rewrite o
 
 **Left.** A page that a damaged bundle also has. The script now changes such a page. Its versions there cannot be taken out, since a page's bit in the line also says where the other pages' offsets are, and copying the bundle would make a passing error permanent.
 
-## Still open: `change-under-unreadable-map-stops-commits`
+## A change under an unreadable leaf
 
-No fix was built, for this or for the page above.
+[Trays](trays.md) have since cured this and the page above, and replaced the moving and joining of bundles. These ways had been set aside:
 
 | way | why not |
 |---|---|
