@@ -64,6 +64,7 @@ class Tender {
   // The thread's own.
   Atomic<uint64_t>* post_ = nullptr;
   uint64_t posted_at_ = 0;
+  uint32_t wakings_seen_ = region_->handles.tenders_wakings.load();
   platform::FileTime main_changed_at_ = 0;
   LogPosition head_seen_{};
   LogPosition durable_seen_{};

@@ -87,7 +87,7 @@ std::shared_ptr<void> process_object(std::pair<const void*, uint64_t> key,
 template <class Object>
 std::shared_ptr<Object> shared_in_process(uint64_t key, const auto& usable, const auto&... arguments) {
   static char kind;
-  const auto found = std::static_pointer_cast<Object>(process_object({&kind, key}, nullptr));
+  auto found = std::static_pointer_cast<Object>(process_object({&kind, key}, nullptr));
   if (found && usable(found)) return found;
   return std::static_pointer_cast<Object>(
       process_object({&kind, key}, std::make_shared<Object>(arguments...)));

@@ -185,7 +185,7 @@ void run_visits(const Settings& settings, const std::string& path) {
     for (int64_t number = 1; number <= visits; ++number) get(database, std::to_string(number));
   }
   for (const std::string mode : {"wal", "delete"}) {
-    const std::string file = path + "." + mode;
+    const std::string file = fmt::format("{}.{}", path, mode);
     run_sql(file, "pragma journal_mode = " + mode + "; create table crowd (key primary key, value)");
     const int64_t made = time_visits(settings, "sqlite " + mode, [&](int64_t number) {
       run_sql(file,

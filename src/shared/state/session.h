@@ -73,6 +73,7 @@ struct alignas(128) HandleState {
   Atomic<uint64_t> huge_pages;     // raised before each is made, so a death leaves one in small pages
   // pager/tender.h. Each is 0, or the date at which its holder last made a round.
   std::array<Atomic<uint64_t>, 4> tenders_posts;
+  Atomic<uint32_t> tenders_wakings;  // of those who hold none
 };
 
 // shared/page_alarms.h. Watchers set them and committers clear them. A death leaves one that rings for nobody.
