@@ -5,11 +5,15 @@
 #include "base/hooks.h"
 #include "platform/lifeline.h"
 #include "shared/confirmed.h"
+#include "shared/period.h"
 
 namespace wharf {
 namespace {
 
 using platform::Lifeline;
+
+constexpr platform::Nanos time_between_looks = 2 * platform::millisecond;
+constexpr int looks_at_once = 4;
 
 static_assert(std::endian::native == std::endian::little);  // a seat starts with its low half
 
@@ -51,6 +55,20 @@ void DeathWatch::look_into(Atomic<uint64_t>& seat, uint64_t word) const {
   if (is_dead) seat.compare_exchange(word, 0);
 }
 
+// In a crowd each look is slow, and thousands may be dying. So snapshots take turns at it, and meanwhile wait for all that is
+// ordered, whoever's it is.
+void DeathWatch::free_a_few(std::span<Atomic<uint64_t>> seats) const {
+  if (!is_first_in_period(state_.looked_in, time_between_looks)) return;
+  reached("outcome.frees_a_few_seats");
+  const uint64_t first = state_.next_to_look_at.get();
+  uint64_t next = first;
+  for (int looks = 0; next - first < seats.size() && looks < looks_at_once; ++next) {
+    Atomic<uint64_t>& seat = seats[next % seats.size()];
+    if (const uint64_t word = seat.load(); (word & Lifeline::cut) != 0) look_into(seat, word), ++looks;
+  }
+  state_.next_to_look_at.set(next);
+}
+
 // The seats change only as handles come and go, so they stay in every core's cache. The head does not, so it is read
 // only where that saves more.
 LogPosition DeathWatch::abandoned() const {
@@ -63,6 +81,10 @@ LogPosition DeathWatch::abandoned() const {
 #pragma GCC unroll 8
   for (const Atomic<uint64_t>& seat : seats) all |= seat.load();
   if ((all & (Lifeline::cut | unwatched)) == 0) return state_.abandoned.load();
+  if ((all & Lifeline::cut) != 0 && (used > few_seats || sometimes("outcome.many_seats"))) {
+    free_a_few(seats);
+    return region_->log.head.key();
+  }
   for (Atomic<uint64_t>& seat : seats) {
     const uint64_t word = seat.load();
     if ((word & (Lifeline::cut | unwatched)) == 0) continue;

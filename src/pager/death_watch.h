@@ -27,6 +27,7 @@ class DeathWatch {
 
  private:
   void look_into(Atomic<uint64_t>& seat, uint64_t word) const;
+  void free_a_few(std::span<Atomic<uint64_t>> seats) const;
 
   const Region& region_;
   CommitterState& state_;

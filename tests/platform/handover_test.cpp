@@ -331,6 +331,8 @@ class HandingInACrowd : public Handing {
 
 // The list of locks is not read in one step, and other tests change it.
 TEST_F(HandingInACrowd, MoreHandlesAddNoLocksToTheFilesAndTheLastOfThemClosesTheDatabase) {
+  fs::remove(path_);
+  Database::open(path_, {.geometry = {.segment_bytes = 256 << 10}}).close();  // for less address space
   std::deque<Database> handles;
   while (handles.size() < 300) handles.push_back(open());
   put_rows(handles.back(), "t", {{"key", "last"}});

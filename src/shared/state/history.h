@@ -24,6 +24,8 @@ struct alignas(128) CommitterState {
   std::array<Atomic<uint64_t>, limits::slots_max> seats;
   // By the low bits of an incarnation: the seat that it may have. Region::alive spares a system call by it.
   std::array<Atomic<uint32_t>, limits::slots_max> seat_hints;
+  Atomic<uint64_t> looked_in;  // the period in which a snapshot last freed seats
+  Counter next_to_look_at;
 };
 
 }  // namespace wharf

@@ -35,6 +35,13 @@ void dead_committers(Plan& plan) {
   plan.script = {{.step = "commit.after_order", .fault = Fault::kill, .one_in = 3, .delay_max = 30}};
 }
 
+// The same, seen as a crowd sees it.
+void dead_committers_in_a_crowd(Plan& plan) {
+  dead_committers(plan);
+  plan.unusual_one_in = 1;
+  plan.choices = {"outcome.many_seats", "region.trusts_lifeline"};
+}
+
 }  // namespace
 
 Scenarios history_scenarios() {
@@ -42,6 +49,7 @@ Scenarios history_scenarios() {
       {"copies-put-back", copies_put_back},
       {"sessions-without-commits", sessions_without_commits},
       {"dead-committers", dead_committers},
+      {"dead-committers-in-a-crowd", dead_committers_in_a_crowd},
   };
 }
 
