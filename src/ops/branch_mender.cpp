@@ -74,13 +74,18 @@ class Mender {
 
   // The catalogue's trees come first, since the others are looked up in them.
   void run() {
-    const tree::RootRecord record = tree::read_root_record(pages_);
+    tree::RootRecord record{};
+    if (caught([&] { record = tree::read_root_record(pages_); }, Errc::corrupt)) return;
     std::set<PageId> done{0};
     const auto mend_tree = [&](PageId root) {
-      if (done.insert(root).second) mend(tree::read_node(pages_, root));
+      if (done.insert(root).second) mend_or_blank(root, [&] { return tree::read_node(pages_, root); });
     };
     for (const auto field : tree::catalogue_roots) mend_tree(record.*field);
-    std::ranges::for_each(all_roots(pages_), mend_tree);
+    std::vector<PageId> roots;
+    if (caught([&] { roots = all_roots(pages_); }, Errc::corrupt)) {
+      for (const auto field : tree::catalogue_roots) blank(record.*field);
+    }
+    std::ranges::for_each(roots, mend_tree);
   }
 
  private:
@@ -98,6 +103,18 @@ class Mender {
     std::string shortest() const { return above.substr(0, common_bytes(below, above) + 1); }
   };
 
+  // The source's trees may be wrong in pages that are intact. The rest is still worth restoring, but a branch that cannot be
+  // mended would give wrong answers. A blank one gives `corrupt`, and salvage finds what lay below it.
+  Edges mend_or_blank(PageId id, const auto& read) {
+    Edges edges{true, true};
+    if (caught([&] { edges = mend(read()); }, Errc::corrupt)) blank(id);
+    return edges;
+  }
+
+  void blank(PageId id) {
+    if (id >= tree::first_allocated_page && chain_.has(id)) file_.blank(id);
+  }
+
   Edges mend(const tree::HeldNode& held) {
     const tree::Node& node = held.node;
     const bool is_new = chain_.is_from_increment(node.id());
@@ -110,7 +127,9 @@ class Mender {
     for (uint32_t index = 0; index <= node.count(); ++index) {
       const bool has_changed = chain_.is_from_increment(node.child(index));
       children.push_back(node.level() == 1 ? Edges{has_changed, has_changed}
-                                           : mend(tree::read_child(pages_, node, index)));
+                                           : mend_or_blank(node.child(index), [&] {
+                                               return tree::read_child(pages_, node, index);
+                                             }));
     }
     std::vector<bool> in_doubt(node.count());
     for (uint32_t index = 0; index < node.count(); ++index)

@@ -59,6 +59,8 @@ struct [[gnu::visibility("hidden")]] Feed::State {
     for (cursor->seek(feed::commit_key(commit.point.number + 1)); cursor->valid() && bytes < bytes_per_look;
          cursor->next()) {
       const feed::StoredCommit stored = feed::StoredCommit::at(pages, *cursor);
+      if (stored.mark.number <= commit.point.number)
+        tree::fail_damaged(pages, cursor->leaf().id(), "its keys are out of order");
       rows.push_back({stored.mark, stored.pieces, std::string(stored.label), std::string(stored.events)});
       bytes += cursor->value().size();
     }

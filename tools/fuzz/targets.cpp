@@ -10,6 +10,7 @@
 #include "ops/backup_format.h"
 #include "store/root_writer.h"
 #include "txn/large/cleanup.h"
+#include "wharf/feed.h"
 
 namespace wharf::fuzz {
 namespace {
@@ -75,6 +76,12 @@ bool exercise(const std::string& path) {
   const bool readable =
       succeeds([&] { dump(database, *cli::json_lines_writer([](std::string_view /*text*/) {})); });
   require(readable || !sound, "a database that passes its check can be read");
+  succeeds([&] {
+    for (Feed feed = database.feed(feed_status(database).start); feed.next() != nullptr;) {
+      while (feed.next_change() != nullptr) {
+      }
+    }
+  });
   succeeds([&] { backup(database, [](Bytes /*bytes*/) {}); });
   succeeds([&] { write_rows(database, "first", 40, 7); });
   succeeds([&] { compact(database, {.snapshot_wait = {}}); });
@@ -131,7 +138,8 @@ void spoil_backups(Mutator& mutator, std::string& stream) {
         MutableBytes(stream).subspan(at, at_header ? sizeof(ops::BackupHeader) : sizeof(ops::BackupFrame));
     auto frame = load<ops::BackupFrame>(head.data());
     const size_t pages = !at_header && frame.kind == ops::BackupFrame::stored ? frame.count : 0;
-    const size_t end = at + head.size() + pages * page_bytes;
+    const size_t epochs = !at_header && frame.kind == ops::BackupFrame::epochs ? frame.count : 0;
+    const size_t end = at + head.size() + pages * page_bytes + epochs * sizeof(ops::BackupEpoch);
     if (victim >= at && victim < end && (pages == 0 || mutator.one_in(2))) {
       mutator.change(head.subspan(sizeof frame.checksum));
     } else if (victim >= at && victim < end) {
@@ -191,9 +199,11 @@ Samples::Samples(const std::string& folder) {
     write_rows(database, "dropped", 300, 1);
     write_rows(database, "first", 500, 3);
     const BackupInfo full = backup(database, append_to(backups));
+    enable_feed(database, {}, {.detail = FeedDetail::old_values});
+    write_rows(database, "first", 60, 4);
     database.update(
         [](Transaction& transaction) { transaction.drop_table(transaction.create_table("dropped")); });
-    backup(database, append_to(backups), {.since = full.next_since});
+    backup(database, append_to(backups), {.since = full.next_since, .with_feed = true});
   }
   closed = read_file(path);
   {
