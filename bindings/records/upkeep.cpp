@@ -92,8 +92,8 @@ size_t sweep_some(Transaction& transaction, const Layout& layout, double until) 
   if (!layout.expiry) return 0;
   const Index index{{*layout.expiry}};
   const bool is_whole = layout.columns[*layout.expiry].type == Type::integer;
-  const Value last = is_whole ? Value(static_cast<int64_t>(until)) : Value(until);
-  const Range due{key_past(key_of({Null()}, {0})), key_past(key_of({last}, {0}))};
+  const std::string last = is_whole ? key_of({static_cast<int64_t>(until)}, {0}) : key_of({until}, {0});
+  const Range due{key_past(key_of({Null()}, {0})), key_past(last)};
   size_t count = 0;
   for (const Row entry :
        transaction.scan(transaction.find_table(index_table_name(layout, index)).value(), due)) {
