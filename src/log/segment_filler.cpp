@@ -16,7 +16,7 @@ SegmentFiller::SegmentFiller(const Region& region, const Segments& segments)
     : region_(region), segments_(segments), worker_([this] {
         const std::optional<platform::Nanos> pause =
             is_wanted_.compare_exchange(1, 0) ? step() : std::nullopt;
-        if (pause) is_wanted_.store(1);
+        pause ? is_wanted_.store(1) : queue_.reset();
         return pause;
       }) {}
 
@@ -65,15 +65,20 @@ void SegmentFiller::after_commit() noexcept {
   });
 }
 
-std::optional<platform::Nanos> SegmentFiller::step() const {
+std::optional<platform::Nanos> SegmentFiller::step() {
   const Outlook outlook = look();
   if (!outlook.segment) return std::nullopt;
   put_off_next_look(outlook);
   const SegmentSpace& space = segments_.space();
   const uint32_t segment_bytes = region_.header().segment_bytes;
-  const bool is_far = outlook.lead >= direct_lead_min || sometimes("segments.far_ahead");
+  std::optional<SegmentSpace::Directly> directly;
+  if (outlook.lead >= direct_lead_min || sometimes("segments.far_ahead")) {
+    // Only under heavy load is a queue worth what it costs to end.
+    if (!queue_ && region_->flush.has_resident.get() != 0) queue_.emplace();
+    directly = {.queue = queue_ ? &*queue_ : nullptr};
+  }
   if (!space.try_zero(*outlook.segment, std::min(space.zeroed(*outlook.segment) + 1, segment_bytes),
-                      is_far ? SegmentSpace::Way::direct : SegmentSpace::Way::cached))
+                      directly))
     return std::nullopt;
   constexpr uint64_t full_lead = uint64_t{segments_zeroed_ahead} << offset_bits;
   return pause_at_full_lead * outlook.lead / full_lead + 1;

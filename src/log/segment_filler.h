@@ -6,6 +6,7 @@
 #pragma once
 
 #include "log/segments.h"
+#include "platform/write_queue.h"
 #include "shared/worker.h"
 
 namespace wharf {
@@ -18,8 +19,8 @@ class SegmentFiller {
   void after_commit() noexcept;  // starts the thread's work, if that is due and nobody else is at it
   void stop() noexcept { worker_.stop(); }
 
-  // Returns the pause before the next step, or nullopt if there is nothing to zero or another is doing it.
-  std::optional<platform::Nanos> step() const;
+  // Returns the pause before the next step, or nullopt if there is nothing to zero or another is doing it. For one thread.
+  std::optional<platform::Nanos> step();
 
  private:
   struct Outlook {
@@ -33,6 +34,7 @@ class SegmentFiller {
   const Region& region_;
   const Segments& segments_;
   platform::Atomic<uint32_t> is_wanted_{};
+  std::optional<platform::WriteQueue> queue_;  // while it has work
   Worker worker_;
 };
 

@@ -85,12 +85,12 @@ void SegmentSpace::write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin,
   file.sync();
 }
 
-bool SegmentSpace::write_zeros_directly(uint32_t segment, uint32_t begin, uint32_t end) const {
+bool SegmentSpace::write_zeros_directly(uint32_t segment, uint32_t begin, uint32_t end, Directly how) const {
   std::array<platform::ByteRange, log_copies> ranges;
   for (uint32_t copy = 0; copy < log_copies; ++copy)
     ranges[copy] = {segment_offset(segment, segment_bytes_, copy) + begin, end - begin};
   reached("segments.fills_directly");
-  return file_.try_sync_zeros_directly(ranges, guard_byte(segment));
+  return file_.try_sync_zeros_directly(ranges, guard_byte(segment), how.queue);
 }
 
 // The lock may be left from an earlier session, so it counts even with no keeper.
@@ -99,7 +99,7 @@ bool SegmentSpace::is_kept(uint32_t segment, Incarnation keeper) const {
          file_.find_lock(guard_byte(segment), 1, platform::LockKind::shared).has_value();
 }
 
-bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, Way way) const {
+bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Directly> directly) const {
   INVARIANT(bytes <= segment_bytes_);
   if (zeroed(segment) >= bytes) return true;
   Keeper keeper(*this, segment);
@@ -113,7 +113,7 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, Way way) const {
   if (!is_disk_tight(region_))
     caught([&] { allocate(segment, begin == 0 ? step_end : region_.header().usable_bytes); }, Errc::no_space);
   const uint32_t end = std::clamp(allocated(segment), needed, step_end);
-  if (way == Way::cached || !write_zeros_directly(segment, begin, end))
+  if (!directly || !write_zeros_directly(segment, begin, end, *directly))
     write_zeros(keeper, segment, begin, end);
   reached("segments.filled");
   pool_[segment].zeroed.store(end);

@@ -29,7 +29,9 @@ class SegmentSpace {
   static constexpr uint64_t guard_byte(uint32_t segment) { return (uint64_t{7} << 60) + segment; }
   // Zeros in the page cache are part of the next flush, which waits for them. Direct ones are not, but are only for blocks
   // that are far ahead of the flushes: the kernel fails a sync if a cached page beside them is dirtied meanwhile.
-  enum class Way { cached, direct };
+  struct Directly {
+    platform::WriteQueue* queue = nullptr;
+  };
 
   SegmentSpace(const Region& region, const platform::File& file, const BlockPool& pool);
 
@@ -40,7 +42,7 @@ class SegmentSpace {
   // False if the segment is being trimmed. Throws Errc::no_space.
   bool allocate(uint32_t segment, uint32_t bytes) const;
   // Makes sure that at least `bytes` are zeroed. False if another is the segment's keeper.
-  bool try_zero(uint32_t segment, uint32_t bytes, Way way = Way::cached) const;
+  bool try_zero(uint32_t segment, uint32_t bytes, std::optional<Directly> directly = std::nullopt) const;
   // The same, but it waits for a keeper that makes progress.
   bool zero(uint32_t segment, uint32_t bytes, const Deadline& deadline) const;
   // Whether someone has given up waiting for the keeper, who has not moved since.
@@ -55,7 +57,7 @@ class SegmentSpace {
  private:
   class Keeper;
   bool is_kept(uint32_t segment, Incarnation keeper) const;
-  bool write_zeros_directly(uint32_t segment, uint32_t begin, uint32_t end) const;
+  bool write_zeros_directly(uint32_t segment, uint32_t begin, uint32_t end, Directly how) const;
   void write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin, uint32_t end) const;
 
   const Region& region_;

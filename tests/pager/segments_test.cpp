@@ -98,23 +98,26 @@ TEST_F(SegmentsTest, ZerosWhoseSyncFailedDoNotCount) {
   EXPECT_TRUE(space_.try_zero(0, 1));
 }
 
-TEST_F(SegmentsTest, DirectZerosCoverOneStepOfEachCopy) {
+TEST_F(SegmentsTest, DirectZerosCoverOneStepOfEachCopyWithOrWithoutAQueue) {
   ASSERT_TRUE(segments_.has_whole_reserve());
-  const platform::File& file = pager_.log().file();
   const uint32_t step = space_.step_bytes();
-  for (const uint32_t copy : {0, 1}) file.write(segments_.file_offset(1, copy), std::string(step + 1, 'x'));
   int cached_fills = 0;
   instrumented::on_step(
       [&](std::string_view name) { cached_fills += name == "segments.before_fill" ? 1 : 0; });
-  ASSERT_TRUE(space_.try_zero(1, 1, SegmentSpace::Way::direct));
-  EXPECT_EQ(space_.zeroed(1), step);
-  for (const uint32_t copy : {0, 1}) {
-    std::string bytes(step + 1, '?');
-    segments_.read(1, copy, 0, bytes);
-    EXPECT_TRUE(bytes == std::string(step, 0) + 'x');
+  platform::WriteQueue queue;
+  for (const uint32_t segment : {1, 2}) {
+    for (const uint32_t copy : {0, 1})
+      pager_.log().file().write(segments_.file_offset(segment, copy), std::string(step + 1, 'x'));
+    ASSERT_TRUE(space_.try_zero(segment, 1, SegmentSpace::Directly{segment == 1 ? &queue : nullptr}));
+    EXPECT_EQ(space_.zeroed(segment), step);
+    for (const uint32_t copy : {0, 1}) {
+      std::string bytes(step + 1, '?');
+      segments_.read(segment, copy, 0, bytes);
+      EXPECT_TRUE(bytes == std::string(step, 0) + 'x');
+    }
   }
   const int direct = open((dir_.file() + "-commits").c_str(), O_RDONLY | O_DIRECT);
-  EXPECT_EQ(cached_fills, direct >= 0 ? 0 : 2);
+  EXPECT_EQ(cached_fills, direct >= 0 ? 0 : 4);
   if (direct >= 0) close(direct);
 }
 
@@ -133,7 +136,7 @@ TEST_F(SegmentsTest, ASegmentIsPassedOverWhileADeadKeepersZerosMayLand) {
 
 TEST_F(SegmentsTest, TheFillerSlowsDownAsItsLeadGrows) {
   for (int generations = 0; generations < 3; ++generations) open_generation();
-  const SegmentFiller filler(region_, segments_);
+  SegmentFiller filler(region_, segments_);
   std::vector<platform::Nanos> pauses;
   while (const std::optional<platform::Nanos> pause = filler.step()) pauses.push_back(*pause);
   ASSERT_TRUE(std::ranges::is_sorted(pauses));
