@@ -363,6 +363,18 @@ TEST_F(HandingInACrowd, SharedLocksGoWithTheirLastHolder) {
   expect_to_join();
 }
 
+TEST_F(Handing, NoThreadHasAFileOfTheDatabaseInPlaceOfAStandardStream) {
+  const Database database = open();
+  for (const fs::directory_entry& thread : fs::directory_iterator("/proc/self/task")) {
+    for (const char* stream : {"fd/0", "fd/1", "fd/2"}) {
+      std::error_code is_closed;
+      const std::string target = fs::read_symlink(thread.path() / stream, is_closed);
+      EXPECT_THAT(target,
+                  testing::Not(testing::AnyOf(testing::HasSubstr(path_), testing::HasSubstr("wharf-state"))));
+    }
+  }
+}
+
 TEST_F(Handing, AFileOfTheUsersUnderTheDoorsNameIsLeftAlone) {
   write_file(door(), "the user's");
   {

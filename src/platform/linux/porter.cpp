@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <bit>
+#include <cstdio>
 
 #include "platform/door.h"
 #include "platform/linux/system_error.h"
@@ -29,8 +30,9 @@ std::optional<struct flock> bare_lock(int descriptor, int command, int type, Byt
 
 // A new description of the same file. It has no number if that or any lock is refused.
 BareDescriptor open_and_lock(int descriptor, std::span<const ByteLock> locks) {
-  BareDescriptor fresh(syscall(SYS_openat, AT_FDCWD, concat("/proc/thread-self/fd/", descriptor).c_str(),
-                               O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  std::array<char, 40> link{};
+  std::snprintf(link.data(), link.size(), "/proc/thread-self/fd/%d", descriptor);
+  BareDescriptor fresh(syscall(SYS_openat, AT_FDCWD, link.data(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
   for (const ByteLock& lock : locks) {
     if (!bare_lock(fresh.number(), F_OFD_SETLK, lock.kind == LockKind::shared ? F_RDLCK : F_WRLCK,
                    lock.bytes))
@@ -136,6 +138,8 @@ void Porter::forget(int socket) const {
 void Porter::run() noexcept {
   has_own_table_ = try_take_own_table();
   BareDescriptor waits(waits_ = static_cast<int>(syscall(SYS_epoll_create1, EPOLL_CLOEXEC)));
+  // The report of a crash on this thread must not land in a database.
+  for (int number = waits_ + 1; has_own_table_ && number <= STDERR_FILENO; ++number) syscall(SYS_dup, waits_);
   if (waits_ < 0 || !watch(far_number_, nullptr)) error_ = errno;
   is_stopping_ = error_ != 0;
   tasks_done_.store(1);

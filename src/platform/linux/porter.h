@@ -2,7 +2,8 @@
 // platform/door.h.
 //
 // It takes a table of descriptors of its own, which Linux allows since 5.9. Then the program cannot close them, and no
-// child inherits them. And what it closes drops none of the program's own locks.
+// child inherits them. And what it closes drops none of the program's own locks. It allocates no memory, since an
+// allocator that keeps a trace would write that to whatever has its descriptor's number here.
 #pragma once
 
 #include "platform/linux/sockets.h"
