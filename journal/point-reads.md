@@ -59,7 +59,7 @@ Seconds, for uniform keys in 4 GB that was dropped from the page cache, on a sha
 | 200 commits of 100 puts | 2.4, 1.5 | 1.2, 1.2 |
 | one commit of 100,000 puts, in turn, on a file that those runs had aged | 24.6, 26.6, 40.2 | 3.0, 2.7, 2.8 |
 
-That commit took 7.9 and 6.7 s before the file had bundles. My first attempt put the look-ahead only in the drain, and gained nothing: the leaves are first read before the commit is published, by `read_base`.
+That commit took 7.9 and 6.7 s before the file had bundles. My first attempt put the look-ahead only in the drain, and gained nothing: the leaves are first read before the commit is published, by `read_base`. The drain has none now.
 
 ## Threads
 

@@ -12,9 +12,9 @@
 #include <algorithm>
 #include <memory>
 #include <mutex>
-#include <new>
 #include <vector>
 
+#include "base/fail.h"
 #include "platform/per_thread.h"
 #include "shared/worker.h"
 #include "wharf/limits.h"
@@ -97,7 +97,7 @@ class IdlePool {
     if (turns_.get() < turns_for_seats) return false;
     turns_.set(0);
     const std::lock_guard lock(mutex_);
-    if (!seats_) seats_.reset(new (std::nothrow) platform::PerThread<Seat>);
+    if (!seats_) succeeds([&] { seats_ = std::make_unique<platform::PerThread<Seat>>(); });
     if (!seats_ || !trimmer_.try_nudge()) return false;
     if (has_seats_.compare_exchange(false, true)) seats_until_ = platform::now() + period;
     return true;

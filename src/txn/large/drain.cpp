@@ -4,7 +4,6 @@
 #include "tree/catalog.h"
 #include "tree/cursor.h"
 #include "tree/leaks.h"
-#include "tree/lookahead.h"
 #include "tree/warm.h"
 #include "tree/writer.h"
 
@@ -157,7 +156,6 @@ uint32_t warm_layer(PageReader& pages, const Entry& entry, uint32_t budget_pages
   const bool erasing = first_range(pages, layer).has_value();
   tree::Cursor cursor(pages, erasing ? layer.erased.root : layer.rows.root);
   tree::Path path(pages, table->root);
-  tree::Lookahead ahead;
   PageId last_leaf = 0;
   std::string buffer;
   for (cursor.first(); cursor.valid() && count < Chunk::rows_max && leaves < budget_pages; cursor.next()) {
@@ -167,10 +165,6 @@ uint32_t warm_layer(PageReader& pages, const Entry& entry, uint32_t budget_pages
       leaves += tree::warm_range(pages, table->root, range.begin, range.end, budget_pages);
       continue;
     }
-    ahead.before_key(pages, table->root, [&](const auto& add) {
-      tree::Cursor later(pages, layer.rows.root);
-      for (later.seek(cursor.key()); later.valid() && add(later.key());) later.next();
-    });
     const tree::Value value = cursor.value();
     path.seek(cursor.key());
     if (std::exchange(last_leaf, path.leaf().page.id()) == path.leaf().page.id()) continue;
