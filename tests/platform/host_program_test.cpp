@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -210,6 +211,47 @@ TEST_F(HostProgram, UsesOtherDatabasesWhileAnOpenIsStalledAndAForkWaitsForIt) {
     may_go_on = true;
   });
 }
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+// The system calls that the committing thread makes for every commit. Taking the least leaves out periodic work.
+std::optional<size_t> calls_for_a_commit(const std::string& path, bool queues) {
+  const pid_t child = fork();
+  if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
+  if (child == 0) {
+    Database database = Database::open(path);
+    const Table table = database.table("t");
+    const auto body = [&](Transaction& change) {
+      change.put(table, "n", counter(counter_in(change, table, "n") + 1));
+    };
+    database.update(body);
+    instrumented::on_step([&](std::string_view step) {
+      if (queues && step == "flush.before_write" && gettid() != getpid()) sleep_forever();
+    });
+    if (ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0 || raise(SIGSTOP) != 0) _exit(1);
+    for (int round = 0; round < 21; ++round, syscall(SYS_getpgid, 0))
+      queues ? database.update_deferred(body).position : database.update(body);
+    _exit(0);
+  }
+  std::vector<size_t> counts{0};
+  for (int status = 0; waitpid(child, &status, 0) == child && WIFSTOPPED(status);) {
+    ptrace(PTRACE_SETOPTIONS, child, nullptr, PTRACE_O_TRACESYSGOOD);
+    __ptrace_syscall_info call{};
+    ptrace(PTRACE_GET_SYSCALL_INFO, child, sizeof call, &call);
+    if (call.op == PTRACE_SYSCALL_INFO_ENTRY && call.entry.nr != SYS_clock_gettime)
+      call.entry.nr == SYS_getpgid ? counts.push_back(0) : void(++counts.back());
+    ptrace(PTRACE_SYSCALL, child, nullptr, nullptr);
+  }
+  counts.pop_back();  // its exit
+  return counts.empty() ? std::nullopt : std::optional(std::ranges::min(counts));
+}
+
+TEST_F(HostProgram, ACommitThatSharesAFlushMakesNoSystemCallAndALoneOneFew) {
+  const std::optional<size_t> shared = calls_for_a_commit(dir_.file("shared"), true);
+  if (!shared) GTEST_SKIP() << "tracing is not permitted here";
+  EXPECT_EQ(*shared, 0U);
+  EXPECT_LE(calls_for_a_commit(dir_.file("lone"), false).value(), 24U);
+}
+#endif
 
 }  // namespace
 }  // namespace wharf::test

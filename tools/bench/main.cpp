@@ -99,11 +99,11 @@ class Program {
                      "Life of a report's snapshot; 0 for no report")
         ->check(day);
     CLI::Option* faults = command->add_flag("--faults", settings_.faults, "Stop and kill random workers");
-    command
-        ->add_option("--batch", settings_.batch, "Transactions in each call, at saturation with --deferred")
-        ->check(CLI::PositiveNumber);
-    command->add_option("--deferred", settings_.deferred,
-                        "Commits that a worker may have waiting for the disk");
+    CLI::Option* deferred = command->add_option("--deferred", settings_.deferred,
+                                                "Commits that a worker may have waiting for the disk");
+    command->add_option("--batch", settings_.batch, "Transactions in each call, at saturation")
+        ->check(CLI::PositiveNumber)
+        ->needs(deferred);
     command->add_option("--timeline", settings_.timeline, "Write one CSV row a second to this file");
     command->add_option("--record", settings_.record,
                         "Keep the acknowledgements in this directory, for `check`");

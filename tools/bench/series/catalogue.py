@@ -41,6 +41,7 @@ def play(options: Namespace, name: str, situations: list[str], extra: str = "",
 
 def crowds(options: Namespace) -> list[Workload]:
     return [gateway(options, 0, processes=200), gateway(options, 0, "--deferred 8", engines=WHARF_ONLY),
+            gateway(options, 0, "--deferred 512 --batch 32", engines=WHARF_ONLY),
             gateway(options, 0, processes=1000), gateway(options, options.rate, processes=1000)]
 
 

@@ -24,6 +24,15 @@ TEST_F(Runs, TheSameDataTakesRunAfterRunWithFaults) {
   EXPECT_EQ(gateway::check_record(settings_)["events_checked"], second["events_checked"]);
 }
 
+TEST_F(Runs, BatchesGiveRightAnswersUnderFaults) {
+  settings_.faults = true;
+  settings_.rate = 0;
+  settings_.seconds = 1.2;
+  settings_.deferred = 8;
+  settings_.batch = 4;
+  EXPECT_GT(run_correctly()["events_checked"], 0);
+}
+
 TEST_F(Runs, ASlowDiskRaisesTheFloorAndGetsTheBlame) {
   settings_.rate = 20;
   settings_.seconds = 1;
