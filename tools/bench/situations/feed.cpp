@@ -3,6 +3,7 @@
 #include <wharf/feed.h>
 
 #include "engines/wharf.h"
+#include "gateway/faults.h"
 #include "measures/measures.h"
 #include "situations/situations.h"
 
@@ -16,12 +17,25 @@ constexpr uint64_t consumer_patience_ns = 60 * second_ns;
 class Fed final : public WithGuests {
  public:
   Fed(const Settings& settings, const std::string& argument)
-      : WithGuests(argument == "unread" ? 1 : 2), is_read_(argument != "unread") {
+      : WithGuests(argument == "unread" ? 1 : 2),
+        is_read_(argument != "unread"),
+        has_faults_(argument == "faults") {
     if (settings.store.engine != "wharf") throw std::runtime_error("only the engine wharf has a feed");
     if (argument == "keys") options_.detail = wharf::FeedDetail::keys;
     if (argument == "old-values") options_.detail = wharf::FeedDetail::old_values;
-    if (is_read_ && !argument.empty() && options_.detail == wharf::FeedDetail::values)
-      throw std::runtime_error("give keys, old-values, unread or nothing, as in feed:keys");
+    if (is_read_ && !has_faults_ && !argument.empty() && options_.detail == wharf::FeedDetail::values)
+      throw std::runtime_error("give keys, old-values, unread, faults or nothing, as in feed:keys");
+  }
+
+  void begin(Run& run) override {
+    if (has_faults_) faults_.emplace(run, now_ns());
+  }
+  void tick(Run& /*run*/) override {
+    if (faults_) faults_->tick(now_ns());
+  }
+  void end(Run& /*run*/) override {
+    if (faults_) faults_->resume_all();
+    faults_.reset();
   }
 
   // The waits run from the return of a commit until the consumer has its changes, or are 0 if that came first.
@@ -88,6 +102,8 @@ class Fed final : public WithGuests {
   }
 
   bool is_read_;
+  bool has_faults_;
+  std::optional<Faults> faults_;
   wharf::FeedOptions options_;
   Shared<Exchange> exchange_;
 };
@@ -95,8 +111,10 @@ class Fed final : public WithGuests {
 }  // namespace
 
 Catalogue feed_situations() {
-  return {{"feed",
-           entry<Fed>("all tables are fed, and a guest reads that; or with :keys, :old-values or :unread")}};
+  return {
+      {"feed",
+       entry<Fed>(
+           "all tables are fed, and a guest reads that; or with :keys, :old-values, :unread or :faults")}};
 }
 
 }  // namespace bench::gateway
