@@ -7,6 +7,7 @@
 
 #include "api/fixture.h"
 #include "api/threadless.h"
+#include "wharf/feed.h"
 #include "wharf/operations.h"
 
 namespace wharf::test {
@@ -92,6 +93,24 @@ TEST_P(SmallStack, IsEnoughForEveryCall) {
     expect_to_fit("backup", [&] { backup(*db, std::filesystem::path(file + ".backup")); });
     expect_to_fit("verify", [&] { verify_backup(std::filesystem::path(file + ".backup")); });
     expect_to_fit("restore", [&] { restore({file + ".backup"}, file + ".restored"); });
+    Point fed;
+    expect_to_fit("enable a feed", [&] { fed = enable_feed(*db, {}, {.detail = FeedDetail::old_values}); });
+    for (const uint64_t rows : {20, 2100}) {
+      expect_to_fit("a fed transaction", [&] {
+        db->update([&](Transaction& txn) {
+          txn.erase(table, Range{key_of(40), key_of(40) + key(rows)});
+          for (uint64_t row = 0; row < rows; ++row) txn.put(table, scattered(row), patterned(100, row));
+        });
+      });
+    }
+    expect_to_fit("read the feed", [&] {
+      for (const FeedCommit& commit : db->feed(fed)) EXPECT_TRUE(commit.begin() != FeedCommit::end());
+    });
+    expect_to_fit("increment", [&] {
+      backup(*db, std::filesystem::path(file + ".more"),
+             {.since = describe_backup(file + ".backup").next_since});
+    });
+    expect_to_fit("restore that", [&] { restore({file + ".more"}, file + ".restored"); });
     expect_to_fit("compact", [&] { compact(*db, {.pace = {0}}); });
     expect_to_fit("close", [&] { db.reset(); });
     expect_to_fit("salvage", [&] { salvage(file, file + ".salvaged"); });
