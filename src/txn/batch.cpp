@@ -136,9 +136,10 @@ class Batch final : public PendingCommit {
   bool still_holds(const Run& run, const Draft& draft) const {
     const Lane& lane = workspace_.lane();
     return run.at != no_position && lane.unchanged_since(tree::root_page, run.at) &&
-           std::all_of(leaves_.begin() + run.first_leaf, leaves_.begin() + run.leaves_end, [&](PageId leaf) {
-             return lane.unchanged_since(leaf, run.at) && draft.edited(leaf) == nullptr;
-           });
+           std::ranges::all_of(std::span(leaves_).first(run.leaves_end).subspan(run.first_leaf),
+                               [&](PageId leaf) {
+                                 return lane.unchanged_since(leaf, run.at) && draft.edited(leaf) == nullptr;
+                               });
   }
 
   // False if the batch now ends before this member.

@@ -249,7 +249,7 @@ TEST_F(HostProgram, ACommitThatSharesAFlushMakesNoSystemCallAndALoneOneFew) {
   const std::optional<size_t> shared = calls_for_a_commit(dir_.file("shared"), true);
   if (!shared) GTEST_SKIP() << "tracing is not permitted here";
   EXPECT_EQ(*shared, 0U);
-  EXPECT_LE(calls_for_a_commit(dir_.file("lone"), false).value(), 24U);
+  EXPECT_LE(calls_for_a_commit(dir_.file("lone"), false).value(), 40U);  // 23, unless it watches a quick disk
 }
 #endif
 
