@@ -25,7 +25,7 @@ ReadingTeam::ReadingTeam(Pager& pager, LogPosition snapshot, uint32_t size, Mete
 
 void ReadingTeam::start(Job job) {
   reached("check.starts_job");
-  started_.push_back(std::make_shared<Task>(std::move(job)));
+  started_.emplace_back(std::make_shared<Task>())->job = std::move(job);
   const std::lock_guard lock(mutex_);
   waiting_.push_back(started_.back());
   news_.fetch_add(1);

@@ -34,8 +34,9 @@ class ChangeSearch {
     ref_ = newest_root_();
     const std::optional<Root> root = read_root(source_.file, grid_, ref_);
     if (!root && !is_outdated()) fail_root_damaged(source_.file.path());
-    if (!root || !search_trays(*root)) return false;
+    if (!root) return false;
     const uint64_t leaves = map_leaves(grid_, grid_.group_of(root->page_limit - 1) + 1);
+    if (!search_trays(*root)) return false;
     std::vector<Leaf> batch;
     bool holds = true;
     SheetTree(source_, root->map).walk([&](SheetTree::Position position, const SheetRef& ref) {
