@@ -2,6 +2,8 @@
 
 **Found by** a tester, which is a model, from the exceptions that the documents admit. Others get `busy` at their timeout, and nothing is lost.
 
+Where the locks are parked has [since changed](crowds.md). The first section still holds for a handle with no socket or no `/proc`.
+
 ## A dead parent's raw child: fixed, but for overlays
 
 **Cause.** `_Fork` and `clone` run no handlers, so the child keeps the description that holds the parent's locks. The dead parent stayed attached, its snapshots held up `compact`, no close was the last, and `restore` was refused.

@@ -1,0 +1,47 @@
+# Short-lived programs, and small databases
+
+## Open, commit once, close
+
+A lone visit makes about 1,250 system calls, of which 420 are `statx` and 220 `fcntl`, and ten syncs.
+
+| sync | for | could it go? |
+|---|---|---|
+| the directory | the log's name | no |
+| the log | its first zeros | with the next, if the header were written among them |
+| the log | its first segment header | no: the in-use mark must not lead to an empty log |
+| the main file | the in-use mark | no |
+| the main file | the checkpoint's reserve | if it were known to be allocated already |
+| the log | **the commit** | no |
+| the main file | the checkpoint's blocks | no |
+| the log | its root | if a lone closer named the root only in its mark, and could keep newcomers out |
+| the main file | the closed mark | no |
+| the directory | the log's removal | but for sessions that have compacted |
+
+So a session with a log needs six, and SQLite's whole visit with full syncs takes 1.0 to 1.9 ms here. Twice its rate would leave 0.6 ms. That allows two syncs and no log: the commit would go straight to free blocks, and a closed mark
+would name them. It also allows no shared memory, door or thread, since opening alone takes over 1 ms. That is a second way to commit, which any newcomer would have to be able to take over. It was not built.
+
+Visits a second, by `wharf-crowd visits` for 0.4 s on an idle machine, three runs each and in turn:
+
+| at once | 0.3.0 | now | SQLite in the runs of the last column: WAL | its rollback journal |
+|--:|---|---|---|---|
+| 1 | 138; 139; 144 | 135; 151; 109 | 662; 710; 536 | 822; 914; 737 |
+| 16 | 5,664; 5,591; 5,595 | 4,797; 4,929; 2,692 | 1,303; 1,579; 913 | 516; 616; 331 |
+| 200 | 1,816; 1,428; 1,526 | 1,442; 1,110; 1,036 | 829; 882; 699 | 24; 94; 29 |
+
+The host was short of processors in the second and third runs of the new code, and SQLite was 5% to 25% slower in most of its runs than beside 0.3.0. A run of 200 is mostly their start.
+**Alone, Wharf has a sixth of SQLite's best rate, and has gained nothing.** Sixteen at once have three times its rate, as they had, less about an eighth. A joiner's profile is flat. The largest new part is the [porter](crowds.md), at 15%.
+
+## What was changed
+
+| change | by itself |
+|---|---|
+| A new log is allocated in one round, not three | 10 extents for 30. On a busy disk that is mounted with `discard`, the close fell from 8.9, 8.4 and 7.9 ms to 5.0, 5.2 and 5.5, in turn. The table above, which has other changes too, does not show it |
+| A small database's segments are rounded to an eighth of their size, not to 256 KiB | A new database of one row has 1.2 MB of disk while open, for 2.9. Once it has been closed, its main file has about 1 MB more of [spare](spare-for-a-full-disk.md) |
+| A recovery reads a segment as it needs it, and its search for later records passes over holes | It read 38 MB for one commit, and now under 1. An open after an exit fell from 36 ms to 13 on a busy disk, where its four syncs are the rest. The replay itself never asks for holes, since file systems have had bugs there |
+
+## A thousand databases
+
+They take 1.2 MB of disk, 0.25 MB of memory and seven descriptors each, and two threads and 0.06 cores in all.
+
+Under a limit of 1,024 descriptors, 145 open. A thousand would leave one for each, and the main file, the log and the shared memory all need one while a commit is possible.
+Opening them again by name for each call would fail after a rename or a change of user. A library that raised the limit itself would break its program's `select`. So the error names the limit.
