@@ -45,5 +45,8 @@ only a wait in the case that it names.
 | The writer can act on a commit that a power cut undoes | Every call that reveals data first waits for the flush. That is the default in `guarded`, and only a few calls opt out. A get, a delete and a put that reads wait only if that row's leaf has changed since the durable position. A plain put reveals nothing. If the tables have changed, the writer waits as it begins |
 | A reader that begins under the lock, in any process, misses what the writer sees | The writer publishes its position, and a snapshot that begins below it waits. So that busy readers do not pay a flush each, such a wait makes writers start from what is durable for 32 commits, which doubles up to 8,192 while readers keep coming |
 
+The first version left that position published for good. On a failing disk every reader would then have failed too, so it now counts only while its writer holds the lock,
+and a writer that commits nothing waits before it lets go.
+
 The eight now made 2,401 commits in 342 flushes, and the four that increment under the lock still reach 2,000. A program whose readers never pause, or whose writers
 use cursors or the same leaf, gets the old rate. Comparing values with a durable snapshot would have been exact for rows, but that snapshot would itself be a reader that has to wait.

@@ -140,7 +140,7 @@ void write_notes(MDB_txn& txn, Transaction& transaction) {
 void commit_outermost(MDB_txn& txn) {
   Transaction& transaction = txn.writing();
   txn.wrote |= txn.family.lent.store(transaction);
-  if (!txn.wrote) return;
+  if (!txn.wrote) return txn.await_durable();  // as an abort does
   write_notes(txn, transaction);
   move_if_temporary(txn.env);
   if (txn.family.database != &txn.env.opened()) return commit_after_move(txn.env, transaction);
@@ -252,6 +252,8 @@ void mdb_txn_abort(MDB_txn* txn) {
   untrack(*txn);
   mdb_txn_abort(std::exchange(txn->child, nullptr));
   abort_handles(*txn);
+  // This awaits the earlier writers, whose commits the readers of a program that has had the lock must see.
+  if (!txn->read_only && txn->parent == nullptr) guarded(txn, [] {});
   if (MDB_txn* parent = txn->parent) guarded_blind(txn, [txn, parent] { abort_nested(*txn, *parent); });
   end(txn);
 }

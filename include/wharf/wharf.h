@@ -222,7 +222,7 @@ enum class Sees {
   durable,  // none: it waits for them as it begins
   ordered,  // all, so that such transactions can share a flush. Trust its reads once its commit returns
   // The same, and snapshots that begin meanwhile wait until they see as much. It acts as `durable` if one has lately had
-  // to, or if tables have just changed. So its caller can make it pass for `durable`, with Transaction::await_durable.
+  // to, if tables have just changed, or if it is tentative. So its caller can make it pass for `durable`, with Transaction::await_durable.
   ordered_for_all,
 };
 

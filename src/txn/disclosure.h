@@ -15,12 +15,19 @@ class Disclosure {
   // For the gate's holder. False if it must wait for `position` after all.
   bool try_disclose(LogPosition position) const {
     if (confirmed(region_).commit < state_.ban.key()) return false;
-    state_.position.raise(position);
+    state_.position.store(position);
     return true;
+  }
+  // For each holder that nobody can evict, as it begins.
+  void withdraw() const {
+    if (state_.position.load() != no_position) state_.position.store(no_position);
   }
 
   // Call it before taking a snapshot, which must then be at this position or later.
-  LogPosition must_see() const { return state_.position.load(); }
+  LogPosition must_see() const {
+    const LogPosition position = state_.position.load();
+    return position != no_position && region_->gate.holder.load() != 0 ? position : no_position;
+  }
 
   void note_wait() const {
     const CommitNumber now = confirmed(region_).commit;

@@ -121,7 +121,9 @@ Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
   claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline);
   result->lane().committer().begin_exclusive(deadline, options.tentative);
   result->begin(Mode::exclusive, Start::ordered);
-  if (options.sees == Sees::durable || (options.sees == Sees::ordered_for_all && !try_disclose(*result)))
+  if (!options.tentative) Disclosure(pager_.log().region()).withdraw();
+  if (options.sees == Sees::durable ||
+      (options.sees == Sees::ordered_for_all && (options.tentative || !try_disclose(*result))))
     await_read_durable(result->lane(), result->position(), usual);
   return result;
 }

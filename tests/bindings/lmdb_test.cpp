@@ -502,7 +502,10 @@ TEST_F(DropIn, AWriterBeginsBeforeTheLastFlushEndsButIsToldNothingThatIsNotDurab
   EXPECT_EQ(mdb_stat(txn, dbi, &stat), EIO);
   EXPECT_EQ(mdb_cursor_open(txn, dbi, &cursor), 0);
   EXPECT_EQ(mdb_cursor_get(cursor, &key, &value, MDB_FIRST), EIO);
+  MDB_txn* reader = nullptr;
+  EXPECT_EQ(mdb_txn_begin(env, nullptr, MDB_RDONLY, &reader), EIO);
   mdb_txn_abort(txn);
+  EXPECT_EQ(look_up("k"), "old");
 }
 
 TEST_F(DropIn, AFlippedByteIsReportedAndNotServed) {

@@ -34,8 +34,9 @@ struct alignas(128) LineState {
 
 // txn/disclosure.h.
 struct alignas(128) DisclosureState {
-  Atomic<LogPosition> position;  // raised by the gate's holder before its caller sees anything
-  AtomicPair<> ban;              // a hint: the commit with which it ends, and its length
+  Atomic<LogPosition>
+      position;      // set by the gate's holder before its caller sees anything. It counts while that is shut
+  AtomicPair<> ban;  // a hint: the commit with which it ends, and its length
 };
 
 // commit/exclusive_gate.h.

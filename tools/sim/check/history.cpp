@@ -112,6 +112,7 @@ void History::acknowledge_ticket(const Record& record) {
 }
 
 void History::process_died(int process) {
+  if (disclosed_ != nullptr && disclosed_->process == process) disclosed_ = nullptr;
   for (Record& record : records_) {
     if (record.process != process) continue;
     if (record.commit_ended == never) record.commit_ended = ++clock_;
@@ -131,7 +132,7 @@ void History::settle(const Record& reader, Tick opened, Tick called) {
 void History::begin_epoch_after(size_t parent, Position durable) {
   in_doubt_.clear();
   numbers_.clear();
-  disclosed_ = 0;
+  disclosed_ = nullptr;
   highest_known_ = durable;
   durable_by_epoch_.push_back(highest_known_);
   parents_.push_back(parent);

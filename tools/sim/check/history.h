@@ -105,9 +105,9 @@ class History {
   void call_commit(Record& record);
   void end_commit(Record& record, Record::Outcome outcome, Position position = 0);
   void acknowledge(Position position);
-  // What an exclusive transaction has seen, and later snapshots of this epoch must see too.
-  void disclose(Position position) { disclosed_ = position; }
-  Position disclosed() const { return disclosed_; }
+  // An exclusive transaction that is open, and whose snapshot others must reach; or null.
+  void disclose(const Record* record) { disclosed_ = record; }
+  const Record* disclosed() const { return disclosed_; }
   void acknowledge_ticket(const Record& record);  // of any epoch
   void process_died(int process);
   Tick tick() { return ++clock_; }
@@ -140,7 +140,7 @@ class History {
   std::vector<size_t> parents_{0};
   std::vector<Position> durable_by_epoch_{0};
   Position highest_known_ = 0;
-  Position disclosed_ = 0;
+  const Record* disclosed_ = nullptr;
   Tick clock_ = 0;
 };
 

@@ -234,9 +234,14 @@ void Client::transact(const Body& body, bool exclusive) {
       exclusive ? database_.begin_exclusive({.sees = sees, .tentative = tentative}) : database_.begin();
   const bool pending = handle_.deferring != 0 || handle_.last_deferred > durable_before;
   Record& record = begin_record(transaction, floor, exclusive ? sees == Sees::durable : !pending);
-  if (sees == Sees::ordered_for_all) world_.history.disclose(transaction.position());
   Writer writer(world_, keys_, transaction, record);
-  body(writer);
+  {
+    if (sees == Sees::ordered_for_all && !tentative) world_.history.disclose(&record);
+    const ScopeExit end([&]() noexcept {
+      if (world_.history.disclosed() == &record) world_.history.disclose(nullptr);
+    });
+    body(writer);
+  }
   if (world_.random.one_in(30) || (tentative && !transaction.confirm())) return transaction.rollback();
   const bool deferred = world_.plan.actions[Action::update_deferred] != 0 && world_.random.one_in(4);
   const DeferringScope deferring(handle_, deferred);
@@ -296,8 +301,11 @@ void Client::bulk_load() {
 }
 
 void Client::read(bool everything) {
-  const Position durable_before = std::max(world_.history.durable(), world_.history.disclosed());
+  Position durable_before = world_.history.durable();
+  const Record* const writer = world_.history.disclosed();
   Snapshot snapshot = database_.snapshot();
+  if (writer != nullptr && writer == world_.history.disclosed())
+    durable_before = std::max(durable_before, writer->snapshot.value());
   Reader reader(world_, keys_, snapshot, begin_record(snapshot, durable_before, true));
   everything ? reader.read_everything() : bodies_.read(reader);
 }
