@@ -14,12 +14,13 @@ constexpr uint64_t tail_share_max = 4;  // of the log's cap, which must have roo
 
 void WriteGate::await_open(Tenure began_in, const Deadline& deadline) const {
   const Bell bell(node_.role_bell);
-  for (;;) {
+  // The relay's clock may be ahead of ours, in another time namespace.
+  for (const platform::Nanos began = platform::now();;) {
     const uint32_t signal = bell.signal();
     if (admits(began_in)) return;
     const uint64_t gate = node_.gate.load();
     const platform::Nanos left =
-        static_cast<platform::Nanos>(node_.banned_at.get()) + short_ban - platform::now();
+        std::min(began, static_cast<platform::Nanos>(node_.banned_at.get())) + short_ban - platform::now();
     if (gate == began_in * states + open) continue;
     if (gate != began_in * states + banned || left <= 0 || deadline.passed())
       fail_not_primary(region_.path());

@@ -106,6 +106,8 @@ Finding await_settled(Pager& pager, const std::function<Finding()>& find, const 
 }
 
 void await_deferred(Pager& pager, const Deadline& deadline) {
+  const LogPosition last = pager.outcomes().last_deferred();
+  if (last <= pager.confirmed() && was_rewritten(pager.log().region(), last) == Rewritten::no) return;
   const auto find = [&] { return pager.find(pager.outcomes().last_ticket()); };
   if (await_settled(pager, find, deadline).fate == Fate::pending) fail_unconfirmed(pager.path());
 }

@@ -36,7 +36,7 @@ struct NodeState {
 
   // shared/confirmed.h. Anyone raises them.
   alignas(128) AtomicLogPoint released;
-  Atomic<LogPosition> announced;
+  AtomicLogPoint announced;
   BellState confirmed_bell;
   Atomic<CommitNumber> logged_confirmed;  // the highest that a record names
 
