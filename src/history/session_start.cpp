@@ -28,7 +28,7 @@ Generation first_generation_after(const FileHeader& file, const LogSurvey& surve
   const Generation next = survey.highest_generation + (file.needs_log() ? 2 : 1);
   if (next == 1 || next > last_to_skip || sometimes("open.skips_no_generations")) return next;
   if (!file.needs_log()) return next + platform::random_u64() % skip_after_close_max;
-  return next + platform::random_u64() % (skip_max / segments_max) * segments_max;
+  return next + platform::random_u64() % (skip_max / generations_max) * generations_max;
 }
 
 void start_history(const Region& region, const FileHeader& file, const Replay& replay,

@@ -14,6 +14,13 @@ std::span<Block> blocks_of(const Region& region) {
   return std::span(region->segments.blocks).first(std::min(region->segments.count.load(), segments_max));
 }
 
+// Just above all but the newest `count`, which are fewer than all.
+Generation above_all_but(std::vector<Generation>& generations, size_t count) {
+  const auto last = generations.end() - static_cast<ptrdiff_t>(count) - 1;
+  std::ranges::nth_element(generations, last);
+  return *last + 1;
+}
+
 }  // namespace
 
 Generation KeptSegments::free_below() const {
@@ -28,7 +35,6 @@ std::vector<Generation> KeptSegments::generations() const {
   for (const Block& block : blocks_of(region_)) {
     if (const Generation tag = block.tag.load(); tag >= first && tag < end) kept.push_back(tag);
   }
-  std::ranges::sort(kept);
   return kept;
 }
 
@@ -53,9 +59,9 @@ void KeptSegments::give_up_needless() const {
     const Generation tag = block.tag.load();
     if (block.commit_bytes_before.load() + keep_bytes <= total) from = std::max(from, tag);
   }
-  const std::vector<Generation> kept = generations();
+  std::vector<Generation> kept = generations();
   const auto keep_at_most = [&](size_t count) {
-    if (kept.size() > count) from = std::max(from, kept[kept.size() - count - 1] + 1);
+    if (kept.size() > count) from = std::max(from, above_all_but(kept, count));
   };
   keep_at_most(padded_share_max * keep_bytes / region_.header().segment_bytes + 1);
   if (const Generation held = node.held_from.load(); held != 0 && region_.alive(node.holder.load()))
@@ -65,10 +71,10 @@ void KeptSegments::give_up_needless() const {
 }
 
 bool KeptSegments::give_up_some() const {
-  const std::vector<Generation> kept = generations();
+  std::vector<Generation> kept = generations();
   if (kept.empty()) return false;
   reached("kept.given_up");
-  region_->node.kept_from.raise(kept.size() < few_segments ? kept.back() + 1 : kept[kept.size() / 2]);
+  region_->node.kept_from.raise(above_all_but(kept, kept.size() < few_segments ? 0 : kept.size() / 2));
   return true;
 }
 

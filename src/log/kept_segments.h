@@ -21,7 +21,7 @@ class KeptSegments {
   bool give_up_some() const;
 
  private:
-  std::vector<Generation> generations() const;  // oldest first
+  std::vector<Generation> generations() const;  // in no order
 
   const Region& region_;
 };

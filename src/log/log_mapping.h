@@ -23,6 +23,8 @@ class LogMapping {
     const char* data = data_.load();
     return data != nullptr ? data : count_read();
   }
+  // For one who has had the mapping from that. Only a node's log can be longer than a lone database maps.
+  bool covers(uint32_t segment) const { return segment < segments_; }
 
  private:
   const char* count_read() const;
@@ -32,6 +34,7 @@ class LogMapping {
   mutable Atomic<const char*> data_{};
   mutable platform::Mutex mutex_;
   mutable platform::Mapping mapping_;
+  mutable uint32_t segments_ = 0;
   // Of the current sample. Threads may lose each other's counts.
   mutable Counter reads_{};
   mutable Counter sampled_from_{};

@@ -1,6 +1,8 @@
 // Nodes of a cluster, with the test in the place of their relays.
 #include "replica/replica.h"
 
+#include <sys/mount.h>
+
 #include <future>
 
 #include "api/state.h"
@@ -223,6 +225,37 @@ TEST_F(Nodes, TheLogKeepsAboutWhatItIsToldToAndWhatIsHeld) {
     bytes += commit.bytes.size();
   EXPECT_GT(bytes, keep_bytes * 3 / 4);  // links and headers are not shipped
   EXPECT_LT(bytes, keep_bytes * 2);
+}
+
+TEST_F(Nodes, TheKeptLogCanBeLongerThanTheTableOfGenerations) {
+  start_lagging();
+  a().relay.set_log_keep_bytes(uint64_t{1} << 30);
+  const Region& region = pager_of(a().db).log().region();
+  Generation last = generation_of(region->log.head.key()) + generations_max + 10;
+  for (uint64_t round = 0; generation_of(region->log.head.key()) < last; ++round)
+    a().put_deferred(key_of(round % 4), patterned(20'000, round));
+  a_.reset();
+  a_.emplace(a_path_);
+  b().follow(a());
+  expect_same_pages();
+}
+
+TEST_F(Nodes, AFullDiskTakesTheKeptLogThoughItIsHeld) {
+  if (!may_mount()) GTEST_SKIP() << "it needs a small file system";
+  const TempDir small;
+  EXPECT_TRUE(
+      Child([&] {
+        enter_private_mounts();
+        ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=4m"), 0);
+        Node node(small.file());
+        node.relay.set_log_keep_bytes(uint64_t{1} << 30);
+        const Place first = node.relay.begin_epoch(1, Confirming::alone);
+        node.relay.hold_log_after(first.number);
+        for (uint64_t round = 0; round < 1000; ++round)
+          put_rows(node.db, "t", {{key_of(round), patterned(900, round)}, {"hot", patterned(5000, round)}});
+        EXPECT_EQ(node.relay.holds(first), Holds::too_old);
+        EXPECT_EQ(node.rows().size(), 1001U);
+      }).succeeds());
 }
 
 TEST_F(Nodes, ADamagedOrMisplacedCommitIsRefusedWithAllItsBatch) {
@@ -461,6 +494,8 @@ TEST_F(Nodes, ACopyReplacesAStandbyUnderItsReaders) {
   }
   b_.reset();
   expect_no_snapshot();
+  EXPECT_THAT(salvage(b_path_, dir_.file("salvaged")).losses,
+              testing::Contains(testing::Field(&Loss::cause, testing::HasSubstr("a mixture of two states"))));
   b_.emplace(b_path_);
   ASSERT_TRUE(b().relay.is_copying());
   b().relay.put_pages(pages);

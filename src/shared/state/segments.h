@@ -5,7 +5,9 @@
 
 namespace wharf {
 
-inline constexpr uint32_t segments_max = 2048;
+// The log's cap is at most half of the first. The rest of the second is for a kept log: 13 minutes at 20 MB a second.
+inline constexpr uint32_t generations_max = 2048;  // in the table of those that checkpoints have yet to pass
+inline constexpr uint32_t segments_max = 4096;
 
 // A recycled part of a file: a log segment. See block_pool.h.
 struct Block {
@@ -29,9 +31,9 @@ struct alignas(128) SegmentState {
   Counter lacks_space;         // a hint, from whoever last tried to get disk space for segments
   Counter disk_holds;  // a hint, from whoever last opened a generation: how many the disk has room for, or 0
   Atomic<Generation> open_to_commits;  // raised by any committer who finds the reserve whole
-  // Entry (generation % segments_max): the generation, and the segment that holds it. Set once for each
+  // Entry (generation % generations_max): the generation, and the segment that holds it. Set once for each
   // generation, by the first who is ready to open it and before its first record is ordered.
-  alignas(128) std::array<AtomicPair<Generation>, segments_max> of_generation;
+  alignas(128) std::array<AtomicPair<Generation>, generations_max> of_generation;
   std::array<Block, segments_max> blocks;
 };
 

@@ -29,9 +29,9 @@ uint64_t bytes_between(const SharedState& state, LogPosition begin, LogPosition 
   uint64_t bytes = offset_of(end);
   // A recovery may skip far more generations than the table has entries.
   const uint64_t first = generation_of(begin), last = generation_of(end);
-  for (uint64_t index = first; index < std::min(last, first + segments_max); ++index) {
-    const uint64_t generation = peek(state.segments.of_generation[index % segments_max]);
-    if (generation >= first && generation < last && generation % segments_max == index % segments_max)
+  for (uint64_t index = first; index < std::min(last, first + generations_max); ++index) {
+    const uint64_t generation = peek(state.segments.of_generation[index % generations_max]);
+    if (generation >= first && generation < last && generation % generations_max == index % generations_max)
       bytes += state.header.segment_bytes;
   }
   return bytes - std::min<uint64_t>(bytes, offset_of(begin));
