@@ -129,7 +129,7 @@ TEST_F(Checkpoints, AndManyFillersKeepTheLogWithinItsCap) {
   options_.log_bytes_max = 16 << 20;
   const Database database = open();
   const Pager pager(path_, options_);
-  const SegmentFiller filler(pager.log().region(), pager.log().segments());
+  SegmentFiller filler(pager.log().region(), pager.log().segments());
   for (uint64_t turn = 0; turn < 100; ++turn) {
     put_rows(database, "t", {{"k", patterned(100'000, turn)}});
     for (int handle = 0; handle < 12; ++handle) filler.step();

@@ -1,4 +1,5 @@
 // A client of one node. It neither knows nor asks whether that is the primary.
+#include "base/scope_exit.h"
 #include "standbys/cluster.h"
 #include "wharf/operations.h"
 
@@ -34,6 +35,7 @@ class NodeClient {
   void act() {
     // Once the faults have stopped, it writes only until one more commit has been acknowledged.
     const uint64_t choice = world_.actions_left < 0 ? 20 + random_.below(12) : random_.below(32);
+    if (choice == 1) return write_many();
     if (choice < 17) return write(choice);
     if (choice < 19) return load();
     if (choice < 20)
@@ -71,6 +73,22 @@ class NodeClient {
     ledger_.note_seen(state);
     --world_.actions_left;
     world_.injector.at_commit();
+  }
+
+  // They can share a record, whose number then jumps.
+  void write_many() {
+    std::array<State, 4> states{};
+    std::vector<Ticket> tickets;
+    const ScopeExit keep([&]() noexcept {
+      for (size_t index = 0; index < tickets.size(); ++index)
+        ledger_.tickets.emplace_back(tickets[index], states[index]);
+    });
+    database_.update_many(
+        states.size(),
+        [&](Transaction& transaction, size_t index) {
+          states[index] = ledger_.change(transaction, table_, 1);
+        },
+        tickets);
   }
 
   // Work that spans commits. The check of pages at the end finds what it has spoilt.
