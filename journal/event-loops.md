@@ -48,4 +48,7 @@ Node's own pool was not used for commits: an update holds its thread while the b
 Updates are not merged into one transaction, as the package `lmdb` does. That would make a lone process quicker, but one update's conflict or failure would be all of theirs, and the feed would show them as one commit.
 Plain writes skip the main thread altogether.
 
+On an idle guest, 16 processes made 6.8 to 7.6 times `lmdb`'s puts and 6.1 to 6.5 times its updates, against a target of three ([the figures](../docs/node.md#speed)). The price of lending shows in one process with 100 updates
+under way: 6,000 a second, or 160 µs each, where plain writes reach 60,000 and `lmdb` 26,000. Two wakes of a sleeping thread are probably most of that. Having both threads spin while bodies are queued has not been tried.
+
 JavaScript knows transactions and cursors by number, and they end with their connection or transaction. With a finalizer for each, the collector could have closed a cursor while the other thread was ending its transaction.
