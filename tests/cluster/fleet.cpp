@@ -32,37 +32,37 @@ Finished run(const Words& words) {
 
 }  // namespace
 
-Machine::~Machine() {
+Site::~Site() {
   if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0 ||
       std::getenv("WHARF_SHOW_LOGS") != nullptr)
     std::cerr << "The log of " << name_ << ":\n" << text_of(directory_.file("log"));
 }
 
-std::string Machine::address() const {
+std::string Site::address() const {
   return "localhost:" + Address(port_.address()).port;
 }
 
-Database Machine::open() const {
+Database Site::open() const {
   return Database::open(path(), {.create = false, .timeout = std::chrono::minutes(2)});
 }
 
-void Machine::remove_database() const {
+void Site::remove_database() const {
   for (const char* suffix : {"", "-commits", "-note"}) std::filesystem::remove(path() + suffix);
 }
 
-Finished Machine::command(Words words) const {
+Finished Site::command(Words words) const {
   words.insert(words.begin() + 1, {path(), "--timeout", "120"});
   words.insert(words.begin(), {WHARF_COMMAND, "cluster"});
   return run(words);
 }
 
-void Machine::expect_command(const Words& words, int status, const std::string& says) const {
+void Site::expect_command(const Words& words, int status, const std::string& says) const {
   const Finished finished = command(words);
   EXPECT_EQ(finished.status, status) << words.front() << " on " << name_ << ": " << finished.output;
   EXPECT_THAT(finished.output, HasSubstr(says));
 }
 
-void Machine::await_status(int status, const std::string& says, const Words& options) {
+void Site::await_status(int status, const std::string& says, const Words& options) {
   Words words{"status"};
   words.insert(words.end(), options.begin(), options.end());
   Finished last{};
@@ -77,22 +77,22 @@ void Machine::await_status(int status, const std::string& says, const Words& opt
   }
 }
 
-Words Machine::relay_words() const {
+Words Site::relay_words() const {
   Words words{WHARF_RELAY, path(), "--key", key_file_, "--listen", port_.address()};
   if (std::ranges::count(relay_options, "--name") == 0) words.insert(words.end(), {"--name", name_});
   words.insert(words.end(), relay_options.begin(), relay_options.end());
   return words;
 }
 
-Finished Machine::run_relay() const {
+Finished Site::run_relay() const {
   return run(relay_words());
 }
 
-void Machine::start() {
+void Site::start() {
   relay_.emplace([&] { execute_into(directory_.file("log"), relay_words()); });
 }
 
-void Machine::stop() {
+void Site::stop() {
   check();
   relay_.value().signal(SIGTERM);
   relay_->join();
@@ -100,25 +100,25 @@ void Machine::stop() {
   relay_.reset();
 }
 
-void Machine::kill() {
+void Site::kill() {
   check();
   relay_.reset();
 }
 
-void Machine::check() {
+void Site::check() {
   if (!relay_) return;
   relay_->poll();
   if (relay_->has_ended()) throw std::runtime_error("the relay of " + name_ + " " + relay_->ending());
 }
 
-size_t Machine::times_logged(const std::string& words) const {
+size_t Site::times_logged(const std::string& words) const {
   const std::string log = text_of(directory_.file("log"));
   size_t times = 0;
   for (size_t at = 0; (at = log.find(words, at)) != std::string::npos; ++at) ++times;
   return times;
 }
 
-void Machine::await_log(const std::string& words, size_t times) {
+void Site::await_log(const std::string& words, size_t times) {
   await(name_ + " to log: " + words, [&] {
     check();
     return times_logged(words) >= times;
@@ -173,7 +173,7 @@ size_t Workload::state_of(Snapshot& snapshot, size_t from) const {
                            std::to_string(from));
 }
 
-void Workload::await_newest(Machine& standby) const {
+void Workload::await_newest(Site& standby) const {
   await(standby.name() + " to be copied", [&] {
     standby.check();
     return std::filesystem::exists(standby.path());

@@ -14,11 +14,11 @@ struct Finished {
   std::string output;  // both streams
 };
 
-class Machine {
+class Site {
  public:
-  Machine(Name name, std::string key_file) : name_(std::move(name)), key_file_(std::move(key_file)) {}
+  Site(Name name, std::string key_file) : name_(std::move(name)), key_file_(std::move(key_file)) {}
   // Prints the relay's log if the test has failed.
-  ~Machine();
+  ~Site();
 
   const Name& name() const { return name_; }
   std::string path() const { return directory_.file("yard.db"); }
@@ -62,7 +62,7 @@ class Workload {
   size_t newest() const { return states_.size() - 1; }
   // The first state, from that one on, that the snapshot shows. Throws if there is none.
   size_t state_of(Snapshot& snapshot, size_t from = 0) const;
-  void await_newest(Machine& standby) const;
+  void await_newest(Site& standby) const;
 
  private:
   void write_once(Database& database);

@@ -49,7 +49,7 @@ class Ledger {
 // A writer and a reader on one host.
 class Client {
  public:
-  Client(const Machine& host, Ledger& ledger)
+  Client(const Site& host, Ledger& ledger)
       : database_(Database::open(host.path(), {.create = false, .timeout = 2s})),
         ledger_(ledger),
         writer_([this](const std::stop_token& stop) { repeat(stop, &Client::write); }),
@@ -109,20 +109,20 @@ class Quorum : public testing::Test {
  protected:
   Quorum() {
     create_small(a_.path()).table("order");
-    for (Machine* host : hosts_)
+    for (Site* host : hosts_)
       host->relay_options = {"--join", a_.address() + "," + b_.address() + "," + c_.address()};
   }
 
   void start() {
     a_.expect_command({"init", "--key-out", key_, "--etcd", url()}, 0, "is a primary now");
-    for (Machine* host : hosts_) host->start();
+    for (Site* host : hosts_) host->start();
     await_whole();
   }
 
   const std::string& url() const { return etcd_.options().endpoints.front(); }
 
-  Machine& await_primary() {
-    Machine* found = nullptr;
+  Site& await_primary() {
+    Site* found = nullptr;
     await("a primary", [&] {
       for (auto& [host, client] : clients_) {
         host->check();
@@ -134,14 +134,14 @@ class Quorum : public testing::Test {
   }
 
   void await_whole() {
-    for (Machine* host : hosts_) {
+    for (Site* host : hosts_) {
       host->await_status(0, "voters    a, b, c");
       clients_.try_emplace(host, *host, ledger_);
     }
     await_progress();
   }
 
-  void await_progress(const Machine* but = nullptr) {
+  void await_progress(const Site* but = nullptr) {
     const uint64_t goal = std::max<uint64_t>(ledger_.newest(), 1'000'000'000) + 20;
     await("commits and fresh reads", [&] {
       return std::ranges::all_of(clients_, [&](auto& each) {
@@ -151,20 +151,20 @@ class Quorum : public testing::Test {
     });
   }
 
-  void check(std::initializer_list<Machine*> hosts) {
+  void check(std::initializer_list<Site*> hosts) {
     clients_.clear();
-    for (Machine* host : hosts) ledger_.check(host->open().snapshot());
+    for (Site* host : hosts) ledger_.check(host->open().snapshot());
   }
 
   EtcdServer etcd_;
   wharf::test::TempDir directory_;
   std::string key_ = directory_.file("key");
-  Machine a_{"a", key_};
-  Machine b_{"b", key_};
-  Machine c_{"c", key_};
-  std::array<Machine*, 3> hosts_{&a_, &b_, &c_};
+  Site a_{"a", key_};
+  Site b_{"b", key_};
+  Site c_{"c", key_};
+  std::array<Site*, 3> hosts_{&a_, &b_, &c_};
   Ledger ledger_;
-  std::map<Machine*, Client> clients_;
+  std::map<Site*, Client> clients_;
 };
 
 // WHARF_ROUNDS asks for more.
@@ -172,7 +172,7 @@ TEST_F(Quorum, LosesNothingWhenThePrimaryIsKilledCutOffEmptiedOrMoved) {
   start();
   const char* wanted = std::getenv("WHARF_ROUNDS");
   for (int round = 0; round < (wanted == nullptr ? 4 : std::stoi(wanted)) && !HasFailure(); ++round) {
-    Machine& primary = await_primary();
+    Site& primary = await_primary();
     if (round % 4 == 0) {
       primary.signal(SIGSTOP);
       await_progress(&primary);
@@ -196,8 +196,8 @@ TEST_F(Quorum, LosesNothingWhenThePrimaryIsKilledCutOffEmptiedOrMoved) {
 
 TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
   a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
-  for (Machine* host : hosts_) host->start();
-  for (Machine* host : hosts_) host->await_status(0, "");
+  for (Site* host : hosts_) host->start();
+  for (Site* host : hosts_) host->await_status(0, "");
   a_.expect_command({"switch", "--to", "b"}, 2, "has no etcd");
   a_.stop();
   a_.relay_options.insert(a_.relay_options.end(), {"--etcd", url()});
@@ -206,8 +206,8 @@ TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
   a_.expect_command({"demote"}, 2, "use `wharf cluster switch`");
   a_.expect_command({"switch", "--to", "d"}, 2, "no member named 'd'");
 
-  Machine& survivor = await_primary();
-  for (Machine* host : hosts_) {
+  Site& survivor = await_primary();
+  for (Site* host : hosts_) {
     if (host != &survivor) host->kill();
   }
   survivor.await_status(1, "must reach etcd and another member");

@@ -26,7 +26,7 @@ std::optional<Errc> error_of(const std::function<void()>& work) {
   }
 }
 
-std::optional<Errc> error_of_a_write(const Machine& host) {
+std::optional<Errc> error_of_a_write(const Site& host) {
   return error_of(
       [&] { host.open().update([](Transaction& each) { each.put(each.create_table("stray"), "k", "v"); }); });
 }
@@ -40,19 +40,19 @@ class Standbys : public testing::Test {
   Standbys() {
     workload_.write(primary_, 30);
     a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
-    for (Machine* host : {&a_, &b_, &c_})
+    for (Site* host : {&a_, &b_, &c_})
       host->relay_options = {"--join", a_.address() + "," + b_.address(), "--join", c_.address()};
   }
 
   void keep_little_log() {
-    for (Machine* host : {&a_, &b_, &c_})
+    for (Site* host : {&a_, &b_, &c_})
       host->relay_options.insert(host->relay_options.end(), {"--keep-log", "100kB"});
   }
 
-  void start_and_await(std::initializer_list<Machine*> standbys) {
+  void start_and_await(std::initializer_list<Site*> standbys) {
     a_.start();
-    for (Machine* host : standbys) host->start();
-    for (Machine* host : standbys) {
+    for (Site* host : standbys) host->start();
+    for (Site* host : standbys) {
       host->await_log(copied);
       workload_.await_newest(*host);
     }
@@ -67,9 +67,9 @@ class Standbys : public testing::Test {
 
   wharf::test::TempDir directory_;
   std::string key_ = directory_.file("key");
-  Machine a_{"a", key_};
-  Machine b_{"b", key_};
-  Machine c_{"c", key_};
+  Site a_{"a", key_};
+  Site b_{"b", key_};
+  Site c_{"c", key_};
   Database primary_ = create_small(a_.path());
   Workload workload_{1};
 };
@@ -80,13 +80,13 @@ TEST_F(Standbys, AreCopiedThenFollowAndRefuseWrites) {
   a_.await_status(1, "there is no standby");
   b_.start();
   c_.start();
-  for (Machine* host : {&b_, &c_}) workload_.await_newest(*host);
+  for (Site* host : {&b_, &c_}) workload_.await_newest(*host);
 
   Database standby = b_.open();
   const Position before = standby.snapshot().position();
   workload_.write(primary_, 100);
   EXPECT_TRUE(wait_for_commit(standby, before, std::chrono::minutes(2)));
-  for (Machine* host : {&b_, &c_}) workload_.await_newest(*host);
+  for (Site* host : {&b_, &c_}) workload_.await_newest(*host);
   EXPECT_EQ(b_.times_logged(copied), 1U);
   EXPECT_TRUE(check(standby).damage.empty());
   EXPECT_EQ(error_of_a_write(b_), Errc::not_primary);
@@ -119,7 +119,7 @@ TEST_F(Standbys, ShowOnlyThePrimarysStatesInOrderWhileRelaysAreKilledAndPaused) 
   wharf::test::Random random(2);
   size_t state = 0;
   for (int round = 0; round < 25; ++round) {
-    Machine& victim = *random.pick({&a_, &b_, &c_});
+    Site& victim = *random.pick({&a_, &b_, &c_});
     const bool pauses = random.one_in(2);
     pauses ? victim.signal(SIGSTOP) : victim.kill();
     workload_.write(primary_, static_cast<int>(random.scaled(1, 40)));
@@ -130,7 +130,7 @@ TEST_F(Standbys, ShowOnlyThePrimarysStatesInOrderWhileRelaysAreKilledAndPaused) 
       state = workload_.state_of(snapshot, state);
     }
   }
-  for (Machine* host : {&b_, &c_}) {
+  for (Site* host : {&b_, &c_}) {
     workload_.await_newest(*host);
     Database database = host->open();
     EXPECT_TRUE(check(database).damage.empty());
@@ -157,10 +157,10 @@ TEST_F(Standbys, OneBehindTheKeptLogIsCopiedAgainUnderItsReaders) {
   Database standby = b_.open();
   Snapshot held = standby.snapshot();
   const size_t state = workload_.state_of(held);
-  for (Machine* host : {&a_, &b_})
+  for (Site* host : {&a_, &b_})
     host->kill();  // since the primary's relay may still hold the log for the first copy
   pass_resets(primary_, 20);
-  for (Machine* host : {&a_, &b_}) host->start();
+  for (Site* host : {&a_, &b_}) host->start();
   b_.await_log(copied, 2);
   EXPECT_EQ(a_.times_logged("the pages that have changed"), 1U);
   workload_.write(primary_, 10);
@@ -174,7 +174,7 @@ TEST_F(Standbys, OneBehindTheKeptLogIsCopiedAgainUnderItsReaders) {
 TEST_F(Standbys, AnInstallationThatWasCutShortIsFinishedFromItsSpoolOrElseByAnotherCopy) {
   start_and_await({&b_});
   for (const bool keeps_spool : {true, false}) {
-    for (Machine* host : {&a_, &b_}) host->kill();
+    for (Site* host : {&a_, &b_}) host->kill();
     workload_.write(primary_, 20);
     {
       Database standby = b_.open();
@@ -211,7 +211,7 @@ TEST_F(Standbys, AFirstCopyGoesOnAfterBothRelaysAreKilled) {
     b_.start();
     await("a part to be noted", [&] { return fs::exists(b_.home() + "/progress"); });
     b_.await_status(1, "copying");
-    for (Machine* host : {&a_, &b_}) host->kill();
+    for (Site* host : {&a_, &b_}) host->kill();
     workload_.write(primary_, 5);
   }
   EXPECT_FALSE(fs::exists(b_.path()));
@@ -238,7 +238,7 @@ TEST_F(Standbys, TheOperatorMovesThePrimaryWithNoLoss) {
   Snapshot inherited = heir.snapshot();
   EXPECT_EQ(workload_.state_of(inherited), workload_.newest());
   workload_.write(heir, 20);
-  for (Machine* host : {&a_, &c_}) workload_.await_newest(*host);
+  for (Site* host : {&a_, &c_}) workload_.await_newest(*host);
   EXPECT_EQ(a_.times_logged(copied) + c_.times_logged(copied), 1U);
 
   b_.expect_command({"leave"}, 4, "stop that first");
@@ -276,7 +276,7 @@ TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
 }
 
 TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {
-  const auto expect_end = [](const Machine& host, int status, const std::string& says) {
+  const auto expect_end = [](const Site& host, int status, const std::string& says) {
     const Finished finished = host.run_relay();
     EXPECT_EQ(finished.status, status) << finished.output;
     EXPECT_THAT(finished.output, HasSubstr(says));
@@ -284,7 +284,7 @@ TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {
   a_.expect_command({"init"}, 2, "in a cluster already");
   start_and_await({&b_});
   expect_end(a_, 4, "already has a relay");
-  Machine other("other", key_);
+  Site other("other", key_);
   expect_end(other, 1, "give --join");
   other.relay_options = {"--join", "nowhere"};
   expect_end(other, 2, "not a host and a port");
