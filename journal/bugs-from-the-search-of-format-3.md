@@ -39,3 +39,8 @@ to free the mappings. Linux kills the threads in no order that a program can cho
   open instead would let one bad block lock a database for good, so the rot now stops in that case.
 - A log whose first write was torn must stay, since it might be a user's file. The check knew such a log by its lack of the database's id, but
   a write can be torn after the id. It now looks for an intact segment header, and again accepts no blank log.
+
+## A false alarm: one copy of the files, two recoveries
+
+Seed 415555422 at commit 5159c18c seemed to lose a commit. The files were copied just after a power cut, which had left an unconfirmed commit in the log's first copy and torn it in the twin. Four recoveries of those
+files found it. Before a fifth, its sector rotted, and the engine rightly ended the log before it. The checks assume that a copy always recovers to the same place, so such files now do not rot until they have been mended.

@@ -24,6 +24,8 @@ void LogRot::at_named_step(std::string_view name) {
   if (is_ours && name == "recovery.begins") may_have_hidden_damage_ = world_.injector.has_had_io_error();
   const bool changes_copy = is_ours && name == "recovery.mended" && !may_have_hidden_damage_;
   if (changes_copy) copy_ = 1 - copy_;
+  if (is_ours ? name == "recovery.mended" : name == "flush.before_sync") awaits_mending_ = false;
+  if (awaits_mending_) return;
   if (!changes_copy && !random_.one_in(world_.plan.rot_one_in)) return;
   for (StoredFile* log : logs()) rot(*log);
 }

@@ -20,9 +20,14 @@ class LogRot {
   void before_power_cut();
   void check_repairs(uint64_t reported) const;  // a sound disk must not get the blame
 
-  // Files that are put back bring their damage with them, so it must be that copy's turn again.
+  // Files that are put back bring their damage with them, so it must be that copy's turn again. The checks expect each recovery
+  // of those files to end at the same place, but a torn flush may have left an unconfirmed commit in that copy alone. So they do
+  // not rot until a recovery has mended them, or someone commits.
   uint32_t rotting_copy() const { return copy_; }
-  void put_back(uint32_t rotting_copy) { copy_ = rotting_copy; }
+  void put_back(uint32_t rotting_copy) {
+    copy_ = rotting_copy;
+    awaits_mending_ = true;
+  }
 
  private:
   std::vector<StoredFile*> logs() const;
@@ -32,6 +37,7 @@ class LogRot {
   Random random_;
   uint32_t copy_;
   bool has_rotted_ = false;
+  bool awaits_mending_ = false;
   bool is_only_copy_ =
       false;  // the disk has failed to store the other for a recovery, so rot would make both bad
   // From the last recovery: it came after the read, or the cache has an earlier repair that the disk failed to store.
