@@ -83,3 +83,5 @@ Each committer still applies its own writes, although the resident leader won th
 - The seven changes above replace the commit protocol, and the searches for bugs would have to start again.
 
 It is the best way that we know to reach the goals for deferred waits and for 1,000 processes.
+
+A caller can now pass many transactions of its own at once: see [several-in-one-turn.md](several-in-one-turn.md).

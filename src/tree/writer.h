@@ -25,7 +25,6 @@ class Writer {
  public:
   Writer(PageEditor& pages, PageId root) : pages_(&pages), path_(pages, root) {}
 
-  bool is_at_leaf_of(std::string_view key) const { return path_.is_at_leaf_of(key); }
   // Good until the next call. A change to the same key then needs no second descent.
   std::optional<Value> find(std::string_view key);
 

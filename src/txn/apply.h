@@ -5,7 +5,6 @@
 // newer than itself.
 #pragma once
 
-#include "tree/writer.h"
 #include "txn/catalog.h"
 #include "txn/read_set.h"
 #include "txn/write_set.h"
@@ -19,30 +18,11 @@ bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages
 // Whether they can be validated and applied in microseconds.
 bool is_quick(const WriteSet& writes, const ReadSet& reads);
 
-// Where the last transaction in a draft left off in each of a few tables. The next one's row often goes in the same leaf.
-class Bookmarks {
- public:
-  tree::Writer* find(uint64_t table);
-  tree::Writer& renew(uint64_t table, PageEditor& pages, PageId root);
-  void forget(uint64_t table);  // before its tree is changed in any other way
-  void clear() noexcept;
-
- private:
-  struct Mark {
-    uint64_t table = 0;
-    std::optional<tree::Writer> writer;
-  };
-  std::array<Mark, 4> marks_;
-};
-
 // How the writes are cut into the draft's parts, and which names those may have.
 struct Parts {
   uint64_t rows = 8;
   uint64_t first = 0;
   uint64_t end = UINT64_MAX;
-  Bookmarks* bookmarks = nullptr;  // only for writes with no erased range, and no change of tables
-
-  uint64_t next_name() { return first < end ? first++ : UINT64_MAX; }
 };
 
 // Throws EditorFull if the writes do not fit. They may create or drop tables only if no layer set is
@@ -50,8 +30,8 @@ struct Parts {
 uint64_t apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, Parts parts);
 
 // Adds one to the count of commits, if there is one and the writes leave it alone. `apply` does so itself. It must come
-// before other edits. Returns whether it did.
-bool count_commit(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
+// before other edits.
+void count_commit(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
 uint64_t counted_table(PageReader& pages, Catalog& catalog, const WriteSet& writes);  // where it would, or 0
 
 // A commit that is built again keeps the parts that nobody has disturbed, so a table with many rows makes several.
