@@ -23,7 +23,7 @@ CopyServer::CopyServer(const Home& home, Pager& pager, replica::Replica& replica
       bytes_per_second_(bytes_per_second),
       ring_(std::move(ring)),
       log_(std::move(log)),
-      landmarks_(home) {}
+      landmarks_(home, replica.confirms_alone() ? std::optional(replica.last().epoch) : std::nullopt) {}
 
 std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wish, size_t bytes_max) try {
   Client& client = clients_[standby];
@@ -56,9 +56,8 @@ void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish
   last_landmark_ = 0;
 
   replica::CopySince since;
-  const uint64_t epoch = source.point.place.epoch;
-  if (has_database) since.own = position_by(basis.own, epoch).value_or(no_position);
-  if (basis.staged_end != 0 && holds(basis.newest)) since.staged = position_by(basis.staged, epoch);
+  if (has_database) since.own = position_by(basis.own).value_or(no_position);
+  if (basis.staged_end != 0 && holds(basis.newest)) since.staged = position_by(basis.staged);
   since.staged_end = std::min<uint64_t>(basis.staged_end, source.page_count);
   log_(concat("sending '", standby, "' ", since.staged ? "the rest of " : "",
               since.own == no_position ? "a copy of every page" : "a copy of the pages that have changed"));
@@ -73,8 +72,8 @@ bool CopyServer::holds(const replica::CopyPoint& point) {
 }
 
 // A position before which no later commit has changed a page.
-std::optional<LogPosition> CopyServer::position_by(const replica::CopyPoint& point, uint64_t epoch) {
-  const Landmarks::Landmark* landmark = landmarks_.find(epoch, point.place.number);
+std::optional<LogPosition> CopyServer::position_by(const replica::CopyPoint& point) {
+  const Landmarks::Landmark* landmark = landmarks_.find(point.place.number);
   return landmark != nullptr && holds(landmark->point) ? std::optional(landmark->position) : std::nullopt;
 }
 
@@ -98,7 +97,7 @@ void CopyServer::tend(const Status& status) {
   });
   last_tended_ = replica_.confirmed().number;
   hold_log();
-  if (status.role == Role::primary && now >= landmark_due_ && last_tended_ != last_landmark_) add_landmark();
+  if (now >= landmark_due_ && last_tended_ != last_landmark_) add_landmark();
 }
 
 double CopyServer::share_sent_to(const Name& standby) const {
@@ -123,7 +122,7 @@ void CopyServer::add_landmark() {
   if (!place) return;
   landmarks_.add({{*place, point.epoch}, position});
   last_landmark_ = point.number;
-  landmarks_.save();
+  if (replica_.confirms_alone()) landmarks_.save();
 }
 
 }  // namespace wharf::cluster

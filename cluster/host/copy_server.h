@@ -21,6 +21,9 @@ class CopyServer {
   // Call it about once a second. Throws Error or Refused.
   void tend(const Status& status);
 
+  // Before this host installs a copy, which does not touch a page that has changed and changed back.
+  void forget_landmarks() { landmarks_.clear(); }
+
   // How much of its copy a standby has asked for, from 0 to 1.
   double share_sent_to(const Name& standby) const;
 
@@ -35,7 +38,7 @@ class CopyServer {
 
   void begin(const Name& standby, Client& client, const CopyWish& wish, size_t bytes_max);
   bool holds(const replica::CopyPoint& point);
-  std::optional<LogPosition> position_by(const replica::CopyPoint& point, uint64_t epoch);
+  std::optional<LogPosition> position_by(const replica::CopyPoint& point);
   void hold_log();
   void add_landmark();
 

@@ -11,17 +11,12 @@ constexpr uint64_t seed = 1;  // raised when the file changes
 }  // namespace
 
 // The file is a checksum and then the landmarks.
-Landmarks::Landmarks(const Home& home) : home_(home) {
+Landmarks::Landmarks(const Home& home, std::optional<uint64_t> own_epoch) : home_(home) {
   const std::string bytes = home.read(file_name).value_or("");
   if (bytes.size() % sizeof(Landmark) != sizeof(uint64_t) || !is_sealed(bytes, seed)) return;
   for (size_t at = sizeof(uint64_t); at < bytes.size(); at += sizeof(Landmark))
     add(load<Landmark>(&bytes[at]));
-}
-
-void Landmarks::add(const Landmark& landmark) {
-  const replica::Place& place = landmark.point.place;
-  if (!samples_.all().empty() && samples_.all().back().value.point.place.epoch != place.epoch) samples_ = {};
-  samples_.add(place.number, landmark);
+  if (!samples_.all().empty() && samples_.all().back().value.point.place.epoch != own_epoch) clear();
 }
 
 void Landmarks::save() const {
@@ -29,11 +24,6 @@ void Landmarks::save() const {
   for (const auto& sample : samples_.all()) bytes += pack(sample.value);
   seal(bytes, seed);
   home_.overwrite(file_name, bytes);
-}
-
-const Landmarks::Landmark* Landmarks::find(uint64_t epoch, CommitNumber number) const {
-  const Landmark* found = samples_.last_up_to(number);
-  return found != nullptr && found->point.place.epoch == epoch ? found : nullptr;
 }
 
 }  // namespace wharf::cluster

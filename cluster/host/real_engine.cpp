@@ -39,7 +39,8 @@ void RealEngine::open() {
   database_id_ = glance.database;
   if (glance.by_quorum) use_quorum();
   replica_.emplace(pager());
-  if (replica_->is_copying() && receiver().is_whole()) install_copy();
+  if (receiver().is_whole() && replica_->is_copying()) install_copy();
+  if (receiver().next() == 0) receiver_.reset();  // making it has removed whatever an earlier copy left
   confirm_all();
   note_features();
   if (options_.sets_log_keep && has_history()) keep_log();
@@ -170,6 +171,7 @@ void RealEngine::append(std::span<const Commit> commits) {
   std::vector<replica::Shipped> shipped;
   shipped.reserve(commits.size());
   for (const Commit& commit : commits) shipped.push_back({place_of(commit.point), commit.bytes});
+  if (receiver_) refusing([&] { receiver_->discard(); });  // the log has made that copy needless
   receiver_.reset();
   const std::optional<Error> failure = caught([&] { replica_->append(shipped); }, Errc::corrupt, Errc::busy,
                                               Errc::no_space, Errc::io, Errc::interrupted);
@@ -212,6 +214,8 @@ replica::CopyReceiver& RealEngine::receiver() const {
 
 CopyWish RealEngine::copy_wish() const {
   const replica::CopyReceiver& copy = refusing([&] { return std::ref(receiver()); });
+  if (copy.is_whole())
+    return {.basis = pack(copy.basis())};  // but was not installed, so it asks for what has changed
   return {{point_of(copy.source().point.place), copy.next()}, pack(copy.basis())};
 }
 
@@ -234,6 +238,7 @@ void RealEngine::write_copy(const CopyPart& part) try {
 }
 
 void RealEngine::install_copy() {
+  if (copies_) copies_->forget_landmarks();
   receiver().install_into(replica_.value(), options_.confirming);
   receiver_.reset();
 }

@@ -143,7 +143,7 @@ void Node::close_if_silent(const Context& context, const Name& peer) {
 
 void Node::check_links(const Context& context) {
   for (const Name& peer : links_.peers()) {
-    if (record().members.contains(peer)) {
+    if (record().members.contains(peer) || stored_.revision == 0) {
       close_if_silent(context, peer);
     } else {
       context.refuse(peer, "etcd has not listed it as a member");

@@ -195,6 +195,7 @@ TEST_F(Standbys, AnInstallationThatWasCutShortIsFinishedFromItsSpoolOrElseByAnot
     }
     b_.start();
     workload_.await_newest(b_);
+    await("the spool to go", [&] { return !fs::exists(b_.home() + "/spool"); });
   }
 }
 
@@ -218,6 +219,16 @@ TEST_F(Standbys, AFirstCopyGoesOnAfterBothRelaysAreKilled) {
   a_.relay_options = usual;
   start_and_await({&b_});
   EXPECT_GE(a_.times_logged("the rest of a copy"), 1U);
+}
+
+TEST_F(Standbys, ACopyThatWasWholeButNotInstalledIsFinishedThoughThePrimaryIsIdle) {
+  {
+    replica::Replica source(pager_of(primary_));
+    fs::create_directory(b_.home());
+    replica::CopyReceiver(b_.home(), nullptr, {})
+        .take(0, replica::CopySender(pager_of(primary_), source).read(0, {}, 1 << 24).bytes);
+  }
+  start_and_await({&b_});
 }
 
 TEST_F(Standbys, TheOperatorMovesThePrimaryWithNoLoss) {
