@@ -39,6 +39,9 @@ The host was short of processors in the second and third runs of the new code, a
 | A small database's segments are rounded to an eighth of their size, not to 256 KiB | A new database of one row has 1.2 MB of disk while open, for 2.9. Once it has been closed, its main file has about 1 MB more of [spare](spare-for-a-full-disk.md) |
 | A recovery reads a segment as it needs it, and its search for later records passes over holes | It read 38 MB for one commit, and now under 1. An open after an exit fell from 36 ms to 13 on a busy disk, where its four syncs are the rest. The replay itself never asks for holes, since file systems have had bugs there |
 
+The finer rounding first broke overwrites on a full disk, which a fault script showed. The log's reserve was sized only when a generation began, and the 256 KiB had hidden that from small databases.
+It now follows each commit that makes the database outgrow it.
+
 ## A thousand databases
 
 They take 1.2 MB of disk, 0.25 MB of memory and seven descriptors each, and two threads and 0.06 cores in all.

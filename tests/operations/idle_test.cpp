@@ -235,6 +235,15 @@ TEST_F(Idle, ADatabaseOfOneRowTakesLittleDiskAndItsRecoveryReadsLittle) {
   EXPECT_LT(bytes_read() - before, 1'000'000U);
 }
 
+TEST_F(Idle, TheLogsReserveFollowsADatabaseThatGrowsWithinOneGeneration) {
+  Database database = Database::open(path_);
+  put_rows(database, "t", {{"key", "value"}});
+  put_rows(database, "t", numbered_rows(100, 900));
+  constexpr uint64_t copies = 10, bytes_to_overwrite = 100 * 900;
+  EXPECT_GT(platform::File::open(log_, platform::Access::read)->status().allocated,
+            copies * 2 * bytes_to_overwrite);
+}
+
 TEST_F(Idle, InACrowdAFewTendAndTheOthersTakeOverWhenThoseStop) {
   instrumented::always_choose(nullptr);
   const Shared<std::atomic<int>> rounds, rests;

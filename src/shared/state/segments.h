@@ -28,6 +28,7 @@ struct alignas(128) SegmentState {
   Atomic<uint32_t> count;  // a new segment is free, and has no disk space until it is taken
   Counter next_look;       // a hint: the position from which a committer sees whether more should be zeroed
   Atomic<uint64_t> queued_in;  // a hint: the last period of the clock in which a waiter tested a keeper
+  Counter ample_bytes;         // a hint: what each segment of the round was last meant to get
   Counter lacks_space;         // a hint, from whoever last tried to get disk space for segments
   Counter disk_holds;  // a hint, from whoever last opened a generation: how many the disk has room for, or 0
   Atomic<Generation> open_to_commits;  // raised by any committer who finds the reserve whole
