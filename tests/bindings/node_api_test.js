@@ -239,6 +239,8 @@ testOnDatabase('the feed gives each commit, and waits for the next', async ({ db
   const [{ value: second }] = await Promise.all([feed.next(), db.erase(table, 'k')]);
   assert.equal([...second.changes()][0].kind, 'erase');
   assert.throws(summary, /moved on/);
+  await db.close();
+  await assert.rejects(feed.next(), { code: 'WHARF_INTERRUPTED' });
 });
 
 testOnDatabase(

@@ -139,6 +139,13 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(wharf.InvalidArgumentError, "no commit has position"):
             await self.db.wait_for_commit(1 << 61)
 
+    async def test_closing_interrupts_a_feed_between_its_waits(self):
+        feed = self.db.feed(self.db.blocking.enable_feed("t"))
+        await asyncio.gather(anext(feed), self.put(b"k"))
+        await self.db.close()
+        with self.assertRaises(wharf.WaitInterruptedError):
+            await anext(feed)
+
     async def test_closing_finishes_commits_and_ends_waits(self):
         after = self.db.snapshot().position()
         waiter = await self.start(self.db.wait_for_change(self.table, after, key=b"no"))

@@ -8,6 +8,10 @@ function failure(code, message) {
   return Object.assign(new Error(message), { code });
 }
 
+function interruption() {
+  return failure('WHARF_INTERRUPTED', 'the database was closed');
+}
+
 class Connection {
   handle;
   isOpen = true; // until nothing native is left of it
@@ -54,6 +58,11 @@ class Connection {
 
   checkOpen() {
     if (this.#closing) throw failure('WHARF_INVALID_ARGUMENT', 'this database is closed; open it again');
+  }
+
+  // For a call that began before the close, and is between two of its waits.
+  throwIfInterrupted() {
+    if (this.#closing) throw interruption();
   }
 
   close() {
@@ -105,8 +114,7 @@ class Connection {
   }
 
   async #close() {
-    for (const call of this.#calls.values())
-      this.#cancel(call, failure('WHARF_INTERRUPTED', 'the database was closed'));
+    for (const call of this.#calls.values()) this.#cancel(call, interruption());
     await Promise.allSettled(this.#tasks);
     this.isOpen = false;
     await native.close(this.handle);

@@ -27,6 +27,7 @@ async function* follow(connection, after, signal) {
   try {
     for (;;) {
       signal?.throwIfAborted();
+      connection.throwIfInterrupted();
       const commit = native.nextCommit(connection.handle, feed);
       if (commit === undefined) {
         await connection.wait(signal, native.expectFeed, epoch, number);

@@ -124,6 +124,8 @@ class Database:
         with await asyncio.to_thread(self.blocking.feed, after) as feed:
             self._feeds.add(feed)
             while True:
+                if self._closing is not None:
+                    raise wharf.WaitInterruptedError("the handle was closed")
                 self._check_usable()
                 if commit := feed.next():
                     yield commit
