@@ -10,7 +10,6 @@
 namespace wharf::replica {
 namespace {
 
-constexpr uint64_t own_flush_bytes_max = 64 << 10;
 constexpr platform::Nanos note_interval = 100 * platform::millisecond;
 
 }  // namespace
@@ -57,7 +56,6 @@ struct Replica::Parts {
   CommitLog commits{pager.log()};
   Rewriter rewriter{pager, recorder, commits};
   bool must_sync = true;
-  uint64_t owed_bytes = 0;
   platform::Nanos next_note = 0;
   std::vector<Arrival> arrivals;
   std::vector<ForeignEntry> entries;
@@ -99,8 +97,6 @@ Place Replica::last() {
 // Until a rewrite's end is durable, the number may be that of a commit which it has replaced.
 CommitNumber Replica::durable() const {
   parts_->finish_what_was_begun();
-  if (std::exchange(parts_->owed_bytes, 0) != 0 && !succeeds([&] { parts_->recorder.sync(); }))
-    parts_->flush_later();
   return parts_->region->flush.durable.point().commit;
 }
 
@@ -156,13 +152,7 @@ void Replica::append(std::span<const Shipped> commits) {
   }
   parts.recorder.committer().throttle_relay(bytes, parts.pager.deadline());
 
-  const ScopeExit flush([&]() noexcept {
-    parts.owed_bytes += bytes;
-    if (parts.owed_bytes > own_flush_bytes_max || !Traffic(parts.region->flush.traffic).flushes_are_quick()) {
-      parts.owed_bytes = 0;
-      parts.flush_later();
-    }
-  });
+  const ScopeExit flush([&]() noexcept { parts.flush_later(); });
   const Arrival* arrival = nullptr;
   const Recorder::Build build = [&](Draft& draft) {
     draft.adopt(std::span(parts.entries).subspan(arrival->first_entry, arrival->entry_count));
