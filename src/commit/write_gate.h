@@ -18,6 +18,9 @@ class WriteGate {
 
   Tenure tenure() const { return node_.gate.load() / states; }
   bool is_open() const { return !awaits_relay(region_) || node_.gate.load() % states == open; }
+  bool is_shut() const {
+    return awaits_relay(region_) && node_.gate.load() % states == shut;
+  }  // more than banned
   bool admits(Tenure began_in) const { return !is_node(region_) || (is_open() && tenure() == began_in); }
   // Waits through a short ban. Errc::not_primary if the gate stays shut, or the tenure is another.
   void await_open(Tenure began_in, const Deadline& deadline) const;

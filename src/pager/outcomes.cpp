@@ -34,7 +34,7 @@ LogPosition Outcomes::must_see() {
   if (const LogPosition abandoned = deaths_.abandoned(); abandoned > must_see_.load())
     must_see_.raise(std::min(abandoned, region_->log.head.key()));
   // A standby's tail has no caller here, and may stay for any time.
-  return WriteGate(log_).is_open() ? must_see_.load() : no_position;
+  return WriteGate(log_).is_shut() ? no_position : must_see_.load();
 }
 
 // The flush spares other processes a commit that turns up much later.

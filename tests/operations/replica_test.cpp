@@ -459,6 +459,17 @@ TEST_F(Nodes, TheLatestStateNeedsARoundThatBeganAfterTheReadDid) {
   }
 }
 
+TEST_F(Nodes, TheLatestStateSettlesACommitInDoubtEvenDuringABan) {
+  start_quorum();
+  Database impatient = Database::open(a_path_, node_options(20ms));
+  EXPECT_THAT([&] { put_rows(impatient, "t", {{"in doubt", "1"}}); }, FailsWith(Errc::outcome_unknown));
+  a().relay.allow_writes(false);
+  a().relay.release_reads(UINT64_MAX);
+  EXPECT_THAT([&] { (void)impatient.snapshot(Freshness::latest()); }, FailsWith(Errc::busy, "must see"));
+  a().confirm_all();
+  EXPECT_TRUE(contents_of(impatient.snapshot(Freshness::latest()))["t"].contains("in doubt"));
+}
+
 TEST_F(Nodes, ACopyReplacesAStandbyUnderItsReaders) {
   start_lagging();
   put_rows(a().db, "t", numbered_rows(2000, 300));
