@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "replica/replica.h"
+#include "replica/copy_format.h"
 #include "standbys/ledger.h"
 
 namespace wharf::sim {
@@ -13,9 +13,18 @@ inline constexpr size_t node_count = 3;
 inline constexpr int64_t majority = 2;
 inline const std::array<std::string, node_count> node_paths{"/node-a", "/node-b", "/node-c"};
 
-struct PageCopy {
-  replica::Place place;
-  std::map<PageId, std::string> bodies;
+// Where a standby's copy has got to.
+struct CopyWish {
+  uint64_t id = 0;
+  replica::CopyBasis basis;
+  uint64_t pass = 0;  // the wish that its last first part answered
+  PageId next = 0;
+};
+
+struct CopyPart {
+  uint64_t wish = 0;
+  PageId first = 0;
+  std::string bytes;
 };
 
 // One primary's reign, and the election before it.
@@ -25,7 +34,9 @@ struct Reign {
     CommitNumber synced = 0;
     std::vector<replica::Shipped> commits;  // on their way, after `sent_after`
     replica::Place sent_after;
-    std::optional<PageCopy> copy;
+    bool needs_copy = false;
+    std::optional<CopyWish> wish;
+    std::optional<CopyPart> part;
   };
 
   std::array<std::optional<replica::Place>, node_count> reports;
@@ -49,8 +60,6 @@ struct Cluster {
       world.plan.focus == "quorum";  // or else the first node is primary for good, and confirms alone
   std::deque<Reign> reigns;
   CommitNumber confirmed = 0;  // by any primary
-  // A copy that a node has begun to take. It stands for the relay's file of pages.
-  std::array<std::optional<PageCopy>, node_count> spools;
   Ledger ledger;
   bool is_ending = false;
 };
@@ -62,8 +71,7 @@ void serve_as_worker(Cluster& cluster, size_t node);
 Options node_options(const Plan& plan);
 // Violates unless a fault or a change of primary may explain it.
 void require_excuse(World& world, const Error& error);
-// Of one confirmed snapshot. A standby also needs what a bulk load has written so far, which is not in use yet.
-enum class Pages { in_use, all };
-PageCopy copy_pages(const Database& database, Pages which = Pages::in_use);
+// Notes those of one confirmed snapshot in the ledger, which compares them with other nodes'.
+void compare_pages(Ledger& ledger, const Database& database);
 
 }  // namespace wharf::sim

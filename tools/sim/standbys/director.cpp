@@ -2,7 +2,6 @@
 
 #include "api/state.h"
 #include "standbys/cluster.h"
-#include "store/audit.h"
 #include "tree/check.h"
 #include "tree/page_use.h"
 
@@ -162,8 +161,7 @@ class ClusterDirector {
     for (const std::string& path : node_paths) {
       Database database = Database::open(path, patient_options());
       Pager& pager = Database::State::engine_behind(database).pager();
-      const PageCopy copy = copy_pages(database);
-      cluster_.ledger.note_pages(copy.place.number, copy.bodies);
+      compare_pages(cluster_.ledger, database);
       replica::Replica relay(pager);
       relay.begin_epoch(relay.last().epoch + 1, replica::Confirming::alone);
       database.checkpoint();
@@ -211,20 +209,15 @@ void require_excuse(World& world, const Error& error) {
   world.violate("an error has no cause: ", error.what());
 }
 
-PageCopy copy_pages(const Database& database, Pages which) {
+void compare_pages(Ledger& ledger, const Database& database) {
   const Pager::LanePtr lane = Database::State::engine_behind(database).pager().lane();
   lane->pin(Start::durable);
-  PageCopy copy{.place = {.number = lane->point().number}};
-  const auto add = [&](PageId id) {
-    copy.bodies.emplace(id, std::string(lane->read(id).body(), lane->body_bytes()));
-  };
+  uint64_t digest = 0;
   for (const tree::Run run : tree::runs_in_use(*lane)) {
-    for (PageId id = run.first; id < run.end(); ++id) add(id);
+    for (PageId id = run.first; id < run.end(); ++id)
+      digest = checksum({lane->read(id).body(), lane->body_bytes()}, digest + id);
   }
-  for (PageId id = first_user_page; which == Pages::all && id < tree::page_count(*lane); ++id) {
-    if (!copy.bodies.contains(id)) caught([&] { add(id); }, Errc::corrupt);  // it may never have been written
-  }
-  return copy;
+  ledger.note_pages(lane->point().number, digest);
 }
 
 void direct_cluster(World& world) {

@@ -1,7 +1,5 @@
 #include "standbys/ledger.h"
 
-#include "base/checksum.h"
-
 namespace wharf::sim {
 
 Ledger::State Ledger::read_state(Snapshot& snapshot, Table table) const {
@@ -61,9 +59,7 @@ void Ledger::note_refused(State state) {
     world_.violate("the commit of state ", state, " took effect, and was refused");
 }
 
-void Ledger::note_pages(CommitNumber number, const std::map<PageId, std::string>& bodies) {
-  uint64_t digest = 0;
-  for (const auto& [id, body] : bodies) digest = checksum(body, digest + id);
+void Ledger::note_pages(CommitNumber number, uint64_t digest) {
   const auto [known, is_new] = page_digests_.emplace(number, digest);
   if (!is_new) world_.count("", "pages_compared");
   if (known->second != digest) world_.violate("two snapshots of commit ", number, " have different pages");

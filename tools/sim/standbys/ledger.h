@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "base/page.h"
+#include "base/position.h"
 #include "wharf/wharf.h"
 #include "world.h"
 
@@ -28,7 +28,7 @@ class Ledger {
   bool includes(State state, State earlier) const;
 
   // All nodes have the same bodies at the same number.
-  void note_pages(CommitNumber number, const std::map<PageId, std::string>& bodies);
+  void note_pages(CommitNumber number, uint64_t digest);
 
   std::vector<std::pair<Ticket, State>> tickets;
 

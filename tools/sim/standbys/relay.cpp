@@ -1,5 +1,8 @@
 // A plain relay: it follows the contract of replica/replica.h, and talks to its peers through the Cluster.
 #include "api/state.h"
+#include "replica/copy_receiver.h"
+#include "replica/copy_sender.h"
+#include "shared/confirmed.h"
 #include "standbys/cluster.h"
 
 namespace wharf::sim {
@@ -20,7 +23,11 @@ class Relay {
         engine_(Database::State::engine_behind(database_).pager()) {}
 
   void run() {
-    if (engine_.is_copying()) take_copy();
+    if (engine_.is_copying()) {
+      open_receiver({});
+      if (!receiver_->is_whole()) world_.violate("the copy that was being installed has been lost");
+      install_copy();
+    }
     const uint64_t segment_bytes = world_.plan.options.geometry.segment_bytes;
     engine_.set_log_keep_bytes(segment_bytes * std::array{0, 1, 4, 200}[world_.plan.seed / 8 % 4]);
     for (uint32_t news = 0;
@@ -31,6 +38,13 @@ class Relay {
   }
 
  private:
+  struct Outgoing {
+    std::optional<replica::CopySender> sender;
+    replica::CopySince since;
+    uint64_t pass = 0;
+    uint64_t answered = 0;
+  };
+
   Reign& reign() { return cluster_.reign(promise_); }
 
   void step() {
@@ -45,6 +59,7 @@ class Relay {
     promise_ = cluster_.epoch();
     first_.reset();
     reads_.clear();
+    receiver_.reset();
     if (!cluster_.by_quorum && node_ == 0) return;
     engine_.allow_writes(false);
     matched_ = engine_.confirmed();
@@ -86,37 +101,64 @@ class Relay {
   }
 
   void send(CommitNumber up_to) {
-    for (Reign::Standby& standby : reign().standbys) {
-      if (!standby.matched || !standby.commits.empty() || standby.copy || world_.random.one_in(3)) continue;
+    const LogPoint now = confirmed(pager().log().region());
+    landmarks_[now.commit] = now.position;
+    for (size_t peer = 0; peer < node_count; ++peer) {
+      Reign::Standby& standby = reign().standbys[peer];
+      if (!standby.matched || !standby.commits.empty() || standby.part || world_.random.one_in(3)) continue;
       const Place after = *standby.matched;
       const Holds holds = engine_.holds(after);
-      if (holds == Holds::no && cluster_.epoch() == promise_)
+      if (holds == Holds::no && cluster_.epoch() == promise_) {
         world_.violate("the primary lacks commit ", after.number,
                        ", which a standby has from it or has confirmed");
-      if (holds == Holds::too_old) {
-        PageCopy copy = copy_pages(database_, Pages::all);
-        const std::optional<Place> place = engine_.place_of(copy.place.number);
-        copy.place = place.value_or(Place());
-        if (place) standby.copy = std::move(copy);
-      } else if (holds == Holds::yes) {
-        std::vector<Shipped> commits = engine_.read_commits(after.number, world_.random.scaled(1, 50'000));
-        std::erase_if(commits, [&](const Shipped& commit) { return commit.place.number > up_to; });
-        standby.commits = std::move(commits);
-        standby.sent_after = after;
       }
+      if (standby.wish && standby.wish->id == outgoing_[peer].answered) standby.wish.reset();
+      standby.needs_copy = holds == Holds::too_old;
+      if (standby.needs_copy && standby.wish) send_part(standby, outgoing_[peer]);
+      if (holds != Holds::yes) continue;
+      std::vector<Shipped> commits = engine_.read_commits(after.number, world_.random.scaled(1, 50'000));
+      std::erase_if(commits, [&](const Shipped& commit) { return commit.place.number > up_to; });
+      standby.commits = std::move(commits);
+      standby.sent_after = after;
     }
+  }
+
+  // A position of this node's from which pages may differ from what they were at that commit.
+  LogPosition changes_since(const replica::CopyPoint& point) const {
+    const auto later = landmarks_.upper_bound(point.place.number);
+    return point == replica::CopyPoint() || later == landmarks_.begin() ? no_position
+                                                                        : std::prev(later)->second;
+  }
+
+  // Now and then it starts again with a newer snapshot, as when the last has expired.
+  void send_part(Reign::Standby& standby, Outgoing& outgoing) {
+    const CopyWish wish = std::exchange(standby.wish, std::nullopt).value();
+    PageId first = wish.next;
+    if (!outgoing.sender || wish.pass != outgoing.pass || world_.random.one_in(8) ||
+        first >= outgoing.sender->source().page_count) {
+      outgoing.sender.emplace(pager(), engine_);
+      engine_.hold_log_after(outgoing.sender->source().point.place.number);
+      outgoing.since = {changes_since(wish.basis.own), std::nullopt,
+                        static_cast<PageId>(wish.basis.staged_end)};
+      if (wish.basis.staged_end != 0 &&
+          wish.basis.newest.place.number <= outgoing.sender->source().point.place.number)
+        outgoing.since.staged = changes_since(wish.basis.staged);
+      outgoing.pass = wish.id;
+      first = 0;
+    }
+    standby.part = {wish.id, first,
+                    outgoing.sender->read(first, outgoing.since, world_.random.scaled(1, 50'000)).bytes};
+    outgoing.answered = wish.id;
+    if (world_.random.one_in(4)) engine_.hold_log_after(std::nullopt);
   }
 
   void follow() {
     Reign::Standby& own = reign().standbys[node_];
-    if (std::optional<PageCopy> copy = std::exchange(own.copy, std::nullopt);
-        copy && copy->place.number > matched_.number) {
-      if (engine_.holds(copy->place) == Holds::yes) {
-        matched_ = copy->place;
-      } else {
-        cluster_.spools[node_] = std::move(copy);
-        take_copy();
-      }
+    if (own.needs_copy) {
+      receive_part(own);
+    } else {
+      receiver_.reset();
+      own.part.reset();
     }
     if (const std::vector<Shipped> commits = std::exchange(own.commits, {}); own.sent_after == matched_)
       append(commits);
@@ -143,16 +185,46 @@ class Relay {
     matched_ = commits.back().place;
   }
 
-  void take_copy() {
-    const PageCopy& copy = cluster_.spools[node_].value();
-    world_.trace("takes a copy of commit ", copy.place.number);
-    std::vector<replica::PageBody> pages;
-    pages.reserve(copy.bodies.size());
-    for (const auto& [id, body] : copy.bodies) pages.push_back({id, body});
-    engine_.begin_copy();
-    engine_.put_pages(pages);
-    engine_.end_copy(matched_ = copy.place, cluster_.by_quorum);
+  void open_receiver(const replica::CopyPoint& own) {
+    receiver_.emplace(node_paths[node_] + ".copy", &pager(), own);
   }
+
+  // Its readers must go on seeing the commit that the copy builds on, so it first confirms all that it ever will.
+  void receive_part(Reign::Standby& own) {
+    const Place confirmed = engine_.confirmed();
+    if (confirmed.number < matched_.number) return;
+    matched_ = confirmed;
+    const std::optional<CopyPart> part = std::exchange(own.part, std::nullopt);
+    if (!receiver_ || receiver_->basis().own.place != matched_) {
+      open_receiver({matched_});
+      wish_.pass = 0;
+    } else if (part && part->wish == wish_.id) {
+      receiver_->take(part->first, part->bytes);
+      if (part->first == 0) wish_.pass = wish_.id;
+      if (receiver_->is_whole()) return install_copy();
+    } else {
+      own.wish = wish_;
+      return;
+    }
+    own.wish = wish_ = {world_.random.next(), receiver_->basis(), wish_.pass, receiver_->next()};
+  }
+
+  // A copy of what is here already would cut off the commits that follow it.
+  void install_copy() {
+    const Place place = receiver_->source().point.place;
+    world_.trace("has a copy of commit ", place.number);
+    if (!engine_.is_copying() && (place.number <= matched_.number || engine_.holds(place) == Holds::yes)) {
+      receiver_->discard();
+      if (place.number > matched_.number) matched_ = place;
+    } else {
+      landmarks_.clear();
+      receiver_->install_into(engine_, cluster_.by_quorum ? Confirming::by_quorum : Confirming::alone);
+      matched_ = place;
+    }
+    receiver_.reset();
+  }
+
+  Pager& pager() const { return Database::State::engine_behind(database_).pager(); }
 
   Cluster& cluster_;
   World& world_;
@@ -163,6 +235,10 @@ class Relay {
   std::optional<CommitNumber> first_;  // of its own reign
   Place matched_;
   std::map<uint64_t, CommitNumber> reads_;  // what each ticket waits for
+  std::map<CommitNumber, LogPosition> landmarks_;
+  std::array<Outgoing, node_count> outgoing_;
+  std::optional<replica::CopyReceiver> receiver_;
+  CopyWish wish_;
 };
 
 }  // namespace

@@ -42,7 +42,7 @@ class NodeClient {
       return void(compact(database_, {.snapshot_wait = std::chrono::milliseconds(5), .pace = {0}}));
     if (choice < 25) return read();
     if (choice < 27) return ask_about_ticket();
-    if (choice < 29) return compare_pages();
+    if (choice < 29) return compare_pages(ledger_, database_);
     if (choice < 31) return watch();
     database_.checkpoint();
   }
@@ -150,11 +150,6 @@ class NodeClient {
         throw;
     }
     if (was_seen_here) world_.violate("the ticket of state ", state, " is not confirmed where that was seen");
-  }
-
-  void compare_pages() {
-    const PageCopy copy = copy_pages(database_);
-    ledger_.note_pages(copy.place.number, copy.bodies);
   }
 
   void watch() {
