@@ -76,7 +76,14 @@ Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& n
     point = {epoch.tag, number_under(epoch.tag)};
     return epoch.first <= point.number && point.number <= epoch.last;
   };
-  if (has_it(newest)) return {Fate::confirmed, reached.position, reached.position, point};
+  const auto found = [&]() -> Finding {
+    const NodeState& node = region_->node;
+    if (point.epoch == node.reused_tag.load() && point.number > node.undone_after.load() &&
+        point.number <= node.undone_to.load())
+      return {Fate::unknown};
+    return {Fate::confirmed, reached.position, reached.position, point};
+  };
+  if (has_it(newest)) return found();
 
   const LogPoint ordered = region_->log.indexed.point();
   const Finding pending{Fate::pending, reached.position + 1, ordered.position};
@@ -89,8 +96,7 @@ Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& n
     was_cut_off |= point.number > epoch.last && point.number - epoch.last < lost_max;
     return false;
   };
-  if (tree::search_ended_epochs(pages_(), had_it))
-    return {Fate::confirmed, reached.position, reached.position, point};
+  if (tree::search_ended_epochs(pages_(), had_it)) return found();
   if (was_cut_off) return {Fate::absent};
   return awaits_relay(region_) ? pending : not_found();
 }

@@ -47,6 +47,7 @@ struct Replica::Parts {
   bool is_copying() const { return node_settings(region).has(NodeSettings::copying); }
   void flush_later() { pager.outcomes().flush_later(pager.ordered()); }
   void log_confirmed();
+  void notice_reused_numbers(const Place& next);
 
   Pager& pager;
   const Region& region = pager.log().region();
@@ -70,6 +71,12 @@ void Replica::Parts::log_confirmed() {
   reached("replica.logs_confirmed");
   // The commits are safe without it, and the next look tries again.
   if (!caught([&] { recorder.local({}, {}); }, Errc::no_space, Errc::busy)) flush_later();
+}
+
+void Replica::Parts::notice_reused_numbers(const Place& next) {
+  if (commits.last().number == node.undone_after.load() && next.epoch == node.undone_epoch.load() &&
+      next.digest != node.undone_digest.load())
+    node.reused_tag.compare_exchange(0, region->history.epoch.load());
 }
 
 Replica::Replica(Pager& pager) : parts_(std::make_unique<Parts>(pager)) {
@@ -150,6 +157,7 @@ void Replica::append(std::span<const Shipped> commits) {
     parent = parts.arrivals.emplace_back(unpack(parts.region, commit, parent, parts.entries)).place;
     bytes += commit.bytes.size();
   }
+  if (!commits.empty()) parts.notice_reused_numbers(commits.front().place);
   parts.recorder.committer().throttle_relay(bytes, parts.pager.deadline());
 
   const ScopeExit flush([&]() noexcept { parts.flush_later(); });

@@ -11,14 +11,22 @@ void Rewriter::undo_to(CommitNumber number) {
   commits_.refresh();
   if (number == commits_.last().number) return;
   std::optional<LogPosition> from;
+  Place first;
   commits_.for_each_after(number,
                           [&](const Place& /*parent*/, const LoggedCommit& commit, ByteSpan /*record*/) {
                             from = commit.begin;
+                            first = commit.place;
                             return false;
                           });
   if (!from || number < region_->node.released.point().commit) {
     fail(Errc::invalid_argument, pager_.path(), "cannot go back to commit ", number,
          ": it has no such commit, or has confirmed a later one");
+  }
+  if (NodeState& node = region_->node; node.reused_tag.load() == 0) {
+    node.undone_after.store(number);
+    node.undone_to.store(commits_.last().number);
+    node.undone_digest.store(first.digest);
+    node.undone_epoch.store(first.epoch);
   }
   recorder_.local({}, [&](NodeRecord& node) {
     node = {number_of(*from), number, node.settings};

@@ -1,5 +1,7 @@
 #include "replica/unsynced.h"
 
+#include "base/hooks.h"
+
 namespace wharf::replica {
 
 // It walks back from the head, as a flusher does. A staging buffer is reused only once its record is durable, so each copy
@@ -14,6 +16,7 @@ LogPosition UnsyncedRecords::copy(const Region& region, LogPosition after, Head 
     platform::copy_shared(&header, region.staging(at), sizeof header);
     if (!is_staged()) break;
     if (header.position < after) return after;  // only its padding is new
+    reached("replica.copies_staged");
     const size_t offset = bytes_.size();
     platform::copy_shared(bytes_.extend(header.bytes).data(), region.staging(at), header.bytes);
     if (!is_staged()) break;

@@ -397,6 +397,26 @@ TEST_F(Nodes, ADeposedPrimaryGoesBackWithItsWorkersAttached) {
   expect_same_pages();
 }
 
+// The second node plays the first as it was before it was restored with its memory.
+TEST_F(Nodes, ATicketWhoseNumberWasGivenOutTwiceIsNotConfirmed) {
+  start_quorum();
+  const Ticket shared = a().put_deferred("shared", "0");
+  a().confirm_all();
+  b().follow(a());
+  const CommitNumber fork = b().relay.last().number;
+  pager_of(b().db).log().region()->history.epoch.store(a().db.point_of(shared).epoch);
+  b().relay.allow_writes(true);
+  const Ticket kept = b().put_deferred("kept", "1"), lost = a().put_deferred("lost", "2");
+  ASSERT_EQ(kept.token, lost.token);
+  b().confirm_all();
+
+  a().relay.allow_writes(false);
+  a().relay.undo_to(fork);
+  a().follow(b());
+  EXPECT_THAT([&] { a().db.wait(lost); }, FailsWith(Errc::outcome_unknown));
+  a().db.wait(shared);
+}
+
 TEST_F(Nodes, AnUndoThatWasInterruptedIsFinishedByTheNextRelay) {
   start_quorum();
   crash_after(a_path_, node_options(), [](Database& db) {

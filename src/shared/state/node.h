@@ -19,6 +19,13 @@ struct NodeState {
   Atomic<LogPosition> rewrite_ended;
   Atomic<LogPosition> earlier_rewrites_ended;
 
+  // Only the relay changes these: the first commit that it last undid, by the cluster's epoch and its digest, and the
+  // numbers that it undid. If another commit of that epoch then comes, this machine was restored with its memory and has
+  // given numbers out twice. The last word is then the tag of those tickets.
+  Atomic<uint64_t> undone_epoch, undone_digest;
+  Atomic<CommitNumber> undone_after, undone_to;
+  Atomic<uint64_t> reused_tag;
+
   // commit/write_gate.h. Only the relay changes these.
   Atomic<uint64_t> gate;
   Counter banned_at;
