@@ -75,7 +75,9 @@ because its answers can be old.
 - **The index of commits read staged records twice,** when a new generation began between two looks.
 - **A commit in doubt could appear after a read,** while a primary was handing over. I had skipped the wait for it whenever writes were forbidden, and not only on a standby.
 
-Two planted bugs were not kept. The one that skips the round of a transaction that writes nothing needs about 1,000 seeds, and a test covers it. The one that skips the second check of a staged copy survived 500 seeds, and no test covers it.
+Fourteen bugs were planted, and each was caught. One that skips the second check of a staged copy survived 500 seeds until a named step gave the faults something to aim at, and then fell at the fourth.
+Six that ordinary tests also cover were not kept, to spare CI: an answer without a quorum, a read that joins an old round, an empty transaction with no round (976 seeds), a closed mark that forgets the node, a snapshot inside a copy, and a gate
+that is read only before the head (113 seeds).
 
 ## What is left open
 
