@@ -28,10 +28,15 @@ void HoldUps::at_step(std::string_view step) {
     truncate_awaited_at_ = world_.now();
   } else if (step == "txn.noted_leaks") {
     building_leak_.insert(self);
+  } else if (step == "log.steps_over_padding") {  // the same build is tried again
+    if (displaced_leak_.erase(self) != 0) building_leak_.insert(self);
   } else if (step == "commit.before_order") {
+    displaced_leak_.erase(self);
     if (building_leak_.erase(self) != 0) ordering_leak_.insert(self);
-  } else if (step == "commit.after_order" || step == "log.displaced") {
-    if (ordering_leak_.erase(self) != 0 && step != "log.displaced") leaked_at_.push_back(world_.now());
+  } else if (step == "log.displaced") {
+    if (ordering_leak_.erase(self) != 0) displaced_leak_.insert(self);
+  } else if (step == "commit.after_order") {
+    if (ordering_leak_.erase(self) != 0) leaked_at_.push_back(world_.now());
   }
 }
 
@@ -41,6 +46,7 @@ void HoldUps::end_action() {
   met_holder_.erase(self);
   cannot_punch_.erase(self);
   building_leak_.erase(self);
+  displaced_leak_.erase(self);
 }
 
 // One that is paused or was killed at its swap may have made it.

@@ -38,7 +38,7 @@ class HoldUps {
   std::set<const Thread*> cannot_punch_;
   std::map<const Process*, Nanos> alone_at_;
   Nanos truncate_awaited_at_ = 0;
-  std::set<const Thread*> building_leak_, ordering_leak_;
+  std::set<const Thread*> building_leak_, ordering_leak_, displaced_leak_;
   std::vector<Nanos> leaked_at_;
 };
 
