@@ -57,6 +57,7 @@ enum class Action {
   visit_old_database,
   follow_feed,
   tend_feed,
+  visit_twin,
   count
 };
 

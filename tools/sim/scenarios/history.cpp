@@ -29,6 +29,11 @@ void sessions_without_commits(Plan& plan) {
   plan.script = {{.step = "flush.before_write", .fault = Fault::kill_all, .one_in = 4}};
 }
 
+// Epochs that a copy has only the start of.
+void twins(Plan& plan) {
+  cast(plan, {1, 1, 30}, {{update, 3}, {update_deferred, 1}, {checkpoint, 1}, {visit_twin, 5}});
+}
+
 // Readers keep their handles while committers die around them.
 void dead_committers(Plan& plan) {
   cast(plan, {3, 1, 60}, {{update, 1}, {update_deferred, 1}, {read_everything, 6}});
@@ -48,6 +53,7 @@ Scenarios history_scenarios() {
   return {
       {"copies-put-back", copies_put_back},
       {"sessions-without-commits", sessions_without_commits},
+      {"twins", twins},
       {"dead-committers", dead_committers},
       {"dead-committers-in-a-crowd", dead_committers_in_a_crowd},
   };

@@ -115,6 +115,8 @@ void Client::dispatch(Action action) {
     case Action::read_standby:
     case Action::write_standby:
       return operations.use_standby(action == Action::write_standby);
+    case Action::visit_twin:
+      return operations.visit_twin();
     case Action::visit_old_database:
       return world_.upgrades.visit(handle_.read_only);
     case Action::compact:

@@ -11,6 +11,16 @@ namespace wharf::sim {
 
 class World;
 
+struct CopiedFile {
+  std::string suffix;
+  std::string bytes;
+  bool flagged;
+};
+
+// A database's files as they are at one instant. Neither call takes a step.
+std::vector<CopiedFile> copy_files(World& world, const std::string& path);
+void replace_files(World& world, const std::string& path, const std::vector<CopiedFile>& copies);
+
 class FileCopies {
  public:
   explicit FileCopies(World& world) : world_(world) {}
@@ -18,13 +28,8 @@ class FileCopies {
   void take_or_put_back();  // no process may be running
 
  private:
-  struct File {
-    std::string name;
-    std::string bytes;
-    bool flagged;
-  };
   struct Copy {
-    std::vector<File> files;
+    std::vector<CopiedFile> files;
     size_t epoch;  // the last that wrote to them
     Position durable;
     uint32_t rotting_copy;  // of their log

@@ -5,11 +5,13 @@
 #include "ops/backup_format.h"
 #include "platform/file.h"
 #include "wharf/operations.h"
+#include "workload/copies.h"
 
 namespace wharf::sim {
 namespace {
 
 const std::string backup_path = "/backup";
+const std::string twin_path = "/twin";
 constexpr std::string_view visits_table = "visits";
 constexpr size_t chain_length_max = 5;
 
@@ -118,6 +120,26 @@ void Operations::use_standby(bool write) {
   // Apart from the modelled tables, so that a death now leaves the next restore a log to deal with.
   if (write)
     standby->update([](Transaction& change) { change.add(change.create_table(visits_table), "", 1); });
+}
+
+// The twin is a copy from the middle of a session. Its own sessions commit nothing, but take its log past the commits that it lacks.
+void Operations::visit_twin() {
+  if (world_.files.find(twin_path) == nullptr || world_.random.one_in(5)) {
+    world_.trace("copies the files to a twin");
+    return replace_files(world_, twin_path, copy_files(world_, database_path));
+  }
+  world_.trace("opens the twin");
+  Database twin = Database::open(twin_path, world_.plan.options);
+  const WriteBytes discard = [](Bytes /*bytes*/) {};
+  const BackupInfo base = backup(database_, discard);
+  const bool continues = unless(Errc::invalid_argument, "is an older copy of it",
+                                [&] { backup(twin, discard, {.since = base.next_since}); });
+  if (continues && base.point.number > twin.snapshot().point().number)
+    world_.violate("a copy made an increment on a backup whose last commit it lacks");
+  twin.checkpoint();
+  const std::vector<CopiedFile> as_after_a_crash = copy_files(world_, twin_path);
+  twin.close();
+  if (world_.random.one_in(2)) replace_files(world_, twin_path, as_after_a_crash);
 }
 
 void Operations::compact() {

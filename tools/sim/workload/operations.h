@@ -18,6 +18,7 @@ class Operations {
   void back_up();
   void restore_standby();
   void use_standby(bool write);
+  void visit_twin();  // for runs with one client and no faults
   void compact();
   void wait_for_change();
 
