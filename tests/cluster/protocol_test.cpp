@@ -312,6 +312,7 @@ TEST_F(Protocol, ImpossibleMessagesCloseTheLinkAndChangeNothing) {
     };
   };
   EXPECT_THAT(refusal_by(b, "a", append(1)), HasSubstr("is damaged"));
+  EXPECT_THAT(refusal_by(b, "a", append(2)), HasSubstr("is damaged"));
   EXPECT_THAT(refusal_by(b, "a", append(0)), HasSubstr("it sent commit"));
   EXPECT_THAT(refusal_by(b, "c", append(1)), HasSubstr("two primaries"));
   EXPECT_THAT(refusal_by(a, "b",
