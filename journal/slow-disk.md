@@ -87,3 +87,11 @@ The last run began with the log half full, so only its commits/s compare well.
   [takeover-timing.md](takeover-timing.md). It could be tied to evidence, such as a displaced flusher that reports a slow sync.
 - The second looked like the same cure as the checkpoint's, and was briefly in (9160612). Side by side on the cloud disk it gave 1,844
   commits/s against 1,717, but a longest sync of 1,073 ms against 99. We did not find out why.
+
+## A holder that waits for zeros
+
+**Found by** the simulator, on a slow disk with no faults: takeovers wasted 32 of 60 writes.
+
+**Cause.** A piece's root needed a new segment, which another process was still filling with zeros. The holder showed no progress during that wait, and was displaced with its piece all but done.
+
+**Fix.** It renews its turn on each look at the zeros (`Deadline::keep_turn`). The same seed then had no takeover. In 300 other runs of `slow-disk` there were 147 for 152, so this is a rare cause. It has no test but that focus's own check.

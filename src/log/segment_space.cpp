@@ -129,6 +129,7 @@ bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadli
     const Pair keeper = block.keeper.load();
     if (is_stalled(segment) || (allocated(segment) == 0 && pool_.announcers(segment) != 0)) return false;
     reached("segments.waits_for_zeros");
+    deadline.keep_turn();
     if (sighting.unchanged_for(keeper.key, platform::now()) >= keeper_patience) {
       if (is_first_in_period(region_->segments.queued_in, keeper_patience)) {
         file_.with_own_sync().sync();
