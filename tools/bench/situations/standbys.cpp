@@ -21,6 +21,10 @@ constexpr uint64_t relay_fault_gap_ns = 2 * second_ns;
 constexpr std::array<uint64_t, 4> relay_pauses_ns{0, 0, 50 * millisecond_ns,
                                                   1500 * millisecond_ns};  // 0 is a kill
 
+bool is_standard_worker(const Board& board, size_t member) {
+  return member < board.writer_count || (member == board.writer_count && board.settings.report_seconds > 0);
+}
+
 // It has a guest for each standby.
 class WithStandbys : public WithGuests {
  public:
@@ -44,7 +48,7 @@ class WithStandbys : public WithGuests {
   // With a quorum, the standard workers go wherever the primary is.
   bool run_member(Run& run, size_t member) override {
     Board& board = run.board();
-    if (!hosts_->has_quorum() || member >= board.settings.processes)
+    if (!hosts_->has_quorum() || !is_standard_worker(board, member))
       return WithGuests::run_member(run, member);
     const auto connection = connect_to_any_primary(*hosts_, run.store());
     run.await_start();
@@ -113,7 +117,7 @@ class Failover final : public WithStandbys {
     hosts().take_down(primary);
     const Board& board = run.board();
     for (size_t member = 0; member < board.roles.size(); ++member) {
-      if (member < board.settings.processes || board.roles[member] == Role::monitor) run.kill(member);
+      if (is_standard_worker(board, member) || board.roles[member] == Role::monitor) run.kill(member);
     }
   }
   void end(Run& /*run*/) override { hosts().start_missing_relays(); }
