@@ -16,7 +16,7 @@ class LogKeeper {
   ~LogKeeper();
 
   // Call it after the file is marked in use, which gives the log its room.
-  void before_commit();
+  void before_commit(const Deadline& deadline);
   // Before each commit is ordered, so that a checkpoint will have room for its new pages. Errc::no_space.
   void allocate_for(std::span<const PageId> created, const HasGroupOf& has_group_of) const;
   void await_shortening(const Deadline& deadline) const;  // after that gave Errc::busy

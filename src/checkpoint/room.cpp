@@ -327,10 +327,14 @@ bool is_being_shortened(const Region& region) {
                            [](uint64_t announced) { return is_truncate(Extent::unpack(announced)); }) != 0;
 }
 
+bool has_reserve(const Region& region) {
+  return region->checkpoint.room.blocks_allocated.load() >= blocks_to_allocate(region);
+}
+
 void restore_reserve(const Region& region, const FileSet& files) {
   settle_doubt(region, files);
   cover(region->checkpoint.room, [&] {
-    if (region->checkpoint.room.blocks_allocated.load() >= blocks_to_allocate(region)) return;
+    if (has_reserve(region)) return;
     succeeds([&] { fill_holes(region, files.main()); });
     allocate_to(region, files, blocks_to_allocate(region));
   });

@@ -71,6 +71,7 @@ uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& h
 
 // For a handle's first commit. A file that was restored or copied may lack its reserve, and have holes.
 void restore_reserve(const Region& region, const FileSet& files);
+bool has_reserve(const Region& region);  // Errc::busy while a compaction shortens the file
 // Call before ordering a commit that creates these pages.
 void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,
                          const HasGroupOf& has_group_of);
