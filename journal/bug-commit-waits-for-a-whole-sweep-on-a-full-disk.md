@@ -9,10 +9,12 @@ It took three changes. Each row adds one, and gives the most flushes that one of
 |---|--:|---|
 | Whoever opens a generation asks how many segments the disk has room for, and the pace takes that as its cap | 155; 165 | Sweeps now ended in time. But a segment is free only once a later header names the horizon, and the commit that found none free swept everything again |
 | If a new header frees enough, the commit goes on | 37; 41; 157 | A sweep on a full disk logs some 150 roots, which the cap had not counted |
-| A cap that comes from the disk is a quarter lower | 8; 9; 9; 10 | |
+| A cap that comes from the disk is half a segment lower | 8; 9; 9; 10 | |
 
-We had expected the first alone to do. Learning the cap from a failed allocation was not built: the first failure is already the stall.
+Our first form also left half of the disk's room to the main file. That made sweeps three times as frequent on a disk of 120 MB that had room enough, and was taken out; the runs then gave 7, 8 and 8.
+
+We had expected the first change alone to do. Learning the cap from a failed allocation was not built: the first failure is already the stall.
 The figure comes from `statfs`, so a quota is still found only by failing, after which the window narrows as before.
 
-`Mounts.CheckpointsKeepThePaceThatASmallDiskAllows` guards the first change. The other two were seen only by the script, which is in this commit's parent as
+`Mounts.CheckpointsKeepThePaceThatASmallDiskAllows` guards the first change. The other two were seen only by the script, which is in release 0.3.0 as
 `tests/known_issues/core/commit-waits-for-a-whole-sweep-on-a-full-disk.sh`.

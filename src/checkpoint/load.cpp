@@ -10,8 +10,8 @@ constexpr double windows_per_cap = 2.5;  // with fewer, a sweep that kept to its
 // The horizon's own segment may be all but spent. On a full disk a sweep's many roots take their share too.
 uint64_t cap_of(const Log& log) {
   const uint32_t count = log.segments().count_within_reach();
-  const uint64_t bytes = uint64_t{count - 1} * log.region().header().segment_bytes;
-  return count < log.segments().count_for_commits() ? bytes * 3 / 4 : bytes;
+  const uint64_t segment_bytes = log.region().header().segment_bytes;
+  return (count - 1) * segment_bytes - (count < log.segments().count_for_commits() ? segment_bytes / 2 : 0);
 }
 
 // Waiting lets more changes share each write, but gains little once the log is as long as the database. Padding holds no
@@ -20,8 +20,9 @@ uint64_t window_of(const Log& log, uint64_t cap) {
   const Region& region = log.region();
   const uint64_t usual = region.header().checkpoint_bytes;
   const double with_padding = static_cast<double>(usual) / (1 - log.padding_share());
-  const auto longest =
-      static_cast<uint64_t>(std::min(with_padding, static_cast<double>(cap) / windows_per_cap));
+  const uint64_t longest =
+      std::max(std::min(usual, cap / 2),
+               static_cast<uint64_t>(std::min(with_padding, static_cast<double>(cap) / windows_per_cap)));
   const uint64_t main_bytes = uint64_t{region->checkpoint.room.end.load()} * region.page_bytes();
   const uint64_t limit = region->checkpoint.sweep.window_max.get();
   return std::min({std::max(main_bytes, usual * 3 / 16 + 1), longest, limit == 0 ? longest : limit});
