@@ -76,7 +76,7 @@ because its answers can be old.
 - **A commit in doubt could appear after a read,** while a primary was handing over. I had skipped the wait for it whenever writes were forbidden, and not only on a standby.
 
 Fourteen bugs were planted, and each was caught. One that skips the second check of a staged copy survived 500 seeds until a named step gave the faults something to aim at, and then fell at the fourth.
-Six that ordinary tests also cover were not kept, to spare CI: an answer without a quorum, a read that joins an old round, an empty transaction with no round (976 seeds), a closed mark that forgets the node, a snapshot inside a copy, and a gate
+Seven that ordinary tests also cover were not kept, to spare CI: a tenure that never ends (10 to 478 seeds), an answer without a quorum, a read that joins an old round, an empty transaction with no round (976 seeds), a closed mark that forgets the node, a snapshot inside a copy, and a gate
 that is read only before the head (113 seeds).
 
 ## What is left open
