@@ -42,14 +42,6 @@ bool Turn::take_asking(uint32_t doublings, const Deadline& deadline, LogPosition
   return held();
 }
 
-void Turn::renew_if_due() {
-  if (!held()) return;
-  const platform::Nanos now = platform::now();
-  if (now - renewed_at_ < patience / 2) return;
-  renewed_at_ = now;
-  renew();
-}
-
 void Turn::hold(platform::Nanos wanted, uint32_t extensions, const Deadline& deadline) {
   if (renew()) return;
   const uint32_t doublings = std::bit_width(static_cast<uint64_t>(wanted / patience));

@@ -26,7 +26,6 @@ class Turn {
   void hold(platform::Nanos wanted, uint32_t extensions, const Deadline& deadline);
 
   bool renew() { return lease_.renew(); }  // shows progress. False if it is not held
-  void renew_if_due();  // for frequent calls: waiters watch the word, so each renewal is a cache miss
   bool held() const { return lease_.held(); }
   void release() noexcept { lease_.release(); }
 
@@ -35,7 +34,6 @@ class Turn {
 
   const Region& region_;
   Lease lease_;
-  platform::Nanos renewed_at_ = 0;
 };
 
 }  // namespace wharf

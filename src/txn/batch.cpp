@@ -160,7 +160,7 @@ class Batch final : public PendingCommit {
       if (engine_.inherited()) throw Forked{run.thrown};
     }
     workspace_.end_member();
-    committer().turn().renew_if_due();
+    committer().turn().renew();
     const Nanos took = platform::now() - began;
     deadline_.discount(took);
     const bool plain = is_plain(workspace_.writes(), workspace_.reads());
