@@ -120,7 +120,8 @@ uint64_t SortedLog::read_from(uint64_t first_page) {
   keys_.clear();
   const uint64_t length = log_.distance(begin_, end_) + 1;
   changes_.clear();
-  changes_.extend(std::min(length, bytes_max_ + log_.region().header().segment_bytes));  // or it would be copied
+  changes_.extend(
+      std::min(length, bytes_max_ + log_.region().header().segment_bytes));  // or it would be copied
   changes_.clear();
 
   const auto take = [&](ByteSpan record) {
