@@ -1,5 +1,4 @@
 #include "log/segment_filler.h"
-#include "base/trial.h"
 
 #include "base/hooks.h"
 
@@ -75,14 +74,14 @@ std::optional<platform::Nanos> SegmentFiller::step() {
   std::optional<SegmentSpace::Directly> directly;
   if (outlook.lead >= direct_lead_min || sometimes("segments.far_ahead")) {
     // Only under heavy load is a queue worth what it costs to end.
-    if (!queue_ && (trial::on('I') || region_->flush.has_resident.get() != 0)) queue_.emplace();
-    directly = {.queue = queue_ && !trial::on('D') ? &*queue_ : nullptr};
+    if (!queue_ && region_->flush.has_resident.get() != 0) queue_.emplace();
+    directly = {.queue = queue_ ? &*queue_ : nullptr};
   }
   if (!space.try_zero(*outlook.segment, std::min(space.zeroed(*outlook.segment) + 1, segment_bytes),
                       directly))
     return std::nullopt;
   constexpr uint64_t full_lead = uint64_t{segments_zeroed_ahead} << offset_bits;
-  return trial::p0(256) * pause_at_full_lead / 256 * outlook.lead / full_lead + 1;
+  return pause_at_full_lead * outlook.lead / full_lead + 1;
 }
 
 }  // namespace wharf
