@@ -29,7 +29,7 @@ in between, which is the *tenure*.
 ## The kept log
 
 Kept segments are simply free ones that the pool is told not to take yet. A reader needs no protocol, since a record names its position under its checksum. Counting the bytes of commits, and not of segments,
-takes one number in each header. Lone commits are up to 95% padding, so there is also a limit of eight times the setting.
+takes one number in each header. Lone commits are up to 95% padding, so each copy is also limited to three times the setting. With eight, one writer of small commits took 4.6 GB of disk to keep 256 MiB.
 
 The table of generations has 2,048 places, which is six minutes at the main job's peak. Enlarging it would have changed how many generations a session skips, which older logs depend on. Kept segments
 need no place in it, so only the pool grew, to 4,096. A log of 2,058 kept generations was closed, recovered and replayed once. That takes a minute, so it is no test.

@@ -5,8 +5,8 @@
 namespace wharf {
 namespace {
 
-// Lone commits are mostly padding, and must not make the file any larger than this many times what is to be kept.
-constexpr uint64_t padded_share_max = 8;
+// Lone commits are mostly padding, and each copy of them may take only this many times what is to be kept.
+constexpr uint64_t padded_share_max = 3;
 constexpr uint32_t spare_places = 64;  // in the table of segments, for the reserve and for paused writers
 constexpr size_t few_segments = 128;
 
