@@ -15,7 +15,7 @@ Figures are for the gateway on 5 GB and 24 cores. Variants took turns every 50 t
 | the write is rehearsed just before the last ones come, and then takes 13 µs, not 33 | 1,432; 1,426 | 31,744; 31,871 |
 | **both** (663668a) | **1,404; 1,397** | **32,321; 32,474** |
 
-The rehearsal writes everything twice. Writing only the rest would save a few µs more, but would change the code on which safety rests.
+The first of these was [later deleted](flush-budget.md#each-part-of-the-tuning-turned-off). The rehearsal writes everything twice. Writing only the rest would save a few µs more, but would change the code on which safety rests.
 
 Another 13 µs was the benchmark's own: it read a link in `/proc` within a third of the syncs (f81fe3c).
 

@@ -15,7 +15,7 @@ Zeros ahead of a live log are the one write that cannot be repeated harmlessly. 
 Others wait 10 ms and one sync for it, and then end the generation. A planted bug that replaces a stalled keeper damages the log within 4 seeds.
 
 Each step of the filler takes the segment, writes, syncs and lets go. It holds nothing between steps, so the limit on fillers went. So did direct writes of zeros: they would now lie beside
-pages that a flush is dirtying. They [had gained](awake-cores.md#filling-the-log) on a quiet machine, and we did not measure what dropping them costs.
+pages that a flush is dirtying. They [had gained](awake-cores.md#filling-the-log) on a quiet machine, and dropping them nearly doubled p99 while a log grew. They are [back](flush-budget.md#zeroing), for zeros that are far ahead.
 
 A count of trims now shares a word with the allocated bytes, which closes [the hollow reserve](bug-a-trim-hollows-the-logs-reserve.md).
 
