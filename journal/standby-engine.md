@@ -72,6 +72,7 @@ because its answers can be old.
   caught it in half of its runs. A reader that paused between its two loads could see the same, so it now reads *durable* again.
 - **A relay waited for checkpoints that only it could allow,** three times over: for room in the log, for the throttle, and for damage to be left behind. A tail stops the horizon, and only the relay's next record ends the tail. The simulator found the last two.
 - **A commit did not fit a standby's record,** which had more links to keep than the primary's. The standby now checkpoints and tries again.
+- **A follower tried to undo confirmed commits,** in one seed of 15,000. It had noted *confirmed*, which then rose by itself, and with no kept log the commits in between could no longer be matched. The engine refused. Both the simulator's follower and the real one now look again first.
 - **The index of commits read staged records twice,** when a new generation began between two looks.
 - **A commit in doubt could appear after a read,** while a primary was handing over. I had skipped the wait for it whenever writes were forbidden, and not only on a standby.
 

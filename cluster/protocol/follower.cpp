@@ -36,6 +36,11 @@ void Follower::receive(const Context& context, const Append& append) {
   std::span<const Commit> rest = append.commits;
   while (!rest.empty() && advance_to(engine, rest.front().point)) rest = rest.subspan(1);
   if (rest.empty()) return;
+  // The engine confirms by itself what a sender had confirmed, and such commits may since have left its log.
+  if (const Point confirmed = engine.confirmed(); confirmed.number > matched_.number) {
+    matched_ = confirmed;
+    return;
+  }
   if (const Point last = engine.last(); last.number > matched_.number) {
     context.note("rewinding from " + to_string(last) + " to " + to_string(matched_));
     engine.undo_to(matched_.number);

@@ -60,7 +60,8 @@ class Replica {
 
   Place last();
   CommitNumber durable() const;
-  // Snapshots, answers and checkpoints go no further. After a crash it may be lower than it was, never higher.
+  // Snapshots, answers and checkpoints go no further. After a crash it may be lower than it was, never higher. It can rise by
+  // itself, as commits that their sender had confirmed become durable.
   Place confirmed();
   Place kept();  // the log has every commit after this one
   Holds holds(const Place& place);

@@ -178,6 +178,10 @@ class Relay {
          commits = commits.subspan(1))
       matched_ = commits.front().place;
     if (commits.empty()) return;
+    if (const Place confirmed = engine_.confirmed(); confirmed.number > matched_.number) {
+      matched_ = confirmed;
+      return;
+    }
     if (engine_.last() != matched_) engine_.undo_to(matched_.number);
     if (engine_.last() != matched_)
       world_.violate("an undo to commit ", matched_.number, " left another as the last");
