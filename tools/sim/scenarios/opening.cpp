@@ -139,6 +139,14 @@ void closer_turned_away(Plan& plan) {
                  {.step = "close.withdrawn", .fault = Fault::wake}};
 }
 
+// The same closer sleeps just after it has taken the turn, while the other checkpoints.
+void checkpoint_across_close(Plan& plan) {
+  cast(plan, {2, 1, 60}, {{update, 2}, {checkpoint, 1}, {reopen, 2}});
+  plan.script = {{.step = "close.before_turn", .fault = Fault::pause, .delay_min = 2, .delay_max = 8},
+                 {.step = "close.turn_taken"},
+                 {.step = "close.withdrawn", .fault = Fault::wake}};
+}
+
 // A closed mark fails to reach the disk, and the old one comes back while the next opener copies the header.
 void header_changes_mid_read(Plan& plan) {
   cast(plan, {1, 1, 120}, {{update, 1}, {reopen, 1}});
@@ -217,6 +225,20 @@ void two_lone_readers(Plan& plan) {
                  {.step = "open.alone", .fault = Fault::drop_cache}};
 }
 
+// The one who has read the mark sleeps until the other has read what the eviction left.
+void sleeping_lone_reader(Plan& plan) {
+  two_lone_readers(plan);
+  plan.rounds = 4;
+  plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
+                 {.step = "open.first", .fault = Fault::fail_sync},
+                 {.step = "open.cannot_share", .fault = Fault::stall_thread},
+                 {.step = "open.first", .fault = Fault::fail_sync},
+                 {.step = "open.alone"},
+                 {.step = "open.first", .fault = Fault::pause},
+                 {.step = "open.alone", .fault = Fault::drop_cache},
+                 {.step = "open.first", .fault = Fault::wake}};
+}
+
 // Only a log that has outgrown its working set is trimmed. The trimmer sleeps until its segment is in use
 // again.
 void slow_trim(Plan& plan) {
@@ -245,6 +267,7 @@ Scenarios opening_scenarios() {
       {"evicted-late-mark", evicted_late_mark},
       {"repeated-mark", repeated_mark},
       {"closer-turned-away", closer_turned_away},
+      {"checkpoint-across-close", checkpoint_across_close},
       {"header-changes-mid-read", header_changes_mid_read},
       {"failed-unlock", failed_unlock},
       {"dead-first-opener", dead_first_opener},
@@ -254,6 +277,7 @@ Scenarios opening_scenarios() {
       {"reader-on-full-disk", reader_on_full_disk},
       {"reader-after-failed-close", reader_after_failed_close},
       {"two-lone-readers", two_lone_readers},
+      {"sleeping-lone-reader", sleeping_lone_reader},
       {"slow-trim", slow_trim},
   };
 }
