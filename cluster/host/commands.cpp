@@ -45,6 +45,8 @@ bool is_led_by(const Record& record, const Name& name) {
 
 std::string promote_through_etcd(const Target& target, const Enrolment& enrolment) {
   const HostReport report = report_on(target, 0);
+  if (report.relay != "running")
+    throw Refused("this host's relay must be running, so that it can tell whether there is still a primary");
   if (report.primary.state == "following")
     throw Refused("the primary '" + report.primary.name + "' is still there; use `wharf cluster switch`");
   if (!std::filesystem::exists(target.database) || glance_at_member(target.database).is_half_copied)
@@ -53,8 +55,7 @@ std::string promote_through_etcd(const Target& target, const Enrolment& enrolmen
   seize(enrolment, glance_at_member(target.database).epoch);
   const std::string done = "This host is the cluster's only member now. ";
   Etcd etcd = enrolment.client();
-  if (report.relay == "running" &&
-      await_record(target, etcd, [&](const Record& record) { return is_led_by(record, enrolment.name); }))
+  if (await_record(target, etcd, [&](const Record& record) { return is_led_by(record, enrolment.name); }))
     return done + "It is the primary. Restart the others' relays to have them join.";
   return done + "Start its relay anew to make it the primary, and then the others'.";
 }

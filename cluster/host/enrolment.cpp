@@ -47,11 +47,18 @@ void Enrolment::forget(const Home& home) {
   home.remove(file_name);
 }
 
-void enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& founder) {
+bool enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& founder) {
   Etcd etcd = enrolment.client();
   const Name& name = enrolment.name;
   if (founder && duty != Duty::vote) throw Refused("the first member of a cluster must vote");
-  if (founder && !etcd.find()) return etcd.create(Record::found(name, enrolment.address, *founder));
+  if (founder) {
+    const std::optional<StoredRecord> stored = etcd.find();
+    if (!stored) {
+      etcd.create(Record::found(name, enrolment.address, *founder));
+      return true;
+    }
+    if (stored->record.members.size() > 1 && stored->record.opened.epoch > founder->epoch) return false;
+  }
   etcd.update([&](Record& record) {
     const auto self = record.members.find(name);
     if (founder) {
@@ -66,6 +73,7 @@ void enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& fo
       record.move(name, enrolment.address, duty);
     }
   });
+  return true;
 }
 
 void seize(const Enrolment& enrolment, uint64_t last_epoch) {

@@ -22,8 +22,8 @@ struct Enrolment {
 };
 
 // Makes sure that etcd lists this host. A primary that has confirmed alone, up to `founder`, founds the cluster.
-// Throws Refused, and may then be called again.
-void enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& founder);
+// False, with nothing done, if the cluster has gone on without that primary. Throws Refused, and may then be called again.
+[[nodiscard]] bool enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& founder);
 // Makes this host the only member, whatever the others hold, and even if etcd has lost the record.
 void seize(const Enrolment& enrolment, uint64_t last_epoch);
 

@@ -20,6 +20,9 @@ void describe_election(const Record& record, HostReport& report) {
     std::string& list = found == record.reports.end() ? missing : unsure;
     list += (list.empty() ? "" : ", ") + name;
   }
+  if (missing.empty())
+    report.problems.emplace_back(
+        "too many voters have lost commits to elect one; see `wharf cluster promote`");
   if (!missing.empty()) report.problems.push_back(printable("the election waits for " + missing));
   if (!missing.empty() && !unsure.empty())
     report.problems.push_back(

@@ -32,6 +32,7 @@ class RealEngine final : public Engine {
 
   void use_quorum() { options_.confirming = replica::Confirming::by_quorum; }
 
+  bool has_quorum() const { return options_.confirming == replica::Confirming::by_quorum; }
   bool has_database() const { return replica_.has_value(); }
   bool has_lost_database() const;                                  // since its file was moved or deleted
   const std::string& database_id() const { return database_id_; }  // empty if it has none
@@ -66,7 +67,6 @@ class RealEngine final : public Engine {
   void release_reads(uint64_t ticket) override;
 
  private:
-  bool has_quorum() const { return options_.confirming == replica::Confirming::by_quorum; }
   // With half of a copy it counts as empty.
   bool has_history() const { return replica_ && !replica_->is_copying(); }
   Pager& pager() const;

@@ -30,8 +30,8 @@ Home locked_home(const ServiceOptions& options) {
   Home home(options.database);
   const bool knows_etcd = !options.relay.etcd.endpoints.empty() || Enrolment::read(home);
   if (std::filesystem::exists(options.database)) {
-    if (glance_at_member(options.database).by_quorum && !knows_etcd)
-      throw Refused(path + " is in a cluster whose primary etcd elects; give --etcd");
+    if (glance_at_member(options.database).by_quorum && !knows_etcd && options.relay.join.empty())
+      throw Refused(path + " is in a cluster whose primary etcd elects; give --etcd or --join");
   } else if (options.relay.join.empty()) {
     throw Error(Errc::not_found,
                 path + ": there is no such database; to copy it from its primary, give --join");
@@ -71,6 +71,7 @@ Service::Service(ServiceOptions options)
   if (saved && etcd.authority_file.empty() && etcd.certificate_file.empty())
     etcd = {etcd.endpoints, saved->etcd.authority_file, saved->etcd.certificate_file, saved->etcd.key_file};
   if (!etcd.endpoints.empty()) take_up_etcd(etcd.endpoints, engine_.database_id());
+  if (engine_.has_quorum()) relay_.await_etcd();  // of which a member tells it, if its home was lost
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
 }
 
@@ -93,7 +94,9 @@ void Service::enrol_if_due(Time now) {
     take_up_etcd(split_at_commas(invitation->etcd), invitation->database);
   if (!enrolment_ || enrolment_->database.empty() || now < enrol_at_) return;
   const ScopeExit wait([&]() noexcept { enrol_at_ = steady_now() + enrol_gap; });
-  enrol(*enrolment_, options_.duty, engine_.allows_writes() ? std::optional(engine_.last()) : std::nullopt);
+  if (!enrol(*enrolment_, options_.duty,
+             engine_.allows_writes() ? std::optional(engine_.last()) : std::nullopt))
+    return step_down("the cluster has elected a primary since these files were one");
   relay_.use_etcd(enrolment_->etcd, settings_for(options_, true));
   last_trouble_.clear();
 }
@@ -105,8 +108,12 @@ void Service::yield_to_a_later_primary() {
   if (rival->etcd.empty() && rival->epoch < engine_.last().epoch) return;  // it yields
   if (!rival->etcd.empty() || rival->epoch == engine_.last().epoch)
     throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
+  step_down("'" + rival->from + "' was promoted later than this host");
+}
+
+void Service::step_down(const std::string& cause) {
   const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
-  options_.relay.log("'" + rival->from + "' was promoted later than this host. " + engine_.stop_writers());
+  options_.relay.log(cause + ". " + engine_.stop_writers());
 }
 
 void Service::run() {

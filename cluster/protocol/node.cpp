@@ -44,9 +44,11 @@ void Node::receive(const EtcdAnswer& answer, Time now) {
   };
   if (!answer.stored || is_older(answer.stored->record)) {
     etcd_retry_at_ = etcd_poll_at_ = now + settings_.heartbeat;
+    etcd_has_failed_ = true;
     return complain(context,
                     answer.stored ? "etcd has lost data: its record is older than it was" : answer.failure);
   }
+  if (std::exchange(etcd_has_failed_, false)) complaint_.clear();
   learn(context, *answer.stored);
   if (answer.changed && asked_at_beat != 0) begin_session(context, asked_at_beat);
 }

@@ -87,6 +87,7 @@ class Node final : public Participant {
 
   StoredRecord stored_;
   bool awaits_etcd_ = false;
+  bool etcd_has_failed_ = false;        // the last time that it was asked
   uint64_t session_asked_at_beat_ = 0;  // if the request under way begins a session
   Time etcd_retry_at_{};
   Time etcd_poll_at_{};

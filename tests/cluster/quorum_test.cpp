@@ -194,6 +194,35 @@ TEST_F(Quorum, LosesNothingWhenThePrimaryIsKilledCutOffEmptiedOrMoved) {
   check({&a_, &b_, &c_});
 }
 
+TEST_F(Quorum, OutlastsEtcdsAbsenceALostHomeAndFilesFromBeforeItsFirstElection) {
+  namespace fs = std::filesystem;
+  a_.expect_command({"init", "--key-out", key_, "--etcd", url()}, 0, "is a primary now");
+  const fs::path folder = fs::path(a_.path()).parent_path();
+  const fs::path early = directory_.file("early");
+  fs::remove(folder / ".yard.db-door");  // a socket cannot be copied
+  fs::copy(folder, early, fs::copy_options::recursive);
+  for (Site* host : hosts_) host->start();
+  await_whole();
+  etcd_.kill();
+  for (Site* host : hosts_) host->await_status(1, "etcd at");
+  etcd_.start();
+  await_whole();
+
+  c_.kill();
+  c_.expect_command({"promote", "--accept-loss"}, 2, "relay must be running");
+  fs::remove_all(c_.home());
+  c_.start();
+  await_whole();
+
+  clients_.erase(&a_);
+  a_.kill();
+  fs::remove_all(folder);
+  fs::copy(early, folder, fs::copy_options::recursive);
+  a_.start();
+  await_whole();
+  check({&a_, &b_, &c_});
+}
+
 TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
   a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
   for (Site* host : hosts_) host->start();

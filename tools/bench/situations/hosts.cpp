@@ -82,11 +82,11 @@ Hosts::Hosts(const Settings& settings) : directory_(settings.directory), folder_
 }
 
 Hosts::~Hosts() {
-  for (auto& relay : relays_) relay.reset();
   for (const int holder : port_holders_) close(holder);
   if (!is_founded_) return;
   try {
     if (has_quorum_) run_command({"promote", database_of(0), "--accept-loss"});
+    for (auto& relay : relays_) relay.reset();
     if (!run_command({"leave", database_of(0)})) throw std::runtime_error(text_of(folder_ / "commands"));
     etcd_.reset();
     fs::remove_all(folder_);
