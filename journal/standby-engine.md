@@ -84,6 +84,7 @@ that is read only before the head (113 seeds).
 
 - A machine that is restored with its memory can give one point to two commits. A token has no room for a digest, so only that machine can tell: it gives
   `outcome_unknown` for the numbers that it undid, until its session ends. Another host that is asked about such a ticket would confirm the other commit.
-- Backup tokens on a node name its file and not its history. Files that are put back in place mostly catch up at higher positions, which is right. If their positions
-  happen to pass the token's, the increment is made, and only the restore refuses it.
+- Backup tokens on a node name its session, so the first increment after a restart of the host stores every page. They first named its file, on the guess that a restore
+  would refuse an increment of files that were put back. That was wrong: increments had lost their digests meanwhile, and the restore mixed the two histories in silence.
+  To keep increments small across sessions, a node would need a list of its own sessions' positions outside the pages.
 - A standby stores deltas unread, so a damaged page there shows only when it is read or checked.

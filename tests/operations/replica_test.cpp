@@ -612,14 +612,42 @@ TEST_F(Nodes, BackupsOfAStandbyRestoreToALoneDatabase) {
   b().follow(a());
   const BackupOptions increment{.since = full.next_since, .pace = full_speed};
   backup(b().db, dir_.file("increment"), increment);
-  EXPECT_THAT([&] { backup(a().db, dir_.file("wrong"), increment); },
-              FailsWith(Errc::invalid_argument, "full backup"));
+  backup(a().db, dir_.file("from another node"), increment);
+  EXPECT_LT(fs::file_size(dir_.file("increment")), fs::file_size(dir_.file("from another node")));
+  restore({dir_.file("full"), dir_.file("from another node")}, dir_.file("by another node"));
+  EXPECT_EQ(contents_of(Database::open(dir_.file("by another node")).snapshot())["t"], a().rows());
   restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
   Database restored = Database::open(dir_.file("restored"));
   EXPECT_EQ(restored.role().role, Role::lone);
   EXPECT_EQ(contents_of(restored.snapshot())["t"], a().rows());
   put_rows(restored, "t", {{"lone", "1"}});
   EXPECT_TRUE(restored.holds(a().db.snapshot().point()));
+}
+
+TEST_F(Nodes, AnIncrementOfFilesThatWerePutBackRestoresNothingThatTheyLack) {
+  const std::string path = dir_.file("c"), older = dir_.file("older");
+  put_rows(Database::open(path, node_options()), "t", first_rows_);
+  Node(path).sync();
+  fs::copy_file(path, older);
+  BackupInfo full;
+  {
+    Node node(path);
+    put_rows(node.db, "t", {{"first", "lost"}});
+    put_rows(node.db, "u", {{"passes", "the lost commit's position"}});
+    full = backup(node.db, dir_.file("full"), {.pace = full_speed});
+  }
+  fs::copy_file(older, path, fs::copy_options::overwrite_existing);
+  for (Position ordered = 0; ordered <= full.position;) {
+    Node node(path);
+    put_rows(node.db, "u", {{"ordered", std::to_string(ordered)}});
+    ordered = node.db.stats().ordered;
+  }
+
+  Node node(path);
+  put_rows(node.db, "u", {{"later", "row"}});
+  backup(node.db, dir_.file("increment"), {.since = full.next_since, .pace = full_speed});
+  restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
+  EXPECT_EQ(contents_of(Database::open(dir_.file("restored")).snapshot()), contents_of(node.db.snapshot()));
 }
 
 }  // namespace
