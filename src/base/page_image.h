@@ -49,10 +49,16 @@ class Restamper {
       flips_[bit] = stamp_page(page, 0, LogPosition{uint64_t{1} << bit}) ^ of_zeros;
   }
 
+  // Of a page whose stamp changes, and nothing else.
+  uint64_t checksum_after(uint64_t before, LogPosition from, LogPosition to) const {
+    for (uint64_t bits = number_of(from) ^ number_of(to); bits != 0; bits &= bits - 1)
+      before ^= flips_[std::countr_zero(bits)];
+    return before;
+  }
+
   // `old` is a header that stamp_page gave to the same body.
   uint64_t stamp(MutableBytes page, PageHeader old, LogPosition stamp) const {
-    for (uint64_t bits = number_of(old.stamp) ^ number_of(stamp); bits != 0; bits &= bits - 1)
-      old.checksum ^= flips_[std::countr_zero(bits)];
+    old.checksum = checksum_after(old.checksum, old.stamp, stamp);
     old.stamp = stamp;
     store(page.data(), old);
     return old.checksum;

@@ -1,27 +1,8 @@
 // A draft of another node's commit. Its deltas are logged again with this node's links, and no page is read.
-#include <bit>
-
 #include "commit/draft.h"
 #include "shared/page_alarms.h"
 
 namespace wharf {
-
-// A CRC is linear, so what one bit of the stamp does to a page's checksum does not depend on the page's body.
-uint64_t Draft::restamped(uint64_t page_checksum, LogPosition from, LogPosition to) {
-  constexpr size_t stamp_bits = 64;
-  if (stamp_effects_.empty()) {
-    std::vector<char> bytes(sizeof(LogPosition) + body_bytes());
-    const uint64_t of_zeros = checksum(bytes);
-    stamp_effects_.reserve(stamp_bits);
-    for (size_t bit = 0; bit < stamp_bits; ++bit) {
-      store(bytes.data(), uint64_t{1} << bit);
-      stamp_effects_.push_back(checksum(bytes) ^ of_zeros);
-    }
-  }
-  for (uint64_t changed = number_of(from) ^ number_of(to); changed != 0; changed &= changed - 1)
-    page_checksum ^= stamp_effects_[std::countr_zero(changed)];
-  return page_checksum;
-}
 
 void Draft::adopt(std::span<const ForeignEntry> entries) {
   adopted_.assign(entries.begin(), entries.end());
@@ -44,7 +25,7 @@ void Draft::encode_adopted(Buffer& record, LogPosition position, StagedAt staged
     entry.base = lineage.base;
     entry.depth = foreign.is_whole ? 0 : std::min<uint32_t>(lineage.depth, UINT16_MAX);
     entry.delta_bytes = foreign.delta.size();
-    entry.page_checksum = restamped(foreign.page_checksum, foreign.stamp, position + offset);
+    entry.page_checksum = restamper().checksum_after(foreign.page_checksum, foreign.stamp, position + offset);
 
     const MutableBytes bytes = record.extend(entry.bytes());
     store(&bytes[bytes.size() - 8], uint64_t{0});
