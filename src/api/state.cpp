@@ -104,9 +104,10 @@ struct Database::State::Attached {
     });
   }
 
+  platform::PerThread<EnginePtr>
+      shares;  // of the engine, each with a count of its own for transactions to raise
   std::shared_ptr<Ending> ending = std::make_shared<Ending>();
   EnginePtr engine;
-  platform::PerThread<EnginePtr> shares;  // of that, each with a count of its own for transactions to raise
   int process = platform::process_id();
   uint32_t process_namespace = platform::process_namespace();
   const Attached* forked_from = nullptr;

@@ -30,6 +30,7 @@ void ListedTree::set_root(PageEditor& pages, PageId root) const {
 
 std::vector<ListedTree> list_trees(PageReader& pages) {
   std::vector<ListedTree> trees;
+  trees.reserve(std::size(catalogue_roots));
   for (const auto field : catalogue_roots) trees.push_back({0, field});
   for (const TableRecord& table : list_tables(pages)) trees.push_back({table.id});
   for (const Volume& volume : list_volumes(pages)) {

@@ -267,10 +267,12 @@ TEST_F(Idle, InACrowdAFewTendAndTheOthersTakeOverWhenThoseStop) {
 TEST_F(Idle, AProcessTendsAllItsDatabasesOnOneThreadWhoseDeathCutsEachLifeline) {
   constexpr int count = 6;
   std::vector<std::unique_ptr<Pager>> watchers;
+  watchers.reserve(count);
   for (int index = 0; index < count; ++index)
     watchers.push_back(std::make_unique<Pager>(concat(path_, index), Options{}));
   const auto program = idle_child([&](const auto& idle) {
     std::vector<Database> databases;
+    databases.reserve(count);
     for (int index = 0; index < count; ++index) databases.push_back(Database::open(concat(path_, index)));
     databases[2].close();
     idle();

@@ -45,7 +45,7 @@ class TraysInUse : public Api {
   // These two look at a copy of the file as a close leaves it.
   std::string closed_copy() {
     reopen();
-    const std::string copy = concat(path(), "-copy", ++copies_);
+    std::string copy = concat(path(), "-copy", ++copies_);
     std::filesystem::copy_file(path(), copy);
     return copy;
   }
@@ -176,9 +176,9 @@ TEST_P(TrayDamage, InBothCopiesServesNoOldRowAndStopsNoCheckpoint) {
     for (const uint32_t copy : {sheaf.first, sheaf.second}) zero(name, copy);
     database.checkpoint();
     int refused = 0;
-    for (const auto& [key, value] : model_) {
-      if (value == before.at(key)) continue;
-      refused += works([&] { EXPECT_EQ(database.snapshot().get(table_, key), value); }) ? 0 : 1;
+    for (const auto& row : model_) {
+      if (row.second == before.at(row.first)) continue;
+      refused += works([&] { EXPECT_EQ(database.snapshot().get(table_, row.first), row.second); }) ? 0 : 1;
     }
     EXPECT_GT(refused, 10);
     database.update(

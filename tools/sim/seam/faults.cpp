@@ -9,6 +9,6 @@ void before_mapped_read() {}
 
 OwnCodeOnly::OwnCodeOnly() = default;
 
-OwnCodeOnly::~OwnCodeOnly() = default;
+OwnCodeOnly::~OwnCodeOnly() {}
 
 }  // namespace wharf::platform

@@ -139,6 +139,7 @@ class NodeClient {
     if (ledger_.tickets.empty()) return;
     const auto [ticket, state] =
         ledger_.tickets[ledger_.tickets.size() - random_.scaled(1, ledger_.tickets.size())];
+    // NOLINTNEXTLINE(clang-analyzer-deadcode.DeadStores): the analyzer does not follow the catch below
     const bool was_seen_here = ledger_.includes(seen_, state);
     try {
       if (random_.one_in(2)) return void(checked(database_.snapshot(Freshness::at_least(ticket)), state));
