@@ -4,7 +4,8 @@
 #include "checkpoint/room.h"
 #include "files/file_header.h"
 #include "platform/output.h"
-#include "tree/space.h"
+#include "tree/leaks.h"
+#include "tree/page_use.h"
 
 namespace wharf::replica {
 namespace {
@@ -45,6 +46,16 @@ CopyHeader checked_header(PageId first, ByteSpan part) {
       (header.end != source.page_count && !ends_a_group))
     fail_damaged_part("its range of pages is impossible");
   return header;
+}
+
+// It has none if to list them would take a walk of everything, or fails. The copy then replaces every page.
+std::vector<tree::Run> runs_surely_in_use(PageReader& pages) {
+  std::vector<tree::Run> runs;
+  const auto list = [&] {
+    if (!tree::may_have_leaks(tree::read_root_record(pages))) runs = tree::runs_in_use(pages);
+  };
+  caught(list, Errc::corrupt, Errc::io);
+  return runs;
 }
 
 bool is_same_database(const CopySource& a, const CopySource& b) {
@@ -145,6 +156,7 @@ void CopyReceiver::take(PageId first, ByteSpan part) {
 
   Pager::LanePtr own;
   if (pager_ != nullptr && basis().own != CopyPoint()) (own = pager_->lane())->pin(Start::durable);
+  if (own && !own_runs_) own_runs_ = runs_surely_in_use(*own);
   PageId lowest = std::max(first, first_user_page);
   for (ByteSpan rest = part.subspan(sizeof header); !rest.empty(); rest = rest.subspan(source().page_bytes)) {
     const ByteSpan page = rest.first(source().page_bytes);
@@ -170,15 +182,16 @@ void CopyReceiver::take(PageId first, ByteSpan part) {
     save();
 }
 
-// A page that is in the spool must be put there again, even if it has changed back.
+// A page that is in the spool must be put there again, even if it has changed back. One that comes into use needs a new
+// stamp whatever it holds, or the next increment would look for it in a backup that lacks it.
 void CopyReceiver::put(ByteSpan page, PageReader* own) {
   const PageId id = header_of(page).id;
   if (whole_ && id >= stored_end_) return whole_->put(page);
   if (own != nullptr && id >= progress_.spooled_end) {
     own_body_.clear();
     const MutableBytes body = own_body_.extend(own->body_bytes());
-    const bool is_here =
-        id < tree::page_count(*own) && !caught([&] { own->read_into(id, body); }, Errc::corrupt, Errc::io);
+    const bool is_here = tree::is_among(own_runs_.value(), id) &&
+                         !caught([&] { own->read_into(id, body); }, Errc::corrupt, Errc::io);
     if (is_here && std::memcmp(body.data(), body_of(page).data(), body.size()) == 0) return;
   }
   unspooled_.append(page);

@@ -1,14 +1,16 @@
 // Sets a copy's parts (copy_format.h) aside in a directory, and changes the database only once it has them all.
 //
 // A first copy goes straight into a new main file, which gets its name when it is whole. Any other page goes to a
-// *spool*: every page that differs from an existing database's, and each that comes again because the sender had to take
-// a new snapshot. What has been synced is noted now and then, so a copy goes on from there after a kill or a power cut.
+// *spool*: every page that an existing database does not use with the same bytes, and each that comes again because
+// the sender had to take a new snapshot. What has been synced is noted now and then, so a copy goes on from there
+// after a kill or a power cut.
 #pragma once
 
 #include "files/paced_writer.h"
 #include "pager/pager.h"
 #include "replica/copy_format.h"
 #include "store/whole_file.h"
+#include "tree/run.h"
 
 namespace wharf::replica {
 
@@ -68,6 +70,7 @@ class CopyReceiver {
       0;  // the new main file's pages below this are not written again until the copy is whole
   Buffer unspooled_;
   Buffer own_body_;
+  std::optional<std::vector<tree::Run>> own_runs_;  // the pages that the database uses, once listed
   platform::Nanos saved_at_ = 0;
 };
 

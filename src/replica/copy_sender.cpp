@@ -5,15 +5,6 @@
 #include "tree/page_use.h"
 
 namespace wharf::replica {
-namespace {
-
-// The runs are in order.
-bool is_among(const std::vector<tree::Run>& runs, PageId id) {
-  const auto next = std::ranges::upper_bound(runs, id, {}, &tree::Run::first);
-  return next != runs.begin() && id < std::prev(next)->end();
-}
-
-}  // namespace
 
 CopySender::CopySender(Pager& pager, Replica& replica)
     : pager_(pager),
@@ -66,7 +57,8 @@ std::vector<tree::Run> CopySender::choose(PageId first, const CopySince& since, 
   uint64_t bytes = 0;
   for (end = first; end < source_.page_count; ++end) {
     if (bytes >= bytes_wanted && grid_.index_of(end) == 0) break;
-    if (end < first_user_page || !may_have_changed(end, since.of(end)) || is_among(free_, end)) continue;
+    if (end < first_user_page || !may_have_changed(end, since.of(end)) || tree::is_among(free_, end))
+      continue;
     tree::append_run(runs, {end, 1});
     bytes += grid_.page_bytes;
   }
@@ -89,7 +81,7 @@ void CopySender::add_page(PageId id, LogPosition since, Part& part) {
   if (damage) {
     // The space page is written by the first allocation.
     const bool is_unwritten = id == tree::space_page && tree::read_root_record(*lane_).has_space_page == 0;
-    if (!is_unwritten && !is_among(reserved_, id) && !is_leaked(id)) throw Error(*damage);
+    if (!is_unwritten && !tree::is_among(reserved_, id) && !is_leaked(id)) throw Error(*damage);
   }
   if (damage || header_of(page).stamp < since) part.bytes.resize(start);
 }
@@ -100,7 +92,7 @@ bool CopySender::is_leaked(PageId id) {
     leaked_ = tree::leaked_runs(*lane_).value_or(std::vector<tree::Run>());
     std::ranges::sort(*leaked_, {}, &tree::Run::first);
   }
-  return is_among(*leaked_, id);
+  return tree::is_among(*leaked_, id);
 }
 
 }  // namespace wharf::replica

@@ -24,6 +24,12 @@ inline bool contains(const std::vector<Run>& runs, PageId id) {
   return std::ranges::any_of(runs, [id](Run run) { return run.first <= id && id < run.end(); });
 }
 
+// The same for runs that are in order.
+inline bool is_among(const std::vector<Run>& runs, PageId id) {
+  const auto next = std::ranges::upper_bound(runs, id, {}, &Run::first);
+  return next != runs.begin() && id < std::prev(next)->end();
+}
+
 inline bool is_within(Run run, uint64_t page_count) {
   return run.count != 0 && run.first >= first_allocated_page && run.end() <= page_count;
 }

@@ -7,6 +7,8 @@
 
 #include "api/state.h"
 #include "operations/fixture.h"
+#include "replica/copy_receiver.h"
+#include "replica/copy_sender.h"
 #include "tree/page_use.h"
 #include "wharf/feed.h"
 
@@ -622,6 +624,25 @@ TEST_F(Nodes, BackupsOfAStandbyRestoreToALoneDatabase) {
   EXPECT_EQ(contents_of(restored.snapshot())["t"], a().rows());
   put_rows(restored, "t", {{"lone", "1"}});
   EXPECT_TRUE(restored.holds(a().db.snapshot().point()));
+}
+
+TEST_F(Nodes, AnIncrementHasAFreePageThatACopyPutToUseAsItWas) {
+  start_lagging();
+  const auto create = [](Transaction& writes) { writes.create_table("empty"); };
+  a().db.update(create);
+  a().db.update([](Transaction& writes) { writes.drop_table(writes.create_table("empty")); });
+  b().follow(a());
+  const BackupInfo full = backup(b().db, dir_.file("full"), {.pace = full_speed});
+  a().db.update(create);
+
+  const TempDir home;
+  replica::CopyReceiver receiver(home.path(), &pager_of(b().db),
+                                 {b().relay.confirmed(), b().db.snapshot().point().epoch});
+  receiver.take(0, replica::CopySender(pager_of(a().db), a().relay).read(0, {}, 1 << 24).bytes);
+  receiver.install_into(b().relay, Confirming::alone);
+  backup(b().db, dir_.file("increment"), {.since = full.next_since, .pace = full_speed});
+  restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
+  EXPECT_EQ(contents_of(Database::open(dir_.file("restored")).snapshot()), contents_of(a().db.snapshot()));
 }
 
 TEST_F(Nodes, AnIncrementOfFilesThatWerePutBackRestoresNothingThatTheyLack) {
