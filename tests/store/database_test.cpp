@@ -71,7 +71,7 @@ TEST_F(Store, RowsSurviveMergesRewritesAndReopening) {
 }
 
 TEST_F(Store, ALongLastCheckpointRewritesNoGroupThatHasSmallChanges) {
-  options_.geometry.checkpoint_bytes = 16 << 20;
+  options_.geometry.checkpoint_bytes = 128 << 20;  // so that none is due first, however much the flushes pad
   reopen();
   Rows model = numbered_rows(20'000, 40);
   load(model);
