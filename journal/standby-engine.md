@@ -87,4 +87,6 @@ that is read only before the head (113 seeds).
 - Backup tokens on a node name its session, so the first increment after a restart of the host stores every page. They first named its file, on the guess that a restore
   would refuse an increment of files that were put back. That was wrong: increments had lost their digests meanwhile, and the restore mixed the two histories in silence.
   To keep increments small across sessions, a node would need a list of its own sessions' positions outside the pages.
+- A copy leaves out free pages, so a standby that takes one never gets the zeros that a compaction wrote there. A trial found a dropped table's value in such a standby's
+  file after both had been compacted, and no longer after a second round. Sending the free pages that have changed would cure only a copy that has a landmark.
 - A standby stores deltas unread, so a damaged page there shows only when it is read or checked.
