@@ -102,8 +102,9 @@ TEST_F(SegmentsTest, DirectZerosCoverOneStepOfEachCopyWithOrWithoutAQueue) {
   ASSERT_TRUE(segments_.has_whole_reserve());
   const uint32_t step = space_.step_bytes();
   int cached_fills = 0;
-  instrumented::on_step(
-      [&](std::string_view name) { cached_fills += name == "segments.before_fill" ? 1 : 0; });
+  instrumented::on_step([&](std::string_view name) {
+    if (name == "segments.before_fill") ++cached_fills;
+  });
   platform::WriteQueue queue;
   for (const uint32_t segment : {1, 2}) {
     for (const uint32_t copy : {0, 1})

@@ -87,7 +87,9 @@ TEST(Sweep, FindsTheSameVersionsInOrderAsByTheIndex) {
     return all;
   };
   int passes = 0;
-  instrumented::on_step([&](std::string_view step) { passes += step == "sweep.sorts_log" ? 1 : 0; });
+  instrumented::on_step([&](std::string_view step) {
+    if (step == "sweep.sorts_log") ++passes;
+  });
   const std::vector<Versions> by_index = versions_with("sweep.lists_the_other_way", nullptr);
   EXPECT_EQ(by_index.size(), 3 * groups);
   EXPECT_EQ(passes, 0);

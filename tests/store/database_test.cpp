@@ -71,14 +71,17 @@ TEST_F(Store, RowsSurviveMergesRewritesAndReopening) {
 }
 
 TEST_F(Store, ALongLastCheckpointRewritesNoGroupThatHasSmallChanges) {
-  options_.geometry.checkpoint_bytes = 128 << 20;  // so that none is due first, however much the flushes pad
+  options_.geometry.checkpoint_bytes = 16 << 20;
   reopen();
   Rows model = numbered_rows(20'000, 40);
   load(model);
   db().checkpoint();
-  for (uint64_t row = 0; row < model.size(); row += 10) {
-    std::string& value = model[key_of(row)] = patterned(40, row + 1);
-    (void)db().update_deferred([&](Transaction& change) { change.put(table_, key_of(row), value); });
+  // In few commits, so that no padding can make an ordinary checkpoint due first.
+  for (uint64_t first = 0; first < model.size(); first += 100) {
+    Rows changed;
+    for (uint64_t row = first; row < first + 100; row += 10)
+      changed[key_of(row)] = model[key_of(row)] = patterned(40, row + 1);
+    db().update([&](Transaction& change) { put_all(change, table_, changed); });
   }
   ASSERT_GT(db().stats().backlog_bytes, 4 * options_.geometry.segment_bytes);
   std::atomic<int> rewrites = 0;
