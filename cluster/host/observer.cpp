@@ -14,12 +14,16 @@ void describe_election(const Record& record, HostReport& report) {
   if (!record.primary.empty() || !record.winners().empty()) return;
   std::string missing;
   std::string unsure;
+  std::string empty;
   for (const Name& name : record.voters) {
     const auto found = record.reports.find(name);
     if (found != record.reports.end() && (found->second.sure || record.members.at(name).vouched)) continue;
-    std::string& list = found == record.reports.end() ? missing : unsure;
+    std::string& list = found == record.reports.end()     ? missing
+                        : record.reports_empty_disk(name) ? empty
+                                                          : unsure;
     list += (list.empty() ? "" : ", ") + name;
   }
+  if (!empty.empty()) report.problems.push_back(printable("these have empty disks: " + empty));
   if (missing.empty())
     report.problems.emplace_back(
         "too many voters have lost commits to elect one; see `wharf cluster promote`");
@@ -119,6 +123,7 @@ void Observer::describe_standby(const Status& status, Time now, HostReport& repo
     own.lag_seconds.reset();
     return;
   }
+  if (own.address.empty()) return;  // it has lost its link, and nobody else has been elected
   own.state = status.needs_copy ? "copying" : "following";
   own.lag_commits = status.lag;
   if (now - status.heard_at < quiet_max) own.lag_seconds = age_of_commit_after(report.commit, now);

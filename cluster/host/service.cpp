@@ -181,6 +181,11 @@ HostReport Service::report() {
     report.problems.push_back(last_trouble_);
   if (enrolment_ && relay_.record() == nullptr)
     report.problems.emplace_back("etcd has not listed this host yet");
+  if (const Record* record = relay_.record(); record != nullptr && record->members.contains(report.name)) {
+    if (const std::string& listed = record->members.at(report.name).address; listed != report.address)
+      report.problems.push_back(printable(concat("the relay at ", listed, " already has the name '",
+                                                 report.name, "'; stop one of them, and restart the other")));
+  }
   if (!enrolment_ && report.role != "primary" && !relay_.has_somewhere_to_join())
     report.problems.emplace_back("the relay was not told where the primary is; start it with --join");
   return report;

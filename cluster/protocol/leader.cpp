@@ -34,8 +34,10 @@ void Leader::receive(const Context& context, const Name& from, const Ack& ack) {
   if (ack.sure) ready_at_[from] = context.now;
 
   std::deque<Batch>& in_flight = standby.in_flight;
-  for (; !in_flight.empty() && in_flight.front().last <= ack.matched.number; in_flight.pop_front())
+  for (; !in_flight.empty() && in_flight.front().last <= ack.matched.number; in_flight.pop_front()) {
+    fit_window(context, standby, in_flight.front());
     standby.bytes_in_flight -= in_flight.front().bytes;
+  }
   // A standby that has heard a later round, and lacks the batch, has missed it. No timer is needed.
   if (in_flight.empty() || in_flight.front().round <= ack.round) {
     in_flight.clear();
@@ -87,6 +89,21 @@ void Leader::describe(const Engine& engine, Status& status) const {
     if (standby.has_parted) found[name] = {.has_parted = true};
     if (standby.ack)
       found[name] = {.synced = standby.ack->synced, .needs_copy = standby.sent.number < engine.kept().number};
+  }
+}
+
+// Heartbeats queue behind commits, so a window that a link cannot carry in time would close that link, and every
+// later one too. It grows only while it is in use, since small commits show nothing of a link's speed.
+void Leader::fit_window(const Context& context, Standby& standby, const Batch& arrived) {
+  const Settings& settings = context.settings;
+  const Time trip = context.now - arrived.sent_at;
+  standby.shortest_trip = std::min(standby.shortest_trip, trip);
+  const Time queued = trip - standby.shortest_trip;  // a link that is only long needs a large window
+  size_t& window = standby.window_bytes;
+  if (queued > settings.link_timeout / 4) {
+    window -= std::min(window, arrived.bytes);
+  } else if (queued < settings.link_timeout / 8) {
+    window = std::max(window, std::min(standby.bytes_in_flight + arrived.bytes, settings.window_bytes));
   }
 }
 
@@ -142,7 +159,8 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
   const Settings& settings = context.settings;
   const bool is_due = standby.is_behind || context.now - standby.sent_at >= settings.batch_gap;
   size_t room = settings.step_bytes;
-  while (is_due && standby.ack && standby.bytes_in_flight < settings.window_bytes && room != 0) {
+  const size_t window = std::max(standby.window_bytes, std::min(settings.step_bytes, settings.window_bytes));
+  while (is_due && standby.ack && standby.bytes_in_flight < window && room != 0) {
     std::vector<Commit> commits =
         engine.read_commits(standby.sent.number, std::min(settings.message_bytes, room));
     if (commits.empty()) break;
@@ -150,7 +168,7 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
     for (const Commit& commit : commits) bytes += sizeof commit.point + commit.bytes.size();
     const Point after = std::exchange(standby.sent, commits.back().point);
     send(context, name, standby, after, std::move(commits));
-    standby.in_flight.push_back({round_, standby.sent.number, bytes});
+    standby.in_flight.push_back({round_, standby.sent.number, bytes, context.now});
     standby.bytes_in_flight += bytes;
     standby.sent_at = context.now;
     room -= std::min(room, bytes);

@@ -43,6 +43,7 @@ class Leader {
     uint64_t round;
     uint64_t last;
     size_t bytes;
+    Time sent_at;
   };
 
   // One for each usable link.
@@ -55,12 +56,15 @@ class Leader {
     bool is_behind = false;  // the last step could not send it all
     std::deque<Batch> in_flight;
     size_t bytes_in_flight = 0;
+    size_t window_bytes = 0;  // beyond which no batch begins; see fit_window
+    Time shortest_trip = Time::max();
     Append told;  // the heartbeat that would tell it nothing new
     Time told_at{};
     ReadQueue reads;               // by round
     std::optional<CopyWish> wish;  // that has not been answered
   };
 
+  static void fit_window(const Context& context, Standby& standby, const Batch& arrived);
   uint64_t reached_by_quorum(const Context& context, uint64_t own, uint64_t Ack::*field) const;
   uint64_t synced_by_quorum(const Context& context) const;
   const Ack* recent_ack(const Context& context, const Name& name) const;

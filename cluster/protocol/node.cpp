@@ -72,8 +72,11 @@ Output Node::step(Time now) {
 }
 
 Status Node::status() const {
-  Status status{
-      .session = session_.id, .promise = session_.promise, .sure = session_.sure, .trouble = complaint_};
+  Status status{.session = session_.id,
+                .promise = session_.promise,
+                .sure = session_.sure,
+                .trouble = session_.parted.value_or(complaint_),
+                .has_parted = session_.parted.has_value()};
   if (session_.leader) {
     session_.leader->describe(*engine_, status);
   } else if (session_.follower) {
@@ -94,8 +97,11 @@ Names Node::peers_to_dial() const {
 }
 
 void Node::dispatch(const Context& context, const Name& peer, const Message& message) {
-  if (const auto* refusal = std::get_if<Refusal>(&message))
-    return complain(context, "'" + peer + "' refused this node: " + refusal->cause);
+  if (const auto* refusal = std::get_if<Refusal>(&message)) {
+    complain(context, "'" + peer + "' refused this node: " + refusal->cause);
+    if (refusal->has_parted) session_.parted = complaint_;
+    return;
+  }
   if (const auto* pulse = std::get_if<Pulse>(&message)) links_.receive(peer, *pulse, context.now);
   if (!links_.is_usable(peer)) return;
   promise(context, links_.stance_of(peer).promise);

@@ -40,6 +40,7 @@ class Node final : public Participant {
     Time calm_at{};  // when it last heard the primary, or saw the election move
     std::optional<Leader> leader;
     std::optional<Follower> follower;
+    std::optional<std::string> parted;  // what this epoch's primary said, if it refuses this history
     std::optional<Plan> plan;
     std::optional<Time> handing_over_since;
   };

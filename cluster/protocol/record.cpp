@@ -34,7 +34,7 @@ Names counted_reports(const Record& record) {
   for (const auto& [name, report] : record.reports) {
     all.insert(name);
     if (report.sure || record.members.at(name).vouched) sure.insert(name);
-    if (report.last.number == 0 && record.opened.number != 0) ++empty;
+    if (record.reports_empty_disk(name)) ++empty;
   }
   const size_t majority = majority_of(record.voters.size());
   if (all == record.voters && empty < majority) return all;
@@ -69,6 +69,10 @@ Names Record::winners() const {
   for (const Name& name : names) best = std::max(best, reports.at(name).last.rank());
   std::erase_if(names, [&](const Name& name) { return reports.at(name).last.rank() < best; });
   return names;
+}
+
+bool Record::reports_empty_disk(const Name& name) const {
+  return reports.at(name).last.number == 0 && opened.number != 0;
 }
 
 void Record::name_primary(const Name& name) {
@@ -123,6 +127,8 @@ void Record::switch_to(const Name& name) {
 void Record::vouch_for(const Name& name) {
   Member& member = member_of(*this, name);
   if (!reports.contains(name)) throw Refused("'" + name + "' is not waiting in an election");
+  if (reports_empty_disk(name))
+    throw Refused("'" + name + "' has an empty disk, so it has lost commits; see `wharf cluster promote`");
   member.vouched = true;
 }
 

@@ -64,6 +64,7 @@ struct Record {
   void raise_epoch();
   // Those who may name themselves. Empty until there are enough reports.
   Names winners() const;
+  bool reports_empty_disk(const Name& name) const;  // of a voter that has reported
   void name_primary(const Name& name);
   void open(const Point& first);
 

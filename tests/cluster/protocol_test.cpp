@@ -8,7 +8,7 @@ namespace {
 
 class Protocol : public testing::Test {
  protected:
-  explicit Protocol(size_t hosts = 3) : world(1, hosts) {}
+  explicit Protocol(size_t hosts = 3, const Settings& settings = {}) : world(1, hosts, settings) {}
 
   void SetUp() override {
     world.run_for(3s);
@@ -209,6 +209,7 @@ TEST_F(Protocol, TwoEmptyDisksDoNotElectAThirdThatLags) {
   }
   EXPECT_FALSE(elects());
   EXPECT_EQ(world.record().reports.size(), 3U);
+  EXPECT_THAT(refusal_of([&] { Record(world.record()).vouch_for("b"); }), HasSubstr("empty disk"));
 }
 
 TEST_F(Protocol, ALongDeadVoterIsNotNeededAfterARestartAndVotesAgainOnItsReturn) {
@@ -272,6 +273,10 @@ TEST_F(Protocol, AHistoryThatHasPartedIsRefusedAndKept) {
     EXPECT_THAT(a.notes, HasSubstr("refused 'c': the histories have parted"));
     EXPECT_THAT(c.notes, HasSubstr("'a' refused this node: the histories have parted"));
     EXPECT_EQ(c.engine.save(), stranger.save());
+    world.edit_record([](Record& record) { ++record.sessions; });  // which ends passing complaints
+    world.run_for(1s);
+    EXPECT_TRUE(c.node.value().status().has_parted);
+    EXPECT_THAT(c.node.value().status().trouble, HasSubstr("the histories have parted"));
   }
 }
 
@@ -335,6 +340,26 @@ TEST_F(FiveVoters, TheLargerSideOfAPartitionElectsThoughBothReachEtcd) {
   EXPECT_FALSE(commits(a, 3));
   ASSERT_TRUE(elects(3s));
   EXPECT_GE(world.primary()->name, "c");
+}
+
+// A batch has a few dozen commits, and the window up to a thousand.
+class SmallBatches : public Protocol {
+ protected:
+  SmallBatches() : Protocol(3, {.step_bytes = 300, .window_bytes = 30000}) {}
+
+  bool commits_a_burst_within(Time span) {
+    const uint64_t goal = a.commits_acknowledged + 3000;
+    for (int i = 0; i < 3000; ++i) world.write(a);
+    return world.run_until([&] { return a.commits_acknowledged >= goal; }, span);
+  }
+};
+
+TEST_F(SmallBatches, ASlowLinkCarriesABurstAtItsOwnSpeedWithNoElection) {
+  const uint64_t epoch = world.record().epoch;
+  world.conditions.network_delay = {};  // so that no message overtakes another
+  world.conditions.commit_passage = 2ms;
+  EXPECT_TRUE(commits_a_burst_within(6500ms));
+  EXPECT_EQ(world.record().epoch, epoch);
 }
 
 TEST(Record, TheOperatorsMistakesAreRefused) {

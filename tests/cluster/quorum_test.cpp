@@ -223,6 +223,24 @@ TEST_F(Quorum, OutlastsEtcdsAbsenceALostHomeAndFilesFromBeforeItsFirstElection) 
   check({&a_, &b_, &c_});
 }
 
+TEST_F(Quorum, TheStatusTellsOfATwinAndOfAPrimaryThatCannotBeReplaced) {
+  start();
+  Site twin("c", key_);
+  twin.relay_options = c_.relay_options;
+  twin.start();
+  c_.await_status(1, "already has the name 'c'");
+  twin.kill();
+  c_.kill();
+  c_.start();
+  await_whole();
+
+  Site& primary = await_primary();
+  clients_.clear();
+  etcd_.kill();
+  primary.kill();
+  (&primary == &b_ ? c_ : b_).await_status(1, "state     away");
+}
+
 TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
   a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
   for (Site* host : hosts_) host->start();

@@ -195,6 +195,10 @@ void World::step(Host& host) {
       const auto arrive = [this, &host, message = each.second](Host& to) {
         to.node->receive(host.name, message, clock_of(to));
       };
+      if (const auto* append = std::get_if<Append>(&each.second)) {
+        Time& until = host.link_is_full_until[each.first];
+        until = std::max(until, now_) + conditions.commit_passage * std::ssize(append->commits);
+      }
       if (!random.one_in(conditions.loss_odds)) transmit(host, each.first, arrive);
       if (random.one_in(conditions.repeat_odds)) transmit(host, each.first, arrive);
     }
@@ -267,7 +271,7 @@ void World::transmit(Host& from, const Name& peer, const std::function<void(Host
     const auto found = to.links.find(from.name);
     if (found != to.links.end() && found->second == link && !dead_links_.contains(link)) arrive(to);
   };
-  after(delay(conditions.network_delay),
+  after(std::max(from.link_is_full_until[peer] - now_, Time()) + delay(conditions.network_delay),
         [this, &to, event = std::move(if_linked)]() mutable { when_awake(to, std::move(event)); });
 }
 

@@ -21,6 +21,7 @@ struct Conditions {
   uint64_t repeat_odds = 0;
   uint64_t straggler_odds = 0;  // of a delay of up to 2 s
   uint64_t commits_kept = UINT64_MAX;
+  Time commit_passage{};  // for which each commit fills its link
 };
 
 // All that an image of a machine holds.
@@ -59,6 +60,7 @@ struct Host : Machine {
   Time clock_read_at{};
   bool is_syncing = false;
   bool will_step = false;
+  std::map<Name, Time> link_is_full_until;
   std::vector<std::function<void()>> held;  // what arrived during a pause
 };
 
