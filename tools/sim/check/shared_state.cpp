@@ -70,7 +70,10 @@ bool has_unflushed_record(const StoredFile& shared_file, uint64_t offset, uint64
     const auto record = load<RecordHeader>(shared_file.data() + at);
     if (at < offset + size && offset < at + record.bytes) return true;
     const bool opens = record.kind == RecordKind::opening;
-    end = opens ? load<Opening>(shared_file.data() + at + sizeof record).previous_end : record.position;
+    const LogPosition previous_end =
+        opens ? load<Opening>(shared_file.data() + at + sizeof record).previous_end : record.position;
+    if (previous_end >= end) return true;  // one is lost already, and the walk might never end
+    end = previous_end;
     staged = record.previous_staged;
   }
   return false;
