@@ -1,7 +1,7 @@
 # Performance of earlier commits
 
-The last two sections are of [format 2 at the switch](#format-2-at-the-switch) and of [the work since](#the-roofline-work-against-earlier-commits).
-The rest was `docs/performance.md` until 0.2.0. Every figure in that is of format 1, and "now" means 0.1.0. It stays for its goals, its misses and the
+The figures of [0.2.0](#release-020) and [0.3.0](#release-030) are at the end, after those of [format 2 at the switch](#format-2-at-the-switch) and of [the work on it](#the-roofline-work-against-earlier-commits).
+What comes before those was `docs/performance.md` until 0.2.0. Every figure in that is of format 1, and "now" means 0.1.0. It stays for its goals, its misses and the
 situations that have not been timed since. [Today's figures](../docs/performance.md) are elsewhere. Its two plots are in `docs/` at commit 5261867.
 
 **At 25,000 durable commits/s on 40 GB, while workers are killed and paused, p99 was 4.4, 4.8 and 4.9 ms** in three 70 s runs of commit 1c17173:
@@ -12,7 +12,7 @@ engine, was not run beside them.
 `wharf-bench gateway --gb 5` on 8 cores, with the checkpointer of commit b0f1398, counted while the backlog was over 430 MB
 ([journal](slow-disk.md)).
 
-**Everything below, up to those two sections and except the drop-in's gateway figure, is of release 0.1.0 or of commits just before it.**
+**Everything below, up to format 2 and except the drop-in's gateway figure, is of release 0.1.0 or of commits just before it.**
 Since then each commit checks its files, which adds about 4 µs: little on a disk,
 but a lone writer on tmpfs is 1.7 times slower ([journal](open-and-close.md)).
 
@@ -485,9 +485,201 @@ The first row's workload also ran for 600 s on cffcfff: 14.5 million commits and
 
 ## Format 3 on a busy host
 
-Before the figures in docs/performance.md, commit 74becbe0 ran three times on 2 GB while the guest's processors waited 71, 198 and 293 s for the host's. The main job had a p99 of 141, 2,550 and
+Before [0.3.0's figures](#release-030), commit 74becbe0 ran three times on 2 GB while the guest's processors waited 71, 198 and 293 s for the host's. The main job had a p99 of 141, 2,550 and
 7,650 ms, the cloud volume did not hold the rate, and saturation gave 32,000, 14,000 and 65,000 commits/s. No other release ran beside it, so this does not show whether format 3 suffers more from steal.
 Commit e9feb0f8 then held the rate on the cloud volume twice, with a p99 of 22 and 20 ms, and fell behind in a third run that had 68 s of steal.
 
 The main job's p99 is set by its first 15 s or so, while the log is still growing: 2 to 4 ms then, and about 1.2 ms afterwards. The likely cause is that a flush's sync also carries the zeros for the next
 segment, which are no longer written directly. Smaller steps, or direct writes again, are the next things to try.
+
+## Release 0.2.0
+
+These were in `docs/performance.md` until 0.4.0, and are of commit b99c727. Everything was built with `-O2 -DNDEBUG`, with default options. Every run checked every answer, and none was wrong. **A figure is from one
+run unless several are shown,** and no run is left out. Times are in milliseconds.
+
+The machines are 32-core AMD EPYC guests with 125 GB of memory and ext4 without a journal. Their hosts have other tenants. *Steal* is the time that
+the guest's processors waited for the host's, as a share of the time that they ran. It was under 1% unless stated. **‡ marks a second guest,** with Linux 7.3, where runs had
+24 of the cores, and the 40 GB file was about 20 million commits old. The floor and the ideal rate are those that `wharf-bench` printed for the same run.
+
+### The main job, in 0.2.0
+
+`wharf-bench gateway --gb 40 --rate 25000 --faults --seconds N`, with 48 processes, on one file that took 178 s to load.
+
+| | 65 s | 65 s | 65 s | 300 s |
+|---|--:|--:|--:|--:|
+| the file's age, in millions of commits | 2 | 5 | 8 | 23 |
+| p50 | 0.38 | 0.42 | 0.42 | 0.41 |
+| **p99** | **1.13** | **1.29** | **1.28** | **1.25** |
+| the floor's p99 | 0.40 | 0.42 | 0.41 | 0.47 |
+| p99.9 | 3.3 | 3.0 | 3.5 | 2.5 |
+| p99 of the worst second, always the first | 7.2 | 5.0 | 8.5 | 5.4 |
+| longest wait | 18 | 14 | 20 | 16 |
+| longest sync | 2.9 | 2.6 | 4.2 | 4.2 |
+| CPU a commit, µs | 163 | 178 | 179 | 176 |
+| device bytes a commit | 2,399 | 2,395 | 2,415 | 2,415 |
+| peak of the side files, MB | 289 | 285 | 294 | 302 |
+| log resets | 5 | 5 | 5 | 26 |
+| reopening after all are killed | 87 | 110 | 148 | 136 |
+
+The rate held each time. **The 300 s run counts as sustained.** The others span too few log resets, and no report in them finished at its pace.
+The aim of 100 µs of CPU a commit is missed.
+
+**The last close took 1.6 and 0.75 s**‡, against an aim of one second. For that, all workers were killed 12 and 20 s into a run, and one process
+opened the file, committed once and closed it. The close has to checkpoint all that the log holds.
+
+### Saturated, crowded and on fewer cores, in 0.2.0
+
+`wharf-bench gateway --gb 40`, with the report's snapshot held for three quarters of the run. Only the second and third runs count as sustained.
+
+| run | commits/s | p50 | p99 | p99.9 | longest | CPU, µs | the hardware's limit |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 48 saturated, 30 s | 95,910 | 0.46 | 1.23 | 2.1 | 6 | 138 | 321,000/s; reaches 30% |
+| the same | 100,716 | 0.43 | 1.21 | 2.0 | 7 | 132 | 315,000/s; reaches 32% |
+| 200 saturated, 25 s | 140,981 | 1.29 | 3.21 | 4.8 | 20 | 165 | 1,406,000/s; reaches 10% |
+| 1,000 at 25,000/s, 35 s | held | 0.49 | 1.23 | 4.1 | 29 | 245 | p99 0.35 |
+| 48 at 25,000/s with faults, under `taskset -c 0-7`, 30 s | held | 0.61 | 2.08 | 9.7 | 27 | 170 | p99 0.72 |
+
+The aims of 35% and 20% of the ideal rate are missed, and so is 1.1 ms on 8 cores.
+
+With a reader busy on each of 8 cores for 20 s (`--rate 25000 --situation reads@20:8`), the writers' p99 rose from 2.0 to 18, and their longest wait was 71‡.
+
+### On a cloud volume, in 0.2.0
+
+40 GB, on a simulated volume. A cgroup caps the workers at 3,000 write requests and 125 MB a second, and a preloaded library makes each sync last 1 ms.
+Reads and the kernel's own write-back are not capped. These runs spanned two or three log resets, so none counts as sustained.
+
+| run | commits/s | p50 | p99 | p99.9 | longest | longest sync | the hardware's limit |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 48 at 25,000/s with faults, 45 s | held | 3.4 | **15.2** | 23 | 37 | 4.1 | p99 5.8 |
+| the same‡ | held | 2.9 | **11.5** | 17 | 29 | 2.9 | p99 5.9 |
+| 48 saturated, 30 s | 31,247 | 1.5 | 2.7 | 3.3 | 9 | 4.1 | 44,300/s; reaches 71% |
+| the same‡ | 33,574 | 1.4 | 2.6 | 3.0 | 9 | 3.4 | 44,000/s; reaches 76% |
+| the cap alone, with quick syncs: 200 at 25,000/s with faults, 35 s | held | 1.3 | **2.9** | 8.9 | 26 | 21 | |
+| the same‡ | held | 1.2 | **3.0** | 39 | 73 | 56 | |
+
+The p99s are within their aims of 23 and 15 ms. The aim of 75% of the ideal rate is missed in one run of two. With the cap alone, the first second had a p99
+of 18 and 58, and no other passed 3.4. No floor is given there, since its probe runs into the cap.
+
+### Beside the peers, in 0.2.0
+
+`wharf-bench gateway --gb 2 --seconds 6 --engine E`, saturated and in turn. These are short bursts on small data. Wharf had a fresh load each time, and the peers one each.
+[The peers' settings](../docs/benchmarks.md#series) are those of `sqlite-mmap`, `lmdb`, `bdb` and `rocksdb`. † marks a steal of 1% to 5%.
+
+| engine | commits/s | p99 | longest wait | device bytes a commit |
+|---|--:|--:|--:|--:|
+| Wharf | 82,335†; 96,017†; 99,212 | 1.8; 1.3; 1.2 | 8; 8; 8 | 1,200 |
+| RocksDB 7.8.3, threads | 17,081; 17,860; 16,610 | 38; 36; 39 | 258; 254; 260 | 900 |
+| Berkeley DB 5.3.28, late sync | 6,180; 7,073; 5,858† | 32; 28; 33 | 66; 48; 51 | 1,900 |
+| LMDB 0.9.24 | 1,663; 1,506 | 81; 101 | 339; 354 | 56,400 |
+| SQLite 3.40.1, with mmap | 1,146; 1,197 | 638; 638 | 5,839; 5,337 | 23,400 |
+
+### One writer, readers and loads, in 0.2.0
+
+2 GB, freshly loaded for each of three rounds.
+
+| `wharf-bench` | figure | |
+|---|---|--:|
+| `single-writer`, 2 s | commits/s | 5,216; 5,476; 5,678 |
+| `open-commit-close`, 1.5 s | p50 | 4.6; 4.3; 3.8 |
+| `reads`, 2 s | thousands of gets/s | 500; 439; 489 |
+| `reads --readers 24`, 2 s | millions of gets/s | 8.5; 8.2; 8.1 |
+| `scans` | millions of rows/s, forwards | 6.2; 6.0; 6.2 |
+| `gateway --rate 25000 --faults`, 8 s | p99 | 1.52; 1.34; 1.29 |
+| the gateway's load | seconds | 8.1; 7.8; 8.0 |
+
+On the aged 40 GB file, a scan read 5.7 million rows a second once the file was cached‡.
+
+### Other file systems, in 0.2.0
+
+`wharf-bench gateway --gb 2 --rate 25000 --faults --seconds 25`, each on a fresh load. An image on a loop device adds to every write and sync. The rate held each time, in a burst.
+
+| file system | p50 | p99 | p99 of the first second | longest wait | the floor's p99 |
+|---|--:|--:|--:|--:|--:|
+| ext4 with a journal, on a loop device | 1.11 | 5.1 | 26 | 36 | 0.87 |
+| XFS, on a loop device | 0.94 | 3.6 | 14 | 25 | 0.69 |
+
+### Bystanders, in 0.2.0
+
+1 GB at 25,000/s with no report, as [situations](../docs/benchmarks.md#situations) 3 s apart. The figures are the bystanders' p99 in two runs. The second‡ had a steal of 1.3%.
+
+| beside | before | during | after | it took |
+|---|--:|--:|--:|--:|
+| `many-keys` | 1.4; 5.7 | 1.7; 2.0 | 0.9; 1.1 | 0.3 s each |
+| `many-bytes` | 0.9; 1.1 | **2.8; 7.7** | 0.9; 1.4 | 1.0 s each |
+| `wharf backup` | 0.9; 1.3 | **7.3**; 2.5 | 1.0; 0.9 | 4.4; 4.5 s |
+| `wharf restore` | 1.0; 0.9 | 1.6; 1.2 | 1.0; 0.8 | 13; 13 s |
+| `wharf compact`, in the second run | 0.8 | 1.0 | 0.9 | not done when we ended it at 40 s |
+
+The aim is at most twice the p99 before. A 100 MB transaction misses it, and so did one backup. The bystanders of the two large transactions are the billing
+workers. The longest wait of any other writer was about a second, as long as the 100 MB transaction.
+
+### On a busy host, in 0.2.0
+
+These runs‡ met minutes when the host was short of processors, and other jobs ran on the guest's eight spare cores during some. All are at 25,000/s.
+
+| run | steal | the rate held | p50 | p99 | longest | the floor's p99 |
+|---|--:|---|--:|--:|--:|--:|
+| the main job, 65 s | 10% | yes | 0.56 | **13** | 84 | 0.67 |
+| the same on 8 cores, 30 s | 3% | yes | 0.92 | **9.8** | 35 | 1.4 |
+| 1,000 processes on 40 GB, no faults, 30 s | 36% | yes | 2.1 | **11** | 117 | 1.1 |
+| 2 GB with faults, 25 s | 23% | yes | 0.99 | **153** | 275 | 0.69 |
+| the same on journalled ext4, on a loop device | 3%; 5% | yes | 1.7; 2.0 | **23; 66** | 55; 138 | 2.6; 1.5 |
+| the same on XFS, on a loop device | 3%; 28% | yes; **no** | 1.6; 872 | **9.8; 3,154** | 38; 3,319 | 1.6; 2.4 |
+| 2 GB, all writers, with large transactions for 17 s of 37 | 23% | yes | 7.1 | **2,315** | 2,608 | 0.75 |
+| 2 GB, no faults, 8 s | 15% | yes | 0.84 | **28** | 61 | 0.77 |
+
+The last two were also meant to run commands beside the gateway, but were given a wrong path, and so ended as failed runs.
+
+### What is slow, in 0.2.0
+
+- Bulk loads pass through the log. On 2 GB they take 2.7 times as long as format 1's.
+- Gets are about a tenth slower than format 1's, and opening, committing once and closing takes about 1 ms longer.
+- Every page that is read is copied and checksummed, so large values are read more slowly than in LMDB.
+- Readers that fill every core delay the writers. [Leave some cores free](busy-cores.md).
+- A disk that other tenants share can have slow hours. One took format 1's p99 from 2 to 208 ms, and a probe with no engine to 125.
+
+### Not measured, in 0.2.0
+
+These were not timed on this commit. [Format 1's figures](#the-gateway-on-40-gb) cover most of them.
+
+- Any run over 300 s, and so a snapshot held for an hour, or the longest wait in half an hour.
+- A real cloud volume, data larger than memory, and the peers on more than 2 GB.
+- Reads and loads beside LMDB's, and gets from a file after hours of changes.
+- The highest rate that keeps p99 within 10 ms, deferred commits, and writers under a CPU limit.
+- Bursts, slow transactions, one very hot key, other shapes of data, and the C, Python and LMDB interfaces.
+
+## Release 0.3.0
+
+These were in `docs/performance.md` until 0.4.0. The builds, the checks and the machines are as [for 0.2.0](#release-020).
+
+`wharf-bench gateway --gb 40 --rate 25000 --faults --seconds 65` ran three times on commit df62781a, with no warm-up. The rate held. Each run spanned seven log resets, which is too few to count as sustained.
+
+| | first | second | third |
+|---|--:|--:|--:|
+| p50 | 0.48 | 0.47 | 0.46 |
+| **p99** | **2.23** | **1.97** | **1.85** |
+| the floor's p99 | 0.36 | 0.37 | 0.41 |
+| p99.9 | 5.1 | 4.5 | 3.9 |
+| longest wait | 27 | 22 | 17 |
+| peak of the side files, MB | 696 | 730 | 730 |
+
+Commit 005f3f0 (0.2.4) and commit 98eac912 (0.3.0) ran in turn, three times each, on a 32-core guest with nothing else running. Steal was at most 2%. These are short bursts on small files, with no warm-up.
+
+| `wharf-bench` | 0.2.4 | 0.3.0 |
+|---|---|---|
+| **`gateway --gb 4 --rate 25000 --faults --seconds 40`, p99** | 2.52, 2.69, 3.34 | **2.49, 2.75, 2.52** |
+| the same, p50 | 0.69, 0.74, 0.81 | 0.51, 0.46, 0.42 |
+| the same, p99.9 | 5.4, 6.0, 12.3 | 7.7, 6.5, 7.6 |
+| the same, the floor's p99 | 0.44, 0.39, 0.46 | 0.53, 0.37, 0.45 |
+| the same, µs of CPU a commit | 196, 198, 205 | 183, 175, 166 |
+| the same, device bytes a commit | 2,133; 2,092; 2,159 | 2,940; 3,275; 3,332 |
+| the same for 15 s [on a cloud volume](#on-a-cloud-volume-in-020), p99 | falls behind, at 17,000/s | 43, 23, 20 |
+| `gateway --gb 4 --seconds 12`, thousands of commits/s | 44, 58, 55 | 70, 64, 76 |
+| `single-writer --gb 0.25`, commits/s | 2,862; 2,921; 2,447 | 4,110; 4,636; 4,472 |
+| `reads --gb 0.25`, thousands of gets/s | 279, 301, 281 | 951, 845, 891 |
+| `open-commit-close --gb 0.25`, p50 | 5.8, 5.4, 6.0 | 7.2, 8.3, 7.8 |
+| `gateway --gb 0.25 --seconds 3`, thousands of commits/s | | 66, 63, 73 |
+| the same with `--engine wharf-records` | | 52, 59, 69 |
+
+The log grows, and is filled with zeros, for about the first 15 s of the main job. Sampled seconds had a p99 of 2.0 to 4.2 in that time. Afterwards most had 0.9 to 1.6, and the worst 6.8.
+Opening, committing once and closing is a third slower than in 0.2.4. Opening beside thousands of other handles is slower too, since each handle holds more file locks.
