@@ -39,6 +39,7 @@ dl_find_object sanitizer, program;
 int asked;  // the thread that is to park next, which clears this
 int looks;  // for it, so far
 int forks;
+int first_process;
 
 UNSANITIZED bool lies_in(const dl_find_object& object, const void* code) {
   return code >= object.dlfo_map_start && code < object.dlfo_map_end;
@@ -117,6 +118,7 @@ UNSANITIZED void release_other_threads() {
 // Before any library's constructor. Those who register later prepare earlier, so no thread is parked with a lock
 // that they need.
 UNSANITIZED void register_first() {
+  first_process = getpid();
   pthread_atfork(park_other_threads, release_other_threads, release_other_threads);
 }
 [[gnu::section(".preinit_array"), gnu::used]] void (*const registration)() = register_first;
@@ -127,6 +129,11 @@ UNSANITIZED void register_first() {
 // A thread that does little but allocate is seldom found outside the sanitizer, which calls this with no lock.
 extern "C" UNSANITIZED void __sanitizer_malloc_hook(const volatile void* /*block*/, size_t /*bytes*/) {
   wharf::test::park_if_asked();
+}
+
+// A child inherits what its parent's background threads were using, but not their stacks, which alone point to it.
+extern "C" UNSANITIZED const char* __lsan_default_suppressions() {
+  return getpid() != wharf::test::first_process ? "leak:wharf::Worker::step" : "";
 }
 
 #endif
