@@ -607,6 +607,28 @@ TEST_F(Nodes, CompactingEachNodeLeavesNoErasedRowInItsFiles) {
   expect_same_pages();
 }
 
+TEST_F(Nodes, ACompactionThatMeetsAnElectionDropsNoPageThatAnUndoNeeds) {
+  start_lagging();
+  const Rows rows = numbered_rows(20, 200);
+  put_rows(a().db, "dropped", numbered_rows(300, 200));
+  put_rows(a().db, "moved", rows);
+  a().db.update([](Transaction& writes) { writes.drop_table(writes.create_table("dropped")); });
+  a().db.checkpoint();
+  a().lead(2);
+  const CommitNumber fork = a().relay.last().number;
+
+  const OnProgress ban = [&](const Progress& progress) {
+    if (progress.phase == "waiting for older snapshots") a().relay.allow_writes(false);
+  };
+  Database compactor = Database::open(a_path_, node_options(300ms));
+  EXPECT_THROW(compact(compactor, {.pace = {0, ban}}), Error);
+  a().relay.undo_to(fork);
+  a().db.checkpoint();
+  Database reader = Database::open(a_path_, node_options());
+  EXPECT_EQ(contents_of(reader.snapshot())["moved"], rows);
+  expect_sound(reader);
+}
+
 TEST_F(Nodes, BackupsOfAStandbyRestoreToALoneDatabase) {
   start_lagging();
   const BackupInfo full = backup(b().db, dir_.file("full"), {.pace = full_speed});
