@@ -22,11 +22,11 @@ bool is_temporary(MDB_env& env) {
 // The engine keeps the log of a deleted file, which may have been moved to another disk. This one holds no row.
 // A new database may want these names, so they go under the lock that files/log_file.h asks of a remover.
 void remove_side_files(const Database& database) {
-  succeeds([&] {
+  unrecorded("the database is gone", [&] {
     const FileSet& files = Database::State::engine_behind(database).pager().files();
     const platform::File& log = files.side().log();
     if (!log.try_lock(0, 2, platform::LockKind::exclusive)) return;
-    succeeds([&] {
+    unrecorded("the database is gone", [&] {
       if (log.has_its_name()) SideFiles::remove(files.path(), files.side().log_suffix());
     });
     log.unlock(0, 2);

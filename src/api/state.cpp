@@ -149,7 +149,7 @@ void Database::State::check_may_be_backed_up(const Database& database) {
 }
 
 Database::State::~State() {
-  succeeds([&] { adopt_if_orphaned(); });
+  unrecorded("a child that cannot attach has no shared memory", [&] { adopt_if_orphaned(); });
   delete attached_.load();
 }
 

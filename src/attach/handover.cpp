@@ -195,7 +195,8 @@ void Handover::note_who_keeps_locks() {
 void Handover::try_answer() noexcept {
   const std::lock_guard lock(mutex_);
   if (!should_answer()) return;
-  if (!succeeds([&] { door().answer(memory()); })) return reached("door.has_no_thread");  // it is tried again
+  if (!main_.errors().attempt("door.answer", [&] { door().answer(memory()); }))
+    return reached("door.has_no_thread");  // it is tried again
   is_answering_.store(1);
   note_who_keeps_locks();
 }

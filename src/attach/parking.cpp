@@ -13,12 +13,12 @@ void Parking::park(const Region& region) noexcept {
   const std::lock_guard lock(mutex_);
   voucher_ = region.incarnation();
   if (sometimes("open.keeps_locks_in_descriptor")) return;
-  succeeds([&] { park_incarnation(region); });
-  succeeds([&] { place_ = park_the_rest(region); });
+  files_.errors().attempt("lock.share", [&] { park_incarnation(region); });
+  files_.errors().attempt("lock.share", [&] { place_ = park_the_rest(region); });
   if (place_ == Place::own) return;
   reached("open.parked");
   // If this fails, both places keep the rest.
-  succeeds([&] {
+  files_.errors().attempt("lock.share", [&] {
     membership_.leave_to_parked();
     if (place_ != Place::mapping) files_.side().leave_to_parked();
     if (place_ == Place::borrowed) handover_.leave_to_parked();
@@ -73,7 +73,7 @@ void Parking::unpark() {
 
 // If its locks cannot be taken back, the program has closed the descriptors, and the handle can write nothing more.
 void Parking::stop_answering() noexcept {
-  if (handover_.is_answering()) succeeds([&] { unpark(); });
+  if (handover_.is_answering()) files_.errors().attempt("lock.share", [&] { unpark(); });
   handover_.stop_answering();
 }
 

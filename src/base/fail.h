@@ -30,15 +30,22 @@ template <class Thrown = Error, class... Parts>
 #define WHARF_OPAQUE
 #endif
 
-// Runs `work`, and says whether it ended without an Error or a failed allocation.
+// Runs `work`, and says whether it ended without an Error or a failed allocation. It is for a failure that is itself the
+// answer. For one that an operator should learn of, use ErrorLog::attempt.
 template <class Work>
-WHARF_OPAQUE bool succeeds(Work work) {
+[[nodiscard]] WHARF_OPAQUE bool succeeds(Work work) {
   try {
     work();
     return true;
   } catch (const std::exception&) {
     return false;
   }
+}
+
+// Runs `work`, and drops its failure with no record. The caller states why that is right.
+template <class Work>
+void unrecorded(const char* /*reason*/, Work work) {
+  [[maybe_unused]] const bool succeeded = succeeds(std::move(work));
 }
 
 // Runs `work`, and returns the Error that ended it if that has one of the `codes`. Any other is passed on.

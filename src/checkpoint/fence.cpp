@@ -33,7 +33,7 @@ bool Fence::try_take(platform::Nanos patience) {
     // Every committer's patience ends at the same moment, and each would send the disk a sync.
     must_wait_ = !is_first_in_period(region_->checkpoint.sweep.queued_in, time_between_queuers);
     if (must_wait_) return false;
-    succeeds([&] { files_.main_reader().sync(); });  // a failure is the writers' to hear of
+    unrecorded("the file records it, and the writers hear of it", [&] { files_.main_reader().sync(); });
     platform::sleep_for(time_to_wake);
   }
   const uint64_t setbacks = region_->checkpoint.sweep.setbacks.load();

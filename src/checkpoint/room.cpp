@@ -157,7 +157,7 @@ void allocate_needed(const Region& region, const FileSet& files) {
     const uint64_t needed = blocks_to_allocate(region);
     const bool has_grown = needed > room.blocks_at_start.get();
     if (has_grown && needed > room.blocks_allocated.load() && !is_disk_tight(region))
-      succeeds([&] { grow_ahead(region, files); });
+      region.errors().attempt("checkpoint.grow_file", [&] { grow_ahead(region, files); });
     allocate_to(region, files, needed);
     if (has_grown && needed + growth_step(region, needed) / 2 > room.blocks_allocated.load())
       room.growth_wanted.set(1);
@@ -186,7 +186,7 @@ uint64_t spare_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId pag
 
 // A call that fails may keep what it got, and so leave no room for the file's name.
 void allocate_first_reserve(const platform::File& file) {
-  succeeds([&] {
+  file.errors().attempt("checkpoint.reserve", [&] {
     const FileHeader header = read_file_header(file).value();
     const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
     const Root root = read_root(file, grid, header.closed.root).value();
@@ -312,7 +312,7 @@ Extent settle_doubt(const Region& region, const FileSet& files) {
     clear();
     lower<uint64_t>(allocated, doubt.first);  // for a grower that came between the two
   } else {
-    succeeds([&] {
+    region.errors().attempt("checkpoint.reserve", [&] {
       const Grid grid = grid_of(region);
       files.main().allocate(grid.offset_of_block(doubt.first), grid.offset_of_block(doubt.count));
       sync_allocation(region, files);
@@ -335,7 +335,7 @@ void restore_reserve(const Region& region, const FileSet& files) {
   settle_doubt(region, files);
   cover(region->checkpoint.room, [&] {
     if (has_reserve(region)) return;
-    succeeds([&] { fill_holes(region, files.main()); });
+    region.errors().attempt("checkpoint.reserve", [&] { fill_holes(region, files.main()); });
     allocate_to(region, files, blocks_to_allocate(region));
   });
 }

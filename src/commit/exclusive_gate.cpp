@@ -175,10 +175,9 @@ bool ExclusiveGate::try_evict(uint64_t holder, bool probes_at_once) {
 void ExclusiveGate::check(const Deadline& deadline, uint64_t holder) {
   if ((holder & tentative_bit) != 0 && platform::now() < outwaits_tentative_until_ && !deadline.interrupted())
     return;
-  const Slot& slot = region_->slots[slot_of(holder)];
   try {
-    deadline.check(region_.path(), "the exclusive transaction of process ", slot.process_id.get(), " (",
-                   program_of(slot), ")");
+    deadline.check(region_.path(), "the exclusive transaction of ",
+                   diag::OwnerOf{region_.diag(), slot_of(holder)});
   } catch (const Error&) {
     stop_waiting();
     throw;

@@ -83,7 +83,7 @@ std::optional<platform::Nanos> Vigil::step() {
   if (may_doze) sleep_until_any_alarm(region, signal, ops::abandoned_after);
   // Any failure that matters to a watch is met again when it looks.
   const std::function<bool()> has_news = [this] { return this->has_news(); };
-  const bool went_well = succeeds([&] {
+  const bool went_well = pager_.errors().attempt("watch.background", [&] {
     if (!has_news()) ops::await_progress(pager_, looked_at, Deadline(2 * ops::abandoned_after, &has_news));
   });
   return went_well || has_news() ? 0 : platform::millisecond;

@@ -43,7 +43,7 @@ class Vigil {
   Watches watches_;          // only the thread calls them
   LogPosition looked_at_{};  // it sleeps until a later position is confirmed
   bool has_arrivals_ = false;
-  Worker worker_{[this] { return step(); }};
+  Worker worker_{pager_.errors(), "watch.background", [this] { return step(); }};
 };
 
 }  // namespace wharf::events

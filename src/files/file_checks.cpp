@@ -26,7 +26,7 @@ void FileChecks::before_ordering() {
 }
 
 void FileChecks::in_flush() noexcept {
-  if (succeeds([&] { check_rights(files_.check_names()); })) return;
+  if (region_.errors().attempt("upkeep.files", [&] { check_rights(files_.check_names()); })) return;
   reached("flush.doubts_files");
   region_->marks.files_in_doubt.store(1);
 }

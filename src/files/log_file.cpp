@@ -110,7 +110,8 @@ void remove_blank_logs(const File& main, uint32_t own_suffix) {
     reached("close.removes_empty_log");
     remove_log(found);
   };
-  succeeds([&] { for_each_log(main, own_suffix, remove); });  // or the next first opener does it
+  main.errors().attempt("log.remove",
+                        [&] { for_each_log(main, own_suffix, remove); });  // or the next first opener does it
 }
 
 File open_named_log(const File& main, const FileHeader& header, Access access) {
@@ -246,7 +247,8 @@ bool remove_log(const File& log) {
 void remove_spent_log(const File& log, const File& main) {
   if (!remove_log(log) || log.status().size == 0) return;
   if (main.has_its_name()) main.sync_directory(main.path());
-  if (log.status().links == 0) succeeds([&] { log.truncate(0); });  // or else its last close frees it
+  if (log.status().links == 0)
+    main.errors().attempt("log.remove", [&] { log.truncate(0); });  // or else its last close frees it
 }
 
 }  // namespace wharf

@@ -103,7 +103,7 @@ void NoteFile::start(const File& main, const File& log, const std::optional<File
     file_ = open_note(main.path(), Access::write);
     if (file_ && identity() != identity_of(*found)) file_.reset();
   }
-  const bool is_ready = succeeds([&] {
+  const bool is_ready = main.errors().attempt("note.create", [&] {
     const platform::Path name = note_path(main.path());
     if (!file_ && found) platform::remove_file(name);
     if (!file_) file_ = File::open(name, Access::create_flagged, &main);

@@ -68,7 +68,8 @@ void PacedWriter::send_in_background() {
   take_burst();
   try {
     sender_.emplace([this] { send_burst(); });
-  } catch (const Error&) {  // at the limit on threads
+  } catch (const Error& error) {
+    file_.errors().record("thread.start", error.what());
     send_burst();
   }
 }

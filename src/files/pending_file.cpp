@@ -103,7 +103,7 @@ PendingFile::PendingFile(Path path, std::span<const File* const> sources, platfo
     : path_(std::move(path)), writer_(create_locked(path_, sources, owner)) {}
 
 PendingFile::~PendingFile() {
-  succeeds([&] {
+  unrecorded("the next output of that name removes it", [&] {
     if (!published_ && file_.has_its_name()) platform::remove_file(file_.path());
   });
 }

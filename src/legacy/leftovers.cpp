@@ -91,7 +91,7 @@ void remove_leftovers(const File& main) {
     main.sync_directory(main.path());
     clear_leftovers(main);
   };
-  if (!succeeds(remove)) reached("upgrade.keeps_leftovers");
+  if (!main.errors().attempt("upgrade.tidy", remove)) reached("upgrade.keeps_leftovers");
 }
 
 void remove_unneeded_side_files(const File& main, const Header& header) {

@@ -98,7 +98,7 @@ bool OldFileLock::try_take(Purpose purpose) const {
 
 // This fails only if the program has closed the descriptor, and then the open fails too.
 void OldFileLock::release() const noexcept {
-  succeeds([&] { main_.unlock(presence_byte, INT64_MAX - presence_byte); });
+  main_.errors().attempt("lock.release", [&] { main_.unlock(presence_byte, INT64_MAX - presence_byte); });
 }
 
 }  // namespace wharf::legacy

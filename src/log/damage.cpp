@@ -42,7 +42,7 @@ bool has_lost_twin(const Log& log, Generation generation) {
 // If only a twin's header is bad, that is a flaw: a cut would also have taken records before it, or headers after it.
 void notice_lost_segments(const Log& log, LogPosition end) {
   bool is_whole = false;
-  succeeds([&] {
+  log.region().errors().attempt("log.inspect", [&] {
     if (is_cut_short(log, end)) return;
     const Generation last = generation_of(end);
     const Generation first = std::min(generation_of(log.region()->flush.durable.load()), last);

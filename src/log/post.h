@@ -33,7 +33,7 @@ class Post {
   platform::Atomic<uint32_t> in_use_{};   // set by each flush, and cleared by the second thread
   platform::Atomic<uint32_t> is_free_{};  // the second thread has lately had the core without waiting for it
   SpinState spin_{};                      // of this core alone, so losing it stops no other spinner
-  Worker companion_{[this] { return keep_awake(); }};
+  Worker companion_{log_.errors(), "flush.background", [this] { return keep_awake(); }};
 };
 
 }  // namespace wharf

@@ -13,7 +13,7 @@ constexpr platform::Nanos pause_at_full_lead = 16 * platform::millisecond;
 }  // namespace
 
 SegmentFiller::SegmentFiller(const Region& region, const Segments& segments)
-    : region_(region), segments_(segments), worker_([this] {
+    : region_(region), segments_(segments), worker_(region.errors(), "log.prepare", [this] {
         const std::optional<platform::Nanos> pause =
             is_wanted_.compare_exchange(1, 0) ? step() : std::nullopt;
         pause ? is_wanted_.store(1) : queue_.reset();
@@ -56,13 +56,14 @@ void SegmentFiller::after_commit() noexcept {
   const LogPosition head = region_->log.head.key();
   if (number_of(head) < region_->segments.next_look.get()) return;
   put_off_next_look({head});  // at once, or a crowd would each start a thread
-  succeeds([&] {              // a commit that lacks zeros writes them itself, and meets the same error
-    const Outlook outlook = look();
-    put_off_next_look(outlook);
-    if (!outlook.segment) return;
-    is_wanted_.store(1);
-    (void)worker_.try_nudge();
-  });
+  region_.errors().attempt("log.prepare",
+                           [&] {  // a commit that lacks zeros writes them itself, and meets the same error
+                             const Outlook outlook = look();
+                             put_off_next_look(outlook);
+                             if (!outlook.segment) return;
+                             is_wanted_.store(1);
+                             (void)worker_.try_nudge();
+                           });
 }
 
 std::optional<platform::Nanos> SegmentFiller::step() {

@@ -70,9 +70,9 @@ void Staging::hold_buffer() {
 // One that cannot be given back only stays charged until the session ends.
 void Staging::give_back_outgrown() noexcept {
   std::erase_if(outgrown_, [&](const Pending& buffer) {
-    return buffer.end <= region_->flush.durable.load() && succeeds([&] {
-             region_.give_back_staging(buffer.begin_offset, buffer.end_offset - buffer.begin_offset);
-           });
+    return buffer.end <= region_->flush.durable.load() && region_.errors().attempt("memory.trim", [&] {
+      region_.give_back_staging(buffer.begin_offset, buffer.end_offset - buffer.begin_offset);
+    });
   });
 }
 
@@ -130,7 +130,7 @@ bool Staging::widen() {
       region_->handles.staging_bytes.load() >= region_.header().segments_cap * segment_bytes / widening_share)
     return false;
   reached("staging.widen");
-  return succeeds([&] { grow(2 * size); });
+  return region_.errors().attempt("memory.allocate", [&] { grow(2 * size); });
 }
 
 std::optional<StagedAt> Staging::find_room(uint32_t bytes, Room room) {

@@ -14,7 +14,7 @@ void write_witness(const Region& region, const platform::File& note, LogPosition
       reached("flush.before_note");
       note.write(0, bytes_of(witness));
     };
-    if (succeeds(write)) continue;
+    if (region.errors().attempt("note.write", write)) continue;
     // The records are durable without it.
     region->counters.note_failures.add();
     return reached("flush.note_failed");

@@ -95,7 +95,7 @@ void blame_tables_for_layers(PageReader& pages, std::span<tree::Damage> damages)
   if (!catalog.has_layer_sets()) return;
   std::unordered_map<PageId, std::string> table_of;  // by the root of a layer's tree
   for (const std::string& name : catalog.names(pages)) {
-    succeeds([&] {
+    unrecorded("the damage is reported with no table then", [&] {
       for (const txn::Layer& layer : catalog.shape(pages, catalog.table_named(pages, name)).newest_first())
         table_of[layer.rows] = table_of[layer.erased] = name;
     });
@@ -143,7 +143,7 @@ CheckReport check_database(Database& database, const Pace& pace) {
   report.note_failures = region->counters.note_failures.get();
 
   uint64_t pages_expected = 0;
-  succeeds([&] {  // with leaks, to count them would take a check of its own
+  unrecorded("the check reports any damage", [&] {  // with leaks, to count them would take a check of its own
     if (!tree::may_have_leaks(tree::read_root_record(*lane)))
       pages_expected = tree::pages_in(tree::runs_in_use(*lane));
   });
@@ -153,7 +153,9 @@ CheckReport check_database(Database& database, const Pace& pace) {
   tree::CheckReport found = tree::check(pages, team.is_empty() ? nullptr : &team);
   meter.report();
 
-  if (!found.damage.empty()) succeeds([&] { blame_tables_for_layers(*lane, found.damage); });
+  if (!found.damage.empty())
+    unrecorded("the damage is reported with no table then",
+               [&] { blame_tables_for_layers(*lane, found.damage); });
   for (tree::Damage& damage : found.damage) {
     uint64_t offset = 0;
     caught([&] { offset = file_offset_of(pager, damage.page); }, Errc::io);

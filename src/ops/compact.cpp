@@ -61,7 +61,8 @@ class Compaction {
   Compaction& operator=(const Compaction&) = delete;
 
   ~Compaction() {
-    if (has_ceiling_) succeeds([&] { commit(tree::lift_ceiling); });
+    if (has_ceiling_)
+      engine_.pager().errors().attempt("cleanup.compact", [&] { commit(tree::lift_ceiling); });
     if (hidden_.id != 0) engine_.cleanup().abandon(*lane_, hidden_.id);
   }
 

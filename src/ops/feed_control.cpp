@@ -126,7 +126,8 @@ class FeedControl {
   // What cleanup cannot do now, a later commit does.
   void finish() {
     pager_.outcomes().await(lane_->committer(), last_, pager_.deadline());
-    if (!succeeds([&] { engine_.cleanup().finish(*lane_); })) reached("txn.cleanup_left");
+    if (!pager_.errors().attempt("cleanup.finish", [&] { engine_.cleanup().finish(*lane_); }))
+      reached("txn.cleanup_left");
   }
 
   txn::Engine& engine_;

@@ -12,7 +12,7 @@ ReadingTeam::ReadingTeam(Pager& pager, LogPosition snapshot, uint32_t size, Mete
     : meter_(meter), page_bytes_(pager.log().region().page_bytes()) {
   while (members_.size() < size) {
     Member& member = members_.emplace_back();
-    succeeds([&] {
+    pager.errors().attempt("thread.start", [&] {
       member.lane = pager.cold_lane();
       if (member.lane->pin_at(snapshot)) member.thread.emplace([this, &member] { serve(*member.lane); });
     });
@@ -71,7 +71,8 @@ std::shared_ptr<ReadingTeam::Task> ReadingTeam::next_task() {
 // The caller does again what a job has left undone, and so meets its error.
 void ReadingTeam::serve(Lane& lane) {
   while (const std::shared_ptr<Task> task = next_task()) {
-    succeeds([&] { task->pages_read = task->job(lane); });
+    unrecorded("the caller does the job again, and meets it itself",
+               [&] { task->pages_read = task->job(lane); });
     task->is_done.store(1);
     platform::futex_wake(task->is_done);
   }

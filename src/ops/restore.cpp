@@ -169,7 +169,7 @@ class Restore {
     file.write(Origin::offset, bytes_of(origin));
     allocate_first_reserve(file);
     new_->publish([&] { return claim_target(); });
-    if (old_) succeeds([&] { remove_log_of(*old_, file); });  // or else `wharf compact` names it
+    if (old_) unrecorded("`wharf compact` names a log that stays", [&] { remove_log_of(*old_, file); });
     return info_;
   }
 

@@ -444,7 +444,7 @@ SalvageReport salvage_in_use(const File& source, const platform::Path& target,
 // Nullopt unless the header shows a closed file. Nothing in one changes until it has been marked in use.
 std::optional<uint64_t> closed_mark_of(const File& source) {
   std::optional<FileHeader> header;
-  succeeds([&] { header = read_file_header(source); });
+  unrecorded("a salvage reports what it could not read", [&] { header = read_file_header(source); });
   return header && !header->needs_log() ? std::optional(header->closed.checksum) : std::nullopt;
 }
 

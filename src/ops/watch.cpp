@@ -356,8 +356,9 @@ bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {
     pager.await_commit_after(seen, deadline.nap(abandoned_after));
     if (ordered <= pager.durable() || platform::now() - start < abandoned_after / 2) continue;
     reached("watch.flushes_abandoned_commit");
-    succeeds(
-        [&] { pager.lane()->committer().await_flush(ordered, Deadline(deadline.nap(abandoned_after))); });
+    unrecorded("a short wait often runs out, and the log's file records its own failures", [&] {
+      pager.lane()->committer().await_flush(ordered, Deadline(deadline.nap(abandoned_after)));
+    });
   }
   return true;
 }

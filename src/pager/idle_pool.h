@@ -25,7 +25,9 @@ namespace wharf {
 template <class Item>
 class IdlePool {
  public:
-  explicit IdlePool(size_t items_max) : items_max_(items_max) { items_.reserve(items_max); }
+  IdlePool(size_t items_max, const ErrorLog& errors) : errors_(errors), items_max_(items_max) {
+    items_.reserve(items_max);
+  }
   IdlePool(const IdlePool&) = delete;
   IdlePool& operator=(const IdlePool&) = delete;
   ~IdlePool() { close(); }
@@ -97,7 +99,8 @@ class IdlePool {
     if (turns_.get() < turns_for_seats) return false;
     turns_.set(0);
     const std::lock_guard lock(mutex_);
-    if (!seats_) succeeds([&] { seats_ = std::make_unique<platform::PerThread<Seat>>(); });
+    if (!seats_)
+      errors_.attempt("memory.allocate", [&] { seats_ = std::make_unique<platform::PerThread<Seat>>(); });
     if (!seats_ || !trimmer_.try_nudge()) return false;
     if (has_seats_.compare_exchange(false, true)) seats_until_ = platform::now() + period;
     return true;
@@ -120,6 +123,7 @@ class IdlePool {
     return unused_ > 0 ? std::optional(period) : std::nullopt;
   }
 
+  const ErrorLog& errors_;
   size_t items_max_;
   std::unique_ptr<platform::PerThread<Seat>> seats_;  // made when they first open
   platform::Atomic<bool> has_seats_{};
@@ -129,7 +133,7 @@ class IdlePool {
   platform::Nanos seats_until_ = 0;
   std::vector<std::unique_ptr<Item>> items_;  // a stack
   size_t unused_ = 0;                         // those at its bottom that nobody has taken since the last trim
-  Worker trimmer_{[this] { return trim(); }};
+  Worker trimmer_{errors_, "memory.trim", [this] { return trim(); }};
 };
 
 }  // namespace wharf

@@ -44,7 +44,8 @@ class Rota {
   platform::Mutex mutex_;  // for the next
   std::vector<std::shared_ptr<Duty>> duties_;
   platform::Lifelines lifelines_;
-  Worker worker_{[this] { return step(); }};
+  // It serves many handles, and each duty records its own errors.
+  Worker worker_{ErrorLog::none(), "rota", [this] { return step(); }};
 };
 
 }  // namespace wharf

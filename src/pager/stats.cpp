@@ -2,6 +2,7 @@
 #include <map>
 
 #include "commit/exclusive_gate.h"
+#include "diag/state.h"
 #include "pager/pager.h"
 #include "pager/standby.h"
 
@@ -95,7 +96,8 @@ std::vector<Attachment> Pager::attachments() const {
     const Slot& slot = region->slots[index];
     Attachment& attachment = by_owner[slot.owner.load()];
     attachment.process_id = static_cast<int>(slot.process_id.get());
-    attachment.program = program_of(slot);
+    if (const auto owner = region.diag().state().slots[index].identity.load())
+      attachment.program = owner->program.view();
     for (const auto& [holder, role] : roles) {
       if (holder == index) attachment.roles.emplace_back(role);
     }

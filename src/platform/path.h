@@ -74,7 +74,7 @@ void rename_file(const Path& from, const Path& to);
 // False if the file keeps its name, for any reason.
 inline bool remove_file(const Path& path) noexcept {
   bool removed = false;
-  succeeds([&] { removed = remove_if_permitted(path); });
+  unrecorded("the caller is told", [&] { removed = remove_if_permitted(path); });
   return removed;
 }
 

@@ -61,6 +61,7 @@ int process_id();
 uint32_t thread_number();  // a process's threads get 0, 1, 2 and so on, as each first asks
 int parent_process_id();   // it changes when the parent ends
 std::string program_name();
+std::string host_name();  // empty if unknown. A container has its own
 
 // Changes in the child of a fork, and only there.
 uint64_t fork_count();

@@ -101,7 +101,7 @@ bool SnapshotNotice::try_lock(LogPosition position, Nanos now) {
     reached("snapshot.lock_used_again");
   } else if (try_unlock()) {
     const ByteRange range = encode(slot_.index(), position, now);
-    succeeds([&] {
+    locks_->main_->errors().attempt("lock.snapshot", [&] {
       if (locks_->main_->try_lock(range.offset, range.size, platform::LockKind::exclusive))
         locked_ = position;
     });
@@ -113,7 +113,8 @@ bool SnapshotNotice::try_lock(LogPosition position, Nanos now) {
 
 bool SnapshotNotice::try_unlock() noexcept {
   if (locked_ == no_position) return true;
-  const bool done = succeeds([&] { locks_->main_->unlock(first_byte_of(slot_.index()), slot_bytes); });
+  const bool done = locks_->main_->errors().attempt(
+      "lock.snapshot", [&] { locks_->main_->unlock(first_byte_of(slot_.index()), slot_bytes); });
   locked_ = done ? no_position : last_position;
   return done;
 }

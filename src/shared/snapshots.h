@@ -32,7 +32,8 @@ class SnapshotLocks {
   const platform::File* main_;
   platform::Mutex mutex_;                 // for the next. It is taken before a notice's own
   std::vector<SnapshotNotice*> notices_;  // that use locks
-  Worker unlocker_{[this] { return unlock_idle(); }};
+  Worker unlocker_{main_ != nullptr ? main_->errors() : ErrorLog::none(), "lock.snapshot",
+                   [this] { return unlock_idle(); }};
 };
 
 // For one thread at a time.

@@ -27,7 +27,8 @@ bool Worker::raise_to(State wanted) noexcept {
       const std::lock_guard lock(thread_mutex_);
       thread_.emplace([this] { lifelines_ != nullptr ? lifelines_->carry([this] { run(); }) : run(); });
       return true;
-    } catch (const std::exception&) {
+    } catch (const std::exception& error) {
+      errors_.record("thread.start", error.what());
       // Before the work, which therefore covers every nudge that found this one under way and left.
       state_.store(unstarted);
     }
@@ -47,7 +48,8 @@ std::optional<platform::Nanos> Worker::step() noexcept {
   const std::lock_guard lock(step_mutex_);
   try {
     return step_();
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
+    errors_.record(name_, error.what());
     reached("worker.error");
     return nap_after_error;
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/error_log.h"
 #include "platform/lifeline.h"
 #include "platform/process.h"
 
@@ -16,8 +17,9 @@ namespace wharf {
 class Worker {
  public:
   // `step` returns how long to sleep before it is called again, or nullopt if there is nothing to do.
-  // What it throws is dropped: whoever depends on its work meets the same error when doing it themselves.
-  explicit Worker(std::function<std::optional<platform::Nanos>()> step) : step_(std::move(step)) {}
+  // What it throws is recorded under `name`. Whoever depends on its work meets the same error when doing it themselves.
+  Worker(const ErrorLog& errors, const char* name, std::function<std::optional<platform::Nanos>()> step)
+      : errors_(errors), name_(name), step_(std::move(step)) {}
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   ~Worker() { stop(); }
@@ -40,6 +42,8 @@ class Worker {
   void stand_in() noexcept;
   std::optional<platform::Nanos> step() noexcept;
 
+  const ErrorLog& errors_;
+  const char* name_;
   std::function<std::optional<platform::Nanos>()> step_;
   platform::Lifelines* lifelines_ = nullptr;
   platform::Mutex step_mutex_;  // between stand-ins, and a thread that starts meanwhile

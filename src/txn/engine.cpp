@@ -33,7 +33,7 @@ Engine::Engine(const Location& location, const Options& options)
       file_identity_(pager_.files().main_reader().status().identity),
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
       cleanup_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
-      idle_(idle_workspaces_max) {
+      idle_(idle_workspaces_max, pager_.errors()) {
   pager_.start_tending();
 }
 

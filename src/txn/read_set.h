@@ -97,7 +97,7 @@ class ReadSet {
   void finish(const Read& read) noexcept {
     const bool eagerly = sometimes("txn.sifts_reads");
     if (keys.size() <= unsifted_reads_max && !eagerly) return;
-    succeeds([&] {
+    unrecorded("sifting only saves memory", [&] {
       if (!distinct_) distinct_.emplace(0, ByContents{&keys}, ByContents{&keys}, arena_.memory());
       const size_t index = index_of(read);
       if (distinct_->contains(index)) {

@@ -34,7 +34,7 @@ TEST_F(Threadless, WhatABurstLeavesIdleIsLetGo) {
   without_threads({}, [](Database& /*database*/, Table /*table*/) {
     using Item = std::shared_ptr<int>;
     const Item shared = std::make_shared<int>();
-    IdlePool<Item> pool(256);
+    IdlePool<Item> pool(256, ErrorLog::none());
     for (uint32_t slot = 0; slot < 100; ++slot) pool.put(std::make_unique<Item>(shared), slot);
     EXPECT_LE(shared.use_count() - 1, 3);
   });
@@ -43,7 +43,7 @@ TEST_F(Threadless, WhatABurstLeavesIdleIsLetGo) {
 TEST(IdlePool, SeatsOpenOnlyForSeveralThreadsAndAreEmptiedAgain) {
   using Item = std::shared_ptr<int>;
   const Item shared = std::make_shared<int>();
-  IdlePool<Item> pool(256);
+  IdlePool<Item> pool(256, ErrorLog::none());
   const auto seat = [&] {
     auto item = std::make_unique<Item>(shared);
     return pool.try_seat(item.get(), 0) && item.release() != nullptr;

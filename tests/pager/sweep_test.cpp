@@ -134,7 +134,7 @@ TEST(Sweep, GoesOnInTheBackgroundWhenItsCallerLeavesHalfWay) {
 
 TEST(Worker, WakesFromAnySleep) {
   std::counting_semaphore<> steps(0);
-  Worker worker([&] {
+  Worker worker(ErrorLog::none(), "test", [&] {
     steps.release();
     return Deadline::forever;
   });

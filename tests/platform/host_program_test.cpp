@@ -184,7 +184,7 @@ TEST_F(HostProgram, GetsItsDescriptorsBackFromAFileSystemThatHasFailed) {
     Database database = Database::open(dir_.file());
     put_rows(database, "rows", numbered_rows(1, 1));
     calls.status_error = EIO;
-    succeeds([&] { database.close(); });
+    unrecorded("an error is as good an answer as any", [&] { database.close(); });
     EXPECT_THAT([&] { Database::open(dir_.file()); }, FailsWith(Errc::io));
     EXPECT_EQ(count_descriptors(), before);
   });

@@ -199,7 +199,7 @@ Exit compact_file(const Program& program, const Arguments& given, ProgressBar& b
   const auto size = [](uint64_t bytes) { return size_text(static_cast<double>(bytes)); };
   print("moved {} pages and gave back {}; the file's length was {} and is {}\n", report.moved_pages,
         size(report.released_bytes), size(report.file_bytes_before), size(report.file_bytes_after));
-  succeeds([&] { mention_files_with_old_rows(program.path(), own_log); });
+  unrecorded("it is only advice", [&] { mention_files_with_old_rows(program.path(), own_log); });
   return success;
 }
 

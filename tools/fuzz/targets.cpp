@@ -69,22 +69,23 @@ bool exercise(const std::string& path) {
     require(check(rescued).damage.empty(), "a salvaged database is sound");
   }
   std::optional<Database> opened;
-  succeeds([&] { opened = Database::open(path, small_options()); });
+  unrecorded("an error is as good an answer as any", [&] { opened = Database::open(path, small_options()); });
   if (!opened) return false;
   Database& database = *opened;
   const bool sound = check(database).damage.empty();
-  const bool readable =
-      succeeds([&] { dump(database, *cli::json_lines_writer([](std::string_view /*text*/) {})); });
+  const bool readable = unrecorded("an error is as good an answer as any", [&] {
+    dump(database, *cli::json_lines_writer([](std::string_view /*text*/) {}));
+  });
   require(readable || !sound, "a database that passes its check can be read");
-  succeeds([&] {
+  unrecorded("an error is as good an answer as any", [&] {
     for (Feed feed = database.feed(feed_status(database).start); feed.next() != nullptr;) {
       while (feed.next_change() != nullptr) {
       }
     }
   });
-  succeeds([&] { backup(database, [](Bytes /*bytes*/) {}); });
-  succeeds([&] { write_rows(database, "first", 40, 7); });
-  succeeds([&] { compact(database, {.snapshot_wait = {}}); });
+  unrecorded("an error is as good an answer as any", [&] { backup(database, [](Bytes /*bytes*/) {}); });
+  unrecorded("an error is as good an answer as any", [&] { write_rows(database, "first", 40, 7); });
+  unrecorded("an error is as good an answer as any", [&] { compact(database, {.snapshot_wait = {}}); });
   return sound;
 }
 

@@ -90,7 +90,8 @@ void upgrade(const File& main, const Header& header, const Options& options) {
   reached("upgrade.renamed");
   pending->file().sync_directory(main.path());
   if (main.status().links == 0)
-    succeeds([&] { mark_replaced(main); });  // nothing that has a name rests on it
+    main.errors().attempt("upgrade.tidy",
+                          [&] { mark_replaced(main); });  // nothing that has a name rests on it
 }
 
 }  // namespace wharf::legacy::format1

@@ -15,7 +15,7 @@ namespace wharf::platform {
 bool File::try_sync() const {
   description_->descriptor_for_reading(path_);  // syncing another file would harm only the answer
   const int error = description_->sync(failed_syncs_seen_);
-  if (error != 0 && error != EROFS) fail_with(error, path_, "sync");
+  if (error != 0 && error != EROFS) fail_on_disk("disk.sync", error, "sync");
   return error == 0;
 }
 

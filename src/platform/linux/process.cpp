@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <ctime>
 #include <map>
 #include <mutex>
@@ -157,6 +158,11 @@ int parent_process_id() {
 
 std::string program_name() {
   return program_invocation_short_name;
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  return gethostname(name.data(), name.size()) == 0 ? name.data() : "";
 }
 
 uint64_t fork_count() {

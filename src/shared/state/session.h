@@ -61,7 +61,6 @@ struct alignas(128) Slot {
   Counter conflicts;
   Counter commit_wait_ns;
   Counter process_id;
-  std::array<Counter, 2> program;
 };
 
 // shared/region.h. Anyone who needs one raises these first. A death wastes what was taken, and no more.

@@ -123,7 +123,7 @@ Drain Cleanup::finish(Lane& lane, const Deadline& call) {
 // Others' work starts within half of the time, and a chunk of it may wait for the other half.
 void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
   if (sometimes("txn.leave_cleanup_to_others")) return;
-  const bool finished = succeeds([&] {
+  const bool finished = pager_.errors().attempt("cleanup.finish", [&] {
     Chunker chunker(pager_, call);
     const Deadline share = call.for_step(call.left() / 2);
     Chunker for_others(pager_, share);
@@ -157,7 +157,7 @@ Drain Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
 
 bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {
   bool freed = false;
-  succeeds([&] {
+  pager_.errors().attempt("cleanup.free", [&] {
     const Deadline share = call.for_step(call.left() / 2);
     Chunker chunker(pager_, share);
     for (std::vector<uint64_t> garbage = find_garbage(lane);
@@ -181,7 +181,7 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
   bool worked = false;
   next_look_at_.set(now + busy_look_interval);
   if (!others_at_work) {
-    succeeds([&] {
+    pager_.errors().attempt("cleanup.finish", [&] {
       Chunker chunker(pager_, call, help_patience);
       const Deadline share(std::min({now - transaction_began_at, help_time_max, call.left() / 2}));
       Drain drain(&beats_, false);
@@ -210,7 +210,8 @@ void Cleanup::forget_earlier_tenures() {
 void Cleanup::note_abandoned(Lane& lane, uint64_t hidden_id) noexcept {
   const std::lock_guard lock(mutex_);
   forget_earlier_tenures();
-  if (lane.committer().tenure() == abandoned_in_) succeeds([&] { abandoned_.insert(hidden_id); });
+  if (lane.committer().tenure() == abandoned_in_)
+    pager_.errors().attempt("cleanup.abandon", [&] { abandoned_.insert(hidden_id); });
 }
 
 void Cleanup::release_abandoned(Lane& lane) noexcept {
@@ -231,7 +232,7 @@ std::set<uint64_t> Cleanup::abandoned() {
 // Returns whether all that were abandoned are garbage now, or gone. Only find_garbage can tell which may be.
 bool Cleanup::disown_abandoned(Lane& lane) {
   bool all = false;
-  succeeds([&] {
+  pager_.errors().attempt("cleanup.abandon", [&] {
     const std::set<uint64_t> noted = abandoned();
     const std::vector<uint64_t> garbage = find_garbage(lane);
     const Deadline moment = moment_to_abandon(pager_);

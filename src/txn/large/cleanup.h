@@ -60,7 +60,7 @@ class Cleanup {
   platform::Mutex mutex_;
   std::set<uint64_t> abandoned_;  // and not known to be garbage yet; under mutex_
   WriteGate::Tenure abandoned_in_ = 0;
-  Worker disowner_{[this] { return retry_disowning(); }};
+  Worker disowner_{pager_.errors(), "cleanup.abandon", [this] { return retry_disowning(); }};
 };
 
 }  // namespace wharf::txn

@@ -21,9 +21,8 @@ bool is_ready(uint32_t state) {
 }
 
 std::string process_of(const Region& region, Incarnation owner) {
-  for (const Slot& slot : std::span(region->slots).first(region.slot_count())) {
-    if (slot.owner.load() == owner)
-      return concat(", in process ", slot.process_id.get(), " (", program_of(slot), ")");
+  for (uint32_t slot = 0; slot < region.slot_count(); ++slot) {
+    if (region->slots[slot].owner.load() == owner) return ", in " + region.diag().describe_owner(slot);
   }
   return "";
 }
@@ -99,8 +98,9 @@ MutableBytes Claims::room_for_keys(uint32_t seat, size_t bytes) {
   const uint64_t size =
       std::min(std::bit_ceil(bytes), std::bit_floor(buffer_segments_max * region.header().segment_bytes));
   if (const size_t held = keys_in(seat).size(); bytes > held && size > held) {
-    succeeds(
-        [&] { shared_.seats[seat].buffer.store(region.allocate_staging(size) | std::countr_zero(size)); });
+    region.errors().attempt("memory.allocate", [&] {
+      shared_.seats[seat].buffer.store(region.allocate_staging(size) | std::countr_zero(size));
+    });
   }
   return keys_in(seat);
 }

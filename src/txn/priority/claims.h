@@ -49,6 +49,7 @@ class Claims {
   // Claims `reads` in place of `earlier`. There may be no room.
   std::optional<Held> claim(const ReadSet& reads, Breadth breadth, LogPosition began_at,
                             platform::Nanos duration, std::optional<Held> earlier);
+  const ErrorLog& errors() const { return pager_.errors(); }
   bool holds(Held claim) const;
   // Starts the claim's duration again, unless it has ended.
   std::optional<Held> renew(Held claim);

@@ -36,7 +36,7 @@ class Renewer {
   Claims::Held claim_;
   platform::Nanos interval_;
   platform::Nanos until_;
-  Worker worker_{[this] { return renew(); }};
+  Worker worker_{claims_.errors(), "priority.renew", [this] { return renew(); }};
 };
 
 }  // namespace wharf::txn

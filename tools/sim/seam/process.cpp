@@ -202,6 +202,10 @@ std::string program_name() {
   return "wharf-sim";
 }
 
+std::string host_name() {
+  return "simulated";
+}
+
 uint64_t fork_count() {
   return 0;
 }

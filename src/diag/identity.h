@@ -1,0 +1,21 @@
+#pragma once
+
+#include "diag/sealed.h"
+#include "wharf/limits.h"
+
+namespace wharf::diag {
+
+// Who has opened a handle.
+struct Identity {
+  uint64_t incarnation = 0;
+  uint32_t process_id = 0;         // as that process sees itself
+  uint32_t process_namespace = 0;  // in which that id has a meaning; 0 if unknown
+  Text<34> program;
+  Text<64> host;
+  Text<limits::label_bytes_max> label;
+};
+
+// Such as: process 1 (python3) on host "4f1c09a2", labelled "billing 4.2"
+std::string describe(const Identity& identity);
+
+}  // namespace wharf::diag
