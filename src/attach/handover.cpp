@@ -80,10 +80,6 @@ std::optional<Holder> Handover::find_holder(const std::function<bool(const Holde
   return any_locked_byte(main_, holder_bytes, visit) ? std::optional(holder) : std::nullopt;
 }
 
-std::optional<Holder> Handover::any_holder() const {
-  return find_holder([](const Holder&) { return true; });
-}
-
 // Only newcomers can hold a memory now, and they answer no door. One that takes its locks after our last look finds
 // nobody who vouches for its session, unless that has been ended.
 bool Handover::try_end_earlier_sessions(const IsVouchedFor& is_vouched_for) const {
@@ -239,6 +235,16 @@ void Handover::leave_to_parked() const {
 void Handover::take_back_from_parked() const {
   show_address();
   take_members_byte();
+}
+
+bool Handover::try_set_alarm(platform::Nanos delay, const std::function<void()>& on_ring) {
+  const std::lock_guard lock(mutex_);
+  return is_answering() && door().set_alarm(delay, on_ring);
+}
+
+void Handover::ignore_alarm() noexcept {
+  const std::lock_guard lock(mutex_);
+  if (door_) door_->ignore_alarm();
 }
 
 void Handover::tend() {

@@ -33,8 +33,10 @@ class Handover {
   void offer_memory();  // for a first opener, before it vouches
   // For a joiner. False if nobody has handed over a session's memory yet. It waits for `patience` at most.
   bool try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouched_for);
-  void become_member();                                // once the joiner is attached
-  std::optional<platform::Holder> any_holder() const;  // but this handle
+  void become_member();  // once the joiner is attached
+  // Any but this handle that shows where it keeps a memory.
+  std::optional<platform::Holder> find_holder(
+      const std::function<bool(const platform::Holder&)>& is_wanted) const;
   // For an error message: a process that a newcomer is waiting for, if one can be told.
   std::optional<std::string> name_a_holder() const;
   void let_go() noexcept;  // once the handle's locks are dropped
@@ -52,6 +54,9 @@ class Handover {
   void unpark_locks() noexcept;
   void leave_to_parked() const;
   void take_back_from_parked() const;
+  // As in platform::Door.
+  bool try_set_alarm(platform::Nanos delay, const std::function<void()>& on_ring);
+  void ignore_alarm() noexcept;
   // Passes on the main file's rights, and mends a door that was deleted or replaced.
   void tend();
 
@@ -63,8 +68,6 @@ class Handover {
 
  private:
   bool is_a_writers(const platform::File& memory) const;
-  std::optional<platform::Holder> find_holder(
-      const std::function<bool(const platform::Holder&)>& is_wanted) const;
   void show_address() const;
   void take_members_byte() const;
   bool try_accept(std::optional<platform::File> memory, const IsVouchedFor& is_vouched_for);

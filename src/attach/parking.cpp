@@ -13,7 +13,9 @@ void Parking::park(const Region& region) noexcept {
   const std::lock_guard lock(mutex_);
   voucher_ = region.incarnation();
   if (sometimes("open.keeps_locks_in_descriptor")) return;
-  files_.errors().attempt("lock.share", [&] { park_incarnation(region); });
+  bool mapping_lost_lock = false;
+  files_.errors().attempt("lock.share", [&] { mapping_lost_lock = !park_incarnation(region); });
+  if (mapping_lost_lock) return reached("open.mapping_lost_lock");
   files_.errors().attempt("lock.share", [&] { place_ = park_the_rest(region); });
   if (place_ == Place::own) return;
   reached("open.parked");
@@ -25,17 +27,20 @@ void Parking::park(const Region& region) noexcept {
   });
 }
 
-// Region::alive looks at the main file first.
-void Parking::park_incarnation(const Region& region) {
+// Region::alive looks at the main file first. False if the kernel dropped the lock with its descriptor, as a sandbox's
+// own kernel may. The others would then take this handle for dead while it wrote.
+bool Parking::park_incarnation(const Region& region) {
   std::optional<File> memory = handover_.memory().open_afresh();
   if (!memory || sometimes("open.keeps_incarnation_on_main") ||
       !memory->try_lock(Region::lock_byte(voucher_), 1, LockKind::shared))
-    return;
+    return true;
   incarnation_ = std::move(*memory).leave_locks_to_mapping();
+  if (!handover_.memory().locked_by_another(Region::lock_byte(voucher_), 1)) return false;
   const Incarnation first = Incarnation{region.header().session} << 32;
   Membership::take_as_user(files_.main(), first);
   files_.main().unlock(Region::lock_byte(std::exchange(voucher_, first)), 1);
   reached("open.parked_incarnation");
+  return true;
 }
 
 Parking::Place Parking::park_the_rest(const Region& region) {
@@ -46,16 +51,19 @@ Parking::Place Parking::park_the_rest(const Region& region) {
     if (handover_.try_park_locks(Membership::locks_of_user(voucher_), log, files_.side().locks_of_user()))
       return Place::door;
   }
-  return try_leave_to_mapping() ? Place::mapping : Place::own;
+  return try_leave_to_mapping(region.incarnation()) ? Place::mapping : Place::own;
 }
 
-// The close of a descriptor would drop any lock that the program itself has on the file.
-bool Parking::try_leave_to_mapping() {
+// The close of a descriptor would drop any lock that the program itself has on the file. The mapping vouches by
+// the handle's `own` byte, since no other shows whether it has kept its locks.
+bool Parking::try_leave_to_mapping(Incarnation own) {
   if (membership_.program_has_locks()) return false;
   std::optional<File> file = File::open(files_.path(), platform::Access::read);
   if (!file || file->status().identity != files_.main().status().identity) return false;
-  Membership::take_as_user(*file, voucher_);
-  mapping_ = std::move(*file).leave_locks_to_mapping();
+  Membership::take_as_user(*file, own);
+  platform::Mapping mapping = std::move(*file).leave_locks_to_mapping();
+  if (!files_.main().locked_by_another(Region::lock_byte(own), 1)) return false;
+  mapping_ = std::move(mapping);
   return true;
 }
 

@@ -34,9 +34,9 @@ class Parking {
  private:
   enum class Place { own, mapping, door, borrowed };
 
-  void park_incarnation(const Region& region);
+  bool park_incarnation(const Region& region);
   Place park_the_rest(const Region& region);
-  bool try_leave_to_mapping();
+  bool try_leave_to_mapping(Incarnation own);
 
   const FileSet& files_;
   const Membership& membership_;

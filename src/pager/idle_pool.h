@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/fail.h"
+#include "base/hooks.h"
 #include "platform/per_thread.h"
 #include "shared/worker.h"
 #include "wharf/limits.h"
@@ -41,6 +42,7 @@ class IdlePool {
     if (slot >= idle_slots_max || (!has_seats_.load() && !opens_seats())) return false;
     Seat& seat = seats_->own();
     if (!seat.compare_exchange(nullptr, item)) return false;
+    reached("pool.seated");
     return has_seats_.load() || !seat.compare_exchange(item, nullptr);  // a trim may have passed this seat
   }
 
@@ -96,7 +98,7 @@ class IdlePool {
     if (last_thread_.get() == thread) return false;
     last_thread_.set(thread);
     turns_.add();
-    if (turns_.get() < turns_for_seats) return false;
+    if (turns_.get() < turns_for_seats && !sometimes("pool.opens_seats")) return false;
     turns_.set(0);
     const std::lock_guard lock(mutex_);
     if (!seats_)

@@ -41,8 +41,9 @@ std::optional<Nanos> Rota::step() {
   for (const std::shared_ptr<Duty>& duty : duties()) {
     const std::lock_guard lock(duty->mutex);
     if (!duty->round) continue;
-    if (const Nanos now = platform::now(); duty->due.load() - duty->slack <= now) {
-      const Nanos pause = duty->round();
+    const bool was_called = duty->is_called.compare_exchange(1, 0);
+    if (const Nanos now = platform::now(); was_called || duty->due.load() - duty->slack <= now) {
+      const Nanos pause = duty->round(was_called);
       duty->due.store(now + pause);
       duty->slack = pause / 8;
     }

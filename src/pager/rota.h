@@ -16,13 +16,14 @@ class Rota {
  public:
   // What one handle has the thread do. Neither function throws.
   struct Duty {
-    std::function<platform::Nanos()> round;  // returns how soon the next is due
+    std::function<platform::Nanos(bool was_called)> round;  // returns how soon the next is due
     // Once the program's main thread has ended: whether the handle still needs this thread, which keeps the process alive.
     std::function<bool(bool program_has_threads)> lingers;
 
     platform::Mutex mutex{};  // held while either runs
     platform::Atomic<platform::Nanos> due{};
-    platform::Nanos slack = 0;  // it may be that much early, to share a waking with others
+    platform::Atomic<uint32_t> is_called{};  // then a round is due at once
+    platform::Nanos slack = 0;               // it may be that much early, to share a waking with others
   };
 
   static std::shared_ptr<Rota> for_file(const platform::File& file);
@@ -35,6 +36,11 @@ class Rota {
 
   // Starts the thread, or has it look at what is due. If it cannot start, the caller does that.
   void wake() noexcept { worker_.wake(); }
+  // Has a thread that is running make that duty's round now. It neither waits nor allocates.
+  void call(Duty& duty) noexcept {
+    duty.is_called.store(1);
+    worker_.wake_if_started();
+  }
   bool has_started() const { return worker_.has_started(); }
 
  private:

@@ -10,7 +10,9 @@
 //   copies a log that has been deleted            files/log_copy.h
 //
 // Any number of handles may do all this at once, and any step may be late. In a crowd only those do who hold one of a few
-// posts. The others wake seldom, to take over a post whose holder has stopped, and for the chores that only they can do.
+// posts. The others *rest*, and wake seldom, for the chores that only they can do. Each round of a post's holder puts off the
+// door's alarm (platform/door.h), so if all those stop, it wakes the others to take over. One with no alarm wakes by itself
+// at the moment when it would ring.
 //
 // The thread that answers the door must not be the last of its process, so it runs only while this one does.
 #pragma once
@@ -38,9 +40,11 @@ class Tender {
 
  private:
   void call_thread() noexcept;
-  platform::Nanos round();
+  platform::Nanos round(bool was_called);
+  platform::Nanos rest();
+  platform::Nanos until_posts_are_free() const;
   bool lingers(bool program_has_threads);
-  bool is_post_free(uint64_t post) const;
+  platform::Nanos until_free(uint64_t post) const;
   bool try_hold_post();
   void do_own_chores();
   void follow_rights();
@@ -60,8 +64,9 @@ class Tender {
   std::shared_ptr<Rota> rota_;  // from the start to the stop
   std::shared_ptr<Rota::Duty> duty_;
   Counter next_nudge_{};
-  Atomic<uint32_t> rests_{};  // for want of a post
+  const std::function<void()> on_alarm_ = [this] { rota_->call(*duty_); };
   // The thread's own.
+  bool awaits_alarm_ = false;  // it has set the alarm, and has not heard it since
   Atomic<uint64_t>* post_ = nullptr;
   uint64_t posted_at_ = 0;
   uint32_t wakings_seen_ = region_->handles.tenders_wakings.load();

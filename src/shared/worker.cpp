@@ -36,6 +36,12 @@ bool Worker::raise_to(State wanted) noexcept {
   }
 }
 
+void Worker::wake_if_started() noexcept {
+  for (uint32_t state = state_.load(); state != unstarted && state < woken; state = state_.load()) {
+    if (state_.compare_exchange(state, woken)) return void(platform::futex_wake(state_));
+  }
+}
+
 // It stops where the thread would sleep. What is left then waits for the next nudge.
 void Worker::stand_in() noexcept {
   reached("worker.stand_in");

@@ -27,6 +27,7 @@ class Worker {
   // The caller of these two must hold no lock that `step` takes. Only the second cuts a sleep short.
   void nudge() noexcept { raise_or_stand_in(nudged); }
   void wake() noexcept { raise_or_stand_in(woken); }
+  void wake_if_started() noexcept;  // it starts no thread, and so neither waits nor allocates
   // False, with no work done, if the thread cannot start.
   [[nodiscard]] bool try_nudge() noexcept { return raise_to(nudged); }
   void stop() noexcept;  // for good

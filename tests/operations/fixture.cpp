@@ -85,7 +85,8 @@ void copy_database(const std::string& from, const std::string& to) {
 
 std::string memory_path(const std::string& path) {
   const platform::File main = platform::File::open(path, platform::Access::read).value();
-  const platform::Holder holder = Handover(main, false).any_holder().value();
+  const platform::Holder holder =
+      Handover(main, false).find_holder([](auto /*any*/) { return true; }).value();
   return concat("/proc/", holder.process, "/fd/", holder.descriptor);
 }
 

@@ -264,6 +264,39 @@ TEST_F(Idle, InACrowdAFewTendAndTheOthersTakeOverWhenThoseStop) {
   EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
 }
 
+class IdleBesideACrowd : public Idle {
+ protected:
+  // The crowd has every post until it gets that signal. The last handle would rest for an hour if it counted on the alarm.
+  void expect_takeover_after(int signal, const Options& options) {
+    instrumented::always_choose(nullptr);
+    const auto crowd = idle_child([&](const auto& idle) {
+      std::vector<Database> handles;
+      while (handles.size() < 40) handles.push_back(Database::open(path_));
+      ASSERT_TRUE(comes_to("tend.rests", [] {}));
+      idle();
+    });
+    instrumented::always_choose("tend.rests_for_good");
+    std::optional<Database> last;
+    ASSERT_TRUE(
+        comes_to("tend.rests", [&] { put_rows(last.emplace(Database::open(path_, options)), "t", rows_); }));
+    crowd->signal(signal);
+    ASSERT_TRUE(signal == SIGKILL ? crowd->is_killed() : crowd->stops());
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
+  }
+};
+
+TEST_F(IdleBesideACrowd, TheAlarmEndsALongRestWhenThoseWhoTendArePaused) {
+  expect_takeover_after(SIGSTOP, {});
+}
+
+TEST_F(IdleBesideACrowd, TheAlarmOutlivesTheProcessThatSetIt) {
+  expect_takeover_after(SIGKILL, {});
+}
+
+TEST_F(IdleBesideACrowd, AHandleWithNoAlarmTakesNoLongRest) {
+  expect_takeover_after(SIGSTOP, {.use_socket = false});
+}
+
 TEST_F(Idle, AProcessTendsAllItsDatabasesOnOneThreadWhoseDeathCutsEachLifeline) {
   constexpr int count = 6;
   std::vector<std::unique_ptr<Pager>> watchers;

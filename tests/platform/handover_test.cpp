@@ -348,7 +348,9 @@ TEST_F(HandingInACrowd, MoreHandlesAddNoLocksToTheFilesAndTheLastOfThemClosesThe
 TEST_F(HandingInACrowd, APausedBorrowerKeepsItsSessionAndHoldsUpNoNewcomer) {
   const auto paused = borrower();
   stop(*paused);
-  ASSERT_FALSE(Handover(File::open(path_, Access::read).value(), false).any_holder());
+  ASSERT_FALSE(Handover(File::open(path_, Access::read).value(), false).find_holder([](auto /*any*/) {
+    return true;
+  }));
   EXPECT_EQ(open().attachments().size(), 2U);
   EXPECT_TRUE(fs::exists(log_path(path_).text()));
   paused->resume();

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <bit>
@@ -68,8 +69,8 @@ class Porter {
   int run_there(const Task& task, std::initializer_list<int> files = {}) noexcept;
 
   // For a task. Only one of the members that watch a door is woken for a request.
-  bool watch(int socket, Lodge* lodge) const;
-  void forget(int socket) const;
+  bool watch(int descriptor, Lodge::Cue* cue, uint32_t events = EPOLLIN | EPOLLEXCLUSIVE) const;
+  void forget(int descriptor) const;
 
  private:
   void run() noexcept;
@@ -126,13 +127,13 @@ int Porter::run_there(const Task& task, std::initializer_list<int> files) noexce
   return error;
 }
 
-bool Porter::watch(int socket, Lodge* lodge) const {
-  epoll_event event{.events = EPOLLIN | EPOLLEXCLUSIVE, .data = {.ptr = lodge}};
-  return syscall(SYS_epoll_ctl, waits_, EPOLL_CTL_ADD, socket, &event) == 0;
+bool Porter::watch(int descriptor, Lodge::Cue* cue, uint32_t events) const {
+  epoll_event event{.events = events, .data = {.ptr = cue}};
+  return syscall(SYS_epoll_ctl, waits_, EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
-void Porter::forget(int socket) const {
-  syscall(SYS_epoll_ctl, waits_, EPOLL_CTL_DEL, socket, nullptr);
+void Porter::forget(int descriptor) const {
+  syscall(SYS_epoll_ctl, waits_, EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
 void Porter::run() noexcept {
@@ -151,8 +152,8 @@ void Porter::run() noexcept {
     if (!has_own_table_ && (waits_ < 0 || is_cut_off() || far_->is_lost())) {
       waits_ = (waits.release(), -1);  // any of our numbers may have become the program's
       sleep_for(wait_ms_once_cut_off * millisecond);
-    } else if (event.data.ptr != nullptr) {
-      static_cast<Lodge*>(event.data.ptr)->answer();
+    } else if (const auto* cue = static_cast<const Lodge::Cue*>(event.data.ptr)) {
+      std::invoke(cue->act, cue->lodge);
     } else if (std::optional<Message> received = receive_message(far_number_)) {
       message = std::move(*received);
       if (message.word == 0) forget(far_number_), wait_ms = wait_ms_once_cut_off;
@@ -202,6 +203,7 @@ Lodge::Lodge(std::shared_ptr<Description> main, std::shared_ptr<Description> mem
 Lodge::~Lodge() {
   porter_->run_there([this](Message& /*files*/) {
     stop_listening();
+    replace_alarm({});
     main_.own = {};
     memory_.own = {};
     drop_parked();
@@ -212,21 +214,60 @@ bool Lodge::has_own_table() const {
   return porter_->has_own_table();
 }
 
-void Lodge::listen_to(Socket socket, const Path& name) {
+void Lodge::listen_to(Socket socket, const Description* alarm, const Path& name) {
   int error = 0;
   Socket earlier;  // the porter's thread must not wait for a fork, as the end of a Description does
   const auto listen = [&](Message& copies) {
     stop_listening();
     earlier = std::exchange(socket_, {std::move(copies.files[0]), socket}).shared;
-    if (!porter_->watch(socket_.number(), this)) error = errno;
+    if (!porter_->watch(socket_.number(), &knocked_)) error = errno;
+    if (copies.files[1].number() >= 0) replace_alarm(std::move(copies.files[1]));
   };
-  if (const int refusal = porter_->run_there(listen, {socket->checked_descriptor(name)})) error = refusal;
+  const int number = socket->checked_descriptor(name);
+  if (const int refusal = alarm != nullptr
+                              ? porter_->run_there(listen, {number, alarm->checked_descriptor(name)})
+                              : porter_->run_there(listen, {number}))
+    error = refusal;
   if (error != 0) fail_with(error, name, "listen");
 }
 
 void Lodge::stop_listening() {
   if (socket_.number() >= 0) porter_->forget(socket_.number());
   socket_.own = {};
+}
+
+int Lodge::alarm() {
+  if (alarm_.number() < 0 && has_own_table())
+    alarm_ = BareDescriptor(syscall(SYS_timerfd_create, CLOCK_MONOTONIC, TFD_CLOEXEC));
+  return alarm_.number();
+}
+
+// Nobody reads the timer, so it stays ready until it is set again, and a member that was paused hears it on waking.
+bool Lodge::set_alarm(Nanos delay, const std::function<void()>& on_ring) {
+  const itimerspec when{.it_value = {.tv_sec = delay / second, .tv_nsec = delay % second}};
+  bool is_set = false;
+  porter_->run_there([&](Message& /*files*/) {
+    is_set = syscall(SYS_timerfd_settime, alarm(), 0, &when, nullptr) == 0 &&
+             (porter_->watch(alarm(), &rang_, EPOLLIN | EPOLLET) || errno == EEXIST);
+    on_ring_ = is_set ? &on_ring : nullptr;
+  });
+  return is_set;
+}
+
+// The task runs between rings, so none is under way afterwards.
+void Lodge::ignore_alarm() noexcept {
+  if (on_ring_ != nullptr) porter_->run_there([this](Message& /*files*/) { on_ring_ = nullptr; });
+}
+
+void Lodge::ring() {
+  if (const auto* const on_ring = on_ring_.load()) (*on_ring)();
+}
+
+// Whoever counted on the old one must set the new one.
+void Lodge::replace_alarm(BareDescriptor alarm) {
+  if (alarm_.number() >= 0) porter_->forget(alarm_.number());
+  alarm_ = std::move(alarm);
+  ring();
 }
 
 bool Lodge::park(std::span<const ByteLock> on_main, const Description& log,
@@ -294,7 +335,9 @@ void Lodge::answer() {
   if (!lock || lock->l_type != F_WRLCK || static_cast<uint64_t>(lock->l_start) < Door::proof_bytes.offset)
     return;
   if (request->word != asks_for_locks) {
-    send_message(reply, request->word, {memory_.number(), socket_.number()});
+    const bool with_alarm = request->files[1].number() >= 0 && alarm() >= 0;
+    with_alarm ? send_message(reply, request->word, {memory_.number(), socket_.number(), alarm()})
+               : send_message(reply, request->word, {memory_.number(), socket_.number()});
   } else if (parked_main_.number() >= 0) {
     parked_are_shared_ = true;
     send_message(reply, request->word, {parked_main_.number(), parked_log_.number()});

@@ -13,7 +13,9 @@ namespace wharf::platform {
 // The byte of the main file that the owner of a reply socket must have locked. Nullopt if it is no socket.
 std::optional<uint64_t> proof_byte(int reply);
 
-// The word of a request for parked locks. Any other asks for the memory.
+// The word of a request for parked locks. Any other asks for the memory and the socket, and for the alarm too if the
+// request carries its reply socket twice. A release that has no room for that must still get the memory, to see why it
+// cannot join.
 inline constexpr uint64_t asks_for_locks = ~uint64_t{0};
 
 class Porter;
@@ -28,13 +30,17 @@ class Lodge {
   ~Lodge();
 
   bool has_own_table() const;
-  void listen_to(Socket socket, const Path& name);  // in place of any other
+  // In place of any other. If no `alarm` came with the socket, it keeps the one that it has.
+  void listen_to(Socket socket, const Description* alarm, const Path& name);
 
   // These need a table of its own. The first takes the locks in new descriptions. The second takes those in the
   // answer that has come to `reply`, if any has, and no later one.
   bool park(std::span<const ByteLock> on_main, const Description& log, std::span<const ByteLock> on_log);
   bool take_parked(const Description& reply, const Description& log);
   void unpark() noexcept;
+  // So do these; see Door::set_alarm.
+  bool set_alarm(Nanos delay, const std::function<void()>& on_ring);
+  void ignore_alarm() noexcept;
 
  private:
   friend class Porter;
@@ -50,8 +56,17 @@ class Lodge {
     std::shared_ptr<Description> shared;  // if there is only the program's table
   };
 
+  // What the porter does when a descriptor is ready.
+  struct Cue {
+    Lodge* lodge;
+    void (Lodge::*act)();
+  };
+
   // The porter's thread calls these.
   void answer();
+  int alarm();  // it makes one if there is none. Negative if it cannot
+  void ring();
+  void replace_alarm(BareDescriptor alarm);
   bool keep(BareDescriptor main, BareDescriptor log);
   void stop_listening();
   void drop_parked();
@@ -59,7 +74,10 @@ class Lodge {
   std::shared_ptr<Porter> porter_;
   FileIdentity main_identity_;
   bool has_parked_ = false;
+  std::atomic<const std::function<void()>*> on_ring_ = nullptr;
   // The rest are that thread's.
+  Cue knocked_{this, &Lodge::answer}, rang_{this, &Lodge::ring};
+  BareDescriptor alarm_;
   Held main_, memory_, socket_;
   BareDescriptor parked_main_, parked_log_;
   Mapping parked_mapping_;  // which outlasts a dying process's last write, as this thread may not

@@ -28,7 +28,7 @@ struct Envelope {
   }
 
   iovec part;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(2 * sizeof(int))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(Message::files_max * sizeof(int))> control{};
   msghdr header{};
 };
 

@@ -31,8 +31,10 @@ class BareDescriptor {
 };
 
 struct Message {
+  static constexpr size_t files_max = 4;  // even, or the kernel would find room for one more
+
   uint64_t word = 0;
-  std::array<BareDescriptor, 2> files;
+  std::array<BareDescriptor, files_max> files;
   bool lost_files = false;  // it had too many, or this process may open no more
 };
 

@@ -79,6 +79,15 @@ void idle_buffers(Plan& plan) {
                  {.step = "staging.gives_back", .fault = Fault::stall_thread}};
 }
 
+// The threads of one handle take each other's idle workspaces from their seats.
+void seated_threads(Plan& plan) {
+  cast(plan, {1, 3, 150}, {{update, 1}, {read, 4}, {hold_snapshot, 4}});
+  plan.threads_max = 3;
+  plan.unusual_one_in = 1;
+  plan.choices = {"pool.opens_seats"};
+  plan.script = {{.step = "pool.seated", .fault = Fault::stall_thread, .one_in = 4}};
+}
+
 }  // namespace
 
 Scenarios handover_scenarios() {
@@ -88,7 +97,8 @@ Scenarios handover_scenarios() {
           {"late-door", late_door},
           {"shared-locks", shared_locks},
           {"sleeping-borrower", sleeping_borrower},
-          {"idle-buffers", idle_buffers}};
+          {"idle-buffers", idle_buffers},
+          {"seated-threads", seated_threads}};
 }
 
 }  // namespace wharf::sim

@@ -131,6 +131,12 @@ void Door::stop_answering() noexcept {
   std::erase_if(World::current().doormen, [&](const sim::Doorman& doorman) { return doorman.door == this; });
 }
 
+bool Door::set_alarm(Nanos /*delay*/, const std::function<void()>& /*on_ring*/) {
+  return false;
+}
+
+void Door::ignore_alarm() noexcept {}
+
 bool Door::keeps_locks() const {
   return true;
 }
