@@ -13,6 +13,7 @@ using Json = nlohmann::json;
 
 constexpr size_t reply_bytes_max = 1 << 20;
 constexpr size_t quoted_bytes_max = 200;
+constexpr std::chrono::milliseconds repeat_gap{100};
 
 std::string recode(decltype(EVP_EncodeBlock) code, const std::string& from) {
   std::string to(2 * from.size() + 4, '\0');
@@ -102,33 +103,48 @@ Etcd::Etcd(EtcdOptions options, const std::string& database)
   set(easy, CURLOPT_PROXY, "");  // elections must not depend on whatever proxy the environment names
   set(easy, CURLOPT_TIMEOUT_MS, static_cast<long>(options_.timeout.count()));
   set(easy, CURLOPT_WRITEFUNCTION, collect);
-  set(easy, CURLOPT_WRITEDATA, &reply_);
   if (!options_.authority_file.empty()) set(easy, CURLOPT_CAINFO, options_.authority_file.c_str());
   if (!options_.authority_file.empty()) set(easy, CURLOPT_CAPATH, nullptr);
   if (!options_.certificate_file.empty()) set(easy, CURLOPT_SSLCERT, options_.certificate_file.c_str());
   if (!options_.key_file.empty()) set(easy, CURLOPT_SSLKEY, options_.key_file.c_str());
 }
 
-Etcd::~Etcd() {
-  if (is_asking_) curl_multi_remove_handle(multi_.get(), easy_.get());
+Etcd::Attempt::Attempt(const Etcd& etcd, size_t to_endpoint)
+    : multi(etcd.multi_.get()),
+      endpoint(to_endpoint % etcd.options_.endpoints.size()),
+      easy(curl_easy_duphandle(etcd.easy_.get()), curl_easy_cleanup) {
+  if (!easy) throw std::bad_alloc();
+  const std::string& url = etcd.options_.endpoints[endpoint];
+  set(easy.get(), CURLOPT_URL, (url + (url.ends_with('/') ? "" : "/") + "v3/kv/txn").c_str());
+  set(easy.get(), CURLOPT_COPYPOSTFIELDS, etcd.transaction_.c_str());
+  set(easy.get(), CURLOPT_WRITEDATA, &reply);
+  require(curl_multi_add_handle(multi, easy.get()));
 }
 
 void Etcd::start(const EtcdRequest& request) {
-  const std::string& url = options_.endpoints[endpoint_];
-  reply_.clear();
-  set(easy_.get(), CURLOPT_URL, (url + (url.ends_with('/') ? "" : "/") + "v3/kv/txn").c_str());
-  set(easy_.get(), CURLOPT_COPYPOSTFIELDS, transaction_for(request, key_).c_str());
-  require(curl_multi_add_handle(multi_.get(), easy_.get()));
-  is_asking_ = true;
+  transaction_ = transaction_for(request, key_);
+  attempts_.emplace_back(*this, endpoint_);
+  repeat_at_ = Clock::now() + repeat_gap;
 }
 
+// The request fails when its first attempt does, since that is the first to time out.
 std::optional<EtcdAnswer> Etcd::take_answer() {
-  if (!is_asking_) return std::nullopt;
+  if (!is_asking()) return std::nullopt;
   int count = 0;
   require(curl_multi_perform(multi_.get(), &count));
-  const CURLMsg* done = curl_multi_info_read(multi_.get(), &count);
-  if (done == nullptr) return std::nullopt;
-  return finish(done->data.result);
+  while (const CURLMsg* done = curl_multi_info_read(multi_.get(), &count)) {
+    const auto attempt =
+        std::ranges::find(attempts_, done->easy_handle, [](const Attempt& each) { return each.easy.get(); });
+    EtcdAnswer answer = answer_to(*attempt, done->data.result);
+    if (!answer.stored && !answer.is_absent && attempt != attempts_.begin()) continue;
+    attempts_.clear();
+    return answer;
+  }
+  if (Clock::now() >= repeat_at_) {
+    attempts_.emplace_back(*this, attempts_.back().endpoint + 1);
+    repeat_at_ = Clock::now() + repeat_gap;
+  }
+  return std::nullopt;
 }
 
 void Etcd::wait(std::span<pollfd> others, Time timeout) {
@@ -174,7 +190,10 @@ void Etcd::update(const std::function<void(Record&)>& change) {
 }
 
 EtcdAnswer Etcd::ask(const EtcdRequest& request) {
-  for (start(request);; wait({}, options_.timeout)) {
+  start(request);
+  repeat_at_ =
+      Clock::time_point::max();  // the operator must be told truly whether it was this change that was stored
+  for (;; wait({}, options_.timeout)) {
     if (auto answer = take_answer()) return std::move(*answer);
   }
 }
@@ -186,16 +205,13 @@ bool Etcd::store(const Record& record, uint64_t revision) {
   return answer.changed;
 }
 
-EtcdAnswer Etcd::finish(CURLcode result) {
-  require(curl_multi_remove_handle(multi_.get(), easy_.get()));
-  is_asking_ = false;
-  try {
-    if (result != CURLE_OK) throw Refused(curl_easy_strerror(result));
-    return parse_answer(reply_, key_);
-  } catch (const Refused& refused) {
-    const size_t failed = std::exchange(endpoint_, (endpoint_ + 1) % options_.endpoints.size());
-    return {.failure = "etcd at " + options_.endpoints[failed] + ": " + refused.what()};
-  }
+EtcdAnswer Etcd::answer_to(const Attempt& attempt, CURLcode result) try {
+  if (result != CURLE_OK) throw Refused(curl_easy_strerror(result));
+  endpoint_ = attempt.endpoint;
+  return parse_answer(attempt.reply, key_);
+} catch (const Refused& refused) {
+  endpoint_ = attempt.endpoint + 1;
+  return {.failure = "etcd at " + options_.endpoints[attempt.endpoint] + ": " + refused.what()};
 }
 
 }  // namespace wharf::cluster

@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include <functional>
+#include <list>
 #include <memory>
 
 #include "protocol/context.h"
@@ -26,12 +27,15 @@ class Etcd {
   Etcd(EtcdOptions options, const std::string& database);
   Etcd(const Etcd&) = delete;
   Etcd& operator=(const Etcd&) = delete;
-  ~Etcd();
 
   // For the relay, which has one request under way at most. `take_answer` carries it forward without blocking.
+  //
+  // A member of etcd that has frozen answers nothing, and the others lose what they pass on to it. So a request with no
+  // answer is soon sent to the next endpoint too, and the first answer counts. A change is stored at most once, but that
+  // answer may then say that it was not.
   void start(const EtcdRequest& request);
   std::optional<EtcdAnswer> take_answer();
-  bool is_asking() const { return is_asking_; }
+  bool is_asking() const { return !attempts_.empty(); }
   // Sleeps until the request, or one of the `others`, needs attention.
   void wait(std::span<pollfd> others, Time timeout);
 
@@ -43,18 +47,35 @@ class Etcd {
   void update(const std::function<void(Record&)>& change);
 
  private:
+  using Easy = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
+  using Clock = std::chrono::steady_clock;
+
+  // One sending of the request.
+  struct Attempt {
+    Attempt(const Etcd& etcd, size_t to_endpoint);
+    Attempt(const Attempt&) = delete;
+    Attempt& operator=(const Attempt&) = delete;
+    ~Attempt() { curl_multi_remove_handle(multi, easy.get()); }
+
+    CURLM* multi;
+    size_t endpoint;
+    std::string reply;
+    Easy easy;
+  };
+
   EtcdAnswer ask(const EtcdRequest& request);
   EtcdAnswer ask_each();
   bool store(const Record& record, uint64_t revision);
-  EtcdAnswer finish(CURLcode result);
+  EtcdAnswer answer_to(const Attempt& attempt, CURLcode result);
 
   EtcdOptions options_;
   std::string key_;
   size_t endpoint_ = 0;
-  bool is_asking_ = false;
-  std::string reply_;
+  std::string transaction_;
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
-  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_;
+  Easy easy_;  // which each attempt copies
+  std::list<Attempt> attempts_;
+  Clock::time_point repeat_at_;
 };
 
 }  // namespace wharf::cluster

@@ -202,6 +202,7 @@ void Relay::read(Link& link) {
   }
   // A standby that is catching up answers between messages, so that the primary goes on sending meanwhile.
   link.has_more = false;
+  const uint64_t arrived_before = link.connection.stream().bytes_arrived();
   for (const Time until = steady_now() + read_time_max; !link.has_more;
        link.has_more = steady_now() > until) {
     const auto message = link.connection.receive();
@@ -210,6 +211,7 @@ void Relay::read(Link& link) {
     if (std::holds_alternative<Append>(*message)) link.refusal.clear();
     participant_->receive(link.peer, *message, steady_now());
   }
+  if (link.connection.stream().bytes_arrived() != arrived_before) participant_->hear(link.peer, steady_now());
 }
 
 // Where it says no without a cause, our greeting has told the peer why.

@@ -127,6 +127,10 @@ size_t TlsStream::write(std::string_view bytes) {
   return moved;
 }
 
+uint64_t TlsStream::bytes_arrived() const {
+  return BIO_number_read(SSL_get_rbio(ssl_.get()));
+}
+
 int TlsStream::outcome_of(int result) const {
   const int outcome = SSL_get_error(ssl_.get(), result);
   if (outcome == SSL_ERROR_SSL) throw tls_failure();

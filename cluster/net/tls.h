@@ -44,6 +44,7 @@ class TlsStream {
   // After a short write, the next must start with the bytes that were left.
   size_t write(std::string_view bytes);
 
+  uint64_t bytes_arrived() const;  // including those of a record that is not yet whole
   int descriptor() const { return socket_.number(); }
   // Whether a call is held up by a socket that is full, or not yet connected.
   bool awaits_room() const { return read_awaits_room_ || write_awaits_room_; }

@@ -35,6 +35,10 @@ void FixedNode::receive(const Name& peer, const Message& message, Time now) {
   }
 }
 
+void FixedNode::hear(const Name& peer, Time now) {
+  if (follower_) follower_->hear(context_at(now), peer, links_);
+}
+
 Output FixedNode::step(Time now) {
   const Context context = context_at(now);
   take_role(context);
@@ -75,7 +79,7 @@ void FixedNode::dispatch(const Context& context, const Name& peer, const Message
     return context.note(line);
   }
   if (leader_) {
-    if (const auto* ack = std::get_if<Ack>(&message)) return leader_->receive(context, peer, *ack);
+    if (const auto* ack = std::get_if<Ack>(&message)) return leader_->receive(context, peer, *ack, links_);
     if (const auto* want = std::get_if<WantCopy>(&message)) return leader_->receive(peer, *want);
     throw Refused("it sends as a primary, and this host is one too");
   }

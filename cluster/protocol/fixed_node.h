@@ -18,6 +18,7 @@ class FixedNode final : public Participant {
   void connected(const Name& peer, Time now) override;
   void disconnected(const Name& peer) override;
   void receive(const Name& peer, const Message& message, Time now) override;
+  void hear(const Name& peer, Time now) override;
   [[nodiscard]] Output step(Time now) override;
   Status status() const override;
 

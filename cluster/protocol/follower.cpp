@@ -62,6 +62,13 @@ void Follower::receive(const Context& context, const CopyPart& part) {
   context.note("copied the database as of " + to_string(matched_));
 }
 
+bool Follower::hear(const Context& context, const Name& peer, Links& links) const {
+  if (peer != primary_ || sent_ == Ack() || !links.is_pulse_overdue(context, peer)) return false;
+  links.keep_alive(context, peer);
+  context.send(peer, sent_);
+  return true;
+}
+
 bool Follower::has_caught_up(const Engine& engine) const {
   return matched_.epoch == epoch_ && synced(engine) >= goal_;
 }

@@ -5,7 +5,7 @@
 // confirmed elsewhere, on its word.
 #pragma once
 
-#include "protocol/context.h"
+#include "protocol/links.h"
 #include "protocol/read_queue.h"
 #include "protocol/status.h"
 
@@ -19,6 +19,8 @@ class Follower {
   // These throw Refused.
   void receive(const Context& context, const Append& append);
   void receive(const Context& context, const CopyPart& part);
+  // See Participant::hear. True if these bytes stand for the primary's heartbeats, which are queued behind them.
+  bool hear(const Context& context, const Name& peer, Links& links) const;
 
   // Whether it has synced all that the primary had ordered at some moment of this session.
   bool has_caught_up(const Engine& engine) const;

@@ -18,7 +18,7 @@ Leader::Leader(const Context& context)
       began_at_(context.now),
       healthy_at_(context.now) {}
 
-void Leader::receive(const Context& context, const Name& from, const Ack& ack) {
+void Leader::receive(const Context& context, const Name& from, const Ack& ack, Links& links) {
   Standby& standby = standbys_[from];
   if (standby.has_parted) return;
   if (ack.round > round_ || ack.synced > ack.matched.number)
@@ -29,7 +29,7 @@ void Leader::receive(const Context& context, const Name& from, const Ack& ack) {
   }
   await_round(standby.reads, ack.read_ticket);
   if (standby.ack && ack.round < standby.ack->round) return;
-  standby.ack = ack;
+  if (std::exchange(standby.ack, ack) == ack) links.keep_alive(context, from);
   standby.heard_at = context.now;
   if (ack.sure) ready_at_[from] = context.now;
 
@@ -149,7 +149,8 @@ void Leader::check_health(const Context& context) {
   const auto answers = [&](const Name& name) {
     return name == context.self || recent_ack(context, name) != nullptr;
   };
-  if (is_open_ && disk_keeps_up && most_of(voters_, answers)) healthy_at_ = context.now;
+  const bool awaits_etcd = !is_open_ && quorum_has_first(context);
+  if (!awaits_etcd && disk_keeps_up && most_of(voters_, answers)) healthy_at_ = context.now;
 }
 
 void Leader::stream(const Context& context, const Name& name, Standby& standby) {

@@ -16,7 +16,7 @@ class Leader {
   // For a primary that is its own quorum, and whose standbys may lag. It orders nothing.
   explicit Leader(const Context& context);
 
-  void receive(const Context& context, const Name& from, const Ack& ack);
+  void receive(const Context& context, const Name& from, const Ack& ack, Links& links);
   void receive(const Name& from, const WantCopy& want);
   void forget(const Name& peer) { standbys_.erase(peer); }
 
@@ -28,7 +28,7 @@ class Leader {
   bool quorum_has_first(const Context& context) const;
   // Whether the first commit is confirmed, and so all that any earlier primary confirmed.
   bool is_open() const { return is_open_; }
-  // When it last was open, heard from a quorum, and had a disk that kept up.
+  // When it last heard from a quorum, had a disk that kept up, and was open or still sending the log that it began with.
   Time healthy_at() const { return healthy_at_; }
 
   // Whether a node is sure and answers, so that it would count in an election.

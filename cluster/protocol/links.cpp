@@ -11,6 +11,7 @@ void Links::receive(const Name& peer, const Pulse& pulse, Time now) {
   if (pulse.echo > link.sent.beat) throw Refused("it echoes a heartbeat that was never sent");
   if (pulse.beat <= link.heard.beat) return;
   link.heard = pulse;
+  link.heard_at = now;
   link.owes_echo |= pulse.wants_echo;
   learn_session(peer, pulse.stance.session);
   if (pulse.echo <= link.echoed) return;
@@ -31,6 +32,16 @@ void Links::send_pulses(const Context& context, const Stance& stance) {
     link.owes_echo = false;
     context.send(peer, link.sent);
   }
+}
+
+bool Links::is_pulse_overdue(const Context& context, const Name& peer) const {
+  return is_usable(peer) && context.now - links_.at(peer).heard_at >= 2 * context.settings.heartbeat;
+}
+
+void Links::keep_alive(const Context& context, const Name& peer) {
+  Link& link = links_.at(peer);
+  if (context.now - link.echoed_at < context.settings.link_timeout)
+    link.heard_at = link.echoed_at = context.now;
 }
 
 bool Links::trusts_any() const {

@@ -18,6 +18,11 @@ class Links {
   void receive(const Name& peer, const Pulse& pulse, Time now);
   void send_pulses(const Context& context, const Stance& stance);
 
+  // Pulses queue behind commits and copies, so a slow link can be at work and yet bring no echo in time.
+  bool is_pulse_overdue(const Context& context, const Name& peer) const;
+  // Takes something else for a pulse and a round trip, unless the link has already timed out. It proves no beat.
+  void keep_alive(const Context& context, const Name& peer);
+
   // Returns a beat that stands for this moment, and asks every peer for an echo.
   uint64_t mark() { return marked_ = ++beat_; }
   bool is_proven(uint64_t beat) const { return beat <= proven_; }
@@ -41,6 +46,7 @@ class Links {
     uint64_t echoed = 0;
     Time echoed_at{};
     Pulse heard;
+    Time heard_at{};
     Pulse sent;
     Time sent_at{};
     bool owes_echo = false;

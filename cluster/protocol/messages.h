@@ -42,6 +42,7 @@ struct Append {
   bool operator==(const Append&) const = default;
 };
 
+// One that is sent again says that the primary's bytes are arriving, though slowly.
 struct Ack {
   uint64_t epoch = 0;
   uint64_t round = 0;   // the highest heard

@@ -35,6 +35,10 @@ void Node::receive(const Name& peer, const Message& message, Time now) {
   }
 }
 
+void Node::hear(const Name& peer, Time now) {
+  if (session_.follower && session_.follower->hear(context_at(now), peer, links_)) session_.calm_at = now;
+}
+
 void Node::receive(const EtcdAnswer& answer, Time now) {
   const Context context = context_at(now);
   awaits_etcd_ = false;
@@ -113,7 +117,7 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
   } else if (const auto* copy = std::get_if<Copy>(&message)) {
     if (follower && copy->epoch == session_.promise) follower->receive(context, copy->part);
   } else if (const auto* ack = std::get_if<Ack>(&message)) {
-    if (leader && ack->epoch == session_.promise) leader->receive(context, peer, *ack);
+    if (leader && ack->epoch == session_.promise) leader->receive(context, peer, *ack, links_);
   } else if (const auto* want = std::get_if<WantCopy>(&message)) {
     if (leader && want->epoch == session_.promise) leader->receive(peer, *want);
   }

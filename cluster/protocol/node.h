@@ -17,6 +17,7 @@ class Node final : public Participant {
   void connected(const Name& peer, Time now) override;
   void disconnected(const Name& peer) override;
   void receive(const Name& peer, const Message& message, Time now) override;
+  void hear(const Name& peer, Time now) override;
   // Every request to etcd gets one answer, and the next is not made before that.
   void receive(const EtcdAnswer& answer, Time now);
 

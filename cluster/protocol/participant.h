@@ -18,6 +18,8 @@ class Participant {
   virtual void connected(const Name& peer, Time now) = 0;
   virtual void disconnected(const Name& peer) = 0;
   virtual void receive(const Name& peer, const Message& message, Time now) = 0;
+  // Bytes have arrived, whether or not they end a message. On a slow link that is the only sign of life.
+  virtual void hear(const Name& peer, Time now) = 0;
   [[nodiscard]] virtual Output step(Time now) = 0;
 
   virtual Status status() const = 0;

@@ -44,6 +44,20 @@ TEST(Etcd, ADeadEndpointIsPassedOverAndASilentOneTimesOut) {
               HasSubstr("neither http"));
 }
 
+TEST(Etcd, ARelayDoesNotWaitOutAFrozenMember) {
+  const EtcdServer server;
+  const Port port;
+  const Descriptor frozen = listen_on(port.address());
+  Etcd etcd({.endpoints = {"http://" + port.address(), server.options().endpoints.front()},
+             .timeout = std::chrono::hours(1)},
+            "yard");
+  etcd.start({.change = founded()});
+  std::optional<EtcdAnswer> answer;
+  await("an answer", [&] { return (answer = etcd.take_answer()).has_value(); });
+  EXPECT_TRUE(answer.value().stored.value().record == founded());
+  EXPECT_TRUE(etcd.read().record == founded());  // from the member that answered
+}
+
 TEST(Etcd, HttpsChecksBothSides) {
   const Certificate certificate;
   const Certificate other;

@@ -362,6 +362,24 @@ TEST_F(SmallBatches, ASlowLinkCarriesABurstAtItsOwnSpeedWithNoElection) {
   EXPECT_EQ(world.record().epoch, epoch);
 }
 
+TEST_F(Protocol, ACommitThatFillsTheLinksForAMinuteCausesNoElection) {
+  const uint64_t epoch = world.record().epoch;
+  world.conditions.network_delay = {};
+  world.conditions.commit_passage = 60s;
+  const uint64_t acknowledged = a.commits_acknowledged;
+  world.write(a);
+  world.run_for(61s);
+  EXPECT_EQ(a.commits_acknowledged, acknowledged + 1);
+  EXPECT_EQ(world.record().epoch, epoch);
+}
+
+TEST_F(Protocol, AnEpochOpensThoughItsFirstCommitTakesAMinuteToCross) {
+  world.conditions.network_delay = {};
+  world.conditions.commit_passage = 60s;
+  world.cut_power(a);
+  EXPECT_TRUE(elects(62s));
+}
+
 TEST(Record, TheOperatorsMistakesAreRefused) {
   Record record = Record::found("a", "here", {});
   record.add("b", "there", Duty::follow);

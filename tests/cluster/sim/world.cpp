@@ -170,6 +170,9 @@ void World::tick(Host& host) {
   after(settings_.tick(), [this, &host] { tick(host); });
   step(host);
   if (!host.node || host.is_paused) return;
+  for (const auto& [name, link] : host.links) {
+    if (hosts.at(name).link_is_full_until[host.name] > now_) host.node->hear(name, clock_of(host));
+  }
   for (const Name& name : host.node->peers_to_dial()) {
     if (random.one_in(dial_odds)) dial(host, hosts.at(name));
   }
