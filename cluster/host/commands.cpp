@@ -88,12 +88,21 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
   Home home(target.database);
   if (!home.try_lock()) fail(Errc::busy, path, "has a relay, or another command is at work on it");
   const Enrolment enrolment{etcd, glance_at(database).database};
-  if (!etcd.endpoints.empty()) enrolment.client().find();  // so that a mistake shows now
+  if (!etcd.endpoints.empty() && enrolment.client().find())
+    throw Refused(
+        "etcd has a cluster for this database already. To join it, start wharf-relay with --etcd. If it "
+        "has ended, delete the key /wharf/" +
+        enrolment.database);
   if (!key_file.empty()) create_key_file(key_file);
   etcd.endpoints.empty() ? Enrolment::forget(home) : enrolment.write(home);
   for (const auto& [name, address] : home.standbys()) home.remove_standby(name);
-  RealEngine(home, {}).found();
-  return path + " is a primary now. Start wharf-relay beside it, and then on each standby's host.";
+  RealEngine engine(home, {});
+  engine.found();
+  const std::string next = "Start wharf-relay beside it, and then on each standby's host.";
+  if (etcd.endpoints.empty()) return path + " is a primary now. " + next;
+  note_founder(home, engine.last().epoch);
+  engine.join_quorum(enrolment.database);
+  return path + " is a primary now, but answers only while its relay runs. " + next;
 }
 
 HostReport report_on(const Target& target, double lag_seconds_max) {
@@ -167,14 +176,17 @@ std::string vouch(const Target& target, const Name& name) {
 
 std::string leave_cluster(const Target& target) {
   const Glance glance = glance_at_member(target.database);
-  if (const auto enrolment = enrolment_of(target); enrolment && !glance.confirms_alone) {
+  Home home(target.database);
+  std::optional<Enrolment> enrolment = enrolment_of(target);
+  if (glance.confirms_alone || is_founder(home, glance.epoch)) enrolment.reset();  // etcd has not listed it
+  if (enrolment) {
     const Record record = enrolment->client().read().record;
     if (record.members.size() != 1 || !record.members.contains(enrolment->name))
       throw Refused("only a cluster's last member can leave it so; remove the others first");
   }
-  Home home(target.database);
   if (!home.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");
   RealEngine(home, {}).leave();
+  if (enrolment) enrolment->client().remove();
   std::filesystem::remove_all(home.directory());
   return target.database.string() + " is in no cluster now.";
 }

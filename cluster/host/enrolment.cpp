@@ -6,6 +6,7 @@ namespace wharf::cluster {
 namespace {
 
 constexpr const char* file_name = "etcd";
+constexpr const char* founder_file_name = "founder";
 
 // Epochs and sessions go on rising, so that no host takes the change for a loss of etcd's data.
 Record alone_after(const Record& old, const Enrolment& enrolment, const Point& last) {
@@ -47,33 +48,35 @@ void Enrolment::forget(const Home& home) {
   home.remove(file_name);
 }
 
-bool enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& founder) {
+void note_founder(const Home& home, uint64_t own_epoch) {
+  home.replace(founder_file_name, std::to_string(own_epoch));
+}
+
+bool is_founder(const Home& home, uint64_t last_epoch) {
+  return home.read(founder_file_name) == std::to_string(last_epoch);
+}
+
+// A founder whose folder was put back finds that the cluster has gone on, and joins it like any host with an old disk.
+void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last) {
   Etcd etcd = enrolment.client();
   const Name& name = enrolment.name;
-  if (founder && duty != Duty::vote) throw Refused("the first member of a cluster must vote");
-  if (founder) {
+  if (is_founder(home, last.epoch)) {
     const std::optional<StoredRecord> stored = etcd.find();
     if (!stored) {
-      etcd.create(Record::found(name, enrolment.address, *founder));
-      return true;
+      if (duty != Duty::vote) throw Refused("the first member of a cluster must vote");
+      etcd.create(Record::found(name, enrolment.address, last));
+    } else if (stored->record.opened != last && stored->record.opened.epoch <= last.epoch) {
+      throw Refused(
+          "this host was a primary by itself, and etcd has another's cluster for its database. To have it "
+          "join "
+          "that, give it an empty folder");
     }
-    if (stored->record.members.size() > 1 && stored->record.opened.epoch > founder->epoch) return false;
   }
+  home.remove(founder_file_name);
   etcd.update([&](Record& record) {
-    const auto self = record.members.find(name);
-    if (founder) {
-      if (record.members.size() > 1 || self == record.members.end())
-        throw Refused(
-            "this host is a primary by itself, and etcd has a cluster for its database. To have it join "
-            "that, run `wharf cluster demote`");
-      record = alone_after(record, enrolment, *founder);
-    } else if (self == record.members.end()) {
-      record.add(name, enrolment.address, duty);
-    } else {
-      record.move(name, enrolment.address, duty);
-    }
+    record.members.contains(name) ? record.move(name, enrolment.address, duty)
+                                  : record.add(name, enrolment.address, duty);
   });
-  return true;
 }
 
 void seize(const Enrolment& enrolment, uint64_t last_epoch) {

@@ -21,9 +21,12 @@ struct Enrolment {
   Etcd client() const { return {etcd, database}; }
 };
 
-// Makes sure that etcd lists this host. A primary that has confirmed alone, up to `founder`, founds the cluster.
-// False, with nothing done, if the cluster has gone on without that primary. Throws Refused, and may then be called again.
-[[nodiscard]] bool enrol(const Enrolment& enrolment, Duty duty, const std::optional<Point>& founder);
+// A primary that confirms alone notes that it is to found the cluster, since its files are about to stop showing that.
+void note_founder(const Home& home, uint64_t own_epoch);
+bool is_founder(const Home& home, uint64_t last_epoch);
+
+// Makes sure that etcd lists this host, whose log ends at `last`. Throws Refused, and may then be called again.
+void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last);
 // Makes this host the only member, whatever the others hold, and even if etcd has lost the record.
 void seize(const Enrolment& enrolment, uint64_t last_epoch);
 

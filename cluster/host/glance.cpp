@@ -3,26 +3,34 @@
 #include <iomanip>
 
 #include "api/state.h"
+#include "files/quorum_file.h"
 #include "log/node_record.h"
 #include "shared/confirmed.h"
 
 namespace wharf::cluster {
 
 Glance glance_at(Database& database) {
-  const Region& region = Database::State::engine_behind(database).pager().log().region();
+  const Pager& pager = Database::State::engine_behind(database).pager();
+  const Region& region = pager.log().region();
+  const bool has_quorum_file = read_quorum_file(pager.files().path(), &pager.files().main()).has_value();
   const NodeRecord node = is_node(region) ? node_record(region) : NodeRecord();
-  return {.is_member = node.settings.has(NodeSettings::is_node) && !node.settings.has(NodeSettings::has_left),
-          .confirms_alone = node.settings.has(NodeSettings::confirms_alone),
-          .by_quorum = node.settings.has(NodeSettings::by_quorum),
+  return {.is_member = has_quorum_file || (node.settings.has(NodeSettings::is_node) &&
+                                           !node.settings.has(NodeSettings::has_left)),
+          .confirms_alone = !has_quorum_file && node.settings.has(NodeSettings::confirms_alone),
+          .by_quorum = has_quorum_file || node.settings.has(NodeSettings::by_quorum),
           .is_half_copied = node.settings.has(NodeSettings::copying),
           .database = concat(std::hex, std::setfill('0'), std::setw(16), region.header().database_id),
           .epoch = node.settings.is_rewriting() ? 0 : node.epoch,
           .commit = confirmed(region).commit};
 }
 
-Glance glance_at_member(const std::filesystem::path& path) {
+Glance glance_at(const std::filesystem::path& path) {
   Database database = Database::open(path, {.read_only = true, .local_reads = true});
-  Glance glance = glance_at(database);
+  return glance_at(database);
+}
+
+Glance glance_at_member(const std::filesystem::path& path) {
+  Glance glance = glance_at(path);
   if (!glance.is_member)
     fail(Errc::invalid_argument, path.string(),
          "is in no cluster. To make it a primary, run `wharf cluster init`; ",

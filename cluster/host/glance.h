@@ -19,6 +19,7 @@ struct Glance {
 };
 
 Glance glance_at(Database& database);
+Glance glance_at(const std::filesystem::path& path);
 Glance glance_at_member(const std::filesystem::path& path);  // Errc::invalid_argument if it is none
 
 }  // namespace wharf::cluster

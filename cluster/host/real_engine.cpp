@@ -1,7 +1,10 @@
 #include "host/real_engine.h"
 
+#include <charconv>
+
 #include "api/state.h"
 #include "files/file_header.h"
+#include "files/quorum_file.h"
 #include "host/glance.h"
 
 namespace wharf::cluster {
@@ -33,18 +36,30 @@ Pager& RealEngine::pager() const {
 }
 
 void RealEngine::open() {
-  database_ = Database::open(home_.database(),
-                             {.create = false, .interrupted = options_.interrupted, .local_reads = true});
-  const Glance glance = glance_at(*database_);
-  database_id_ = glance.database;
-  if (glance.by_quorum) use_quorum();
+  Location location(home_.database().string());
+  location.is_for_relay = true;
+  database_ = Database::State::open(
+      location, {.create = false, .interrupted = options_.interrupted, .local_reads = true});
+  database_id_ = glance_at(*database_).database;
   replica_.emplace(pager());
+  if (replica_->has_quorum() || read_quorum_file(location.path, &pager().files().main()))
+    join_quorum(database_id_);
   if (receiver().is_whole() && replica_->is_copying()) install_copy();
   if (receiver().next() == 0) receiver_.reset();  // making it has removed whatever an earlier copy left
   confirm_all();
   note_features();
   if (options_.sets_log_keep && has_history()) keep_log();
   if (ring_) start_ringing(ring_, log_);
+}
+
+void RealEngine::join_quorum(const std::string& database_id) {
+  uint64_t id = 0;
+  const char* const end = database_id.data() + database_id.size();
+  if (database_id.empty() || std::from_chars(database_id.data(), end, id, 16).ptr != end)
+    throw Refused("'" + database_id + "' is no database's id");
+  write_quorum_file(home_.database().string(), replica_ ? &pager().files().main() : nullptr, id);
+  if (replica_) replica_->join_quorum();
+  has_quorum_ = true;
 }
 
 void RealEngine::start_ringing(std::function<void()> ring, CopyServer::Log log) {
@@ -101,6 +116,7 @@ void RealEngine::found() {
 void RealEngine::leave() {
   if (!has_history() || (!has_quorum() && !allows_writes()))
     fail(Errc::invalid_argument, home_.database().string(), "is not the primary; promote it first");
+  remove_quorum_file(pager().files().main());
   replica_.value().leave();
 }
 
@@ -226,7 +242,8 @@ void RealEngine::write_copy(const CopyPart& part) try {
     fail(Errc::corrupt, "a part of the copy is damaged", "it contradicts its header");
   if (!part.is_last) return;
   if (replica_) return install_copy();
-  copy.install_as(home_.database().string(), options_.confirming);
+  copy.install_as(home_.database().string(),
+                  has_quorum_ ? replica::Confirming::by_quorum : replica::Confirming::alone);
   receiver_.reset();
   open();
 } catch (const Error& error) {
@@ -239,7 +256,7 @@ void RealEngine::write_copy(const CopyPart& part) try {
 
 void RealEngine::install_copy() {
   if (copies_) copies_->forget_landmarks();
-  receiver().install_into(replica_.value(), options_.confirming);
+  receiver().install_into(replica_.value());
   receiver_.reset();
 }
 

@@ -8,7 +8,6 @@
 namespace wharf::cluster {
 
 struct EngineOptions {
-  replica::Confirming confirming = replica::Confirming::alone;
   bool sets_log_keep = false;              // or else the database goes on keeping as much as it did
   std::optional<uint64_t> log_keep_bytes;  // by default a quarter of the database, from 256 MiB to 8 GiB
   uint64_t copy_bytes_per_second = 0;      // 0 is no limit
@@ -30,9 +29,10 @@ class RealEngine final : public Engine {
   void tend(const Status& status);
   void note_primary(const std::string& address, uint64_t confirmed_there);
 
-  void use_quorum() { options_.confirming = replica::Confirming::by_quorum; }
+  // From now on nothing at this name answers by itself, even if older files are put there. Throws Error or Refused.
+  void join_quorum(const std::string& database_id);
 
-  bool has_quorum() const { return options_.confirming == replica::Confirming::by_quorum; }
+  bool has_quorum() const { return has_quorum_; }
   bool has_database() const { return replica_.has_value(); }
   bool has_lost_database() const;                                  // since its file was moved or deleted
   const std::string& database_id() const { return database_id_; }  // empty if it has none
@@ -86,6 +86,7 @@ class RealEngine final : public Engine {
   mutable std::optional<Point> first_;                     // the first commit, while the log has all
   std::string database_id_;
   std::optional<uint64_t> log_keep_bytes_;
+  bool has_quorum_ = false;
   bool is_draining_ = false;
   std::function<void()> ring_;
   CopyServer::Log log_;

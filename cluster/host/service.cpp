@@ -1,9 +1,8 @@
 #include "host/service.h"
 
-#include <sstream>
-
 #include "base/scope_exit.h"
 #include "host/glance.h"
+#include "host/inquiry.h"
 
 namespace wharf::cluster {
 namespace {
@@ -25,35 +24,38 @@ Settings settings_for(const ServiceOptions& options, bool has_etcd) {
           .window_bytes = 8 << 20};
 }
 
+RelayOptions options_for_database(RelayOptions options, const std::string& database) {
+  options.database = database;
+  options.page_format = page_format();
+  return options;
+}
+
 Home locked_home(const ServiceOptions& options) {
   const std::string path = options.database;
   Home home(options.database);
+  std::string rejoins;  // the id of a database whose whole folder is from before its cluster
   const bool knows_etcd = !options.relay.etcd.endpoints.empty() || Enrolment::read(home);
   if (std::filesystem::exists(options.database)) {
-    if (glance_at_member(options.database).by_quorum && !knows_etcd && options.relay.join.empty())
+    const Glance glance = glance_at(options.database);
+    if (!glance.is_member && finds_quorum(options_for_database(options.relay, glance.database))) {
+      rejoins = glance.database;
+    } else if (glance_at_member(options.database).by_quorum && !knows_etcd && options.relay.join.empty()) {
       throw Refused(path + " is in a cluster whose primary etcd elects; give --etcd or --join");
+    }
   } else if (options.relay.join.empty()) {
     throw Error(Errc::not_found,
                 path + ": there is no such database; to copy it from its primary, give --join");
   }
   if (!home.try_lock()) throw Error(Errc::busy, path + ": already has a relay");
+  if (!rejoins.empty()) RealEngine(home, {}).join_quorum(rejoins);
   return home;
 }
 
 RelayOptions relay_options(const ServiceOptions& given, const RealEngine& engine) {
-  RelayOptions options = given.relay;
-  options.database = engine.database_id();
-  options.page_format = page_format();
+  RelayOptions options = options_for_database(given.relay, engine.database_id());
   options.etcd = {};
   options.settings = settings_for(given, false);
   return options;
-}
-
-std::vector<std::string> split_at_commas(const std::string& text) {
-  std::vector<std::string> parts;
-  std::istringstream stream(text);
-  for (std::string part; std::getline(stream, part, ',');) parts.push_back(part);
-  return parts;
 }
 
 }  // namespace
@@ -70,6 +72,7 @@ Service::Service(ServiceOptions options)
   if (saved && etcd.endpoints.empty()) etcd.endpoints = saved->etcd.endpoints;
   if (saved && etcd.authority_file.empty() && etcd.certificate_file.empty())
     etcd = {etcd.endpoints, saved->etcd.authority_file, saved->etcd.certificate_file, saved->etcd.key_file};
+  if (!etcd.endpoints.empty() && engine_.allows_writes()) note_founder(home_, engine_.last().epoch);
   if (!etcd.endpoints.empty()) take_up_etcd(etcd.endpoints, engine_.database_id());
   if (engine_.has_quorum()) relay_.await_etcd();  // of which a member tells it, if its home was lost
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
@@ -80,8 +83,8 @@ void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std:
   if (enrolment.etcd.endpoints.empty()) enrolment.etcd.endpoints = endpoints;
   enrolment.client();  // which checks them
   enrolment.write(home_);
+  if (!database.empty()) engine_.join_quorum(database);
   enrolment_ = std::move(enrolment);
-  engine_.use_quorum();
   relay_.await_etcd();
   relay_.set_database(database);
 }
@@ -91,12 +94,10 @@ void Service::enrol_if_due(Time now) {
   if (relay_.record() != nullptr) return;
   const bool knows_all = enrolment_ && !enrolment_->database.empty();
   if (const auto invitation = relay_.take_invitation(); invitation && !knows_all)
-    take_up_etcd(split_at_commas(invitation->etcd), invitation->database);
+    take_up_etcd(etcd_urls_of(*invitation), invitation->database);
   if (!enrolment_ || enrolment_->database.empty() || now < enrol_at_) return;
   const ScopeExit wait([&]() noexcept { enrol_at_ = steady_now() + enrol_gap; });
-  if (!enrol(*enrolment_, options_.duty,
-             engine_.allows_writes() ? std::optional(engine_.last()) : std::nullopt))
-    return step_down("the cluster has elected a primary since these files were one");
+  enrol(home_, *enrolment_, options_.duty, engine_.last());
   relay_.use_etcd(enrolment_->etcd, settings_for(options_, true));
   last_trouble_.clear();
 }
@@ -105,15 +106,15 @@ void Service::enrol_if_due(Time now) {
 void Service::yield_to_a_later_primary() {
   const std::optional<Greeting> rival = relay_.take_rival();
   if (!rival || !engine_.allows_writes()) return;
+  if (shows_quorum(options_for_database(options_.relay, engine_.database_id()), *rival)) {
+    options_.relay.log("'" + rival->from + "' is in a quorum of this database, so this host joins that");
+    return take_up_etcd(etcd_urls_of(*rival), engine_.database_id());
+  }
   if (rival->etcd.empty() && rival->epoch < engine_.last().epoch) return;  // it yields
   if (!rival->etcd.empty() || rival->epoch == engine_.last().epoch)
     throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
-  step_down("'" + rival->from + "' was promoted later than this host");
-}
-
-void Service::step_down(const std::string& cause) {
   const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
-  options_.relay.log(cause + ". " + engine_.stop_writers());
+  options_.relay.log("'" + rival->from + "' was promoted later than this host. " + engine_.stop_writers());
 }
 
 void Service::run() {

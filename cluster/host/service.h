@@ -31,7 +31,6 @@ class Service {
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
   void yield_to_a_later_primary();
-  void step_down(const std::string& cause);
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
   std::string demote();

@@ -122,7 +122,11 @@ Etcd::Attempt::Attempt(const Etcd& etcd, size_t to_endpoint)
 }
 
 void Etcd::start(const EtcdRequest& request) {
-  transaction_ = transaction_for(request, key_);
+  post(transaction_for(request, key_));
+}
+
+void Etcd::post(std::string transaction) {
+  transaction_ = std::move(transaction);
   attempts_.emplace_back(*this, endpoint_);
   repeat_at_ = Clock::now() + repeat_gap;
 }
@@ -163,7 +167,7 @@ void Etcd::wait(std::span<pollfd> others, Time timeout) {
 EtcdAnswer Etcd::ask_each() {
   std::string failures;
   for (size_t tried = 0; tried < options_.endpoints.size(); ++tried) {
-    EtcdAnswer answer = ask({});
+    EtcdAnswer answer = ask(transaction_for({}, key_));
     if (answer.stored || answer.is_absent) return answer;
     failures.append(tried == 0 ? "" : "; ").append(answer.failure);
   }
@@ -189,8 +193,17 @@ void Etcd::update(const std::function<void(Record&)>& change) {
   }
 }
 
-EtcdAnswer Etcd::ask(const EtcdRequest& request) {
-  start(request);
+void Etcd::remove() {
+  (void)ask_each();  // to find a member that answers
+  Json transaction;
+  for (const char* request : {"request_delete_range", "request_range"})
+    transaction["success"].push_back({{request, {{"key", to_base64(key_)}}}});
+  if (const EtcdAnswer answer = ask(transaction.dump()); !answer.is_absent)
+    throw Refused("the key " + key_ + " may be left in etcd: " + answer.failure);
+}
+
+EtcdAnswer Etcd::ask(std::string transaction) {
+  post(std::move(transaction));
   repeat_at_ =
       Clock::time_point::max();  // the operator must be told truly whether it was this change that was stored
   for (;; wait({}, options_.timeout)) {
@@ -199,7 +212,7 @@ EtcdAnswer Etcd::ask(const EtcdRequest& request) {
 }
 
 bool Etcd::store(const Record& record, uint64_t revision) {
-  const EtcdAnswer answer = ask({record, revision});
+  const EtcdAnswer answer = ask(transaction_for({record, revision}, key_));
   if (!answer.stored)
     throw Refused(answer.failure + ". Read the record to learn whether the change was made");
   return answer.changed;

@@ -45,6 +45,7 @@ class Etcd {
   void create(const Record& record);
   // Calls `change` again if somebody else has changed the record meanwhile.
   void update(const std::function<void(Record&)>& change);
+  void remove();
 
  private:
   using Easy = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
@@ -63,7 +64,8 @@ class Etcd {
     Easy easy;
   };
 
-  EtcdAnswer ask(const EtcdRequest& request);
+  void post(std::string transaction);
+  EtcdAnswer ask(std::string transaction);
   EtcdAnswer ask_each();
   bool store(const Record& record, uint64_t revision);
   EtcdAnswer answer_to(const Attempt& attempt, CURLcode result);

@@ -31,6 +31,7 @@ struct Location {
   platform::Path path;
   std::optional<Fingerprint> only;
   bool is_judged = false;
+  bool is_for_relay = false;  // which may open files from before their quorum (files/quorum_file.h)
 };
 
 }  // namespace wharf

@@ -414,7 +414,7 @@ SalvageReport copy_out(const Input& input, std::span<const File* const> sources,
 // Null if the live session cannot be joined.
 std::unique_ptr<Pager> try_to_join(const File& source) {
   try {
-    return std::make_unique<Pager>(Location(source), Options{.read_only = true});
+    return std::make_unique<Pager>(Location(source), Options{.read_only = true, .local_reads = true});
   } catch (const Error&) {
     return nullptr;
   }

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "commit/quorum_wait.h"
+#include "files/quorum_file.h"
 #include "shared/confirmed.h"
 
 namespace wharf {
@@ -33,6 +34,26 @@ void await_latest(const Pager& pager, const Deadline& deadline) {
 }
 
 }  // namespace
+
+void await_membership(const Pager& pager, const Location& location) {
+  const Region& region = pager.log().region();
+  if (needs_rounds(region) || (pager.options().read_only && pager.options().local_reads)) return;
+  const FileSet& files = pager.files();
+  const std::optional<uint64_t> id = read_quorum_file(files.path(), &files.main());
+  if (!id) return;
+  if (*id != region.header().database_id)
+    fail_in_quorums_place(Errc::incompatible, files.path(),
+                          "holds another database; move that to another name");
+  for (const Deadline deadline = pager.deadline(); !location.is_for_relay && !needs_rounds(region);
+       platform::sleep_for(deadline.nap(Deadline::poll_interval))) {
+    deadline.check_interrupted(pager.path(), "the relay");
+    if (deadline.passed()) {
+      fail_in_quorums_place(
+          Errc::busy, files.path(),
+          "holds files from before that quorum; start wharf-relay, which brings them up to date");
+    }
+  }
+}
 
 RoleInfo role_of(const Log& log) {
   const Region& region = log.region();

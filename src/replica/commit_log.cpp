@@ -9,7 +9,7 @@ constexpr size_t in_memory_max =
     8;  // generations: the newest two, and one or two for each standby that is behind
 
 LoggedCommit described_by(const NodeRecord& node, CommitNumber number, LogPosition begin, LogPosition end) {
-  return {{node.epoch, number, node.digest}, node.settings.has(NodeSettings::by_quorum), begin, end};
+  return {{node.epoch, number, node.digest}, begin, end};
 }
 
 CommitNumber number_of_commit(const LoggedCommit& commit) {

@@ -13,7 +13,6 @@ namespace wharf::replica {
 
 struct LoggedCommit {
   Place place;
-  bool by_quorum = false;
   LogPosition begin{};  // of its record, or of a later segment header
   LogPosition end{};
   uint32_t offset = 0;  // in the copy of its generation

@@ -237,7 +237,7 @@ void CopyReceiver::read_spool(const std::function<void(std::span<const ByteSpan>
   }
 }
 
-void CopyReceiver::install_into(Replica& replica, Confirming confirming) {
+void CopyReceiver::install_into(Replica& replica) {
   read_spool([](std::span<const ByteSpan> /*pages*/) {});  // so that damage shows while the database is whole
   replica.begin_copy();
   read_spool([&](std::span<const ByteSpan> pages) {
@@ -246,7 +246,7 @@ void CopyReceiver::install_into(Replica& replica, Confirming confirming) {
     replica.put_pages(bodies);
     reached("copy.installs");
   });
-  replica.end_copy(source().point.place, confirming == Confirming::by_quorum);
+  replica.end_copy(source().point.place);
   discard();
 }
 

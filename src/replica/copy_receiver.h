@@ -35,7 +35,7 @@ class CopyReceiver {
   void install_as(const platform::Path& path,
                   Confirming confirming);  // a first copy, under a name that must be free
   // Snapshots that are open go on. New ones wait until it ends, even after a crash, so then call it again.
-  void install_into(Replica& replica, Confirming confirming);
+  void install_into(Replica& replica);
 
   void discard();
 

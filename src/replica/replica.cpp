@@ -46,6 +46,11 @@ struct Replica::Parts {
   }
   bool is_copying() const { return node_settings(region).has(NodeSettings::copying); }
   void flush_later() { pager.outcomes().flush_later(pager.ordered()); }
+  Point last_point() const {
+    const Pager::LanePtr lane = pager.lane();
+    lane->pin(Start::durable);
+    return lane->point();
+  }
   void log_confirmed();
   void notice_reused_numbers(const Place& next);
 
@@ -84,8 +89,11 @@ Replica::Replica(Pager& pager) : parts_(std::make_unique<Parts>(pager)) {
   pager.check_has_write_access();
   parts.recorder.committer().settle_head();
   if (!is_node(parts.region) || node_settings(parts.region).has(NodeSettings::has_left)) {
-    const uint64_t digest = platform::random_u64();
+    // Files that end with the same commit get the same digest, so a copy from just before can follow these.
+    const Point last = parts.last_point();
+    const uint64_t unique = platform::random_u64();
     parts.recorder.open_generation([&](NodeStep& step) {
+      const uint64_t digest = step.number == last.number ? last.epoch : unique;
       step.trailer.node = {
           0, digest, {NodeSettings::is_node | NodeSettings::confirms_alone | NodeSettings::starts_anew}};
     });
@@ -167,10 +175,11 @@ void Replica::append(std::span<const Shipped> commits) {
   };
   const NodeEdit edit = [&](NodeStep& step) {
     const Place& place = arrival->place;
-    const uint32_t keep_kib = step.trailer.node.settings.keep_kib;
+    const NodeSettings own = step.trailer.node.settings;
     step.number = place.number;
-    step.trailer.node = standby_record(place.epoch, place.digest, arrival->by_quorum);
-    step.trailer.node.settings.keep_kib = keep_kib;
+    step.trailer.node =
+        standby_record(place.epoch, place.digest, arrival->by_quorum || own.has(NodeSettings::by_quorum));
+    step.trailer.node.settings.keep_kib = own.keep_kib;
     if (!arrival->is_confirmed) return;
     step.trailer.confirmed = place.number;
     step.trailer.node.settings.flags |= NodeSettings::releases;
@@ -211,9 +220,9 @@ void Replica::put_pages(std::span<const PageBody> pages) {
   parts_->rewriter.put_pages(pages);
 }
 
-void Replica::end_copy(const Place& place, bool by_quorum) {
+void Replica::end_copy(const Place& place) {
   parts_->require(is_copying(), "is taking no copy");
-  parts_->rewrite([&] { parts_->rewriter.end_copy(place, by_quorum); });
+  parts_->rewrite([&] { parts_->rewriter.end_copy(place); });
 }
 
 void Replica::confirm(CommitNumber number) {
@@ -273,6 +282,16 @@ void Replica::allow_writes(bool allowed) {
 
 bool Replica::confirms_alone() const {
   return !awaits_relay(parts_->region);
+}
+
+void Replica::join_quorum() {
+  allow_writes(false);
+  if (has_quorum()) return;
+  parts_->recorder.change_durably([](NodeRecord& node) { node.settings.flags |= NodeSettings::by_quorum; });
+}
+
+bool Replica::has_quorum() const {
+  return node_settings(parts_->region).has(NodeSettings::by_quorum);
 }
 
 void Replica::leave() {

@@ -84,8 +84,7 @@ class Replica {
   // has returned, even after a crash, new snapshots wait and then give Errc::busy, and the node has no commits to ask about.
   void begin_copy();
   void put_pages(std::span<const PageBody> pages);
-  void end_copy(const Place& place,
-                bool by_quorum);  // which is then kept, confirmed and last. It waits for a sync
+  void end_copy(const Place& place);  // which is then kept, confirmed and last. It waits for a sync
   bool is_copying() const;
 
   // Orders an epoch's first commit, and leaves writes forbidden. With Confirming::alone it is a promotion instead: it
@@ -95,6 +94,9 @@ class Replica {
   // a short ban. A primary that confirmed alone stops doing so for good, and the call waits for a sync.
   void allow_writes(bool allowed);
   bool confirms_alone() const;
+  // Forbids writes, and makes plain snapshots ask the relay for the latest commit, until the next promotion. It waits for a sync.
+  void join_quorum();
+  bool has_quorum() const;
   // Makes the database a lone one again, with all that it has. Make no other call afterwards.
   void leave();
 

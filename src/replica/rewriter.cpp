@@ -57,7 +57,7 @@ void Rewriter::finish_undo() {
     char* const body = old ? draft.edit(id) : draft.create(id);
     if (old) std::memcpy(body, old.body(), draft.body_bytes());
   });
-  end(goal->place, goal->by_quorum ? NodeSettings::by_quorum : 0);
+  end(goal->place, 0);
 }
 
 std::vector<Rewriter::Touched> Rewriter::pages_changed_after(LogPosition position) {
@@ -97,7 +97,9 @@ void Rewriter::end(const Place& place, uint32_t flags) {
     step.number = place.number;
     node = {place.epoch,
             place.digest,
-            {NodeSettings::is_node | NodeSettings::ends_rewrite | flags, node.settings.keep_kib}};
+            {NodeSettings::is_node | NodeSettings::ends_rewrite | flags |
+                 (node.settings.flags & NodeSettings::by_quorum),
+             node.settings.keep_kib}};
     if (node.settings.has(NodeSettings::starts_anew)) step.trailer.confirmed = place.number;
   });
   announce_confirmed(region_);
@@ -127,8 +129,8 @@ void Rewriter::put_pages(std::span<const PageBody> pages) {
   });
 }
 
-void Rewriter::end_copy(const Place& place, bool by_quorum) {
-  end(place, NodeSettings::starts_anew | (by_quorum ? NodeSettings::by_quorum : 0));
+void Rewriter::end_copy(const Place& place) {
+  end(place, NodeSettings::starts_anew);
 }
 
 }  // namespace wharf::replica

@@ -20,7 +20,7 @@ class Rewriter {
 
   void begin_copy();
   void put_pages(std::span<const PageBody> pages);
-  void end_copy(const Place& place, bool by_quorum);
+  void end_copy(const Place& place);
 
  private:
   struct Touched {

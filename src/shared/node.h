@@ -11,7 +11,7 @@ namespace wharf {
 struct NodeSettings {
   static constexpr uint32_t is_node = 1;
   static constexpr uint32_t confirms_alone = 2;  // it is a primary that waits for no standby
-  static constexpr uint32_t by_quorum = 4;       // the last commit's primary does wait for them
+  static constexpr uint32_t by_quorum = 4;       // its cluster has a quorum. Only a promotion clears it
   static constexpr uint32_t undoing = 8;         // these two are the kinds of *rewrite*
   static constexpr uint32_t copying = 16;
   static constexpr uint32_t has_left = 32;  // it stays a node only until it is next marked closed

@@ -1,5 +1,6 @@
 // A quorum of three with a real etcd, through the programs that users run. Load can cause an election at any moment, so
 // these wait for outcomes and never assume who leads.
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -218,8 +219,88 @@ TEST_F(Quorum, OutlastsEtcdsAbsenceALostHomeAndFilesFromBeforeItsFirstElection) 
   a_.kill();
   fs::remove_all(folder);
   fs::copy(early, folder, fs::copy_options::recursive);
+  EXPECT_THROW((void)Database::open(a_.path(), {.timeout = 50ms}).snapshot(), Error);
+  EXPECT_EQ(a_.open().role().role, wharf::Role::standby);
   a_.start();
   await_whole();
+  check({&a_, &b_, &c_});
+}
+
+// Copies of the first host's folder, from each stage on its way into the quorum.
+class OldFiles : public Quorum {
+ protected:
+  OldFiles() {
+    keep("lone");
+    a_.open().table("more");
+    keep("just before init");
+    a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+    keep("lagging");
+    a_.relay_options.insert(a_.relay_options.end(), {"--etcd", url()});
+    for (Site* host : hosts_) host->start();
+    a_.relay_options = b_.relay_options;
+    await_whole();
+  }
+
+  void keep(const char* stage) const {
+    std::filesystem::remove(folder_ / ".yard.db-door");  // a socket cannot be copied
+    std::filesystem::copy(folder_, directory_.file(stage), std::filesystem::copy_options::recursive);
+  }
+  void take_down() {
+    clients_.erase(&a_);
+    a_.kill();
+    a_.remove_database();
+  }
+  void put_back(const char* stage) const {
+    std::filesystem::copy(directory_.file(stage), folder_, std::filesystem::copy_options::recursive);
+  }
+  void expect_refusal(Errc code, const char* says) const {
+    try {
+      Database::open(a_.path(), {.timeout = 50ms});
+      ADD_FAILURE() << "it opens";
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), code);
+      EXPECT_THAT(error.what(), HasSubstr(says));
+    }
+  }
+
+  const std::filesystem::path folder_ = std::filesystem::path(a_.path()).parent_path();
+};
+
+TEST_F(OldFiles, AnswerNobodyAtAMembersNameUntilTheyHaveCaughtUp) {
+  for (const char* stage : {"lone", "just before init", "lagging"}) {
+    SCOPED_TRACE(stage);
+    take_down();
+    expect_refusal(Errc::not_found, "until its relay has copied");
+    create_small(directory_.file("other"));
+    std::filesystem::copy(directory_.file("other"), a_.path());
+    expect_refusal(Errc::incompatible, "another database");
+    a_.remove_database();
+    std::filesystem::remove_all(a_.home());
+    put_back(stage);
+    expect_refusal(Errc::busy, "from before that quorum");
+    EXPECT_TRUE(
+        Database::open(a_.path(), {.read_only = true, .local_reads = true}).snapshot().find_table("order"));
+
+    auto early_reader = std::async([&, known = ledger_.newest()] {
+      Snapshot snapshot = a_.open().snapshot();
+      return snapshot.get(snapshot.find_table("order").value(), std::to_string(known)).has_value();
+    });
+    a_.start();
+    EXPECT_TRUE(early_reader.get());
+    await_whole();
+  }
+  check({&a_, &b_, &c_});
+}
+
+TEST_F(OldFiles, RejoinByWhatAMemberSaysIfTheWholeFolderWasPutBack) {
+  for (const char* stage : {"lone", "lagging"}) {
+    SCOPED_TRACE(stage);
+    take_down();
+    std::filesystem::remove_all(folder_);
+    put_back(stage);
+    a_.start();
+    await_whole();
+  }
   check({&a_, &b_, &c_});
 }
 
@@ -268,6 +349,7 @@ TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
   Database lone = survivor.open();
   lone.table("more");
   ledger_.check(lone.snapshot());
+  survivor.expect_command({"init", "--etcd", url()}, 0, "is a primary now");
 }
 
 }  // namespace

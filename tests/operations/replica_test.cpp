@@ -519,7 +519,7 @@ TEST_F(Nodes, ACopyReplacesAStandbyUnderItsReaders) {
   b_.emplace(b_path_);
   ASSERT_TRUE(b().relay.is_copying());
   b().relay.put_pages(pages);
-  b().relay.end_copy(a().relay.last(), false);
+  b().relay.end_copy(a().relay.last());
   EXPECT_EQ(b().relay.kept(), a().relay.last());
   EXPECT_EQ(b().relay.confirmed(), a().relay.last());
   put_rows(a().db, "t", numbered_rows(20, 30));
@@ -574,7 +574,7 @@ TEST_F(Nodes, AConsumerIsToldIfACopyGivesItsStandbyAnotherHistory) {
   const std::map<PageId, std::string> bodies = b().pages();
   a().relay.begin_copy();
   for (const auto& [id, body] : bodies) a().relay.put_pages(std::array{replica::PageBody{id, body}});
-  a().relay.end_copy(b().relay.last(), false);
+  a().relay.end_copy(b().relay.last());
   a().sync();
   EXPECT_THAT([&] { feed.next(); }, FailsWith(Errc::invalid_argument, "rolled back"));
 }
@@ -661,7 +661,7 @@ TEST_F(Nodes, AnIncrementHasAFreePageThatACopyPutToUseAsItWas) {
   replica::CopyReceiver receiver(home.path(), &pager_of(b().db),
                                  {b().relay.confirmed(), b().db.snapshot().point().epoch});
   receiver.take(0, replica::CopySender(pager_of(a().db), a().relay).read(0, {}, 1 << 24).bytes);
-  receiver.install_into(b().relay, Confirming::alone);
+  receiver.install_into(b().relay);
   backup(b().db, dir_.file("increment"), {.since = full.next_since, .pace = full_speed});
   restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
   EXPECT_EQ(contents_of(Database::open(dir_.file("restored")).snapshot()), contents_of(a().db.snapshot()));

@@ -222,7 +222,7 @@ class Relay {
       if (place.number > matched_.number) matched_ = place;
     } else {
       landmarks_.clear();
-      receiver_->install_into(engine_, cluster_.by_quorum ? Confirming::by_quorum : Confirming::alone);
+      receiver_->install_into(engine_);
       matched_ = place;
     }
     receiver_.reset();

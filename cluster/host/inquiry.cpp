@@ -1,0 +1,72 @@
+#include "host/inquiry.h"
+
+#include <csignal>
+#include <sstream>
+#include <thread>
+
+namespace wharf::cluster {
+namespace {
+
+constexpr Time greeting_wait_max = std::chrono::seconds(1);
+
+bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
+  return Etcd(etcd, options.database).find().has_value();
+} catch (const Refused& refused) {
+  options.log(printable(refused.what()));
+  return true;
+}
+
+std::optional<Greeting> greet(const RelayOptions& options, const TlsContext& tls,
+                              const std::string& address) {
+  const Greeting ours{.database = options.database,
+                      .page_format = options.page_format,
+                      .from = options.name,
+                      .to = the_primary,
+                      .address = options.address};
+  Dialer dialer;
+  std::optional<Connection> connection;
+  std::string failure = "it did not greet in time";
+  for (const Time end = steady_now() + greeting_wait_max; steady_now() < end;
+       std::this_thread::sleep_for(options.settings.tick())) {
+    try {
+      if (connection) {
+        if (auto theirs = connection->greet()) return theirs;
+      } else if (auto socket = dialer.dial(address)) {
+        connection.emplace(tls, std::move(*socket), ours);
+      }
+    } catch (const Refused& refused) {
+      failure = refused.what();
+      connection.reset();  // the name may stand for another place too
+    }
+  }
+  options.log(printable("no link to " + address + ": " + failure));
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<std::string> etcd_urls_of(const Greeting& greeting) {
+  std::vector<std::string> urls;
+  std::istringstream stream(greeting.etcd);
+  for (std::string url; std::getline(stream, url, ',');) urls.push_back(url);
+  return urls;
+}
+
+bool shows_quorum(const RelayOptions& options, const Greeting& greeting) {
+  EtcdOptions etcd = options.etcd;
+  etcd.endpoints = etcd_urls_of(greeting);
+  return !etcd.endpoints.empty() && may_have_record(etcd, options);
+}
+
+bool finds_quorum(const RelayOptions& options) {
+  if (!options.etcd.endpoints.empty()) return Etcd(options.etcd, options.database).find().has_value();
+  std::signal(SIGPIPE, SIG_IGN);
+  const TlsContext tls(read_key_file(options.key_file));
+  return std::ranges::any_of(options.join, [&](const std::string& address) {
+    const std::optional<Greeting> theirs =
+        address == options.address ? std::nullopt : greet(options, tls, address);
+    return theirs && shows_quorum(options, *theirs);
+  });
+}
+
+}  // namespace wharf::cluster

@@ -1,0 +1,20 @@
+// The *quorum file*, ".NAME-quorum", says that whatever has the name NAME is a member of a quorum. It stays when the database's
+// own files are replaced, and so tells files from before the quorum, which would answer by themselves, from a lone database.
+#pragma once
+
+#include "platform/file.h"
+
+namespace wharf {
+
+platform::Path quorum_file_path(const platform::Path& main);
+
+// The id of the quorum's database, if that name has a quorum file. `file` is the main file, if there is one.
+std::optional<uint64_t> read_quorum_file(const platform::Path& main, const platform::File* file);
+// These are durable.
+void write_quorum_file(const platform::Path& main, const platform::File* file, uint64_t database_id);
+void remove_quorum_file(const platform::File& main);
+
+// `what` completes "NAME is the place of a quorum's member, and".
+[[noreturn]] void fail_in_quorums_place(Errc code, const platform::Path& main, std::string_view what);
+
+}  // namespace wharf
