@@ -64,6 +64,21 @@ class PageRef {
   Frame* frame_ = nullptr;
 };
 
+// Fetches and verifies the rest of a page that was only skimmed.
+class PartialPage {
+ public:
+  virtual void need(uint32_t offset, uint32_t size) = 0;  // call it before looking at those bytes of the body
+
+ protected:
+  ~PartialPage() = default;
+};
+
+struct SkimmedPage {
+  PageRef page;
+  PartialPage* rest =
+      nullptr;  // null if it is whole. Otherwise it has no stamp, and this lasts until the next read
+};
+
 // All pages as of one position.
 class PageReader {
  public:
@@ -71,6 +86,8 @@ class PageReader {
 
   // The page, with its checksum verified. One that was never written is Errc::corrupt.
   virtual PageRef read(PageId id) = 0;
+  // The same for one who needs little of it, and runs none of the program's code meanwhile.
+  virtual SkimmedPage skim(PageId id) { return {read(id)}; }
   // Copies the start of the page's body, bypassing the cache: for pages that are read once.
   virtual void read_into(PageId id, MutableBytes body) = 0;
   // A hint that these pages will be read soon.

@@ -3,6 +3,7 @@
 //   passes on the main file's rights              or a user who was shut out could go on reading the log
 //   mends the door                                attach/handover.h
 //   gives back idle staging buffers               or each large commit would keep its memory
+//   gives back prints that nobody uses            read/page_prints.h
 //   puts a large index in huge pages              shared/region.cpp
 //   keeps the times of a file in use fresh        or a cleaner of old files would delete it
 //   flushes a commit that nobody is flushing      or a dead process's would take effect at any later time
@@ -49,6 +50,7 @@ class Tender {
   void do_own_chores();
   void follow_rights();
   void give_back_buffers();
+  void give_back_prints();
   bool tend();
   bool flush_what_is_left();
   bool save_the_log(const FileHeader& header);
@@ -74,6 +76,8 @@ class Tender {
   LogPosition head_seen_{};
   LogPosition durable_seen_{};
   LogPosition idle_below_{}, buffers_given_below_{};
+  platform::Nanos prints_seen_at_ = 0;
+  uint64_t print_uses_seen_ = 0;
   bool owes_sync_ = false;
   LogCopy log_copy_{files_};
 };

@@ -41,6 +41,7 @@ std::optional<Nanos> cpu_quota() noexcept;
 uint64_t bytes_from_disk() noexcept;
 
 // Hints.
+uint64_t memory_limit();  // the machine's, or the lowest of this process's control groups. It is slow
 void prefer_huge_pages(void* memory, size_t size);
 void make_huge_page(void* page, size_t size);  // now, and for every process that shares it. No byte changes
 

@@ -131,7 +131,9 @@ class Node {
   Node() = default;
   Node(const PageReader& pages, PageId id, const char* body) { look_at(pages, id, body); }
 
-  void look_at(const PageReader& pages, PageId id, const char* body) {
+  void look_at(const PageReader& pages, PageId id, const char* body, PartialPage* rest = nullptr) {
+    rest_ = rest;
+    need(0, sizeof(NodeHeader));
     pages_ = &pages;
     body_ = body;
     id_ = id;
@@ -146,6 +148,7 @@ class Node {
         cells_start + load<uint16_t>(body + offsetof(NodeHeader, dead_bytes)) > body_bytes_) {
       damaged("its pointers and cells do not fit in it");
     }
+    need(0, pointer_offset(count_));
   }
 
   PageId id() const { return id_; }
@@ -208,8 +211,13 @@ class Node {
   uint32_t pointer_offset(uint32_t index) const {
     return sizeof(NodeHeader) + prefix_bytes_ + index * sizeof(CellPointer);
   }
+  void need(uint32_t offset, uint32_t size) const {
+    if (rest_ != nullptr) [[unlikely]]
+      rest_->need(offset, size);
+  }
   std::string_view bytes_at(uint32_t offset, uint32_t size) const {
     if (offset + size > body_bytes_) damaged("a cell runs past its end");
+    need(offset, size);
     return {body_ + offset, size};
   }
   std::string_view rest(CellPointer of) const { return bytes_at(of.offset, rest_bytes(of.suffix_bytes)); }
@@ -219,6 +227,7 @@ class Node {
 
   const PageReader* pages_;
   const char* body_;
+  PartialPage* rest_;
   PageId id_;
   uint32_t body_bytes_;
   uint32_t count_;
@@ -238,6 +247,20 @@ struct HeldNode {
   void read_child(PageReader& pages, const Node& parent, uint32_t index) {
     const uint32_t parent_level = parent.level();
     read(pages, parent.child(index));
+    check_level(parent_level);
+  }
+
+  // Moves to a child of its own, which is then of no use after another page has been read. Bytes that it gave are.
+  void skim_child(PageReader& pages, uint32_t index) {
+    const uint32_t parent_level = node.level();
+    const PageId id = node.child(index);
+    SkimmedPage child = pages.skim(id);
+    page = std::move(child.page);
+    node.look_at(pages, id, page.body(), child.rest);
+    check_level(parent_level);
+  }
+
+  void check_level(uint32_t parent_level) const {
     if (node.level() + 1 != parent_level) node.damaged("its level does not follow its parent's");
   }
 

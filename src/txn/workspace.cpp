@@ -38,6 +38,7 @@ Workspace::Workspace(Pager& pager)
 void Workspace::begin(Mode mode, Start start) {
   forget();
   mode_ = mode;
+  lane_->set_only_reads(mode == Mode::reading);
   if (mode != Mode::reading) began_at_ = platform::now();
   position_ = lane_->pin(start);
   catalog_->refresh(*lane_);

@@ -109,9 +109,9 @@ size_t Api::hidden_trees() {
 // Only this layer's steps count. The pager's own threads reach others, and may hold the mutex at a fork.
 void Api::on_step(std::string_view step) {
   if (!step.starts_with("txn.") && !step.starts_with("exclusive.") && !step.starts_with("feed.") &&
-      !step.starts_with("restore.") && step != "read.mid_copy" && step != "log.mapped" &&
-      step != "commit.rehearsed" && step != "commit.after_order" && step != "commit.part_kept" &&
-      step != "versions.short_cut")
+      !step.starts_with("restore.") && !step.starts_with("prints.") && step != "read.mid_copy" &&
+      step != "log.mapped" && step != "commit.rehearsed" && step != "commit.after_order" &&
+      step != "commit.part_kept" && step != "versions.short_cut")
     return;
   std::unique_lock lock(mutex_);
   ++reached_[step];

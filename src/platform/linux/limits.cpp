@@ -189,6 +189,16 @@ int File::interrupt_core() const noexcept try {
   return no_core;
 }
 
+uint64_t memory_limit() {
+  const Uncancellable uncancellable;
+  uint64_t lowest = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  for_each_group("memory", [&](const std::string& folder, bool version_2) {
+    std::istringstream text(text_of(folder + (version_2 ? "/memory.max" : "/memory.limit_in_bytes")));
+    if (uint64_t limit = 0; text >> limit) lowest = std::min(lowest, limit);
+  });
+  return lowest;
+}
+
 int usable_cores() noexcept {
   return processors(false).usable;
 }

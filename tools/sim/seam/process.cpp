@@ -153,6 +153,10 @@ std::optional<Nanos> cpu_quota() noexcept {
                                                                    : std::nullopt;
 }
 
+uint64_t memory_limit() {
+  return 64 << 10;  // so that pages compete for the places of their prints
+}
+
 void make_huge_page(void* /*page*/, size_t /*size*/) {}
 
 bool bind_to_core(int /*core*/) noexcept {

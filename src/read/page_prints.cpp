@@ -1,0 +1,109 @@
+#include "read/page_prints.h"
+
+#include "base/hooks.h"
+#include "base/preload.h"
+#include "log/delta.h"
+#include "store/part.h"
+
+namespace wharf {
+namespace {
+
+constexpr uint32_t patch_share_max = 4;  // of a page
+constexpr uint32_t ring_share = 32;      // of the main file
+constexpr uint32_t loads_per_noted_use = 4096;
+constexpr size_t patch_seal_bytes = 8;
+
+}  // namespace
+
+// No more pages than fit in this process's memory can be read fast. So its prints take at most a sixty-fourth of
+// that, with pages of 4 KiB, however the pages are scattered.
+bool PagePrints::try_attach() {
+  if (std::exchange(was_refused_, true)) return false;
+  if (caught([&] { area_ = region_.make_print_area(); }, Errc::no_space, Errc::io)) return false;
+  const uint64_t pages_in_memory = std::max<uint64_t>(platform::memory_limit() / region_.page_bytes(), 1);
+  places_ = std::bit_floor(std::min(pages_in_memory, region_.print_area_bytes() / 2 / sizeof(Print)));
+  return true;
+}
+
+// Every change before `at` is in the index, and each change raises its page's bucket. So all who find the same position
+// there, below their snapshots, see the same version.
+std::optional<uint64_t> PagePrints::tag_for(PageId id, LogPosition at, const PageHeader& image) const {
+  const LogPosition changed = region_.bucket(id).key();
+  if (changed >= at) return std::nullopt;
+  return scramble(scramble(scramble(id) + number_of(changed)) + image.checksum);
+}
+
+void PagePrints::preload(PageId id) const {
+  wharf::preload(area_ + offset_of(id), 1);
+  wharf::preload(reinterpret_cast<const char*>(&region_.bucket(id)), 1);
+}
+
+Print PagePrints::load(PageId id) const {
+  if (loads_++ % loads_per_noted_use == 0) region_->prints.uses.add();
+  Print print{};
+  platform::copy_shared(&print, area_ + offset_of(id), sizeof print);
+  return print;
+}
+
+bool PagePrints::load_patch(const Print& print, Buffer& into) const {
+  const uint64_t bytes = patch_seal_bytes + print.patch_bytes;
+  if (bytes > region_.page_bytes() || print.patch_offset > region_.print_area_bytes() - bytes) return false;
+  platform::copy_shared(into.extend(bytes).data(), area_ + print.patch_offset, bytes);
+  return wharf::load<uint64_t>(into.data()) == checksum(into.span().subspan(patch_seal_bytes), print.tag);
+}
+
+// With small pages, each look at a print would cost as much as one at the main file.
+void PagePrints::write(uint64_t offset, ByteSpan bytes) const {
+  constexpr uint64_t step = PrintState::huge_page_bytes;
+  Atomic<bool>& is_huge = region_->prints.is_huge.at(offset / step);
+  if (!is_huge.load() && is_huge.compare_exchange(false, true)) {
+    region_->prints.uses.add();
+    platform::make_huge_page(area_ + offset / step * step, step);
+  }
+  platform::copy_shared(area_ + offset, bytes.data(), bytes.size());
+}
+
+void PagePrints::store_patch(Print& print, uint64_t file_blocks) {
+  const uint64_t half = region_.print_area_bytes() / 2;
+  const uint64_t wanted = std::min(file_blocks, places_) * region_.page_bytes() / ring_share;
+  const uint64_t ring_bytes = std::min(wanted, half - region_.page_bytes());
+  patch_.shrink_to(patch_seal_bytes + print.patch_bytes);
+  wharf::store(patch_.data(), checksum(patch_.span().subspan(patch_seal_bytes), print.tag));
+  print.patch_offset = half + region_->prints.patch_bytes.fetch_add(patch_.size()) % ring_bytes;
+  write(print.patch_offset, patch_.span());
+}
+
+void PagePrints::store(PageId id, uint64_t tag, ByteSpan page, MutableBytes image, uint64_t file_blocks) {
+  Print print{.tag = tag};
+  if (header_of(page).stamp != header_of(image).stamp) {
+    patch_.clear();
+    char* const delta =
+        patch_.extend(patch_seal_bytes + delta_bytes_max(page.size())).data() + patch_seal_bytes;
+    print.patch_bytes = encode_delta(body_of(image).data(), body_of(page), delta);
+  }
+  if (print.patch_bytes > page.size() / patch_share_max) {
+    print.patch_bytes = Print::too_different;
+  } else {
+    if (print.patch_bytes != 0) store_patch(print, file_blocks);
+    std::ranges::copy(body_of(page), body_of(image).data());
+    const Sectors sectors(page.size());
+    for (uint32_t sector = 0; sector < Sectors::count; ++sector)
+      print.checksums[sector] = sectors.checksum_of(image.data(), sector, tag);
+  }
+  reached("prints.before_store");
+  write(offset_of(id), bytes_of(print));
+}
+
+void PagePrints::give_back_if_idle(const Region& region, uint64_t& uses_seen) {
+  PrintState& state = region->prints;
+  const uint64_t uses = state.uses.get();
+  if (std::exchange(uses_seen, uses) != uses || uses == 0) return;
+  reached("prints.given_back");
+  state.uses.set(0);
+  for (Atomic<bool>& is_huge : state.is_huge) {
+    if (is_huge.load()) is_huge.store(false);
+  }
+  region.give_back_print_area();
+}
+
+}  // namespace wharf

@@ -1,0 +1,78 @@
+#include "read/skimmer.h"
+
+#include "base/hooks.h"
+#include "base/preload.h"
+#include "log/delta.h"
+
+namespace wharf {
+
+bool Skimmer::prepare(PageId id) {
+  if (!builder_.reads_fast() || !prints_.attach()) return false;
+  prints_.preload(id);
+  image_ = builder_.find_mapped_image(id);
+  if (image_ != nullptr) preload(image_, sectors_.end(0));
+  return image_ != nullptr;
+}
+
+void Skimmer::begin(PageId id, LogPosition at, MutableBytes page) {
+  id_ = id;
+  at_ = at;
+  page_ = page;
+  verified_ = 0;
+  patch_.clear();
+  builder_.main().read_mapped(image_, page.first(sectors_.end(0)));
+  const std::optional<uint64_t> tag = prints_.tag_for(id, at, header_of(page));
+  print_ = prints_.load(id);
+  if (print_.tag != tag) return read_whole(tag.has_value());
+  if (print_.patch_bytes == Print::too_different) return read_whole(false);
+  if (print_.patch_bytes != 0 && !prints_.load_patch(print_, patch_)) return read_whole(true);
+  if (!try_finish(0, 0)) return read_whole(true);
+  reached("prints.used");
+  store(page.data(), PageHeader{.id = id, .stamp = last_position});
+}
+
+void Skimmer::need(uint32_t offset, uint32_t size) {
+  offset += sizeof(PageHeader);
+  const uint32_t lacking =
+      ((2U << sectors_.of(offset + size - 1)) - (1U << sectors_.of(offset))) & ~verified_;
+  if (lacking == 0) return;
+  const uint32_t first = std::countr_zero(lacking), last = std::bit_width(lacking) - 1;
+  const uint32_t begin = sectors_.begin(first);
+  platform::copy_shared(&page_[begin], image_ + begin, sectors_.end(last) - begin);
+  if (!try_finish(first, last) || sometimes("prints.sector_fails")) read_whole(true);
+}
+
+// Patches and verifies those sectors, which have just been copied from the image.
+bool Skimmer::try_finish(uint32_t first, uint32_t last) {
+  const auto patch = [&](size_t body_offset, ByteSpan words) {
+    const size_t offset = sizeof(PageHeader) + body_offset;
+    const size_t begin = std::max<size_t>(offset, sectors_.begin(first));
+    const size_t end = std::min<size_t>(offset + words.size(), sectors_.end(last));
+    if (begin < end) std::memcpy(&page_[begin], &words[begin - offset], end - begin);
+  };
+  if (print_.patch_bytes != 0) {
+    reached("prints.patches");
+    if (!for_each_run(patch_.span().last(print_.patch_bytes), page_.size(), patch)) return false;
+  }
+  for (uint32_t sector = first; sector <= last; ++sector) {
+    if (sectors_.checksum_of(page_.data(), sector, print_.tag) != print_.checksums[sector]) return false;
+    verified_ |= 1U << sector;
+  }
+  return true;
+}
+
+// It is the same version, so the sectors that the caller has seen stay as they are. The image is looked up again, since
+// the read may have found it elsewhere, or replaced the mapping.
+void Skimmer::read_whole(bool leaves_print) {
+  builder_.read(id_, at_, true, page_);
+  verified_ = all_sectors;
+  const char* const mapped = leaves_print ? builder_.find_mapped_image(id_) : nullptr;
+  if (mapped == nullptr) return;
+  image_copy_.clear();
+  const MutableBytes image = image_copy_.extend(page_.size());
+  builder_.main().read_mapped(mapped, image);
+  if (const std::optional<uint64_t> tag = prints_.tag_for(id_, at_, header_of(image)))
+    prints_.store(id_, *tag, page_, image, builder_.main().mapped_blocks());
+}
+
+}  // namespace wharf

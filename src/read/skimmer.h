@@ -1,0 +1,41 @@
+// Reads only the sectors of a page that are needed, through the mapping of the main file, and checks each against the
+// page's print (read/page_prints.h).
+#pragma once
+
+#include "read/page_builder.h"
+#include "read/page_prints.h"
+
+namespace wharf {
+
+// For one thread, and one page, at a time.
+class Skimmer final : public PartialPage {
+ public:
+  Skimmer(const Region& region, PageBuilder& builder)
+      : builder_(builder), prints_(region), sectors_(region.page_bytes()) {}
+
+  // Whether to go on with `begin`. If so, all that it needs is on its way from memory.
+  bool prepare(PageId id);
+  // Starts on the page as of the snapshot `at`, in `page`. It has the start of the body at least, and no stamp.
+  void begin(PageId id, LogPosition at, MutableBytes page);
+  void need(uint32_t offset, uint32_t size) override;
+
+ private:
+  static constexpr uint32_t all_sectors = (1U << Sectors::count) - 1;
+
+  bool try_finish(uint32_t first, uint32_t last);
+  void read_whole(bool leaves_print);
+
+  PageBuilder& builder_;
+  PagePrints prints_;
+  Sectors sectors_;
+  PageId id_ = 0;
+  LogPosition at_{};
+  MutableBytes page_;
+  const char* image_ = nullptr;  // in the mapping
+  Print print_{};
+  Buffer patch_;
+  uint32_t verified_ = 0;  // a bit for each sector
+  Buffer image_copy_;
+};
+
+}  // namespace wharf
