@@ -73,9 +73,8 @@ bool exercise(const std::string& path) {
   if (!opened) return false;
   Database& database = *opened;
   const bool sound = check(database).damage.empty();
-  const bool readable = unrecorded("an error is as good an answer as any", [&] {
-    dump(database, *cli::json_lines_writer([](std::string_view /*text*/) {}));
-  });
+  const bool readable =
+      succeeds([&] { dump(database, *cli::json_lines_writer([](std::string_view /*text*/) {})); });
   require(readable || !sound, "a database that passes its check can be read");
   unrecorded("an error is as good an answer as any", [&] {
     for (Feed feed = database.feed(feed_status(database).start); feed.next() != nullptr;) {
