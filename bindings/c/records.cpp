@@ -113,12 +113,21 @@ wharf_status wharf_records_erase(wharf_records* records, wharf_txn* txn, const w
 wharf_status wharf_records_find(wharf_records* records, wharf_txn* txn, const wharf_field* where,
                                 size_t where_count, const char* order_by, const wharf_value* begin,
                                 const wharf_value* end, int reverse, wharf_found** found) {
+  return wharf_records_find_through(records, txn, where, where_count, order_by, begin, end, nullptr, reverse,
+                                    found);
+}
+
+wharf_status wharf_records_find_through(wharf_records* records, wharf_txn* txn, const wharf_field* where,
+                                        size_t where_count, const char* order_by, const wharf_value* begin,
+                                        const wharf_value* end, const wharf_value* through, int reverse,
+                                        wharf_found** found) {
   *found = nullptr;
   return guarded([&] {
     Query query{.where = fields_of(where, where_count), .reverse = reverse != 0};
     if (order_by != nullptr) query.order_by = order_by;
     if (begin != nullptr) query.begin = value_of(*begin);
     if (end != nullptr) query.end = value_of(*end);
+    if (through != nullptr) query.through = value_of(*through);
     *found = new wharf_found{records->find(*txn->reader, std::move(query))};
   });
 }

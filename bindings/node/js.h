@@ -113,7 +113,7 @@ struct Js {
 // A call of a native function. Missing arguments are undefined.
 struct Call : Js {
   napi_value operator[](size_t place) const { return arguments.at(place); }
-  std::array<napi_value, 8> arguments{};
+  std::array<napi_value, 9> arguments{};
 };
 
 using Function = napi_value (*)(const Call&);  // null stands for undefined

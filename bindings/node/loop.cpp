@@ -1,5 +1,6 @@
 #include "node/loop.h"
 
+#include <thread>
 #include <utility>
 
 namespace wharf::node {
@@ -68,6 +69,13 @@ void Loop::run_posted() {
   for (const std::function<void()>& task : tasks) {
     if (!is_closing_) run(task);
   }
+  if (is_closing_ || std::chrono::steady_clock::now() >= awake_until_) return;
+  std::this_thread::yield();  // the poster may need this core
+  uv_async_send(&wake_);
+}
+
+void Loop::stay_awake(std::chrono::microseconds time) {
+  awake_until_ = std::chrono::steady_clock::now() + time;
 }
 
 // A failure here is nobody's in particular, so it is an uncaught exception.

@@ -3,6 +3,7 @@
 
 #include <uv.h>
 
+#include <chrono>
 #include <mutex>
 
 #include "node/js.h"
@@ -21,6 +22,8 @@ class Loop {
 
   void post(std::function<void()>
                 task);  // from any thread, until `close`. Tasks that have not run are then dropped
+  void stay_awake(
+      std::chrono::microseconds time);  // from a posted task. The loop serves its other events meanwhile
   void keep_alive(bool wanted);
   // Calls a method of the receiver, and then the reactions of any promises that it has settled.
   napi_value call(const char* method, std::initializer_list<napi_value> arguments) const;
@@ -39,6 +42,7 @@ class Loop {
   uv_async_t wake_{.data = this};
   int open_handles_ = 2;
   bool is_closing_ = false;
+  std::chrono::steady_clock::time_point awake_until_;
   std::mutex mutex_;
   std::vector<std::function<void()>> posted_;
 };

@@ -172,14 +172,14 @@ napi_value erase(const Call& call) {
   return call.boolean(check(wharf_records_erase(records_of(call), txn_of(call), key.data(), key.size())));
 }
 
-// (..., where, orderBy, begin, end, reverse)
+// (..., where, orderBy, begin, end, through, reverse)
 napi_value find(const Call& call) {
   Values values(call);
   const std::vector<wharf_field> where = values.fields(call[3]);
   wharf_found* found = nullptr;
-  check(wharf_records_find(records_of(call), txn_of(call), where.data(), where.size(), values.column(call[4]),
-                           values.bound(call[5]), values.bound(call[6]), call.truth(call[7]) ? 1 : 0,
-                           &found));
+  check(wharf_records_find_through(records_of(call), txn_of(call), where.data(), where.size(),
+                                   values.column(call[4]), values.bound(call[5]), values.bound(call[6]),
+                                   values.bound(call[7]), call.truth(call[8]) ? 1 : 0, &found));
   return call.number(Connection::view_of(call).finds.add(Owned<wharf_found, wharf_found_close>(found)));
 }
 

@@ -25,11 +25,22 @@ napi_value end(const Call& call) {
   return nullptr;
 }
 
-napi_value get(const Call& call) {
+napi_value get_from(wharf_txn* txn, const Call& call) {
   wharf_bytes value{};
-  return check(wharf_get(txn_of(call), table_of(call), call.bytes(call[3], "a key"), &value))
-             ? call.buffer(value)
-             : nullptr;
+  return check(wharf_get(txn, table_of(call), call.bytes(call[3], "a key"), &value)) ? call.buffer(value)
+                                                                                     : nullptr;
+}
+
+napi_value get(const Call& call) {
+  return get_from(txn_of(call), call);
+}
+
+// It ignores the view, and takes a snapshot of its own.
+napi_value get_latest(const Call& call) {
+  wharf_txn* snapshot = nullptr;
+  check(wharf_snapshot(Connection::of(call).db(), &snapshot));
+  const Owned<wharf_txn, wharf_end> owned(snapshot);
+  return get_from(snapshot, call);
 }
 
 napi_value find_table(const Call& call) {
@@ -138,6 +149,7 @@ void export_transactions(const Js& js, napi_value exports) {
                     {"begin", begin<wharf_begin>},
                     {"end", end},
                     {"get", get},
+                    {"getLatest", get_latest},
                     {"findTable", find_table},
                     {"tableNames", table_names},
                     {"position", position},

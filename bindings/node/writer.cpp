@@ -25,17 +25,20 @@ void Writer::stop() {
 }
 
 bool Writer::await_return() {
+  const auto awake_until = std::chrono::steady_clock::now() + hand_over_wait;
+  while (!is_back_ && std::chrono::steady_clock::now() < awake_until) std::this_thread::yield();
   std::unique_lock lock(mutex_);
   has_return_.wait(lock, [&] { return is_back_ || is_stopping_; });
-  return std::exchange(is_back_, false);
+  return is_back_.exchange(false);
 }
 
-void Writer::give_back() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_back_ = true;
-  }
+bool Writer::give_back() {
+  std::unique_lock lock(mutex_);
+  const bool has_jobs = !jobs_.empty();
+  is_back_ = true;
+  lock.unlock();
   has_return_.notify_one();
+  return has_jobs;
 }
 
 void Writer::run() {

@@ -4,6 +4,8 @@
 // there, so this thread lends it the transaction, and waits to get it back.
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -11,6 +13,10 @@
 #include <thread>
 
 namespace wharf::node {
+
+// Waking a thread that sleeps takes several times as long as a usual body or commit. So each of the two threads stays awake
+// for this long when the other is about to need it.
+inline constexpr std::chrono::microseconds hand_over_wait{100};
 
 class Writer {
  public:
@@ -23,7 +29,7 @@ class Writer {
   void stop();                          // drops the jobs that have not begun, and waits for the one that has
 
   bool await_return();  // for a job that has lent its transaction. False if it is to stop
-  void give_back();
+  bool give_back();     // true if more jobs are waiting
 
  private:
   void run();
@@ -32,7 +38,7 @@ class Writer {
   std::condition_variable has_work_;
   std::condition_variable has_return_;
   std::deque<std::function<void()>> jobs_;
-  bool is_back_ = false;
+  std::atomic<bool> is_back_ = false;
   bool is_stopping_ = false;
   std::thread thread_;
 };

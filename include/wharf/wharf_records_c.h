@@ -50,6 +50,11 @@ wharf_status wharf_records_erase(wharf_records* records, wharf_txn* txn, const w
 wharf_status wharf_records_find(wharf_records* records, wharf_txn* txn, const wharf_field* where,
                                 size_t where_count, const char* order_by, const wharf_value* begin,
                                 const wharf_value* end, int reverse, wharf_found** found);
+/* The same, where `order_by` is also at most `through`, unless that is NULL. */
+wharf_status wharf_records_find_through(wharf_records* records, wharf_txn* txn, const wharf_field* where,
+                                        size_t where_count, const char* order_by, const wharf_value* begin,
+                                        const wharf_value* end, const wharf_value* through, int reverse,
+                                        wharf_found** found);
 wharf_status wharf_found_next(wharf_found* found, wharf_record** record);
 void wharf_found_close(wharf_found* found); /* accepts NULL */
 

@@ -200,6 +200,9 @@ testOnDatabase('records keep their types, keys, indexes and constraints', async 
       Array.from(heaviest, (ship) => ship.tons),
       [950, 0.5],
     );
+    const countUpTo = (/** @type {object} */ bound) =>
+      [...ships.find(snapshot, { where: { port: 'Kiel' }, orderBy: 'tons', ...bound })].length;
+    assert.deepEqual([{ end: 950 }, { through: 950 }, { through: 949 }].map(countUpTo), [1, 2, 1]);
     assert.throws(() => [...ships.find(snapshot, { where: { port: undefined } })], TypeError);
   });
   const logins = await db.records('logins', 'name text primary key, ends integer, expire(ends)');

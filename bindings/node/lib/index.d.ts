@@ -157,6 +157,8 @@ export interface Query<R> extends Order {
   begin?: Value;
   /** `orderBy` is below this. */
   end?: Value;
+  /** `orderBy` is at most this. */
+  through?: Value;
 }
 
 /** Writes return the record as it is stored. A field that is undefined counts as left out. */

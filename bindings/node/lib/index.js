@@ -94,7 +94,7 @@ class Database {
   }
 
   get(table, key) {
-    return this.read((snapshot) => snapshot.get(table, key));
+    return native.getLatest(this.#connection.handle, undefined, table, key);
   }
 
   read(work) {

@@ -38,11 +38,20 @@ class Records {
   }
 
   *find(snapshot, query = {}) {
-    checkNames(query, ['where', 'orderBy', 'begin', 'end', 'reverse', 'limit']);
-    const { where = {}, orderBy = '', begin, end, reverse } = query;
+    checkNames(query, ['where', 'orderBy', 'begin', 'end', 'through', 'reverse', 'limit']);
+    const { where = {}, orderBy = '', begin, end, through, reverse } = query;
     const limit = limitOf(query);
     const view = viewOf(snapshot);
-    const found = this.#call(snapshot, native.findRecords, entriesOf(where), orderBy, begin, end, reverse);
+    const found = this.#call(
+      snapshot,
+      native.findRecords,
+      entriesOf(where),
+      orderBy,
+      begin,
+      end,
+      through,
+      reverse,
+    );
     try {
       for (let count = 0; count < limit; ++count) {
         const record = view.call(native.nextFound, found);
