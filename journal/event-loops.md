@@ -49,6 +49,15 @@ Updates are not merged into one transaction, as the package `lmdb` does. That wo
 Plain writes skip the main thread altogether.
 
 On an idle guest, 16 processes made 6.8 to 7.6 times `lmdb`'s puts and 6.1 to 6.5 times its updates, against a target of three ([the figures](../docs/node.md#speed)). The price of lending shows in one process with 100 updates
-under way: 6,000 a second, or 160 µs each, where plain writes reach 60,000 and `lmdb` 26,000. Two wakes of a sleeping thread are probably most of that. Having both threads spin while bodies are queued has not been tried.
+under way: 6,000 a second, or 160 µs each, where plain writes reach 60,000 and `lmdb` 26,000. Three changes were then timed, each by itself, in three alternated runs:
+
+| change | thousands a second, before | after |
+|---|---|---|
+| Both threads stay awake for 100 µs while bodies are queued (idle guest) | 5.2; 5.7; 5.8 | 14.4; 15.5; 17.4 |
+| ... the same on one core. So they now stay awake only if there are more | 4.8; 5.4; 4.8 | 4.0; 3.6; 3.1 |
+| A plain `AsyncResource` for each update, in place of `AsyncResource.bind` (one core of a busy guest, in memory) | 11.4; 11.9; 11.9 | 18.2; 17.7; 15.6 |
+| `db.get` is one native call, and not three (idle guest) | 137; 167; 225 | 276; 233; 299 |
+
+We had guessed that the two wakes were nearly all of the 160 µs. But a profile gave the engine 8% and Node itself 35%: `bind` alone cost more than the commit.
 
 JavaScript knows transactions and cursors by number, and they end with their connection or transaction. With a finalizer for each, the collector could have closed a cursor while the other thread was ending its transaction.

@@ -108,7 +108,7 @@ void Connection::run_body(uint64_t call, wharf_txn* txn) {
   const auto give_back = [&](bool commits) {
     if (view) views.remove(*view);
     if (!commits) wharf_end(txn);
-    if (writer_.give_back()) loop_->stay_awake(hand_over_wait);
+    if (writer_.give_back()) loop_->stay_awake(hand_over_wait());
   };
   try {
     view = views.add({txn});

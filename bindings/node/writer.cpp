@@ -1,8 +1,15 @@
 #include "node/writer.h"
 
+#include <uv.h>
+
 #include <utility>
 
 namespace wharf::node {
+
+std::chrono::microseconds hand_over_wait() {
+  static const std::chrono::microseconds wait{uv_available_parallelism() > 1 ? 100 : 0};
+  return wait;
+}
 
 void Writer::add(std::function<void()> job) {
   if (!thread_.joinable()) thread_ = std::thread([this] { run(); });
@@ -25,7 +32,7 @@ void Writer::stop() {
 }
 
 bool Writer::await_return() {
-  const auto awake_until = std::chrono::steady_clock::now() + hand_over_wait;
+  const auto awake_until = std::chrono::steady_clock::now() + hand_over_wait();
   while (!is_back_ && std::chrono::steady_clock::now() < awake_until) std::this_thread::yield();
   std::unique_lock lock(mutex_);
   has_return_.wait(lock, [&] { return is_back_ || is_stopping_; });

@@ -15,8 +15,8 @@
 namespace wharf::node {
 
 // Waking a thread that sleeps takes several times as long as a usual body or commit. So each of the two threads stays awake
-// for this long when the other is about to need it.
-inline constexpr std::chrono::microseconds hand_over_wait{100};
+// for this long when the other is about to need it, unless they share one core.
+std::chrono::microseconds hand_over_wait();
 
 class Writer {
  public:

@@ -36,7 +36,7 @@ class Connection {
 
   // `body` gets a transaction's number. What it throws may rest on commits that are not durable yet, so that waits too.
   async update(body) {
-    const call = { body: AsyncResource.bind(body), run: undefined };
+    const call = { body, context: new AsyncResource('wharf.update'), run: undefined };
     await this.#track(() => this.#begin(call, native.update, []));
     if (call.run.threw) throw call.run.error;
     return call.run.result;
@@ -81,7 +81,7 @@ class Connection {
   runBody(number, transaction) {
     const call = this.#calls.get(number);
     try {
-      call.run = { result: call.body(transaction) };
+      call.run = { result: call.context.runInAsyncScope(call.body, undefined, transaction) };
     } catch (error) {
       call.run = { threw: true, error };
     }
