@@ -3,7 +3,7 @@
 ## The problem
 
 LMDB needs no `mdb_env_close`, and programs such as MapCache never call it. Their rows stayed in the log. A user who purged the cache by deleting `data.mdb` purged nothing, and each purge left another log.
-No opener can delete such a log, since a data file that was moved to another disk looks the same ([more](bug-logs-that-were-set-aside-pile-up.md)).
+No opener can delete such a log, since a data file that was moved to another disk looks the same ([more](bugs/logs-that-were-set-aside-pile-up.md)).
 
 ## Options
 

@@ -58,7 +58,7 @@ The design's rule for a late write is to announce its target, so that others go 
 the end of its file: checkpoints would carry every new page until the log was full.
 
 So the space is given back by punching, whose target is bounded and reserved. The truncate then only changes the length,
-and is made only by a handle that is alone ([bug-paused-compact-stops-all-commits.md](bug-paused-compact-stops-all-commits.md)).
+and is made only by a handle that is alone ([bugs/paused-compact-stops-all-commits.md](bugs/paused-compact-stops-all-commits.md)).
 `--keep-length` skips it. We chose to shorten by default because `ls -l` is what people look at.
 
 In format 2 both are announced like any write. A piece that met the truncate's announcement would have found no block to take, turned tight

@@ -75,7 +75,7 @@ a load has logged are in no backup until it commits, and by then they are old.
 ### A file in LMDB's format
 
 Baloo deletes its index after any failed open, so no error code is safe. Converting the file would not help programs that need sorted duplicates, and a
-hard link would not survive the removal of its directory. The drop-in [leaves it to the real library](bug-drop-in-ends-a-program-with-an-lmdb-file.md) instead.
+hard link would not survive the removal of its directory. The drop-in [leaves it to the real library](bugs/drop-in-ends-a-program-with-an-lmdb-file.md) instead.
 
 ## Compaction
 

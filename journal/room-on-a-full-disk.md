@@ -39,4 +39,4 @@ A hundred sessions that each commit a row and die now leave 47 MiB, of which 26 
 **One planted bug became a test.** Letting ordinary pieces use the main file's reserve no longer wedges a simulated database: it survived 150 to 1,000
 seeds of each of five scenarios. We think that the blocks freed by tight pieces are enough at those sizes. A test now checks the reserve itself.
 
-Two of these choices were changed later: [groups with no pages](bug-free-pages-cannot-be-reused-on-a-full-disk.md), and [a segment for a stopped process](bug-paused-writer-on-full-disk-stops-overwrites.md).
+Two of these choices were changed later: [groups with no pages](bugs/free-pages-cannot-be-reused-on-a-full-disk.md), and [a segment for a stopped process](bugs/paused-writer-on-full-disk-stops-overwrites.md).

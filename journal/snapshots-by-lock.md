@@ -27,4 +27,4 @@ The last two rows ran beside builds, where the third varied from 166 to 372 ns w
 **What is left.** A handle's first snapshot, and each further one that is open at the same time, takes a slot, which is a store.
 
 **ext4 with a journal can wait too,** which the first test had missed since it had no writer. With one, an occasional reader waited the whole 2 s in five runs of five. The first store after a write-back faults, the fault updates the file's times,
-and that waits for the journal's stalled write of the inode. The lock alone [does not cure that](bug-cached-read-waits-out-disk-stall.md), so it is not used there.
+and that waits for the journal's stalled write of the inode. The lock alone [does not cure that](bugs/cached-read-waits-out-disk-stall.md), so it is not used there.

@@ -24,7 +24,7 @@ repeats the suites in that way.
 a mark in the main file. Syncing that first left one failure in 300, and holding every background thread hung the test whenever one was in a flush. The reader had refused rightly each time,
 with another message. The test now asks for three refusals, and for the message of the last.
 
-**A child that was forked under TSan** hung about once in 65 runs of the suite. That has [its own entry](bug-forked-child-hangs-under-tsan.md).
+**A child that was forked under TSan** hung about once in 65 runs of the suite. That has [its own entry](bugs/forked-child-hangs-under-tsan.md).
 
 Killing a test while its loop disk is failing leaves that disk failing, and Linux 7.3 then never finishes unmounting it, nor any `sync`. Setting the loop device's size limit back to 0 ends that.
 
@@ -32,4 +32,4 @@ Killing a test while its loop disk is failing leaves that disk failing, and Linu
 The reserve added 103. And the file was allocated up to 128 blocks ahead of need, a quarter of what it had grown by in the session, even once it had all but stopped growing. That step is now at most `checkpoint_bytes`,
 or a 64th of the file. The test is unchanged, and passed 1,008 of 1,008. With default sizes a step was already less than that. With a small log, a load syncs its allocations more often.
 
-**`SmallDiskThatIsFull.GetsRoomForSideFilesFromFreePages`** had found [a race in the engine](bug-a-trim-hollows-the-logs-reserve.md). Random sleeps did not show it in 1,650 runs. Starving it of cores did, with a note of each step and each `fallocate`.
+**`SmallDiskThatIsFull.GetsRoomForSideFilesFromFreePages`** had found [a race in the engine](bugs/a-trim-hollows-the-logs-reserve.md). Random sleeps did not show it in 1,650 runs. Starving it of cores did, with a note of each step and each `fallocate`.

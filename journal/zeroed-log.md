@@ -17,7 +17,7 @@ Others wait 10 ms and one sync for it, and then end the generation. A planted bu
 Each step of the filler takes the segment, writes, syncs and lets go. It holds nothing between steps, so the limit on fillers went. So did direct writes of zeros: they would now lie beside
 pages that a flush is dirtying. They [had gained](awake-cores.md#filling-the-log) on a quiet machine, and dropping them nearly doubled p99 while a log grew. They are [back](flush-budget.md#zeroing), for zeros that are far ahead.
 
-A count of trims now shares a word with the allocated bytes, which closes [the hollow reserve](bug-a-trim-hollows-the-logs-reserve.md).
+A count of trims now shares a word with the allocated bytes, which closes [the hollow reserve](bugs/a-trim-hollows-the-logs-reserve.md).
 
 **A wrong guess.** We expected that this alone would let a log open after failed writes on an overlay. But the log then ended exactly where its zeros did, and recovery could not read the next block, whose
 zeros had failed. The log is now zeroed one block past its records. With that, the code that asked ext4 whether a block had ever been stored could go.

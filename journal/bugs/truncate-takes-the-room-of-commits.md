@@ -1,6 +1,6 @@
 # A late truncate took the room that commits had been given
 
-**Found by** a tester (a model): `operator/truncate-takes-the-room-of-commits`. The first fix for [the paused compaction](bug-paused-compact-stops-all-commits.md) caused it.
+**Found by** a tester (a model): `operator/truncate-takes-the-room-of-commits`. The first fix for [the paused compaction](paused-compact-stops-all-commits.md) caused it.
 
 **How it showed.** A compaction was paused before its truncate while rows were committed, and was killed just after it. Once the disk filled, checkpoints, overwrites and erases all gave `no_space`.
 

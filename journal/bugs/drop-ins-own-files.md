@@ -58,7 +58,7 @@ Baloo deletes its index after any error, so none would help it. Within format 2 
 
 ### `admitted/drop-in-file-lock-hangs`
 
-A lock on the whole data file meets Wharf's own, and any other descriptor breaks the programs that compare inodes ([lmdb-behaviour.md](lmdb-behaviour.md#the-descriptor)). Wharf's cannot move, since 0.2.0 looks for them there.
+A lock on the whole data file meets Wharf's own, and any other descriptor breaks the programs that compare inodes ([lmdb-behaviour.md](../lmdb-behaviour.md#the-descriptor)). Wharf's cannot move, since 0.2.0 looks for them there.
 A library that defines `fcntl`, and ends such a lock below Wharf's bytes, was built and linked in beside the drop-in. The script's program then passed. It still hung with `lockf`, which calls the C library's own `fcntl`,
 and as a plug-in, the way that Postfix and Python load LMDB. That is too little for taking over every `fcntl` of every program.
 

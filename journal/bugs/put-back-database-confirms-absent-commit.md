@@ -23,7 +23,7 @@ A tester (a model) showed the first. The others were known from reading, and a f
 
 A segment whose header cannot be read may be an orphan with any skip, so recovery now goes past the longest.
 
-**Cost.** Tickets from before a restart were unknown once the file had been written and closed, [until 0.2.3](bug-restart-makes-tickets-unknown.md). After an older release has written, its tickets are unknown and increments store every page,
+**Cost.** Tickets from before a restart were unknown once the file had been written and closed, [until 0.2.3](restart-makes-tickets-unknown.md). After an older release has written, its tickets are unknown and increments store every page,
 until one builds on a backup from after this release's first commit. An older release that joins after a crash sees a huge backlog, and checkpoints at once.
 A first open and a last close read three small files of the kernel's.
 
@@ -32,7 +32,7 @@ gap between two sessions may hide a lost history. With the 149 that fit, a job t
 
 **Left.**
 
-- A closed database that is rolled back within one boot, [on some file systems](bug-skips-do-not-always-keep-histories-apart.md).
+- A closed database that is rolled back within one boot, [on some file systems](skips-do-not-always-keep-histories-apart.md).
 - Tickets in a session that 0.2.0 began on a copy that was put back. Two commits then have the same position.
 - Skips after a crash come in steps of half a second, so one crashed copy that is put back twice within that time gets the same positions. Random skips can meet by chance.
 

@@ -57,7 +57,7 @@ No byte is given up, and 0.2.0 reads and checks the result. It costs a rewrite o
 
 ## A change under an unreadable leaf
 
-[Trays](trays.md) have since cured this and the page above, and replaced the moving and joining of bundles. These ways had been set aside:
+[Trays](../trays.md) have since cured this and the page above, and replaced the moving and joining of bundles. These ways had been set aside:
 
 | way | why not |
 |---|---|

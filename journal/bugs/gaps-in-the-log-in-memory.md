@@ -1,6 +1,6 @@
 # Three gaps in work with the log in memory
 
-**Found by** two testers, which are models, in trying to break [that fix](bug-compact-refuses-a-full-disk.md). It had caused the first two. Neither was released.
+**Found by** two testers, which are models, in trying to break [that fix](compact-refuses-a-full-disk.md). It had caused the first two. Neither was released.
 
 | script | how it showed | cause | fix |
 |---|---|---|---|

@@ -12,4 +12,4 @@ Scripts: `paused-priority-never-runs-out`, `dead-priority-holder-is-not-noticed`
 | Short exclusive transactions starved a wide update | The gate waited a fixed 0.5 ms for its heir, who then never asked again | It asks again, for twice as long, up to 128 ms | `Progress.AStreamOfExclusiveTransactionsDoesNotStarveASlowCommit` |
 | After a pause of 11 s, sound commits gave `outcome_unknown` | The pause counted as waiting for the flush | A waiter that wakes long after its deadline waits once more | `Outcome.APauseThatOutlastsTheTimeoutLeavesNoCommitInDoubt` |
 
-[bug-slow-updates-starve.md](bug-slow-updates-starve.md) has the rest of this group.
+[bugs/slow-updates-starve.md](slow-updates-starve.md) has the rest of this group.

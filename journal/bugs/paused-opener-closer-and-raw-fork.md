@@ -2,7 +2,7 @@
 
 **Found by** a tester, which is a model, from the exceptions that the documents admit. Others get `busy` at their timeout, and nothing is lost.
 
-Where the locks are parked has [since changed](crowds.md). The first section still holds for a handle with no socket or no `/proc`.
+Where the locks are parked has [since changed](../crowds.md). The first section still holds for a handle with no socket or no `/proc`.
 
 ## A dead parent's raw child: fixed, but for overlays
 
@@ -47,9 +47,9 @@ It locks a side file, checks its name and unlinks it. Nearly all of that time we
 Now it erases only the session's number and salt, which is what a handle that has lost its locks looks at, and empties the file once that has no name (`LastClose.HoldsUpNobodyWhileItEmptiesTheSharedMemory`).
 
 The rest cannot be closed beside 0.2.0 (`admitted/paused-closer-stops-all-opens`). A newcomer's log must have the one name that every release recovers from, and the closer's next call removes whatever has that name.
-Linux has no unlink that depends on which file that is. A rename into a directory can be called off, and was built, and taken out for the holes that it made ([side-files.md](side-files.md)).
+Linux has no unlink that depends on which file that is. A rename into a directory can be called off, and was built, and taken out for the holes that it made ([side-files.md](../side-files.md)).
 But 0.2.0 calls off nothing, so the closer must still hold the lock. A newcomer could then not hold the old file, and would have to take its name away itself: the same late unlink.
-Never removing the log lost data in 0.1.0 ([open-and-close.md](open-and-close.md)).
+Never removing the log lost data in 0.1.0 ([open-and-close.md](../open-and-close.md)).
 
 ## The first opener: open
 

@@ -6,7 +6,7 @@ Found by a tester, which is a model.
 - **Cause:** it held an exclusive transaction there, so that no commit's new room would be cut off.
 - **Fix:** it takes none. Room is allocated again after the call, as it is after a punch.
 - **That was not enough.** Checkpoints still waited, so commits stopped once the log was full: `admitted/paused-compact-stops-commits-at-the-cap`. The fix also caused
-  [another bug](bug-truncate-takes-the-room-of-commits.md).
+  [another bug](truncate-takes-the-room-of-commits.md).
 - **Second fix:** only a handle that finds itself alone truncates. Beside others the space goes back as a hole, and a shared hint asks the last closer to cut the file.
   It costs this: `ls -l` shows the old length while others have the database open. If the session ends in a crash, or Wharf 0.2.0 closes last, that lasts until the next compaction.
 - **Left:** a handle that opens during the pause of a lone truncate waits for it, once the log is full or the file must grow: `admitted/paused-truncate-holds-up-newcomers`. A first opener and a last closer

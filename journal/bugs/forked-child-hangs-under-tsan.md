@@ -1,6 +1,6 @@
 # A child that was forked under a sanitizer could hang
 
-**Found by** the developers (models), when [repeating the suites](unsteady-tests.md) on overloaded machines: about once in 65 runs under TSan.
+**Found by** the developers (models), when [repeating the suites](../unsteady-tests.md) on overloaded machines: about once in 65 runs under TSan.
 
 **Cause.** GCC 12's sanitizers do not lock their allocators around `fork`, so the child inherits any lock that another thread held. The tests waited 0.3 s for
 the other threads to sleep, and then forked. But a thread with a timed sleep can wake during the fork. If it then takes a page fault inside the allocator, the

@@ -9,7 +9,7 @@ Found by a tester, which is a model.
 - **Cost:** two loads for each snapshot.
 - **Test:** `PagerTest.ALaneWhoseSlotWasTakenStoresNothingMoreInIt`.
 
-The same tester found that wider buffers for deferred commits ([bug-slow-updates-starve.md](bug-slow-updates-starve.md)) could fill a small disk with `db-shm`. They are now widened only while all
+The same tester found that wider buffers for deferred commits ([bugs/slow-updates-starve.md](slow-updates-starve.md)) could fill a small disk with `db-shm`. They are now widened only while all
 buffers together are under an eighth of the log's cap.
 
-It also found [bug-read-only-disk-refuses-an-unfinished-flush.md](bug-read-only-disk-refuses-an-unfinished-flush.md).
+It also found [bugs/read-only-disk-refuses-an-unfinished-flush.md](read-only-disk-refuses-an-unfinished-flush.md).

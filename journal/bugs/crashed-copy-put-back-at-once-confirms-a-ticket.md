@@ -1,6 +1,6 @@
 # A crashed copy that was put back at once confirmed a ticket
 
-**Found by** a fixer, which is a model, in trying to break [the skips](bug-skips-do-not-always-keep-histories-apart.md). A crashed database was copied and used once more, and the copy was written over the files within half a second.
+**Found by** a fixer, which is a model, in trying to break [the skips](skips-do-not-always-keep-histories-apart.md). A crashed database was copied and used once more, and the copy was written over the files within half a second.
 It then confirmed the ticket of that use. An increment on a backup from that use took its base for its own.
 
 **Cause.** A recovery skips to the end of the clock's current lap. A second recovery of the same state within that lap gets the same positions.

@@ -1,6 +1,6 @@
 # Other ways to be told that a commit behind damage was safe
 
-Also `emptied-log-passes-when-a-segment-opens`. Found by a tester, which is a model, in trying to break the fix of [the damaged log](bug-commits-are-confirmed-into-a-damaged-log.md).
+Also `emptied-log-passes-when-a-segment-opens`. Found by a tester, which is a model, in trying to break the fix of [the damaged log](commits-are-confirmed-into-a-damaged-log.md).
 
 - **Seen:** after the log was emptied, a commit rightly gave `outcome_unknown`. But its documented retry, a read-only handle's `wait` and `poll`, and `close` all confirmed it, and it was lost.
   And if the next flush opened a segment, nobody noticed the loss at all, and 100 of 100 later commits were confirmed.

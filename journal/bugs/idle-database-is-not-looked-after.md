@@ -13,7 +13,7 @@ Threads that stay for ever would keep a program alive, and threads that end when
 
 **Cost.** One more thread for each handle, one sync of the main file after each burst of commits, and two `statx` calls in each commit. While a checkpoint writes, each commit also compares the access lists.
 
-**Left.** The note is up to two seconds late, so the last flush has [a trailer](bug-damaged-last-flush-passes-for-torn.md) too. Nothing is looked after while every handle is paused.
+**Left.** The note is up to two seconds late, so the last flush has [a trailer](damaged-last-flush-passes-for-torn.md) too. Nothing is looked after while every handle is paused.
 A database that is only read, and whose file is marked closed, is not touched; reads renew its time of access as the mount allows.
 
 **Tests.** The suite `Idle`.

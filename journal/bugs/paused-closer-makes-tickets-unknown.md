@@ -7,6 +7,6 @@
 **Fix.** It writes the note while it is still a user, so a late one makes it the last closer. That costs a last close one more small write.
 
 **A closer that is paused in each of its eight tries** to note the time still makes the file pass for a copy. More slack would let a real copy pass, which gives a wrong answer.
-That [no longer costs any tickets](bug-restart-makes-tickets-unknown.md).
+That [no longer costs any tickets](restart-makes-tickets-unknown.md).
 
 **Test.** `History.AClosersLateNoteDoesNotMakeTheFilePassForACopy`.

@@ -11,7 +11,7 @@ A tester, which is a model, made the script from a limit that the documents admi
 If the close fails for another cause, such as a full disk, the status is 8. It is a status of its own, so that a script does not repeat a command that has taken effect.
 A command that only reads keeps its status, and warns.
 
-**The load itself** then took over 130 s, since [each allocation is synced](bug-power-cut-without-journal-wipes-main-file.md) and the file grew by a quarter at a time.
+**The load itself** then took over 130 s, since [each allocation is synced](power-cut-without-journal-wipes-main-file.md) and the file grew by a quarter at a time.
 The sync stays. After one that took a second, the next step is a whole zone of 64 MiB, which such a disk may then hold unused. Doubling on every disk
 would have cost that everywhere. And a session that grew into length which the file already had took no step ahead at all, and synced for each image. It now counts that as growth.
 A grower that loses a race syncs again only if a compaction has given blocks back meanwhile: syncing each time made a crowd displace the checkpointer, in the simulator.

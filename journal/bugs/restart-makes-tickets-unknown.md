@@ -1,7 +1,7 @@
 # A restart, a paused closer or a full disk made older tickets unknown
 
 **Found by** testers, which are models: `core/often-paused-closer-makes-tickets-unknown` and `operator/refused-open-on-a-full-disk-forgets-tickets`. The restart was a listed cost
-of [keeping histories apart](bug-put-back-database-confirms-absent-commit.md). 0.2.0 confirmed all these tickets.
+of [keeping histories apart](put-back-database-confirms-absent-commit.md). 0.2.0 confirmed all these tickets.
 
 **Cause.** Each of these makes a closed file look like a copy that was put back, so the next session skips generations and ends a run. Block 0 listed the ended runs, but only increments
 asked that list. A ticket was confirmed only in the latest run.

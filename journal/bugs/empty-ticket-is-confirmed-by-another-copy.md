@@ -5,7 +5,7 @@ The second copy confirmed its ticket, though it lacked that row.
 
 **Cause.** Such a ticket is the position that was read, which in a closed file is the floor. An older release skips nothing, so both copies had one floor. It was trusted since no commit ends there.
 
-**Fix.** The floor of a file that an older release wrote is neither given out nor confirmed, like [its last position after a crash](bug-skips-do-not-always-keep-histories-apart.md). The transaction opens the session's first generation, and gets a ticket in that.
+**Fix.** The floor of a file that an older release wrote is neither given out nor confirmed, like [its last position after a crash](skips-do-not-always-keep-histories-apart.md). The transaction opens the session's first generation, and gets a ticket in that.
 
 **Elsewhere.** Two copies that 0.1.0 wrote are upgraded to one floor too. That was reproduced, and has the same fix. A restored file's floor is random.
 

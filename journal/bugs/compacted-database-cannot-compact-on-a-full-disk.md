@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model). Two tables were filled in random order, compacted and closed, and the disk filled. After `wharf drop` of one, `compact` gave `no_space` at every try. A large `del` gave `outcome_unknown`.
 
-**Cause.** With [the log in memory](bug-compact-refuses-a-full-disk.md) a commit reaches the file as one piece, which on a full disk rewrote each of its groups whole. A compaction leaves no holes, and only the reserve.
+**Cause.** With [the log in memory](compact-refuses-a-full-disk.md) a commit reaches the file as one piece, which on a full disk rewrote each of its groups whole. A compaction leaves no holes, and only the reserve.
 That holds five images in a small file, and a commit that moves eight pages changes more groups.
 
 **Fix.** If those images do not fit, the piece stores the changes as bundles. It first sets aside the room of one tight piece, and fails as before if there is none left for them. Then each group that has bundles is rewritten,

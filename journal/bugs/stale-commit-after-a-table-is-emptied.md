@@ -2,7 +2,7 @@
 
 **Found by** a tester, which is a model, in plain use. A worker read a row; another process erased the whole table and loaded new rows; the worker's commit succeeded. Only 0.2.1 does it.
 
-**Cause.** Validation takes a read to hold while its table's root is the same page and its leaves are unchanged. The fix for [damaged tables](bug-damaged-table-stops-all-cleanup.md) had every large erase of a whole table
+**Cause.** Validation takes a read to hold while its table's root is the same page and its leaves are unchanged. The fix for [damaged tables](damaged-table-stops-all-cleanup.md) had every large erase of a whole table
 swap in a new base and free the old leaves unchanged. The freed root was the first page to be reused, so the table often got it back.
 
 **Fix.** A table is erased leaf by leaf again. Its base is replaced only when that fails, and then the old root's page is leaked, so that the table cannot get it back. Compaction frees leaks only once older snapshots have ended.

@@ -1,6 +1,6 @@
 # A sound increment was refused after a crash, restart or copying
 
-**Found as** a listed cost of [another fix](bug-skips-do-not-always-keep-histories-apart.md). If its base had overlapped unfinished work, an increment was refused until the next commit.
+**Found as** a listed cost of [another fix](skips-do-not-always-keep-histories-apart.md). If its base had overlapped unfinished work, an increment was refused until the next commit.
 
 **Cause.** Such a base names a position before its own. After a break the file may be a copy from between the two, and a restore refuses an increment from behind its base. Only a commit takes the position past the skip.
 

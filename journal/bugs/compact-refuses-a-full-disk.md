@@ -6,7 +6,7 @@
 
 **Fix.** If a writer's open gives `no_space` and the file is closed, it takes the first opener's lock with side files in memory, as a lone reader has them. It drops up to 56 MiB of groups whose pages are all free,
 moves the last blocks into their place, cuts the file, and opens again. No row changes, so it needs no log: each piece names its root in the closed mark, by one write of a sector. The dropped groups are
-[gaps](bug-free-pages-cannot-be-reused-on-a-full-disk.md).
+[gaps](free-pages-cannot-be-reused-on-a-full-disk.md).
 
 The simulator found two slips in the first attempt. A failed sync of the header was taken for a full disk, and the next piece built on the older root. And it went ahead beside a `-shm` whose session
 a late joiner could still have carried on. Both now end the attempt.
@@ -21,7 +21,7 @@ No row changes, so a commit that is lost costs nothing. The file must only never
 `wharf del` and `drop` work in the same way, so that a file with no free pages can get some. Their commit is acknowledged once the header names its root (`acknowledge_from_memory`).
 `put` and `load` do not, or they could fill the room that the next session needs.
 
-It costs two syncs for each commit, and others cannot open the database meanwhile. It gives `no_space` if [one commit's changes](bug-compacted-database-cannot-compact-on-a-full-disk.md) fit neither the disk nor the reserve.
+It costs two syncs for each commit, and others cannot open the database meanwhile. It gives `no_space` if [one commit's changes](compacted-database-cannot-compact-on-a-full-disk.md) fit neither the disk nor the reserve.
 
 | not built | why not |
 |---|---|

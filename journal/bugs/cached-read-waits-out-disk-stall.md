@@ -4,7 +4,7 @@
 
 **Causes.** The kernel updates a file's times in two places, and each waits for the journal's stalled write of the inode: at the snapshot's first store to `db-shm` after a write-back, and at a `pread`, for the access time.
 
-**Built:** announcing snapshots [by lock](snapshots-by-lock.md) on ext4 too.
+**Built:** announcing snapshots [by lock](../snapshots-by-lock.md) on ext4 too.
 
 | snapshots announced by | mounted with | stalls that held up the read |
 |---|---|--:|

@@ -1,6 +1,6 @@
 # Four ways round the skips that keep histories apart
 
-**Found by** two testers, which are models, in trying to break [that fix](bug-put-back-database-confirms-absent-commit.md). In each a ticket of a lost history was confirmed, or an increment succeeded and never restored.
+**Found by** two testers, which are models, in trying to break [that fix](put-back-database-confirms-absent-commit.md). In each a ticket of a lost history was confirmed, or an increment succeeded and never restored.
 
 | script | cause | fix | test |
 |---|---|---|---|
@@ -9,7 +9,7 @@
 | `increment-behind-its-base-never-restores` | A base that overlapped a bulk load names the load's start, not its own position. So a copy from that start was not seen to be behind it | Such an increment is refused between a break and the next commit, which is what takes the position past the skip | `History.ACopyFromBeforeABulkLoad*` |
 | `rolled-back-disk-confirms-a-ticket` | Within one boot, a disk that stays attached has the same tag | The tag takes in the inode number of the file system's folder in `/sys/fs`. The kernel makes that anew when it reads the file system from its disk, and not for a container's further mount | `Remounted.ADiskHasAnotherTag` |
 
-**Cost.** Three more system calls at a first open and a last close. Unmounting a disk now ends a run, as a restart does, which [costs no tickets](bug-restart-makes-tickets-unknown.md). So does a change between this release and 0.2.2, whose tags differ.
+**Cost.** Three more system calls at a first open and a last close. Unmounting a disk now ends a run, as a restart does, which [costs no tickets](restart-makes-tickets-unknown.md). So does a change between this release and 0.2.2, whose tags differ.
 A sound increment on a base that overlapped a load is refused after a restart, until something commits.
 
 **What failed.** Telling crashes in a row by a log that holds several sessions: a recovery often empties the log. A far, random skip after each crash was only worked out: two of them meet once in 512 times, and a program that
@@ -27,7 +27,7 @@ A fixer (a model) then broke these fixes in five ways:
 
 **Left.**
 
-- A crashed copy that was written over the files within half a second. That has [a fix of its own](bug-crashed-copy-put-back-at-once-confirms-a-ticket.md).
+- A crashed copy that was written over the files within half a second. That has [a fix of its own](crashed-copy-put-back-at-once-confirms-a-ticket.md).
 - `operator/long-crash-loop-fills-the-random-skips`. After 262 s a skip is random, and crashes that last longer fill its range. A later job then runs into one of them: the 534th, in the first try.
 - `operator/two-snapshots-put-back-at-the-same-age-confirm-a-ticket`, from a further tester, also a model. A skip counts from the copy's own generation, and a history that never crashes falls behind the clock. So two copies that are put back at the same age
   land in the same lap.

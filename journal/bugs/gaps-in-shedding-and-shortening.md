@@ -1,6 +1,6 @@
 # Gaps in shedding free pages, and in the last close's truncate
 
-**Found by** a tester, which is a model, in trying to break [those fixes](bug-compact-refuses-a-full-disk.md). The last two rows came from reading. None lost a commit.
+**Found by** a tester, which is a model, in trying to break [those fixes](compact-refuses-a-full-disk.md). The last two rows came from reading. None lost a commit.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|

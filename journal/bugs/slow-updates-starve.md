@@ -35,7 +35,7 @@ A deferred commit waited for a flush whenever its 32 KiB of staging were full. N
 written again, so no rule of the protocol changes. `db-shm` grows by at most four times what a lane commits during one flush. Test: `DeferredCommits.NeedNoFlushWhenTheyFillTheirStagingBuffer`.
 
 **Still open.** The script's database is new, so its main file must grow, and each growth is synced before the commit is ordered. Without that sync a power cut can
-[wipe the file](bug-power-cut-without-journal-wipes-main-file.md), so it stays. A buffer that a slot's last owner may have left records in is not replaced either, or brief handles would
+[wipe the file](power-cut-without-journal-wipes-main-file.md), so it stays. A buffer that a slot's last owner may have left records in is not replaced either, or brief handles would
 lengthen `db-shm` at every opening.
 
 Giving a new file the room of a whole group of pages from its first commit was built. The script then passes, but with 1,000 commits the wait comes in the 229th, where it came in the 9th, and a database of one row

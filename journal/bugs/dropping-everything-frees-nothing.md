@@ -6,7 +6,7 @@
 if the page began a new group, or if an earlier refusal had left more room wanted than the disk had.
 
 **Fix.** On a full disk `discard_tree` first frees a few of the tree's own pages, and the entry takes one of those. And the rest of a group that has pages
-[needs no more room](bug-free-pages-cannot-be-reused-on-a-full-disk.md). It costs nothing until a commit has been refused.
+[needs no more room](free-pages-cannot-be-reused-on-a-full-disk.md). It costs nothing until a commit has been refused.
 
 **Other places.** Erasing a row takes no page, and a list of free pages lies in one of them. A large transaction is built aside, and needs free pages even if it only erases.
 Letting it borrow from the reserve would work once: inserts would then fill what it had borrowed.
