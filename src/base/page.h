@@ -73,10 +73,20 @@ class PartialPage {
   ~PartialPage() = default;
 };
 
+// Samples of a cached node, with which a search fetches a few of its cache lines and not dozens (tree/node.cpp).
+struct SearchGuide {
+  static constexpr uint32_t parts = 16;
+
+  bool is_made = false;                   // the cache clears it when the page changes
+  std::array<uint16_t, parts + 1> cells;  // the offsets of the cells at the parts' edges
+  std::array<uint32_t, parts - 1> heads;  // the last of each part
+};
+
 struct SkimmedPage {
   PageRef page;
   PartialPage* rest =
       nullptr;  // null if it is whole. Otherwise it has no stamp, and this lasts until the next read
+  SearchGuide* guide = nullptr;
 };
 
 // All pages as of one position.

@@ -28,14 +28,14 @@ bool PagePrints::try_attach() {
 // Every change before `at` is in the index, and each change raises its page's bucket. So all who find the same position
 // there, below their snapshots, see the same version.
 std::optional<uint64_t> PagePrints::tag_for(PageId id, LogPosition at, const PageHeader& image) const {
-  const LogPosition changed = region_.bucket(id).key();
+  const LogPosition changed = is_index_used() ? region_.bucket(id).key() : no_position;
   if (changed >= at) return std::nullopt;
   return scramble(scramble(scramble(id) + number_of(changed)) + image.checksum);
 }
 
 void PagePrints::preload(PageId id) const {
   wharf::preload(area_ + offset_of(id), 1);
-  wharf::preload(reinterpret_cast<const char*>(&region_.bucket(id)), 1);
+  if (is_index_used()) wharf::preload(reinterpret_cast<const char*>(&region_.bucket(id)), 1);
 }
 
 Print PagePrints::load(PageId id) const {
@@ -73,7 +73,7 @@ void PagePrints::store_patch(Print& print, uint64_t file_blocks) {
   write(print.patch_offset, patch_.span());
 }
 
-void PagePrints::store(PageId id, uint64_t tag, ByteSpan page, MutableBytes image, uint64_t file_blocks) {
+void PagePrints::store(PageId id, uint64_t tag, MutableBytes page, ByteSpan image, uint64_t file_blocks) {
   Print print{.tag = tag};
   if (header_of(page).stamp != header_of(image).stamp) {
     patch_.clear();
@@ -85,10 +85,12 @@ void PagePrints::store(PageId id, uint64_t tag, ByteSpan page, MutableBytes imag
     print.patch_bytes = Print::too_different;
   } else {
     if (print.patch_bytes != 0) store_patch(print, file_blocks);
-    std::ranges::copy(body_of(page), body_of(image).data());
+    const PageHeader own = header_of(page);
+    wharf::store(page.data(), header_of(image));
     const Sectors sectors(page.size());
     for (uint32_t sector = 0; sector < Sectors::count; ++sector)
-      print.checksums[sector] = sectors.checksum_of(image.data(), sector, tag);
+      print.checksums[sector] = sectors.checksum_of(page.data(), sector, tag);
+    wharf::store(page.data(), own);
   }
   reached("prints.before_store");
   write(offset_of(id), bytes_of(print));

@@ -54,14 +54,15 @@ class PagePrints {
   Print load(PageId id) const;
   [[nodiscard]] bool load_patch(const Print& print, Buffer& into) const;  // a seal, and then a delta
 
-  // `page` is verified. `image` need not be, and is changed.
-  void store(PageId id, uint64_t tag, ByteSpan page, MutableBytes image, uint64_t file_blocks);
+  // `page` is verified, and is left as it was. `image` need not be verified, and needs no body if the stamps are equal.
+  void store(PageId id, uint64_t tag, MutableBytes page, ByteSpan image, uint64_t file_blocks);
 
   // Gives back the memory, unless a print has been used since the last call.
   static void give_back_if_idle(const Region& region, uint64_t& uses_seen);
 
  private:
   bool try_attach();
+  bool is_index_used() const { return region_->buckets_used.load() != 0; }  // which spares a wait for memory
   uint64_t offset_of(PageId id) const { return (id & (places_ - 1)) * sizeof(Print); }
   void write(uint64_t offset, ByteSpan bytes) const;
   void store_patch(Print& print, uint64_t file_blocks);

@@ -37,8 +37,10 @@ void Skimmer::need(uint32_t offset, uint32_t size) {
       ((2U << sectors_.of(offset + size - 1)) - (1U << sectors_.of(offset))) & ~verified_;
   if (lacking == 0) return;
   const uint32_t first = std::countr_zero(lacking), last = std::bit_width(lacking) - 1;
-  const uint32_t begin = sectors_.begin(first);
-  platform::copy_shared(&page_[begin], image_ + begin, sectors_.end(last) - begin);
+  const uint32_t begin = sectors_.begin(first), end = sectors_.end(last);
+  constexpr uint32_t usual_row_bytes = 256;  // a row's length is known only once its start has arrived
+  if (offset + usual_row_bytes > end) preload(image_ + end, sectors_.end(last + 1) - end);
+  platform::copy_shared(&page_[begin], image_ + begin, end - begin);
   if (!try_finish(first, last) || sometimes("prints.sector_fails")) read_whole(true);
 }
 
@@ -64,13 +66,16 @@ bool Skimmer::try_finish(uint32_t first, uint32_t last) {
 // It is the same version, so the sectors that the caller has seen stay as they are. The image is looked up again, since
 // the read may have found it elsewhere, or replaced the mapping.
 void Skimmer::read_whole(bool leaves_print) {
+  preload(image_, page_.size());
   builder_.read(id_, at_, true, page_);
   verified_ = all_sectors;
   const char* const mapped = leaves_print ? builder_.find_mapped_image(id_) : nullptr;
   if (mapped == nullptr) return;
   image_copy_.clear();
   const MutableBytes image = image_copy_.extend(page_.size());
-  builder_.main().read_mapped(mapped, image);
+  builder_.main().read_mapped(mapped, image.first(sizeof(PageHeader)));
+  if (header_of(image).stamp != header_of(page_).stamp)
+    platform::copy_shared(image.data(), mapped, image.size());
   if (const std::optional<uint64_t> tag = prints_.tag_for(id_, at_, header_of(image)))
     prints_.store(id_, *tag, page_, image, builder_.main().mapped_blocks());
 }

@@ -1,5 +1,6 @@
 #include "tree/node.h"
 
+#include "base/hooks.h"
 #include "base/preload.h"
 
 namespace wharf::tree {
@@ -39,6 +40,27 @@ int Node::compare(uint32_t index, std::string_view key) const {
   return compare_suffix(pointer(index), head_of(key), key);
 }
 
+// The first and the number of the pointers to search. Cells are mostly in order, so theirs are asked for at once too.
+std::pair<size_t, size_t> Node::narrow_by_guide(uint32_t head) const {
+  SearchGuide& guide = *guide_;
+  const auto edge = [&](uint32_t part) {
+    return (count_ * part + SearchGuide::parts - 1) / SearchGuide::parts;
+  };
+  if (!std::exchange(guide.is_made, true)) {
+    for (uint32_t part = 0; part < guide.heads.size(); ++part)
+      guide.heads[part] = pointer(edge(part + 1) - 1).head;
+    for (uint32_t part = 0; part < guide.cells.size(); ++part)
+      guide.cells[part] = pointer(std::max(edge(part), 1U) - 1).offset;
+  }
+  uint32_t part = 0;
+  for (const uint32_t last : guide.heads) part += last < head ? 1 : 0;
+  const uint32_t first = edge(part), size = edge(part + 1) - first;
+  preload(body_ + pointer_offset(first), size * sizeof(CellPointer) + cache_line_bytes);
+  const uint32_t one = guide.cells[part], other = guide.cells[part + 1];
+  for (const uint32_t offset : {one, (one + other) / 2, other}) preload(body_ + offset, 1);
+  return {first, size};
+}
+
 // An eight-way search. Its probes do not wait for each other's cache misses, and no branch depends on them.
 uint32_t Node::count_heads_below(uint32_t head) const {
   constexpr size_t ways = 8;
@@ -47,9 +69,10 @@ uint32_t Node::count_heads_below(uint32_t head) const {
     return load<uint32_t>(heads + index * sizeof(CellPointer)) < head;
   };
   // The lowest branches are too many to stay in the processor's cache.
-  if (level_ == 1) preload(heads, count_ * sizeof(CellPointer));
-  size_t low = 0;
-  size_t size = count_;
+  const bool is_guided =
+      guide_ != nullptr && (count_ >= 4 * SearchGuide::parts || sometimes("tree.guides_search"));
+  if (level_ == 1 && !is_guided) preload(heads, count_ * sizeof(CellPointer));
+  auto [low, size] = is_guided ? narrow_by_guide(head) : std::pair<size_t, size_t>(0, count_);
   while (size >= ways) {
     const size_t part = size / ways;
     size_t parts_below = 0;

@@ -131,7 +131,9 @@ class Node {
   Node() = default;
   Node(const PageReader& pages, PageId id, const char* body) { look_at(pages, id, body); }
 
-  void look_at(const PageReader& pages, PageId id, const char* body, PartialPage* rest = nullptr) {
+  void look_at(const PageReader& pages, PageId id, const char* body, PartialPage* rest = nullptr,
+               SearchGuide* guide = nullptr) {
+    guide_ = guide;
     rest_ = rest;
     need(0, sizeof(NodeHeader));
     pages_ = &pages;
@@ -221,6 +223,7 @@ class Node {
     return {body_ + offset, size};
   }
   std::string_view rest(CellPointer of) const { return bytes_at(of.offset, rest_bytes(of.suffix_bytes)); }
+  std::pair<size_t, size_t> narrow_by_guide(uint32_t head) const;
   uint32_t count_heads_below(uint32_t head) const;
   int compare_suffix(CellPointer stored, uint32_t head, std::string_view suffix) const;
   void take_paged_part(Value& value) const;
@@ -228,6 +231,7 @@ class Node {
   const PageReader* pages_;
   const char* body_;
   PartialPage* rest_;
+  SearchGuide* guide_;
   PageId id_;
   uint32_t body_bytes_;
   uint32_t count_;
@@ -256,7 +260,7 @@ struct HeldNode {
     const PageId id = node.child(index);
     SkimmedPage child = pages.skim(id);
     page = std::move(child.page);
-    node.look_at(pages, id, page.body(), child.rest);
+    node.look_at(pages, id, page.body(), child.rest, child.guide);
     check_level(parent_level);
   }
 
