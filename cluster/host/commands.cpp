@@ -71,7 +71,7 @@ std::string carry_out(const Target& target, const char* request, std::string (Re
          "stop the relay, and try again");
   glance_at_member(target.database);
   if (!home.try_lock()) fail(Errc::busy, path, "its relay is starting or stopping; try again");
-  RealEngine engine(home, {});
+  RealEngine engine(home.database(), home.directory());
   return std::invoke(work, engine);
 }
 
@@ -96,7 +96,7 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
   if (!key_file.empty()) create_key_file(key_file);
   etcd.endpoints.empty() ? Enrolment::forget(home) : enrolment.write(home);
   for (const auto& [name, address] : home.standbys()) home.remove_standby(name);
-  RealEngine engine(home, {});
+  RealEngine engine(home.database(), home.directory());
   engine.found();
   const std::string next = "Start wharf-relay beside it, and then on each standby's host.";
   if (etcd.endpoints.empty()) return path + " is a primary now. " + next;
@@ -185,7 +185,7 @@ std::string leave_cluster(const Target& target) {
       throw Refused("only a cluster's last member can leave it so; remove the others first");
   }
   if (!home.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");
-  RealEngine(home, {}).leave();
+  RealEngine(home.database(), home.directory()).leave();
   if (enrolment) enrolment->client().remove();
   std::filesystem::remove_all(home.directory());
   return target.database.string() + " is in no cluster now.";

@@ -1,7 +1,7 @@
 #include "host/copy_server.h"
 
+#include "base/hooks.h"
 #include "history/history.h"
-#include "net/relay.h"
 
 namespace wharf::cluster {
 namespace {
@@ -9,31 +9,42 @@ namespace {
 constexpr Time landmark_gap = std::chrono::seconds(10);
 constexpr Time client_patience = std::chrono::minutes(1);
 
+Time time_now() {
+  return Time(platform::now() / platform::microsecond);
+}
+
 replica::CopyBasis basis_of(const CopyWish& wish) {
   if (wish.basis.size() != sizeof(replica::CopyBasis)) throw Refused("its request is damaged");
   return load<replica::CopyBasis>(wish.basis.data());
 }
 
+// A standby that restarts goes back to what it had last noted, and may then have less than when the copy began.
+bool covers(const replica::CopyBasis& has, const replica::CopyBasis& needed) {
+  return has.own == needed.own && has.staged_end >= needed.staged_end &&
+         has.staged.place.number >= needed.staged.place.number;
+}
+
 }  // namespace
 
-CopyServer::CopyServer(const Home& home, Pager& pager, replica::Replica& replica, uint64_t bytes_per_second,
-                       std::function<void()> ring, Log log)
+CopyServer::CopyServer(const std::string& directory, Pager& pager, replica::Replica& replica,
+                       uint64_t bytes_per_second, std::function<void()> ring, Log log)
     : pager_(pager),
       replica_(replica),
       bytes_per_second_(bytes_per_second),
       ring_(std::move(ring)),
       log_(std::move(log)),
-      landmarks_(home, replica.confirms_alone() ? std::optional(replica.last().epoch) : std::nullopt) {}
+      landmarks_(directory, replica.confirms_alone() ? std::optional(replica.last().epoch) : std::nullopt) {}
 
 std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wish, size_t bytes_max) try {
   Client& client = clients_[standby];
   const auto goes_on = [&] {
     const replica::CopySource& source = client.copy.value().source();
-    return wish.at.point == point_of(source.point.place) && wish.at.offset < source.page_count;
+    return wish.at.point == point_of(source.point.place) && wish.at.offset < source.page_count &&
+           covers(basis_of(wish), client.counts_on);
   };
   if (!client.copy || (!goes_on() && wish != client.first_wish)) begin(standby, client, wish, bytes_max);
   const PageId first = goes_on() ? wish.at.offset : 0;
-  if (std::exchange(client.asked, first) != first) client.progressed_at = steady_now();
+  if (std::exchange(client.asked, first) != first) client.progressed_at = time_now();
   return client.copy->part_at(first);
 } catch (const std::exception&) {
   clients_.erase(standby);
@@ -51,7 +62,7 @@ void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish
   hold_log();
   auto sender = std::make_unique<replica::CopySender>(pager_, replica_);
   const replica::CopySource& source = sender->source();
-  landmarks_.add({source.point, source.position});
+  add_landmark(source.point, source.position);
   landmark_due_ = {};
   last_landmark_ = 0;
 
@@ -62,7 +73,8 @@ void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish
   log_(concat("sending '", standby, "' ", since.staged ? "the rest of " : "",
               since.own == no_position ? "a copy of every page" : "a copy of the pages that have changed"));
   client.first_wish = wish;
-  client.progressed_at = steady_now();
+  client.counts_on = since.staged ? basis : replica::CopyBasis{.own = basis.own};
+  client.progressed_at = time_now();
   client.copy.emplace(std::move(sender), since, bytes_max, bytes_per_second_, ring_);
 }
 
@@ -79,7 +91,7 @@ std::optional<LogPosition> CopyServer::position_by(const replica::CopyPoint& poi
 
 // The log is held until the standby is no further behind than the commits of one such call.
 void CopyServer::tend(const Status& status) {
-  const Time now = steady_now();
+  const Time now = time_now();
   if (status.role != Role::primary) clients_.clear();
   for (auto& [name, client] : clients_) {
     const auto found = status.standbys.find(name);
@@ -97,7 +109,8 @@ void CopyServer::tend(const Status& status) {
   });
   last_tended_ = replica_.confirmed().number;
   hold_log();
-  if (now >= landmark_due_ && last_tended_ != last_landmark_) add_landmark();
+  if ((now >= landmark_due_ || sometimes("copy.early_landmark")) && last_tended_ != last_landmark_)
+    add_landmark();
 }
 
 double CopyServer::share_sent_to(const Name& standby) const {
@@ -114,15 +127,20 @@ void CopyServer::hold_log() {
 }
 
 void CopyServer::add_landmark() {
-  landmark_due_ = steady_now() + landmark_gap;
+  landmark_due_ = time_now() + landmark_gap;
   const Pager::LanePtr lane = pager_.lane();
   const LogPosition position = lane->pin(Start::durable);
   const wharf::Point point = lane->point();
   const std::optional<replica::Place> place = replica_.place_of(point.number);
   if (!place) return;
-  landmarks_.add({{*place, point.epoch}, position});
+  add_landmark({*place, point.epoch}, position);
   last_landmark_ = point.number;
-  if (replica_.confirms_alone()) landmarks_.save();
+  if (replica_.confirms_alone()) landmarks_.save(replica_.last().epoch);
+}
+
+void CopyServer::add_landmark(const replica::CopyPoint& point, LogPosition reached) {
+  const std::optional<LogPosition> end = replica_.end_of(point.place.number);
+  landmarks_.add({point, end.value_or(reached), end.has_value()});
 }
 
 }  // namespace wharf::cluster

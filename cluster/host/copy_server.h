@@ -13,7 +13,7 @@ class CopyServer {
   using Log = std::function<void(const std::string& line)>;
 
   // See OutgoingCopy for `bytes_per_second` and `ring`.
-  CopyServer(const Home& home, Pager& pager, replica::Replica& replica, uint64_t bytes_per_second,
+  CopyServer(const std::string& directory, Pager& pager, replica::Replica& replica, uint64_t bytes_per_second,
              std::function<void()> ring, Log log);
 
   // As Engine::read_copy, but it may also throw Error.
@@ -31,6 +31,7 @@ class CopyServer {
   struct Client {
     std::optional<OutgoingCopy> copy;  // until the standby has installed it
     CopyWish first_wish;
+    replica::CopyBasis counts_on;  // for the pages that the copy leaves out
     PageId asked = 0;
     CommitNumber needs_log_after = 0;
     Time progressed_at{};
@@ -41,6 +42,7 @@ class CopyServer {
   std::optional<LogPosition> position_by(const replica::CopyPoint& point);
   void hold_log();
   void add_landmark();
+  void add_landmark(const replica::CopyPoint& point, LogPosition reached);
 
   Pager& pager_;
   replica::Replica& replica_;

@@ -77,10 +77,6 @@ std::optional<std::string> Home::read(const std::string& name) const {
   return bytes;
 }
 
-void Home::overwrite(const std::string& name, std::string_view bytes) const {
-  write_file(directory_ / name, bytes);
-}
-
 void Home::replace(const std::string& name, std::string_view bytes) const {
   const fs::path path = directory_ / name;
   const fs::path partial = directory_ / ("new-" + name);

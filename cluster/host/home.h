@@ -23,8 +23,6 @@ class Home {
   [[nodiscard]] bool try_lock();
 
   std::optional<std::string> read(const std::string& name) const;
-  // Quickly, and so in place: after a crash the file may hold anything.
-  void overwrite(const std::string& name, std::string_view bytes) const;
   void replace(const std::string& name, std::string_view bytes) const;  // in one durable step
   bool remove(const std::string& name) const;                           // false if there was none
 

@@ -5,25 +5,38 @@
 namespace wharf::cluster {
 namespace {
 
-constexpr const char* file_name = "landmarks";
-constexpr uint64_t seed = 1;  // raised when the file changes
+using platform::Access;
+using platform::File;
+
+constexpr uint64_t seed = 2;  // raised when the file changes
 
 }  // namespace
 
 // The file is a checksum and then the landmarks.
-Landmarks::Landmarks(const Home& home, std::optional<uint64_t> own_epoch) : home_(home) {
-  const std::string bytes = home.read(file_name).value_or("");
+Landmarks::Landmarks(const std::string& directory, std::optional<uint64_t> own_epoch)
+    : path_(directory + "/landmarks") {
+  const std::optional<File> file = File::open_found(path_, Access::read);
+  if (!file) return;
+  std::string bytes(file->status().size, '\0');
+  file->read(0, bytes);
   if (bytes.size() % sizeof(Landmark) != sizeof(uint64_t) || !is_sealed(bytes, seed)) return;
-  for (size_t at = sizeof(uint64_t); at < bytes.size(); at += sizeof(Landmark))
-    add(load<Landmark>(&bytes[at]));
-  if (!samples_.all().empty() && samples_.all().back().value.point.place.epoch != own_epoch) clear();
+  for (size_t at = sizeof(uint64_t); at < bytes.size(); at += sizeof(Landmark)) {
+    if (const auto landmark = load<Landmark>(&bytes[at]); landmark.point.place.epoch == own_epoch)
+      add(landmark);
+  }
 }
 
-void Landmarks::save() const {
+// In place and with no sync, since the checksum shows what a crash has spoilt.
+void Landmarks::save(uint64_t own_epoch) const {
   std::string bytes(sizeof(uint64_t), '\0');
-  for (const auto& sample : samples_.all()) bytes += pack(sample.value);
+  for (const auto& [number, landmark] : samples_.all()) {
+    if (landmark.is_commits_end != 0 && landmark.point.place.epoch == own_epoch) bytes += pack(landmark);
+  }
   seal(bytes, seed);
-  home_.overwrite(file_name, bytes);
+  const std::optional<File> file = File::open(path_, Access::create);
+  if (!file) fail(Errc::io, path_, "its directory was removed; start the relay again");
+  file->write(0, bytes);
+  file->truncate(bytes.size());
 }
 
 }  // namespace wharf::cluster

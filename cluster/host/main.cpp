@@ -179,7 +179,7 @@ void add_relay_options(CLI::App& app) {
     options.relay.log = log_line;
     options.engine.sets_log_keep = true;
     if (keep->count() != 0) options.engine.log_keep_bytes = given->log_keep_bytes;
-    options.engine.interrupted = [] { return is_stopping.load(); };
+    options.engine.handle.interrupted = [] { return is_stopping.load(); };
     stop_at_signals();
     Service(std::move(options)).run();
   });

@@ -2,6 +2,7 @@
 // standby was last.
 #pragma once
 
+#include "host/home.h"
 #include "host/real_engine.h"
 #include "host/report.h"
 #include "host/samples.h"

@@ -1,5 +1,7 @@
 #include "host/outgoing_copy.h"
 
+#include <mutex>
+
 namespace wharf::cluster {
 namespace {
 
@@ -21,8 +23,7 @@ OutgoingCopy::~OutgoingCopy() {
     const std::lock_guard lock(mutex_);
     is_ending_ = true;
   }
-  changed_.notify_one();
-  thread_.join();
+  Bell(changed_).ring();
 }
 
 std::optional<CopyPart> OutgoingCopy::part_at(PageId first) {
@@ -31,7 +32,7 @@ std::optional<CopyPart> OutgoingCopy::part_at(PageId first) {
   const size_t had = ready_.size();
   while (!ready_.empty() && ready_.front().at.offset != first) ready_.pop_front();
   const bool seeks = ready_.empty() && std::exchange(next_, first) != first;
-  if (seeks || ready_.size() != had) changed_.notify_one();
+  if (seeks || ready_.size() != had) Bell(changed_).ring();
   return ready_.empty() ? std::nullopt : std::optional(ready_.front());
 }
 
@@ -40,13 +41,18 @@ bool OutgoingCopy::has_work() const {
 }
 
 void OutgoingCopy::read_parts() try {
-  using Clock = std::chrono::steady_clock;
-  for (std::unique_lock lock(mutex_);;) {
-    changed_.wait(lock, [&] { return is_ending_ || has_work(); });
-    if (is_ending_) return;
+  const Bell bell(changed_);
+  platform::Nanos due = 0;
+  for (std::unique_lock lock(mutex_); !is_ending_;) {
+    const platform::Nanos now = platform::now();
+    if (const uint32_t signal = bell.signal(); !has_work() || now < due) {
+      lock.unlock();
+      bell.wait(signal, now < due ? due - now : platform::second);
+      lock.lock();
+      continue;
+    }
     const PageId first = next_.value();
     lock.unlock();
-    const Clock::time_point began = Clock::now();
     replica::CopySender::Part part = sender_->read(first, since_, part_bytes_);
     lock.lock();
     if (next_ != first) continue;
@@ -54,9 +60,8 @@ void OutgoingCopy::read_parts() try {
     ready_.push_back(
         {{point_of(source_.point.place), first}, std::move(part.bytes), part.end == source_.page_count});
     ring_();
-    if (bytes_per_second_ == 0) continue;
-    const std::chrono::microseconds due(part.bytes_read * 1'000'000 / bytes_per_second_);
-    changed_.wait_until(lock, began + due, [&] { return is_ending_; });
+    if (bytes_per_second_ != 0)
+      due = now + static_cast<platform::Nanos>(part.bytes_read * platform::second / bytes_per_second_);
   }
 } catch (const std::exception&) {
   const std::lock_guard lock(mutex_);

@@ -2,14 +2,12 @@
 // the writers wait for that reading.
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <functional>
-#include <mutex>
-#include <thread>
 
 #include "protocol/point.h"
 #include "replica/copy_sender.h"
+#include "shared/bell.h"
 
 namespace wharf::cluster {
 
@@ -37,14 +35,14 @@ class OutgoingCopy {
   const uint64_t bytes_per_second_;
   const std::function<void()> ring_;
 
-  std::mutex mutex_;
-  std::condition_variable changed_;
+  platform::Mutex mutex_;
+  BellState changed_{};
   // The first stays until a later one is wanted, since a link may break while it is on its way.
   std::deque<CopyPart> ready_;
   std::optional<PageId> next_;  // to be read
   std::exception_ptr failure_;
   bool is_ending_ = false;
-  std::thread thread_;
+  platform::Thread thread_;
 };
 
 inline Point point_of(const replica::Place& place) {

@@ -27,8 +27,13 @@ std::string page_format() {
   return std::to_string(format_version);
 }
 
-RealEngine::RealEngine(const Home& home, EngineOptions options) : home_(home), options_(std::move(options)) {
-  if (std::filesystem::exists(home.database())) open();
+RealEngine::RealEngine(std::string path, std::string directory, EngineOptions options)
+    : path_(std::move(path)), directory_(std::move(directory)), options_(std::move(options)) {
+  if (has_file()) open();
+}
+
+bool RealEngine::has_file() const {
+  return platform::File::open(path_, platform::Access::read).has_value();
 }
 
 Pager& RealEngine::pager() const {
@@ -36,10 +41,11 @@ Pager& RealEngine::pager() const {
 }
 
 void RealEngine::open() {
-  Location location(home_.database().string());
+  options_.handle.create = false;
+  options_.handle.local_reads = true;
+  Location location(path_);
   location.is_for_relay = true;
-  database_ = Database::State::open(
-      location, {.create = false, .interrupted = options_.interrupted, .local_reads = true});
+  database_ = Database::State::open(location, options_.handle);
   database_id_ = glance_at(*database_).database;
   replica_.emplace(pager());
   if (replica_->has_quorum() || read_quorum_file(location.path, &pager().files().main()))
@@ -57,7 +63,7 @@ void RealEngine::join_quorum(const std::string& database_id) {
   const char* const end = database_id.data() + database_id.size();
   if (database_id.empty() || std::from_chars(database_id.data(), end, id, 16).ptr != end)
     throw Refused("'" + database_id + "' is no database's id");
-  write_quorum_file(home_.database().string(), replica_ ? &pager().files().main() : nullptr, id);
+  write_quorum_file(path_, replica_ ? &pager().files().main() : nullptr, id);
   if (replica_) replica_->join_quorum();
   has_quorum_ = true;
 }
@@ -66,7 +72,7 @@ void RealEngine::start_ringing(std::function<void()> ring, CopyServer::Log log) 
   ring_ = std::move(ring);
   log_ = std::move(log);
   if (!replica_) return;
-  copies_.emplace(home_, pager(), *replica_, options_.copy_bytes_per_second, ring_, log_);
+  copies_.emplace(directory_, pager(), *replica_, options_.copy_bytes_per_second, ring_, log_);
 }
 
 uint32_t RealEngine::await_news(uint32_t seen, Time longest) const {
@@ -115,15 +121,14 @@ void RealEngine::found() {
 
 void RealEngine::leave() {
   if (!has_history() || (!has_quorum() && !allows_writes()))
-    fail(Errc::invalid_argument, home_.database().string(), "is not the primary; promote it first");
+    fail(Errc::invalid_argument, path_, "is not the primary; promote it first");
   remove_quorum_file(pager().files().main());
   replica_.value().leave();
 }
 
 std::string RealEngine::promote() {
   if (!has_history())
-    fail(Errc::invalid_argument, home_.database().string(),
-         "has no whole copy, so it cannot become the primary");
+    fail(Errc::invalid_argument, path_, "has no whole copy, so it cannot become the primary");
   if (replica_->confirms_alone()) return "This host is the primary already.";
   const replica::Place last = replica_->last();
   replica_->begin_epoch(last.epoch + 1, replica::Confirming::alone);
@@ -133,7 +138,7 @@ std::string RealEngine::promote() {
 }
 
 std::string RealEngine::stop_writers() {
-  if (!allows_writes()) fail(Errc::invalid_argument, home_.database().string(), "is not the primary");
+  if (!allows_writes()) fail(Errc::invalid_argument, path_, "is not the primary");
   is_draining_ = true;
   replica_.value().allow_writes(false);
   confirm_all();
@@ -189,8 +194,9 @@ void RealEngine::append(std::span<const Commit> commits) {
   for (const Commit& commit : commits) shipped.push_back({place_of(commit.point), commit.bytes});
   if (receiver_) refusing([&] { receiver_->discard(); });  // the log has made that copy needless
   receiver_.reset();
-  const std::optional<Error> failure = caught([&] { replica_->append(shipped); }, Errc::corrupt, Errc::busy,
-                                              Errc::no_space, Errc::io, Errc::interrupted);
+  const std::optional<Error> failure =
+      caught([&] { replica_->append(shipped); }, Errc::corrupt, Errc::busy, Errc::no_space, Errc::io,
+             Errc::interrupted, Errc::limit_exceeded);
   confirm_all();
   if (failure) throw Refused(failure->what());
 }
@@ -225,7 +231,7 @@ replica::CopyReceiver& RealEngine::receiver() const {
     const wharf::Point point = lane->point();
     own = {replica_->place_of(point.number).value_or(replica::Place{.number = point.number}), point.epoch};
   }
-  return receiver_.emplace(home_.directory(), replica_ ? &pager() : nullptr, own);
+  return receiver_.emplace(directory_, replica_ ? &pager() : nullptr, own);
 }
 
 CopyWish RealEngine::copy_wish() const {
@@ -235,22 +241,29 @@ CopyWish RealEngine::copy_wish() const {
   return {{point_of(copy.source().point.place), copy.next()}, pack(copy.basis())};
 }
 
-void RealEngine::write_copy(const CopyPart& part) try {
+void RealEngine::write_copy(const CopyPart& part) {
+  if (take_part(part) && !replica_) open();
+}
+
+// Says whether it was the last, and has been installed.
+bool RealEngine::take_part(const CopyPart& part) try {
   replica::CopyReceiver& copy = receiver();
-  copy.take(part.at.offset, part.bytes);
+  if (!copy.take(part.at.offset, part.bytes)) return false;
   if (point_of(copy.source().point.place) != part.at.point || copy.is_whole() != part.is_last)
     fail(Errc::corrupt, "a part of the copy is damaged", "it contradicts its header");
-  if (!part.is_last) return;
-  if (replica_) return install_copy();
-  copy.install_as(home_.database().string(),
-                  has_quorum_ ? replica::Confirming::by_quorum : replica::Confirming::alone);
+  if (!part.is_last) return false;
+  if (replica_) {
+    install_copy();
+    return true;
+  }
+  copy.install_as(path_, has_quorum_ ? replica::Confirming::by_quorum : replica::Confirming::alone);
   receiver_.reset();
-  open();
+  return true;
 } catch (const Error& error) {
   if (error.code() == Errc::corrupt && receiver_) refusing([&] { receiver_->discard(); });
   receiver_.reset();
   // A voter that has lost its history must end its session, so that no election trusts its report.
-  if (replica_ ? has_quorum() && !has_history() : std::filesystem::exists(home_.database())) throw;
+  if (replica_ ? has_quorum() && !has_history() : has_file()) throw;
   throw Refused(error.what());
 }
 

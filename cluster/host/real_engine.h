@@ -11,14 +11,14 @@ struct EngineOptions {
   bool sets_log_keep = false;              // or else the database goes on keeping as much as it did
   std::optional<uint64_t> log_keep_bytes;  // by default a quarter of the database, from 256 MiB to 8 GiB
   uint64_t copy_bytes_per_second = 0;      // 0 is no limit
-  std::function<bool()> interrupted;
+  Options handle;                          // for the database
 };
 
 // An Error that a peer's message meets becomes Refused, so that the link is closed and the work tried again.
 class RealEngine final : public Engine {
  public:
-  // The caller has locked `home`. If the database exists, it becomes a member of a cluster.
-  RealEngine(const Home& home, EngineOptions options);
+  // `directory` is the relay's, and the caller has locked it. If the database exists, it becomes a member of a cluster.
+  RealEngine(std::string path, std::string directory, EngineOptions options = {});
 
   // A thread calls `ring` whenever a part of a copy is ready, from now until `stop_ringing`.
   void start_ringing(std::function<void()> ring, CopyServer::Log log);
@@ -34,6 +34,7 @@ class RealEngine final : public Engine {
 
   bool has_quorum() const { return has_quorum_; }
   bool has_database() const { return replica_.has_value(); }
+  Pager& pager() const;
   bool has_lost_database() const;                                  // since its file was moved or deleted
   const std::string& database_id() const { return database_id_; }  // empty if it has none
   double share_sent_to(const Name& standby) const { return copies_.value().share_sent_to(standby); }
@@ -69,15 +70,17 @@ class RealEngine final : public Engine {
  private:
   // With half of a copy it counts as empty.
   bool has_history() const { return replica_ && !replica_->is_copying(); }
-  Pager& pager() const;
+  bool has_file() const;
   void open();
   void note_features();
   void keep_log();
   replica::CopyReceiver& receiver() const;
+  bool take_part(const CopyPart& part);
   void install_copy();
   void confirm_all();
 
-  const Home& home_;
+  std::string path_;
+  std::string directory_;
   EngineOptions options_;
   std::optional<Database> database_;
   mutable std::optional<replica::Replica> replica_;

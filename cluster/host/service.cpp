@@ -47,7 +47,7 @@ Home locked_home(const ServiceOptions& options) {
                 path + ": there is no such database; to copy it from its primary, give --join");
   }
   if (!home.try_lock()) throw Error(Errc::busy, path + ": already has a relay");
-  if (!rejoins.empty()) RealEngine(home, {}).join_quorum(rejoins);
+  if (!rejoins.empty()) RealEngine(home.database(), home.directory()).join_quorum(rejoins);
   return home;
 }
 
@@ -63,7 +63,7 @@ RelayOptions relay_options(const ServiceOptions& given, const RealEngine& engine
 Service::Service(ServiceOptions options)
     : options_(std::move(options)),
       home_(locked_home(options_)),
-      engine_(home_, options_.engine),
+      engine_(home_.database(), home_.directory(), options_.engine),
       relay_(relay_options(options_, engine_), engine_),
       desk_(home_),
       observer_(home_, engine_, relay_) {
@@ -122,7 +122,7 @@ void Service::run() {
   put_up_with([&] { enrol_if_due(steady_now()); });
   std::jthread watcher;
   std::unique_lock lock(mutex_);
-  for (Time look_at{}, tend_at{}; !options_.engine.interrupted();) {
+  for (Time look_at{}, tend_at{}; !options_.engine.handle.interrupted();) {
     if (!watcher.joinable() && engine_.has_database()) {
       relay_.set_database(engine_.database_id());
       watcher = std::jthread(std::bind_front(&Service::watch, this));

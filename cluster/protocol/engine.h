@@ -54,7 +54,8 @@ class Engine {
   // Its cursor is where the copy that is being received goes on, or all zeroes if there is none.
   virtual CopyWish copy_wish() const = 0;
   // Takes the part at that cursor, or a first part. Parts are set aside, and the last replaces the database and
-  // its log in one durable step. Throws Refused, and drops the parts, if the copy is damaged.
+  // its log in one durable step. Throws Refused, and drops the parts, if the copy is damaged. It passes over a
+  // part that answers an earlier wish, and builds on what is no longer here.
   virtual void write_copy(const CopyPart& part) = 0;
 
   // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.

@@ -57,8 +57,7 @@ void Follower::receive(const Context& context, const CopyPart& part) {
   if (part.at != cursor && (part.at.offset != 0 || part.at.point == cursor.point)) return;
   engine.write_copy(part);
   copy_request_due_ = context.now;
-  if (!part.is_last) return;
-  matched_ = part.at.point;
+  if (!part.is_last || !advance_to(engine, part.at.point)) return;
   context.note("copied the database as of " + to_string(matched_));
 }
 

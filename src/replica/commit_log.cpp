@@ -176,10 +176,21 @@ std::optional<LoggedCommit> CommitLog::find(CommitNumber number) {
   const auto stretch = stretch_after(number);
   if (stretch == stretches_.end()) return std::nullopt;
   if (stretch->start.place.number == number) return stretch->start;
-  if (!read(*stretch)) return std::nullopt;
-  const auto commit = std::ranges::lower_bound(stretch->commits, number, {}, number_of_commit);
-  return commit != stretch->commits.end() && commit->place.number == number ? std::optional(*commit)
-                                                                            : std::nullopt;
+  return find_in(*stretch, number);
+}
+
+std::optional<LogPosition> CommitLog::end_of(CommitNumber number) {
+  const auto stretch = stretch_after(number - 1);
+  const std::optional<LoggedCommit> commit =
+      stretch != stretches_.end() ? find_in(*stretch, number) : std::nullopt;
+  return commit ? std::optional(commit->end) : std::nullopt;
+}
+
+std::optional<LoggedCommit> CommitLog::find_in(Stretch& stretch, CommitNumber number) {
+  if (!read(stretch)) return std::nullopt;
+  const auto commit = std::ranges::lower_bound(stretch.commits, number, {}, number_of_commit);
+  return commit != stretch.commits.end() && commit->place.number == number ? std::optional(*commit)
+                                                                           : std::nullopt;
 }
 
 Generation CommitLog::generation_after(CommitNumber number) {

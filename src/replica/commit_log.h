@@ -29,8 +29,9 @@ class CommitLog {
   Place last() const { return last_.place; }
   Place kept() const { return stretches_.empty() ? last() : stretches_.front().start.place; }
   std::optional<LoggedCommit> find(
-      CommitNumber number);                          // nullopt unless a record from `kept` on ends with it
-  Generation generation_after(CommitNumber number);  // the first that a reader from there on needs
+      CommitNumber number);  // nullopt unless a record from `kept` on ends with it
+  std::optional<LogPosition> end_of(CommitNumber number);  // of its own record
+  Generation generation_after(CommitNumber number);        // the first that a reader from there on needs
   // Visits the later commits until that returns false. It visits none if the first is not kept.
   using Visit = std::function<bool(const Place& parent, const LoggedCommit& commit, ByteSpan record)>;
   void for_each_after(CommitNumber number, const Visit& visit);
@@ -56,6 +57,7 @@ class CommitLog {
   Stretch* newest_if_at(LogPosition position);
   void add(Stretch& stretch, ByteSpan record);
   bool read(Stretch& stretch);
+  std::optional<LoggedCommit> find_in(Stretch& stretch, CommitNumber number);
   void note_use(Generation generation);
   Stretches::iterator stretch_after(CommitNumber number);
 

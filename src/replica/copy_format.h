@@ -32,7 +32,7 @@ struct CopySource {
 struct CopyHeader {
   CopySource source;
   PageId end = 0;  // this part stands for the pages below this. It is a group's first, or the page count
-  uint32_t keeps_staged = 0;  // 0 if the sender has made no use of CopyBasis::staged
+  PageId keeps_staged = 0;  // the sender counts on the pages below this having been set aside
 };
 
 // What a receiver has. It needs only the pages that have changed since.

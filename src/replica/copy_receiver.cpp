@@ -138,7 +138,7 @@ void CopyReceiver::begin_pass(const CopyHeader& header) {
   }
 }
 
-void CopyReceiver::take(PageId first, ByteSpan part) {
+bool CopyReceiver::take(PageId first, ByteSpan part) {
   const CopyHeader header = checked_header(first, part);
   if (pager_ != nullptr) {
     const SessionHeader& session = pager_->log().region().header();
@@ -146,6 +146,11 @@ void CopyReceiver::take(PageId first, ByteSpan part) {
                           .page_bytes = session.page_bytes,
                           .segment_bytes = session.segment_bytes};
     if (!is_same_database(header.source, ours)) fail_damaged_part("it is of another database");
+  }
+  if (header.keeps_staged > basis().staged_end ||
+      (header.keeps_staged != 0 && header.source.point.place.number < basis().newest.place.number)) {
+    reached("copy.part_is_late");
+    return false;
   }
   if (first == 0) begin_pass(header);
   if (first != 0 && (first != next() || header.source.point != source().point ||
@@ -180,6 +185,7 @@ void CopyReceiver::take(PageId first, ByteSpan part) {
   }
   if (first == 0 || is_whole() || platform::now() - saved_at_ >= save_every || sometimes("copy.saves_early"))
     save();
+  return true;
 }
 
 // A page that is in the spool must be put there again, even if it has changed back. One that comes into use needs a new

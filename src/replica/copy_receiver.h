@@ -29,7 +29,8 @@ class CopyReceiver {
   bool is_whole() const { return source().page_count != 0 && next() == source().page_count; }
 
   // Takes the part that starts at `next()`, or any first part. Errc::corrupt if it is damaged.
-  void take(PageId first, ByteSpan part);
+  // False, with nothing done, if it leaves out pages that are not here: it is then the late answer to an earlier request.
+  bool take(PageId first, ByteSpan part);
 
   // These are for a whole copy, which is durable.
   void install_as(const platform::Path& path,

@@ -47,7 +47,7 @@ CopySender::Part CopySender::read(PageId first, const CopySince& since, size_t b
   for (const tree::Run& run : runs) {
     for (PageId id = run.first; id < run.end(); ++id) add_page(id, since.of(id), part);
   }
-  store(part.bytes.data(), CopyHeader{source_, part.end, since.staged ? 1U : 0U});
+  store(part.bytes.data(), CopyHeader{source_, part.end, since.staged ? since.staged_end : 0});
   return part;
 }
 

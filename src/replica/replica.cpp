@@ -133,6 +133,10 @@ std::optional<Place> Replica::place_of(CommitNumber number) {
   return commit ? std::optional(commit->place) : std::nullopt;
 }
 
+std::optional<LogPosition> Replica::end_of(CommitNumber number) {
+  return parts_->fresh_commits().end_of(number);
+}
+
 Holds Replica::holds(const Place& place) {
   if (const std::optional<Place> own = place_of(place.number)) return own == place ? Holds::yes : Holds::no;
   return place.number < kept().number ? Holds::too_old : Holds::no;

@@ -65,7 +65,8 @@ class Replica {
   Place confirmed();
   Place kept();  // the log has every commit after this one
   Holds holds(const Place& place);
-  std::optional<Place> place_of(CommitNumber number);  // from `kept` to `last`
+  std::optional<Place> place_of(CommitNumber number);      // from `kept` to `last`
+  std::optional<LogPosition> end_of(CommitNumber number);  // of its record, if the log still has that
 
   // The commits after a number, synced or not: as many as fit, but at least one. None if there is none, or if the
   // first is no longer kept.

@@ -1,72 +1,74 @@
-// What the nodes of a simulated cluster share. It stands in for the network and for etcd, so the faults that matter here are
-// those of each node's own processes and disk. tests/cluster tries the real protocol against those of a network.
+// Three hosts, each with a database, some workers, and a relay that runs the real protocol on the real engine. Only the relay's
+// loop, the network and etcd are the simulator's own.
 #pragma once
 
-#include <array>
-
-#include "replica/copy_format.h"
+#include "host/real_engine.h"
+#include "protocol/node.h"
 #include "standbys/ledger.h"
+#include "standbys/network.h"
+#include "workload/copies.h"
 
 namespace wharf::sim {
 
-inline constexpr size_t node_count = 3;
-inline constexpr int64_t majority = 2;
-inline const std::array<std::string, node_count> node_paths{"/node-a", "/node-b", "/node-c"};
+using HostLinks = std::array<Network::LinkId, host_count>;  // by peer, as one end sees them. 0 is none
 
-// Where a standby's copy has got to.
-struct CopyWish {
-  uint64_t id = 0;
-  replica::CopyBasis basis;
-  uint64_t pass = 0;  // the wish that its last first part answered
-  PageId next = 0;
+// A machine with its relay's memory. Its workers are not in it, so it is taken when all that they ordered is durable.
+struct MachineImage {
+  std::vector<CopiedFile> files;
+  cluster::Node node;
+  HostLinks links;
+  bool awaits_etcd;
+  bool allows_writes;
+  CommitNumber confirmed;
+  uint64_t read_ticket;
+  Nanos clock;
 };
 
-struct CopyPart {
-  uint64_t wish = 0;
-  PageId first = 0;
-  std::string bytes;
-};
+struct Host {
+  size_t index = 0;
+  std::string folder = "/" + host_names[index] + "/";
+  std::string path = folder + "db";
 
-// One primary's reign, and the election before it.
-struct Reign {
-  struct Standby {
-    std::optional<replica::Place> matched;  // it wants what follows
-    CommitNumber synced = 0;
-    std::vector<replica::Shipped> commits;  // on their way, after `sent_after`
-    replica::Place sent_after;
-    bool needs_copy = false;
-    std::optional<CopyWish> wish;
-    std::optional<CopyPart> part;
-  };
+  Process* relay = nullptr;
+  std::array<Process*, 3> workers{};
+  Nanos down_until = 0;
+  Backups::Chain backups{};
 
-  std::array<std::optional<replica::Place>, node_count> reports;
-  std::array<const Process*, node_count> reporters{};
-  std::optional<size_t> primary;
-  CommitNumber confirmed = 0;
-  bool is_open = false;
-  Nanos active_at = 0;
-  std::array<Standby, node_count> standbys;
+  // The relay's.
+  bool listens = false;
+  HostLinks links{};
+  cluster::Status status{};
+  cluster::Point confirmed{};
+  // Each relay's engine lives here, since an image's Node has its address. A kill abandons it.
+  alignas(cluster::RealEngine) std::array<char, sizeof(cluster::RealEngine)> engine_room{};
+
+  bool wants_image = false;
+  std::optional<MachineImage> image{};
+  bool is_restored = false;  // so its next relay goes on from the image
 };
 
 struct Cluster {
-  explicit Cluster(World& of_world) : world(of_world), ledger(of_world) {}
-
-  uint64_t epoch() const { return reigns.size(); }
-  Reign& reign(uint64_t epoch) { return reigns.at(epoch - 1); }
-  void call_election() { reigns.push_back({.active_at = world.now()}); }
+  explicit Cluster(World& of_world);
 
   World& world;
-  const bool by_quorum =
-      world.plan.focus == "quorum";  // or else the first node is primary for good, and confirms alone
-  std::deque<Reign> reigns;
-  CommitNumber confirmed = 0;  // by any primary
-  Ledger ledger;
+  const bool by_quorum = world.plan.focus != "standbys";
+  const bool has_light_work = world.plan.focus == "failovers";
+  const cluster::Settings settings;
+  Network network{world};
+  std::array<Host, host_count> hosts{{{0}, {1}, {2}}};
+  Ledger ledger{world};
+  std::string database_id;
+  cluster::Point confirmed;  // the newest, on any host
   bool is_ending = false;
+
+  // Without a quorum, the operator's wishes.
+  size_t primary = 0;
+  std::optional<size_t> heir;
 };
 
 // Each returns when the run is ending, or when it feels like closing its handle.
-void serve_as_relay(Cluster& cluster, size_t node);
-void serve_as_worker(Cluster& cluster, size_t node);
+void serve_as_relay(Cluster& cluster, Host& host);
+void serve_as_worker(Cluster& cluster, Host& host);
 
 Options node_options(const Plan& plan);
 // Violates unless a fault or a change of primary may explain it.

@@ -1,15 +1,27 @@
 #include "standbys/director.h"
 
 #include "api/state.h"
-#include "standbys/cluster.h"
+#include "files/quorum_file.h"
+#include "standbys/meddler.h"
 #include "tree/check.h"
 #include "tree/page_use.h"
 
 namespace wharf::sim {
 namespace {
 
-constexpr Nanos faulty_time_max = 3 * second;
 constexpr Nanos settling_time_max = 15 * second;
+
+cluster::Settings choose_settings(World& world) {
+  using std::chrono::milliseconds;
+  Random& random = world.random;
+  return {.heartbeat = milliseconds(5),
+          .silence = milliseconds(random.pick({12, 30})),
+          .link_timeout = milliseconds(random.pick({30, 200, 200})),
+          .absence = milliseconds(random.pick({40, 1000, 1000})),
+          .etcd_poll = milliseconds(random.pick({15, 100})),
+          .message_bytes = random.pick<size_t>({1, 2000, 50'000}),
+          .window_bytes = random.pick<size_t>({1, 5000, 1 << 20, 1 << 20})};
+}
 
 class ClusterDirector {
  public:
@@ -17,16 +29,10 @@ class ClusterDirector {
 
   void direct() {
     world_.injector.stop();
-    run_alone([this] { create_nodes(); });
-    world_.injector.start();
-    cluster_.call_election();
-    world_.actions_left = int64_t{world_.plan.actions_per_round} * world_.plan.rounds;
-    for (const Nanos end = world_.now() + faulty_time_max; world_.actions_left > 0 && world_.now() < end;) {
-      keep_going();
-      meddle();
-    }
-    world_.injector.stop();
-    world_.trace("the faults stop");
+    run_alone([this] { found(); });
+    if (cluster_.has_light_work || world_.random.one_in(2))
+      await("the first copies", [&] { return have_caught_up(); });
+    run_faults();
     world_.actions_left = 0;
     await("a commit", [&] { return world_.actions_left < 0; });
     await("the standbys to catch up", [&] { return have_caught_up(); });
@@ -37,14 +43,6 @@ class ClusterDirector {
   }
 
  private:
-  struct Host {
-    Process* relay = nullptr;
-    std::array<Process*, 3> workers{};
-    Nanos down_until = 0;
-  };
-
-  static bool is_up(const Process* process) { return process != nullptr && process->alive; }
-
   Process& start(const std::function<void()>& main) {
     Process& process = world_.scheduler.add_process();
     world_.scheduler.add_thread(process, [this, &process, main] {
@@ -73,19 +71,32 @@ class ClusterDirector {
     }
   }
 
-  void create_nodes() {
-    {
-      Database database = Database::open(node_paths[0], patient_options());
-      database.table("rows");
-      replica::Replica(Database::State::engine_behind(database).pager()).allow_writes(false);
-    }
-    const StoredFile& first = world_.files.find(node_paths[0])->file;
-    for (const std::string& path : std::span(node_paths).subspan(1)) {
-      const platform::File file = platform::File::open(path, platform::Access::create).value();
-      file.write(0, {first.data(), first.size()});
-      file.sync();
-      file.sync_directory(path);
-    }
+  // As `wharf cluster init` on the first host. The others start with no database.
+  void found() {
+    const Host& first = cluster_.hosts[0];
+    Options options = patient_options();
+    options.create = true;
+    Database::open(first.path, options).table("rows");
+    cluster::RealEngine engine(first.path, first.folder + "relay", {.handle = patient_options()});
+    engine.found();
+    cluster_.database_id = engine.database_id();
+    if (!cluster_.by_quorum) return;
+    engine.join_quorum(cluster_.database_id);
+    cluster_.network.edit_record([last = engine.last()](cluster::Record& record) {
+      record = cluster::Record::found(host_names[0], host_names[0], last);
+      for (const cluster::Name& name : std::span(host_names).subspan(1)) record.add(name, name);
+    });
+  }
+
+  void run_faults() {
+    world_.injector.start();
+    world_.actions_left = cluster_.has_light_work ? INT32_MAX : world_.plan.actions_per_round;
+    const Nanos end = world_.now() + (cluster_.has_light_work ? 400 * millisecond : 3 * second);
+    for (Meddler meddler(cluster_); world_.actions_left > 0 && world_.now() < end; meddler.meddle())
+      keep_going();
+    world_.injector.stop();
+    cluster_.network.calm();
+    world_.trace("the faults stop");
   }
 
   Options patient_options() const {
@@ -97,71 +108,53 @@ class ClusterDirector {
   void keep_going() {
     world_.scheduler.sleep(static_cast<Nanos>(world_.random.scaled(10 * microsecond, 2 * millisecond)));
     if (cluster_.is_ending) return;
-    for (size_t node = 0; node < node_count; ++node) {
-      Host& host = hosts_[node];
+    for (Host& host : cluster_.hosts) {
+      if (!is_up(host.relay)) close_sockets(host);
       if (world_.now() < host.down_until) continue;
-      if (!is_up(host.relay)) host.relay = &start([this, node] { serve_as_relay(cluster_, node); });
+      if (!is_up(host.relay)) host.relay = &start([this, &host] { serve_as_relay(cluster_, host); });
+      // An image's readers hold the tickets up to its last.
+      if (world_.files.find(host.path) == nullptr || (cluster_.has_light_work && !host.listens)) continue;
       for (Process*& worker : std::span(host.workers).first(std::min(world_.plan.processes, 3))) {
-        if (!is_up(worker)) worker = &start([this, node] { serve_as_worker(cluster_, node); });
+        if (!is_up(worker)) worker = &start([this, &host] { serve_as_worker(cluster_, host); });
       }
     }
-    const Reign& reign = cluster_.reigns.back();
-    const bool has_lost_primary = reign.primary && !is_up(reign.reporters[*reign.primary]);
-    const Nanos patience = world_.actions_left > 0 ? 20 * millisecond + 30 * world_.plan.sync_time : second;
-    if (cluster_.by_quorum && (has_lost_primary || world_.now() - reign.active_at > patience))
-      cluster_.call_election();
   }
 
-  // Faults that strike one whole host, and elections for no reason.
-  void meddle() {
-    Random& random = world_.random;
-    if (random.one_in(200)) world_.injector.heal();
-    if (cluster_.by_quorum && random.one_in(150)) cluster_.call_election();
-    if (!random.one_in(150)) return;
-    const size_t node = random.below(node_count);
-    Host& host = hosts_[node];
-    const Nanos until = world_.now() + static_cast<Nanos>(random.scaled(millisecond, 200 * millisecond));
-    if (is_up(host.relay) && random.one_in(2)) {
-      world_.trace("the relay of ", node_paths[node], " is paused");
-      host.relay->paused_until = until;
-      return;
+  void close_sockets(Host& host) {
+    host.listens = false;
+    host.status = {};
+    for (size_t peer = 0; peer < host_count; ++peer) {
+      if (const Network::LinkId link = std::exchange(host.links[peer], 0))
+        cluster_.network.send(peer, {host.index, link, Network::Closed()});
     }
-    world_.trace(node_paths[node], " loses power");
-    world_.count("fault.", "cut_one_host");
-    if (is_up(host.relay)) world_.injector.kill(*host.relay);
-    for (Process* worker : host.workers) {
-      if (is_up(worker)) world_.injector.kill(*worker);
-    }
-    for (Inode& inode : world_.files.inodes()) {
-      if (inode.file.name().starts_with(node_paths[node]) && !inode.file.in_memory())
-        inode.file.cut_power(random);
-    }
-    host.down_until = until;
   }
 
   void await(const char* what, const std::function<bool()>& is_done) {
     for (const Nanos end = world_.now() + settling_time_max; !is_done(); keep_going()) {
       if (world_.now() <= end) continue;
-      const Reign& reign = cluster_.reigns.back();
-      world_.violate("waited in vain for ", what, " after the faults had stopped; epoch ", cluster_.epoch(),
-                     " has confirmed ", reign.confirmed, ", and its nodes have synced ",
-                     reign.standbys[0].synced, ", ", reign.standbys[1].synced, " and ",
-                     reign.standbys[2].synced);
+      std::string hosts;
+      for (const Host& host : cluster_.hosts)
+        hosts += concat("; ", host.path, " has ", to_string(host.confirmed));
+      world_.violate("waited in vain for ", what, ", with no fault", hosts);
     }
   }
 
   bool have_caught_up() {
-    const Reign& reign = cluster_.reigns.back();
-    return reign.is_open &&
-           std::ranges::count(reign.standbys, reign.confirmed, &Reign::Standby::synced) == node_count - 1;
+    return !cluster_.heir && std::ranges::all_of(cluster_.hosts, [&](const Host& host) {
+      const cluster::Role role = host.status.role;
+      return (role == cluster::Role::primary || role == cluster::Role::standby) &&
+             host.confirmed == cluster_.confirmed;
+    });
   }
 
   // Each node is promoted in turn, and must then be a sound database that takes a commit.
   void check_nodes() {
-    for (const std::string& path : node_paths) {
+    for (const Host& host : cluster_.hosts) {
+      const std::string& path = host.path;
       Database database = Database::open(path, patient_options());
       Pager& pager = Database::State::engine_behind(database).pager();
       compare_pages(cluster_.ledger, database);
+      remove_quorum_file(pager.files().main());
       replica::Replica relay(pager);
       relay.begin_epoch(relay.last().epoch + 1, replica::Confirming::alone);
       database.checkpoint();
@@ -176,13 +169,15 @@ class ClusterDirector {
 
   World& world_;
   Cluster cluster_;
-  std::array<Host, node_count> hosts_;
 };
 
 }  // namespace
 
+Cluster::Cluster(World& of_world) : world(of_world), settings(choose_settings(of_world)) {}
+
 Options node_options(const Plan& plan) {
   Options options = plan.options;
+  options.create = false;
   options.timeout = std::chrono::nanoseconds(50 * millisecond + 100 * plan.sync_time);
   return options;
 }

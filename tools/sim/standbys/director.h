@@ -1,4 +1,4 @@
-// A run of three nodes, each with a relay and some workers, for the focuses "standbys" and "quorum".
+// A run of three nodes, each with a relay and some workers, for the focuses "standbys", "quorum" and "failovers".
 #pragma once
 
 #include "world.h"
@@ -6,7 +6,7 @@
 namespace wharf::sim {
 
 inline bool is_cluster(const Plan& plan) {
-  return plan.focus == "standbys" || plan.focus == "quorum";
+  return plan.focus == "standbys" || plan.focus == "quorum" || plan.focus == "failovers";
 }
 
 void direct_cluster(World& world);  // from the director's thread. It ends the run

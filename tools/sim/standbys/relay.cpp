@@ -1,254 +1,231 @@
-// A plain relay: it follows the contract of replica/replica.h, and talks to its peers through the Cluster.
-#include "api/state.h"
-#include "replica/copy_receiver.h"
-#include "replica/copy_sender.h"
-#include "shared/confirmed.h"
+// The loop of a relay, in place of cluster/net/relay.h and cluster/host/service.h.
+#include "base/scope_exit.h"
+#include "protocol/fixed_node.h"
 #include "standbys/cluster.h"
 
 namespace wharf::sim {
 namespace {
 
-using replica::Confirming;
-using replica::Holds;
-using replica::Place;
-using replica::Shipped;
+using cluster::Name;
+using cluster::RealEngine;
+
+constexpr Nanos tend_gap = 5 * millisecond;
+
+cluster::EngineOptions engine_options(const Cluster& cluster) {
+  const Plan& plan = cluster.world.plan;
+  const uint64_t segments = cluster.has_light_work ? 200 : std::array{0, 1, 4, 200}[plan.seed / 8 % 4];
+  return {.sets_log_keep = true,
+          .log_keep_bytes = segments * plan.options.geometry.segment_bytes,
+          .copy_bytes_per_second = plan.seed / 32 % 2 * (10 << 20),
+          .handle = node_options(plan)};
+}
 
 class Relay {
  public:
-  Relay(Cluster& cluster, size_t node)
-      : cluster_(cluster),
-        world_(cluster.world),
-        node_(node),
-        database_(Database::open(node_paths[node], node_options(world_.plan))),
-        engine_(Database::State::engine_behind(database_).pager()) {}
+  Relay(Cluster& cluster, Host& host, RealEngine& engine)
+      : cluster_(cluster), world_(cluster.world), network_(cluster.network), host_(host), engine_(engine) {
+    if (std::exchange(host.is_restored, false)) {
+      resume(std::exchange(host.image, std::nullopt).value());
+    } else if (cluster.by_quorum) {
+      node_ = &elected_.emplace(host_names[host.index], cluster.settings, engine);
+    } else {
+      node_ = &fixed_.emplace(host_names[host.index], cluster.settings, engine);
+    }
+    engine.start_ringing([&network = network_, &host] { network.ring(host.index); },
+                         [&world = world_](const std::string& line) { world.trace(line); });
+    network_.forget_inbox(host.index);
+    host.listens = true;
+  }
+  Relay(const Relay&) = delete;
+  Relay& operator=(const Relay&) = delete;
+  ~Relay() {
+    host_.listens = false;
+    is_ending_ = true;
+  }
 
   void run() {
-    if (engine_.is_copying()) {
-      open_receiver({});
-      if (!receiver_->is_whole()) world_.violate("the copy that was being installed has been lost");
-      install_copy();
-    }
-    const uint64_t segment_bytes = world_.plan.options.geometry.segment_bytes;
-    engine_.set_log_keep_bytes(segment_bytes * std::array{0, 1, 4, 200}[world_.plan.seed / 8 % 4]);
-    for (uint32_t news = 0;
-         !cluster_.is_ending && !(world_.actions_left > 0 && world_.random.one_in(2000));) {
-      step();
-      news = engine_.await_news(news, world_.plan.sync_time + 200 * microsecond);
+    const uint64_t ends_one_in = cluster_.has_light_work ? 0 : 4000;
+    while (!cluster_.is_ending && !(world_.actions_left > 0 && world_.random.one_in(ends_one_in))) {
+      if (!watcher_ && engine_.has_database()) watcher_.emplace([this] { watch(); });
+      if (world_.now() >= tend_at_) tend();
+      while (const auto arrival = network_.take(host_.index)) receive(*arrival);
+      dial_peers();
+      carry_out(node_->step(now()));
+      observe();
+      if (fixed_) obey_operator();
+      network_.await_arrival(host_.index, std::chrono::nanoseconds(cluster_.settings.tick()).count());
     }
   }
 
  private:
-  struct Outgoing {
-    std::optional<replica::CopySender> sender;
-    replica::CopySince since;
-    uint64_t pass = 0;
-    uint64_t answered = 0;
-  };
+  cluster::Time now() const { return cluster::Time((world_.now() - clock_lag_) / microsecond); }
+  NodeState& shared_state() const { return engine_.pager().log().region()->node; }
 
-  Reign& reign() { return cluster_.reign(promise_); }
-
-  void step() {
-    if (promise_ != cluster_.epoch()) promise();
-    if (!cluster_.by_quorum) return node_ == 0 ? lead_alone() : follow();
-    if (!reign().primary) return;
-    if (reign().primary != node_) return follow();
-    if (reign().reporters[node_] == &world_.scheduler.process()) lead();
-  }
-
-  void promise() {
-    promise_ = cluster_.epoch();
-    first_.reset();
-    reads_.clear();
-    receiver_.reset();
-    if (!cluster_.by_quorum && node_ == 0) return;
-    engine_.allow_writes(false);
-    matched_ = engine_.confirmed();
-    const Place last = engine_.last();
-    Reign& election = reign();
-    if (!cluster_.by_quorum || election.primary) return;
-    election.reports[node_] = last;
-    election.reporters[node_] = &world_.scheduler.process();
-    if (std::ranges::count(election.reporters, nullptr) > std::ssize(node_paths) - majority) return;
-    const auto rank = [](const std::optional<Place>& report) {
-      return report ? std::pair(report->epoch + 1, report->number) : std::pair<uint64_t, uint64_t>();
-    };
-    election.primary = std::ranges::max_element(election.reports, {}, rank) - election.reports.begin();
-    world_.trace(node_paths[*election.primary], " is the primary of epoch ", promise_);
-  }
-
-  void lead_alone() {
-    if (!engine_.confirms_alone()) engine_.begin_epoch(engine_.last().epoch + 1, Confirming::alone);
-    reign().is_open = true;
-    cluster_.confirmed = reign().confirmed = engine_.confirmed().number;
-    send(reign().confirmed);
-  }
-
-  void lead() {
-    if (!first_) first_ = engine_.begin_epoch(promise_, Confirming::by_quorum).number;
-    reign().active_at = world_.now();
-    CommitNumber by_a_standby = 0;
-    for (const Reign::Standby& standby : reign().standbys)
-      by_a_standby = std::max(by_a_standby, standby.synced);
-    if (const CommitNumber safe = std::min(by_a_standby, engine_.durable()); safe >= *first_) {
-      reign().confirmed = std::max(reign().confirmed, safe);
-      cluster_.confirmed = std::max(cluster_.confirmed, safe);
-      engine_.confirm(safe);
-      if (!std::exchange(reign().is_open, true)) engine_.allow_writes(true);
-      const uint64_t ticket = engine_.read_ticket();
-      if (cluster_.epoch() == promise_) engine_.release_reads(ticket);
-    }
-    send(UINT64_MAX);
-  }
-
-  void send(CommitNumber up_to) {
-    const LogPoint now = confirmed(pager().log().region());
-    landmarks_[now.commit] = now.position;
-    for (size_t peer = 0; peer < node_count; ++peer) {
-      Reign::Standby& standby = reign().standbys[peer];
-      if (!standby.matched || !standby.commits.empty() || standby.part || world_.random.one_in(3)) continue;
-      const Place after = *standby.matched;
-      const Holds holds = engine_.holds(after);
-      if (holds == Holds::no && cluster_.epoch() == promise_) {
-        world_.violate("the primary lacks commit ", after.number,
-                       ", which a standby has from it or has confirmed");
-      }
-      if (standby.wish && standby.wish->id == outgoing_[peer].answered) standby.wish.reset();
-      standby.needs_copy = holds == Holds::too_old;
-      if (standby.needs_copy && standby.wish) send_part(standby, outgoing_[peer]);
-      if (holds != Holds::yes) continue;
-      std::vector<Shipped> commits = engine_.read_commits(after.number, world_.random.scaled(1, 50'000));
-      std::erase_if(commits, [&](const Shipped& commit) { return commit.place.number > up_to; });
-      standby.commits = std::move(commits);
-      standby.sent_after = after;
+  void watch() {
+    for (uint32_t seen = 0; !is_ending_;) {
+      const uint32_t news = engine_.await_news(seen, std::chrono::milliseconds(10));
+      if (std::exchange(seen, news) != news) network_.ring(host_.index);
     }
   }
 
-  // A position of this node's from which pages may differ from what they were at that commit.
-  LogPosition changes_since(const replica::CopyPoint& point) const {
-    const auto later = landmarks_.upper_bound(point.place.number);
-    return point == replica::CopyPoint() || later == landmarks_.begin() ? no_position
-                                                                        : std::prev(later)->second;
+  void tend() try {
+    tend_at_ = world_.now() + tend_gap;
+    engine_.tend(node_->status());
+  } catch (const Error& error) {
+    require_excuse(world_, error);
   }
 
-  // Now and then it starts again with a newer snapshot, as when the last has expired.
-  void send_part(Reign::Standby& standby, Outgoing& outgoing) {
-    const CopyWish wish = std::exchange(standby.wish, std::nullopt).value();
-    PageId first = wish.next;
-    if (!outgoing.sender || wish.pass != outgoing.pass || world_.random.one_in(8) ||
-        first >= outgoing.sender->source().page_count) {
-      outgoing.sender.emplace(pager(), engine_);
-      engine_.hold_log_after(outgoing.sender->source().point.place.number);
-      outgoing.since = {changes_since(wish.basis.own), std::nullopt,
-                        static_cast<PageId>(wish.basis.staged_end)};
-      if (wish.basis.staged_end != 0 &&
-          wish.basis.newest.place.number <= outgoing.sender->source().point.place.number)
-        outgoing.since.staged = changes_since(wish.basis.staged);
-      outgoing.pass = wish.id;
-      first = 0;
-    }
-    standby.part = {wish.id, first,
-                    outgoing.sender->read(first, outgoing.since, world_.random.scaled(1, 50'000)).bytes};
-    outgoing.answered = wish.id;
-    if (world_.random.one_in(4)) engine_.hold_log_after(std::nullopt);
-  }
-
-  void follow() {
-    Reign::Standby& own = reign().standbys[node_];
-    if (own.needs_copy) {
-      receive_part(own);
-    } else {
-      receiver_.reset();
-      own.part.reset();
-    }
-    if (const std::vector<Shipped> commits = std::exchange(own.commits, {}); own.sent_after == matched_)
-      append(commits);
-    own.matched = matched_;
-    own.synced = std::min(matched_.number, engine_.durable());
-    engine_.confirm(std::min(matched_.number, reign().confirmed));
-
-    const uint64_t ticket = engine_.read_ticket();
-    if (cluster_.by_quorum) reads_.emplace(ticket, cluster_.confirmed);
-    for (; !reads_.empty() && reads_.begin()->second <= engine_.confirmed().number;
-         reads_.erase(reads_.begin()))
-      engine_.release_reads(reads_.begin()->first);
-  }
-
-  void append(std::span<const Shipped> commits) {
-    for (; !commits.empty() && engine_.holds(commits.front().place) == Holds::yes;
-         commits = commits.subspan(1))
-      matched_ = commits.front().place;
-    if (commits.empty()) return;
-    if (const Place confirmed = engine_.confirmed(); confirmed.number > matched_.number) {
-      matched_ = confirmed;
+  void receive(const Network::Arrival& arrival) {
+    const Name& peer = host_names[arrival.from];
+    Network::LinkId& link = host_.links[arrival.from];
+    if (const auto* answer = std::get_if<cluster::EtcdAnswer>(&arrival.what)) {
+      if (arrival.link != etcd_request_) return;
+      etcd_request_ = 0;
+      elected_.value().receive(*answer, now());
+    } else if (std::holds_alternative<Network::Opened>(arrival.what)) {
+      link = arrival.link;
+      node_->connected(peer, now());
+    } else if (arrival.link != link || arrival.link == dead_links_[arrival.from]) {
       return;
-    }
-    if (engine_.last() != matched_) engine_.undo_to(matched_.number);
-    if (engine_.last() != matched_)
-      world_.violate("an undo to commit ", matched_.number, " left another as the last");
-    engine_.append(commits);
-    matched_ = commits.back().place;
-  }
-
-  void open_receiver(const replica::CopyPoint& own) {
-    receiver_.emplace(node_paths[node_] + ".copy", &pager(), own);
-  }
-
-  // Its readers must go on seeing the commit that the copy builds on, so it first confirms all that it ever will.
-  void receive_part(Reign::Standby& own) {
-    const Place confirmed = engine_.confirmed();
-    if (confirmed.number < matched_.number) return;
-    matched_ = confirmed;
-    const std::optional<CopyPart> part = std::exchange(own.part, std::nullopt);
-    if (!receiver_ || receiver_->basis().own.place != matched_) {
-      open_receiver({matched_});
-      wish_.pass = 0;
-    } else if (part && part->wish == wish_.id) {
-      receiver_->take(part->first, part->bytes);
-      if (part->first == 0) wish_.pass = wish_.id;
-      if (receiver_->is_whole()) return install_copy();
+    } else if (const auto* message = std::get_if<cluster::Message>(&arrival.what)) {
+      node_->hear(peer, now());
+      node_->receive(peer, *message, now());
     } else {
-      own.wish = wish_;
-      return;
+      link = 0;
+      node_->disconnected(peer);
     }
-    own.wish = wish_ = {world_.random.next(), receiver_->basis(), wish_.pass, receiver_->next()};
   }
 
-  // A copy of what is here already would cut off the commits that follow it.
-  void install_copy() {
-    const Place place = receiver_->source().point.place;
-    world_.trace("has a copy of commit ", place.number);
-    if (!engine_.is_copying() && (place.number <= matched_.number || engine_.holds(place) == Holds::yes)) {
-      receiver_->discard();
-      if (place.number > matched_.number) matched_ = place;
-    } else {
-      landmarks_.clear();
-      receiver_->install_into(engine_);
-      matched_ = place;
+  void dial_peers() {
+    if (world_.now() < dial_at_) return;
+    dial_at_ = world_.now() + std::chrono::nanoseconds(cluster_.settings.heartbeat).count();
+    for (const Host& peer : cluster_.hosts) {
+      const Name& name = host_names[peer.index];
+      const bool is_wanted =
+          elected_ ? elected_->peers_to_dial().contains(name)
+                   : fixed_.value().wants_primary() && peer.status.role == cluster::Role::primary;
+      if (!is_wanted || !peer.listens || &peer == &host_) continue;
+      if (const auto link = network_.dial(host_.index, peer.index))
+        receive({peer.index, *link, Network::Opened()});
     }
-    receiver_.reset();
   }
 
-  Pager& pager() const { return Database::State::engine_behind(database_).pager(); }
+  void send(const Name& name, decltype(Network::Arrival::what) what) {
+    const size_t peer = index_of_host(name);
+    if (host_.links[peer] == 0) world_.violate("a node used a link that it does not have");
+    if (host_.links[peer] != dead_links_[peer])
+      network_.send(peer, {host_.index, host_.links[peer], std::move(what)});
+  }
+
+  void carry_out(cluster::Output output) {
+    for (const std::string& note : output.notes) judge_note(note);
+    for (auto& [peer, message] : output.messages) send(peer, std::move(message));
+    for (const Name& peer : output.hang_ups) {
+      send(peer, Network::Closed());
+      host_.links[index_of_host(peer)] = 0;
+    }
+    if (output.etcd) etcd_request_ = network_.ask_etcd(host_.index, *output.etcd);
+    if (output.has_more) network_.ring(host_.index);
+  }
+
+  // The relay turns the engine's errors into refusals, which it only logs.
+  void judge_note(const std::string& note) {
+    world_.trace(host_names[host_.index], ": ", note);
+    const auto says = [&](const char* words) { return note.find(words) != std::string::npos; };
+    for (const char* event : {"rewinding", "copied", "leading"}) {
+      if (note.starts_with(event)) world_.count("cluster.", event);
+    }
+    if (std::ranges::any_of(
+            std::array{"have parted", "lost data", "never sent", "not sent", "cannot go back"}, says) ||
+        (says("damaged") && !world_.injector.has_had_io_error()))
+      world_.violate("'", host_names[host_.index], "' says: ", note);
+  }
+
+  void observe() {
+    host_.status = node_->status();
+    host_.confirmed = engine_.confirmed();
+    cluster::Point& newest = cluster_.confirmed;
+    // A host that leads the newest epoch will give every other its own log.
+    const bool leads =
+        host_.status.role == cluster::Role::opening && host_.status.promise == network_.record().epoch;
+    if ((leads || host_.confirmed.number >= newest.number) && std::exchange(checked_, newest) != newest &&
+        engine_.holds(checked_) == cluster::Holds::no && (!leads || checked_.epoch < host_.status.promise))
+      world_.violate("a confirmed commit was lost: '", host_names[host_.index], "' lacks ",
+                     to_string(checked_));
+    if (host_.confirmed.number > newest.number && newest == checked_) checked_ = newest = host_.confirmed;
+    if (host_.wants_image && elected_ && elected_->record().voters.size() > 1 && host_.confirmed.number != 0)
+      take_image();
+  }
+
+  void take_image() {
+    MachineImage image{.files = {},
+                       .node = elected_.value(),
+                       .links = host_.links,
+                       .awaits_etcd = etcd_request_ != 0,
+                       .allows_writes = WriteGate(engine_.pager().log()).is_open(),
+                       .confirmed = host_.confirmed.number,
+                       .read_ticket = engine_.read_ticket(),
+                       .clock = world_.now() - clock_lag_};
+    const CommitNumber last = engine_.last().number;
+    if (engine_.durable() < last || !std::exchange(host_.wants_image, false)) return;
+    world_.trace("an image of ", host_names[host_.index], " is taken");
+    image.files = copy_files(world_, host_.folder);
+    host_.image = std::move(image);
+  }
+
+  // Nothing tells it that its links are dead.
+  void resume(const MachineImage& image) {
+    node_ = &elected_.emplace(image.node);
+    dead_links_ = host_.links = image.links;
+    shared_state().read_ticket.raise(image.read_ticket);
+    engine_.confirm(image.confirmed);
+    engine_.allow_writes(image.allows_writes);
+    clock_lag_ = world_.now() - image.clock;
+    if (image.awaits_etcd) elected_->receive(cluster::EtcdAnswer{.failure = "etcd does not answer"}, now());
+  }
+
+  // As `wharf cluster demote` here, and then `promote` on the heir once that has every commit.
+  void obey_operator() {
+    if (cluster_.primary != host_.index) return;
+    if (!engine_.allows_writes()) world_.trace(engine_.promote());
+    if (!cluster_.heir) return;
+    if (!std::exchange(is_demoted_, true)) world_.trace(engine_.stop_writers());
+    const CommitNumber end = engine_.stream_end();
+    if (cluster_.hosts[*cluster_.heir].confirmed.number < end) return;
+    cluster_.primary = *std::exchange(cluster_.heir, std::nullopt);
+    engine_.stop_leading();
+    is_demoted_ = false;
+  }
 
   Cluster& cluster_;
   World& world_;
-  size_t node_;
-  Database database_;
-  replica::Replica engine_;
-  uint64_t promise_ = 0;
-  std::optional<CommitNumber> first_;  // of its own reign
-  Place matched_;
-  std::map<uint64_t, CommitNumber> reads_;  // what each ticket waits for
-  std::map<CommitNumber, LogPosition> landmarks_;
-  std::array<Outgoing, node_count> outgoing_;
-  std::optional<replica::CopyReceiver> receiver_;
-  CopyWish wish_;
+  Network& network_;
+  Host& host_;
+  RealEngine& engine_;
+  std::optional<cluster::Node> elected_;
+  std::optional<cluster::FixedNode> fixed_;
+  cluster::Participant* node_ = nullptr;
+  Network::LinkId etcd_request_ = 0;
+  HostLinks dead_links_{};
+  Nanos clock_lag_ = 0;
+  Nanos tend_at_ = 0;
+  Nanos dial_at_ = 0;
+  cluster::Point checked_;  // the newest confirmed commit that this host was seen to hold
+  bool is_demoted_ = false;
+  bool is_ending_ = false;
+  std::optional<platform::Thread> watcher_;
 };
 
 }  // namespace
 
-void serve_as_relay(Cluster& cluster, size_t node) {
-  Relay(cluster, node).run();
+void serve_as_relay(Cluster& cluster, Host& host) try {
+  auto* const engine =
+      new (host.engine_room.data()) RealEngine(host.path, host.folder + "relay", engine_options(cluster));
+  const ScopeExit close([&]() noexcept { engine->~RealEngine(); });
+  if (cluster.by_quorum && !engine->has_quorum()) engine->join_quorum(cluster.database_id);
+  Relay(cluster, host, *engine).run();
+} catch (const cluster::Refused& refused) {
+  throw Error(Errc::io, refused.what());
 }
 
 }  // namespace wharf::sim

@@ -10,24 +10,28 @@ using State = Ledger::State;
 
 class NodeClient {
  public:
-  NodeClient(Cluster& cluster, size_t node)
+  NodeClient(Cluster& cluster, Host& host)
       : cluster_(cluster),
+        host_(host),
         world_(cluster.world),
         ledger_(cluster.ledger),
         random_(world_.random),
-        database_(Database::open(node_paths[node], node_options(world_.plan))),
+        database_(Database::open(host.path, node_options(world_.plan))),
         table_(database_.snapshot(Freshness::local()).find_table("rows").value()) {}
 
   void run() {
-    while (!cluster_.is_ending && !random_.one_in(40)) {
+    while (!cluster_.is_ending && !random_.one_in(cluster_.has_light_work ? 0 : 40)) {
       try {
-        act();
+        cluster_.has_light_work ? act_lightly() : act();
       } catch (const Error& error) {
         require_excuse(world_, error);
       }
       const Nanos usual = world_.plan.sync_time + 100 * microsecond;
       const bool rests = world_.actions_left <= 0 || database_.role().role == Role::standby;
-      world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(microsecond, rests ? 20 * usual : usual)));
+      const uint64_t nap = cluster_.has_light_work
+                               ? random_.below(world_.plan.seed % 2 == 0 ? 8 * millisecond : 40 * millisecond)
+                               : random_.scaled(microsecond, rests ? 40 * usual : usual);
+      world_.scheduler.sleep(static_cast<Nanos>(nap));
     }
   }
 
@@ -44,7 +48,36 @@ class NodeClient {
     if (choice < 27) return ask_about_ticket();
     if (choice < 29) return compare_pages(ledger_, database_);
     if (choice < 31) return watch();
-    database_.checkpoint();
+    random_.one_in(2) ? database_.checkpoint() : back_up();
+  }
+
+  void act_lightly() {
+    if (world_.actions_left >= 0 && database_.role().role == Role::primary && !random_.one_in(3))
+      return write(random_.between(6, 13));
+    const State newest = ledger_.newest_seen();
+    checked(database_.snapshot(), newest);
+  }
+
+  // A host's chain goes on through undos, copies and old disks.
+  void back_up() {
+    Backups::Chain chain = host_.backups.length < 5 ? host_.backups : Backups::Chain();
+    const WriteBytes add = [&](Bytes bytes) { chain.bytes += bytes; };
+    chain.next_since = backup(database_, add, {.since = chain.next_since, .pace = {0}}).next_since;
+    world_.count("", chain.length++ == 0 ? "full_backups" : "increments");
+    host_.backups = chain;
+
+    const std::string path = concat("/restored-", world_.scheduler.process().id, "/db");
+    const ScopeExit remove([&]() noexcept { world_.files.unlink(path); });
+    Bytes rest = chain.bytes;
+    restore(
+        [&](std::span<char> into) {
+          const size_t count = rest.copy(into.data(), into.size());
+          rest.remove_prefix(count);
+          return count;
+        },
+        path, {.replace = true});
+    Database restored = Database::open(path, node_options(world_.plan));
+    checked(restored.snapshot(), 0);
   }
 
   void write(uint64_t way) {
@@ -168,6 +201,7 @@ class NodeClient {
   }
 
   Cluster& cluster_;
+  Host& host_;
   World& world_;
   Ledger& ledger_;
   Random& random_;
@@ -179,8 +213,8 @@ class NodeClient {
 
 }  // namespace
 
-void serve_as_worker(Cluster& cluster, size_t node) {
-  NodeClient(cluster, node).run();
+void serve_as_worker(Cluster& cluster, Host& host) {
+  NodeClient(cluster, host).run();
 }
 
 }  // namespace wharf::sim

@@ -1,0 +1,198 @@
+#include "standbys/meddler.h"
+
+namespace wharf::sim {
+namespace {
+
+constexpr Nanos outage_max = 80 * millisecond;
+
+}  // namespace
+
+const std::vector<Meddler::Strike> Meddler::strikes{
+    {"pause_relay", &Meddler::pause_relay, {2, 2, 1}},
+    {"kill_relay", &Meddler::kill_relay, {1, 1, 2}},
+    {"cut_one_host", &Meddler::cut_power, {2, 2, 2}},
+    {"isolate", &Meddler::isolate, {2, 2, 1}},
+    {"part_two", &Meddler::part_two, {1, 1, 1}},
+    {"part_one_way", &Meddler::part_one_way, {1, 1, 1}},
+    {"cut_from_etcd", &Meddler::cut_from_etcd, {0, 1, 1}},
+    {"call_election", &Meddler::call_election, {0, 2, 2}},
+    {"depose", &Meddler::depose, {0, 3, 6}},
+    {"switch", &Meddler::switch_to, {1, 1, 1}},
+    {"change_duty", &Meddler::change_duty, {0, 1, 1}},
+    {"put_back_disk", &Meddler::put_back_disk, {2, 2, 4}},
+    {"restore_with_memory", &Meddler::restore, {0, 0, 4}},
+};
+
+// Each run leaves out some faults, so that the others meet more often.
+Meddler::Meddler(Cluster& cluster)
+    : cluster_(cluster),
+      world_(cluster.world),
+      network_(cluster.network),
+      random_(world_.random),
+      gap_max_(random_.pick({30, 60, 120}) * millisecond),
+      ambush_one_in_(cluster.has_light_work ? random_.pick({20, 8}) : random_.pick({0, 30})) {
+  const size_t kind = cluster.has_light_work ? 2 : cluster.by_quorum ? 1 : 0;
+  for (const Strike& each : strikes)
+    weights_.push_back(each.weights[kind] * random_.pick<uint64_t>({0, 1, 4}));
+  ++weights_[0];
+  next_at_ = soon(gap_max_);
+}
+
+// Elections are short, so faults at random times would seldom fall inside one.
+void Meddler::meddle() {
+  if (const auto editor = network_.take_last_editor(); editor && random_.one_in(ambush_one_in_))
+    later_.emplace(soon(3 * millisecond), [this, editor] { strike(cluster_.hosts[*editor]); });
+  while (!later_.empty() && later_.begin()->first <= world_.now()) later_.extract(later_.begin()).mapped()();
+  if (world_.now() < next_at_) return;
+  next_at_ = soon(gap_max_);
+  if (random_.one_in(2)) world_.injector.heal();
+  strike(random_.one_in(3) ? primary() : any_host());
+}
+
+void Meddler::strike(Host& host) {
+  const Strike& chosen = strikes[random_.weighted(weights_)];
+  world_.trace("FAULT ", chosen.name, " at ", host_names[host.index]);
+  world_.count("fault.", chosen.name);
+  std::invoke(chosen.act, this, host);
+}
+
+Host& Meddler::primary() {
+  if (!cluster_.by_quorum) return cluster_.hosts[cluster_.primary];
+  const cluster::Name& name = network_.record().primary;
+  return name.empty() ? any_host() : cluster_.hosts[index_of_host(name)];
+}
+
+void Meddler::part(const Host& one, const Host& other, Nanos until) {
+  network_.cut(one.index, other.index, until);
+  network_.cut(other.index, one.index, until);
+}
+
+// Its peers are not told.
+void Meddler::kill_all_on(Host& host) {
+  host.links = {};
+  host.confirmed = {};
+  if (is_up(host.relay)) world_.injector.kill(*host.relay);
+  for (Process* worker : host.workers) {
+    if (is_up(worker)) world_.injector.kill(*worker);
+  }
+}
+
+void Meddler::pause_relay(Host& host) {
+  if (is_up(host.relay)) host.relay->paused_until = soon(outage_max);
+}
+
+void Meddler::kill_relay(Host& host) {
+  if (is_up(host.relay)) world_.injector.kill(*host.relay);
+}
+
+void Meddler::cut_power(Host& host) {
+  kill_all_on(host);
+  for (Inode& inode : world_.files.inodes()) {
+    if (inode.file.name().starts_with(host.folder) && !inode.file.in_memory()) inode.file.cut_power(random_);
+  }
+  host.down_until = soon(random_.one_in(2) ? millisecond : outage_max);
+}
+
+void Meddler::isolate(Host& host) {
+  const Nanos until = soon(outage_max);
+  for (const Host& other : cluster_.hosts) part(host, other, until);
+}
+
+void Meddler::part_two(Host& host) {
+  const Host& other = any_host();
+  part(host, other, soon(outage_max));
+}
+
+void Meddler::part_one_way(Host& host) {
+  const Host& other = any_host();
+  network_.cut(host.index, other.index, soon(outage_max));
+}
+
+void Meddler::cut_from_etcd(Host& host) {
+  network_.cut_from_etcd(host.index, soon(outage_max));
+}
+
+void Meddler::call_election(Host& /*host*/) {
+  network_.edit_record([](cluster::Record& record) { record.raise_epoch(); });
+}
+
+// Cuts off the newest primary, and nobody else.
+void Meddler::depose(Host& /*host*/) {
+  Host& deposed = primary();
+  const Nanos until = soon(2 * outage_max);
+  network_.heal();
+  for (const Host& other : cluster_.hosts) part(deposed, other, until);
+  network_.cut_from_etcd(deposed.index, soon(outage_max));
+  later_.emplace(soon(8 * millisecond), [this, &deposed] { call_election(deposed); });
+}
+
+void Meddler::switch_to(Host& host) {
+  if (!cluster_.by_quorum) {
+    if (host.index != cluster_.primary) cluster_.heir = host.index;
+    return;
+  }
+  const cluster::Name& name = host_names[host.index];
+  const cluster::Record& now = network_.record();
+  if (now.voters.contains(name) && now.members.at(name).duty == cluster::Duty::vote)
+    network_.edit_record([&](cluster::Record& record) { record.switch_to(name); });
+}
+
+// One host at most is left out of the voters.
+void Meddler::change_duty(Host& host) {
+  network_.edit_record([&](cluster::Record& record) {
+    record.preferred.clear();
+    for (auto& [name, member] : record.members) {
+      const bool follows = name == host_names[host.index] && member.duty == cluster::Duty::vote;
+      member.duty = follows ? cluster::Duty::follow : cluster::Duty::vote;
+    }
+  });
+}
+
+// One host at a time may have forgotten what it had synced, and never one that confirms alone.
+bool Meddler::may_forget(const Host& host) {
+  if (!cluster_.by_quorum) return host.index != cluster_.primary;
+  if (network_.record().voters.size() < 2) return false;
+  return forgetful_ == nullptr || forgetful_ == &host ||
+         (forgetful_->status.sure && forgetful_->status.session > sessions_when_forgotten_);
+}
+
+// Forgetting matters most if a second host has missed the same commits, and the third then fails.
+void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
+  const Nanos time = soon(random_.one_in(2) ? outage_max / 4 : outage_max);
+  if (const Host& other = any_host(); !random_.one_in(3)) part(primary(), other, time);
+  is_about_to_forget_ = true;
+  later_.emplace(time, [this, &host, forget] {
+    is_about_to_forget_ = host.wants_image = false;
+    if (!may_forget(host)) return;
+    forgetful_ = &host;
+    sessions_when_forgotten_ = network_.record().sessions;
+    world_.trace(host_names[host.index], " forgets");
+    world_.count("cluster.", "forgot");
+    kill_all_on(host);
+    forget();
+    if (random_.one_in(2)) later_.emplace(soon(5 * millisecond), [this] { strike(any_host()); });
+  });
+}
+
+// Without a quorum, a primary's old disk is a second primary.
+void Meddler::put_back_disk(Host& host) {
+  if (is_about_to_forget_ || (!cluster_.by_quorum && host.index == cluster_.primary)) return;
+  const auto files = random_.one_in(4) ? std::vector<CopiedFile>() : copy_files(world_, host.folder);
+  forget_soon(host, [this, &host, files] {
+    host.is_restored = false;
+    replace_files(world_, host.folder, files);
+  });
+}
+
+// A restored host counts as having forgotten since its image was taken.
+void Meddler::restore(Host& host) {
+  if (is_about_to_forget_ || host.is_restored || !may_forget(host)) return;
+  host.image.reset();
+  host.wants_image = true;
+  forget_soon(host, [this, &host] {
+    host.is_restored = host.image.has_value();
+    if (host.image) replace_files(world_, host.folder, host.image->files);
+  });
+}
+
+}  // namespace wharf::sim
