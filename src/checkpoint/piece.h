@@ -54,6 +54,7 @@ class Piece final : public RootWriter {
 
   void overwrite(Extent blocks, ByteSpan bytes) override;  // which are free in the last root
   void show_progress() override { tools_.fence.renew(); }
+  void note_dropped_pages() override { drops_pages_ = true; }
   void note_damage() override {
     tools_.fence.check();  // what a successor has reused since is no damage
     region_->counters.damaged_reads.add();
@@ -72,7 +73,9 @@ class Piece final : public RootWriter {
   void sync();
   // The first write to a block changes the file's extents, which must not stay unsynced (checkpoint/room.h).
   void before_rest();
-  void publish(const Deadline& deadline);
+  // `is_allowed` is asked after the head was read, so it speaks for all that is ordered before the root. If it says no,
+  // this throws Overtaken.
+  void publish(const Deadline& deadline, const std::function<bool()>& is_allowed = {});
 
  private:
   struct Last {
@@ -88,13 +91,14 @@ class Piece final : public RootWriter {
   bool call_announced(Extent blocks, const std::function<void()>& call);
   void make_room(uint32_t end) override;
   void inspect(std::span<const Copies> places) override;
-  void log_root(const RootRef& ref, const Deadline& deadline);
+  void log_root(const RootRef& ref, const Deadline& deadline, const std::function<bool()>& is_allowed);
 
   PieceTools& tools_;
   const Region& region_;
   uint32_t first_new_block_;
   uint64_t retention_cap_ = 0;
   bool has_unsynced_growth_ = false;
+  bool drops_pages_ = false;
 };
 
 }  // namespace wharf

@@ -42,6 +42,8 @@ class ZoneWriter {
 
   // Forgets all its pages.
   void drop(uint32_t group);
+  // Gives a group that has no pages a sealed image of all of them.
+  void place(uint32_t group, const Part& image, Buffer& pages);
 
   void finish();
 

@@ -35,6 +35,10 @@ class Reset {
   LogPosition target() const { return state_.target.load(); }
   Generation reusable_below() const { return state_.reusable_below.load(); }
 
+  // Whether a root from `position` on may have changed pages with no entry in the log. See ResetState::forgotten_at.
+  bool has_forgotten_since(LogPosition position) const { return position <= state_.forgotten_at.load(); }
+  void note_forgetting(LogPosition position) const { state_.forgotten_at.raise(position); }
+
   // The stages, in order. The second is an ordinary append.
   void aim_at(LogPosition target) const;
   bool raise(LogPosition horizon) const;  // false if it was there already

@@ -25,10 +25,11 @@ bool PagePrints::try_attach() {
   return true;
 }
 
-// Every change before `at` is in the index, and each change raises its page's bucket. So all who find the same position
-// there, below their snapshots, see the same version.
+// Every change before `at` is in the index, and each change raises its page's bucket, or else `forgotten_at`. So all who
+// find the same position there, below their snapshots, see the same version.
 std::optional<uint64_t> PagePrints::tag_for(PageId id, LogPosition at, const PageHeader& image) const {
-  const LogPosition changed = is_index_used() ? region_.bucket(id).key() : no_position;
+  const LogPosition changed =
+      std::max(is_index_used() ? region_.bucket(id).key() : no_position, region_->reset.forgotten_at.load());
   if (changed >= at) return std::nullopt;
   return scramble(scramble(scramble(id) + number_of(changed)) + image.checksum);
 }

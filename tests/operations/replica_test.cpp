@@ -492,6 +492,29 @@ TEST_F(Nodes, TheLatestStateSettlesACommitInDoubtEvenDuringABan) {
   EXPECT_TRUE(contents_of(impatient.snapshot(Freshness::latest()))["t"].contains("in doubt"));
 }
 
+TEST_F(Nodes, ALoadSendsThroughTheLogWhatItHadNotPlacedWhenItsDatabaseBecameANode) {
+  const std::string path = dir_.file("c");
+  const Rows rows = numbered_rows(400, 1000);
+  put_rows(Database::open(path, node_options()), "t", first_rows_);
+  const std::unique_ptr<Child> loader = stop_child_at("place.before_publish", [&] {
+    Database database = Database::open(path, node_options());
+    BulkLoader load = database.bulk_load(database.table("loaded"));
+    for (const auto& [key, value] : rows) load.append(key, value);
+    load.commit();
+  });
+  Node primary(path);
+  primary.relay.set_log_keep_bytes(64 << 20);
+  primary.relay.allow_writes(false);
+  primary.sync();
+  copy_database(path, dir_.file("d"));
+  Node standby(dir_.file("d"));
+  primary.relay.begin_epoch(1, Confirming::alone);
+  loader->resume();
+  ASSERT_TRUE(loader->succeeds());
+  standby.follow(primary);
+  EXPECT_TRUE(contents_of(standby.db.snapshot())["loaded"] == rows);
+}
+
 TEST_F(Nodes, ACopyReplacesAStandbyUnderItsReaders) {
   start_lagging();
   put_rows(a().db, "t", numbered_rows(2000, 300));

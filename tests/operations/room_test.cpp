@@ -205,9 +205,9 @@ class SmallDisk : public Checkpoints {
     EXPECT_THAT(insert, FailsWith(Errc::no_space));
   }
 
-  // It has reserved all the pages for a value, and has written few. They leave a gap once it is killed.
+  // It has reserved all the pages for a value, and has filled few. They leave a gap once it is killed.
   std::unique_ptr<Child> stopped_load() const {
-    return stop_child_at("txn.wrote_layer_chunk", [&] {
+    return stop_child_at("txn.queued_image", [&] {
       Database database = open();
       database.bulk_load(database.table("loaded")).append("k", patterned(3 << 20, 0));
     });

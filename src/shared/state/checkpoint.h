@@ -49,6 +49,9 @@ struct alignas(128) CheckpointState {
   // compaction sets it, and anyone clears it.
   AtomicPair<> doubt;
   Counter shortening_wanted;  // a hint, from a compaction to the last closer
+  Counter
+      unplaced_bytes;  // a hint: what placers have left to the log since the last sweep, for want of another
+  Counter placer_waits;       // a hint, from one placer to the next; see checkpoint/placer.h
   Atomic<uint64_t> features;  // each new root takes these on; see Pager::require_features
 };
 static_assert(sizeof(CheckpointState) == 256);

@@ -33,7 +33,10 @@ struct RootState {
 // log/reset.h, which names the stage that raises each.
 struct alignas(128) ResetState {
   Atomic<LogPosition> horizon;
-  Atomic<LogPosition> target;  // no page in the main file is newer, and no new snapshot starts below it
+  Atomic<LogPosition> target;  // no checkpoint has stored a later change, and no new snapshot starts below it
+  // The start of the last record whose root dropped or replaced stored pages. The index does not show that, so a cached
+  // page that was last checked here or earlier must be read again. It is raised before the record is ordered.
+  Atomic<LogPosition> forgotten_at;
   Atomic<Generation> reusable_below;
   RootState root;
   // The log may be damaged in this generation or an earlier one: in both copies, or in at least one. Anyone raises

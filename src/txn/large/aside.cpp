@@ -4,9 +4,21 @@
 #include "tree/catalog.h"
 
 namespace wharf::txn {
+namespace {
 
-Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expected_pages)
-    : engine_(engine), lane_(&lane), chunker_(chunker), expected_pages_(expected_pages) {
+void copy_padded(ByteSpan body, MutableBytes into) {
+  std::fill(std::copy(body.begin(), body.end(), into.data()), into.data() + into.size(), '\0');
+}
+
+}  // namespace
+
+Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expected_pages,
+             std::shared_ptr<ImageQueue> images)
+    : engine_(engine),
+      lane_(&lane),
+      chunker_(chunker),
+      expected_pages_(expected_pages),
+      images_(images ? std::move(images) : std::make_shared<ImageQueue>(engine.pager())) {
   // The id tells a backup how old the pages that it leaves out can be.
   const uint64_t start = number_of(engine.pager().ordered());
   chunker_.commit(lane, [&](Chunk& pages) {
@@ -15,7 +27,9 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expect
 }
 
 Aside::~Aside() {
-  if (hidden_id_ != 0) engine_.cleanup().abandon(*lane_, hidden_id_);
+  if (hidden_id_ == 0) return;
+  images_->discard();
+  engine_.cleanup().abandon(*lane_, hidden_id_);
 }
 
 // Past what is expected, each request adds half to those before it, which bounds both their number and the
@@ -37,7 +51,7 @@ tree::Run Aside::take(uint32_t wanted) {
 void Aside::acquire(uint32_t count) {
   std::vector<tree::Run> runs;
   bool lent = false;
-  chunker_.commit(*lane_, [&](Chunk& pages) {
+  owned_from_ = chunker_.commit(*lane_, [&](Chunk& pages) {
     runs = tree::lend_to_hidden(pages, hidden_id_, loans_, count);
     lent = !runs.empty();
     if (!lent) runs = {tree::reserve_for_hidden(pages, hidden_id_, count)};
@@ -50,14 +64,53 @@ void Aside::acquire(uint32_t count) {
   for (const tree::Run& run : runs) acquired_pages_ += run.count;
 }
 
+ImageQueue::Caller Aside::as_caller() {
+  uint64_t pages = 0;
+  for (const tree::Run& run : unused_) pages += run.count;
+  return {.deadline = [this] { return chunker_.deadline(); },
+          .bytes_to_come = pages * lane_->page_bytes(),
+          .log_body = [this](PageId id, ByteSpan body) { log_body(id, body); }};
+}
+
+MutableBytes Aside::body_in_image(uint32_t index) {
+  const Grid& grid = images_->grid();
+  return body_of(image_.pages.span().subspan(grid.offset_of_block(index), grid.page_bytes));
+}
+
 void Aside::write(PageId id, ByteSpan body) {
-  char* const copy = pending_bodies_.extend(lane_->body_bytes()).data();
-  std::fill(std::copy(body.begin(), body.end(), copy), copy + lane_->body_bytes(), '\0');
+  const Grid& grid = images_->grid();
+  if (id != grid.first_page(image_.group) + pages_in_image_) log_unfinished_image();
+  if (pages_in_image_ == 0) {
+    if (grid.index_of(id) != 0 || !images_->is_open()) return log_body(id, body);
+    image_.group = grid.group_of(id);
+    if (image_.pages.size() == 0) image_.pages = images_->blank_pages();
+  }
+  copy_padded(body, body_in_image(pages_in_image_));
+  if (++pages_in_image_ < grid.group_pages) return;
+  pages_in_image_ = 0;
+  chunker_.check_interrupt();
+  image_.seal(grid, owned_from_);
+  images_->add(std::exchange(image_, {}), as_caller());
+}
+
+void Aside::log_unfinished_image() {
+  for (uint32_t index = 0, count = std::exchange(pages_in_image_, 0); index < count; ++index)
+    log_body(images_->grid().first_page(image_.group) + index, body_in_image(index));
+}
+
+void Aside::log_body(PageId id, ByteSpan body) {
+  copy_padded(body, pending_bodies_.extend(lane_->body_bytes()));
   pending_ids_.push_back(id);
-  if (pending_ids_.size() >= chunker_.whole_pages_max()) sync();
+  if (pending_ids_.size() >= chunker_.whole_pages_max()) log_pending();
 }
 
 void Aside::sync() {
+  log_unfinished_image();
+  images_->finish(as_caller());
+  log_pending();
+}
+
+void Aside::log_pending() {
   if (pending_ids_.empty()) return;
   const size_t size = lane_->body_bytes();
   chunker_.commit(*lane_, [&](Chunk& pages) {
@@ -83,7 +136,9 @@ void Aside::spend(PageEditor& pages) const {
 }
 
 void Aside::give_up() noexcept {
-  if (hidden_id_ != 0) engine_.cleanup().note_abandoned(*lane_, std::exchange(hidden_id_, 0));
+  if (hidden_id_ == 0) return;
+  images_->discard();
+  engine_.cleanup().note_abandoned(*lane_, std::exchange(hidden_id_, 0));
 }
 
 Hidden Aside::finish_as_tree(PageId root) {

@@ -1,5 +1,6 @@
 // Pages for what is too large to build in one commit: a layer, a bulk load, or a value that compaction moves.
 // A hidden entry owns them until `finish`, so they are freed if the work is abandoned or its process dies.
+// Those that fill a whole group go straight to the main file if they can (image_queue.h), and the others through the log.
 #pragma once
 
 #include <deque>
@@ -7,20 +8,25 @@
 #include "base/buffer.h"
 #include "tree/page_sink.h"
 #include "txn/engine.h"
+#include "txn/large/image_queue.h"
 
 namespace wharf::txn {
 
 class Aside : public tree::PageSink {
  public:
-  // `expected_pages` is 0 if there is no telling.
-  Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expected_pages = 0);
+  // `expected_pages` is 0 if there is no telling. If several share their `images`, abandoning one spoils them all.
+  Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expected_pages = 0,
+        std::shared_ptr<ImageQueue> images = nullptr);
   Aside(const Aside&) = delete;
   Aside& operator=(const Aside&) = delete;
   ~Aside() override;
 
+  // Takes the expected pages now. They can replace stored ones only if no snapshot is older than this, the caller's included.
+  void acquire_expected() { acquire(expected_pages_); }
+
   tree::Run take(uint32_t wanted) override;
   void write(PageId id, ByteSpan body) override;
-  void sync();  // logs what is pending; after this, a commit may refer to the pages
+  void sync();  // stores what is pending; after this, a commit may refer to the pages
 
   // After `sync`: one commit gives back the unused pages, and calls `adopt` to find the others an owner.
   void finish(const std::function<void(PageEditor&)>& adopt);
@@ -34,6 +40,11 @@ class Aside : public tree::PageSink {
 
  private:
   void acquire(uint32_t count);
+  ImageQueue::Caller as_caller();
+  MutableBytes body_in_image(uint32_t index);
+  void log_unfinished_image();
+  void log_body(PageId id, ByteSpan body);
+  void log_pending();
 
   Engine& engine_;
   Lane* lane_;
@@ -43,6 +54,10 @@ class Aside : public tree::PageSink {
   uint32_t loans_ = 0;
   uint64_t hidden_id_ = 0;
   std::deque<tree::Run> unused_;
+  LogPosition owned_from_{};  // the end of the last commit that gave it pages
+  std::shared_ptr<ImageQueue> images_;
+  NewImage image_;  // of the group that is being filled
+  uint32_t pages_in_image_ = 0;
   // Pages on their way to the log.
   std::vector<PageId> pending_ids_;
   Buffer pending_bodies_;

@@ -27,7 +27,7 @@ BulkLoad::BulkLoad(Engine& engine, Table table) : engine_(engine), workspace_(en
 
 void BulkLoad::switch_to(Table table) {
   if (!trees_.contains(table.id)) read_as_empty(*engine_.begin_writing(), table, Errc::invalid_argument);
-  current_ = &trees_.try_emplace(table.id, engine_, workspace_->lane()).first->second;
+  current_ = &trees_.try_emplace(table.id, engine_, workspace_->lane(), images_).first->second;
 }
 
 LogPosition BulkLoad::commit() {

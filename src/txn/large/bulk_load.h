@@ -21,13 +21,15 @@ class BulkLoad {
 
  private:
   struct Tree {
-    Tree(Engine& engine, Lane& lane) : pages(engine, lane, Chunker(engine.pager())), builder(lane, pages) {}
+    Tree(Engine& engine, Lane& lane, const std::shared_ptr<ImageQueue>& images)
+        : pages(engine, lane, Chunker(engine.pager()), 0, images), builder(lane, pages) {}
     Aside pages;
     tree::Builder builder;
   };
 
   Engine& engine_;
   Engine::WorkspacePtr workspace_;
+  std::shared_ptr<ImageQueue> images_ = std::make_shared<ImageQueue>(engine_.pager());
   std::map<uint64_t, Tree> trees_;  // by the id of their table
   Tree* current_ = nullptr;
 };

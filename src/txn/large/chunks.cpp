@@ -15,7 +15,9 @@ constexpr platform::Nanos room_max = platform::millisecond;
 
 // If others are committing, they get at least as long as the last chunk took. Alone, there is no pause.
 void Chunker::leave_room() {
-  const auto others_committed = [&] { return last_position_ && pager_.ordered() != *last_position_; };
+  const auto others_committed = [&] {
+    return last_commit_ && pager_.log().region()->log.indexed.point().commit != *last_commit_;
+  };
   if (!has_company_ && !others_committed()) return;
   const platform::Nanos owed = room_owed_ - (platform::now() - last_ended_at_);
   if (owed > 0) platform::sleep_for(owed);
@@ -55,12 +57,13 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
     draft.stretch(stretched = budget == 0);
     budget /= 2;
   };
-  last_position_ = order_edits(lane.committer(), build, deadline(), shrink);
+  const std::optional<LogPosition> end = order_edits(lane.committer(), build, deadline(), shrink);
   last_ended_at_ = platform::now();
   room_owed_ = std::min(last_ended_at_ - built_from, room_max);
-  INVARIANT(last_position_);
+  INVARIANT(end);
+  last_commit_ = lane.committer().number();
   reached("txn.chunk_ordered");
-  return last_position_.value();
+  return end.value();
 }
 
 }  // namespace wharf::txn

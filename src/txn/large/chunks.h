@@ -64,7 +64,7 @@ class Chunker {
   Pager& pager_;
   Deadline call_;  // only for its interruption
   platform::Nanos patience_;
-  std::optional<LogPosition> last_position_;
+  std::optional<CommitNumber> last_commit_;
   platform::Nanos last_ended_at_ = 0;
   platform::Nanos room_owed_ = 0;
   bool has_company_ = false;  // whether others committed between its last two chunks

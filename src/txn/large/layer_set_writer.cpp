@@ -189,6 +189,8 @@ bool LayerSetWriter::build_aside(const Plan& plan) {
       workspace_.reads().keys.empty() ? Pager::LanePtr(nullptr, {&pager}) : pager.lane();
   Lane& lane = own ? *own : workspace_.lane();
   Aside pages(engine_, lane, chunker_, plan.pages + 1);
+  pages.acquire_expected();
+  if (!still_holds()) return false;
   tree::Builder builder(lane, pages);
 
   const uint64_t bytes_per_advance =
