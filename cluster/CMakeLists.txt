@@ -3,7 +3,7 @@ file(GLOB protocol_sources CONFIGURE_DEPENDS protocol/*.cpp)
 add_library(wharf_cluster_protocol STATIC ${protocol_sources})
 target_include_directories(wharf_cluster_protocol PUBLIC .)
 
-find_package(CURL 7.66 REQUIRED)
+find_package(CURL 7.87 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Threads REQUIRED)
@@ -14,10 +14,19 @@ target_link_libraries(wharf_cluster_net PUBLIC wharf_cluster_protocol CURL::libc
 
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
+find_package(pugixml REQUIRED)
+find_package(zstd REQUIRED)
+file(GLOB archive_sources CONFIGURE_DEPENDS archive/*.cpp)
+add_library(wharf_archive STATIC ${archive_sources})
+target_include_directories(wharf_archive PUBLIC .)
+target_link_libraries(wharf_archive PUBLIC wharf wharf_terminal Threads::Threads
+                                    PRIVATE CURL::libcurl OpenSSL::Crypto nlohmann_json::nlohmann_json
+                                            pugixml::pugixml zstd::libzstd_shared)
+
 file(GLOB host_sources CONFIGURE_DEPENDS host/*.cpp)
 add_executable(wharf-relay ${host_sources})
 target_compile_definitions(wharf-relay PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
-target_link_libraries(wharf-relay PRIVATE wharf_cluster_net wharf CLI11::CLI11 fmt::fmt-header-only
+target_link_libraries(wharf-relay PRIVATE wharf_cluster_net wharf_archive CLI11::CLI11 fmt::fmt-header-only
                                           nlohmann_json::nlohmann_json)
 if(WHARF_INSTALL)
   install(TARGETS wharf-relay COMPONENT relay)

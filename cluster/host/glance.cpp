@@ -14,8 +14,7 @@ Glance glance_at(Database& database) {
   const Region& region = pager.log().region();
   const bool has_quorum_file = read_quorum_file(pager.files().path(), &pager.files().main()).has_value();
   const NodeRecord node = is_node(region) ? node_record(region) : NodeRecord();
-  return {.is_member = has_quorum_file || (node.settings.has(NodeSettings::is_node) &&
-                                           !node.settings.has(NodeSettings::has_left)),
+  return {.is_member = has_quorum_file || node.settings.is_member(),
           .confirms_alone = !has_quorum_file && node.settings.has(NodeSettings::confirms_alone),
           .by_quorum = has_quorum_file || node.settings.has(NodeSettings::by_quorum),
           .is_half_copied = node.settings.has(NodeSettings::copying),

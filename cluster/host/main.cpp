@@ -1,87 +1,48 @@
-// The program wharf-relay. `wharf cluster` runs it under that name, so that `wharf` itself needs no network library.
+// The program wharf-relay. `wharf cluster`, `wharf archive` and `wharf restore --archive` run it under those names, so that
+// `wharf` itself needs no network library.
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
+#include <future>
 
+#include "base/scope_exit.h"
+#include "exit.h"
+#include "formats/bytes.h"
+#include "host/archive_commands.h"
 #include "host/commands.h"
 #include "host/service.h"
 #include "host/while_primary.h"
+#include "terminal.h"
 
 namespace wharf::cluster {
 namespace {
 
+using enum cli::Exit;
+
 constexpr const char* usual_port = "7420";
 constexpr uint64_t usual_copy_rate = 200'000'000;
-
-// As those of `wharf`.
-enum Exit {
-  success = 0,
-  absent = 1,
-  has_problems = 1,
-  bad_input = 2,
-  damaged = 3,
-  try_again = 4,
-  system_error = 5,
-  incompatible = 6,
-  outcome_unknown = 7
-};
 
 constexpr const char* exit_codes = R"(
 Exit codes:
   0  success                                          4  busy; try again
-  1  status found a problem; no such database         5  no space, no permission or an I/O error
+  1  a problem; no such database or moment            5  no space, no permission or an I/O error
   2  bad arguments, or a refusal                      6  not a database, or files that do not match
   3  damage was found                                 7  the change may or may not have happened)";
 
 constexpr const char* relay_examples = R"(Examples:
+  wharf-relay yard.db --archive /backups/yard                         (needs no cluster)
   wharf cluster init yard.db --key-out yard.key
   wharf-relay yard.db --key yard.key --listen a:7420                  (on the primary's host)
   wharf-relay yard.db --key yard.key --listen b:7420 --join a:7420    (on a standby's: copies, then follows)
-It runs until SIGTERM or Ctrl-C, and logs to standard error. docs/standbys.md is the guide.
+It runs until SIGTERM or Ctrl-C, and logs to standard error. docs/archive.md and docs/standbys.md are the guides.
 )";
-
-std::atomic<bool> is_stopping = false;
-
-Exit exit_for(Errc code) {
-  switch (code) {
-    case Errc::not_found:
-      return absent;
-    case Errc::invalid_argument:
-    case Errc::limit_exceeded:
-      return bad_input;
-    case Errc::corrupt:
-      return damaged;
-    case Errc::busy:
-      return try_again;
-    case Errc::incompatible:
-      return incompatible;
-    case Errc::outcome_unknown:
-      return outcome_unknown;
-    default:
-      return system_error;
-  }
-}
-
-void print(const std::string& text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0)
-    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
-}
 
 void log_line(const std::string& line) {
   const std::time_t now = std::time(nullptr);
   std::tm parts{};
   std::array<char, 32> time{};
   std::strftime(time.data(), time.size(), "%FT%TZ", gmtime_r(&now, &parts));
-  std::fprintf(stderr, "%s %s\n", time.data(), line.c_str());
-}
-
-// A second signal ends the process at once.
-void stop_at_signals() {
-  struct sigaction action {};
-  action.sa_handler = [](int /*signal*/) { is_stopping = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND);
-  for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+  std::fprintf(stderr, "%s %s\n", time.data(), cli::without_controls(line).c_str());
 }
 
 std::string own_host_name() {
@@ -135,20 +96,53 @@ void add_etcd_options(CLI::App& app, EtcdOptions& etcd) {
       ->needs(certificate);
 }
 
+// A cluster must not lose a host for its archive's sake, so only a mistake in the settings ends this. A new standby has no
+// database until its first copy is whole.
+void archive_patiently(const archive::ArchiverOptions& options) {
+  for (std::string last_failure; !options.store.interrupted();
+       platform::sleep_for(500 * platform::millisecond)) {
+    try {
+      if (std::filesystem::exists(options.database)) return archive::Archiver(options).run();
+    } catch (const Error& error) {
+      if (error.code() == Errc::invalid_argument) throw;
+      if (std::exchange(last_failure, error.what()) != error.what())
+        log_line("cannot archive yet: " + last_failure);
+    }
+  }
+}
+
+// Either ends the other.
+void run_both(ServiceOptions options, archive::ArchiverOptions archiving) {
+  std::atomic<bool> has_service_ended = false, has_archiver_ended = false;
+  options.engine.handle.interrupted = [&] { return has_archiver_ended.load(); };
+  archiving.store.interrupted = [&] { return has_service_ended || cli::stop_requested(); };
+  Service service(std::move(options));
+  std::future<void> archiver = std::async(std::launch::async, [&] {
+    const ScopeExit tell([&]() noexcept { has_archiver_ended = true; });
+    archive_patiently(archiving);
+  });
+  const ScopeExit tell([&]() noexcept { has_service_ended = true; });
+  caught([&] { service.run(); }, Errc::interrupted);
+  archiver.get();
+}
+
 void add_relay_options(CLI::App& app) {
   struct Given {
     ServiceOptions options{.engine = {.copy_bytes_per_second = usual_copy_rate}};
+    archive::ArchiverOptions archiving;
     uint64_t log_keep_bytes = 0;
     double silence_seconds = 0.5;
   };
   const auto given = std::make_shared<Given>();
   RelayOptions& relay = given->options.relay;
-  app.description("Sends a database's commits to its standbys, or keeps a standby up to date.");
+  app.description(
+      "Sends a database's commits to its archive and its standbys, or keeps a standby up to date.");
   app.footer(std::string(relay_examples) + exit_codes);
   app.add_option("DB", given->options.database, "The database's main file. A new standby has none yet")
       ->required();
-  app.add_option("--key", relay.key_file, "The cluster's key file")->required()->type_name("FILE");
-  app.add_option("--listen", relay.listen, "Where to listen")->required()->type_name("HOST:PORT");
+  const CLI::Option* archives = add_archiver_options(app, given->archiving);
+  CLI::Option* key = app.add_option("--key", relay.key_file, "The cluster's key file")->type_name("FILE");
+  key->needs(app.add_option("--listen", relay.listen, "Where to listen")->type_name("HOST:PORT"));
   app.add_option("--join", relay.join,
                  "Where a standby looks for the primary. Give it for each host that may be that")
       ->delimiter(',')
@@ -158,12 +152,12 @@ void add_relay_options(CLI::App& app) {
       ->type_name("HOST:PORT");
   app.add_option("--name", relay.name,
                  "This host's name in the cluster. By default it comes from its address");
-  const CLI::Option* keep = add_size(
-      app, "--keep-log", given->log_keep_bytes,
-      "How much log to keep for standbys that fall behind, such as 2GB. By default about a quarter of the "
-      "database, from 256MiB to 8GiB");
+  const CLI::Option* keep = add_size(app, "--keep-log", given->log_keep_bytes,
+                                     "How much log to keep for an archive or standbys that fall behind, such "
+                                     "as 2GB. By default about a quarter of the "
+                                     "database, from 256MiB to 8GiB");
   add_size(app, "--copy-rate", given->options.engine.copy_bytes_per_second,
-           "How much to read each second for one standby's copy. By default 200MB; 0 is no limit");
+           "How much to read each second for a base, or one standby's copy. By default 200MB; 0 is no limit");
   add_etcd_options(app, relay.etcd);
   const CLI::Option* observes =
       app.add_flag("--no-vote")->description("With etcd: follow, but count in no quorum and never lead");
@@ -171,17 +165,28 @@ void add_relay_options(CLI::App& app) {
                  "With etcd: the seconds of silence after which a primary is replaced")
       ->check(CLI::Range(0.2, 3600.0).description(""))
       ->capture_default_str();
-  app.callback([given, keep, observes] {
+  for (const char* name :
+       {"--listen", "--join", "--address", "--name", "--etcd", "--no-vote", "--failover-after"})
+    app.get_option(name)->needs(key);
+  app.callback([given, archives, key, keep, observes] {
+    if (key->empty() && archives->empty()) throw CLI::RequiredError("--archive or --key");
     ServiceOptions options = given->options;
+    if (keep->count() != 0) options.engine.log_keep_bytes = given->log_keep_bytes;
+    archive::ArchiverOptions& archiving = given->archiving;
+    archiving.database = options.database;
+    archiving.log_keep_bytes = options.engine.log_keep_bytes;
+    archiving.base_pace.bytes_per_second = options.engine.copy_bytes_per_second;
+    archiving.log = log_line;
+    cli::catch_signals();
+    if (key->empty()) return archive::Archiver(archiving).run();
+
     name_host(options.relay);
     if (observes->count() != 0) options.duty = Duty::follow;
     options.silence = time_of(given->silence_seconds);
     options.relay.log = log_line;
     options.engine.sets_log_keep = true;
-    if (keep->count() != 0) options.engine.log_keep_bytes = given->log_keep_bytes;
-    options.engine.handle.interrupted = [] { return is_stopping.load(); };
-    stop_at_signals();
-    Service(std::move(options)).run();
+    options.engine.handle.interrupted = cli::stop_requested;
+    archives->empty() ? Service(std::move(options)).run() : run_both(std::move(options), archiving);
   });
 }
 
@@ -221,8 +226,8 @@ class ClusterCommands {
     add("leave", "Make this primary an ordinary database again", [this] { return leave_cluster(target()); });
     add_bare("run", "Run a program only while this host is the primary")
         .callback([this, &result] {
-          stop_at_signals();
-          result = run_while_primary(database_, program_, [] { return is_stopping.load(); });
+          cli::catch_signals();
+          result = run_while_primary(database_, program_, cli::stop_requested);
         })
         ->add_option("PROGRAM", program_, "The program and its arguments, after --")
         ->required();
@@ -242,7 +247,7 @@ class ClusterCommands {
 
   CLI::App& add(const std::string& name, const std::string& summary,
                 const std::function<std::string()>& run) {
-    return *add_bare(name, summary).callback([run] { print(run() + "\n"); });
+    return *add_bare(name, summary).callback([run] { cli::write_out(run() + "\n"); });
   }
 
   void add_status(int& result) {
@@ -257,8 +262,8 @@ class ClusterCommands {
         ->capture_default_str();
     command.callback([this, json, prometheus, &result] {
       const HostReport report = report_on(target(), lag_seconds_max_);
-      if (prometheus->count() != 0) return print(as_prometheus(report));
-      print(json->count() != 0 ? as_json(report) : as_text(report));
+      if (prometheus->count() != 0) return cli::write_out(as_prometheus(report));
+      cli::write_out(json->count() != 0 ? as_json(report) : as_text(report));
       if (!report.problems.empty()) result = has_problems;
     });
   }
@@ -275,13 +280,12 @@ class ClusterCommands {
 };
 
 int run(int argument_count, char** arguments) {
-  const bool is_command = argument_count > 0 && std::string_view(arguments[0]) == "wharf cluster";
-  const std::string program = is_command ? "wharf cluster" : "wharf-relay";
-  const auto complain = [&](const std::exception& error, Exit exit) {
-    std::string text = error.what();
-    std::ranges::replace_if(
-        text, [](unsigned char letter) { return letter < ' '; }, '?');
-    std::fprintf(stderr, "%s: %s\n", program.c_str(), text.c_str());
+  const std::string called = argument_count > 0 ? arguments[0] : "";
+  const bool is_for_archive = called == "wharf archive" || called == "wharf restore";
+  const std::string program = is_for_archive || called == "wharf cluster" ? called : "wharf-relay";
+  const auto complain = [&](const std::exception& error, cli::Exit exit) {
+    std::fflush(stdout);
+    std::fprintf(stderr, "%s: %s\n", program.c_str(), cli::without_controls(error.what()).c_str());
     return exit;
   };
   CLI::App app("", program);
@@ -289,21 +293,30 @@ int run(int argument_count, char** arguments) {
     app.set_version_flag("--version", "wharf-relay " WHARF_VERSION);
     int result = success;
     std::optional<ClusterCommands> commands;
-    if (is_command) {
+    if (is_for_archive) {
+      cli::catch_signals();
+      app.footer(exit_codes);
+      program == "wharf archive" ? add_archive_commands(app, result) : add_restore_options(app);
+    } else if (program == "wharf cluster") {
       commands.emplace(app, result);
     } else {
       add_relay_options(app);
     }
     app.parse(argument_count, arguments);
+    cli::flush_out();
     return result;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? success : bad_input;
   } catch (const Refused& error) {
     return complain(error, bad_input);
   } catch (const Error& error) {
-    return error.code() == Errc::interrupted ? success : complain(error, exit_for(error.code()));
+    return error.code() == Errc::interrupted && !is_for_archive
+               ? success
+               : complain(error, cli::exit_for(error.code()));
   } catch (const std::exception& error) {
     return complain(error, system_error);
+  } catch (const cli::OutputClosed&) {
+    return output_closed;
   }
 }
 

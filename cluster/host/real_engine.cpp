@@ -6,12 +6,10 @@
 #include "files/file_header.h"
 #include "files/quorum_file.h"
 #include "host/glance.h"
+#include "replica/tap.h"
 
 namespace wharf::cluster {
 namespace {
-
-constexpr uint64_t log_keep_bytes_min = uint64_t{256} << 20;
-constexpr uint64_t log_keep_bytes_max = uint64_t{8} << 30;
 
 replica::Place place_of(const Point& point) {
   return {point.epoch, point.number, point.digest};
@@ -91,11 +89,8 @@ void RealEngine::note_features() {
   if (has_history()) (void)database_.value().snapshot();
 }
 
-// Each change is a record, so the default follows the database's size only in steps.
 void RealEngine::keep_log() {
-  const uint64_t quarter = std::bit_floor(pager().files().main().status().size / 16) * 4;
-  const uint64_t bytes =
-      options_.log_keep_bytes.value_or(std::clamp(quarter, log_keep_bytes_min, log_keep_bytes_max));
+  const uint64_t bytes = options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(pager()));
   if (bytes != log_keep_bytes_) replica_->set_log_keep_bytes(bytes);
   log_keep_bytes_ = bytes;
 }

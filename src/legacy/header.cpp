@@ -115,7 +115,6 @@ void read_format_2(const platform::File& main, Header& header) {
   header.tag = sector.in_use.tag;
   header.horizon = sector.closed.horizon;
   header.root = header.needs_log ? sector.in_use.root : sector.closed.root;
-  header.time = sector.closed.time;
 }
 
 }  // namespace

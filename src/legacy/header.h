@@ -28,7 +28,6 @@ struct Header {
   LogPosition log_reached{};  // the log was durable at least up to here
   LogPosition horizon{};      // no commit of a closed file came after this
   RootRef root{};             // these two are only in format 2
-  uint64_t time = 0;          // of the last record before the last close
   std::array<char, disk_sector_bytes> sector{};
 
   // The sealed bytes that say which backup a restored file came from.

@@ -198,7 +198,6 @@ bool Log::is_cut_short(const Header& header) const {
 
 void Log::index_record(const Record& record, ByteSpan bytes) {
   const ByteSpan body = bytes.subspan(sizeof record);
-  if (format_ == 2) time_ = uint64_t{record.time_high} << 16 | record.time_low;
   if (record.kind == Record::commit) {
     index_commit(record, bytes);
   } else if (format_ == 1 && record.kind == Record::reset_of_format_1 && body.size() >= sizeof(Horizon)) {

@@ -41,7 +41,6 @@ class Log {
   LogPosition horizon() const { return horizon_.position; }  // the highest that the log names
   LogPosition end() const { return end_; }
   const RootRef& newest_root() const { return newest_root_; }  // its serial is 0 if the log names none
-  uint64_t time() const { return time_; }                      // of the last record, in format 2
   bool is_damaged() const { return damaged_; }                 // before commits that were durable
   bool is_cut_short(const Header& header) const;
   PageId page_limit() const { return page_limit_; }
@@ -133,7 +132,6 @@ class Log {
   std::deque<TailRecord> tail_;  // the records after that
   uint64_t needed_bytes_ = 0;    // a shorter file may have lost records after the end
   RootRef newest_root_;
-  uint64_t time_ = 0;
   bool damaged_ = false;
   PageId page_limit_ = 0;
   std::map<PageId, std::vector<LogPosition>> changes_;

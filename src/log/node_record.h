@@ -33,6 +33,7 @@ static_assert(sizeof(NodeTrailer) == 40);  // less than an entry, so the loop ov
 struct NodeStep {
   CommitNumber number = 0;
   NodeTrailer trailer;
+  uint64_t time = 0;  // a RecordTime, or 0 for this node's clock
 };
 using NodeEdit = std::function<void(NodeStep&)>;
 

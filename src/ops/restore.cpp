@@ -1,35 +1,21 @@
-// A restore builds a new main file aside and renames it over the target.
-//
-// The new file is a database of its own, with a new identity, because its history parts from its source's:
-// neither's log or increments may ever be applied to the other. So the rename is the only step that matters:
-// a crash leaves the old database with its log, or the new one, whose first opener leaves that log alone.
+// Restores backups.
 #include <algorithm>
 
-#include "attach/membership.h"
 #include "base/hooks.h"
-#include "checkpoint/room.h"
 #include "files/file_header.h"
-#include "files/file_match.h"
-#include "files/log_file.h"
-#include "files/pending_file.h"
-#include "files/side_names.h"
-#include "legacy/leftovers.h"
-#include "log/record.h"
+#include "legacy/header.h"
 #include "ops/backup_chain.h"
 #include "ops/branch_mender.h"
 #include "ops/fork_guard.h"
 #include "ops/raw_pages.h"
+#include "ops/restore_target.h"
 #include "platform/output.h"
-#include "shared/deadline.h"
-#include "store/whole_file.h"
 
 namespace wharf {
 namespace ops {
 namespace {
 
-using platform::Access;
 using platform::File;
-using platform::Placed;
 
 // What the header of either format says about the file that a restore would replace.
 struct Target {
@@ -83,66 +69,14 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   return is_blank ? nullptr : "has been written, and may hold newer data than the backup";
 }
 
-// A database that is replaced keeps its rights, or its users would be shut out. But where others can rename files, one
-// of them may have chosen which file has the name, and so who would read the rows.
-void check_rights_may_be_kept(const File& file, Placed placed, std::span<const File* const> backups) {
-  const auto is_more_private = [&](const File* backup) { return file.has_other_readers_than(*backup); };
-  const bool is_more_open =
-      backups.empty() ? !file.status().is_private : std::ranges::any_of(backups, is_more_private);
-  if (placed == Placed::by_its_owner || (placed == Placed::by_anyone && !is_more_open)) return;
-  fail(Errc::invalid_argument, file.path(),
-       placed == Placed::by_a_stranger ? concat("belongs to user ", file.status().owner)
-                                       : "can be read by users who may be unable to read the backup",
-       ", and others could have given it that name, so it was left untouched; if its owner and mode are "
-       "right for ",
-       "the restored rows, pass --keep-rights (keep_rights in a program), and else restore to another name");
-}
-
-// Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
-// So their tickets are not taken for this database's.
-LogPosition first_horizon(Position backup) {
-  constexpr Generation distance = 1 << 24;
-  return LogPosition{backup + number_of(start_of(distance + platform::random_u64() % distance))};
-}
-
-// The log of a crashed database that was replaced would stay, and keep rows that are erased later. The name
-// may be the new database's by now, so it is judged under a lock that no holder of side files allows.
-void remove_log_of(const File& replaced, const File& successor) {
-  const platform::Path& path = replaced.path();
-  if (old_format_of(replaced) != 0) {
-    if (replaced.status().links == 0)
-      legacy::remove_unneeded_side_files(replaced, legacy::read_header(replaced));
-    return successor.sync_directory(path);
-  }
-  const std::optional<FileHeader> header = read_file_header(replaced);
-  if (!header || replaced.status().links != 0) return;
-  const std::optional<File> log = File::open(log_path(path, header->in_use.log_suffix), Access::write);
-  if (!log || !try_lock_log(*log) || !log->has_its_name()) return;
-  if (header->needs_log()) {
-    survey_own_log(*header, path, *log);  // which refuses any other
-  } else if (kind_of_log(*log, header) != LogKind::spent) {
-    return;
-  }
-  reached("restore.removes_log");
-  if (remove_log(*log)) successor.sync_directory(path);
-}
-
 class Restore {
  public:
   // `sources` are the backups, unless they come in a stream.
   Restore(const std::filesystem::path& target, const RestoreOptions& options,
           std::vector<const File*> sources = {})
-      : path_(platform::resolve_output(target)),
-        sources_(std::move(sources)),
-        replace_(options.replace),
-        keep_rights_(options.keep_rights),
-        meter_(path_, {0, options.on_progress}),
-        old_(File::open(path_, Access::write)) {
-    if (!old_) return;
-    placed_ = platform::how_placed(target, *old_);
-    lock_out_others(*old_);  // to fail early
-    Membership(*old_).withdraw();
-    chain_ = BackupChain(target_as_standby());
+      : target_(target, options, std::move(sources),
+                [this](const File& file) { return objection_to_replacing(file, last_); }) {
+    if (target_.old()) chain_ = BackupChain(target_as_standby(*target_.old()));
   }
 
   void apply_all(BackupReader& reader) {
@@ -150,93 +84,41 @@ class Restore {
   }
 
   BackupInfo finish() {
-    const File& file = new_.value().file();
-    if (chain_.needs_mending()) mend_branches(whole_.value(), chain_, path_, meter_);
+    WholeFile& pages = target_.pages();
+    if (chain_.needs_mending()) mend_branches(pages, chain_, target_.path(), target_.meter());
     chain_.for_each_stale_page([&](PageId id) {
-      if (id < chain_.page_limit()) whole_->blank(id);
+      if (id < chain_.page_limit()) pages.blank(id);
     });
     reached("restore.has_pages");
-    const uint64_t database_id = platform::random_u64();
-    const LogPosition horizon = first_horizon(last_.position);
-    finish_database(
-        file, {last_.page_bytes, last_.segment_bytes}, database_id, start_of(generation_of(horizon) + 1),
-        horizon,
-        whole_.value().finish(chain_.page_limit(), database_id, horizon,
-                              last_.database_version == fed_page_format_version ? feed_feature : 0),
-        {.history_end = last_.history_end});
-    Origin origin = origin_of(last_);
-    seal(mutable_bytes_of(origin), database_id);
-    file.write(Origin::offset, bytes_of(origin));
-    allocate_first_reserve(file);
-    new_->publish([&] { return claim_target(); });
-    if (old_) unrecorded("`wharf compact` names a log that stays", [&] { remove_log_of(*old_, file); });
+    target_.finish(chain_.page_limit(), last_.database_version == fed_page_format_version ? feed_feature : 0,
+                   origin_of(last_), {.history_end = last_.history_end});
     return info_;
   }
 
  private:
-  // The kernel may drop a killed process's locks a little after its death, so a holder is given a moment.
-  void lock_out_others(const File& file) const {
-    for (const Deadline grace(platform::second); !Membership(file).try_be_first();) {
-      if (grace.passed())
-        fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
-      reached("restore.waits_for_holder");
-      platform::sleep_for(grace.nap(10 * platform::millisecond));
-    }
-  }
-
-  void check_replaceable(const File& file) const {
-    if (const char* objection = replace_ ? nullptr : objection_to_replacing(file, last_)) {
-      fail(Errc::invalid_argument, path_, objection, "; restore to another name, or ask to replace it");
-    }
-  }
-
-  std::optional<BackupChain::Standby> target_as_standby() {
-    const std::optional<Target> target = read_target(old_.value());
+  std::optional<BackupChain::Standby> target_as_standby(const File& old) {
+    const std::optional<Target> target = read_target(old);
     if (!target || !target->is_standby()) return std::nullopt;
-    standby_ = RawPages::open(*old_);
+    standby_ = RawPages::open(old);
     return BackupChain::Standby{target->origin.value(), &standby_->reader()};
   }
 
   void apply(BackupReader& reader) {
     chain_.check_next(reader);
     last_ = reader.header();
-    if (!new_) {
+    if (!target_.has_begun()) {
       // Before the target's users get any rows. Only a standby's objection can be met by a later increment.
-      if (old_ && !is_standby_of(*old_, last_)) check_replaceable(*old_);
-      if (old_ && (keep_rights_ || old_->status().size != 0)) {  // an empty file counts as a new name
-        if (!keep_rights_) check_rights_may_be_kept(*old_, placed_, sources_);
-        sources_ = {&*old_};
-      }
-      new_.emplace(path_, sources_, platform::GivenTo::caller);
-      new_->give_way();
-      whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),
-                     Grid(last_.page_bytes, last_.segment_bytes));
+      if (const auto& old = target_.old(); old && !is_standby_of(*old, last_))
+        target_.check_replaceable(*old);
+      target_.begin({last_.page_bytes, last_.segment_bytes});
     }
-    meter_.begin("restoring", last_.pages_in_use * last_.page_bytes);
-    chain_.append(reader, meter_, [&](ByteSpan page) { whole_->put(page); });
+    target_.meter().begin("restoring", last_.pages_in_use * last_.page_bytes);
+    chain_.append(reader, target_.meter(), [&](ByteSpan page) { target_.pages().put(page); });
     info_ = reader.info();
   }
 
-  std::optional<File> claim_target() const {
-    std::optional<File> file = File::open(path_, Access::write);
-    if (file) {
-      lock_out_others(*file);
-      check_replaceable(*file);
-    }
-    meter_.report();  // the caller's last chance to stop it
-    return file;
-  }
-
-  platform::Path path_;
-  Placed placed_ = Placed::by_its_owner;
-  std::vector<const File*> sources_;
-  bool replace_;
-  bool keep_rights_;
-  Meter meter_;
-  std::optional<File> old_;
+  RestoreTarget target_;
   std::unique_ptr<RawPages> standby_;
-  std::optional<PendingFile> new_;
-  std::optional<WholeFile> whole_;
   BackupChain chain_;
   BackupHeader last_{};
   BackupInfo info_;

@@ -12,6 +12,8 @@ bool needs_rounds(const Region& region) {
   return awaits_relay(region) && node_settings(region).has(NodeSettings::by_quorum);
 }
 
+}  // namespace
+
 void await_latest(const Pager& pager, const Deadline& deadline) {
   const Region& region = pager.log().region();
   if (!awaits_relay(region)) return;
@@ -32,8 +34,6 @@ void await_latest(const Pager& pager, const Deadline& deadline) {
     bell.wait(signal, deadline.nap(platform::second));
   }
 }
-
-}  // namespace
 
 void await_membership(const Pager& pager, const Location& location) {
   const Region& region = pager.log().region();
@@ -59,7 +59,7 @@ RoleInfo role_of(const Log& log) {
   const Region& region = log.region();
   const NodeState& node = region->node;
   const NodeRecord record = node_record(region);
-  if (!is_node(region) || record.settings.has(NodeSettings::has_left)) return {};
+  if (!record.settings.is_member()) return {};
   RoleInfo info{.role = WriteGate(log).is_open() ? Role::primary : Role::standby,
                 .epoch = record.settings.is_rewriting() ? 0 : record.epoch,
                 .by_quorum = needs_rounds(region)};

@@ -17,6 +17,7 @@ bool wait_until_primary(Pager& pager, const Deadline& deadline);
 bool reads_latest(const Pager& pager);
 // Returns once a snapshot at *confirmed* is that fresh. For the latest, the reader takes a ticket, and the relay releases
 // that after a majority has answered a later message. Errc::busy at the handle's timeout.
+void await_latest(const Pager& pager, const Deadline& deadline);
 void await_freshness(Pager& pager, const Freshness& freshness);
 // The same after the fact, for a transaction that wrote nothing. Errc::not_primary if others may have committed.
 void check_was_latest(const Pager& pager, Lane& lane, const Deadline& deadline);

@@ -8,8 +8,12 @@ namespace {
 constexpr size_t in_memory_max =
     8;  // generations: the newest two, and one or two for each standby that is behind
 
-LoggedCommit described_by(const NodeRecord& node, CommitNumber number, LogPosition begin, LogPosition end) {
-  return {{node.epoch, number, node.digest}, begin, end};
+LoggedCommit described_by(const NodeRecord& node, const RecordHeader& record) {
+  return {{node.epoch, record.commit, node.digest},
+          record.position,
+          record.end(),
+          record.time(),
+          !node.settings.is_member()};
 }
 
 CommitNumber number_of_commit(const LoggedCommit& commit) {
@@ -26,8 +30,9 @@ CommitLog::CommitLog(const Log& log)
 void CommitLog::refresh() {
   while (region_->log.head.key() != seen_) {
     const LogPosition floor = region_.header().floor;
-    const LoggedCommit marked =
-        described_by(node_record(region_), region_->log.indexed.point().commit, floor, floor);
+    LoggedCommit marked = described_by(node_record(region_),
+                                       {.position = floor, .commit = region_->log.indexed.point().commit});
+    marked.time = record_time_now();
     const Head head = log_.settled_head(scratch_);
     if (head.end() == floor) last_ = marked;  // the file was closed, and there is no log yet
     if (head.end() == floor || try_take_in(head)) {
@@ -107,8 +112,8 @@ void CommitLog::begin_generation(const SegmentHeader& header) {
   if (node.settings.has(NodeSettings::starts_anew)) stretches_.clear();
   while (!stretches_.empty() && stretches_.back().start.place.number > record.commit) stretches_.pop_back();
   if (!stretches_.empty()) stretches_.back().last = std::min(stretches_.back().last, record.commit);
-  stretches_.push_back({{record.end(), record.end(), header.segment, header.opening.salt},
-                        described_by(node, record.commit, record.position, record.end())});
+  stretches_.push_back(
+      {{record.end(), record.end(), header.segment, header.opening.salt}, described_by(node, record)});
 }
 
 CommitLog::Stretch* CommitLog::newest_if_at(LogPosition position) {
@@ -122,7 +127,7 @@ void CommitLog::add(Stretch& stretch, ByteSpan record) {
   const NodeRecord node = load<NodeTrailer>(record.last(sizeof(NodeTrailer)).data()).node;
   if (node.settings.has(NodeSettings::is_local)) return;
   if (stretch.commits.empty()) note_use(stretch.generation());
-  stretch.commits.push_back(described_by(node, header.commit, header.position, header.end()));
+  stretch.commits.push_back(described_by(node, header));
   stretch.commits.back().offset = stretch.records.size();
   stretch.records.insert(stretch.records.end(), record.begin(), record.end());
 }

@@ -6,7 +6,7 @@
 
 namespace wharf::replica {
 
-CopySender::CopySender(Pager& pager, Replica& replica)
+CopySender::CopySender(Pager& pager, const std::function<std::optional<Place>(CommitNumber)>& place_of)
     : pager_(pager),
       lane_(pager.cold_lane()),
       builder_(pager.log(), pager.files()),
@@ -15,7 +15,7 @@ CopySender::CopySender(Pager& pager, Replica& replica)
   const LogPosition position = lane_->pin(Start::durable);
   const CommitNumber number = lane_->point().number;
   const Epoch epoch = History(region, *lane_).epoch_of(number);
-  const std::optional<Place> place = replica.place_of(number);
+  const std::optional<Place> place = place_of(number);
   if (!place) fail(Errc::busy, pager.path(), "keeps too little of its log for a copy to begin");
   source_ = {.database_id = region.header().database_id,
              .first_epoch = region->history.first_epoch.load(),

@@ -24,7 +24,9 @@ struct CopySince {
 class CopySender {
  public:
   // Takes the snapshot, and makes no later use of `replica`. Errc::busy if the log has left it behind already.
-  CopySender(Pager& pager, Replica& replica);
+  CopySender(Pager& pager, Replica& replica)
+      : CopySender(pager, std::bind_front(&Replica::place_of, &replica)) {}
+  CopySender(Pager& pager, const std::function<std::optional<Place>(CommitNumber)>& place_of);
 
   const CopySource& source() const { return source_; }
 

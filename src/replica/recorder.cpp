@@ -1,5 +1,6 @@
 #include "replica/recorder.h"
 
+#include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "commit/commit_loop.h"
 
@@ -35,6 +36,27 @@ void Recorder::open_generation(const NodeEdit& edit) {
   committer().act_for_relay(&edit);
   const ScopeExit end([&]() noexcept { committer().act_for_relay(nullptr); });
   committer().open_generation(pager_.deadline());
+}
+
+// Copies that end with the same commit get the same digest, so one from just before can follow these files. A database
+// that was restored from a backup gets another, since its pages differ.
+void Recorder::become_node(NodeSettings settings) try {
+  pager_.check_has_write_access();
+  const Region& region = committer().region();
+  committer().settle_head();
+  if (node_settings(region).stays_node()) return;
+  lane_->pin(Start::durable);
+  const Point last = lane_->point();
+  lane_->unpin();
+  const uint64_t unique = platform::random_u64();
+  settings.flags |= NodeSettings::is_node | NodeSettings::confirms_alone | NodeSettings::starts_anew;
+  open_generation([&](NodeStep& step) {
+    if (step.trailer.node.settings.stays_node()) throw IsOutdated();
+    step.trailer.node = {0, step.number == last.number ? last.epoch ^ region.header().database_id : unique,
+                         settings};
+  });
+} catch (const IsOutdated&) {
+  reached("replica.came_second");
 }
 
 void Recorder::sync() {

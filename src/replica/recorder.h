@@ -5,6 +5,10 @@
 
 namespace wharf::replica {
 
+// For an edit to throw if it no longer fits what the node is. It sees that after the head was read, so a process that
+// was paused while the node changed orders nothing.
+struct IsOutdated {};
+
 class Recorder {
  public:
   explicit Recorder(Pager& pager) : pager_(pager), lane_(pager.lane()) {}
@@ -17,6 +21,9 @@ class Recorder {
   LogPosition local(const Build& build, const Change& change, const std::function<void()>& shrink = {});
   void change_durably(const Change& change);
   void open_generation(const NodeEdit& edit);  // durably
+
+  // Unless it is one: it then confirms alone, in the cluster's epoch 0. Several processes may call it at once.
+  void become_node(NodeSettings settings);
 
   void sync();  // all that is ordered
   Committer& committer() { return lane_->committer(); }

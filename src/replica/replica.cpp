@@ -46,11 +46,6 @@ struct Replica::Parts {
   }
   bool is_copying() const { return node_settings(region).has(NodeSettings::copying); }
   void flush_later() { pager.outcomes().flush_later(pager.ordered()); }
-  Point last_point() const {
-    const Pager::LanePtr lane = pager.lane();
-    lane->pin(Start::durable);
-    return lane->point();
-  }
   void log_confirmed();
   void notice_reused_numbers(const Place& next);
 
@@ -61,6 +56,7 @@ struct Replica::Parts {
   Recorder recorder{pager};
   CommitLog commits{pager.log()};
   Rewriter rewriter{pager, recorder, commits};
+  const Restamper restamper{region.page_bytes()};
   bool must_sync = true;
   platform::Nanos next_note = 0;
   std::vector<Arrival> arrivals;
@@ -86,18 +82,9 @@ void Replica::Parts::notice_reused_numbers(const Place& next) {
 
 Replica::Replica(Pager& pager) : parts_(std::make_unique<Parts>(pager)) {
   Parts& parts = *parts_;
-  pager.check_has_write_access();
-  parts.recorder.committer().settle_head();
-  if (!is_node(parts.region) || node_settings(parts.region).has(NodeSettings::has_left)) {
-    // Files that end with the same commit get the same digest, so a copy from just before can follow these.
-    const Point last = parts.last_point();
-    const uint64_t unique = platform::random_u64();
-    parts.recorder.open_generation([&](NodeStep& step) {
-      const uint64_t digest = step.number == last.number ? last.epoch : unique;
-      step.trailer.node = {
-          0, digest, {NodeSettings::is_node | NodeSettings::confirms_alone | NodeSettings::starts_anew}};
-    });
-  }
+  parts.recorder.become_node({});
+  if (!node_settings(parts.region).is_member())
+    parts.recorder.change_durably([](NodeRecord& node) { node.settings.flags &= ~NodeSettings::has_left; });
   parts.finish_what_was_begun();
 }
 
@@ -148,7 +135,7 @@ std::vector<Shipped> Replica::read_commits(CommitNumber after, size_t bytes_max)
   std::vector<Shipped> shipped;
   size_t bytes = 0;
   commits.for_each_after(after, [&](const Place& parent, const LoggedCommit& commit, ByteSpan record) {
-    Shipped next = ship(record, parent, commit.place.number <= confirmed_to);
+    Shipped next = ship(record, parent, commit.place.number <= confirmed_to, parts_->restamper);
     bytes += next.bytes.size();
     if (bytes > bytes_max && !shipped.empty()) return false;
     shipped.push_back(std::move(next));
@@ -181,6 +168,7 @@ void Replica::append(std::span<const Shipped> commits) {
     const Place& place = arrival->place;
     const NodeSettings own = step.trailer.node.settings;
     step.number = place.number;
+    step.time = arrival->time;
     step.trailer.node =
         standby_record(place.epoch, place.digest, arrival->by_quorum || own.has(NodeSettings::by_quorum));
     step.trailer.node.settings.keep_kib = own.keep_kib;
@@ -306,7 +294,7 @@ void Replica::leave() {
 }
 
 void Replica::set_log_keep_bytes(uint64_t bytes) {
-  const uint32_t kib = std::min<uint64_t>(bytes / 1024 + (bytes % 1024 != 0 ? 1 : 0), UINT32_MAX);
+  const uint32_t kib = NodeSettings::kib_for(bytes);
   if (kib == node_settings(parts_->region).keep_kib) return;
   parts_->recorder.sync();  // a promotion may not be durable yet
   parts_->recorder.change_durably([&](NodeRecord& node) { node.settings.keep_kib = kib; });

@@ -12,7 +12,11 @@ struct WireHeader {
   uint64_t flags = 0;
 };
 
+// Any stamp will do, with the checksum that the page would have under it. So the first entry's carries the commit's time,
+// in a way that release 0.4 takes too, and a cluster can be upgraded one host at a time.
 struct WireEntry {
+  static constexpr uint64_t is_time = uint64_t{1} << 63;
+
   PageId page;
   uint16_t delta_bytes;
   uint16_t is_whole;
@@ -47,7 +51,7 @@ bool read_entries(const Region& region, ByteSpan rest, std::vector<ForeignEntry>
 
 }  // namespace
 
-Shipped ship(ByteSpan record, const Place& parent, bool is_confirmed) {
+Shipped ship(ByteSpan record, const Place& parent, bool is_confirmed, const Restamper& restamper) {
   const auto header = load<RecordHeader>(record.data());
   const NodeRecord node = load<NodeTrailer>(record.last(sizeof(NodeTrailer)).data()).node;
   Shipped commit{{node.epoch, header.commit, node.digest}, {}};
@@ -57,8 +61,13 @@ Shipped ship(ByteSpan record, const Place& parent, bool is_confirmed) {
   add(bytes_of(WireHeader{.flags = (node.settings.has(NodeSettings::by_quorum) ? WireHeader::by_quorum : 0) |
                                    (is_confirmed ? WireHeader::is_confirmed : 0)}));
   for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
-    add(bytes_of(WireEntry{entry.page(), static_cast<uint16_t>(entry.delta_bytes), entry.whole(),
-                           header.position + offset, entry.page_checksum}));
+    WireEntry wired{entry.page(), static_cast<uint16_t>(entry.delta_bytes), entry.whole(),
+                    header.position + offset, entry.page_checksum};
+    if (offset == sizeof header) {
+      const LogPosition own = std::exchange(wired.stamp, LogPosition{WireEntry::is_time | header.time()});
+      wired.page_checksum = restamper.checksum_after(entry.page_checksum, own, wired.stamp);
+    }
+    add(bytes_of(wired));
     add(record.subspan(offset + entry.delta_offset(), entry.delta_bytes));
   });
   seal(bytes, seed_of(parent, commit.place));
@@ -74,8 +83,13 @@ Arrival unpack(const Region& region, const Shipped& commit, const Place& parent,
     const uint64_t flags = load<WireHeader>(bytes.data()).flags;
     if ((flags & ~(WireHeader::by_quorum | WireHeader::is_confirmed)) == 0 &&
         read_entries(region, bytes.subspan(sizeof(WireHeader)), entries)) {
-      return {commit.place, (flags & WireHeader::by_quorum) != 0, (flags & WireHeader::is_confirmed) != 0,
-              first, entries.size() - first};
+      const uint64_t stamp = entries.size() > first ? number_of(entries[first].stamp) : 0;
+      return {commit.place,
+              (flags & WireHeader::by_quorum) != 0,
+              (flags & WireHeader::is_confirmed) != 0,
+              first,
+              entries.size() - first,
+              (stamp & WireEntry::is_time) != 0 ? stamp & record_time_max : 0};
     }
   }
   fail(Errc::corrupt, region.path(), "was sent commit ", commit.place.number, " of epoch ",

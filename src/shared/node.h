@@ -14,7 +14,8 @@ struct NodeSettings {
   static constexpr uint32_t by_quorum = 4;       // its cluster has a quorum. Only a promotion clears it
   static constexpr uint32_t undoing = 8;         // these two are the kinds of *rewrite*
   static constexpr uint32_t copying = 16;
-  static constexpr uint32_t has_left = 32;  // it stays a node only until it is next marked closed
+  // It is in no cluster. Unless it keeps its log for an archive, it stays a node only until it is next marked closed.
+  static constexpr uint32_t has_left = 32;
   // These describe one record, and the next does not inherit them.
   static constexpr uint32_t is_local = 1 << 8;      // a commit record that is no commit of the history
   static constexpr uint32_t ends_rewrite = 1 << 9;  // an opening
@@ -26,8 +27,13 @@ struct NodeSettings {
   uint32_t flags = 0;
   uint32_t keep_kib = 0;  // see log/kept_segments.h
 
+  static uint32_t kib_for(uint64_t bytes) {
+    return std::min<uint64_t>(bytes / 1024 + (bytes % 1024 != 0 ? 1 : 0), UINT32_MAX);
+  }
   bool has(uint32_t any_of) const { return (flags & any_of) != 0; }
   bool is_known() const { return has(is_node) && !has(~(2 * has_left - 1 + of_one_record)); }
+  bool is_member() const { return has(is_node) && !has(has_left); }
+  bool stays_node() const { return is_member() || keep_kib != 0; }
   bool is_rewriting() const { return has(undoing | copying); }
 };
 

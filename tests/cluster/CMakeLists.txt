@@ -14,13 +14,17 @@ endif()
 
 find_package(GTest REQUIRED)
 include(GoogleTest)
+add_library(wharf_fleet STATIC etcd_server.cpp fleet.cpp)
+target_include_directories(wharf_fleet PUBLIC . ..)
+target_link_libraries(wharf_fleet PUBLIC wharf_cluster_net wharf GTest::gtest_main GTest::gmock)
+target_compile_definitions(wharf_fleet PUBLIC WHARF_COMMAND="$<TARGET_FILE:wharf-command>"
+                                              WHARF_RELAY="$<TARGET_FILE:wharf-relay>")
+
 file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
-add_executable(cluster-tests ${sources} etcd_server.cpp fleet.cpp fuzz_target.cpp processes.cpp
+add_executable(cluster-tests ${sources} fuzz_target.cpp processes.cpp
                              ${PROJECT_SOURCE_DIR}/tools/fuzz/mutator.cpp)
 target_include_directories(cluster-tests PRIVATE ${PROJECT_SOURCE_DIR}/tools ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(cluster-tests PRIVATE wharf_cluster_net wharf_cluster_world wharf GTest::gtest_main GTest::gmock)
-target_compile_definitions(cluster-tests PRIVATE WHARF_COMMAND="$<TARGET_FILE:wharf-command>"
-                                                 WHARF_RELAY="$<TARGET_FILE:wharf-relay>")
+target_link_libraries(cluster-tests PRIVATE wharf_fleet wharf_cluster_world)
 add_dependencies(cluster-tests wharf-command wharf-relay)
 if(WHARF_SANITIZE)
   target_sources(cluster-tests PRIVATE ../support/sanitizer_fork.cpp)

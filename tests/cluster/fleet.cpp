@@ -8,9 +8,8 @@
 #include "refusals.h"
 
 namespace wharf::cluster::test {
-namespace {
 
-std::string text_of(const std::string& path) {
+std::string file_text(const std::string& path) {
   std::ifstream file(path);
   return {std::istreambuf_iterator<char>(file), {}};
 }
@@ -27,15 +26,13 @@ Finished run(const Words& words) {
   wharf::test::Process process([&] { execute_into(directory.file("output"), words); });
   process.join();
   const int status = process.wait_status();
-  return {WIFEXITED(status) ? WEXITSTATUS(status) : -1, text_of(directory.file("output"))};
+  return {WIFEXITED(status) ? WEXITSTATUS(status) : -1, file_text(directory.file("output"))};
 }
-
-}  // namespace
 
 Site::~Site() {
   if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0 ||
       std::getenv("WHARF_SHOW_LOGS") != nullptr)
-    std::cerr << "The log of " << name_ << ":\n" << text_of(directory_.file("log"));
+    std::cerr << "The log of " << name_ << ":\n" << file_text(directory_.file("log"));
 }
 
 std::string Site::address() const {
@@ -112,7 +109,7 @@ void Site::check() {
 }
 
 size_t Site::times_logged(const std::string& words) const {
-  const std::string log = text_of(directory_.file("log"));
+  const std::string log = file_text(directory_.file("log"));
   size_t times = 0;
   for (size_t at = 0; (at = log.find(words, at)) != std::string::npos; ++at) ++times;
   return times;

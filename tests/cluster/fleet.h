@@ -14,6 +14,10 @@ struct Finished {
   std::string output;  // both streams
 };
 
+std::string file_text(const std::string& path);
+void execute_into(const std::string& log, const Words& words);
+Finished run(const Words& words);
+
 class Site {
  public:
   Site(Name name, std::string key_file) : name_(std::move(name)), key_file_(std::move(key_file)) {}

@@ -141,17 +141,15 @@ TEST_F(LogBytes, RecordsHaveTheirTime) {
   EXPECT_LE(last, now());
 }
 
-// As if the clock had been set back by a long way.
-TEST_F(LogBytes, TimesNeverFallAcrossACrashOrAClose) {
-  constexpr RecordTime future = record_time_max - 5;
+// As if the clock had been far ahead for a moment. If later commits kept that time, none could be found in an archive.
+TEST_F(LogBytes, TimesFollowAClockThatWasSetBack) {
   commit_and_crash("a");
-  forge(records().back(), [&](RecordHeader& record, std::string& /*body*/) { record.set_time(future); });
+  forge(records().back(),
+        [&](RecordHeader& record, std::string& /*body*/) { record.set_time(record_time_max - 5); });
+  const RecordTime before = record_time_now();
   commit_and_crash("b");
-  EXPECT_EQ(records().back().header.time(), future);
-  open();
-  ASSERT_FALSE(fs::exists(log_path_));
-  commit_and_crash("c");
-  EXPECT_EQ(records().front().header.time(), future);
+  EXPECT_GE(records().back().header.time(), before);
+  EXPECT_LE(records().back().header.time(), record_time_now());
 }
 
 TEST_F(LogBytes, TheLogMayEndInsideASegmentButOnlyBeyondItsLastRecord) {

@@ -9,12 +9,16 @@ add_library(wharf_dump_formats STATIC ${format_sources})
 target_include_directories(wharf_dump_formats PUBLIC . ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/bindings)
 target_link_libraries(wharf_dump_formats PUBLIC fmt::fmt-header-only nlohmann_json::nlohmann_json)
 
+# For wharf-relay too.
+add_library(wharf_terminal STATIC terminal.cpp)
+target_link_libraries(wharf_terminal PUBLIC wharf_dump_formats)
+
 file(GLOB command_sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER command_sources EXCLUDE REGEX "/test_[^/]*$")
+list(FILTER command_sources EXCLUDE REGEX "/(test_[^/]*|terminal.cpp)$")
 add_executable(wharf-command ${command_sources})
 set_target_properties(wharf-command PROPERTIES OUTPUT_NAME wharf)
 target_compile_definitions(wharf-command PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
-target_link_libraries(wharf-command PRIVATE wharf wharf_records_objects wharf_dump_formats SQLite::SQLite3 CLI11::CLI11)
+target_link_libraries(wharf-command PRIVATE wharf wharf_records_objects wharf_terminal SQLite::SQLite3 CLI11::CLI11)
 
 # For `import` and `export`.
 target_sources(wharf-command PRIVATE ${PROJECT_SOURCE_DIR}/bindings/sqlite/stored_file.cpp)

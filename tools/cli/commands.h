@@ -1,25 +1,12 @@
 // What the commands share.
 #pragma once
 
+#include "exit.h"
+#include "formats/points.h"
 #include "terminal.h"
 #include "words.h"
 
 namespace wharf::cli {
-
-enum Exit {
-  success = 0,
-  absent = 1,
-  bad_input = 2,
-  damaged = 3,
-  try_again = 4,
-  system_error = 5,
-  incompatible = 6,
-  outcome_unknown = 7,
-  left_log = 8,
-  feed_expired = 9,
-  interrupted = 130,
-  output_closed = 141,
-};
 
 // The command line, and the database that it names.
 class Program {
@@ -60,8 +47,6 @@ class Program {
 };
 
 std::chrono::nanoseconds duration_of(double seconds);
-std::string point_text(Point point);
-Point parse_point(std::string_view text);
 CLI::Validator seconds_check();
 CLI::Validator whole_number_check();
 CLI::Validator path_check();
@@ -76,7 +61,8 @@ void add_status_commands(Program& program);
 void add_maintenance_commands(Program& program);
 void add_history_commands(Program& program);
 void add_feed_commands(Program& program);
-void add_cluster_command(Program& program);
-Exit become_cluster_command(char** arguments);  // returns only if it cannot
+void add_relay_commands(Program& program);
+bool is_relay_command(std::span<char*> words);
+Exit become_relay_command(char** arguments);  // returns only if it cannot
 
 }  // namespace wharf::cli

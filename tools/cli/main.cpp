@@ -27,34 +27,6 @@ Exit codes:
   9  the feed no longer has what comes next; start again from a snapshot
   130  stopped by Ctrl-C or SIGTERM            141  the reader of its output has gone)";
 
-Exit exit_for(Errc code) {
-  switch (code) {
-    case Errc::not_found:
-      return absent;
-    case Errc::invalid_argument:
-    case Errc::limit_exceeded:
-    case Errc::constraint:
-    case Errc::not_primary:
-      return bad_input;
-    case Errc::corrupt:
-      return damaged;
-    case Errc::busy:
-    case Errc::conflict:
-    case Errc::snapshot_expired:
-      return try_again;
-    case Errc::incompatible:
-      return incompatible;
-    case Errc::outcome_unknown:
-      return outcome_unknown;
-    case Errc::feed_expired:
-      return feed_expired;
-    case Errc::interrupted:
-      return interrupted;
-    default:
-      return system_error;
-  }
-}
-
 Exit complain(const std::exception& error, Exit exit) {
   std::fflush(stdout);
   std::fprintf(stderr, "wharf: %s\n", without_controls(error.what()).c_str());
@@ -266,8 +238,8 @@ Table existing_table(const Program& program, Snapshot& snapshot, const std::stri
 
 int main(int argument_count, char** arguments) {
   using namespace wharf::cli;
-  if (argument_count > 1 && std::string_view(arguments[1]) == "cluster")
-    return become_cluster_command(arguments);
+  if (argument_count > 1 && is_relay_command({arguments + 1, arguments + argument_count}))
+    return become_relay_command(arguments);
   catch_signals();
   Program program;
   add_row_commands(program);
@@ -279,6 +251,6 @@ int main(int argument_count, char** arguments) {
   add_maintenance_commands(program);
   add_history_commands(program);
   add_feed_commands(program);
-  add_cluster_command(program);
+  add_relay_commands(program);
   return program.run(argument_count, arguments);
 }

@@ -254,7 +254,9 @@ void add_maintenance_commands(Program& program) {
 
   CLI::App& restorer = add("restore", "Make DB the database that backups hold, atomically",
                            "  wharf restore new.db monday.bak tuesday.bak\n"
-                           "  zstdcat port.bak.zst | wharf restore port.db - --replace",
+                           "  zstdcat port.bak.zst | wharf restore port.db - --replace\n"
+                           "  wharf restore new.db --archive /backups/port --until '14:02 local'    (see "
+                           "`wharf restore --archive PLACE --help`)",
                            restore_from);
   add_words(restorer, "FILE", given->files,
             "A full backup, then its increments in order; - for standard input")

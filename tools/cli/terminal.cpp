@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstring>
 #include <utility>
@@ -9,7 +10,7 @@
 namespace wharf::cli {
 namespace {
 
-volatile std::sig_atomic_t stopping = 0;
+std::atomic<bool> stopping = false;
 
 [[noreturn]] void fail_stream(const std::string& name, const char* action) {
   const int error = errno;
@@ -23,7 +24,7 @@ volatile std::sig_atomic_t stopping = 0;
 
 void catch_signals() {
   struct sigaction action {};
-  action.sa_handler = [](int /*signal*/) { stopping = 1; };
+  action.sa_handler = [](int /*signal*/) { stopping = true; };
   action.sa_flags = SA_RESETHAND;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
@@ -32,7 +33,7 @@ void catch_signals() {
 }
 
 bool stop_requested() {
-  return stopping != 0;
+  return stopping;
 }
 
 void check_not_stopped() {

@@ -155,7 +155,6 @@ void upgrade(const File& main, const Header& header, const Options& options) {
   const auto source = std::make_unique<const Source>(main, header);
   const Recovery& recovery = source->recovery();
   RootRef root = header.root;
-  uint64_t time = header.time;
   if (const Log* log = recovery.followed_log()) {
     const Deadline call(Deadline::forever, &options.interrupted);
     const auto checkpoint = [&] { root = std::make_unique<LastCheckpoint>(*source, *log, call)->run(); };
@@ -164,12 +163,11 @@ void upgrade(const File& main, const Header& header, const Options& options) {
            "has format 2 and was not closed, and its upgrade found no room for the ", "log's changes (",
            error->what(), "); free some disk space. Until then it opens read-only");
     }
-    time = std::max(time, log->time());
   }
   reached("upgrade.before_header");
   rewrite_and_sync(main, [&] {
     finish_database(main, {header.page_bytes, header.segment_bytes}, header.database_id, recovery.floor(),
-                    recovery.horizon(), root, {header.standby_origin(), time, leftovers_of(recovery)});
+                    recovery.horizon(), root, {header.standby_origin(), leftovers_of(recovery)});
     reached("upgrade.header_written");
   });
   remove_leftovers(main);  // before the new log needs their room

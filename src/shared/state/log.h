@@ -18,8 +18,6 @@ struct alignas(128) LogState {
   Counter padding_bytes;  // likewise, by the flusher that orders them
   Counter
       recent_padding;  // a hint, from flushers: how much of the latest records is padding; see Log::padding_share
-  // No ordered record has a later time. Whoever stages a record raises it first, so a death leaves it ahead.
-  Atomic<uint64_t> time;
   Atomic<uint64_t> recovered_salt;  // of the last generation that recovery adopted, or 0
 };
 

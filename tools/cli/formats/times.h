@@ -9,8 +9,8 @@
 namespace wharf::cli {
 
 std::string time_text(FeedTime time);  // such as 2027-01-08T14:02:00.000Z
-// Takes that form, with a blank for the T, no seconds, or an offset such as +01:00. One without a zone could be any of
-// many moments, and is refused.
+// Takes that form, and the others that docs/archive.md lists. One that could be any of several moments is refused.
 FeedTime parse_time(const std::string& text);
+std::chrono::milliseconds parse_age(const std::string& text);  // such as 7d, 1h30m or "10 minutes"
 
 }  // namespace wharf::cli

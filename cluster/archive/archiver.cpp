@@ -1,0 +1,215 @@
+#include "archive/archiver.h"
+
+#include <thread>
+
+#include "api/state.h"
+#include "archive/base_writer.h"
+#include "archive/periods.h"
+#include "archive/upkeep.h"
+#include "base/scope_exit.h"
+#include "formats/points.h"
+#include "terminal.h"
+
+namespace wharf::archive {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr uint64_t log_bytes_for_base_min = 64 << 20;
+constexpr std::chrono::milliseconds upkeep_gap = 1h;
+constexpr std::chrono::milliseconds retry_gap_max = 1min;
+constexpr std::chrono::milliseconds nap = 50ms;
+
+}  // namespace
+
+Archiver::Archiver(ArchiverOptions options)
+    : options_(std::move(options)),
+      database_(Database::open(options_.database, {.create = false, .local_reads = true})),
+      pager_(Database::State::engine_behind(database_).pager()),
+      store_(open_store({options_.store.place, options_.store.endpoint, &pager_.files().main(),
+                         options_.store.interrupted})),
+      streamer_(pager_, *store_, std::chrono::nanoseconds(options_.interval).count()),
+      status_{.place = store_->place()} {
+  for (const Status& earlier : read_statuses(options_.database)) {
+    if (earlier.place == status_.place) status_ = earlier;
+  }
+}
+
+// The database is not changed for a place that refuses it. For one that cannot be reached it is, so that its log is kept.
+void Archiver::run() {
+  caught([&] { admit(*store_, pager_); }, Errc::io);  // the first round meets it again
+  options_.log(concat("archiving ", pager_.path(), " to ", store_->place()));
+  std::jthread tender(std::bind_front(&Archiver::tend, this));
+  for (Clock::time_point due; !options_.store.interrupted();
+       std::this_thread::sleep_until(std::min(due, Clock::now() + nap))) {
+    const Clock::time_point began = Clock::now();
+    if (began < due) continue;
+    if (!pager_.files().main().has_its_name())
+      fail(Errc::io, pager_.path(), "was moved or deleted, so its archiver stops");
+    attempt(streaming, [&] { stream(false); });
+    report();
+    due = began + options_.interval / (streamer_.is_leaving_it_to_another() ? 4 : 1);
+  }
+  tender = {};
+  const bool has_all = attempt(streaming, [&] { stream(true); });
+  report();
+  if (!has_all && !node_settings(pager_.log().region()).is_member())
+    fail(Errc::io, store_->place(), "lacks the last commits; start the archiver again");
+}
+
+Moment Archiver::take_base_now() {
+  admit(*store_, pager_);
+  stream(true);
+  surveyed_moves_ = moves_;
+  const Moment last = take_base(options_.store.interrupted);
+  stream(true);
+  report();
+  return last;
+}
+
+void Archiver::stream(bool insists) {
+  const uint64_t keep_bytes = options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(pager_));
+  if (keep_bytes != log_keep_bytes_ || !node_settings(pager_.log().region()).stays_node())
+    replica::keep_log_of_lone(pager_, std::max<uint64_t>(keep_bytes, 1));
+  log_keep_bytes_ = keep_bytes;
+
+  bool has_succeeded = false;
+  const ScopeExit tell([&]() noexcept {
+    const LogStreamer::News news = streamer_.take_news();
+    const std::lock_guard lock(mutex_);
+    if (news.has_left_gap) {
+      options_.log(
+          "the database's log does not go on from the archive's, so there is a gap until the next base");
+      ++status_.figures.gaps;
+    }
+    head_ = streamer_.head();
+    is_in_charge_ = has_succeeded && !streamer_.is_leaving_it_to_another();
+    moves_ += news.has_moved ? 1 : 0;
+    if (news.has_moved) footing_ = {head_.base_time};
+    footing_.log_bytes += news.bytes;
+    status_.figures.bytes_written += news.bytes;
+    ++rounds_;
+    round_ended_.notify_all();
+  });
+  std::unique_lock lock(mutex_);
+  const RecordTime base_time = footing_.time;
+  lock.unlock();
+  streamer_.run_round(base_time, insists);
+  has_succeeded = true;
+}
+
+void Archiver::tend(const std::stop_token& stop) {
+  Clock::time_point survey_at, prune_at;
+  std::chrono::milliseconds retry_gap{};
+  for (uint64_t seen = 0;;) {
+    std::unique_lock lock(mutex_);
+    round_ended_.wait_for(lock, stop, retry_gap, [] { return false; });
+    round_ended_.wait(lock, stop, [&] { return rounds_ != seen && is_in_charge_; });
+    if (stop.stop_requested()) return;
+    seen = rounds_;
+    if (moves_ != surveyed_moves_) survey_at = {};
+    lock.unlock();
+
+    const bool is_sound = attempt(basing, [&] {
+      if (Clock::now() >= survey_at) {
+        survey();
+        survey_at = Clock::now() + upkeep_gap;
+      }
+      if (is_base_due()) take_base([&] { return stop.stop_requested(); });
+    });
+    retry_gap = is_sound ? 0ms : std::min(retry_gap * 2 + options_.interval, retry_gap_max);
+    if (!options_.keep || Clock::now() < prune_at) continue;
+    const bool has_pruned = attempt(pruning, [&] { prune_old(); });
+    prune_at = Clock::now() + std::min(std::max(*options_.keep / 16, options_.interval),
+                                       has_pruned ? upkeep_gap : retry_gap_max);
+  }
+}
+
+// It also finds that somebody has removed a base, or a part of the log after it.
+void Archiver::survey() {
+  std::unique_lock lock(mutex_);
+  const CommitId last = id_of(head_.last);
+  const uint64_t moves = moves_;
+  lock.unlock();
+  Catalog catalog(*store_);
+  const Path path = catalog.path_to(last);
+  Footing footing;
+  if (!path.bases.empty()) {
+    const Base& base = *path.bases.back();
+    footing = {base.name.times.high, base.name.commit.number, base.bytes};
+    for (const Path::Step& step : path.steps_after(footing.number)) footing.log_bytes += step.object->bytes;
+  }
+  lock.lock();
+  if (moves == moves_) footing_ = footing;
+  surveyed_moves_ = moves;
+}
+
+bool Archiver::is_base_due() {
+  const std::lock_guard lock(mutex_);
+  if (surveyed_moves_ != moves_) return false;
+  if (footing_.time == 0 || footing_.log_bytes > std::max(footing_.bytes, log_bytes_for_base_min))
+    return true;
+  const std::chrono::milliseconds age(record_time_now() - footing_.time);
+  return head_.last.number > footing_.number && std::chrono::abs(age) >= options_.base_interval;
+}
+
+Moment Archiver::take_base(const std::function<bool()>& interrupted) {
+  const RecordTime reach = await_all_commits(pager_);
+  std::unique_lock lock(mutex_);
+  const uint64_t serial = head_.serial, moves = moves_, log_bytes = footing_.log_bytes;
+  lock.unlock();
+  const replica::Tap::Copy copy = replica::Tap(pager_).begin_copy();
+  ops::Meter meter(pager_.path(), options_.base_pace, interrupted);
+  const Base base = write_base(*store_, copy, serial, reach, meter, options_.log);
+  options_.log(concat("took a base of ", cli::size_text(static_cast<double>(base.bytes)), " at ",
+                      cli::point_text(copy.last.point())));
+  lock.lock();
+  status_.figures.bytes_written += base.bytes;
+  if (moves == moves_)
+    footing_ = {base.name.times.high, copy.last.number, base.bytes, footing_.log_bytes - log_bytes};
+  return copy.last;
+}
+
+void Archiver::prune_old() {
+  const Pruned pruned = prune(*store_, time_ago(options_.keep.value()), false);
+  if (pruned.objects != 0)
+    options_.log(
+        concat("pruned ", pruned.objects, " objects of ", cli::size_text(static_cast<double>(pruned.bytes))));
+}
+
+// A failure is logged when it begins and when it ends.
+bool Archiver::attempt(Job job, const std::function<void()>& work) {
+  std::string failure;
+  try {
+    if (caught(work, Errc::interrupted)) return false;
+  } catch (const std::exception& error) {
+    failure = error.what();
+  }
+  const std::lock_guard lock(mutex_);
+  const std::string before = std::exchange(failures_.at(job), failure);
+  if (failure.empty() != before.empty())
+    options_.log(before.empty() ? failure : "this has passed: " + before);
+  if (failure.empty()) return true;
+  status_.last_error = failure;
+  status_.figures.error_time = record_time_now();
+  ++status_.figures.errors;
+  return false;
+}
+
+void Archiver::report() {
+  std::unique_lock lock(mutex_);
+  Status::Figures& figures = status_.figures;
+  if (moves_ != 0) {
+    if (head_.reach.time != 0) figures.reached = head_.reach.time;
+    if (head_.reach.time == 0) figures.reached = std::max(figures.reached, head_.last.time);
+    figures.last = head_.last.point();
+    figures.base_time = footing_.time;
+  }
+  figures.is_failing = std::ranges::all_of(failures_, &std::string::empty) ? 0 : 1;
+  const Status status = status_;
+  lock.unlock();
+  attempt(reporting, [&] { write_status(pager_.files().main(), status); });
+}
+
+}  // namespace wharf::archive

@@ -1,0 +1,75 @@
+// Keeps a database's archive. One thread streams the log. Another takes a base when one is due, and prunes.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <stop_token>
+
+#include "archive/catalog.h"
+#include "archive/hold.h"
+#include "archive/log_streamer.h"
+#include "archive/status.h"
+#include "wharf/operations.h"
+
+namespace wharf::archive {
+
+struct ArchiverOptions {
+  std::filesystem::path database;
+  StoreOptions store;
+  std::chrono::milliseconds interval = std::chrono::seconds(1);
+  std::chrono::milliseconds base_interval = std::chrono::hours(24);
+  std::optional<std::chrono::milliseconds> keep{};  // none keeps all
+  std::optional<uint64_t> log_keep_bytes{};
+  Pace base_pace{};
+  Log log{};
+};
+
+class Archiver {
+ public:
+  explicit Archiver(ArchiverOptions options);
+
+  // Until StoreOptions::interrupted says so, and then it archives what is left. It throws only what will not pass by itself,
+  // such as a place that it may not use at the start.
+  void run();
+  // Archives what there is now, and takes a base.
+  Moment take_base_now();
+
+ private:
+  // What is known of the newest base under the log.
+  struct Footing {
+    RecordTime time = 0;  // 0 if there is none
+    CommitNumber number = 0;
+    uint64_t bytes = 0;
+    uint64_t log_bytes = 0;  // since then
+  };
+  enum Job { streaming, basing, pruning, reporting, job_count };
+
+  void stream(bool insists);
+  void tend(const std::stop_token& stop);
+  void survey();
+  bool is_base_due();
+  Moment take_base(const std::function<bool()>& interrupted);
+  void prune_old();
+  bool attempt(Job job, const std::function<void()>& work);
+  void report();
+
+  ArchiverOptions options_;
+  Database database_;
+  Pager& pager_;
+  std::unique_ptr<Store> store_;
+  LogStreamer streamer_;
+  std::optional<uint64_t> log_keep_bytes_;
+
+  std::mutex mutex_;  // for the rest
+  std::condition_variable_any round_ended_;
+  uint64_t rounds_ = 0;
+  Head head_;
+  bool is_in_charge_ = false;
+  uint64_t moves_ = 0;
+  uint64_t surveyed_moves_ = 0;
+  Footing footing_;
+  Status status_;
+  std::array<std::string, job_count> failures_;
+};
+
+}  // namespace wharf::archive

@@ -1,0 +1,66 @@
+#include "archive/base_writer.h"
+
+#include "archive/pipeline.h"
+
+namespace wharf::archive {
+namespace {
+
+constexpr uint32_t part_segments = 2;  // so 8 MiB, and less in a small test
+constexpr size_t read_bytes = 256 << 10;
+constexpr size_t parts_at_once = 4;
+
+}  // namespace
+
+Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, RecordTime reach,
+                ops::Meter& meter, const Log& log) {
+  const replica::CopySource& source = copy.pages->source();
+  const Manifest manifest{.database_id = source.database_id,
+                          .first_epoch = source.first_epoch,
+                          .position = source.position,
+                          .root_features = source.root_features,
+                          .page_bytes = source.page_bytes,
+                          .segment_bytes = source.segment_bytes,
+                          .page_count = source.page_count,
+                          .part_pages = part_segments * source.segment_bytes / source.page_bytes};
+  const Moment& last = copy.last;
+  Base base{{.serial = serial,
+             .commit = id_of(last),
+             .tag = last.tag,
+             .times = {last.time, std::max(last.time, reach)},
+             .positions = {last.position,
+                           last.position == 0 ? 0 : std::max(last.position, number_of(source.position)) + 1},
+             .id = platform::random_u64(),
+             .parts = manifest.parts()}};
+
+  Hold hold(store, base.name.id, {}, log);
+  Pipeline<uint64_t> writes(parts_at_once, [&](uint64_t bytes) { base.bytes += bytes; });
+  PartName part{base.name.id, 0};
+  std::string pages;
+  const auto write_parts_before = [&](uint64_t index) {
+    for (; part.index < index; ++part.index) {
+      writes.add(
+          [&store, part, body = std::exchange(pages, {})] { return put_object(store, part.text(), body); });
+      pages.reserve(size_t{manifest.part_pages} * manifest.page_bytes);
+      hold.renew_if_due();
+    }
+  };
+  meter.begin("taking a base", uint64_t{source.page_count} * source.page_bytes);
+  for (PageId next = 0; next < source.page_count;) {
+    const replica::CopySender::Part read = copy.pages->read(next, {}, read_bytes);
+    for (ByteSpan rest = ByteSpan(read.bytes).subspan(sizeof(replica::CopyHeader)); !rest.empty();
+         rest = rest.subspan(source.page_bytes)) {
+      write_parts_before(header_of(rest).id / manifest.part_pages);
+      pages.append(rest.data(), source.page_bytes);
+    }
+    next = read.end;
+    meter.add(read.bytes_read);
+  }
+  write_parts_before(manifest.parts());
+  writes.finish();
+  if (hold.may_have_lapsed())
+    fail(Errc::busy, store.place(), "a base stood still for so long that it may have been pruned");
+  put_object(store, base.name.text(), bytes_of(manifest));
+  return base;
+}
+
+}  // namespace wharf::archive

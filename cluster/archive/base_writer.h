@@ -1,0 +1,14 @@
+// Stores the raw pages of one snapshot as a base.
+#pragma once
+
+#include "archive/catalog.h"
+#include "archive/hold.h"
+#include "ops/meter.h"
+
+namespace wharf::archive {
+
+// `reach` is a time before which no commit was confirmed that the copy lacks, or 0.
+Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, RecordTime reach,
+                ops::Meter& meter, const Log& log);
+
+}  // namespace wharf::archive

@@ -1,0 +1,150 @@
+// An archive in a folder. Like a backup, it asks of the file system only new files, syncs and renames.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "archive/names.h"
+#include "archive/store.h"
+#include "base/scope_exit.h"
+#include "files/paced_writer.h"
+
+namespace wharf::archive {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::Access;
+using platform::File;
+
+void check(const std::error_code& error, const fs::path& path, const char* attempt) {
+  if (!error) return;
+  const int number = error.value();
+  const Errc code = number == ENOSPC || number == EDQUOT                     ? Errc::no_space
+                    : number == EACCES || number == EPERM || number == EROFS ? Errc::read_only
+                    : number == ENOENT                                       ? Errc::not_found
+                                                                             : Errc::io;
+  fail(code, path.string(), "cannot ", attempt, " it: ", error.message());
+}
+
+std::error_code last_error() {
+  return {errno, std::generic_category()};
+}
+
+// A file system that cannot sync a folder is synced whole by File::sync_directory, later.
+void sync_folder(const fs::path& folder) {
+  const int number = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (number < 0) check(last_error(), folder, "open");
+  const ScopeExit close_it([&]() noexcept { close(number); });
+  if (fsync(number) != 0 && errno != EINVAL) check(last_error(), folder, "sync");
+}
+
+std::vector<fs::directory_entry> entries_in(const fs::path& directory) {
+  std::vector<fs::directory_entry> entries;
+  std::error_code error;
+  for (fs::directory_iterator next(directory, error); next != fs::directory_iterator(); next.increment(error))
+    entries.push_back(*next);
+  if (error != std::errc::no_such_file_or_directory) check(error, directory, "list");
+  std::ranges::sort(entries, {},
+                    [](const auto& entry) -> const std::string& { return entry.path().native(); });
+  return entries;
+}
+
+fs::path root_at(const std::string& place) {
+  const fs::path root = fs::weakly_canonical(fs::absolute(place));
+  return root.has_filename() ? root : root.parent_path();
+}
+
+class Folder final : public Store {
+ public:
+  explicit Folder(const StoreOptions& options) : Store(root_at(options.place)), database_(options.database) {
+    const fs::path needed = database_ != nullptr && !fs::exists(root_) ? root_.parent_path() : root_;
+    if (!fs::is_directory(needed)) fail(Errc::not_found, needed.string(), "there is no such folder");
+  }
+
+  void put(const std::string& name, ByteSpan bytes) override {
+    const fs::path path = root_ / name;
+    make_folders(path.parent_path());
+    const std::string partial = path.parent_path() / PartialName::draw().text();
+    std::optional<File> file = File::create_for(
+        partial, partial, std::span(&database_, database_ != nullptr ? 1 : 0), platform::GivenTo::caller);
+    if (!file) fail(Errc::io, partial, "exists already");
+    const ScopeExit tidy([&]() noexcept { platform::remove_file(partial); });
+    std::optional<File> waiter;  // a cloud mount may refuse a second open
+    if (file->file_system() != platform::FileSystemKind::network) waiter = File::open(partial, Access::read);
+    const auto writer = PacedWriter::create(std::move(*file), std::move(waiter));
+    writer->write(0, bytes);
+    writer->sync();
+    writer->file().drop_cached(0, bytes.size());  // or the archive would push the database out of memory
+    writer->file().finish_output();
+    platform::rename_file(partial, path.string());
+    writer->file().sync_directory(path.string());
+  }
+
+  std::optional<std::string> get(const std::string& name) override {
+    const std::optional<File> file = file_of(name);
+    if (!file) return std::nullopt;
+    std::string bytes(std::min<uint64_t>(file->status().size, object_bytes_max), '\0');
+    bytes.resize(file->read(0, bytes));
+    return bytes;
+  }
+
+  void remove(const std::string& name) override {
+    const fs::path path = root_ / name;
+    std::error_code error;
+    fs::remove(path, error);
+    check(error, path, "remove");
+    if (std::ranges::count(name, '/') < 2) return;
+    fs::remove(path.parent_path(), error);
+    if (error != std::errc::directory_not_empty) check(error, path.parent_path(), "remove");
+  }
+
+  std::vector<Listed> list(const std::string& folder) override {
+    std::vector<Listed> found;
+    add_listing(folder, found);
+    return found;
+  }
+
+  std::optional<File> file_of(const std::string& name) override {
+    return File::open((root_ / name).string(), Access::read);
+  }
+
+ private:
+  void make_folders(const fs::path& folder) const {
+    if (fs::exists(folder)) return;
+    if (folder != root_) make_folders(folder.parent_path());
+    const bool is_private = database_ != nullptr && database_->status().is_private;
+    if (mkdir(folder.c_str(), is_private ? 0700 : 0777) != 0 && errno != EEXIST)
+      check(last_error(), folder, "make");
+    sync_folder(folder.parent_path());
+  }
+
+  // A directory is read in no order, so one reading may have a new name and lack the one before it. The second has both.
+  void add_listing(const std::string& folder, std::vector<Listed>& found) const {
+    const std::vector<fs::directory_entry> first = entries_in(root_ / folder);
+    if (first.empty()) return;
+    for (const fs::directory_entry& entry : entries_in(root_ / folder)) {
+      if (entry.path().native() > first.back().path().native()) break;
+      const std::string name = folder + "/" + entry.path().filename().string();
+      std::error_code error;
+      if (entry.is_directory(error)) {
+        add_listing(name, found);
+      } else if (const uint64_t bytes = entry.file_size(error);
+                 error != std::errc::no_such_file_or_directory) {
+        check(error, entry.path(), "look at");
+        found.push_back({name, bytes});
+      }
+    }
+  }
+
+  const fs::path root_ = place();
+  const File* database_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_folder(const StoreOptions& options) {
+  return std::make_unique<Folder>(options);
+}
+
+}  // namespace wharf::archive

@@ -1,0 +1,203 @@
+#include "archive/goal.h"
+
+#include "formats/bytes.h"
+#include "formats/points.h"
+#include "formats/times.h"
+#include "history/tokens.h"
+
+namespace wharf::archive {
+namespace {
+
+using Kind = Goal::Kind;
+using Candidates = std::map<CommitId, Landmark>;
+
+void add(Candidates& candidates, const Moment& commit) {
+  candidates.try_emplace(id_of(commit), Landmark{commit.point(), commit.time});
+}
+
+// The commits that were the last at a time or a position. There are several if a clock was set back, or if two copies of
+// the database were in use at once.
+Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
+  const auto key_of = [&](const auto& mark) { return by_time ? mark.time : mark.position; };
+  const auto covers = [&](const auto& name) { return (by_time ? name.times : name.positions).has(value); };
+  Candidates found;
+  const auto consider = [&](const Moment& commit, uint64_t next_key) {
+    if (key_of(commit) != 0 && Range{key_of(commit), next_key}.has(value)) add(found, commit);
+  };
+  std::vector<uint64_t> unread_tags;
+  for (LogObject& log : catalog.logs()) {
+    if (!covers(log.name)) continue;
+    const LogIndex* index = catalog.index_of(log);
+    if (index == nullptr) {
+      unread_tags.push_back(log.name.tag);
+      continue;
+    }
+    const Moment* commit = &index->header.parent;
+    for (const Moment& next : index->commits) consider(*std::exchange(commit, &next), key_of(next));
+    consider(*commit, key_of(index->header.reach));
+  }
+  for (const Base& base : catalog.bases()) {
+    if (covers(base.name)) consider(base.name.moment(), value);
+  }
+  if (catalog.head()) consider(catalog.head()->last, key_of(catalog.head()->reach));
+
+  // A copy that was put back seems to have stood still since it was made, while the database itself went on.
+  std::erase_if(found, [&](const auto& candidate) {
+    return std::ranges::any_of(catalog.logs_after(candidate.first), [&](LogObject* log) {
+      const LogIndex* index = catalog.index_of(*log);
+      const uint64_t next_key = index != nullptr ? key_of(*index->first_after(candidate.first.number))
+                                                 : (by_time ? log->name.times : log->name.positions).high;
+      return next_key != 0 && next_key < value;
+    });
+  });
+  // A damaged object of another history may have had the answer.
+  std::erase_if(found, [&](const auto& candidate) {
+    return std::ranges::count(unread_tags, candidate.second.point.epoch) != std::ssize(unread_tags);
+  });
+  return found;
+}
+
+Candidates named_commits(Catalog& catalog, const Goal& goal) {
+  const auto number_under = [&](uint64_t tag) -> std::optional<CommitNumber> {
+    if (goal.kind == Kind::token) return commit_in_token(goal.value, tag);
+    return goal.kind == Kind::number || goal.tag == tag ? std::optional(goal.value) : std::nullopt;
+  };
+  Candidates found;
+  for (LogObject& log : catalog.logs()) {
+    const std::optional<CommitNumber> number = number_under(log.name.tag);
+    if (!number || !Range{log.name.parent.number, log.name.last.number}.has(*number)) continue;
+    const LogIndex* index = catalog.index_of(log);
+    if (index == nullptr) continue;
+    const Moment* commit = index->first_after(*number - 1);
+    if (commit->number != *number) {
+      const Moment& before = commit == index->commits.data() ? index->header.parent : commit[-1];
+      fail(Errc::not_found, catalog.store().place(), "commit ", *number,
+           " was made in one step with others, so the database never ended with it; the nearest are ",
+           cli::point_text(before.point()), " and ", cli::point_text(commit->point()));
+    }
+    add(found, *commit);
+  }
+  for (const Base& base : catalog.bases()) {
+    if (number_under(base.name.tag) == base.name.commit.number) add(found, base.name.moment());
+  }
+  return found;
+}
+
+// A database that begins its log anew gives its last commit another digest. Either will do, if it can be restored.
+void drop_second_names(Catalog& catalog, Candidates& found) {
+  const Point point = found.begin()->second.point;
+  if (!std::ranges::all_of(found, [&](const auto& each) { return each.second.point == point; })) return;
+  size_t in_logs = 0;
+  CommitId best = found.begin()->first;
+  for (const auto& [commit, landmark] : found) {
+    const Path path = catalog.path_to(commit);
+    in_logs += path.steps.empty() ? 0 : 1;
+    if (!path.bases.empty()) best = commit;
+  }
+  if (in_logs <= 1) std::erase_if(found, [&](const auto& each) { return each.first != best; });
+}
+
+std::string describe(const Goal& goal) {
+  switch (goal.kind) {
+    case Kind::latest:
+      return "its latest commit";
+    case Kind::time:
+      return time_text(goal.value);
+    case Kind::position:
+      return concat("position ", goal.value);
+    case Kind::number:
+      return concat("commit ", goal.value);
+    case Kind::point:
+      return cli::point_text({goal.tag, goal.value});
+    case Kind::token:
+      return concat("the commit of ticket ", goal.value);
+  }
+  return {};
+}
+
+std::string nearest_moments(const std::vector<Period>& periods, const Goal& goal,
+                            const std::optional<Found>& found) {
+  if (periods.empty()) return "Nothing can be restored from it, since it has no whole base";
+  const bool by_number = !found && (goal.kind == Kind::number || goal.kind == Kind::point);
+  if (!found && !by_number && goal.kind != Kind::time) {
+    return concat("It goes from ", text_of(periods.front().first), " to ", text_of(periods.back().last),
+                  goal.kind == Kind::position
+                      ? ". A commit's number is written commit:N, and a cluster's archive has no positions"
+                      : "");
+  }
+  const uint64_t wanted = found && goal.kind != Kind::time ? found->landmark.time : goal.value;
+  std::map<uint64_t, Landmark> edges;
+  for (const Period& period : periods) {
+    for (const Landmark& edge : {period.first, period.last})
+      edges[by_number ? edge.point.number : edge.time] = edge;
+  }
+  const auto later = edges.lower_bound(wanted);
+  if (later == edges.begin()) return "The earliest moment to be had is " + text_of(later->second);
+  if (later == edges.end()) return "The latest moment to be had is " + text_of(std::prev(later)->second);
+  return concat("The nearest moments to be had are ", text_of(std::prev(later)->second), " and ",
+                text_of(later->second));
+}
+
+// As seconds or milliseconds since 1970, or as a date with no dashes.
+bool may_be_a_time(std::string_view digits) {
+  const size_t size = digits.size();
+  return ((size == 10 || size == 13) && digits >= "17" && digits < "41") ||
+         ((size == 8 || size == 12 || size == 14) && digits.starts_with("20"));
+}
+
+}  // namespace
+
+Goal parse_goal(const std::string& text) {
+  const auto number_after = [&](std::string_view prefix) {
+    return text.starts_with(prefix) ? cli::parse_whole(std::string_view(text).substr(prefix.size()), 10)
+                                    : std::nullopt;
+  };
+  if (text == "latest") return {};
+  if (const std::optional<Point> point = cli::try_parse_point(text))
+    return {Kind::point, point->number, point->epoch};
+  if (const std::optional<uint64_t> number = number_after("commit:")) return {Kind::number, *number};
+  if (const std::optional<uint64_t> number = number_after("position:")) return {Kind::position, *number};
+  if (const std::optional<uint64_t> number = number_after("")) {
+    if (!may_be_a_time(text))
+      return {is_token(*number) && *number % 2 == 1 ? Kind::token : Kind::position, *number};
+    fail(Errc::invalid_argument, text, "could be a position or a time; write position:", text,
+         ", or @ and the seconds since 1970, or a date with dashes");
+  }
+  return {Kind::time,
+          static_cast<uint64_t>(std::max<int64_t>(cli::parse_time(text).time_since_epoch().count(), 0))};
+}
+
+Found find_goal(Catalog& catalog, const Goal& goal) {
+  Candidates found;
+  if (goal.kind == Kind::latest) {
+    if (const std::vector<End> ends = catalog.ends(); !ends.empty())
+      found[ends.back().commit] = {{ends.back().tag, ends.back().commit.number}, ends.back().time};
+  } else if (goal.kind == Kind::time || goal.kind == Kind::position) {
+    found =
+        last_commits_at(catalog, goal.kind == Kind::time, goal.value + (goal.kind == Kind::position ? 1 : 0));
+  } else {
+    found = named_commits(catalog, goal);
+  }
+  if (found.empty()) fail_unreachable(catalog, goal, std::nullopt);
+  if (found.size() > 1) drop_second_names(catalog, found);
+  if (found.size() == 1) return {found.begin()->first, found.begin()->second};
+  std::string points;
+  for (const auto& [commit, landmark] : found)
+    points += concat(points.empty() ? "" : ", or ", cli::point_text(landmark.point), " of ",
+                     time_text(landmark.time));
+  fail(Errc::invalid_argument, catalog.store().place(), describe(goal), " is ambiguous, since ",
+       goal.kind == Kind::time ? "a clock was set back or " : "",
+       "copies of the database went different ways; give a point instead: ", points);
+}
+
+void fail_unreachable(Catalog& catalog, const Goal& goal, const std::optional<Found>& found) {
+  const std::string nearest = nearest_moments(periods_in(catalog), goal, found);
+  const std::vector<std::string>& damage = catalog.damage();
+  const std::string cause = !damage.empty() ? damage.back()
+                            : found         ? "there is a gap between it and the last base before it"
+                                            : "it lies outside the archive, or in a gap";
+  fail(damage.empty() ? Errc::not_found : Errc::corrupt, catalog.store().place(), "cannot restore ",
+       describe(goal), ": ", cause, ". ", nearest);
+}
+
+}  // namespace wharf::archive

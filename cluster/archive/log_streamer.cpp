@@ -1,0 +1,128 @@
+#include "archive/log_streamer.h"
+
+#include "archive/catalog.h"
+#include "ops/backup_format.h"
+#include "pager/standby.h"
+
+namespace wharf::archive {
+
+using replica::Holds;
+
+// Of two databases that come to an empty place at once, at least one sees the other at its second look.
+void admit(Store& store, const Pager& pager) {
+  const uint64_t id = pager.log().region().header().database_id;
+  std::vector<DatabaseName> others = databases_in(store);
+  const auto has = [&](uint64_t wanted) {
+    return std::ranges::count(others, wanted, &DatabaseName::id) != 0;
+  };
+  if (has(id)) return;
+  if (const auto origin = ops::read_origin(pager.files().main(), id); origin && has(origin->database_id))
+    return void(put_object(store, DatabaseName{id, origin->database_id}.text(), {}));
+  if (others.empty()) {
+    put_object(store, DatabaseName{id}.text(), {});
+    others = databases_in(store);
+    std::erase_if(others, [&](const DatabaseName& other) { return other.id == id || other.origin != 0; });
+    if (others.empty()) return;
+    store.remove(DatabaseName{id}.text());
+  }
+  fail(Errc::invalid_argument, store.place(), "is the archive of another database than ", pager.path(),
+       ", and was left untouched; give this one a place of its own");
+}
+
+RecordTime await_all_commits(const Pager& pager) {
+  const RecordTime now = record_time_now();
+  if (caught([&] { await_latest(pager, Deadline(platform::second)); }, Errc::busy)) {
+    fail(Errc::busy, pager.path(),
+         "may lack its cluster's latest commits; see that its relay runs and reaches the others");
+  }
+  return now;
+}
+
+// The head is read first, so that a standby has caught up with it before it asks whether it has that commit.
+void LogStreamer::run_round(RecordTime base_time, bool insists) {
+  if (!has_end_) admit(store_, pager_);
+  const std::optional<Head> stored = read_head(store_);
+  Reach reach;
+  const std::optional<Error> is_cut_off = caught([&] { reach.time = await_all_commits(pager_); }, Errc::busy);
+  tap_.refresh();
+  heed(stored);
+  if (!has_end_) {
+    if (is_cut_off) throw Error(*is_cut_off);
+    find_end();
+  }
+  if (is_leaving_it_to_another() && !insists) return;
+
+  if (head_.last.position != 0 && !node_settings(pager_.log().region()).is_member())
+    reach.position = number_of(tap_.confirmed().position) + 1;
+  write_commits(reach);
+  if (head_.last.number < tap_.confirmed().commit)
+    fail(Errc::busy, pager_.path(), "has given up a part of its log that was yet to be archived");
+  head_.reach = reach;
+  if (!news_.has_moved) head_.base_time = base_time;
+  if (is_cut_off) throw Error(*is_cut_off);
+  if (!insists && !is_head_due()) return;
+  ++head_.serial;
+  put_object(store_, head_name, bytes_of(head_));
+  stored_ = head_;
+}
+
+void LogStreamer::heed(const std::optional<Head>& stored) {
+  const std::optional<Head> before = std::exchange(stored_, stored);
+  // If the head has gone, so may all the rest.
+  if ((before && !stored) || tap_.holds(head_.last) != Holds::yes) has_end_ = false;
+  if (!stored) return;
+  head_.serial = std::max(head_.serial, stored->serial);
+  const bool is_anothers_news = stored->writer != head_.writer && (!before || pack(*before) != pack(*stored));
+  if (has_end_ && (!is_anothers_news || stored->last.number < head_.last.number)) return;
+  if (tap_.holds(stored->last) != Holds::yes) return;
+  if (before && is_anothers_news) leaves_until_ = platform::now() + interval_ * 5 / 4;
+  head_ = {head_.serial, head_.writer, stored->last, stored->reach, stored->base_time};
+  has_end_ = news_.has_moved = true;
+}
+
+// The latest commit that ends an object and is in this database's log. With none, the log begins anew and needs a base.
+void LogStreamer::find_end() {
+  admit(store_, pager_);
+  Catalog catalog(store_);
+  std::vector<LogObject*> logs;
+  for (const Base& base : catalog.bases()) head_.serial = std::max(head_.serial, base.name.serial);
+  for (LogObject& log : catalog.logs())
+    head_.serial = std::max(head_.serial, logs.emplace_back(&log)->name.serial);
+  std::ranges::stable_sort(logs, std::greater(), [](const LogObject* log) { return log->name.last.number; });
+  const auto is_held = [&](LogObject* log) {
+    return tap_.holds({log->name.last.number, log->name.last.digest}) == Holds::yes &&
+           catalog.index_of(*log) != nullptr;
+  };
+  tap_.refresh();
+  const auto found = std::ranges::find_if(logs, is_held);
+  head_.last = found != logs.end() ? (*found)->index->commits.back() : tap_.begin_copy().last;
+  const auto is_there = [&](const Base& base) { return base.name.commit == id_of(head_.last); };
+  news_.has_left_gap |=
+      found == logs.end() && !catalog.bases().empty() && std::ranges::none_of(catalog.bases(), is_there);
+  has_end_ = news_.has_moved = true;
+  head_.base_time = 0;
+  leaves_until_ = 0;
+}
+
+void LogStreamer::write_commits(Reach reach) {
+  for (;;) {
+    writer_.begin(head_.last);
+    tap_.for_each_after(head_.last, std::bind_front(&LogWriter::try_add, &writer_));
+    if (writer_.empty()) return;
+    const bool is_last = writer_.last().number == tap_.confirmed().commit;
+    news_.bytes += writer_.put(store_, ++head_.serial, is_last ? reach : Reach(),
+                               pager_.log().region()->checkpoint.features.load());
+    head_.last = writer_.last();
+    head_.reach = {};
+  }
+}
+
+// Each write to S3 costs money, so they grow rarer while nothing is committed.
+bool LogStreamer::is_head_due() const {
+  if (!stored_ || !stored_->last.is_same_commit(head_.last) || stored_->base_time < head_.base_time)
+    return true;
+  const RecordTime idle = head_.reach.time - head_.last.time;
+  return head_.reach.time - stored_->reach.time >= std::min(idle / 60, Head::idle_gap_max);
+}
+
+}  // namespace wharf::archive

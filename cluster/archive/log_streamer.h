@@ -1,0 +1,53 @@
+// Keeps an archive's log up with a database's, in rounds.
+//
+// Objects hold only confirmed commits, and name their parents by digest. So whatever an archiver writes is true, however
+// late it comes, and archivers need no lock. They leave the work to each other only to save space.
+#pragma once
+
+#include "archive/objects.h"
+
+namespace wharf::archive {
+
+// Errc::invalid_argument if the archive is another database's. One that was restored from that database is welcome.
+void admit(Store& store, const Pager& pager);
+
+// A time before which no commit was confirmed, on any host, that this one lacks. Errc::busy if its cluster does not answer.
+RecordTime await_all_commits(const Pager& pager);
+
+// For one thread at a time. After an Error the next round tries again.
+class LogStreamer {
+ public:
+  LogStreamer(Pager& pager, Store& store, platform::Nanos interval)
+      : pager_(pager), store_(store), interval_(interval), head_{.writer = platform::random_u64()} {}
+
+  struct News {
+    bool has_moved = false;  // it goes on from a commit that it did not write itself, which may have no base
+    bool has_left_gap = false;
+    uint64_t bytes = 0;
+  };
+  // `base_time` goes into the head. If it `insists`, it leaves nothing to another archiver or a later round.
+  void run_round(RecordTime base_time, bool insists);
+  News take_news() { return std::exchange(news_, {}); }
+
+  const Head& head() const { return head_; }
+  bool is_leaving_it_to_another() const { return platform::now() < leaves_until_; }
+
+ private:
+  void heed(const std::optional<Head>& stored);
+  void find_end();
+  void write_commits(Reach reach);
+  bool is_head_due() const;
+
+  Pager& pager_;
+  Store& store_;
+  platform::Nanos interval_;
+  replica::Tap tap_{pager_};
+  LogWriter writer_{pager_.log().region().page_bytes()};
+  Head head_;
+  bool has_end_ = false;        // whether the head's last commit is one to go on from
+  std::optional<Head> stored_;  // as last read or written
+  platform::Nanos leaves_until_ = 0;
+  News news_;
+};
+
+}  // namespace wharf::archive

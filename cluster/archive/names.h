@@ -1,0 +1,109 @@
+// The names of an archive's objects. They say enough that a listing, and a look into very few objects, shows what can be
+// restored. docs/archive-format.md describes them.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+
+#include "replica/tap.h"
+
+namespace wharf::archive {
+
+using replica::Moment;
+
+// The digest covers the whole history that ends with a commit, so this names one in any database.
+struct CommitId {
+  CommitNumber number = 0;
+  uint64_t digest = 0;
+
+  auto operator<=>(const CommitId&) const = default;
+};
+
+inline CommitId id_of(const Moment& commit) {
+  return {commit.number, commit.digest};
+}
+
+// The times, or the positions, above `low` and up to `high`. The state *at* one has the commits before it.
+struct Range {
+  uint64_t low = 0;
+  uint64_t high = 0;
+
+  bool has(uint64_t value) const { return low < value && value <= high; }
+  void widen(uint64_t value) { *this = {std::min(low, value), std::max(high, value)}; }
+};
+
+inline constexpr const char* head_name = "head/head";
+
+// Each has a `folder`, and is given by `text` and `parse`.
+
+// The commits after `parent`, up to `last`, which all have one tag.
+struct LogName {
+  uint64_t serial = 0;  // rises with each write to the archive, whatever the clocks do
+  CommitId parent;
+  CommitId last;
+  uint64_t tag = 0;
+  Range times;
+  Range positions;
+
+  static constexpr const char* folder = "log";
+  std::string text() const;
+};
+
+// The manifest of a base, which is written after its parts.
+struct BaseName {
+  uint64_t serial = 0;
+  CommitId commit;
+  uint64_t tag = 0;
+  Range times;
+  Range positions;
+  uint64_t id = 0;
+  uint64_t parts = 0;
+
+  static constexpr const char* folder = "base";
+  std::string text() const;
+  Moment moment() const { return {commit.number, commit.digest, tag, times.low, positions.low}; }
+};
+
+struct PartName {
+  uint64_t base = 0;  // its id
+  uint64_t index = 0;
+
+  static constexpr const char* folder = "pages";
+  std::string text() const;
+};
+
+// Asks pruning to spare a base's parts, and the log of these commits, for a while after `time`.
+struct HoldName {
+  RecordTime time = 0;
+  uint64_t id = 0;
+  uint64_t base = 0;
+  Range numbers;
+
+  static constexpr const char* folder = "hold";
+  static constexpr RecordTime lifetime = 10 * 60 * 1000;
+  std::string text() const;
+};
+
+// A database that archives here.
+struct DatabaseName {
+  uint64_t id = 0;
+  uint64_t origin = 0;  // the one that it was restored from, or 0 if it began the archive
+
+  static constexpr const char* folder = "database";
+  std::string text() const;
+};
+
+// A file that is being written, in any folder. Its text has no folder.
+struct PartialName {
+  RecordTime time = 0;
+  uint64_t id = 0;
+
+  static PartialName draw() { return {record_time_now(), platform::random_u64()}; }
+  std::string text() const;
+};
+
+template <class Name>
+std::optional<Name> parse(std::string_view text);
+
+}  // namespace wharf::archive

@@ -1,0 +1,121 @@
+// The bytes of an archive's objects, which docs/archive-format.md describes. Nothing that is read is trusted: damage is
+// Errc::corrupt, as is an object that is missing, and a later release's object is Errc::incompatible.
+#pragma once
+
+#include "archive/names.h"
+#include "archive/store.h"
+#include "base/page_image.h"
+
+namespace wharf::archive {
+
+// Compresses the body, and seals it to the name. It returns the object's size.
+uint64_t put_object(Store& store, const std::string& name, ByteSpan body);
+std::string get_object(Store& store, const std::string& name);
+
+// A commit was still the last that had been confirmed just before this time and this position. Either is 0 if unknown.
+struct Reach {
+  RecordTime time = 0;
+  Position position = 0;
+};
+
+// Where the archive ends. It is the only object that changes, and a late write may put an older one back.
+struct Head {
+  uint64_t serial = 0;
+  uint64_t writer = 0;  // random, for each archiver
+  Moment last;
+  Reach reach;
+  RecordTime base_time = 0;  // when the newest base under `last` was taken, or 0 if its writer knows of none
+
+  static constexpr RecordTime idle_gap_max =
+      5000;  // between two writes, unless the archiver's rounds are longer
+};
+
+std::optional<Head> read_head(Store& store);  // nullopt if it is missing or damaged, since it is only a hint
+
+struct Manifest {
+  uint64_t database_id = 0;
+  uint64_t first_epoch = 0;
+  LogPosition position{};  // above every stamp
+  uint64_t root_features = 0;
+  uint32_t page_bytes = 0;
+  uint32_t segment_bytes = 0;
+  PageId page_count = 0;
+  uint32_t part_pages = 0;  // each part stands for so many page numbers
+
+  uint64_t parts() const { return round_up(page_count, part_pages) / part_pages; }
+};
+
+Manifest read_manifest(Store& store, const BaseName& name);
+// Its pages, end to end and in rising order. They are intact.
+std::string read_part(Store& store, const PartName& name, const Manifest& manifest);
+
+// One change to one page.
+struct Change {
+  PageId page;
+  uint16_t delta_bytes;
+  uint16_t is_whole;
+  uint64_t checksum;  // of the resulting page, with a stamp of 0
+};
+
+// Calls `visit(change, delta)` for each of a sound list, in which each is followed by its delta.
+void for_each_change(ByteSpan changes, const auto& visit) {
+  while (!changes.empty()) {
+    const auto change = load<Change>(changes.data());
+    visit(change, changes.subspan(sizeof change, change.delta_bytes));
+    changes = changes.subspan(sizeof change + change.delta_bytes);
+  }
+}
+
+struct LogHeader {
+  Moment parent;
+  Reach reach;  // of its last commit
+  uint64_t root_features = 0;
+  uint64_t page_bytes = 0;
+};
+
+// What a log object has, but for the changes.
+struct LogIndex {
+  LogHeader header;
+  std::vector<Moment> commits;  // at least one
+
+  const Moment* find(CommitNumber number) const;
+  const Moment* first_after(CommitNumber number) const;
+};
+
+class LogReader {
+ public:
+  LogReader(Store& store, const LogName& name);
+
+  const LogIndex& index() const { return index_; }
+  ByteSpan changes_of(size_t commit) const {
+    return ByteSpan(body_).subspan(changes_[commit].offset, changes_[commit].size);
+  }
+
+ private:
+  std::string body_;
+  LogIndex index_;
+  std::vector<platform::ByteRange> changes_;
+};
+
+class LogWriter {
+ public:
+  explicit LogWriter(uint32_t page_bytes) : page_bytes_(page_bytes), restamper_(page_bytes) {}
+
+  void begin(const Moment& parent);
+  // False if the commit belongs in the next object.
+  bool try_add(const Moment& commit, std::span<const ForeignEntry> entries);
+  bool empty() const { return last_.number == parent_.number; }
+  const Moment& last() const { return last_; }
+  // Returns the object's size.
+  uint64_t put(Store& store, uint64_t serial, Reach reach, uint64_t root_features);
+
+ private:
+  uint32_t page_bytes_;
+  Restamper restamper_;
+  Moment parent_;
+  Moment last_;
+  LogName name_;
+  Buffer body_;
+};
+
+}  // namespace wharf::archive

@@ -1,0 +1,60 @@
+#include "archive/periods.h"
+
+#include "formats/points.h"
+#include "formats/times.h"
+
+namespace wharf::archive {
+namespace {
+
+Landmark just_after(const Moment& commit) {
+  return {commit.point(), commit.time + 1};
+}
+
+struct Fork {
+  Moment shared;
+  Moment own;
+};
+
+// Two paths that share a commit share all before it.
+std::optional<Fork> find_fork(Catalog& catalog, const Path& path, std::span<const Path> earlier) {
+  const auto is_shared = [&](CommitId commit) {
+    return std::ranges::any_of(earlier, [&](const Path& other) { return catalog.is_on(other, commit); });
+  };
+  const auto after = std::ranges::partition_point(
+      path.steps, [&](const Path::Step& step) { return is_shared(step.object->name.parent); });
+  const LogIndex* index = after == path.steps.begin() ? nullptr : catalog.index_of(*after[-1].object);
+  if (index == nullptr) return std::nullopt;
+  const auto own = std::ranges::partition_point(index->commits, is_shared, id_of);
+  if (own == index->commits.end()) return std::nullopt;
+  return Fork{own == index->commits.begin() ? index->header.parent : own[-1], *own};
+}
+
+}  // namespace
+
+std::string time_text(RecordTime time) {
+  return cli::time_text(FeedTime(std::chrono::milliseconds(std::min(time, record_time_max))));
+}
+
+std::string text_of(const Landmark& landmark) {
+  return concat(time_text(landmark.time), " (", cli::point_text(landmark.point), ")");
+}
+
+std::vector<Period> periods_in(Catalog& catalog) {
+  const size_t damage_before = catalog.damage().size();
+  std::vector<Period> periods;
+  std::vector<Path> earlier;
+  for (const End& end : catalog.ends()) {
+    Path path = catalog.path_to(end.commit);
+    if (path.bases.empty()) continue;
+    Period period{just_after(path.bases.front()->name.moment()), {{end.tag, end.commit.number}, end.time}};
+    if (const std::optional<Fork> fork = find_fork(catalog, path, earlier)) {
+      period.parts_from = fork->shared.point();
+      if (fork->own.number > period.first.point.number) period.first = just_after(fork->own);
+    }
+    periods.push_back(period);
+    earlier.push_back(std::move(path));
+  }
+  return catalog.damage().size() == damage_before ? periods : periods_in(catalog);
+}
+
+}  // namespace wharf::archive

@@ -1,0 +1,250 @@
+// An archive in an S3 bucket. No object is large enough to need an upload in parts.
+#include <curl/curl.h>
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include <mutex>
+#include <pugixml.hpp>
+
+#include "archive/s3_settings.h"
+#include "platform/process.h"
+
+namespace wharf::archive {
+namespace {
+
+using platform::Nanos;
+
+constexpr long stall_seconds = 10;
+constexpr Nanos first_retry_gap = 25 * platform::millisecond;
+constexpr Nanos retry_gap_max = 2 * platform::second;
+constexpr Nanos grace_after_interruption =
+    3 * platform::second;  // for each request, so that a stop can finish its work
+constexpr size_t quoted_bytes_max = 200;
+
+struct Request {
+  const char* method;
+  std::string name{};
+  std::string query{};  // sorted, which older versions of libcurl do not see to when they sign
+  ByteSpan body{};
+};
+
+struct Reply {
+  long status = 0;  // 0 if there was no whole answer
+  std::string body;
+  std::string code{};  // S3's name for an error
+  std::string trouble{};
+
+  bool may_pass() const {
+    return status == 0 || status == 408 || status == 429 || status >= 500 || code == "RequestTimeout" ||
+           code == "OperationAborted" || code == "XAmzContentSHA256Mismatch";
+  }
+};
+
+std::string url_encoded(std::string_view text, std::string_view plain = "-._~") {
+  std::string encoded;
+  for (const char letter : text) {
+    const auto byte = static_cast<unsigned char>(letter);
+    const bool is_plain = std::isalnum(byte) != 0 || plain.find(letter) != std::string_view::npos;
+    encoded += is_plain ? std::string(1, letter) : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
+std::string sha256_of(ByteSpan bytes) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+// One connection, which is kept between requests.
+class Connection {
+ public:
+  Connection(const S3Settings& settings, const std::function<bool()>& interrupted)
+      : settings_(settings), interrupted_(interrupted) {
+    if (!easy_) throw std::bad_alloc();
+  }
+
+  Reply send(const Request& request) {
+    curl_easy_reset(easy_.get());
+    headers_.reset();
+    reply_ = {};
+    began_ = platform::now();
+    describe(request);
+    sign(request);
+    set(CURLOPT_HTTPHEADER, headers_.get());
+    listen();
+    const CURLcode result = curl_easy_perform(easy_.get());
+    if (result != CURLE_OK)
+      return {.trouble = error_[0] != '\0' ? error_.data() : curl_easy_strerror(result)};
+    curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &reply_.status);
+    if (reply_.status / 100 != 2) read_error();
+    return std::move(reply_);
+  }
+
+ private:
+  void set(CURLoption option, auto value) {
+    if (const CURLcode result = curl_easy_setopt(easy_.get(), option, value); result != CURLE_OK)
+      fail(Errc::incompatible, settings_.place, "libcurl failed: ", curl_easy_strerror(result));
+  }
+
+  void add_header(const std::string& line) {
+    curl_slist* const longer = curl_slist_append(headers_.get(), line.c_str());
+    if (longer == nullptr) throw std::bad_alloc();
+    if (!headers_) headers_.reset(longer);
+  }
+
+  void describe(const Request& request) {
+    const std::string rest = request.query.empty()
+                                 ? "/" + url_encoded(settings_.prefix + request.name, "-._~/")
+                                 : "?" + request.query;
+    set(CURLOPT_URL, (settings_.endpoint + "/" + settings_.bucket + rest).c_str());
+    set(CURLOPT_CUSTOMREQUEST, request.method);
+    if (!settings_.authority_file.empty()) set(CURLOPT_CAINFO, settings_.authority_file.c_str());
+    if (request.body.empty()) return;
+    set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+    set(CURLOPT_POSTFIELDS, request.body.data());
+    add_header("Content-Type: application/octet-stream");
+  }
+
+  void sign(const Request& request) {
+    const Credentials credentials = settings_.credentials();
+    set(CURLOPT_AWS_SIGV4, ("aws:amz:" + settings_.region + ":s3").c_str());
+    set(CURLOPT_USERNAME, credentials.key_id.c_str());
+    set(CURLOPT_PASSWORD, credentials.secret.c_str());
+    add_header("x-amz-content-sha256: " + sha256_of(request.body));
+    if (!credentials.session_token.empty()) add_header("x-amz-security-token: " + credentials.session_token);
+  }
+
+  void listen() {
+    set(CURLOPT_NOSIGNAL, 1L);
+    set(CURLOPT_CONNECTTIMEOUT, stall_seconds);
+    set(CURLOPT_LOW_SPEED_TIME, stall_seconds);
+    set(CURLOPT_LOW_SPEED_LIMIT, 100L);
+    set(CURLOPT_BUFFERSIZE, 256L << 10);
+    set(CURLOPT_ERRORBUFFER, error_.data());
+    set(CURLOPT_WRITEDATA, &reply_.body);
+    set(CURLOPT_WRITEFUNCTION, &collect);
+    set(CURLOPT_NOPROGRESS, 0L);
+    set(CURLOPT_XFERINFODATA, this);
+    set(CURLOPT_XFERINFOFUNCTION, &must_stop);
+  }
+
+  static size_t collect(char* bytes, size_t /*one*/, size_t size, void* body) {
+    auto& text = *static_cast<std::string*>(body);
+    if (text.size() + size > object_bytes_max) return 0;
+    text.append(bytes, size);
+    return size;
+  }
+
+  static int must_stop(void* connection, curl_off_t /*to_get*/, curl_off_t /*got*/, curl_off_t /*to_send*/,
+                       curl_off_t /*sent*/) {
+    const Connection& self = *static_cast<Connection*>(connection);
+    return platform::now() - self.began_ > grace_after_interruption && self.interrupted_() ? 1 : 0;
+  }
+
+  void read_error() {
+    pugi::xml_document document;
+    document.load_buffer(reply_.body.data(), reply_.body.size());
+    const pugi::xml_node error = document.child("Error");
+    reply_.code = error.child_value("Code");
+    reply_.trouble = concat("the server answers ", reply_.status);
+    if (!reply_.code.empty())
+      reply_.trouble +=
+          concat(" ", reply_.code, ": ", error.child_value("Message")).substr(0, quoted_bytes_max);
+  }
+
+  const S3Settings& settings_;
+  const std::function<bool()>& interrupted_;
+  std::array<char, CURL_ERROR_SIZE> error_{};
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
+  Reply reply_;
+  Nanos began_ = 0;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_{curl_easy_init(), curl_easy_cleanup};
+};
+
+class Bucket final : public Store {
+ public:
+  Bucket(S3Settings settings, std::function<bool()> interrupted)
+      : Store(settings.place), settings_(std::move(settings)), interrupted_(std::move(interrupted)) {}
+
+  void put(const std::string& name, ByteSpan bytes) override {
+    send({.method = "PUT", .name = name, .body = bytes});
+  }
+
+  std::optional<std::string> get(const std::string& name) override {
+    Reply reply = send({"GET", name});
+    return reply.status == 404 ? std::nullopt : std::optional(std::move(reply.body));
+  }
+
+  void remove(const std::string& name) override { send({"DELETE", name}); }
+
+  std::vector<Listed> list(const std::string& folder) override {
+    const std::string prefix = settings_.prefix + folder + "/";
+    std::vector<Listed> found;
+    for (std::string token;;) {
+      const std::string resumption = token.empty() ? "" : "continuation-token=" + url_encoded(token) + "&";
+      const Reply reply =
+          send({"GET", folder, resumption + "list-type=2&max-keys=1000&prefix=" + url_encoded(prefix)});
+      pugi::xml_document document;
+      const bool is_whole = document.load_buffer(reply.body.data(), reply.body.size());
+      const pugi::xml_node page = document.child("ListBucketResult");
+      if (!is_whole || !page)
+        fail(Errc::io, place_of(folder), "the server's answer is no listing; check the endpoint");
+      for (const pugi::xml_node object : page.children("Contents")) {
+        if (const std::string key = object.child_value("Key"); key.starts_with(prefix))
+          found.push_back({key.substr(settings_.prefix.size()), object.child("Size").text().as_ullong()});
+      }
+      if (!page.child("IsTruncated").text().as_bool()) return found;
+      const std::string last = std::exchange(token, page.child_value("NextContinuationToken"));
+      if (token.empty() || token == last)
+        fail(Errc::io, place_of(folder), "the server's listing does not go on");
+    }
+  }
+
+ private:
+  // A reply that is returned is a success, or says that there is no such object.
+  Reply send(const Request& request) {
+    Nanos gap = first_retry_gap;
+    for (uint64_t attempt = 1;; ++attempt, gap = std::min(2 * gap, retry_gap_max)) {
+      Reply reply = send_once(request);
+      if (reply.trouble.empty() || (reply.status == 404 && reply.code == "NoSuchKey" && request.body.empty()))
+        return reply;
+      if (!reply.may_pass() || attempt == settings_.attempts) {
+        const Errc code = reply.may_pass()      ? Errc::io
+                          : reply.status == 403 ? Errc::read_only
+                          : reply.status == 404 ? Errc::not_found
+                                                : Errc::invalid_argument;
+        fail(code, place_of(request.name), request.method, " at ", settings_.endpoint,
+             " failed: ", reply.trouble);
+      }
+      if (attempt > 3 && interrupted_())
+        fail(Errc::interrupted, place(), "interrupted after this: ", reply.trouble);
+      platform::sleep_for(gap / 2 + static_cast<Nanos>(platform::random_u64() % gap));
+    }
+  }
+
+  Reply send_once(const Request& request) {
+    std::unique_lock lock(mutex_);
+    if (idle_.empty()) idle_.push_back(std::make_unique<Connection>(settings_, interrupted_));
+    std::unique_ptr<Connection> connection = std::move(idle_.back());
+    idle_.pop_back();
+    lock.unlock();
+    Reply reply = connection->send(request);
+    lock.lock();
+    idle_.push_back(std::move(connection));
+    return reply;
+  }
+
+  const S3Settings settings_;
+  const std::function<bool()> interrupted_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_s3(const StoreOptions& options) {
+  return std::make_unique<Bucket>(S3Settings(options), options.interrupted);
+}
+
+}  // namespace wharf::archive

@@ -1,0 +1,97 @@
+#include "archive/s3_settings.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "formats/points.h"
+
+namespace wharf::archive {
+namespace {
+
+std::string first_set(std::initializer_list<const char*> variables, const std::string& otherwise = {}) {
+  for (const char* variable : variables) {
+    if (const char* value = std::getenv(variable); value != nullptr && *value != '\0') return value;
+  }
+  return otherwise;
+}
+
+std::string trimmed(const std::string& text, const char* blanks = " \t\r") {
+  const size_t begin = text.find_first_not_of(blanks);
+  return begin == std::string::npos ? "" : text.substr(begin, text.find_last_not_of(blanks) + 1 - begin);
+}
+
+bool is_made_of(const std::string& text, std::string_view signs) {
+  const auto is_allowed = [&](unsigned char letter) {
+    return std::isalnum(letter) != 0 || signs.find(static_cast<char>(letter)) != std::string_view::npos;
+  };
+  return !text.empty() && std::ranges::all_of(text, is_allowed);
+}
+
+// As in https://s3.eu-west-1.example.com. Servers that have no regions take the other.
+std::string region_in(const std::string& endpoint) {
+  constexpr std::string_view before = "://s3.";
+  const size_t found = endpoint.find(before), begin = found + before.size();
+  const std::string word =
+      found == std::string::npos ? "" : endpoint.substr(begin, endpoint.find('.', begin) - begin);
+  return std::ranges::count(word, '-') >= 2 ? word : "us-east-1";
+}
+
+}  // namespace
+
+S3Settings::S3Settings(const StoreOptions& options)
+    : place(trimmed(options.place, "/")),
+      endpoint(trimmed(options.endpoint.empty() ? first_set({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"})
+                                                : options.endpoint,
+                       "/")),
+      region(first_set({"AWS_REGION", "AWS_DEFAULT_REGION"}, region_in(endpoint))),
+      authority_file(first_set({"AWS_CA_BUNDLE"})),
+      from_environment_{first_set({"AWS_ACCESS_KEY_ID"}), first_set({"AWS_SECRET_ACCESS_KEY"}),
+                        first_set({"AWS_SESSION_TOKEN"})},
+      credentials_file_(
+          first_set({"AWS_SHARED_CREDENTIALS_FILE"}, first_set({"HOME"}) + "/.aws/credentials")),
+      profile_(first_set({"AWS_PROFILE"}, "default")) {
+  const auto require = [&](bool holds, const char* otherwise) {
+    if (!holds) fail(Errc::invalid_argument, options.place, otherwise);
+  };
+  const std::string path = (place + "/").substr(std::min(place.size(), std::string_view("s3://").size()));
+  bucket = path.substr(0, path.find('/'));
+  prefix = path.substr(bucket.size() + 1);
+  require(is_made_of(bucket, "-._"), "names no bucket; write s3://BUCKET/PREFIX");
+  for (const char* odd : {"//", "/./", "/../"})
+    require(("/" + path).find(odd) == std::string::npos, "has a part that is empty or only dots");
+  require(!endpoint.empty(),
+          "needs its server's address, such as https://s3.REGION.amazonaws.com; give --endpoint, or set "
+          "AWS_ENDPOINT_URL");
+  require((endpoint.starts_with("https://") || endpoint.starts_with("http://")) &&
+              is_made_of(endpoint, "-._:/[]"),
+          "has an endpoint that is not like https://HOST:PORT");
+  require(is_made_of(region, "-_"), "has a region that is not like eu-west-1; check AWS_REGION");
+  attempts = cli::parse_whole(first_set({"AWS_MAX_ATTEMPTS"}, std::to_string(attempts)), 10).value_or(0);
+  require(attempts != 0, "needs AWS_MAX_ATTEMPTS to be 1 or more");
+  credentials();
+}
+
+Credentials S3Settings::credentials() const {
+  Credentials found = from_environment_;
+  if (found.key_id.empty()) {
+    found = {};
+    std::ifstream file(credentials_file_);
+    for (std::string line, section; std::getline(file, line);) {
+      const size_t equals = line.find('=');
+      const std::string key = trimmed(line.substr(0, equals)), value = trimmed(line.substr(equals + 1));
+      if (key.starts_with('[')) section = trimmed(key, "[] ");
+      if (section != profile_) continue;
+      if (key == "aws_access_key_id") found.key_id = value;
+      if (key == "aws_secret_access_key") found.secret = value;
+      if (key == "aws_session_token") found.session_token = value;
+    }
+  }
+  if (found.key_id.empty() || found.secret.empty()) {
+    fail(Errc::invalid_argument, place,
+         "needs credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or put them under [", profile_,
+         "] in ", credentials_file_);
+  }
+  return found;
+}
+
+}  // namespace wharf::archive

@@ -1,0 +1,36 @@
+// Where an S3 server is and how to sign for it, from the environment variables and the file that AWS's own tools read.
+// Nothing is ever looked up on the network.
+#pragma once
+
+#include "archive/store.h"
+
+namespace wharf::archive {
+
+struct Credentials {
+  std::string key_id;
+  std::string secret;
+  std::string session_token;
+};
+
+// These throw Errc::invalid_argument if something is lacking.
+struct S3Settings {
+  explicit S3Settings(const StoreOptions& options);
+
+  // The file is read each time, so that whoever renews short-lived credentials need not restart the archiver.
+  Credentials credentials() const;
+
+  std::string place;
+  std::string endpoint;
+  std::string bucket;
+  std::string prefix;  // empty, or it ends with a slash
+  std::string region;
+  std::string authority_file;
+  uint64_t attempts = 10;
+
+ private:
+  Credentials from_environment_;
+  std::string credentials_file_;
+  std::string profile_;
+};
+
+}  // namespace wharf::archive

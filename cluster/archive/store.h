@@ -1,0 +1,55 @@
+// Where an archive lies: named objects, in a folder or under a prefix of an S3 bucket. docs/archive-format.md says which.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "platform/file.h"
+
+namespace wharf::archive {
+
+struct Listed {
+  std::string name;
+  uint64_t bytes = 0;
+};
+
+// Any thread may call it. Failures are Errors, and Errc::io is for those that may pass.
+class Store {
+ public:
+  explicit Store(std::string place) : place_(std::move(place)) {}
+  virtual ~Store() = default;
+
+  const std::string& place() const { return place_; }
+  std::string place_of(const std::string& name) const { return place_ + "/" + name; }
+
+  // Durably, and in one step. If it throws, the object may still appear, at any later time.
+  virtual void put(const std::string& name, ByteSpan bytes) = 0;
+  virtual std::optional<std::string> get(const std::string& name) = 0;
+  virtual void remove(const std::string& name) = 0;  // it need not exist
+  // All that is under a folder, by name. Of objects that are put meanwhile in that order, it gives only the first ones.
+  virtual std::vector<Listed> list(const std::string& folder) = 0;
+  // An object's file, if it has one, for the rights of what is restored from it.
+  virtual std::optional<platform::File> file_of(const std::string& /*name*/) { return std::nullopt; }
+
+ private:
+  std::string place_;
+};
+
+inline constexpr size_t object_bytes_max = 64 << 20;
+
+struct StoreOptions {
+  std::string place;       // a path, or s3://BUCKET/PREFIX
+  std::string endpoint{};  // for S3, if the environment is not to say
+  // The database that is archived. A folder is then made if need be, and its files are no more readable than this.
+  const platform::File* database = nullptr;
+  std::function<bool()> interrupted = [] { return false; };
+};
+
+std::unique_ptr<Store> open_store(const StoreOptions& options);
+std::unique_ptr<Store> open_folder(const StoreOptions& options);
+std::unique_ptr<Store> open_s3(const StoreOptions& options);
+
+}  // namespace wharf::archive

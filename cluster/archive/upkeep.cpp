@@ -1,0 +1,214 @@
+#include "archive/upkeep.h"
+
+#include <set>
+
+#include "archive/pipeline.h"
+#include "ops/meter.h"
+
+namespace wharf::archive {
+namespace {
+
+constexpr RecordTime day = 24 * 60 * 60 * 1000;
+
+// Reads objects a few at a time, and tells the catalog of those that are damaged.
+class Checker {
+ public:
+  Checker(Catalog& catalog, ops::Meter& meter)
+      : catalog_(catalog), reads_(requests_at_once, [&catalog, &meter](const Result& result) {
+          if (result.error) catalog.note_damage(*result.is_damaged, *result.error);
+          meter.skip(result.bytes);
+        }) {}
+
+  void check(LogObject& log) {
+    add(log.is_damaged, log.bytes, [this, &log] { const LogReader reader(catalog_.store(), log.name); });
+  }
+
+  void check(Base& base) {
+    Manifest manifest;
+    if (const auto error =
+            caught([&] { manifest = read_manifest(catalog_.store(), base.name); }, Errc::corrupt))
+      return catalog_.note_damage(base.is_damaged, *error);
+    for (PartName part{base.name.id, 0}; part.index < base.name.parts && !base.is_damaged; ++part.index)
+      add(base.is_damaged, base.bytes / base.name.parts,
+          [=, this] { read_part(catalog_.store(), part, manifest); });
+  }
+
+  void finish() { reads_.finish(); }
+
+ private:
+  struct Result {
+    bool* is_damaged;
+    uint64_t bytes;
+    std::optional<Error> error;
+  };
+
+  void add(bool& is_damaged, uint64_t bytes, const std::function<void()>& read) {
+    reads_.add([&is_damaged, bytes, read] {
+      return Result{&is_damaged, bytes, caught(read, Errc::corrupt)};
+    });
+  }
+
+  Catalog& catalog_;
+  Pipeline<Result> reads_;
+};
+
+class Pruner {
+ public:
+  Pruner(Store& store, RecordTime since, bool is_dry_run)
+      : store_(store), since_(since), is_dry_run_(is_dry_run) {}
+
+  Pruned run() {
+    choose();
+    for (const Base& base : catalog_.bases()) {
+      if (!kept_bases_.contains(base.name.id)) remove({base.name.text()});
+    }
+    removals_.finish();
+    read_holds();
+    remove_parts();
+    for (const LogObject& log : catalog_.logs()) {
+      if (kept_logs_.contains(&log) || is_recent(log.name.times.high)) continue;
+      remove_unless_held({log.name.text(), log.bytes}, [&](const HoldName& hold) {
+        return log.name.last.number > hold.numbers.low && log.name.parent.number < hold.numbers.high;
+      });
+    }
+    for (const auto& files : {catalog_.partial_files(), store_.list("head"), store_.list(HoldName::folder)}) {
+      for (const Listed& file : files) {
+        if (const auto name = parse<PartialName>(file.name); name && has_lapsed(name->time)) remove(file);
+      }
+    }
+    removals_.finish();
+    return pruned_;
+  }
+
+ private:
+  bool has_lapsed(RecordTime time) const { return time + HoldName::lifetime < now_; }
+  // A time far ahead came from a wrong clock, and would keep its object for as long as it is ahead.
+  bool is_recent(RecordTime time) const {
+    return time >= since_ && (time <= now_ + day || doubts_own_clock_);
+  }
+
+  // A copy that was put back goes on from the head, which need not be an end.
+  void choose() {
+    std::vector<End> ends = catalog_.ends();
+    std::ranges::reverse(ends);
+    doubts_own_clock_ = !ends.empty() && ends.front().time > now_ + day;
+    bool has_latest = false;
+    for (const End& end : ends) {
+      if (!has_latest || is_recent(end.time)) has_latest |= keep_way_to(end.commit);
+    }
+    if (catalog_.head()) keep_way_to(id_of(catalog_.head()->last));
+  }
+
+  // False if it has no base. One may be under way, so its log is kept.
+  bool keep_way_to(CommitId last) {
+    const Path path = catalog_.path_to(last);
+    const CommitNumber needed = last_commit_before_period(path);
+    auto base = std::ranges::upper_bound(path.bases, needed, {},
+                                         [](const Base* each) { return each->name.commit.number; });
+    if (base != path.bases.begin()) --base;
+    while (base != path.bases.begin() && !is_sound(**base)) --base;
+    for (const Path::Step& step :
+         path.bases.empty() ? path.steps : path.steps_after((*base)->name.commit.number))
+      kept_logs_.insert(step.object);
+    for (; base != path.bases.end(); ++base) kept_bases_.insert((*base)->name.id);
+    return !path.bases.empty();
+  }
+
+  CommitNumber last_commit_before_period(const Path& path) {
+    const auto step = std::ranges::find_if(
+        path.steps, [&](const auto& each) { return is_recent(each.object->name.times.high); });
+    if (step == path.steps.end()) return path.last.number;
+    CommitNumber number = step->numbers.low;
+    if (const LogIndex* index = catalog_.index_of(*step->object)) {
+      for (auto commit = index->commits.begin(); commit != index->commits.end() && commit->time < since_;
+           ++commit)
+        number = commit->number;
+    }
+    return number;
+  }
+
+  // The older bases are given up for this one, so it is read first.
+  bool is_sound(Base& base) {
+    if (checked_bases_.insert(base.name.id).second) {
+      ops::Meter meter(store_.place(), {0, {}});
+      Checker checker(catalog_, meter);
+      checker.check(base);
+      checker.finish();
+    }
+    return !base.is_damaged;
+  }
+
+  void read_holds() {
+    for (const Listed& listed : store_.list(HoldName::folder)) {
+      if (const auto hold = parse<HoldName>(listed.name))
+        has_lapsed(hold->time) ? remove(listed) : holds_.push_back(*hold);
+    }
+  }
+
+  // A base that was being written gets its manifest before it loses its hold.
+  void remove_parts() {
+    for (const Listed& listed : store_.list(BaseName::folder)) {
+      const std::optional<BaseName> name = parse<BaseName>(listed.name);
+      const auto is_it = [&](const Base& base) { return base.name.id == name->id; };
+      if (name && std::ranges::none_of(catalog_.bases(), is_it)) kept_bases_.insert(name->id);
+    }
+    for (const auto& [base, parts] : catalog_.parts()) {
+      if (kept_bases_.contains(base)) continue;
+      for (const Listed& part : parts)
+        remove_unless_held(part, [id = base](const HoldName& hold) { return hold.base == id; });
+    }
+  }
+
+  void remove_unless_held(const Listed& object, const std::function<bool(const HoldName&)>& covers) {
+    std::ranges::any_of(holds_, covers) ? void(++pruned_.held_objects) : remove(object);
+  }
+
+  void remove(const Listed& object) {
+    removals_.add([this, object] {
+      if (!is_dry_run_) store_.remove(object.name);
+      return object.bytes;
+    });
+  }
+
+  Store& store_;
+  const RecordTime since_;
+  const bool is_dry_run_;
+  const RecordTime now_ = record_time_now();
+  Catalog catalog_{store_};
+  bool doubts_own_clock_ = false;
+  std::set<uint64_t> kept_bases_;
+  std::set<uint64_t> checked_bases_;
+  std::set<const LogObject*> kept_logs_;
+  std::vector<HoldName> holds_;
+  Pruned pruned_;
+  Pipeline<uint64_t> removals_{requests_at_once, [this](uint64_t bytes) {
+                                 ++pruned_.objects;
+                                 pruned_.bytes += bytes;
+                               }};
+};
+
+}  // namespace
+
+void verify(Catalog& catalog, const OnProgress& on_progress) {
+  uint64_t bytes = 0;
+  for (const Base& base : catalog.bases()) bytes += base.bytes;
+  for (const LogObject& log : catalog.logs()) bytes += log.bytes;
+  ops::Meter meter(catalog.store().place(), {0, on_progress});
+  meter.begin("verifying", bytes);
+  Checker checker(catalog, meter);
+  for (Base& base : catalog.bases()) checker.check(base);
+  for (LogObject& log : catalog.logs()) checker.check(log);
+  checker.finish();
+}
+
+RecordTime time_ago(std::chrono::milliseconds age) {
+  const RecordTime now = record_time_now();
+  return now - std::min<RecordTime>(now, age.count());
+}
+
+Pruned prune(Store& store, RecordTime since, bool is_dry_run) {
+  check_is_archive(store);
+  return Pruner(store, since, is_dry_run).run();
+}
+
+}  // namespace wharf::archive

@@ -1,0 +1,23 @@
+// Checking an archive, and removing what is no longer wanted. Both work beside archivers and restores.
+#pragma once
+
+#include "archive/catalog.h"
+#include "wharf/operations.h"
+
+namespace wharf::archive {
+
+// Reads every base and log object, so that the catalog knows all the damage.
+void verify(Catalog& catalog, const OnProgress& on_progress);
+
+struct Pruned {
+  uint64_t objects = 0;
+  uint64_t bytes = 0;
+  uint64_t held_objects = 0;  // that would have gone too, but for a hold
+};
+
+RecordTime time_ago(std::chrono::milliseconds age);
+
+// Leaves every moment from `since` on as restorable as it was, and the latest in any case.
+Pruned prune(Store& store, RecordTime since, bool is_dry_run);
+
+}  // namespace wharf::archive

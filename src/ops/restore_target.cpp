@@ -1,0 +1,132 @@
+#include "ops/restore_target.h"
+
+#include <algorithm>
+
+#include "attach/membership.h"
+#include "base/hooks.h"
+#include "checkpoint/room.h"
+#include "files/file_match.h"
+#include "files/log_file.h"
+#include "files/side_names.h"
+#include "legacy/leftovers.h"
+#include "shared/deadline.h"
+
+namespace wharf::ops {
+namespace {
+
+using platform::Access;
+using platform::File;
+using platform::Placed;
+
+// A database that is replaced keeps its rights, or its users would be shut out. But where others can rename files, one
+// of them may have chosen which file has the name, and so who would read the rows.
+void check_rights_may_be_kept(const File& file, Placed placed, std::span<const File* const> backups) {
+  const auto is_more_private = [&](const File* backup) { return file.has_other_readers_than(*backup); };
+  const bool is_more_open =
+      backups.empty() ? !file.status().is_private : std::ranges::any_of(backups, is_more_private);
+  if (placed == Placed::by_its_owner || (placed == Placed::by_anyone && !is_more_open)) return;
+  fail(Errc::invalid_argument, file.path(),
+       placed == Placed::by_a_stranger ? concat("belongs to user ", file.status().owner)
+                                       : "can be read by users who may be unable to read the backup",
+       ", and others could have given it that name, so it was left untouched; if its owner and mode are "
+       "right for ",
+       "the restored rows, pass --keep-rights (keep_rights in a program), and else restore to another name");
+}
+
+// Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
+// So their tickets are not taken for this database's.
+LogPosition first_horizon(Position backup) {
+  constexpr Generation distance = 1 << 24;
+  return LogPosition{backup + number_of(start_of(distance + platform::random_u64() % distance))};
+}
+
+// The log of a crashed database that was replaced would stay, and keep rows that are erased later. The name
+// may be the new database's by now, so it is judged under a lock that no holder of side files allows.
+void remove_log_of(const File& replaced, const File& successor) {
+  const platform::Path& path = replaced.path();
+  if (old_format_of(replaced) != 0) {
+    if (replaced.status().links == 0)
+      legacy::remove_unneeded_side_files(replaced, legacy::read_header(replaced));
+    return successor.sync_directory(path);
+  }
+  const std::optional<FileHeader> header = read_file_header(replaced);
+  if (!header || replaced.status().links != 0) return;
+  const std::optional<File> log = File::open(log_path(path, header->in_use.log_suffix), Access::write);
+  if (!log || !try_lock_log(*log) || !log->has_its_name()) return;
+  if (header->needs_log()) {
+    survey_own_log(*header, path, *log);  // which refuses any other
+  } else if (kind_of_log(*log, header) != LogKind::spent) {
+    return;
+  }
+  reached("restore.removes_log");
+  if (remove_log(*log)) successor.sync_directory(path);
+}
+
+}  // namespace
+
+RestoreTarget::RestoreTarget(const std::filesystem::path& target, const RestoreOptions& options,
+                             std::vector<const File*> sources, Objection objection)
+    : path_(platform::resolve_output(target)),
+      sources_(std::move(sources)),
+      objection_(std::move(objection)),
+      replace_(options.replace),
+      keep_rights_(options.keep_rights),
+      meter_(path_, {0, options.on_progress}),
+      old_(File::open(path_, Access::write)) {
+  if (!old_) return;
+  placed_ = platform::how_placed(target, *old_);
+  lock_out_others(*old_);  // to fail early
+  Membership(*old_).withdraw();
+}
+
+// The kernel may drop a killed process's locks a little after its death, so a holder is given a moment.
+void RestoreTarget::lock_out_others(const File& file) const {
+  for (const Deadline grace(platform::second); !Membership(file).try_be_first();) {
+    if (grace.passed())
+      fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
+    reached("restore.waits_for_holder");
+    platform::sleep_for(grace.nap(10 * platform::millisecond));
+  }
+}
+
+void RestoreTarget::check_replaceable(const File& file) const {
+  if (const char* objection = replace_ ? nullptr : objection_(file))
+    fail(Errc::invalid_argument, path_, objection, "; restore to another name, or ask to replace it");
+}
+
+void RestoreTarget::begin(const Geometry& geometry) {
+  geometry_ = geometry;
+  if (old_ && (keep_rights_ || old_->status().size != 0)) {  // an empty file counts as a new name
+    if (!keep_rights_) check_rights_may_be_kept(*old_, placed_, sources_);
+    sources_ = {&*old_};
+  }
+  new_.emplace(path_, sources_, platform::GivenTo::caller);
+  new_->give_way();
+  whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),
+                 Grid(geometry.page_bytes, geometry.segment_bytes));
+}
+
+void RestoreTarget::finish(PageId page_limit, uint64_t features, Origin origin, const Heritage& heritage) {
+  const File& file = new_.value().file();
+  const uint64_t database_id = platform::random_u64();
+  const LogPosition horizon = first_horizon(origin.position);
+  finish_database(file, geometry_, database_id, start_of(generation_of(horizon) + 1), horizon,
+                  pages().finish(page_limit, database_id, horizon, features), heritage);
+  seal(mutable_bytes_of(origin), database_id);
+  file.write(Origin::offset, bytes_of(origin));
+  allocate_first_reserve(file);
+  new_->publish([&] { return claim(); });
+  if (old_) unrecorded("`wharf compact` names a log that stays", [&] { remove_log_of(*old_, file); });
+}
+
+std::optional<File> RestoreTarget::claim() const {
+  std::optional<File> file = File::open(path_, Access::write);
+  if (file) {
+    lock_out_others(*file);
+    check_replaceable(*file);
+  }
+  meter_.report();  // the caller's last chance to stop it
+  return file;
+}
+
+}  // namespace wharf::ops

@@ -1,0 +1,101 @@
+#include "replica/tap.h"
+
+#include "base/hooks.h"
+#include "log/delta.h"
+#include "replica/recorder.h"
+#include "shared/confirmed.h"
+#include "tree/root_record.h"
+
+namespace wharf::replica {
+namespace {
+
+constexpr uint64_t usual_keep_bytes_min = uint64_t{256} << 20;
+constexpr uint64_t usual_keep_bytes_max = uint64_t{8} << 30;
+
+Moment moment_of(const LoggedCommit& commit, uint64_t tag) {
+  return {commit.place.number, commit.place.digest, tag, commit.time,
+          commit.is_lone ? number_of(commit.end) : 0};
+}
+
+// An epoch's first commit stores its tag.
+uint64_t tag_after(std::span<const ForeignEntry> entries, uint64_t tag) {
+  constexpr size_t at = offsetof(tree::RootRecord, epoch_tag);
+  const auto root = std::ranges::find(entries, tree::root_page, &ForeignEntry::page);
+  if (root == entries.end()) return tag;
+  INVARIANT(for_each_run(root->delta, page_bytes_max, [&](size_t offset, ByteSpan words) {
+    if (offset <= at && at < offset + words.size()) tag = load<uint64_t>(&words[at - offset]);
+  }));
+  return tag;
+}
+
+}  // namespace
+
+// Each change is a record, so it follows the database's size only in steps.
+uint64_t usual_log_keep_bytes(const Pager& pager) {
+  const uint64_t quarter = std::bit_floor(pager.files().main().status().size / 16) * 4;
+  return std::clamp(quarter, usual_keep_bytes_min, usual_keep_bytes_max);
+}
+
+void keep_log_of_lone(Pager& pager, uint64_t bytes) try {
+  pager.check_has_write_access();
+  const Region& region = pager.log().region();
+  const uint32_t kib = NodeSettings::kib_for(bytes);
+  Recorder recorder(pager);
+  if (!is_node(region) && kib != 0) recorder.become_node({NodeSettings::has_left, kib});
+  if (const NodeSettings now = node_settings(region); now.is_member() || now.keep_kib == kib) return;
+  reached("tap.sets_kept_log");
+  recorder.change_durably([&](NodeRecord& node) {
+    if (node.settings.is_member()) throw IsOutdated();
+    node.settings.keep_kib = kib;
+  });
+} catch (const IsOutdated&) {
+  reached("tap.finds_cluster");
+}
+
+// A copy can lower the confirmed number, and the commits after that may then be a tail. Hence the second look.
+void Tap::refresh() {
+  const LogPoint before = wharf::confirmed(region_);
+  confirmed_ = {};
+  commits_.refresh();
+  if (pager_.log().reset().has_damage() && !pager_.poll({Fate::confirmed, before.position, before.position}))
+    fail(Errc::busy, pager_.path(),
+         "has a damaged log, so its last commits are safe only after a checkpoint");
+  confirmed_ = {before.position, std::min(before.commit, wharf::confirmed(region_).commit)};
+}
+
+Holds Tap::holds(const Moment& commit) {
+  if (commit.number > confirmed_.commit) return Holds::no;
+  if (const std::optional<LoggedCommit> own = commits_.find(commit.number))
+    return own->place.digest == commit.digest ? Holds::yes : Holds::no;
+  return commit.number < commits_.kept().number ? Holds::too_old : Holds::no;
+}
+
+void Tap::for_each_after(Moment parent, const Visit& visit) {
+  commits_.for_each_after(
+      parent.number, [&](const Place& place, const LoggedCommit& commit, ByteSpan record) {
+        if (commit.place.number > confirmed_.commit || place.digest != parent.digest) return false;
+        entries_.clear();
+        for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
+          entries_.push_back({entry.page(), entry.whole(), commit.begin + offset, entry.page_checksum,
+                              record.subspan(offset + entry.delta_offset(), entry.delta_bytes)});
+        });
+        parent = moment_of(commit, tag_after(entries_, parent.tag));
+        return visit(parent, entries_);
+      });
+}
+
+Tap::Copy Tap::begin_copy() {
+  const LogPosition rewrite_ended = region_->node.rewrite_ended.load();
+  std::optional<LoggedCommit> last;
+  auto pages = std::make_unique<CopySender>(pager_, [&](CommitNumber number) {
+    refresh();
+    last = commits_.find(number);
+    return last ? std::optional(last->place) : std::nullopt;
+  });
+  if (region_->node.rewrite_ended.load() != rewrite_ended)  // that number may be another commit's by now
+    fail(Errc::busy, pager_.path(), "was being rewritten by its relay");
+  const Moment moment = moment_of(last.value(), pages->source().point.tag);
+  return {std::move(pages), moment};
+}
+
+}  // namespace wharf::replica

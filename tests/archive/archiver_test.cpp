@@ -1,0 +1,217 @@
+// Archivers and databases that are killed, paused, doubled, put back and restored.
+#include <fstream>
+#include <thread>
+
+#include "fixture.h"
+
+namespace wharf::archive::test {
+namespace {
+
+size_t count_of(const std::string& words, const std::string& text) {
+  size_t count = 0;
+  for (size_t at = 0; (at = text.find(words, at)) != std::string::npos; ++at) ++count;
+  return count;
+}
+
+class Archivers : public Archive {
+ protected:
+  size_t periods() const {
+    return count_of("restorable  from", expect_command({"archive", "verify", place_}, 0));
+  }
+  static void copy_database(const std::string& from, const std::string& to) {
+    for (const char* suffix : {"", "-commits", "-note"}) {
+      fs::remove(to + suffix);
+      if (fs::exists(from + suffix)) fs::copy_file(from + suffix, to + suffix);
+    }
+  }
+};
+
+TEST_F(Archivers, TwoThatAreKilledAndPausedAtRandomLeaveNoGap) {
+  write(10);
+  take_base();
+  wharf::test::Random random(1);
+  std::array<std::optional<Relay>, 2> relays;
+  std::vector<State> states;
+  for (int round = 0; round < 80; ++round) {
+    std::optional<Relay>& relay = relays.at(random.below(2));
+    if (!relay || random.one_in(4)) {
+      relay.emplace(path_, place_, Words{"--base-every", "200ms"});
+    } else {
+      relay->signal(random.one_in(3) ? SIGSTOP : SIGCONT);
+    }
+    if (const State state = write(4); round % 8 == 7) states.push_back(state);
+    std::this_thread::sleep_for(std::chrono::milliseconds(random.below(20)));
+  }
+  EXPECT_GT(database().stats().log_resets, 3U);
+  for (std::optional<Relay>& relay : relays) relay.value().signal(SIGCONT);
+  for (std::optional<Relay>& relay : relays) relay.value().stop();
+  EXPECT_EQ(periods(), 1U);
+  for (const State& state : states) expect_restores(state);
+}
+
+TEST_F(Archivers, OneThatSleepsPastTheKeptLogReportsAGapAndTakesABase) {
+  write();
+  const Relay relay(path_, place_, {"--keep-log", "256KiB"});
+  await_archived();
+  const State before = write();
+  await_archived();
+  relay.signal(SIGSTOP);
+  const State lost = write(100);
+  write(300);
+  expect_command({"archive", "status", path_, "--max-lag", "0.001"}, 1, "behind");
+  relay.signal(SIGCONT);
+  await_archived();
+  const State after = write();
+  await_archived();
+  expect_command({"archive", "status", path_}, 0, "gaps         1");
+  EXPECT_EQ(periods(), 2U);
+  expect_command(restoring(lost.time), 1, before.point);
+  expect_restores(before);
+  expect_restores(after);
+}
+
+TEST_F(Archivers, GoOnWithoutAGapAfterTheDatabaseHasCrashedAndClosedWithoutThem) {
+  write();
+  take_base();
+  std::vector<State> states;
+  for (int round = 0; round < 3; ++round) {
+    database_.reset();
+    Process([&] {
+      write(15);
+      raise(SIGKILL);
+    }).join();
+    states.push_back(write(5));
+  }
+  database_.reset();
+  Relay(path_, place_).stop();
+  EXPECT_EQ(files_in("base").size(), 1U);
+  for (const State& state : states) expect_restores(state);
+}
+
+TEST_F(Archivers, KeepBothHistoriesOfADatabaseThatIsPutBack) {
+  write(10);
+  database_.reset();
+  copy_database(path_, directory_.file("unarchived"));
+  take_base();
+  const State shared = write(10);
+  database_.reset();
+  copy_database(path_, directory_.file("archived"));
+  std::vector<State> states{shared, write(30)};
+  Relay(path_, place_).stop();
+  for (const char* copy : {"archived", "unarchived"}) {
+    database_.reset();
+    copy_database(directory_.file(copy), path_);
+    Relay relay(path_, place_);
+    await_archived();
+    states.push_back(write(5));
+    relay.stop();
+    expect_restores("latest", states.back());
+  }
+  EXPECT_EQ(periods(), 3U);
+  expect_command({"archive", "list", place_}, 0, "went its own way after " + shared.point);
+  for (const State& state : states) expect_restores(state);
+}
+
+TEST_F(Archivers, ATimeAtWhichTwoCopiesWereInUseIsAmbiguous) {
+  write(10);
+  take_base();
+  database_.reset();
+  const std::string twin_path = directory_.file("twin.db");
+  copy_database(path_, twin_path);
+  Database twin = Database::open(twin_path);
+  workload_.write(twin, 3);
+  const State twins(twin), own = write(3);
+  Relay(twin_path, place_).stop();
+  Relay(path_, place_).stop();
+  EXPECT_THAT(expect_command(restoring(own.time), 2, "ambiguous"),
+              AllOf(HasSubstr(own.point), HasSubstr(twins.point)));
+  expect_restores(own.point, own);
+  expect_restores(twins.point, twins);
+}
+
+TEST_F(Archivers, ARestoredDatabaseGoesOnInTheSamePlace) {
+  write(10);
+  take_base();
+  std::vector<State> states{write(10)};
+  const std::string backup = directory_.file("backup");
+  expect_command({"backup", path_, backup}, 0);
+  for (const Words& source : {Words{"--archive", place_, "--until", states[0].time}, Words{backup}}) {
+    states.push_back(write(20));
+    Relay(path_, place_).stop();
+    database_.reset();
+    Words words{"restore", path_, "--replace"};
+    words.insert(words.end(), source.begin(), source.end());
+    expect_command(words, 0);
+    Relay relay(path_, place_);
+    await_archived();
+    states.push_back(write(3));
+    relay.stop();
+    expect_restores("latest", states.back());
+  }
+  for (const State& state : states) expect_restores(state);
+}
+
+TEST_F(Archivers, RefuseAnotherDatabasesArchiveAndChangeNeither) {
+  write();
+  take_base();
+  const std::string other = directory_.file("other.db");
+  create_small(other).table("rows");
+  const auto before = std::pair(files_in(""), file_text(other));
+  const Finished finished = run({WHARF_RELAY, other, "--archive", place_});
+  EXPECT_EQ(finished.status, 2);
+  EXPECT_THAT(finished.output, HasSubstr("is the archive of another database"));
+  EXPECT_TRUE(std::pair(files_in(""), file_text(other)) == before);
+}
+
+TEST_F(Archivers, ShowAFailureUntilItHasPassed) {
+  write();
+  take_base();
+  std::ofstream(place_ + "/log") << "in the way";
+  const State state = write();
+  const Relay relay(path_, place_);
+  await_status("the archiver is failing", 1);
+  expect_command({"archive", "status", path_}, 1, place_ + "/log");
+  EXPECT_THAT(expect_command({"archive", "status", path_, "--prometheus"}, 0),
+              testing::ContainsRegex("wharf_archive_errors_total.place=.*. [1-9]"));
+  fs::remove(place_ + "/log");
+  await_archived();
+  expect_command({"archive", "status", path_}, 0, "last error");
+  expect_restores(state);
+}
+
+TEST_F(Archivers, BeginAgainInAPlaceThatWasEmptied) {
+  const State state = write(5);
+  const Relay relay(path_, place_);
+  await_archived();
+  fs::rename(place_, directory_.file("moved"));
+  await("a new base", [&] { return count_of("took a base", relay.log()) == 2; });
+  expect_restores("latest", state);
+}
+
+TEST_F(Archivers, MakeNothingMoreReadableThanTheDatabase) {
+  database();
+  for (const fs::perms mode : {fs::perms(0600), fs::perms(0640)}) {
+    fs::permissions(path_, mode);
+    fs::remove_all(place_);
+    take_base();
+    const State state = write();
+    take_base();
+    expect_restores("latest", state);
+    for (const std::string& file : files_in(""))
+      EXPECT_EQ(fs::status(file).permissions() & ~mode, fs::perms::none) << file;
+    EXPECT_EQ(fs::status(restored_).permissions() & ~mode, fs::perms::none);
+  }
+}
+
+TEST_F(Archivers, AForgottenArchiveLeavesTheDatabaseOneFile) {
+  write();
+  take_base();
+  database_.reset();
+  EXPECT_TRUE(fs::exists(path_ + "-commits"));
+  expect_command({"archive", "forget", path_}, 0);
+  EXPECT_FALSE(fs::exists(path_ + "-commits"));
+  expect_command({"archive", "status", path_}, 1, "has had an archiver");
+}
+
+}  // namespace
+}  // namespace wharf::archive::test

@@ -1,0 +1,86 @@
+// An archive that a cluster's hosts keep.
+#include "fixture.h"
+
+namespace wharf::archive::test {
+namespace {
+
+class ClusterArchive : public Archive {
+ protected:
+  ClusterArchive() { path_ = a_.path(); }
+
+  std::string key_ = directory_.file("key");
+  Site a_{"a", key_};
+  Site b_{"b", key_};
+};
+
+TEST_F(ClusterArchive, GoesOnFromALoneDatabasesAndHasThePrimarysTimesThoughAStandbyLagged) {
+  write(5);
+  take_base();
+  std::vector<State> states{write(5)};
+  a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+  b_.relay_options = {"--join", a_.address()};
+  a_.start();
+  b_.start();
+  workload_.await_newest(b_);
+  b_.stop();
+  Relay(path_, place_).stop();
+
+  for (int round = 0; round < 3; ++round) states.push_back(write(5));
+  path_ = b_.path();
+  const Relay relay(path_, place_);
+  await_status("may lack its cluster's latest commits", 1);
+  b_.start();
+  await_archived();
+  for (const State& state : states) expect_restores(state);
+  EXPECT_EQ(Database::open(restored_).role().role, Role::lone);
+  EXPECT_EQ(files_in("base").size(), 1U);
+}
+
+TEST_F(ClusterArchive, HasEveryConfirmedCommitAndNoOtherAcrossFailovers) {
+  const EtcdServer etcd;
+  Site c{"c", key_};
+  const std::array hosts{&a_, &b_, &c};
+  create_small(path_).table("rows");
+  take_base();
+  a_.expect_command({"init", "--key-out", key_, "--etcd", etcd.options().endpoints.front()}, 0, "");
+  for (Site* host : hosts) {
+    host->relay_options = {"--join", a_.address(), "--archive", place_, "--archive-every", "20ms"};
+    host->start();
+  }
+  const auto write_on_primary = [&](const Site* but) {
+    std::optional<std::pair<Site*, State>> done;
+    await("a commit", [&] {
+      for (Site* host : hosts) try {
+          Database database = host->open();
+          if (host == but || database.role().role != Role::primary) continue;
+          workload_.write(database, 5);
+          return done.emplace(host, State(database)), true;
+        } catch (const Error& error) {
+          EXPECT_THAT(error.code(), testing::AnyOf(Errc::not_primary, Errc::outcome_unknown)) << error.what();
+        }
+      return false;
+    });
+    return done.value();
+  };
+
+  std::vector<State> states;
+  for (int round = 0; round < 2; ++round) {
+    for (Site* host : hosts) host->await_status(0, "voters    a, b, c");
+    const auto [primary, state] = write_on_primary(nullptr);
+    // This archiver sees a commit that is durable on its host, and that the others will never have.
+    const Relay beside(primary->path(), place_);
+    Database cut_off =
+        Database::open(primary->path(), {.timeout = std::chrono::milliseconds(1500), .local_reads = true});
+    primary->kill();
+    EXPECT_THROW(cut_off.table("never confirmed"), Error);
+    states.insert(states.end(), {state, write_on_primary(primary).second});
+    primary->start();
+  }
+  for (Site* host : hosts) host->await_status(0, "voters    a, b, c");
+  await_archived();
+  for (const State& state : states) expect_restores(state);
+  EXPECT_THAT(expect_command({"archive", "verify", place_}, 0), Not(HasSubstr("its own way")));
+}
+
+}  // namespace
+}  // namespace wharf::archive::test

@@ -1,0 +1,117 @@
+#include "archive/restore.h"
+#include "archive/upkeep.h"
+#include "fixture.h"
+
+namespace wharf::archive::test {
+namespace {
+
+class Pruning : public Archive {
+ protected:
+  // Two states follow each of three bases.
+  Pruning() {
+    write(20);
+    for (int round = 0; round < 3; ++round) {
+      take_base();
+      states_.push_back(write(5));
+      states_.push_back(write(5));
+    }
+    Relay(path_, place_).stop();
+    store_ = open_store({place_});
+  }
+
+  bool is_stored(const std::string& secret) const {
+    return std::ranges::any_of(files_in(""), [&](const std::string& file) {
+      return get_object(*store_, file.substr(place_.size() + 1)).find(secret) != std::string::npos;
+    });
+  }
+
+  std::vector<State> states_;
+  std::unique_ptr<Store> store_;
+};
+
+TEST_F(Pruning, KeepsThePeriodAndAlwaysTheLatest) {
+  const std::vector<std::string> files = files_in("");
+  expect_command({"archive", "prune", place_, "--keep", "1h"}, 0, "removed 0 objects");
+  expect_command({"archive", "prune", place_, "--keep", "0s", "--dry-run"}, 0, "would remove");
+  expect_command({"archive", "prune", place_, "--keep", "7"}, 2, "is not a length of time");
+  expect_command({"archive", "prune", place_, "--since", ""}, 2);
+  expect_command({"archive", "prune", place_, "--keep", ""}, 2);
+  expect_command({"archive", "prune", place_}, 2);
+  EXPECT_EQ(files_in(""), files);
+
+  expect_command({"archive", "prune", place_, "--since", states_[2].time}, 0);
+  EXPECT_EQ(files_in("base").size(), 2U);
+  expect_command(restoring(states_[0].time), 1, states_[1].point);
+  for (const State& state : std::span(states_).subspan(2)) expect_restores(state);
+
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  EXPECT_EQ(files_in("base").size(), 1U);
+  EXPECT_EQ(files_in("log").size(), 1U);
+  expect_restores("latest", states_.back());
+}
+
+TEST_F(Pruning, IsDoneByAnArchiverThatIsToldHowLongToKeep) {
+  const Relay relay(path_, place_, {"--archive-keep", "1ms"});
+  await("pruning", [&] { return relay.log().find("pruned") != std::string::npos; });
+  EXPECT_EQ(files_in("base").size(), 1U);
+  expect_restores("latest", states_.back());
+}
+
+// With so little memory, the log's changes go through a file too.
+TEST_F(Pruning, SparesWhatARunningRestoreNeeds) {
+  std::optional<Pruned> pruned;
+  const auto prune_once = [&](const Progress& /*progress*/) {
+    if (!pruned) pruned = prune(*store_, record_time_now(), false);
+  };
+  restore(*store_, {.target = restored_,
+                    .goal = parse_goal(states_[0].point),
+                    .options = {.on_progress = prune_once},
+                    .log = [](const std::string& line) { ADD_FAILURE() << line; },
+                    .memory_bytes = 4096});
+  EXPECT_GT(pruned.value().held_objects, 0U);
+  Snapshot snapshot = Database::open(restored_).snapshot();
+  EXPECT_EQ(digest_of_rows(snapshot), states_[0].rows);
+  EXPECT_EQ(prune(*store_, record_time_now(), false).objects, pruned.value().held_objects);
+}
+
+TEST_F(Pruning, RemovesAnUnfinishedBaseOnlyOnceItsHoldHasLapsed) {
+  const std::vector<std::string> files = files_in("");
+  HoldName hold{.time = record_time_now(), .base = 7};
+  put_object(*store_, hold.text(), {});
+  put_object(*store_, PartName{7, 0}.text(), {});
+  EXPECT_EQ(prune(*store_, 0, false).objects, 0U);
+  store_->remove(hold.text());
+  hold.time -= HoldName::lifetime + 1;
+  put_object(*store_, hold.text(), {});
+  put_object(*store_, "base/" + PartialName{hold.time}.text(), {});
+  prune(*store_, 0, false);
+  EXPECT_EQ(files_in(""), files);
+}
+
+TEST_F(Pruning, ExpiresErasedRowsAfterACompactionAndABase) {
+  const std::string secret = "a secret that must go";
+  expect_command({"put", path_, "people", "Ada", secret}, 0);
+  take_base();
+  expect_command({"del", path_, "people", "Ada"}, 0);
+  EXPECT_TRUE(is_stored(secret));
+  expect_command({"compact", path_}, 0);
+  take_base();
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  EXPECT_FALSE(is_stored(secret));
+  expect_restores("latest", State(database()));
+}
+
+TEST_F(Pruning, ARestoreGoesThroughACompactionAndTheStartOfAFeed) {
+  expect_command({"drop", path_, "rows"}, 0);
+  expect_command({"compact", path_}, 0);
+  const State compacted(database());
+  expect_command({"feed", "enable", path_, "--all"}, 0);
+  const State last = write(10);
+  Relay(path_, place_).stop();
+  expect_restores(compacted);
+  expect_restores(last);
+  EXPECT_EQ(expect_command({"feed", "read", restored_}, 0), expect_command({"feed", "read", path_}, 0));
+}
+
+}  // namespace
+}  // namespace wharf::archive::test
