@@ -23,10 +23,14 @@ target_link_libraries(wharf_archive PUBLIC wharf wharf_terminal Threads::Threads
                                     PRIVATE CURL::libcurl OpenSSL::Crypto nlohmann_json::nlohmann_json
                                             pugixml::pugixml zstd::libzstd_shared)
 
+include(engine_sources.cmake)
+add_library(wharf_cluster_engine STATIC ${cluster_engine_sources})
+target_link_libraries(wharf_cluster_engine PUBLIC wharf_cluster_protocol wharf)
 file(GLOB host_sources CONFIGURE_DEPENDS host/*.cpp)
+list(REMOVE_ITEM host_sources ${cluster_engine_sources})
 add_executable(wharf-relay ${host_sources})
 target_compile_definitions(wharf-relay PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
-target_link_libraries(wharf-relay PRIVATE wharf_cluster_net wharf_archive CLI11::CLI11 fmt::fmt-header-only
+target_link_libraries(wharf-relay PRIVATE wharf_cluster_net wharf_cluster_engine wharf_archive CLI11::CLI11 fmt::fmt-header-only
                                           nlohmann_json::nlohmann_json)
 if(WHARF_INSTALL)
   install(TARGETS wharf-relay COMPONENT relay)

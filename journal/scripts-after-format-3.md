@@ -11,7 +11,7 @@ or damages the log. A failure that might be the busy machine's was run on 0.2.4 
 | script | what it showed | outcome |
 |---|---|---|
 | `scattered-commit-writes-much` | Every session zeroed 512 KiB before its first commit. That made 32,235 bytes a row, against 14,015 in 0.2.4 and a limit of 16,384 | A log's first step is 16 KiB of each copy: 15,851 bytes a row. A session that outgrows that step pays one more sync. `BriefSession.WritesFewZeros` |
-| `killed-close-rereads-file` | A recovery read 50 MB, against 25 MB. It reads both copies of every free segment, and read the last segment twice | It reads that one once: 41 MB. `BriefSession.ThatCrashedHasItsLogReadOnlyOnce`. Skipping holes would save more, and was not built, since the search for damage would then rest on `SEEK_DATA` |
+| `killed-close-rereads-file` | A recovery read 50 MB, against 25 MB. It reads both copies of every free segment, and read the last segment twice | It reads that one once: 41 MB. `BriefSession.ThatCrashedHasItsLogReadOnlyOnce`. Skipping holes would save more, and was not built, since the search for damage would then rest on `SEEK_DATA`. It was built later, and a review found that sound: a hole is by definition what reads as zeros, only holes at a segment's end are left out, and any doubt reads everything. `LogDamage.AHoleInBothCopiesIsRefusedByTheRecordsAfterIt` |
 | `copied-database-has-no-reserve` | On a full disk 4 of 19,000 overwrites passed a timeout of 2 s, twice. 0.2.4 had none beside it | [Mended since](bugs/commit-waits-for-a-whole-sweep-on-a-full-disk.md). The first guess was load, but a slow commit waits for 100 to 160 flushes. Padding fills the log far sooner, and `current_load` paces by the cap, which a log on a full disk cannot reach |
 | `older-log-of-the-last-second-opens-quietly` | It cannot be tried as written. With `-note` for `-shm`, 10 of 110 rows are there | Open, and a known issue, as in 0.2.4 |
 | `unreadable-map-stops-every-commit` | Commits stopped in five of six runs, and on 0.2.4 in five of seven | Not new. A checkpoint wrote a leaf of the map to the very two blocks that never read back. [It no longer does](bugs/few-bad-blocks-stop-checkpoints.md) |

@@ -1,6 +1,7 @@
 #include "checkpoint/packer.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <utility>
 
@@ -174,8 +175,9 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
   return bytes != 0;
 }
 
-// Returns how many of the groups it has dealt with.
-size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight) {
+// Returns how many of the groups it has dealt with. `blanks` may give the pages to blank in each.
+size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight,
+                           std::span<const uint64_t> blanks) {
   const Snapshots snapshots = piece.open_snapshots();
   const size_t count_max =
       std::min<size_t>(groups.size(), tight ? groups_per_tight_piece(region_) : SIZE_MAX);
@@ -190,7 +192,7 @@ size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piec
     }
     if (GroupVersions none; change == Change::drop) {
       zone->drop(group);
-    } else if (!zone->rewrite(group, none)) {
+    } else if (!(blanks.empty() ? zone->rewrite(group, none) : zone->blank(group, blanks[done]))) {
       skipped_group_ = group;
     }
     piece.show_progress();
@@ -230,6 +232,29 @@ void Packer::drop_pages(PageId first, PageId end) {
     });
   }
   reached("compact.dropped_groups");
+}
+
+void Packer::blank_pages(std::span<const tree::Run> runs, PageId& done_below) {
+  std::map<uint32_t, uint64_t> by_group;
+  for (const tree::Run run : runs) {
+    for (PageId id = std::max(run.first, done_below); id < run.end(); ++id)
+      by_group[grid().group_of(id)] |= page_bit(grid().index_of(id));
+  }
+  std::vector<uint32_t> groups;
+  std::vector<uint64_t> blanks;
+  for (const auto& [group, pages] : by_group) {
+    groups.push_back(group);
+    blanks.push_back(pages);
+  }
+  for (size_t first = 0, done = 0; first < groups.size(); first += done) {
+    publish_piece(Change::rewrite, [&](Piece& piece, bool tight) {
+      caller_.before_drop();
+      done = change_some(Change::rewrite, std::span(groups).subspan(first), piece, tight,
+                         std::span(blanks).subspan(first));
+    });
+    reached("compact.blanked_pages");
+    done_below = grid().first_page(groups[first + done - 1] + 1);
+  }
 }
 
 // If a successor has changed the file meanwhile, the words are set again from its root.

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "checkpoint/log_keeper.h"
+#include "tree/run.h"
 
 namespace wharf {
 
@@ -29,6 +30,9 @@ class Packer {
 
   // Forgets whole groups. Nobody may read or create these pages meanwhile, and the log has no changes to them.
   void drop_pages(PageId first, PageId end);
+  // Fills pages with zeros, though no commit says so. Nobody may read them, and the log has only whole versions of them. It
+  // passes over those below `done_below`, which it raises as it goes.
+  void blank_pages(std::span<const tree::Run> runs, PageId& done_below);
   // Once the page count has fallen: stops keeping room for the pages above it.
   void lower_room();
 
@@ -56,7 +60,8 @@ class Packer {
   void with_piece(const std::function<void(Piece&)>& work);
   bool publish_piece(Change change, const std::function<void(Piece&, bool tight)>& work);
   bool change_groups(Change change, std::span<const uint32_t> groups);
-  size_t change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight);
+  size_t change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight,
+                     std::span<const uint64_t> blanks = {});
   uint32_t file_blocks() const;
   uint32_t piece_blocks() const;
 

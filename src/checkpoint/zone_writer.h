@@ -38,7 +38,8 @@ class ZoneWriter {
   void merge(uint32_t group, uint32_t level, GroupVersions& versions, Effort effort = Effort::full);
   // Writes a new image with each page's newest state, and a new past if snapshots see older ones. No other
   // part remains. False if damage prevents that, and the versions were stored in another way.
-  bool rewrite(uint32_t group, GroupVersions& versions);
+  bool rewrite(uint32_t group, GroupVersions& versions, uint64_t blanks = 0);
+  bool blank(uint32_t group, uint64_t pages);  // a rewrite that fills those with zeros, if it has any of them
 
   // Forgets all its pages.
   void drop(uint32_t group);
@@ -58,7 +59,7 @@ class ZoneWriter {
   uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
   bool take_tray(uint32_t group, GroupVersions& versions);
   void leave_in_tray(uint32_t group, GroupVersions& versions);
-  bool write_image(uint32_t group, const GroupVersions& versions);
+  bool write_image(uint32_t group, const GroupVersions& versions, uint64_t blanks);
   Part write_past(uint32_t group, const GroupVersions& past);
   void add_bundle(uint32_t group, uint32_t level, GroupVersions& versions);
   uint64_t checked_bytes(const GroupVersions& versions) const;

@@ -37,6 +37,7 @@ NodeStep next_step(const Region& region, ByteSpan record, uint32_t commits, cons
   } else if (commits != 0) {
     trailer.node.digest = digest_after(trailer.node.digest, record);
   }
+  if (region->node.was_compacted.load() != 0) trailer.node.settings.flags |= NodeSettings::was_compacted;
   return step;
 }
 
@@ -50,6 +51,7 @@ void install_trailer(const Region& region, LogPoint end, const NodeTrailer& trai
   }
   if (settings.has(NodeSettings::ends_rewrite)) node.rewrite_ended.raise(end.position);
   if (settings.has(NodeSettings::releases | NodeSettings::starts_anew)) node.released.raise(end);
+  if (settings.has(NodeSettings::was_compacted)) node.was_compacted.store(1);
   node.logged_confirmed.raise(trailer.confirmed);
   install(node.epoch, end.position, trailer.node.epoch);
   install(node.digest, end.position, trailer.node.digest);

@@ -69,11 +69,12 @@ class Compaction {
   CompactReport run() {
     report_.file_bytes_before = pager_.files().main_reader().status().size;
     spare_open_snapshots();
-    is_standby_ ? drop_pages_past_the_end() : clear_all_pages();
+    is_standby_ ? clear_unused_pages() : clear_all_pages();
 
     meter_.begin("packing", 0);
     packer_.lower_room();
     packer_.rewrite_groups();
+    if (is_node(region())) region()->node.was_compacted.store(1);  // which the next root makes durable
     packer_.move_down();
     await_late_writers();
     meter_.begin("clearing free blocks", 0);
@@ -81,7 +82,6 @@ class Compaction {
     report_.released_bytes = packer_.clear_free_blocks();
     if (options_.shorten_file) packer_.shorten();
     report_.file_bytes_after = pager_.files().main_reader().status().size;
-    if (is_node(region())) region()->node.was_compacted.store(1);
     omissions_.spare([&] { packer_.check_nothing_was_skipped(); });
     omissions_.report();
     if (is_held_up_) {
@@ -105,24 +105,41 @@ class Compaction {
     }
   }
 
-  // A standby gets its primary's cleared pages as commits, but hears nothing of the groups that were dropped there. Pages
-  // that were past the end at the horizon are logged whole if they come back, so the main file can forget them.
-  void drop_pages_past_the_end() {
-    meter_.begin("waiting for older snapshots", 0);
-    for (const Deadline deadline(options_.snapshot_wait.count(), &pager_.options().interrupted);;
+  // A standby gets its primary's cleared pages as commits. But it hears nothing of the groups that were dropped there, and
+  // a copy brings no free page. Pages that were unused at the horizon are logged whole if they come back, so the main file
+  // can forget them.
+  void clear_unused_pages() {
+    const auto holds_none_aside = [](PageReader& pages) {
+      return std::ranges::all_of(tree::list_hidden(pages),
+                                 [](const tree::HiddenTree& each) { return each.reserved.empty(); });
+    };
+    meter_.begin("waiting for large transactions", 0);
+    is_held_up_ = !comes_true("a large transaction to end",
+                              [&] { return in_snapshot(*lane_, holds_none_aside, Start::durable); });
+    meter_.begin("clearing free pages", 0);
+    PageId cleared_below = 0;
+    for (Deadline deadline(options_.snapshot_wait.count(), &pager_.options().interrupted);;
          deadline.check(pager_.path(), "a pause between checkpoints")) {
       pager_.checkpoint(pager_.deadline());
       counted_at_ = pager_.log().reset().horizon_position();
       if (!lane_->pin_at(counted_at_)) continue;
-      const PageId first = whole_groups(std::max(tree::page_count(*lane_), first_user_page + 1));
+      const PageId count = std::max(tree::page_count(*lane_), first_user_page + 1);
+      std::vector<Run> free;
+      tree::walk_free_pages(
+          *lane_, [&](Run run) { free.push_back(run); }, [](PageId /*of the list*/) {});
       lane_->unpin();
+      const PageId first = whole_groups(count);
+      free.push_back({count, first - count});
       await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(counted_at_); });
       const PageId end = whole_groups(region()->checkpoint.room.pages_wanted.load());
+      const PageId cleared_before = cleared_below;
       try {
+        packer_.blank_pages(free, cleared_below);
         if (first < end) packer_.drop_pages(first, end);
         return;
       } catch (const HorizonMoved&) {
         reached("compact.standby_counts_again");
+        if (cleared_below != cleared_before) deadline.restart();
       }
     }
   }

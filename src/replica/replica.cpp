@@ -111,6 +111,11 @@ Place Replica::confirmed() {
   }
 }
 
+CommitNumber Replica::settle_confirmed() {
+  if (durable() < parts_->node.released.point().commit) parts_->recorder.sync();
+  return wharf::confirmed(parts_->region).commit;
+}
+
 Place Replica::kept() {
   return parts_->fresh_commits().kept();
 }

@@ -63,6 +63,8 @@ class Replica {
   // Snapshots, answers and checkpoints go no further. After a crash it may be lower than it was, never higher. It can rise by
   // itself, as commits that their sender had confirmed become durable.
   Place confirmed();
+  // Waits for any sync that keeps it below what `confirm` and `append` have said. It then rises only through those calls.
+  CommitNumber settle_confirmed();
   Place kept();  // the log has every commit after this one
   Holds holds(const Place& place);
   std::optional<Place> place_of(CommitNumber number);      // from `kept` to `last`

@@ -22,7 +22,8 @@ struct NodeSettings {
   static constexpr uint32_t starts_anew = 1
                                           << 10;  // an opening, whose commit does not follow those before it
   static constexpr uint32_t releases = 1 << 11;   // all up to its own end (shared/confirmed.h)
-  static constexpr uint32_t of_one_record = is_local | ends_rewrite | starts_anew | releases;
+  static constexpr uint32_t was_compacted = 1 << 12;  // as in NodeState, so that a recovery knows
+  static constexpr uint32_t of_one_record = is_local | ends_rewrite | starts_anew | releases | was_compacted;
 
   uint32_t flags = 0;
   uint32_t keep_kib = 0;  // see log/kept_segments.h

@@ -24,7 +24,7 @@ file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(cluster-tests ${sources} fuzz_target.cpp processes.cpp
                              ${PROJECT_SOURCE_DIR}/tools/fuzz/mutator.cpp)
 target_include_directories(cluster-tests PRIVATE ${PROJECT_SOURCE_DIR}/tools ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(cluster-tests PRIVATE wharf_fleet wharf_cluster_world)
+target_link_libraries(cluster-tests PRIVATE wharf_fleet wharf_cluster_world wharf_cluster_engine)
 add_dependencies(cluster-tests wharf-command wharf-relay)
 if(WHARF_SANITIZE)
   target_sources(cluster-tests PRIVATE ../support/sanitizer_fork.cpp)

@@ -403,6 +403,31 @@ TEST(Record, ALogThatEndsBeforeTheLastOpeningNeverWins) {
   EXPECT_EQ(record.winners(), Names{"a"});
 }
 
+// An engine confirms by itself what a sender had confirmed, so it can get ahead of what a new follower has matched.
+TEST(Follower, UndoesNothingThatItsEngineHasConfirmedAndNoLongerKeeps) {
+  StandIn primary;
+  primary.begin_epoch(1);
+  primary.allow_writes(true);
+  for (const char* value : {"x", "y", "z"}) primary.write(value);
+  const Append all{.epoch = 1, .round = 1, .commits = primary.read_commits(0, SIZE_MAX)};
+  StandIn standby;
+  standby.append(std::span(all.commits).first(3));
+  Output output;
+  const Name self = "b";
+  const Settings settings;
+  const Context context{self, settings, standby, output, {}};
+  Follower follower(context, "a", all);
+  standby.sync_to(2);
+  standby.confirm(2);
+  standby.sync_to(3);
+  standby.keep_only(0);
+  ASSERT_EQ(standby.kept().number, 2U);
+
+  follower.receive(context, all);
+  follower.receive(context, all);
+  EXPECT_EQ(standby.last(), primary.last());
+}
+
 TEST(Simulator, ASeedReplaysAndAFewReachEveryFaultAndRemedy) {
   EXPECT_EQ(run_seed(1), run_seed(1));
   Names reached;

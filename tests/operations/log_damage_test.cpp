@@ -69,6 +69,21 @@ TEST_F(LogDamage, ToBothCopiesOfTheLastFlushIsRefusedAtOnce) {
   EXPECT_THAT([&] { return open(); }, FailsWith(Errc::corrupt));
 }
 
+// The search for later records leaves out the holes at a segment's end, and must not stop at an earlier one.
+TEST_F(LogDamage, AHoleInBothCopiesIsRefusedByTheRecordsAfterIt) {
+  crash_after(path_, options_, [&](Database& database) {
+    for (int round = 0; round < 2; ++round) {
+      for (const auto& row : rows_) put_rows(database, "t", {{row.first, row.second + char('a' + round)}});
+      if (round == 0) put_rows(database, "t", {{"key", marker}});
+    }
+  });
+  fs::remove(path_ + "-note");
+  const uint64_t block = offset_of_text(marker) / cache_page_bytes * cache_page_bytes;
+  for (const uint64_t place : {block, other_copy(block, segment_bytes)})
+    platform::File::open(log_path_, platform::Access::write).value().discard(place, cache_page_bytes);
+  EXPECT_THAT([&] { return open(); }, FailsWith(Errc::corrupt));
+}
+
 TEST_F(LogDamage, AFlushThatWasNeverSyncedCountsAsTorn) {
   crash_after(path_, options_, [&](Database& database) {
     put_rows(database, "t", rows_);

@@ -347,6 +347,20 @@ TEST_F(Nodes, TheTailStaysUnseenThroughCheckpointsClosesAndCrashes) {
   EXPECT_TRUE(b().rows().contains("tail"));
 }
 
+TEST_F(Nodes, ASalvageSaysIfItHasKeptCommitsThatWereNotConfirmed) {
+  start_quorum();
+  a().put_deferred("tail", "1");
+  b().follow(a());
+  b_.reset();
+  EXPECT_THAT(salvage(b_path_, dir_.file("with tail")).losses,
+              testing::Contains(testing::Field(&Loss::cause, testing::HasSubstr("may have taken back"))));
+  EXPECT_TRUE(contents_of(dir_.file("with tail"))["t"].contains("tail"));
+
+  a().confirm_all();
+  a_.reset();
+  EXPECT_THAT(salvage(a_path_, dir_.file("confirmed")).losses, testing::IsEmpty());
+}
+
 TEST_F(Nodes, AWriterWaitsForTheQuorumAndNeverFallsBack) {
   start_quorum();
   const auto put = [](Database db, Bytes key) { put_rows(std::move(db), "t", {{std::string(key), "1"}}); };
@@ -628,6 +642,24 @@ TEST_F(Nodes, CompactingEachNodeLeavesNoErasedRowInItsFiles) {
   a().sync();
   b().follow(a());
   expect_same_pages();
+}
+
+TEST_F(Nodes, TheLastCloseAfterACompactionRemovesTheKeptLogThoughACrashCameBetween) {
+  start_lagging();
+  const std::string secret = "a secret that is to be erased";
+  put_rows(a().db, "secrets", {{"key", secret}});
+  a().db.update([](Transaction& writes) { writes.drop_table(writes.create_table("secrets")); });
+  a_.reset();
+  crash_after(a_path_, node_options(), [](Database& db) { compact(db, {.pace = full_speed}); });
+  crash_after(a_path_, node_options(), [](Database& db) {
+    put_rows(db, "t", numbered_rows(500, 100));
+    db.checkpoint();
+  });
+  Database::open(a_path_, node_options()).close();
+  for (const fs::directory_entry& file : fs::directory_iterator(dir_.path())) {
+    if (!file.is_regular_file()) continue;
+    EXPECT_EQ(read_file(file.path()).find(secret), std::string::npos) << file.path();
+  }
 }
 
 TEST_F(Nodes, ACompactionThatMeetsAnElectionDropsNoPageThatAnUndoNeeds) {

@@ -36,7 +36,7 @@ struct NodeState {
   Atomic<Generation> kept_from;
   Atomic<Incarnation> holder;
   Atomic<Generation> held_from;
-  Atomic<uint32_t> was_compacted;  // so the last close is to leave no log. A crash forgets that
+  Atomic<uint32_t> was_compacted;  // so the last close is to leave no log. Every later record says so
 
   alignas(128) AtomicPair<LogPosition> digest;  // as those at the top
   Counter commit_bytes;                         // in all, roughly: each orderer adds its own

@@ -1,0 +1,201 @@
+// Copies between two real engines, with the test in the place of the protocol, so that it can stop between any two parts.
+#include <fstream>
+
+#include "fleet.h"
+#include "host/real_engine.h"
+#include "refusals.h"
+#include "wharf/operations.h"
+
+namespace wharf::cluster::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A database and its relay's engine, which may have no files yet.
+class Side {
+ public:
+  std::string path() const { return folder_.file("db"); }
+  Database open() const { return Database::open(path(), options()); }
+  RealEngine* operator->() { return &engine_.value(); }
+
+  void start() {
+    engine_.emplace(path(), home_.path(), EngineOptions{.sets_log_keep = true, .handle = options()});
+    engine_->start_ringing([] {}, [this](const std::string& line) { log = line; });
+  }
+  void stop() { engine_.reset(); }
+  void copy_files_to(const fs::path& other) const {
+    for (const char* name : {"db", "db-commits"}) fs::copy_file(folder_.file(name), other / name);
+  }
+  void put_back(const fs::path& other) const {
+    for (const fs::directory_entry& file : fs::directory_iterator(folder_.path())) fs::remove(file);
+    fs::copy(other, folder_.path());
+  }
+  bool has_text(const std::string& text) const {
+    return std::ranges::any_of(fs::directory_iterator(folder_.path()), [&](const fs::directory_entry& each) {
+      std::ifstream file(each.path());
+      return std::string(std::istreambuf_iterator<char>(file), {}).find(text) != std::string::npos;
+    });
+  }
+
+  std::string log;  // its last line
+
+ private:
+  static Options options() {
+    Options options{.timeout = std::chrono::minutes(2), .geometry = Geometry::tiny()};
+    options.local_reads = true;
+    return options;
+  }
+
+  wharf::test::TempDir folder_;
+  wharf::test::TempDir home_;
+  std::optional<RealEngine> engine_;
+};
+
+class Copies : public testing::Test {
+ protected:
+  Copies() {
+    fill("rows", "first");
+    primary_.start();
+    primary_->found();
+    standby_.start();
+  }
+
+  void fill(const char* table, const std::string& value, int rows = 300) {
+    primary_.open().update([&](Transaction& writes) {
+      for (int row = 0; row < rows; ++row)
+        writes.put(writes.create_table(table), std::to_string(row), value + std::string(100, '.'));
+    });
+  }
+  void leave_landmark() { primary_->tend({.role = Role::primary}); }
+
+  CopyPart next_part() {
+    std::optional<CopyPart> part;
+    await("a part",
+          [&] { return (part = primary_->read_copy("b", standby_->copy_wish(), 4000)).has_value(); });
+    return part.value();
+  }
+  void copy_parts(int count) {
+    for (; count > 0; --count) standby_->write_copy(next_part());
+  }
+  void copy_the_rest() {
+    while (standby_->last() != primary_->last()) copy_parts(1);
+  }
+  void expect_same_rows() {
+    Database copy = standby_.open();
+    ASSERT_THAT(check(copy).damage, testing::IsEmpty());
+    Snapshot copied = copy.snapshot();
+    Snapshot original = primary_.open().snapshot();
+    EXPECT_EQ(digest_of_rows(copied), digest_of_rows(original));
+  }
+
+  Side primary_;
+  Side standby_;
+};
+
+TEST_F(Copies, MissNoPageIfBothRelaysRestartInTurn) {
+  copy_parts(4);
+  leave_landmark();
+  primary_.start();
+  copy_parts(1);
+  EXPECT_THAT(primary_.log, HasSubstr("the rest of"));
+  standby_.start();  // which goes back to the first part, unless a second has passed
+  copy_the_rest();
+  expect_same_rows();
+}
+
+TEST_F(Copies, PassOverALatePartThatBuildsOnPagesThatAreGone) {
+  copy_parts(2);
+  leave_landmark();
+  fill("rows", "second", 1);
+  primary_.start();
+  const CopyPart late = next_part();
+  copy_the_rest();
+  standby_->write_copy(late);
+  EXPECT_EQ(standby_->copy_wish().at, CopyCursor());
+  expect_same_rows();
+}
+
+TEST_F(Copies, MixNoTwoSnapshotsIfOneWishIsAnsweredTwice) {
+  const CopyPart first = next_part();
+  fill("rows", "second");
+  primary_.start();
+  EXPECT_NE(next_part().at.point, first.at.point);
+  standby_->write_copy(first);
+  copy_the_rest();
+  expect_same_rows();
+}
+
+// Each session's log begins a random way further on, so idle ones take a position far past any that one other can reach.
+TEST_F(Copies, MissNoPageIfThePrimarysFilesArePutBackBesideItsLandmarks) {
+  copy_the_rest();
+  primary_.stop();
+  const wharf::test::TempDir old;
+  primary_.copy_files_to(old.path());
+  for (uint64_t session = 1; session < 20; ++session)
+    RealEngine(primary_.path(), old.path(), {.sets_log_keep = true, .log_keep_bytes = session << 30});
+  primary_.start();
+  leave_landmark();
+  primary_.stop();
+
+  primary_.put_back(old.path());
+  fill("rows", "second");
+  primary_.start();
+  copy_the_rest();
+  EXPECT_THAT(primary_.log, HasSubstr("the pages that have changed"));
+  expect_same_rows();
+}
+
+TEST_F(Copies, MissNoPageThatTheStandbyChangesByConfirmingItsTailMeanwhile) {
+  copy_the_rest();
+  for (Side* side : {&primary_, &standby_}) (*side)->join_quorum(primary_->database_id());
+  primary_->begin_epoch(2);
+  primary_->allow_writes(true);
+  Database database = primary_.open();
+  const auto put = [&](const char* key, const std::string& value) {
+    (void)database.update_deferred([&](Transaction& writes) {
+      writes.put(writes.create_table("rows"), key, value + std::string(100, '.'));
+    });
+  };
+  const auto confirm_all = [](Side& side) {
+    side->confirm(side->last().number);
+    await("a sync", [&] { return side->confirmed() == side->last(); });
+  };
+  put("0", "other");
+  standby_->append(primary_->read_commits(standby_->last().number, 1 << 20));
+  put("0", "first");
+  for (int row = 0; row < 200; ++row) put(("z" + std::to_string(row)).c_str(), "in later parts");
+  confirm_all(primary_);
+
+  while (!next_part().is_last) copy_parts(1);
+  confirm_all(standby_);
+  copy_the_rest();
+  expect_same_rows();
+}
+
+TEST_F(Copies, LeaveNoErasedRowThatTheStandbysOwnCompactionCannotRemove) {
+  const std::string secret = "a secret that is to be erased";
+  fill("secrets", secret, 40);
+  fill("later", "stays");
+  copy_the_rest();
+  Database database = primary_.open();
+  database.update([](Transaction& writes) { writes.drop_table(writes.create_table("secrets")); });
+  primary_.start();
+  compact(database, {.pace = {0}});
+  copy_the_rest();
+  ASSERT_TRUE(standby_.has_text(secret));
+  {
+    Database copy = standby_.open();
+    compact(copy, {.pace = {0}});
+  }
+  standby_.stop();
+  EXPECT_FALSE(standby_.has_text(secret));
+
+  standby_.start();
+  fill("in the free pages", "new");
+  standby_->append(primary_->read_commits(standby_->last().number, 64 << 20));
+  await("a sync", [&] { return standby_->confirmed() == primary_->last(); });
+  expect_same_rows();
+}
+
+}  // namespace
+}  // namespace wharf::cluster::test
